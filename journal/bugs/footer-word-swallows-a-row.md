@@ -6,8 +6,8 @@
 
 **Cause.** The check for rows in a footer passed over each line that began as the footer does.
 
-**Fix.** Such a line refuses the file if it is a full row, and its name goes on in the same word, or goes on and the row has a time.
+**Fix.** Such a line refuses the file if its name goes on and the row has a time, or if it is a full row whose name goes on in the same word.
 
 **Test.** `a_full_row_of_a_longer_name_begins_no_footer` in `crates/table/tests/lost_rows.rs`. Without the fix the row was dropped.
 
-**Cost.** A footer such as `Total kWh` that fills every cell, a time among them, must be declared with all its words.
+**Cost.** A footer such as `Total kWh` that has a time must be declared with all its words.

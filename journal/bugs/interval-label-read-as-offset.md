@@ -7,8 +7,12 @@
 **Cause.** Such a label is also valid ISO 8601.
 
 **Fix.** A time without seconds is refused if its offset is one that no zone has, or if all such cells of a block would be intervals of one length,
-with different starts or a usual length. A pattern with `%z` says that they are offsets.
+with different starts. A pattern with `%z` says that they are offsets.
 
 **Test.** `the_label_of_an_interval_is_not_taken_for_an_offset` in `crates/table/tests/values.rs`. Without the fix the file was read.
 
-**Cost.** A file of nothing but `2027-01-05 04:00-05:00`, with no `T` and no seconds, is refused, though it may be from New York.
+**Cost.** Nothing measurable.
+
+**Tried.** Refusing a file of one such time, if it would be an interval of a usual length. That refused three files a day of a collector in New York,
+whose `04:45-05:00` has the same bytes. So that stays open, as `known_issue_the_one_interval_of_a_file_is_taken_for_an_offset`. Most other files of a
+source that writes labels are refused.

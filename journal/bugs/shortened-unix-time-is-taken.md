@@ -6,7 +6,7 @@
 
 **Cause.** The short form was refused only in columns of whole numbers.
 
-**Fix.** A Unix time in that form is refused too. R's `1.79914e+12` is exact, and is still read.
+**Fix.** A Unix time in that form is refused too. R's `1.79914e+12` is exact, and is still read, as is a time with more than six digits written.
 
 **Test.** `a_unix_time_that_a_spreadsheet_shortened_is_refused` in `crates/table/tests/values.rs`. Without the fix it was read.
 

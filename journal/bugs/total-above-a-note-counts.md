@@ -11,4 +11,5 @@ and has no time, refuses the file.
 
 **Test.** `a_total_is_seen_whatever_summaries_follow_it` in `crates/table/tests/lost_rows.rs`. Without the fix the file was read.
 
-**Cost.** A register is refused if only its last rows lack some value, and one of them is named `Total Gas` or the like.
+**Cost.** A register is refused if only its last rows lack some value, and one of them is named `Total Gas` or the like. No option reads it: fill the
+gap, or move the row up.

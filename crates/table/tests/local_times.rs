@@ -286,13 +286,11 @@ fn readings_by_both_clocks_of_the_spring_night_do_not_merge() {
         )
     };
     let (old, new) = ("A,2027-03-28 02:00,5\n", "A,2027-03-28 03:00,6\n");
-    for more in ["", ", skipped_hour = 'filler'"] {
+    for more in ["", ", skipped_hour = 'filler'", ", skipped_hour = 'drop'"] {
         for rows in [[old, new], [new, old]] {
             assert_refused(&table(more), format!("m,ts,kwh\n{}", rows.concat()), "a reading for that by both clocks");
         }
         let two_meters = read(&table(more), format!("m,ts,kwh\n{old}{}", new.replace('A', "B")));
         assert_eq!(two_meters.as_deref(), Ok("A,2027-03-28T00:00:00Z,5\nB,2027-03-28T00:00:00Z,6\n"));
     }
-    let dropped = read(&table(", skipped_hour = 'drop'"), format!("m,ts,kwh\n{old}{new}"));
-    assert_eq!(dropped.as_deref(), Ok("A,2027-03-28T00:00:00Z,5\n"));
 }

@@ -246,6 +246,7 @@ fn a_full_row_of_a_longer_name_begins_no_footer() {
     for name in ["TotalEnergies", "Total Gas", "Total,,1\nTotalEnergies"] {
         assert_refused(table, format!("name,day,kw\n{rows}{name},2027-01-05,500\n"), "begins as the footer does");
     }
+    assert_refused(table, format!("name,day,kw\n{rows}TotalEnergies,2027-01-05,\n"), "begins as the footer does");
     for footer in ["Total,2027-01-05,1", "Total:,2027-01-05,1", "Totals,2027-01-05,1", "Total kWh,,1", "Totalled,by,us"]
     {
         assert_eq!(read(table, format!("name,day,kw\n{rows}{footer}\n")).as_deref(), Ok(rows));

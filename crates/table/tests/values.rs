@@ -345,14 +345,14 @@ fn known_issue_nothing_but_round_german_thousands_between_commas_reads_as_units(
 fn the_label_of_an_interval_is_not_taken_for_an_offset() {
     let file = |gap: &str, times: &[&str]| String::from_iter(times.iter().map(|it| format!("2027-01-05{gap}{it}\n")));
     let (whole, parts) = ("(ts TIMESTAMP)", "(ts TIMESTAMP) WITH (timestamp_columns = ('day', 'time'))");
-    for labels in [&["10:00-10:15"][..], &["9:45-10:00"], &["04:00-05:00"; 2], &["00:00-04:00", "04:00-08:00"]] {
+    for labels in [&["10:00-10:15"][..], &["9:45-10:00", "10:00-10:15"], &["00:00-04:00", "04:00-08:00"]] {
         assert_refused(whole, format!("ts\n{}", file(" ", labels)), "may name an interval");
         assert_refused(parts, format!("day,time\n{}", file(",", labels)), "may name an interval");
     }
     for (gap, times) in [
         ("T", &["04:00-05:00"][..]),
         (" ", &["04:00:00-05:00"]),
-        (" ", &["00:00-05:00"; 2]),
+        (" ", &["04:45-05:00"; 2]),
         (" ", &["04:00-05:00", "04:15-05:00", "04:30-05:00", "04:45-05:00", "05:00-05:00"]),
         (" ", &["04:00-05:00", "04:30-05:00"]),
         (" ", &["10:00-03:30"]),
@@ -369,6 +369,7 @@ fn a_unix_time_that_a_spreadsheet_shortened_is_refused() {
     let lost = "!may have lost its last digits";
     check("TIMESTAMP", "timestamp_format = 'unix_ms'", &[("1.79914E+12", lost), ("1.79914e+12", exact)]);
     check("TIMESTAMP", "timestamp_format = '%s'", &[("1.8E+09", lost), ("1.79914E9", exact)]);
+    check("TIMESTAMP", "timestamp_format = '%s', null = '-999'", &[("1.799140000E+09", exact), ("-9.99E+02", "")]);
 }
 
 #[test]
@@ -383,4 +384,10 @@ fn a_sign_is_no_digit_of_a_group() {
 fn a_number_that_marks_missing_readings_is_no_time_of_day() {
     check("TIME", "time_format = '%H%M', null = ('0', '99:99')", &[("0000", "00:00:00"), ("0", ""), ("99:99", "")]);
     check("TIME", "null = '0:00'", &[("00:00:00", "")]);
+}
+
+/// These are also the bytes of 04:00 in New York.
+#[test]
+fn known_issue_the_one_interval_of_a_file_is_taken_for_an_offset() {
+    assert_eq!(read("(ts TIMESTAMP)", "ts\n2027-01-05 04:00-05:00\n").as_deref(), Ok("2027-01-05T09:00:00Z\n"));
 }

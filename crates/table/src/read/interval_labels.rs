@@ -16,8 +16,6 @@ const HALF_HOUR_OFFSETS: [u32; 4] = [2 * 60 + 30, 3 * 60 + 30, 4 * 60 + 30, 9 * 
 struct Label {
     start: u32,
     end: u32,
-    /// A program that writes the `T` of ISO 8601 is likely to mean its offset too.
-    follows_t: bool,
 }
 
 impl Label {
@@ -28,8 +26,7 @@ impl Label {
             let (hour, minute) = str::from_utf8(clock).ok()?.split_once(':')?;
             Some(u32::from(hour.parse::<u8>().ok()?) * 60 + u32::from(minute.parse::<u8>().ok()?))
         };
-        let follows_t = before[..before.len() - start.len()].ends_with(b"T");
-        Some(Self { start: minutes(start)?, end: minutes(end)?, follows_t })
+        Some(Self { start: minutes(start)?, end: minutes(end)? })
     }
 
     fn length(&self) -> u32 {
@@ -45,10 +42,8 @@ pub fn check(cells: Cells<'_>) -> Result<(), BadCell> {
     let filled = cells.iter().map(content).enumerate().filter(|(_, cell)| cell.iter().any(u8::is_ascii_digit));
     let labels = filled.map_while(|(row, cell)| Some((row, cell, Label::of(cell)?))).collect_vec();
     let all = || labels.iter().map(|(.., label)| label);
-    let is_slot = |it: &Label| !it.follows_t && [5, 10, 15, 30, 60].contains(&it.length());
     // Under one offset, other times would give other lengths.
-    let are_labels =
-        all().map(Label::length).all_equal() && (all().all(is_slot) || !all().map(|it| it.start).all_equal());
+    let are_labels = all().map(Label::length).all_equal() && !all().map(|it| it.start).all_equal();
     match labels.iter().find(|(.., label)| are_labels || !label.could_be_offset()) {
         Some(&(row, cell, _)) => Err(BadCell { row, problem: format!("{} {PROBLEM}", excerpt(cell)) }),
         None => Ok(()),

@@ -235,15 +235,14 @@ impl LocalTimes {
         let may_be_filler = self.skipped_hour.is_some();
         let Some(ends) = self.spring_ends.as_mut().filter(|_| is_reading || may_be_filler) else { return Ok(false) };
         let is_filler = ends.is_filler(key, stamp).ok_or_else(too_many)?;
-        match stamp {
-            _ if !is_reading || !ends.has_two_readings(key) => Ok(is_filler),
-            Stamp::NewClock(_) if self.skipped_hour == Some(SkippedHour::Drop) => Ok(true),
-            _ => Err(format!(
+        if is_reading && ends.has_two_readings(key) {
+            return Err(format!(
                 "ends the interval in which the clocks of {} went forward, and its series has a reading for that by \
                  both clocks; check time_zone, or {OFFSETS_OR_SERIES}",
                 self.zone
-            )),
+            ));
         }
+        Ok(is_filler)
     }
 
     fn readings(&self, cell: &Cell) -> Readings {

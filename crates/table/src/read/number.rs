@@ -22,6 +22,7 @@ const POWERS_OF_TEN: [i64; 19] = {
 const NOISE_EPSILONS: f64 = 4.0;
 /// A double has no digits to spare beyond this many units.
 const NOISY_UNITS_MAX: u128 = 10u128.pow(15);
+const SHORT_FORM_DIGITS: usize = 6;
 
 #[derive(Clone, Copy)]
 pub struct Numbers {
@@ -114,7 +115,7 @@ impl Numbers {
             Err(_) if shift > 0 => return Err(Misfit::OutOfRange),
             Err(_) => self.without_noise(significant, shift.unsigned_abs()).ok_or(Misfit::TooPrecise)?,
         };
-        if scale == 0 && may_have_lost_digits(&text, units) {
+        if scale == 0 && may_have_lost_digits(&text, significant, units) {
             return Err(Misfit::LostDigits);
         }
         Ok(if mantissa.starts_with('-') { -units } else { units })
@@ -229,14 +230,16 @@ pub fn is_within_noise(written: f64, meant: f64, epsilon: f64) -> bool {
 
 /// A data frame writes a long ID that it holds as a double with an exponent. So does a spreadsheet from 12 digits on, and
 /// it keeps only six, as in `1.90001E+12`.
-fn may_have_lost_digits(text: &str, whole: i128) -> bool {
-    (is_shortened(text) && whole >= 10i128.pow(11)) || (text.contains(['e', 'E']) && whole >= 1 << f64::MANTISSA_DIGITS)
+fn may_have_lost_digits(text: &str, significant: &str, whole: i128) -> bool {
+    let is_shortened = text.contains("E+") && significant.len() <= SHORT_FORM_DIGITS && whole >= 10i128.pow(11);
+    is_shortened || (text.contains(['e', 'E']) && whole >= 1 << f64::MANTISSA_DIGITS)
 }
 
-/// Whether it is in a spreadsheet's short form.
-pub fn is_shortened(text: &str) -> bool {
-    let significant = |mantissa: &str| mantissa.trim_end_matches('0').bytes().filter(u8::is_ascii_digit).count();
-    text.split_once("E+").is_some_and(|(mantissa, _)| significant(mantissa) <= 6)
+/// Whether a Unix time is in that short form. One with all its digits may end in zeros, and a small one is a marker.
+pub fn is_shortened_time(text: &str) -> bool {
+    let Some((mantissa, exponent)) = text.split_once("E+") else { return false };
+    mantissa.bytes().filter(u8::is_ascii_digit).count() <= SHORT_FORM_DIGITS
+        && exponent.parse().is_ok_and(|it: u32| it >= 9)
 }
 
 fn is_digits(text: &str) -> bool {

@@ -232,7 +232,7 @@ fn with_leading_zeros<'a>(cell: &'a str, items: &[Item]) -> Option<Cow<'a, str>>
 /// A count since 1970, whose fraction has `places_us` places down to the microsecond.
 fn unix_time(cell: &str, places_us: usize, finer: Option<SubMicrosecond>) -> Result<DayAndTime, Misfit> {
     const FURTHER_PLACES: u32 = 18;
-    if number::is_shortened(cell) {
+    if number::is_shortened_time(cell) {
         return Err(Misfit::LostDigits);
     }
     let count = |places| Numbers::PLAIN.decimal(cell.as_bytes(), places, u128::MAX);

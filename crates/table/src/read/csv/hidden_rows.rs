@@ -117,7 +117,7 @@ impl CsvFile {
         Ok(())
     }
 
-    /// Whether it is a full row of a longer name, as `TotalEnergies` is beside `Total`.
+    /// Whether it is a row of a longer name, as `TotalEnergies` is beside `Total`, and is full or has a time.
     fn only_begins_like_footer(&self, row: &[Span]) -> bool {
         let cells = row[..self.named_width()].iter().map(|cell| rows::content(cell.of(&self.text.bytes))).collect_vec();
         let is_longer_name = |footer: &String| match ending::label(cells[0]).strip_prefix(footer.as_bytes()) {
@@ -129,7 +129,7 @@ impl CsvFile {
         let mut footers = self.options.footers.iter().filter(|it| cells[0].starts_with(it.as_bytes())).peekable();
         footers.peek().is_some()
             && footers.all(is_longer_name)
-            && !cells.contains(&&[][..])
+            && (self.has_time(row) || !cells.contains(&&[][..]))
             && self.fit(row) == Fit::Typed
     }
 
