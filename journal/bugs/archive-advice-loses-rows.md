@@ -14,4 +14,5 @@ advice was tried first, and left the loss to whoever overlooked it.
 **Test.** `crates/catalog/tests/state/archives.rs`: `the_original_counts_and_its_archived_copy_does_not_in_any_order`, and the two after it.
 `an_original_takes_the_place_of_its_compressed_copy_that_came_first` in `crates/xorcast/tests/processes/spool/duplicates.rs`.
 
-**Cost.** Before the first receipt of a collector in a subfolder that nobody has announced, a provisional result may have both twins.
+**Cost.** Before the first receipt of a collector in a subfolder that nobody has announced, a provisional result may have both twins:
+`known_issue_a_compressed_copy_counts_in_provisional_results_until_its_collectors_folder_is_known`. Refusing the second there would bring the loss back.

@@ -9,7 +9,8 @@ feeds. `dismiss` keeps the rows, and the final result has them twice.
 
 **Fix.** **In part.** `dismiss` also reads the window's 16 newest files of other boxes that are large enough. If one has all the listed rows, it is refused
 and names both. It withdraws nothing, since two boxes that feed side by side may have the same rows. **Open:** a copy that comes through another box
-after `dismiss`, or with other values, or before 16 further files.
+after `dismiss`, or with other values, or before 16 further files, or past its limits on reading. `declare-lost` does not look at all
+(`known_issue_a_mended_copy_through_another_box_counts_twice_after_declare_lost`). That was found too late to be tried.
 
 **Test.** `dismiss_asks_about_a_mended_copy_that_came_through_another_box` in `crates/xorcast/tests/processes/spool/refusals.rs`. What is left is
 `known_issue_a_mended_copy_through_another_box_counts_twice_if_it_comes_after_the_rows_were_kept` in `crates/catalog/tests/state/mending.rs`.

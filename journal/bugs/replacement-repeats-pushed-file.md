@@ -6,8 +6,9 @@
 
 **Cause.** The first box's record had no listing left, so the file was listed anew beside the heir's.
 
-**Fix.** A box that lists a file which had passed to an heir takes it back. If a third box has had those bytes too, an operator decides.
+**Fix.** The window [waits for an operator](../equal-files.md). Taking the file back from the heir was tried first, and undone: it also dropped a neighbour's equal
+push in a window that the old file had never been in.
 
-**Test.** `crates/catalog/tests/state/departed.rs`: `a_box_that_returns_takes_its_pushed_file_back_from_the_heir`.
+**Test.** `crates/catalog/tests/state/departed.rs`: `a_pushed_file_that_comes_again_to_its_returned_box_waits_beside_the_heirs`.
 
-**Cost.** None.
+**Cost.** One command by the operator.

@@ -11,6 +11,9 @@ use xorcast_model::Window;
 use crate::folder::Entry;
 use crate::take_receipt::{is_receipt, window_in};
 
+/// With a longer one, a box does not know when a new file came.
+const SCAN_GAP_MS_MAX: i64 = 2_000;
+
 /// One file of a scan.
 pub(crate) struct Dated<'a> {
     source: &'a str,
@@ -38,6 +41,7 @@ pub(crate) struct FastClocks {
     receipts: BTreeMap<(String, Window, i64), Sighting>,
     /// By source and window, the last receipt that may release a held one, even if it has been taken.
     later: BTreeMap<(String, Window), ReceiptDate>,
+    last_scan_unix_ms: Option<i64>,
 }
 
 impl FastClocks {
@@ -45,8 +49,10 @@ impl FastClocks {
     /// were written while it was not looking.
     pub fn observe(&mut self, files: &[Dated], now_unix_ms: i64, lead_ms: i64, window_s: u32) {
         let before = std::mem::take(&mut self.receipts);
-        // A wild clock may not be the one that dated these files, and must not hold them for long.
-        let lead_ms = lead_ms.min(i64::from(window_s) * 1000);
+        // Its clock may not be the one that dated these files, and must not hold them for long.
+        let was_looking =
+            self.last_scan_unix_ms.replace(now_unix_ms).is_some_and(|it| now_unix_ms - it <= SCAN_GAP_MS_MAX);
+        let lead_ms = if was_looking { 0 } else { lead_ms.min(i64::from(window_s) * 1000) };
         let (mut oldest_files, plausible) = (BTreeMap::new(), plausible_windows(now_unix_ms / 1000, window_s));
         for &Dated { source, window, written_unix_ms } in files {
             let Some(window) = window else {
@@ -139,6 +145,14 @@ mod tests {
             clocks.observe(&[dated(Some(0), written_unix_s)], 1_000_000, lead_s * 1000, 900);
             assert_eq!(clocks.holds_back(dated(Some(0), written_unix_s)), is_held);
         }
+    }
+
+    #[test]
+    fn a_box_that_sees_a_receipt_come_needs_no_clock_of_its_own() {
+        let mut clocks = FastClocks::default();
+        clocks.observe(&[], 905_000, 60_000, 900);
+        clocks.observe(&[dated(Some(0), 905)], 905_250, 60_000, 900);
+        assert!(!clocks.holds_back(dated(Some(0), 905)));
     }
 
     #[test]

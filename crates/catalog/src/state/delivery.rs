@@ -155,9 +155,6 @@ impl State {
             }
         }
         if let Some(&window) = changed_windows.last().filter(|_| delivered.is_new || before.windows.is_empty()) {
-            if before.has_passed_to_heir() && delivered.is_new {
-                self.take_from_heir(table, (node, sha256), window);
-            }
             self.look_for_equal_files(table, (node, sha256), window, before.has_passed_to_heir());
         }
         let data = self.windowed_mut(table)?;

@@ -81,6 +81,10 @@ impl EqualFiles {
         *self == Self::default()
     }
 
+    pub(super) fn is_in_doubt(&self, key: FileKey) -> bool {
+        self.doubts.contains_key(&key)
+    }
+
     pub(super) fn is_unowed_copy(&self, copy: FileKey, first: FileKey) -> bool {
         self.doubts.get(&copy).is_some_and(|it| (it.other, it.cause) == (first, Cause::Unowed))
     }
@@ -115,13 +119,6 @@ impl Ledger {
     fn besides(&self, node: NodeId, sha256: Digest) -> Vec<(NodeId, Content)> {
         let others = self.boxes().filter(|&(other, _)| other != node);
         others.filter_map(|(other, ledger)| Some((other, ledger.content(sha256)?))).collect()
-    }
-
-    /// The other box that lists a file, if no third one has had it.
-    pub(super) fn only_other_holder(&self, key @ (node, sha256): FileKey, window: Window) -> Option<(NodeId, Content)> {
-        let own = self.content(key)?;
-        let holders = self.besides(node, sha256).into_iter().filter(|(_, it)| may_repeat(&own, it, window));
-        holders.exactly_one().ok().filter(|&(other, _)| !self.equal_files.undecided.contains(&(other, sha256)))
     }
 
     /// Whether its source no longer speaks for a file in one of these windows.
@@ -207,11 +204,16 @@ impl State {
     ) {
         let ledger = &self.tables[table].ledger;
         let Some(own) = ledger.content(key).filter(|_| self.follows(Rules::Fourth)) else { return };
-        let mut others = ledger.besides(node, sha256);
-        others.retain(|(other, _)| !self.additions.departed.contains(other));
+        let (departed, others): (Vec<_>, Vec<_>) =
+            ledger.besides(node, sha256).into_iter().partition(|(other, _)| self.additions.departed.contains(other));
+        let is_doubted =
+            |(key, it): (&FileKey, &Doubt)| key.1 == sha256 && (own.is_split || it.windows.contains(&window));
+        let was_in_doubt = ledger.equal_files.doubts.iter().any(is_doubted);
+        // A push is how an operator undoes a withdrawal. A file that takes the place of one that counted brings nothing back.
+        let has_counted = !was_in_doubt && departed.iter().any(|(_, it)| it.progress == Progress::Acknowledged);
+        let may_revive = own.is_split && !has_counted;
         let (listed, unlisted): (Vec<_>, Vec<_>) = others.into_iter().partition(|(_, it)| may_repeat(&own, it, window));
-        // A push is how an operator undoes a withdrawal.
-        let withdrawn = unlisted.iter().find(|(_, it)| own.is_split && it.progress == Progress::Withdrawn);
+        let withdrawn = unlisted.iter().find(|(_, it)| may_revive && it.progress == Progress::Withdrawn);
         // Between two pushers, each window has a pair of its own.
         let concerned = |it: &Content| if own.is_split || it.is_split { it.windows.clone() } else { vec![window] };
         let unowed = || {
@@ -219,13 +221,12 @@ impl State {
                 ledger.expects_receipts() && self.was_final_with(table, *other, it, &concerned(it))
             })
         };
-        let was_in_doubt = ledger.equal_files.doubts.keys().any(|it| it.1 == sha256);
         let has_ended = had_left || was_in_doubt || ledger.has_ended(node, &own, &concerned(&own));
         let ended = || listed.iter().find(|(other, it)| has_ended || ledger.has_ended(*other, it, &concerned(it)));
         let doubt = (unowed().map(|it| (it.0, Cause::Unowed)))
             .or_else(|| ended().map(|it| (it.0, Cause::SourceEnded)))
             .or(withdrawn.map(|it| (it.0, Cause::Withdrawn)))
-            .or((own.is_split && ledger.equal_files.withdrawn_before.contains(&sha256))
+            .or((may_revive && ledger.equal_files.withdrawn_before.contains(&sha256))
                 .then_some((node, Cause::WithdrawnBefore)));
         let data = self.tables.get_mut(table).expect("it has the file");
         if !listed.is_empty() {

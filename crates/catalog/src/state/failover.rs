@@ -2,7 +2,7 @@
 //!
 //! Its departure takes a file for a copy only if a result was final before that came, the first box has delivered nothing
 //! since, and the two had no equal files before. A push never gives way to a file that was listed in part. Any other pair is
-//! left to an operator: see `equal_files`.
+//! left to an operator: see `equal_files`. If only the first of those three is not so, the results that have both are withheld.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +10,6 @@ use xorcast_model::{NodeId, Window};
 
 use super::content::{Content, Progress, start_of};
 use super::departed::DepartedCopy;
-use super::refused_rows::FileKey;
 use super::tables::TableData;
 use super::withdrawn_input::{Holding, Holdings};
 use super::{File, Position, Rules, Source, State, Verdict, changed};
@@ -28,43 +27,27 @@ impl State {
         let before = std::mem::replace(&mut self.additions.departed, nodes.clone());
         let tables = Vec::from_iter(self.tables.keys().filter(|_| self.follows(Rules::Third)).cloned());
         for (table, &node) in itertools::iproduct!(&tables, nodes.difference(&before)) {
+            self.doubt_files_of_ended_sources(table, node);
             for copy in self.tables[table].later_copies(node, &nodes, self.rules()) {
                 let (equal_files, key) = (&self.tables[table].ledger.equal_files, copy.first.key);
                 if !self.follows(Rules::Fourth) || equal_files.is_unowed_copy((copy.heir, key), (node, key)) {
                     self.count_once(table, copy);
+                } else if equal_files.is_in_doubt((node, key)) {
+                    self.mark_holders(table, &self.tables[table].doubled_by(&copy, self.position));
                 }
             }
             self.tables.get_mut(table).expect("it was just named").ledger.review_equal_files(|_| true);
             self.review_after_move(table, node);
-            self.doubt_files_of_ended_sources(table, node);
         }
         self.pack_idle_windows();
         changed(before != nodes)
     }
 
-    /// A box that has returned has just listed a file that had passed to another.
-    pub(super) fn take_from_heir(&mut self, table: &str, (heir, key): FileKey, window: Window) {
-        let ledger = &self.tables[table].ledger;
-        let holder = ledger.only_other_holder((heir, key), window).filter(|it| it.1.progress == Progress::Acknowledged);
-        if let Some(((node, old), content)) =
-            holder.zip(ledger.content((heir, key))).filter(|_| self.follows(Rules::Fourth))
-        {
-            let first = DepartedCopy { node, key, content: old };
-            self.count_once(table, LaterCopy { heir, content, added_at: self.position, first });
-        }
-    }
-
     /// As if the copy had come after the departure. The jobs in between have its rows twice.
-    fn count_once(&mut self, table: &str, LaterCopy { heir, content, added_at, first }: LaterCopy) {
-        let (data, now, key) = (self.tables.get_mut(table).expect("it has the copy"), self.position, first.key);
-        let listings = |node, it: &Content| {
-            data.of_box_in(&it.windows.iter().copied().collect(), node, |file| it.is_listed_as(file))
-        };
-        let (own, old) = (listings(heir, &content), listings(first.node, &first.content));
-        let is_twin = !content.is_split && !first.content.is_split;
-        let doubled = if is_twin { matching(&old, &own) } else { [&own[..], &old].concat() };
-        let holding = |&(window, _): &(Window, File)| (window, vec![Holding { pins: added_at..now, segment: None }]);
-        let holdings = Holdings::from_iter(doubled.iter().map(holding));
+    fn count_once(&mut self, table: &str, copy: LaterCopy) {
+        let (data, now) = (self.tables.get_mut(table).expect("it has the copy"), self.position);
+        let (holdings, [own, old]) = (data.doubled_by(&copy, now), data.listings_of_both(&copy));
+        let LaterCopy { heir, content, first: first @ DepartedCopy { key, .. }, .. } = copy;
         // A spool's copy has the rows in their own windows.
         let (node, source, gone) = match (content.is_split, first.content.is_split) {
             (false, true) => (heir, content.source, own),
@@ -83,6 +66,20 @@ impl State {
 }
 
 impl TableData {
+    /// The copy's, and the first file's.
+    fn listings_of_both(&self, LaterCopy { heir, content, first, .. }: &LaterCopy) -> [Vec<(Window, File)>; 2] {
+        [(*heir, content), (first.node, &first.content)]
+            .map(|(node, it)| self.of_box_in(&it.windows.iter().copied().collect(), node, |file| it.is_listed_as(file)))
+    }
+
+    /// Where jobs have both files.
+    fn doubled_by(&self, copy: &LaterCopy, now: Position) -> Holdings {
+        let [own, old] = self.listings_of_both(copy);
+        let is_twin = !copy.content.is_split && !copy.first.content.is_split;
+        let doubled = if is_twin { matching(&old, &own) } else { [own, old].concat() };
+        doubled.iter().map(|&(window, _)| (window, vec![Holding { pins: copy.added_at..now, segment: None }])).collect()
+    }
+
     fn later_copies(&self, node: NodeId, departed: &BTreeSet<NodeId>, rules: Rules) -> Vec<LaterCopy> {
         let listed = self.ledger.of(node).into_iter().flat_map(|it| it.contents());
         let mut firsts = BTreeMap::from_iter(listed.filter(|(_, it)| !it.windows.is_empty()));

@@ -63,3 +63,8 @@ fn an_archived_file_with_further_rows_does_not_give_way() {
     let state = after([compressed("sent"), part, receipt(WINDOW, &[1])]);
     assert!(lacks(&state).contains("may be a copy") && rows(&state) == [10, 5], "{}", lacks(&state));
 }
+
+#[test]
+fn known_issue_a_compressed_copy_counts_in_provisional_results_until_its_collectors_folder_is_known() {
+    assert_eq!(rows(&after([original("north"), compressed("sent")])), [10, 10]);
+}

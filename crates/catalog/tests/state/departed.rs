@@ -168,15 +168,14 @@ fn a_departure_under_the_third_rules_took_any_last_equal_file_for_a_copy() {
 }
 
 #[test]
-fn a_box_that_returns_takes_its_pushed_file_back_from_the_heir() {
+fn a_pushed_file_that_comes_again_to_its_returned_box_waits_beside_the_heirs() {
     let (split, pushed) = (spooled(Source::SPOOL, 1, &[WINDOW, NEXT]), pushed_whole(1));
     for (between, last) in itertools::iproduct!([&split, &pushed], [&split, &pushed]) {
         let mut again = last.clone();
         again.parts.iter_mut().for_each(|(_, file)| file.objects = vec![object(file.objects[0].id.0 + 2_000)]);
         let mut state = after([intake(Intake::Deliver(pushed.clone())), departure(), resent(between.clone())]);
         apply(&mut state, [Command::Departed([].into()), intake(Intake::Deliver(again))]);
-        assert_eq!(rows(&state), if [between, last] == [&pushed; 2] { &[10][..] } else { &[5, 5] });
-        assert!(!lacks(&state).contains("copy"), "{}", lacks(&state));
+        assert!(lacks(&state).contains("may be a copy") && rows(&state).iter().sum::<u64>() == 20, "{}", lacks(&state));
     }
 }
 

@@ -203,6 +203,34 @@ fn a_pair_that_earlier_rules_left_is_put_to_an_operator() {
 }
 
 #[test]
+fn a_result_with_the_last_file_of_a_box_that_leaves_and_its_equal_is_withheld() {
+    let mut state = side_by_side();
+    apply(&mut state, [Command::Submit(submission("j")), departure()]);
+    assert!(state.job("j").unwrap().since_pin.has_withdrawn_input);
+    assert_waits_with_both(&state);
+}
+
+#[test]
+fn a_file_that_takes_the_place_of_the_only_one_is_no_copy_of_one_that_was_withdrawn() {
+    let mut third = Delivery { source: Source::new(NodeId(2), Source::SPOOL), ..spooled("", 1, &[WINDOW]) };
+    (third.parts[0].1.node, third.parts[0].1.objects) = (NodeId(2), vec![object(7)]);
+    let (mut state, named) = (side_by_side(), receipt_of(third.source.clone(), WINDOW, &[1]));
+    apply(&mut state, [withdraw_from(HEIR), departure(), intake(Intake::Deliver(third)), named]);
+    assert_eq!((lacks(&state), rows(&state)), (String::new(), vec![5]));
+}
+
+#[test]
+fn a_doubt_about_one_window_holds_no_later_push_of_other_boxes() {
+    let mut state = after((0..3).map(|node| add(File { objects: vec![object(node.into())], ..file(node, 1) })));
+    state.apply(stop()).unwrap();
+    for node in [1, 2] {
+        let named = receipt_of(Source::new(NodeId(node), Source::INGEST), NEXT, &[1]);
+        apply(&mut state, [push(NEXT, File { objects: vec![object(10 + u64::from(node))], ..file(node, 1) }), named]);
+    }
+    assert_eq!(state.gaps(&[TABLE.into()].into(), &[NEXT].into()).to_string(), "");
+}
+
+#[test]
 fn a_doubt_goes_with_its_window() {
     let mut state = side_by_side();
     apply(&mut state, [stop(), expire(1 << 40), expire(1 << 41)].into_iter().chain(second()));

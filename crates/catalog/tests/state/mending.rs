@@ -287,3 +287,9 @@ fn a_file_that_no_receipt_names_stands_in_for_no_refused_one() {
     state.apply(receipt(WINDOW, &[2])).unwrap();
     assert_eq!(state.possible_copies(TABLE, WINDOW).len(), 1);
 }
+
+#[test]
+fn known_issue_a_mended_copy_through_another_box_counts_twice_after_declare_lost() {
+    let mut state = after(ten_rows_refused().into_iter().chain(vouched_by(OTHER_BOX, Source::SPOOL, 2, 12)));
+    assert_eq!((lacks_after(&mut state, declare_lost()), rows(&state)), (String::new(), vec![22]));
+}
