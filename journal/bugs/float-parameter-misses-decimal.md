@@ -11,3 +11,6 @@
 **Test.** `Asyncpg` in `tests/postgres/clients_check.py`. Without the fix it counted 0 rows.
 
 **Cost.** A `Decimal` of over 17 digits and nine places that is exactly a binary fraction is shortened too.
+
+**Tried.** The first fix compared the value with the float *rounded* to as many places. An independent tester (a model) showed that it changed one in 20 exact
+decimals of 17 digits. It now compares with the float's whole expansion, and `Asyncpg` has such a decimal.

@@ -6,7 +6,7 @@
 
 **Cause.** The driver adds its offset to both, and counts on PostgreSQL to pass over it. Our cast converts to UTC.
 
-**Fix.** The offset is dropped from a parameter that is typed `timestamp` or `date`, and from a date that has no type.
+**Fix.** The offset is dropped from a parameter that is typed `timestamp` or `date`.
 
 **Test.** `test_the_offset_that_jdbc_adds_to_a_date_or_a_local_time_is_passed_over` in `tests/postgres/clients_check.py`. Without the fix the first
 case was false.
@@ -15,3 +15,6 @@ case was false.
 
 **Tried.** A time with an offset and no type stays an instant, as a literal is. node-postgres sends its instants so, and JDBC's `setTimestamp` has the
 same bytes.
+
+It was also dropped from a date that has no type, as `setDate` sends it. An independent tester (a model) showed that this cut a text such as `2027-01-05 -01`,
+and moved midnight beside an instant. That part was undone, so `setDate` is still refused: `test_known_issue_a_date_from_jdbc_without_a_type_is_refused`.

@@ -582,13 +582,23 @@ class Parameters(unittest.TestCase):
                 ),
                 ("2027-01-05 10:00:00+01", with_zone, "TIMESTAMP '2027-01-05 09:00'"),
                 ("2027-01-05 10:00:00+01", unknown, "TIMESTAMP '2027-01-05 09:00'"),
-                ("2027-01-05 +01", unknown, "DATE '2027-01-05'"),
                 ("2027-01-05 -05", date, "TIMESTAMP '2027-01-05'"),
             ]:
                 answer = connection.pgconn.exec_params(
                     f"SELECT {wanted} = $1".encode(), [text.encode()], [kind]
                 )
                 self.assertEqual(answer.get_value(0, 0), b"t", (text, kind))
+
+    def test_text_that_looks_like_a_date_with_an_offset_stays_whole(self) -> None:
+        with connect() as connection:
+            sql = "SELECT '2027-01-05 -01' = %s"
+            self.assertEqual(
+                connection.execute(sql, ["2027-01-05 -01"]).fetchall(), [(True,)]
+            )
+
+    def test_known_issue_a_date_from_jdbc_without_a_type_is_refused(self) -> None:
+        with connect() as connection, self.assertRaises(psycopg.DatabaseError):
+            connection.execute("SELECT DATE '2027-01-05' = %s", ["2027-01-05 +01"])
 
     def test_a_parameter_stays_a_value_in_a_query_of_the_catalog(self) -> None:
         with connect() as connection:
@@ -637,6 +647,11 @@ class Asyncpg(unittest.IsolatedAsyncioTestCase):
                 "SELECT count(*) FROM t WHERE kwh >= $1",
                 [Decimal("0.13" + "0" * 20 + "1")],
                 0,
+            ),
+            (
+                "SELECT 1234567.0123456791::DECIMAL(20, 10) = $1",
+                [Decimal("1234567.0123456791")],
+                True,
             ),
             ("SELECT to_timestamp($1)", [TEN.timestamp()], TEN),
             ("SELECT count(*) FROM t WHERE f = $1 AND g = $2", [0.1, 0.1], 1),
@@ -749,6 +764,8 @@ class Pg8000(unittest.TestCase):
             ("(:p - max(ts))::text", ten, "-00:06:00"),
             ("max(ts) - :p", minute, ten + 5 * minute),
             ("max(ts) - :p", "60", ten + 5 * minute),
+            ("max(time_bucket(:p, ts))", 300, ten + 5 * minute),
+            ("max(TIME '10:00' + :p)", 300, dt.time(10, 5)),
             (f"count(*) FILTER (WHERE ts < {day} + :p)", 7, 3),
             (f"count(*) FILTER (WHERE ts < {day} + :p)", minute, 0),
             (f"count(*) FILTER (WHERE ts >= {day} + 7 - :p)", 7, 3),

@@ -63,11 +63,11 @@ impl Types<'_> {
     }
 
     /// A time that came as text is read like a literal, in the zone of what it meets. So is what only may be an interval:
-    /// a time can be taken from a time too, and a number added to a date.
+    /// a time can be taken from a time too.
     fn of_value(&self, index: usize, as_text: Option<&str>) -> Type {
         match (self.in_sql(index), as_text.filter(|_| self.given(index).is_none())) {
             (Type::TIMESTAMPTZ, Some(_)) => Type::UNKNOWN,
-            (Type::INTERVAL, Some(text)) if is_number_or_time(text.trim()) => Type::UNKNOWN,
+            (Type::INTERVAL, Some(text)) if after_day(text.trim()).is_some() => Type::UNKNOWN,
             (kind, _) => kind,
         }
     }
@@ -76,10 +76,9 @@ impl Types<'_> {
     fn without_float_noise(&self, index: usize, text: String) -> String {
         let places = text.split_once('.').map_or(0, |(_, fraction)| fraction.len());
         let was_told = self.given(index).is_none() && self.on_wire(index) == Type::NUMERIC;
+        let is_all_of = |float: f64| format!("{float:.NUMERIC_DIGITS_MAX$}").trim_end_matches('0') == text;
         match text.parse::<f64>() {
-            Ok(float) if was_told && places > EXACT_PLACES_MAX && format!("{float:.places$}") == text => {
-                float.to_string()
-            }
+            Ok(float) if was_told && places > EXACT_PLACES_MAX && is_all_of(float) => float.to_string(),
             _ => text,
         }
     }
@@ -99,19 +98,15 @@ impl Types<'_> {
 
 /// JDBC adds its machine's offset to a date and to a time that has no zone, and counts on PostgreSQL to pass over it.
 fn without_idle_offset<'a>(given: Option<&Type>, text: &'a str) -> &'a str {
-    let Ok((_, after_day)) = NaiveDate::parse_and_remainder(text, "%Y-%m-%d") else { return text };
-    let Some((clock, offset)) = after_day.split_once(['+', '-']) else { return text };
-    let is_idle = match given {
-        Some(&Type::TIMESTAMP | &Type::DATE) => true,
-        Some(_) => false,
-        None => clock == " ",
-    };
+    let Some((_, offset)) = after_day(text).and_then(|rest| rest.split_once(['+', '-'])) else { return text };
+    let is_idle = matches!(given, Some(&Type::TIMESTAMP | &Type::DATE));
     let is_offset = !offset.is_empty() && offset.bytes().all(|byte| byte.is_ascii_digit() || byte == b':');
     if is_idle && is_offset { text[..text.len() - offset.len() - 1].trim_end() } else { text }
 }
 
-fn is_number_or_time(text: &str) -> bool {
-    text.parse::<f64>().is_ok() || NaiveDate::parse_and_remainder(text, "%Y-%m-%d").is_ok()
+/// What follows the date with which a text starts.
+fn after_day(text: &str) -> Option<&str> {
+    NaiveDate::parse_and_remainder(text, "%Y-%m-%d").ok().map(|(_, rest)| rest)
 }
 
 /// Whether some value is in binary, and its type was not given.
@@ -140,7 +135,9 @@ pub fn values<S>(portal: &Portal<S>, inferred: &Inferred) -> PgWireResult<Vec<Va
         let value = text.transpose().and_then(|text| {
             let kind = types.of_value(index, (!is_binary).then(|| text.as_deref().unwrap_or_default()));
             let text = text.map(|text| without_idle_offset(types.given(index), &text).to_owned());
-            let untyped = text.as_deref().filter(|_| kind == Type::UNKNOWN);
+            // What was taken for an interval may be a number of days beside a date.
+            let may_be_number = kind == Type::UNKNOWN || (kind == Type::INTERVAL && types.given(index).is_none());
+            let untyped = text.as_deref().filter(|_| may_be_number);
             let as_number = untyped.and_then(|text| literal(&Type::NUMERIC, Some(text)).ok());
             Ok(Value { literal: literal(&kind, text.as_deref())?, as_number })
         });
