@@ -4,11 +4,13 @@
 
 **How it showed.** A `NATURAL JOIN` gained a column, and an empty final result took the place of a good one.
 
-**Cause.** `alter` checks only the SQL of schedules that are set, and nothing checks a table that is made again.
+**Cause.** `alter` checked only the SQL of schedules that are set.
 
-**Fix.** SQL other than the schedule's present one does not run again on such a table. The window waits for a backfill, and [`doctor` says
-so](remade-lookup-strands-unseen.md).
+**Fix.** It checks what the windows of removed schedules keep too. The first try let such windows wait for a backfill. A tester showed that this
+stranded windows after harmless changes, and it was undone. So a table that is dropped and made again with other columns is still not checked: that is
+open.
 
-**Test.** `sql_that_no_one_has_checked_against_its_altered_table_waits_for_a_backfill_and_is_named` in `crates/schedule/src/history/tests.rs`.
+**Test.** `the_sql_of_a_removed_schedule_is_checked_by_an_alter_and_runs_again_once_it_is_set` and
+`known_issue_earlier_sql_runs_unchecked_on_a_table_that_is_made_again_with_other_columns` in `crates/schedule/src/history/tests.rs`.
 
-**Cost.** That holds even if the change was harmless.
+**Cost.** Removing a schedule no longer lets such an `alter` through while its windows have readings.

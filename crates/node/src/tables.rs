@@ -72,7 +72,7 @@ impl Node {
                 None => format!("schedule {name:?} {problem}"),
                 Some(window) => format!(
                     "window {window} keeps earlier SQL of schedule {name:?} for its late rows, which {problem}. \
-                     Run `schedule backfill` from that window on, or wait until those windows have expired"
+                     Set the schedule with other SQL and run `schedule backfill` from that window on, or wait until those windows have expired"
                 ),
             };
             return Err(Error::new(ErrorKind::NotNow, reason));

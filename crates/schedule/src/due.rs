@@ -282,7 +282,7 @@ impl Outlook<'_> {
             return Some(Reason::Owed);
         }
         let pinned = &last.pin.gaps;
-        let still_out = pinned.left_out.iter().filter(|&&it| self.may_be_unreadable(it, cut_off)).count();
+        let still_out = pinned.left_out.iter().filter(|&&it| self.is_still_out(it, last, cut_off)).count();
         let (is_back, is_final_now) = (still_out < pinned.left_out.len(), gaps.is_empty() && still_out == 0);
         if is_final_now && last.is_provisional() {
             return Some(Reason::BecameFinal);
@@ -418,6 +418,18 @@ impl Outlook<'_> {
     /// A segment with too few boxes, as one that has been drained, has its files kept by others.
     fn may_be_unreadable(&self, segment: SegmentId, cut_off: &BTreeSet<SegmentId>) -> bool {
         cut_off.contains(&segment) || (!cut_off.is_empty() && self.grid.nodes_on(segment).count() <= self.faults_max)
+    }
+
+    /// Only a small segment that is in the grid can come back while others stay away.
+    fn is_still_out(&self, segment: SegmentId, job: &Job, cut_off: &BTreeSet<SegmentId>) -> bool {
+        let has_unreadable_file = |table: &String| {
+            let mut windows = self.state.windows_read(table, &job.windows, job.pin.range.as_ref()).into_iter();
+            windows.any(|window| self.unreadable(self.files(table, window), cut_off).contains(&segment))
+        };
+        self.may_be_unreadable(segment, cut_off)
+            && (cut_off.contains(&segment)
+                || self.grid.nodes_on(segment).next().is_none()
+                || job.pin.tables.keys().any(has_unreadable_file))
     }
 
     /// The segments that took in a file of which too few keepers are up.

@@ -100,7 +100,7 @@ impl<'a> History<'a> {
 
     /// That of the last job that committed, which only a backfill changes. Until then, the schedule's own.
     ///
-    /// If it cannot keep that job's query, it takes a backfill to run.
+    /// If that job's tables or lookup versions are gone, it takes a backfill to run.
     pub fn query(&self) -> Option<Query<'_>> {
         let schedule = &self.of.schedule;
         if self.last_committed().is_none() || self.is_backfilling() {
@@ -108,7 +108,7 @@ impl<'a> History<'a> {
             let (range, results) = (self.of.range(self.window), self.of.reach.results.clone());
             return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups, range, results });
         }
-        let job = self.last_committed().filter(|job| self.state.can_keep_query(self.of, job))?;
+        let job = self.last_committed().filter(|job| self.state.can_run_again(job))?;
         let (tables, lookups) = (job.pin.tables.keys().cloned().collect(), job.pin.versions.clone());
         let results = job.pin.results.iter().map(|(table, it)| (table.clone(), it.columns.clone())).collect();
         Some(Query {

@@ -10,7 +10,6 @@ use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
 
 use super::results::LATEST;
-use super::tables::TableData;
 use super::{Job, Position, RankedSchedule, Refusal, Rules, State, schedule_behind, window_after};
 
 /// Of one table. A roll-up over results can run again for ever, but a version may be as large as a day of readings.
@@ -32,17 +31,6 @@ impl State {
             && job.pin.readings().all(|(table, _)| self.tables.contains_key(table))
     }
 
-    /// Whether a window can run this job's query again, and have it mean the same. Nothing checks earlier SQL against a table
-    /// that is made again, or that is altered while the schedule is removed.
-    pub fn can_keep_query(&self, of: &RankedSchedule, job: &Job) -> bool {
-        let is_unchecked = |data: &TableData| {
-            let altered_at = data.replaced_definitions.range(job.pin.position..).next().map(|(&at, _)| at);
-            data.table.created_at > job.pin.position || altered_at.is_some_and(|at| at < of.rank.made_at)
-        };
-        let mut tables = job.pin.tables.keys().filter_map(|name| self.tables.get(name));
-        self.can_run_again(job) && (job.sql == of.schedule.sql || !tables.any(is_unchecked))
-    }
-
     /// A job without a range read all its schedule's window, which has several in a table that was made again with shorter ones.
     pub fn range_of_rerun(&self, job: &Job) -> Option<Range<Window>> {
         job.pin.range.clone().or_else(|| {
@@ -58,10 +46,14 @@ impl State {
             self.revisions(&of.name, window).next().is_some_and(|last| {
                 let is_asked_for = self.backfilled_at(&of.name, window) > Some(last.pin.position);
                 let mut changes = last.pin.tables.keys().filter_map(|table| self.input_change(table, last.span()));
+                let could_be_final = || {
+                    let gaps = || self.gaps_in(&of.schedule.tables, &last.windows, of.range(window).as_ref(), true);
+                    last.is_provisional() && gaps().is_empty()
+                };
                 last.output().is_some()
                     && !is_asked_for
-                    && !self.can_keep_query(of, &last)
-                    && changes.any(|change| change.at > last.pin.position)
+                    && !self.can_run_again(&last)
+                    && (changes.any(|change| change.at > last.pin.position) || could_be_final())
                     && !self.cannot_be_backfilled(of, window)
             })
         };
@@ -129,17 +121,15 @@ impl State {
         slots.iter().filter_map(result).collect()
     }
 
-    /// The queries over a table that a schedule has, or that its windows keep.
+    /// The queries over a table that a schedule has, or that its windows keep. One that was removed may be set again.
     pub fn scheduled_queries(&self, table: &str) -> Vec<ScheduledQuery> {
         let own = self.schedules.iter().filter(|(_, it)| it.tables.contains(table));
         let own = own.map(|(name, it)| (name.clone(), it.sql.clone(), it.format, None));
         let windows = self.tables.values().flat_map(|data| data.windows.keys().filter(|&&it| !data.tombstones.has(it)));
         let results = self.results_over(&windows.copied().collect()).into_iter();
-        let kept =
-            results.filter(|job| job.pin.tables.contains_key(table) && self.can_run_again(job)).filter_map(|job| {
-                let name = job.schedule.filter(|name| self.schedules.contains_key(name))?;
-                Some((name, job.sql, job.format, job.windows.last().copied()))
-            });
+        let kept = results
+            .filter(|job| job.pin.tables.contains_key(table) && self.can_run_again(job))
+            .filter_map(|job| Some((job.schedule?, job.sql, job.format, job.windows.last().copied())));
         let queries = own.chain(kept).unique_by(|(name, sql, ..)| (name.clone(), sql.clone()));
         queries.map(|(schedule, sql, format, kept_from)| ScheduledQuery { schedule, sql, format, kept_from }).collect()
     }

@@ -176,6 +176,17 @@ impl State {
         (0..columns.len()).filter(|index| reader.is_running() && reader.schedule.is_some() && !is_kept(index)).collect()
     }
 
+    /// Whether the last result of the reader's window read that of this window with the same SQL, and so the same columns.
+    fn has_read_its_sql(&self, reader: &Job, table: &str, result: &Job) -> bool {
+        let revisions = |job: &Job| {
+            let slot = job.schedule.iter().zip(job.windows.last());
+            Vec::from_iter(slot.flat_map(|(name, &window)| self.revisions(name, window).collect_vec()))
+        };
+        revisions(reader).iter().find(|it| it.output().is_some()).and_then(|it| it.pin.results.get(table)).is_some_and(
+            |read| revisions(result).iter().any(|it| it.sql == result.sql && read.jobs.contains(&it.pin.position)),
+        )
+    }
+
     pub(super) fn pinned_results(
         &self,
         reader: &Job,
@@ -191,7 +202,9 @@ impl State {
             let output_bytes = parts.iter().map(|part| part.bytes).sum();
             let (window, gaps) = (*job.windows.last()?, reader.pin.gaps.results.get(table));
             let is_provisional = job.is_provisional() || gaps.is_some_and(|it| it.provisional.contains(&window));
-            let (job_id, dropped_columns) = (job.id.clone(), dropped_columns.clone());
+            let is_of_later_sql = !dropped_columns.is_empty() && !self.has_read_its_sql(reader, table, &job);
+            let (job_id, dropped_columns) =
+                (job.id.clone(), if is_of_later_sql { dropped_columns.clone() } else { Vec::new() });
             Some(PinnedResult { job_id, window, is_provisional, output_bytes, keepers, dropped_columns })
         };
         let results: Option<Vec<_>> = pinned.jobs.iter().map(result).collect();

@@ -114,3 +114,15 @@ async fn a_small_segment_is_left_out_with_the_lost_one_that_keeps_its_files() {
     site.deliver(15..16, -1).await;
     assert_eq!(left_out_after_losing(&site, 15..16, [13, 14], &[10, 11, 12]).await, [3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_segment_is_read_again_once_it_is_back_though_another_stays_away() {
+    let mut grid = Grid::uniform(4, 5);
+    grid.members.retain(|node, _| node.0 <= 16);
+    let site = Site::start(grid, 2, |_| 0).await;
+    site.deliver(0..10, -1).await;
+    site.deliver(15..16, -1).await;
+    assert_eq!(left_out_after_losing(&site, 15..16, [15, 16], &[11, 12, 13]).await, [3]);
+    [15, 16].into_iter().for_each(|node| site.network.heal(NodeId(node)));
+    assert!(site.job(-1, ".2", 30).await.left_out_segments.is_empty());
+}

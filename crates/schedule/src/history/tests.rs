@@ -1,5 +1,4 @@
-use xorcast_catalog::{Command, Intake, Source, Stamp, TableChange};
-use xorcast_model::NodeId;
+use xorcast_catalog::{Command, Intake, ScheduleChange, Stamp, TableChange};
 
 use crate::test_log::*;
 
@@ -9,7 +8,7 @@ fn a_window_reads_all_its_time_in_a_table_that_is_made_again_with_shorter_window
     log.push(LOAD, 2);
     log.apply(Command::Intake { table: LOAD.into(), intake: Intake::Calendar { window_s: 1_800 } });
     let mut plain = setting("s", &[LOAD], 2, 1_800, 0);
-    if let Command::Schedules(xorcast_catalog::ScheduleChange::Set { reach, .. }) = &mut plain {
+    if let Command::Schedules(ScheduleChange::Set { reach, .. }) = &mut plain {
         reach.step_s = None;
     }
     log.apply(plain);
@@ -27,29 +26,68 @@ fn a_window_reads_all_its_time_in_a_table_that_is_made_again_with_shorter_window
 }
 
 #[test]
-fn sql_that_no_one_has_checked_against_its_altered_table_waits_for_a_backfill_and_is_named() {
-    for (is_removed, tables) in [(true, &[OTHER][..]), (true, &[LOAD]), (false, &[OTHER])] {
-        let mut log = Log::new(1, &[1]);
-        log.push(LOAD, 1);
-        log.set("s", &[LOAD], 1, 900, 0);
-        log.catch_up(NOW_UNIX_MS);
-        is_removed.then(|| log.remove("s"));
-        log.change_table(LOAD, TableChange::Alter { from: LOAD.into(), to: "wider".into(), statement: String::new() });
-        log.set("s", tables, 1, 900, 0);
-        assert!(log.0.stuck_windows().is_empty(), "its result is up to date");
-        let withdraw = Intake::Withdraw { node: NodeId(0), window: nth(1), file: "f".into(), by: Stamp::default() };
-        let (source, window, window_s, files) = (Source::new(NodeId(0), Source::INGEST), nth(1), 900, Vec::new());
-        for intake in [withdraw, Intake::Receipt { source, window, window_s, files }] {
-            log.apply(Command::Intake { table: LOAD.into(), intake });
-        }
-        log.catch_up(NOW_UNIX_MS);
-        let is_stuck = is_removed && tables != [LOAD];
-        assert_eq!(
-            (log.0.stuck_windows().get("s").copied(), log.is_final("s", 1)),
-            (is_stuck.then(|| nth(1)), !is_stuck)
-        );
-        log.backfill("s", 1);
-        assert!(log.0.stuck_windows().is_empty() && log.is_final("s", 1));
+fn the_sql_of_a_removed_schedule_is_checked_by_an_alter_and_runs_again_once_it_is_set() {
+    let mut log = Log::new(1, &[1]);
+    log.push(LOAD, 1);
+    log.set("s", &[LOAD], 1, 900, 0);
+    log.catch_up(NOW_UNIX_MS);
+    log.remove("s");
+    assert_eq!(log.0.scheduled_queries(LOAD)[0].kept_from, Some(nth(1)));
+    log.change_table(LOAD, TableChange::Alter { from: LOAD.into(), to: "wider".into(), statement: String::new() });
+    log.set("s", &[OTHER], 1, 900, 0);
+    log.vouch(LOAD, 1);
+    log.catch_up(NOW_UNIX_MS);
+    assert!(log.is_final("s", 1));
+}
+
+#[test]
+fn a_window_that_is_out_of_date_and_whose_table_is_gone_is_named_until_a_backfill() {
+    let mut log = Log::new(1, &[1]);
+    log.push(LOAD, 1);
+    log.set("s", &[LOAD, OTHER], 1, 900, 0);
+    log.catch_up(NOW_UNIX_MS);
+    log.remove("s");
+    log.change_table(OTHER, TableChange::Drop);
+    log.set("s", &[LOAD], 1, 900, 0);
+    assert!(log.0.stuck_windows().is_empty(), "its result is up to date");
+    log.vouch(LOAD, 1);
+    assert_eq!(log.0.stuck_windows()["s"], nth(1));
+    log.backfill("s", 1);
+    assert!(log.0.stuck_windows().is_empty() && log.is_final("s", 1));
+}
+
+#[test]
+fn known_issue_earlier_sql_runs_unchecked_on_a_table_that_is_made_again_with_other_columns() {
+    let mut log = Log::new(1, &[]);
+    log.set("s", &[LOAD], 1, 900, 0);
+    log.catch_up(NOW_UNIX_MS);
+    log.set("s", &[OTHER], 1, 900, 0);
+    log.change_table(LOAD, TableChange::Drop);
+    let (name, definition) = (LOAD.into(), "other columns".into());
+    log.apply(Command::CreateTable { name, definition, is_lookup: false, by: Stamp::default() });
+    log.push(LOAD, 1);
+    log.vouch(LOAD, 1);
+    log.catch_up(NOW_UNIX_MS);
+    let result = log.result("s");
+    assert!(result.id.ends_with(".2") && result.sql == LOAD && !result.is_provisional());
+}
+
+#[test]
+fn a_roll_up_that_has_moved_on_needs_its_columns_only_of_results_with_other_sql() {
+    let mut log = Log::new(1, &[]);
+    log.set("load", &[LOAD], 1, 900, 0);
+    log.set("sum", &["results.load"], 1, 900, 0);
+    log.catch_up(NOW_UNIX_MS);
+    log.set("sum", &[OTHER], 1, 900, 0);
+    for (table, dropped) in [(LOAD, 0), (OTHER, 1)] {
+        log.set("load", &[table], 1, 900, 0);
+        let (name, windows, by) = ("load".into(), [nth(1)].into(), Stamp::default());
+        log.apply(Command::Schedules(ScheduleChange::Backfill { name, windows, by }));
+        let revision = log.start(NOW_UNIX_MS).unwrap();
+        log.commit(revision);
+        let roll_up = log.start(NOW_UNIX_MS).unwrap();
+        assert_eq!(log.0.pinned_input(&roll_up).unwrap().results["results.load"][0].dropped_columns.len(), dropped);
+        log.commit(roll_up);
     }
 }
 
