@@ -11,3 +11,7 @@
 **Test.** `a_window_reads_all_its_time_in_a_table_that_is_made_again_with_shorter_windows` in `crates/schedule/src/history/tests.rs`.
 
 **Cost.** None.
+
+The first try also widened the windows of a schedule that 0.4.0 had moved to longer ones, and gave a final 51 rows for 11. Only a table that
+was made after the job counts now: `a_window_keeps_its_length_though_release_0_4_0_moved_its_schedule_to_longer_ones`. Changes are looked for
+in the whole window too.

@@ -331,7 +331,7 @@ impl Outlook<'_> {
 
     /// Each of a job's tables as it is now, with the rows that the job pinned.
     fn changes<'a>(&'a self, job: &'a Job, window: Window) -> impl Iterator<Item = (InputChange, u64)> {
-        let read = span(window, job.pin.range.as_ref());
+        let read = span(window, self.state.range_of_rerun(job).as_ref());
         job.pin
             .tables
             .iter()

@@ -35,7 +35,11 @@ impl State {
     pub fn range_of_rerun(&self, job: &Job) -> Option<Range<Window>> {
         job.pin.range.clone().or_else(|| {
             let (window, window_s) = (*job.windows.last()?, self.schedules.get(job.schedule.as_ref()?)?.window_s);
-            let has_shorter = job.pin.readings().any(|(table, _)| (1..window_s).contains(&self.window_s(table)));
+            let has_shorter = job.pin.readings().any(|(table, _)| {
+                self.tables
+                    .get(table)
+                    .is_some_and(|it| it.table.created_at > job.pin.position && (1..window_s).contains(&it.window_s))
+            });
             has_shorter.then(|| window..window_after(window, window_s.into()))
         })
     }

@@ -279,12 +279,7 @@ impl State {
                 "schedule {name:?} can read only schedules that were made before it, and {later:?} was not"
             ));
         }
-        if let Some(reader) = self.reader_behind(reach.results.keys(), name) {
-            return refuse(format!(
-                "windows of schedule {reader:?} still read the results of {name:?}, so each would revise the other: \
-                 backfill {reader:?}, or use a new name"
-            ));
-        }
+        self.check_makes_no_circle(name, reach)?;
         let changes_length = earlier.as_ref().is_some_and(|it| it.schedule.window_s != schedule.window_s);
         for (reader, needed) in self.readers(name) {
             let lost = needed.iter().find(|column| !columns.contains(column)).map(|column| format!("column {column}"));
@@ -310,6 +305,15 @@ impl State {
             return refuse(format!("schedule {name:?} has results for windows of another length: use a new name"));
         }
         Ok(())
+    }
+
+    fn check_makes_no_circle(&self, name: &str, reach: &Reach) -> Result<(), Refusal> {
+        self.reader_behind(reach.results.keys(), name).map_or(Ok(()), |reader| {
+            Err(Refusal::Invalid(format!(
+                "windows of schedule {reader:?} still read the results of {name:?}, so each would revise the other: \
+                 backfill {reader:?}, or use a new name"
+            )))
+        })
     }
 
     /// For a schedule that an earlier release removed, and of which only the jobs are left.
@@ -363,6 +367,7 @@ impl State {
                 else {
                     return Err(Refusal::Invalid(format!("schedule {name:?} has nothing to backfill")));
                 };
+                self.check_makes_no_circle(&name, &of.reach)?;
                 let what = format!("{}, windows {first} to {last}", was_backfilled(&name));
                 let mut backfills = self.schedule_book.backfills.remove(&name).unwrap_or_default();
                 backfills = backfills.split_off(&self.oldest_window(&of));

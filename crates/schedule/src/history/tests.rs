@@ -1,4 +1,4 @@
-use xorcast_catalog::{Command, Intake, ScheduleChange, Stamp, TableChange};
+use xorcast_catalog::{Command, Intake, RecoveryChange, Rules, ScheduleChange, Stamp, State, TableChange};
 
 use crate::test_log::*;
 
@@ -117,4 +117,68 @@ fn a_roll_up_follows_the_results_that_its_window_keeps_after_the_readings_have_e
     log.set("daily", &[OTHER], 1, 900, 0);
     log.backfill("hourly", 1);
     assert!(log.result("daily").id.ends_with(".2"));
+}
+
+fn under_earlier_rules(rules: Rules) -> Log {
+    let mut log = Log(State::default());
+    log.apply(Command::Recovery(RecoveryChange::Rules(rules)));
+    [LOAD, OTHER].into_iter().for_each(|table| log.create(table));
+    log.push(LOAD, 2);
+    log.vouch(LOAD, 2);
+    log.set("a", &[LOAD], 2, 900, 0);
+    log.catch_up(NOW_UNIX_MS);
+    log
+}
+
+#[test]
+fn a_window_keeps_its_length_though_release_0_4_0_moved_its_schedule_to_longer_ones() {
+    let mut log = under_earlier_rules(Rules::First);
+    let mut moved = setting("a", &[OTHER], 2, 1_800, 0);
+    if let Command::Schedules(ScheduleChange::Set { reach, .. }) = &mut moved {
+        reach.step_s = None;
+    }
+    log.apply(moved);
+    log.apply(Command::Recovery(RecoveryChange::Rules(Rules::LATEST)));
+    assert_eq!(log.0.range_of_rerun(&log.result("a")), None);
+}
+
+#[test]
+fn schedules_that_changed_places_before_an_upgrade_are_not_backfilled_into_a_circle() {
+    let mut log = under_earlier_rules(Rules::Third);
+    log.set("b", &["results.a"], 2, 900, 0);
+    log.catch_up(NOW_UNIX_MS);
+    log.set("b", &[LOAD], 2, 900, 0);
+    log.remove("a");
+    log.set("a", &["results.b"], 2, 900, 0);
+    log.apply(Command::Recovery(RecoveryChange::Rules(Rules::LATEST)));
+    let backfill = ScheduleChange::Backfill { name: "a".into(), windows: [nth(2)].into(), by: Stamp::default() };
+    assert!(log.0.apply(Command::Schedules(backfill)).unwrap_err().to_string().contains("still read"));
+    log.backfill("b", 2);
+    log.backfill("a", 2);
+}
+
+#[test]
+fn known_issue_an_alter_is_not_checked_against_the_earlier_sql_of_a_roll_up_whose_readings_have_expired() {
+    let (mut log, names) = (Log::new(1, &[]), || "names".to_owned());
+    log.apply(Command::CreateTable { name: names(), definition: names(), is_lookup: true, by: Stamp::default() });
+    log.apply(Command::LoadLookup { table: names(), files: Vec::new(), by: Stamp::default() });
+    log.set("load", &[LOAD], 1, 900, 0);
+    log.set("sum", &["results.load", "names"], 1, 900, 0);
+    log.catch_up_while_input_expires();
+    log.set("sum", &["results.load"], 1, 900, 0);
+    assert!(log.0.can_run_again(&log.result("sum")) && log.0.scheduled_queries("names").is_empty());
+}
+
+#[test]
+fn known_issue_a_window_stays_provisional_once_a_schedule_that_only_its_earlier_sql_reads_is_removed() {
+    let mut log = Log::new(1, &[1]);
+    log.push(LOAD, 1);
+    log.set("source", &[OTHER], 1, 900, 0);
+    log.set("join", &["results.source", LOAD], 1, 900, 0);
+    log.catch_up(NOW_UNIX_MS);
+    log.set("join", &[LOAD], 1, 900, 0);
+    log.remove("source");
+    log.vouch(LOAD, 1);
+    log.catch_up(NOW_UNIX_MS);
+    assert!(log.result("join").is_provisional() && log.0.stuck_windows().is_empty());
 }

@@ -1,0 +1,14 @@
+# Open: an `alter` is not checked against a roll-up's earlier SQL once the readings have expired
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** After a backfill below it, an empty final result took the place of a good one.
+
+**Cause.** Kept SQL is looked for only in windows that have readings, but a roll-up over results can run again for ever.
+
+**Fix.** None. It was found too late to be tried.
+
+**Test.** `known_issue_an_alter_is_not_checked_against_the_earlier_sql_of_a_roll_up_whose_readings_have_expired` in
+`crates/schedule/src/history/tests.rs`.
+
+**Cost.** None.
