@@ -17,4 +17,5 @@ case was false.
 same bytes.
 
 It was also dropped from a date that has no type, as `setDate` sends it. An independent tester (a model) showed that this cut a text such as `2027-01-05 -01`,
-and moved midnight beside an instant. That part was undone, so `setDate` is still refused: `test_known_issue_a_date_from_jdbc_without_a_type_is_refused`.
+and moved midnight beside an instant. So the place of such a parameter is now inferred first, and decides: `test_a_date_from_jdbc_without_a_type_is_read_by_its_place`.
+Without that it was refused. It costs one more planning of the statement.

@@ -596,9 +596,17 @@ class Parameters(unittest.TestCase):
                 connection.execute(sql, ["2027-01-05 -01"]).fetchall(), [(True,)]
             )
 
-    def test_known_issue_a_date_from_jdbc_without_a_type_is_refused(self) -> None:
-        with connect() as connection, self.assertRaises(psycopg.DatabaseError):
-            connection.execute("SELECT DATE '2027-01-05' = %s", ["2027-01-05 +01"])
+    def test_a_date_from_jdbc_without_a_type_is_read_by_its_place(self) -> None:
+        with connect() as connection:
+            for condition in [
+                "DATE '2027-01-05' = %s",
+                "TIMESTAMP '2027-01-05 00:00' = %s",
+                "TIMESTAMPTZ '2027-01-04 23:00+00' = %s",
+                f"(SELECT count(*) FROM r WHERE {WINDOW} AND ts::date = %s) = 3",
+                f"(SELECT count(*) FROM r WHERE {WINDOW} AND ts >= %s) = 3",
+            ]:
+                answer = connection.execute(f"SELECT {condition}", ["2027-01-05 +01"])
+                self.assertEqual(answer.fetchall(), [(True,)], condition)
 
     def test_a_parameter_stays_a_value_in_a_query_of_the_catalog(self) -> None:
         with connect() as connection:

@@ -72,6 +72,15 @@ impl Types<'_> {
         }
     }
 
+    /// JDBC's `setDate` gives no type, and adds its machine's offset. As in PostgreSQL, that counts only beside an instant.
+    fn settle_offset(&self, index: usize, text: &str) -> String {
+        match (day_with_offset(text), self.in_sql(index)) {
+            (Some((day, _)), Type::DATE | Type::TIMESTAMP) => day.to_owned(),
+            (Some((day, offset)), Type::TIMESTAMPTZ) => format!("{day} 00:00:00{offset}"),
+            _ => without_idle_offset(self.given(index), text).to_owned(),
+        }
+    }
+
     /// A client that is told `numeric` writes out all of a float's binary fraction, so that 0.1 is more than a DECIMAL's 0.1.
     fn without_float_noise(&self, index: usize, text: String) -> String {
         let places = text.split_once('.').map_or(0, |(_, fraction)| fraction.len());
@@ -98,10 +107,20 @@ impl Types<'_> {
 
 /// JDBC adds its machine's offset to a date and to a time that has no zone, and counts on PostgreSQL to pass over it.
 fn without_idle_offset<'a>(given: Option<&Type>, text: &'a str) -> &'a str {
-    let Some((_, offset)) = after_day(text).and_then(|rest| rest.split_once(['+', '-'])) else { return text };
     let is_idle = matches!(given, Some(&Type::TIMESTAMP | &Type::DATE));
-    let is_offset = !offset.is_empty() && offset.bytes().all(|byte| byte.is_ascii_digit() || byte == b':');
-    if is_idle && is_offset { text[..text.len() - offset.len() - 1].trim_end() } else { text }
+    split_offset(text).filter(|_| is_idle).map_or(text, |(local, _)| local)
+}
+
+fn day_with_offset(text: &str) -> Option<(&str, &str)> {
+    split_offset(text).filter(|(local, _)| after_day(local) == Some(""))
+}
+
+/// The date with any time of day, and the offset with its sign.
+fn split_offset(text: &str) -> Option<(&str, &str)> {
+    let (_, digits) = after_day(text)?.split_once(['+', '-'])?;
+    let (local, offset) = text.split_at(text.len() - digits.len() - 1);
+    let is_offset = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b':');
+    is_offset.then_some((local.trim_end(), offset))
 }
 
 /// What follows the date with which a text starts.
@@ -109,11 +128,14 @@ fn after_day(text: &str) -> Option<&str> {
     NaiveDate::parse_and_remainder(text, "%Y-%m-%d").ok().map(|(_, rest)| rest)
 }
 
-/// Whether some value is in binary, and its type was not given.
+/// Whether some value has no type, and cannot be read without one.
 pub fn needs_inference<S>(portal: &Portal<S>) -> bool {
     let types = Types { given: &portal.statement.parameter_types, inferred: &Inferred::new() };
-    check_formats(portal).is_ok()
-        && (0..portal.parameters.len()).any(|at| portal.parameter_format.is_binary(at) && types.is_open(at))
+    let needs_type = |(at, value): (usize, &Option<bytes::Bytes>)| {
+        let text = value.as_deref().and_then(|bytes| str::from_utf8(bytes).ok());
+        types.is_open(at) && (portal.parameter_format.is_binary(at) || text.and_then(day_with_offset).is_some())
+    };
+    check_formats(portal).is_ok() && portal.parameters.iter().enumerate().any(needs_type)
 }
 
 fn check_formats<S>(portal: &Portal<S>) -> PgWireResult<()> {
@@ -134,7 +156,7 @@ pub fn values<S>(portal: &Portal<S>, inferred: &Inferred) -> PgWireResult<Vec<Va
         });
         let value = text.transpose().and_then(|text| {
             let kind = types.of_value(index, (!is_binary).then(|| text.as_deref().unwrap_or_default()));
-            let text = text.map(|text| without_idle_offset(types.given(index), &text).to_owned());
+            let text = text.map(|text| types.settle_offset(index, &text));
             // What was taken for an interval may be a number of days beside a date.
             let may_be_number = kind == Type::UNKNOWN || (kind == Type::INTERVAL && types.given(index).is_none());
             let untyped = text.as_deref().filter(|_| may_be_number);
