@@ -117,7 +117,8 @@ pub struct Member {
     obeyed: watch::Sender<Arc<Roster>>,
     /// Since it started, another box has answered it.
     is_in_touch: AtomicBool,
-    /// Since it started, it has compared rosters with a leader. Any other box may be as far behind as this one.
+    /// Since it started, it has compared rosters with a leader, or as the leader with the voters. Any other box may be as far
+    /// behind as this one.
     has_caught_up: AtomicBool,
     /// Those of the last roster that it fetched before that. The operator's push does not show that it started behind.
     missed_settings: Mutex<Option<String>>,
@@ -226,11 +227,17 @@ impl Member {
         while !self.has_caught_up.load(Ordering::Relaxed) {
             let leader = leaders.wait_for(Option::is_some).await.ok().and_then(|leader| *leader);
             sleep(TURN * rand::random_range(0..=config.network.boxes.len() / BOXES_PER_TURN) as u32).await;
-            match config.network.boxes.iter().find(|it| Some(it.id) == leader) {
-                Some(leader) if leader.id == self.file.id || self.ask(config.api_address(&leader.name)).await => {
-                    self.has_caught_up.store(true, Ordering::Relaxed);
-                }
-                _ => sleep(LONELY_INTERVAL).await,
+            // A box can come to lead before it has asked anyone. Then the voters that chose it know best.
+            let mut asked = Vec::from_iter(leader);
+            if leader == Some(self.file.id) {
+                asked = Vec::from_iter(node.catalog.status().voters);
+            }
+            let others = config.network.boxes.iter().filter(|it| it.id != self.file.id && asked.contains(&it.id));
+            let answers = join_all(others.map(|it| self.ask(config.api_address(&it.name)))).await;
+            if answers.contains(&true) || asked == [self.file.id] {
+                self.has_caught_up.store(true, Ordering::Relaxed);
+            } else {
+                sleep(LONELY_INTERVAL).await;
             }
         }
         std::future::pending().await
