@@ -36,7 +36,7 @@ fn rows_go_to_their_windows_and_the_result_names_the_source_that_is_silent() {
 
 #[test]
 fn a_collector_that_was_down_sends_no_receipt_and_the_window_waits_for_an_operator() {
-    let spools = Spools::new(&["n000"]);
+    let spools = Spools::with_long_windows(&["n000"]);
     let [before, ends, after] = [vec![0, 5, 9], vec![10, 19], vec![20, 25, 29]].map(|it| spools.file("f.csv", "a", it));
     spools.deliver_whole("n000", 0, &before);
     spools.deliver("n000", &ends);

@@ -62,7 +62,7 @@ fn a_further_receipt_that_replaces_the_first_in_the_spool_does_not_make_the_wind
 
 #[test]
 fn what_will_never_come_is_given_up_by_the_file_the_window_or_all_at_once() {
-    let spools = Spools::new(&["n000", "n001"]);
+    let spools = Spools::with_long_windows(&["n000", "n001"]);
     let all = spools.file("all.csv", "b", 0..40);
     spools.deliver("n001", &all);
     let lost = Vec::from_iter((0..4).map(|it| spools.file(&format!("{it}.csv"), "a", it * 10..it * 10 + 10)));

@@ -83,6 +83,8 @@ pub struct Spools {
     pub site: Site,
     /// The start of window 0.
     start_unix_s: i64,
+    /// The length of each second that a test counts in.
+    stretch: i64,
     serial: AtomicU32,
     /// The final jobs that a test has accounted for.
     accepted: Mutex<BTreeSet<String>>,
@@ -93,10 +95,20 @@ impl Spools {
         Self::on("--nodes-per-segment 3", sources)
     }
 
+    /// No whole window passes during the test. `doctor` names a source's newest gap, and that would be one.
+    fn with_long_windows(sources: &[&str]) -> Self {
+        Self::stretched(60, "--nodes-per-segment 3", sources)
+    }
+
     fn on(grid: &str, sources: &[&str]) -> Self {
-        let (site, start_unix_s) = (Site::new(), Utc::now().timestamp() / WINDOW_S * WINDOW_S - 3600);
-        let this = Self { site, start_unix_s, serial: AtomicU32::new(0), accepted: Mutex::default() };
-        this.site.write("t.sql", SCHEMA);
+        Self::stretched(1, grid, sources)
+    }
+
+    fn stretched(stretch: i64, grid: &str, sources: &[&str]) -> Self {
+        let window_s = WINDOW_S * stretch;
+        let (site, start_unix_s) = (Site::new(), Utc::now().timestamp() / window_s * window_s - 3600);
+        let this = Self { site, start_unix_s, stretch, serial: AtomicU32::new(0), accepted: Mutex::default() };
+        this.site.write("t.sql", &SCHEMA.replace("window_seconds = 10", &format!("window_seconds = {window_s}")));
         this.site.write("job.sql", SQL);
         this.run(&format!("cluster up --threads 1 {grid}"));
         sources.iter().for_each(|source| fs::create_dir_all(this.folder(source)).unwrap());
@@ -130,15 +142,15 @@ impl Spools {
     }
 
     pub fn time(&self, second: i64) -> String {
-        DateTime::from_timestamp(self.start_unix_s + second, 0).unwrap().format("%FT%TZ").to_string()
+        DateTime::from_timestamp(self.start_unix_s + second * self.stretch, 0).unwrap().format("%FT%TZ").to_string()
     }
 
     fn window(&self, number: i64) -> Window {
-        Window { start_unix_s: self.start_unix_s + number * WINDOW_S }
+        Window { start_unix_s: self.start_unix_s + number * WINDOW_S * self.stretch }
     }
 
     fn next_window(&self) -> i64 {
-        (Utc::now().timestamp() - self.start_unix_s) / WINDOW_S + 1
+        (Utc::now().timestamp() - self.start_unix_s) / (WINDOW_S * self.stretch) + 1
     }
 
     /// A reading of 1 at each of these seconds, counted from the start of window 0.

@@ -9,7 +9,7 @@ use crate::harness::eventually;
 
 #[test]
 fn each_of_two_collectors_on_a_box_owes_its_own_receipt() {
-    let spools = Spools::new(&["n000/a", "n000/b"]);
+    let spools = Spools::with_long_windows(&["n000/a", "n000/b"]);
     spools.deliver_whole("n000/a", 0, &spools.file("data.csv", "a", 0..10));
     let silent = format!("n000/b {NO_RECEIPT}");
     spools.waits(0, &silent);
