@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -113,30 +114,40 @@ pub type Result<T> = std::result::Result<T, EngineError>;
 /// Receives chunks or pieces of output, in order. It may block.
 pub type Sink<'a> = &'a mut (dyn FnMut(Bytes) -> Result<()> + Send);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, JsonSchema)]
+#[cbor(flat)]
 #[serde(rename_all = "lowercase")]
 pub enum OutputFormat {
     #[default]
+    #[n(0)]
     Csv,
+    #[n(1)]
     Parquet,
 }
 
 /// All that planning depends on. Every box plans for itself, and gets the same plan.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Query {
+    #[n(0)]
     pub sql: String,
+    #[n(1)]
     pub tables: Vec<QueryTable>,
     /// The value of `now()`: the time of the first submission.
+    #[n(2)]
     pub now_unix_ms: i64,
+    #[n(3)]
     pub format: OutputFormat,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct QueryTable {
+    #[n(0)]
     pub name: String,
     /// Its `CREATE TABLE` statement.
+    #[n(1)]
     pub definition: String,
     /// The [`weight`] of its pinned chunks.
+    #[n(2)]
     pub bytes: u64,
 }
 
@@ -176,11 +187,14 @@ pub struct Outline {
     pub scans: Vec<Scan>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Column {
+    #[n(0)]
     pub name: String,
     /// As `CREATE TABLE` spells it.
+    #[n(1)]
     pub sql_type: String,
+    #[n(2)]
     pub is_nullable: bool,
 }
 

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -101,10 +102,46 @@ impl<'de> Visitor<'de> for Fields {
     }
 }
 
+/// An object in [`crate::cbor`]: the whole's fields and, for an excerpt, its first chunk, its chunks and its bytes.
+#[derive(Encode, Decode)]
+struct Stored<'a> {
+    #[n(0)]
+    id: ObjectId,
+    #[n(1)]
+    digest: Digest,
+    #[n(2)]
+    chunks: u32,
+    #[n(3)]
+    bytes: u64,
+    #[n(4)]
+    placement: Cow<'a, Placement>,
+    #[n(5)]
+    excerpt: Option<(u32, u32, u64)>,
+}
+
+impl<C> Encode<C> for Object {
+    fn encode<W: encode::Write>(&self, encoder: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
+        let (whole, excerpt) = (self.whole(), self.excerpt.map(|it| (it.first_chunk, self.chunks, self.bytes)));
+        let Self { id, digest, chunks, bytes, ref placement, .. } = *whole;
+        encoder.encode(Stored { id, digest, chunks, bytes, placement: Cow::Borrowed(placement), excerpt })?.ok()
+    }
+}
+
+impl<C> Decode<'_, C> for Object {
+    fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
+        let Stored { id, digest, chunks, bytes, placement, excerpt } = decoder.decode()?;
+        let whole = Self { id, digest, chunks, bytes, placement: placement.into_owned(), excerpt: None };
+        Ok(match excerpt {
+            Some((first_chunk, chunks, bytes)) => whole.excerpt(first_chunk, chunks, bytes),
+            None => whole,
+        })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Cell, Design, NodeId};
+    use crate::{Cell, Design, NodeId, cbor};
 
     #[test]
     fn a_whole_object_is_stored_as_its_five_fields_and_an_excerpt_comes_back_the_same() {
@@ -115,6 +152,7 @@ mod tests {
         assert_eq!((whole.chunks, whole.excerpt, wire::encode(&whole)), (32_768, None, fields));
         let objects = vec![whole.excerpt(0, 2, 10), whole.clone(), whole.excerpt(2, 2, 10)];
         assert_eq!(wire::decode::<Vec<Object>>(&wire::encode(&objects)).unwrap(), objects);
+        assert_eq!(cbor::decode::<Vec<Object>>(&cbor::encode(&objects)).unwrap(), objects);
         assert_ne!(objects[0].digest, objects[2].digest);
         assert_eq!((objects[2].locate(1), objects[2].locate(2)), (Some((whole.digest, 3)), None));
         assert_eq!(*objects[2].whole(), whole);

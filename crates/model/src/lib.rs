@@ -1,6 +1,7 @@
 //! The words that all parts of xorcast share, and the seam between the cluster and the query engine.
 
 mod budget;
+pub mod cbor;
 mod cpu;
 mod digest;
 mod disk_reserve;
@@ -10,6 +11,7 @@ mod grid;
 pub mod meter;
 mod object;
 mod outcome;
+mod runs;
 mod scratch;
 pub mod vital;
 mod window;

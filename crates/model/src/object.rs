@@ -1,28 +1,41 @@
 //! Stored data. Input files, results between stages and outputs are all kept as objects.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Excerpt, NodeId};
 
 /// Which sets of a cell's boxes hold a batch. `r` is the number of holders.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum Design {
     /// Every set of `r` boxes. Coding gains `r`.
-    Subsets { r: u8 },
+    #[n(0)]
+    Subsets {
+        #[n(0)]
+        r: u8,
+    },
     /// One box from each of `r` classes, chosen by a parity check. Coding gains `r - 1`, with far fewer batches.
-    Resolvable { r: u8 },
+    #[n(1)]
+    Resolvable {
+        #[n(0)]
+        r: u8,
+    },
 }
 
 /// The boxes of one segment, at most 32, that hold, map and reduce a window's data.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Cell {
+    #[cbor(n(0), with = "crate::runs")]
     pub members: Vec<NodeId>,
+    #[n(1)]
     pub design: Design,
 }
 
 /// Names one placing of an object. Placing the same content again gives a new ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ObjectId(pub u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct ObjectId(#[n(0)] pub u64);
 
 /// A box that has fsynced its part of an object: the chunks that it holds whole, and its shard of each of the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,15 +44,20 @@ pub struct Keeper {
     pub shard: u8,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Placement {
+    #[n(0)]
     pub cell: Cell,
     /// Chunk `i` belongs to the batch of slot `first_slot + i`. Its holders are the batch's boxes that are keepers.
+    #[n(1)]
     pub first_slot: u32,
     /// Any `k` shards rebuild a chunk. With `k` = 1, every keeper has a whole copy.
+    #[n(2)]
     pub k: u8,
     /// Shards in the code, whether or not a keeper has them.
+    #[n(3)]
     pub shards: u8,
+    #[cbor(n(4), with = "crate::runs")]
     pub keepers: Vec<Keeper>,
 }
 
