@@ -16,8 +16,6 @@ use super::{
     Verdict,
 };
 
-/// A witness that has missed more elections than this is believed.
-const TERMS_MAX: usize = 4_096;
 const LOST: &str = "a forced recovery lost this job. It may have given an output, so its ID is not used again";
 
 /// Those above count forced recoveries, so that a position of a history that was given up is before all of this one's.
@@ -42,16 +40,16 @@ impl fmt::Display for LogIdentity {
 type Author = (u64, NodeId);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Recovery {
-    identity: Option<LogIdentity>,
+pub(crate) struct Recovery {
+    pub identity: Option<LogIdentity>,
     /// The latest epoch whose forced recovery has ended.
-    epoch: u64,
-    halted_by: Option<NodeId>,
+    pub epoch: u64,
+    pub halted_by: Option<NodeId>,
     /// The index of each author's first entry, oldest first. A log from before this table begins it late.
-    terms: VecDeque<(u64, Author)>,
+    pub terms: VecDeque<(u64, Author)>,
     /// By table, the windows of which a restored result read other input than the log has. Files, receipts or withdrawals
     /// went with the entries that were given up, so they count as expired until an operator says that they are whole.
-    lost_input: BTreeMap<String, BTreeSet<Window>>,
+    pub lost_input: BTreeMap<String, BTreeSet<Window>>,
 }
 
 /// A stored format: add variants at the end.
@@ -72,40 +70,8 @@ pub enum RecoveryChange {
 }
 
 impl State {
-    pub(crate) fn identity(&self) -> Option<LogIdentity> {
-        self.recovery.identity
-    }
-
     pub(super) fn check_is_of_this_history(&self, seen: Position) -> Result<(), Refusal> {
         if was_recovered_between(seen, self.position) { Err(Refusal::Swept) } else { Ok(()) }
-    }
-
-    pub(crate) fn opened_epoch(&self) -> u64 {
-        self.recovery.epoch
-    }
-
-    pub(crate) fn halted_by(&self) -> Option<NodeId> {
-        self.recovery.halted_by
-    }
-
-    /// For every entry of the log, in order.
-    pub(crate) fn note_entry(&mut self, index: u64, author: Author) {
-        let terms = &mut self.recovery.terms;
-        if terms.back().is_none_or(|(_, latest)| *latest != author) {
-            terms.push_back((index, author));
-        }
-        if terms.len() > TERMS_MAX {
-            terms.pop_front();
-        }
-    }
-
-    /// Whether the applied entry at `index` is by `author`, as far as that is remembered.
-    pub(crate) fn has_entry(&self, index: u64, author: Author) -> bool {
-        let terms = &self.recovery.terms;
-        match terms.partition_point(|(first, _)| *first <= index).checked_sub(1) {
-            Some(at) => terms[at].1 == author,
-            None => terms.front().is_none_or(|(_, earliest)| author <= *earliest),
-        }
     }
 
     /// They may lack their statistics.

@@ -43,13 +43,6 @@ struct WithdrawnFile {
     twins: Vec<String>,
 }
 
-impl Caution {
-    /// The box that keeps it, if not all do.
-    pub(crate) fn only_keeper(&self) -> Option<NodeId> {
-        if let Word::Pushes(node) = self.word { Some(node) } else { None }
-    }
-}
-
 impl State {
     /// For a command that has been applied, be it as a repeat.
     pub fn caution_after(&self, command: &Command) -> Option<Caution> {
@@ -95,11 +88,6 @@ impl State {
         let void = self.additions.withdrawn_input.range(first_added..).rev().map(|&it| self.jobs.at(it).id.clone());
         let void_jobs = void.filter(|id| !is_query_id(id)).take(PAGE_ITEMS_MAX).collect();
         Some(Word::Withdrawn { table_created_at: data.table.created_at, window, files, void_jobs })
-    }
-
-    /// Each is taken back once, so that a box that returns late does not overrule what an operator has done since.
-    pub(crate) fn has_recalled(&self, key: Digest) -> bool {
-        self.additions.recalled.contains(&key)
     }
 
     pub(super) fn recall(&mut self, key: Digest, Caution { table, deed: (what, unix_ms), word }: Caution) -> Verdict {

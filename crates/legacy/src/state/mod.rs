@@ -122,7 +122,7 @@ pub struct State {
     audit: VecDeque<AuditEntry>,
     marks: v1::Marks,
     schedule_book: schedules::ScheduleBook,
-    recovery: recovery::Recovery,
+    pub(crate) recovery: recovery::Recovery,
     /// A snapshot has these after all else. Add no other field, here or to any type within.
     #[serde(skip)]
     additions: rules::Additions,
