@@ -3,13 +3,12 @@
 
 use std::collections::BTreeSet;
 
-use xorcast_model::wire;
+use xorcast_log::{Context, LeaderId, LogId, NoAnswer, old_job_ids};
+use xorcast_model::cbor;
 use xorcast_net::Class;
 
-use crate::context::Context;
-use crate::message::{NoAnswer, Request};
-use crate::raft::{LeaderId, LogId};
-use crate::{Job, held_cautions, held_results, is_query_id, old_job_ids};
+use crate::message::Request;
+use crate::{Job, held_cautions, held_results, is_query_id};
 
 const RESULTS_PER_CALL_MAX: usize = 256;
 const BATCHES_PER_CALL: usize = 8;
@@ -81,8 +80,8 @@ impl HandIn {
         while let Some(name) = names.pop_first() {
             match held_cautions::read(&*context.disk, &name).await {
                 Ok(held) => {
-                    bytes += wire::encode(&held).len();
-                    cautions.push(held);
+                    bytes += cbor::encode(&held).len();
+                    cautions.extend(held);
                 }
                 Err(error) => tracing::warn!(name, %error, "cannot hand in this caution"),
             }
@@ -104,7 +103,7 @@ impl HandIn {
         while let Some(name) = names.pop_first() {
             match held_results::read(&*context.disk, &name).await {
                 Ok(Some(job)) if !is_query_id(&job.id) => {
-                    bytes += wire::encode(&job).len();
+                    bytes += cbor::encode(&job).len();
                     committed.push(job);
                 }
                 Ok(_) => {}

@@ -3,38 +3,46 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use serde::{Deserialize, Serialize};
-use xorcast_model::{Digest, wire};
+use minicbor::{Decode, Encode};
+use xorcast_log::record::{self, Content};
+use xorcast_log::{LogId, foreign};
+use xorcast_model::{Digest, cbor, wire};
 use xorcast_store::Disk;
 
 use crate::Caution;
-use crate::raft::{LogId, record};
 
 const FOLDER: &str = "cautions";
 
 /// A stored format.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode)]
 pub struct HeldCaution {
     /// A log that has this entry has the change.
+    #[cbor(n(0), with = "foreign")]
     pub entry: LogId,
+    #[n(1)]
     pub caution: Caution,
 }
 
-impl HeldCaution {
-    pub fn key(&self) -> Digest {
-        Digest::of(&wire::encode(self))
-    }
-}
-
 pub async fn keep(disk: &dyn Disk, held: &HeldCaution) -> io::Result<()> {
-    let name = format!("{FOLDER}/{}", Digest::of(&wire::encode(&held.caution)));
-    disk.put(&name, record::frame(wire::encode(held))).await
+    let name = format!("{FOLDER}/{}", Digest::of(&cbor::encode(&held.caution)));
+    disk.put(&name, record::frame(cbor::encode(held))).await
 }
 
 pub async fn names(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
     Ok(disk.list(FOLDER).await?.into_iter().map(|file| file.name).collect())
 }
 
-pub async fn read(disk: &dyn Disk, name: &str) -> io::Result<HeldCaution> {
-    record::read_whole(disk, name).await
+/// Each comes with the key under which it is taken back once. An earlier release's file may give several.
+pub async fn read(disk: &dyn Disk, name: &str) -> io::Result<Vec<(Digest, HeldCaution)>> {
+    match record::read_whole(disk, name).await? {
+        Content::Cbor(content) => Ok(vec![(Digest::of(&content), cbor::decode(&content)?)]),
+        Content::Postcard(content) => {
+            let (entry, caution) = wire::decode_front(&content)?;
+            let keys = std::iter::successors(Some(Digest::of(&content)), |key| Some(Digest::of(&key.0)));
+            Ok(keys
+                .zip(xorcast_legacy::caution(caution))
+                .map(|(key, caution)| (key, HeldCaution { entry, caution }))
+                .collect())
+        }
+    }
 }

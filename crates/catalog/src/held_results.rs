@@ -3,23 +3,21 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use xorcast_model::{Digest, wire};
+use xorcast_log::record::{self, Content};
+use xorcast_model::{Digest, cbor};
 use xorcast_store::Disk;
 
 use crate::Job;
-use crate::raft::record;
 
 const FOLDER: &str = "results";
-/// Raise it when `Job` changes. The names then change, and the leader has every file written anew.
-const FORMAT: u8 = 1;
 
-/// It changes when repair moves the output.
+/// It changes when repair moves the output. Earlier releases gave other names, so the leader has their files replaced.
 pub fn name_of(job: &Job) -> String {
-    format!("{FOLDER}/{}", Digest::of(&wire::encode(&(FORMAT, &job.id, job.output()))))
+    format!("{FOLDER}/{}", Digest::of(&cbor::encode(&(&job.id, job.output()))))
 }
 
 pub fn digest_of(names: &BTreeSet<String>) -> Digest {
-    Digest::of(&wire::encode(names))
+    Digest::of(&cbor::encode(names))
 }
 
 pub async fn names(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
@@ -27,7 +25,7 @@ pub async fn names(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
 }
 
 pub async fn keep(disk: &dyn Disk, job: &Job) -> io::Result<()> {
-    disk.put(&name_of(job), record::frame(wire::encode(&(FORMAT, job)))).await
+    disk.put(&name_of(job), record::frame(cbor::encode(job))).await
 }
 
 pub async fn discard(disk: &dyn Disk, unwanted: &BTreeSet<String>) -> io::Result<()> {
@@ -39,8 +37,10 @@ pub async fn discard(disk: &dyn Disk, unwanted: &BTreeSet<String>) -> io::Result
     Ok(())
 }
 
-/// `None` if it is damaged, or of another format.
+/// `None` if an earlier release wrote it, and it cannot be read.
 pub async fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Job>> {
-    let content = record::take(&mut record::read_or_empty(disk, name).await?)?;
-    Ok(content.and_then(|content| wire::decode(content.strip_prefix(&[FORMAT])?).ok()))
+    Ok(match record::read_whole(disk, name).await? {
+        Content::Postcard(content) => xorcast_legacy::held_result(&content),
+        Content::Cbor(content) => Some(cbor::decode(&content)?),
+    })
 }

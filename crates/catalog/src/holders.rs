@@ -7,11 +7,11 @@ use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
-use xorcast_model::{JobStats, NodeId, wire};
+use xorcast_log::{Context, NoAnswer};
+use xorcast_model::{JobStats, NodeId, cbor};
 use xorcast_net::Class;
 
-use crate::context::Context;
-use crate::message::{NoAnswer, Request};
+use crate::message::Request;
 use crate::{Job, JobState, Leadership, State, held_results};
 
 /// A new leader has more urgent work.
@@ -29,8 +29,8 @@ type Wanted = BTreeMap<String, String>;
 type Names = BTreeSet<String>;
 
 /// `changed` names the jobs that are about to commit, or whose outputs have moved.
-pub async fn tend(context: &Context, leadership: &Leadership, changed: mpsc::Receiver<String>) -> ! {
-    let changed = stream::unfold(changed, |mut changed| async { Some((changed.recv().await?, changed)) });
+pub async fn tend(context: &Context, leadership: &Leadership, changed: &mut mpsc::Receiver<String>) -> ! {
+    let changed = stream::poll_fn(|waker| changed.poll_recv(waker));
     let tell =
         changed.for_each_concurrent(CALLS_AT_ONCE_MAX, |id| tell_holders(context, leadership.clone(), id)).boxed();
     let check = async {
@@ -54,7 +54,7 @@ async fn tell_holders(context: &Context, mut leadership: Leadership, id: String)
     let Some(job) = leadership.state(|state| bare_job(state, &id)) else { return };
     let holders = Vec::from_iter(holders_of(&job));
     let request = Request::HoldResults { entry: leadership.applied(), keep: vec![job], discard: Names::new() };
-    context.survey_within::<()>(wait_for(context, wire::encode(&request).len()), &holders, &request).count().await;
+    context.survey_within::<()>(wait_for(context, cbor::encode(&request).len()), &holders, &request).count().await;
 }
 
 /// For a call of this size, while all the others are under way.
@@ -120,7 +120,7 @@ async fn check(
     let Some(held) = held else { return Ok(Names::new()) };
     let send = |keep, discard| async move {
         let request = Request::HoldResults { entry: leadership.applied(), keep, discard };
-        context.call_within::<()>(wait_for(context, wire::encode(&request).len()), node, Class::Repair, &request).await
+        context.call_within::<()>(wait_for(context, cbor::encode(&request).len()), node, Class::Repair, &request).await
     };
     for missing in Vec::from_iter(&names - &held).chunks(RESULTS_PER_CALL_MAX) {
         let jobs = leadership.state(|state| missing.iter().filter_map(|name| bare_job(state, &wanted[name])).collect());

@@ -7,6 +7,7 @@ use tokio::sync::watch;
 
 use crate::{State, is_query_id};
 
+#[derive(Default)]
 pub struct Interest {
     /// The queries that the leader found unfinished, and that nobody has asked about since.
     unclaimed: watch::Sender<BTreeSet<String>>,

@@ -1,21 +1,23 @@
 //! The reads of [`State`] that any box may make through the leader.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tokio::time::Instant;
-use xorcast_model::{NodeId, ObjectId, Window, wire};
+use xorcast_model::{Digest, NodeId, ObjectId, Window, cbor};
 
 use crate::*;
 
 /// Gives each read a variant on the wire, its answer on the leader, and a method of [`Catalog`].
 macro_rules! reads {
-    ($(fn $name:ident($($argument:ident: $type:ty),*) -> $answer:ty = |$state:ident| $body:expr;)*) => {
+    ($($n:tt fn $name:ident($($at:tt $argument:ident: $type:ty),*) -> $answer:ty = |$state:ident| $body:expr;)*) => {
         #[expect(non_camel_case_types)]
-        #[derive(Serialize, Deserialize)]
+        #[derive(Encode, Decode)]
+        #[cbor(flat)]
         pub enum Read {
-            $($name { $($argument: $type),* }),*
+            $(#[n($n)] $name { $(#[n($at)] $argument: $type),* }),*
         }
 
         impl Read {
@@ -23,14 +25,14 @@ macro_rules! reads {
                 match self {
                     $(Self::$name { $($argument),* } => {
                         let $state = state;
-                        wire::encode_compressed::<$answer>(&$body)
+                        cbor::encode_compressed::<$answer>(&$body)
                     })*
                 }
             }
         }
 
         impl Catalog {$(
-            #[doc = concat!("[`State::", stringify!($name), "`], reflecting all that was committed before the call.")]
+            /// Reflects all that was committed before the call.
             pub async fn $name(&self, $($argument: $type,)* deadline: Instant) -> Result<$answer> {
                 self.read(Read::$name { $($argument),* }, deadline).await
             }
@@ -38,38 +40,48 @@ macro_rules! reads {
     };
 }
 
-// The order is part of the wire format: add at the end.
+// The numbers are those on the wire.
 reads! {
-    fn table(name: String) -> Option<Table> = |state| state.table(&name);
-    fn tables() -> Vec<Table> = |state| state.tables();
-    fn feeds(table: String, before: Window) -> Vec<Feed> = |state| state.feeds(&table, before);
-    fn lookup_versions(table: String) -> BTreeMap<Position, LookupVersion> = |state| state.lookup_versions(&table);
-    fn windows(table: String, before: Option<Window>, limit: usize) -> Vec<WindowSummary> =
+    0 fn position() -> Position = |state| state.position();
+    1 fn table(0 name: String) -> Option<Table> = |state| state.input().table(&name);
+    2 fn tables() -> Vec<Table> = |state| state.input().tables();
+    3 fn feeds(0 table: String, 1 before: Window) -> Vec<Feed> = |state| state.feeds(&table, before);
+    4 fn lookup_versions(0 table: String) -> BTreeMap<Position, LookupVersion> =
+        |state| state.input().lookup_versions(&table);
+    5 fn windows(0 table: String, 1 before: Option<Window>, 2 limit: usize) -> Vec<WindowSummary> =
         |state| state.windows(&table, before, limit);
-    fn file(table: String, window: Window, node: NodeId, name: String) -> Option<File> =
-        |state| state.file(&table, window, node, &name);
-    fn files(table: String, window: Window, after: Option<(NodeId, String)>, limit: usize) -> Vec<File> =
-        |state| state.files(&table, window, after, limit);
-    fn job(id: String) -> Option<Job> = |state| state.job(&id);
-    fn jobs(filter: JobFilter, before: Option<Position>, limit: usize) -> Vec<Job> =
+    6 fn windows_needed(0 table: String, 1 range: Range<Window>, 2 open: Window) -> Result<WindowsNeeded, Refusal> =
+        |state| state.input().windows_needed(&table, range, open).map_err(Refusal::from);
+    7 fn file(0 table: String, 1 window: Window, 2 source: Source, 3 name: String) -> Option<File> =
+        |state| state.input().file(&table, window, &source, &name);
+    8 fn files(0 table: String, 1 window: Window, 2 after: Option<(NodeId, String)>, 3 limit: usize) -> Vec<File> =
+        |state| state.input().files(&table, window, after, limit);
+    9 fn known_feeders(0 table: String) -> Vec<NodeId> = |state| state.input().known_feeders(&table);
+    10 fn is_named(0 table: String, 1 source: Source, 2 sha256: Digest) -> bool =
+        |state| state.input().is_named(&table, &source, sha256);
+    11 fn job(0 id: String) -> Option<Job> = |state| state.job(&id);
+    12 fn jobs(0 filter: JobFilter, 1 before: Option<Position>, 2 limit: usize) -> Vec<Job> =
         |state| state.jobs(&filter, before, limit);
-    fn pinned_input(job: String) -> Result<PinnedInput, Refusal> = |state| state.pinned_input(&job);
-    fn schedules() -> BTreeMap<String, Schedule> = |state| state.schedules();
-    fn setting(name: String) -> Option<Setting> = |state| state.setting(&name);
-    fn audit(before: Option<Position>, limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);
-    fn unlisted(ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
-    fn results(schedule: String, through: Option<Window>, only_final: bool, limit: usize) -> Vec<Job> =
+    13 fn pinned_input(0 job: String) -> Result<PinnedInput, Refusal> = |state| state.pinned_input(&job);
+    14 fn baselines(0 job: String) -> Baselines = |state| state.baselines(&job);
+    15 fn schedules() -> BTreeMap<String, Schedule> = |state| state.schedules();
+    16 fn ranked_schedules() -> Vec<RankedSchedule> = |state| state.ranked_schedules();
+    17 fn scheduled_queries(0 table: String) -> Vec<ScheduledQuery> = |state| state.scheduled_queries(&table);
+    18 fn results(0 schedule: String, 1 through: Option<Window>, 2 only_final: bool, 3 limit: usize) -> Vec<Job> =
         |state| state.results(&schedule, through, only_final, limit);
-    fn ranked_schedules() -> Vec<RankedSchedule> = |state| state.ranked_schedules();
-    fn backfill_plan(schedule: String, from: Window, to: Window) -> Option<BackfillPlan> =
+    19 fn changes(0 schedule: String, 1 after: Cursor, 2 limit: usize) -> Result<Option<Changes>, Refusal> =
+        |state| state.changes(&schedule, after, limit);
+    20 fn backfill_plan(0 schedule: String, 1 from: Window, 2 to: Window) -> Option<BackfillPlan> =
         |state| state.backfill_plan(&schedule, from, to);
-    fn position() -> Position = |state| state.position();
-    fn windows_needed(table: String, range: std::ops::Range<Window>, open: Window, window_s: u32) -> Result<WindowsNeeded, Refusal> =
-        |state| state.windows_needed(&table, range, open, window_s);
-    fn known_feeders(table: String) -> Vec<NodeId> = |state| state.known_feeders(&table);
-    fn is_named(table: String, node: NodeId, sha256: xorcast_model::Digest) -> bool = |state| state.is_named(&table, node, sha256);
-    fn baselines(job: String) -> Baselines = |state| state.baselines(&job);
-    fn scheduled_queries(table: String) -> Vec<crate::ScheduledQuery> = |state| state.scheduled_queries(&table);
-    fn possible_copies(table: String, window: Window) -> Vec<PossibleCopy> = |state| state.possible_copies(&table, window);
-    fn stuck_windows() -> BTreeMap<String, Window> = |state| state.stuck_windows();
+    21 fn stuck_windows() -> BTreeMap<String, Window> = |state| state.stuck_windows();
+    22 fn setting(0 name: String) -> Option<Setting> = |state| state.setting(&name);
+    23 fn audit(0 before: Option<Position>, 1 limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);
+    24 fn unlisted(0 ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
+}
+
+impl Read {
+    /// Whether it costs the same however much is stored. No other is answered on the log's thread.
+    pub fn is_one_lookup(&self) -> bool {
+        matches!(self, Self::position {} | Self::table { .. } | Self::setting { .. })
+    }
 }

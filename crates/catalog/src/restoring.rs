@@ -1,20 +1,20 @@
 //! The leader takes in what a witness hands in: cautions and jobs that the log lacks, and places to which repair has moved their outputs.
 
 use itertools::Itertools;
+use xorcast_log::{LogId, NoAnswer, epoch_of};
 use xorcast_model::{Digest, Object, wire};
 use xorcast_net::Link;
 
 use crate::held_cautions::HeldCaution;
-use crate::message::NoAnswer;
-use crate::parts::Parts;
-use crate::raft::LogId;
-use crate::{Command, Error, Job, Leadership, Owner, RecoveryChange, term};
+use crate::{Command, Error, Job, Leadership, Owner, RecoveryChange};
 
-pub async fn recall(parts: &Parts, witnessed: Option<LogId>, cautions: Vec<HeldCaution>) -> Result<(), NoAnswer> {
-    let _alone = parts.restoring.lock().await;
-    let (leadership, voter) = parts.leading.lock().clone().zip(parts.log.voter()).ok_or(NoAnswer::NotVoting)?;
+pub async fn recall(
+    leadership: Leadership,
+    witnessed: Option<LogId>,
+    cautions: Vec<(Digest, HeldCaution)>,
+) -> Result<(), NoAnswer> {
     let take_back = async |entry, key, change| {
-        let is_news = !voter.contains(entry) && !leadership.state(|state| state.has_recalled(key));
+        let is_news = !leadership.contains(entry) && !leadership.state(|state| state.has_recalled(key));
         match is_news {
             // A refusal would only be repeated.
             true if matches!(leadership.record(change).await, Err(Error::Unavailable(_))) => Err(NoAnswer::NotVoting),
@@ -22,21 +22,17 @@ pub async fn recall(parts: &Parts, witnessed: Option<LogId>, cautions: Vec<HeldC
         }
     };
     if let Some(entry) = witnessed {
-        let key = Digest::of(&wire::encode(&term::epoch_of(entry.leader_id.term)));
-        let grid = parts.context.boxes().into_iter().collect();
+        let key = Digest::of(&wire::encode(&epoch_of(entry.leader_id.term)));
+        let grid = leadership.context.boxes().into_iter().collect();
         take_back(entry, key, RecoveryChange::CallTheRoll { key, grid }).await?;
     }
-    for held in cautions {
-        let key = held.key();
+    for (key, held) in cautions {
         take_back(held.entry, key, RecoveryChange::Recall { key, caution: held.caution }).await?;
     }
-    parts.restored.send_replace(());
     Ok(())
 }
 
-pub async fn restore(parts: &Parts, held: Vec<Job>, mut started: Vec<String>) -> Result<(), NoAnswer> {
-    let _alone = parts.restoring.lock().await;
-    let leadership = parts.leading.lock().clone().ok_or(NoAnswer::NotVoting)?;
+pub async fn restore(leadership: Leadership, held: Vec<Job>, mut started: Vec<String>) -> Result<(), NoAnswer> {
     let committed = leadership.state(|state| {
         started.retain(|id| state.job(id).is_none());
         Vec::from_iter(held.iter().filter(|job| state.lacks_result(job)).cloned())
@@ -47,7 +43,6 @@ pub async fn restore(parts: &Parts, held: Vec<Job>, mut started: Vec<String>) ->
     for job in &held {
         list_keepers(&leadership, job).await?;
     }
-    parts.restored.send_replace(());
     Ok(())
 }
 

@@ -16,14 +16,20 @@ pub async fn run(voter: &Voter) -> ! {
     let mut trimmed_for = None;
     loop {
         sleep(LOOK_EVERY).await;
-        if voter.machine.bytes_after_snapshot() >= SNAPSHOT_AFTER_BYTES && voter.machine.is_snapshot_worthwhile() {
+        let snapshot = voter.metrics(|it| it.snapshot);
+        // A later release might convert differently, so no voter should have to do it again.
+        let converted_at = voter.machine.replica.borrow().lineage.converted_at;
+        let covers_conversion = converted_at <= snapshot.map(|last| last.index);
+        let is_long = voter.machine.bytes_after_snapshot() >= SNAPSHOT_AFTER_BYTES;
+        if !covers_conversion || is_long && voter.machine.is_snapshot_worthwhile() {
             _ = voter.raft.trigger().snapshot().await;
         }
-        let snapshot = voter.metrics(|it| it.snapshot);
-        if std::mem::replace(&mut trimmed_for, snapshot) != snapshot
-            && let Some(excess) = snapshot.and_then(|last| voter.log.excess_before(last, KEPT_BYTES_MAX))
-        {
-            _ = voter.raft.trigger().purge_log(excess.index).await;
+        if std::mem::replace(&mut trimmed_for, snapshot) == snapshot {
+            continue;
+        }
+        let excess = snapshot.and_then(|last| voter.log.excess_before(last, KEPT_BYTES_MAX)).map(|last| last.index);
+        if let Some(last) = excess.max(converted_at.filter(|_| covers_conversion)) {
+            _ = voter.raft.trigger().purge_log(last).await;
         }
     }
 }

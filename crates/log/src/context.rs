@@ -1,4 +1,4 @@
-//! What every part of one box's catalog needs: its surroundings, what it knows of the cluster, and calls to others.
+//! What every part of one box's log needs: its surroundings, what it knows of the cluster, and calls to others.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,23 +6,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use futures::{Stream, StreamExt, stream};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use xorcast_model::{Cpu, NodeId, wire};
-use xorcast_net::{CallError, Class, Link};
+use xorcast_model::cbor::{self, Cbor};
+use xorcast_model::{Cpu, NodeId};
+use xorcast_net::{CallError, Class, Link, Service};
 use xorcast_store::Disk;
 
-use crate::message::{LeaderInfo, NoAnswer, Request, SERVICE};
+use crate::message::{LeaderInfo, Message, NoAnswer, seal};
 use crate::pace::Pace;
 use crate::raft::silence::Silence;
 use crate::raft::standing::Standing;
-use crate::{Config, Obstacle, voters};
+use crate::{Application, Config, Obstacle, voters};
 
 pub struct Context {
     pub link: Link,
@@ -30,23 +30,30 @@ pub struct Context {
     pub cpu: Cpu,
     pub config: Config,
     pub pace: Pace,
+    pub(crate) application: Arc<dyn Application>,
     pub stop: CancellationToken,
     silence: Mutex<Silence>,
-    pub rng: Mutex<SmallRng>,
-    pub standing: Mutex<Standing>,
+    pub(crate) rng: Mutex<SmallRng>,
+    pub(crate) standing: Mutex<Standing>,
     /// Tells `cold_start` that this box would win an election, if it were cleared to stand.
-    pub clearance_wanted: Notify,
+    pub(crate) clearance_wanted: Notify,
     /// Who is believed to lead now.
-    pub leader: watch::Sender<Option<NodeId>>,
+    pub(crate) leader: watch::Sender<Option<NodeId>>,
     /// The last leader heard of, even if it has gone.
-    pub last_leader: watch::Sender<Option<LeaderInfo>>,
+    pub(crate) last_leader: watch::Sender<Option<LeaderInfo>>,
     /// Why there is no leader: as this box found for itself, if it is one that looks, and as it last heard.
-    pub obstacle_found: Mutex<Option<Obstacle>>,
-    pub obstacle_heard: Mutex<Option<Obstacle>>,
+    pub(crate) obstacle_found: Mutex<Option<Obstacle>>,
+    pub(crate) obstacle_heard: Mutex<Option<Obstacle>>,
 }
 
 impl Context {
-    pub fn new(link: Link, disk: Arc<dyn Disk>, cpu: Cpu, config: Config) -> Self {
+    pub(crate) fn new(
+        link: Link,
+        disk: Arc<dyn Disk>,
+        cpu: Cpu,
+        config: Config,
+        application: Arc<dyn Application>,
+    ) -> Self {
         let mut rng = SmallRng::seed_from_u64(config.seed ^ u64::from(link.id().0).rotate_right(16));
         let pace = Pace::of(&link, voters::founders(&link.grid(), config.s).len());
         Self {
@@ -56,6 +63,7 @@ impl Context {
             disk,
             cpu,
             config,
+            application,
             stop: CancellationToken::new(),
             standing: Mutex::new(Standing::new(rng.random())),
             rng: Mutex::new(rng),
@@ -78,32 +86,32 @@ impl Context {
 
     /// Until this is dropped, and for a while after, this box waits for `from` and helps to elect no other. A box that
     /// the link finds down while it still sends is deaf, and is not waited for.
-    pub fn heed(&self, from: NodeId) -> Option<Heeding<'_>> {
+    pub(crate) fn heed(&self, from: NodeId) -> Option<Heeding<'_>> {
         self.link.is_up(from).then(|| {
             self.silence.lock().request_began(from, Instant::now());
             Heeding(self)
         })
     }
 
-    pub fn note_canvass(&self, from: NodeId) {
+    pub(crate) fn note_canvass(&self, from: NodeId) {
         self.silence.lock().canvassed_by(from);
     }
 
-    pub fn waits_for(&self, node: NodeId) -> bool {
+    pub(crate) fn waits_for(&self, node: NodeId) -> bool {
         !self.patience_left().is_zero() && self.silence.lock().awaited() == Some(node)
     }
 
     /// Of the box that it waits for.
-    pub fn silence(&self) -> Duration {
+    pub(crate) fn silence(&self) -> Duration {
         self.silence.lock().length(Instant::now())
     }
 
-    pub fn patience_left(&self) -> Duration {
+    pub(crate) fn patience_left(&self) -> Duration {
         let silence = self.silence.lock();
         silence.patience_left(silence.awaited().is_some_and(|node| !self.link.is_up(node)), Instant::now())
     }
 
-    pub fn founders(&self) -> BTreeSet<NodeId> {
+    pub(crate) fn founders(&self) -> BTreeSet<NodeId> {
         voters::founders(&self.link.grid(), self.config.s)
     }
 
@@ -119,65 +127,66 @@ impl Context {
         self.link.grid().nodes().find(|&node| self.link.is_up(node))
     }
 
-    pub async fn call<T: DeserializeOwned>(
-        &self,
-        node: NodeId,
-        class: Class,
-        request: &Request,
-    ) -> Result<T, NoAnswer> {
-        let call = self.link.call(node, SERVICE, class, request.encode(self.config.identity));
+    pub async fn call<T: Cbor>(&self, node: NodeId, class: Class, request: &impl Message) -> Result<T, NoAnswer> {
+        let (service, request) = self.address(request);
+        let call = self.link.call(node, service, class, request);
         decode_reply(self.stop.run_until_cancelled(call).await.unwrap_or(Err(CallError::Closed)))
     }
 
-    pub async fn call_within<T: DeserializeOwned>(
+    pub async fn call_within<T: Cbor>(
         &self,
         limit: Duration,
         node: NodeId,
         class: Class,
-        request: &Request,
+        request: &impl Message,
     ) -> Result<T, NoAnswer> {
         timeout(limit, self.call(node, class, request)).await.unwrap_or(Err(NoAnswer::TimedOut))
     }
 
     /// The replies, for as long as they keep coming.
-    pub fn survey<T: DeserializeOwned>(
+    pub fn survey<T: Cbor + Send + 'static>(
         &self,
         nodes: &[NodeId],
-        request: &Request,
-    ) -> impl Stream<Item = (NodeId, T)> + use<T> {
+        request: &impl Message,
+    ) -> BoxStream<'static, (NodeId, T)> {
         let (replies, pause_max) = (self.multicall(nodes, request), self.pace.survey);
         let next = move |mut replies: BoxStream<'static, _>| async move {
             Some((timeout(pause_max, replies.next()).await.ok()??, replies))
         };
-        stream::unfold(replies, next).filter_map(answered)
+        stream::unfold(replies, next).filter_map(answered).boxed()
     }
 
-    pub fn survey_within<T: DeserializeOwned>(
+    pub fn survey_within<T: Cbor + Send + 'static>(
         &self,
         limit: Duration,
         nodes: &[NodeId],
-        request: &Request,
-    ) -> impl Stream<Item = (NodeId, T)> + use<T> {
-        self.multicall(nodes, request).take_until(sleep(limit)).filter_map(answered)
+        request: &impl Message,
+    ) -> BoxStream<'static, (NodeId, T)> {
+        self.multicall(nodes, request).take_until(sleep(limit)).filter_map(answered).boxed()
     }
 
     /// Every box's reply, or why there is none, however long the link waits for it.
-    pub fn call_each<T: DeserializeOwned>(
+    pub fn call_each<T: Cbor + Send + 'static>(
         &self,
         nodes: &[NodeId],
-        request: &Request,
-    ) -> impl Stream<Item = (NodeId, Result<T, NoAnswer>)> + use<T> {
-        self.multicall(nodes, request).map(|(node, reply)| (node, decode_reply(reply)))
+        request: &impl Message,
+    ) -> BoxStream<'static, (NodeId, Result<T, NoAnswer>)> {
+        self.multicall(nodes, request).map(|(node, reply)| (node, decode_reply(reply))).boxed()
     }
 
-    fn multicall(&self, nodes: &[NodeId], request: &Request) -> BoxStream<'static, Reply> {
-        self.link.multicall(nodes, SERVICE, Class::Control, request.encode(self.config.identity))
+    fn multicall(&self, nodes: &[NodeId], request: &impl Message) -> BoxStream<'static, Reply> {
+        let (service, request) = self.address(request);
+        self.link.multicall(nodes, service, Class::Control, request)
+    }
+
+    fn address<M: Message>(&self, request: &M) -> (Service, Bytes) {
+        (M::SERVICE, seal(request, self.config.identity))
     }
 }
 
 type Reply = (NodeId, Result<Bytes, CallError>);
 
-async fn answered<T: DeserializeOwned>((node, reply): Reply) -> Option<(NodeId, T)> {
+async fn answered<T: Cbor>((node, reply): Reply) -> Option<(NodeId, T)> {
     Some((node, decode_reply(reply).ok()?))
 }
 
@@ -189,6 +198,6 @@ impl Drop for Heeding<'_> {
     }
 }
 
-fn decode_reply<T: DeserializeOwned>(reply: Result<Bytes, CallError>) -> Result<T, NoAnswer> {
-    wire::decode(&reply?).unwrap_or(Err(NoAnswer::Malformed))
+fn decode_reply<T: Cbor>(reply: Result<Bytes, CallError>) -> Result<T, NoAnswer> {
+    cbor::decode(&reply?).unwrap_or(Err(NoAnswer::Malformed))
 }

@@ -12,6 +12,7 @@ use xorcast_net::Class;
 use crate::Leadership;
 use crate::context::Context;
 use crate::message::{NoAnswer, Request};
+use crate::raft::foreign::Coded;
 use crate::voter::Voter;
 
 const ROUND: Duration = Duration::from_millis(500);
@@ -83,7 +84,9 @@ async fn finds_port_slow(context: &Context, leadership: &Leadership) -> Option<N
 
 pub async fn compare_ports(context: &Context, leader: NodeId, neighbour: NodeId) -> Result<bool, NoAnswer> {
     let (echo, began) = (Request::Echo(vec![0; context.pace.batch_bytes].into()), Instant::now());
-    context.call_within::<Bytes>(context.pace.stretch(NEIGHBOUR_ECHO_MAX), neighbour, Class::Control, &echo).await?;
+    context
+        .call_within::<Coded<Bytes>>(context.pace.stretch(NEIGHBOUR_ECHO_MAX), neighbour, Class::Control, &echo)
+        .await?;
     let limit = context.pace.stretch(SLOW_ECHO_MIN).max(began.elapsed() * SLOW_ECHO_TIMES);
-    Ok(context.call_within::<Bytes>(limit, leader, Class::Control, &echo).await == Err(NoAnswer::TimedOut))
+    Ok(context.call_within::<Coded<Bytes>>(limit, leader, Class::Control, &echo).await == Err(NoAnswer::TimedOut))
 }

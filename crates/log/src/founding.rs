@@ -17,7 +17,7 @@ use crate::raft::election::{Mandate, three_quarters};
 use crate::raft::standing::Clearance;
 use crate::succession::{self, Succession};
 use crate::voter::Order;
-use crate::{Error, Obstacle, Refusal, Result, term};
+use crate::{Error, Obstacle, Result, term};
 
 const RETRY: Duration = Duration::from_millis(100);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(500);
@@ -33,9 +33,7 @@ pub async fn found(context: &Context, key: u64, deadline: Instant) -> Result<()>
         let trouble = match (knows, succession::plan(&reports, &context.link.grid(), context.config.s)) {
             (Some(node), _) if !is_ours => {
                 let name = context.link.grid().name(node);
-                return Err(
-                    Refusal::Invalid(format!("this cluster has been founded already: {name} knows its log")).into()
-                );
+                return Err(Error::Refused(format!("this cluster has been founded already: {name} knows its log")));
             }
             (None, _) if reports.len() < three_quarters(boxes) => {
                 format!("founding needs {} of the {boxes} boxes, and {} answer", three_quarters(boxes), reports.len())

@@ -1,27 +1,25 @@
 //! The handle that the rest of a box uses.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
-use tokio_util::sync::DropGuard;
-use xorcast_model::{Cpu, NodeId, vital, wire};
+use xorcast_model::cbor::Cbor;
+use xorcast_model::{Cpu, NodeId, vital};
 use xorcast_net::{CallError, Class, Link};
 use xorcast_store::Disk;
 
 use crate::context::Context;
-use crate::leadership::encode_proposal;
-use crate::message::{NoAnswer, Request, SERVICE};
+use crate::leadership::proposal_of;
+use crate::message::{Message, NoAnswer, Request};
 use crate::parts::Parts;
 use crate::raft::election::three_quarters;
-use crate::reads::Read;
-use crate::state::Verdict;
-use crate::{Applied, Command, Config, Error, Job, Leadership, Obstacle, Refusal, Result};
+use crate::raft::foreign::Coded;
+use crate::{Application, ClusterVersion, Config, Error, LeaderId, Leadership, LogId, Obstacle, Release, Result};
 use crate::{cold_start, finder, founding, service, supervisor, witness};
 
 const RETRY: Duration = Duration::from_millis(20);
@@ -47,29 +45,38 @@ pub struct Status {
     /// Why there is no leader, if it is more than an election or absent voters.
     pub obstacle: Option<Obstacle>,
     pub disk_is_failing: bool,
+    /// As a leader last announced it.
+    pub cluster_version: Option<ClusterVersion>,
 }
 
-/// Its tasks stop when the last clone is dropped.
+/// Its tasks run until it is shut down.
 #[derive(Clone)]
-pub struct Catalog {
-    context: Arc<Context>,
+pub struct ReplicatedLog {
+    pub context: Arc<Context>,
     parts: Arc<Parts>,
-    _stop: Arc<DropGuard>,
 }
 
-impl Catalog {
+impl ReplicatedLog {
     /// Keeps its files in the disk's folder `catalog`. The voters follow the link's grid.
-    pub fn start(link: Link, disk: Arc<dyn Disk>, cpu: Cpu, config: Config) -> Self {
-        let context = Arc::new(Context::new(link, disk, cpu, config));
+    pub fn start(link: Link, disk: Arc<dyn Disk>, cpu: Cpu, config: Config, application: Arc<dyn Application>) -> Self {
+        let context = Arc::new(Context::new(link, disk, cpu, config, application));
         let parts = Arc::new(Parts::new(context.clone()));
         let (served, watched) = (parts.clone(), parts.clone());
-        context.link.serve(SERVICE, move |from, request| service::handle(served.clone(), from, request));
+        service::serve(&context, move |from, request| service::answer(served.clone(), from, request));
         tokio::spawn(vital::task(supervisor::run(parts.clone())));
         tokio::spawn(context.stop.clone().run_until_cancelled_owned(vital::task(async move {
             let Parts { context, witness, .. } = &*watched;
             tokio::join!(biased; finder::follow(context), witness.meet_leaders(context), cold_start::run(&watched));
         })));
-        Self { _stop: Arc::new(context.stop.clone().drop_guard()), context, parts }
+        Self { context, parts }
+    }
+
+    /// Answers the application's own requests. Each answer is made by [`crate::reply`].
+    pub fn serve<M: Message, F>(&self, answer: impl Fn(NodeId, M) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Bytes> + Send + 'static,
+    {
+        service::serve(&self.context, answer);
     }
 
     pub fn shut_down(&self) {
@@ -82,36 +89,52 @@ impl Catalog {
         Instant::now() + self.context.pace.stretch(USUAL_WAIT)
     }
 
-    /// Returns once a majority of the voters has fsynced the command, and a box that does not vote has witnessed it. It
-    /// takes effect before that, and at most once, however often it has to be sent. The time that its bytes take to
-    /// reach the voters is added to the deadline.
-    pub async fn propose(&self, command: Command, deadline: Instant) -> Result<Applied> {
-        let proposal = encode_proposal(&self.context, &command)?;
+    /// Returns the verdict and a committed entry, once a majority of the voters has fsynced the command. It takes effect at
+    /// most once, however often it has to be sent. The time that its bytes take to reach the voters is added to the deadline.
+    pub async fn propose(&self, command: Bytes, deadline: &mut Instant) -> Result<(Bytes, LogId)> {
+        let proposal = proposal_of(&self.context, command)?;
         let copies = self.context.last_leader.borrow().as_ref().map_or(1, |info| info.voters.len());
-        let deadline = deadline + self.context.pace.transfer_time(proposal.command.len() * copies);
-        let (verdict, entry): (Verdict, _) = self.ask_leader(Request::Propose(proposal), deadline).await?;
-        let (applied, is_input) =
-            (verdict?, matches!(command.change(), Command::Intake { .. } | Command::LoadLookup { .. }));
-        match self
-            .context
-            .stop
-            .run_until_cancelled(timeout_at(deadline, witness::secure(&self.context, entry, is_input)))
-            .await
-        {
-            Some(Ok(())) => Ok(applied),
+        *deadline += self.context.pace.transfer_time(proposal.command.len() * copies);
+        let (Coded(verdict), Coded(entry)) = self.ask_leader(&Request::Propose(proposal), *deadline).await?;
+        Ok((verdict, entry))
+    }
+
+    /// Has a box that does not vote witness a proposal's entry. No change may be acknowledged before that. Only for input
+    /// does it insist on such a box.
+    pub async fn secure(&self, entry: LogId, is_input: bool, deadline: Instant) -> Result<()> {
+        let secured = timeout_at(deadline, witness::secure(&self.context, entry, is_input));
+        match self.context.stop.run_until_cancelled(secured).await {
+            Some(Ok(())) => Ok(()),
             _ => Err(Error::Unavailable("no box could note the change on its disk in time".into())),
         }
     }
 
-    /// Waits until the job has ended. At the deadline it gives the job as last seen, which is still running.
-    pub async fn wait_for_job(&self, id: String, deadline: Instant) -> Result<Job> {
-        let mut seen = self.job(id.clone(), deadline).await?.ok_or_else(|| Refusal::NoJob(id.clone()))?;
-        while seen.is_running()
-            && let Ok(Some(job)) = self.ask_leader(Request::WaitForJob(id.clone()), deadline).await
-        {
-            seen = job;
-        }
-        Ok(seen)
+    /// Returns once this box's disk has this committed entry, or a later one of its history.
+    pub async fn witness(&self, entry: LogId) -> Result<(), NoAnswer> {
+        self.parts.witness.note(&self.context, entry, None).await
+    }
+
+    /// The latest leader that is known to have had all that this box would hand in.
+    pub fn met(&self) -> watch::Receiver<Option<LeaderId>> {
+        self.parts.witness.met.subscribe()
+    }
+
+    /// Takes in what a witness hands in, one witness at a time, whether or not the log serves yet. A forced recovery waits
+    /// for as long as these keep coming.
+    pub async fn take_back<F>(&self, take: impl FnOnce(Leadership) -> F) -> Result<(), NoAnswer>
+    where
+        F: Future<Output = Result<(), NoAnswer>>,
+    {
+        let _alone = self.parts.restoring.lock().await;
+        let leadership = self.parts.leading.lock().clone().ok_or(NoAnswer::NotVoting)?;
+        take(leadership).await?;
+        self.parts.restored.send_replace(());
+        Ok(())
+    }
+
+    /// What each box in reach runs.
+    pub async fn releases(&self) -> BTreeMap<NodeId, Release> {
+        cold_start::survey_all(&self.context).await.into_iter().map(|(node, report)| (node, report.release)).collect()
     }
 
     /// Who this box believes to lead.
@@ -126,15 +149,9 @@ impl Catalog {
         leadership.expect("`self` holds the sender")
     }
 
-    /// Runs `duty` whenever this box leads, and drops it when the lead is lost. It never returns.
-    pub async fn while_leading<F: Future<Output = ()>>(&self, duty: impl Fn(Leadership) -> F) {
-        loop {
-            let lead = self.lead().await;
-            tokio::select! { biased;
-                () = lead.lost() => {}
-                () = duty(lead.clone()) => {}
-            }
-        }
+    /// The same, if it does now.
+    pub fn leadership(&self) -> Option<Leadership> {
+        self.parts.serving.borrow().clone()
     }
 
     pub fn status(&self) -> Status {
@@ -157,6 +174,7 @@ impl Catalog {
             voters,
             obstacle: found.or_else(|| context.obstacle_heard.lock().clone()).filter(|_| leader.is_none()),
             disk_is_failing: context.disk.is_stuck() || voter.is_some_and(|voter| voter.log.is_stuck()),
+            cluster_version: context.last_leader.borrow().as_ref().map(|info| info.cluster_version),
         }
     }
 
@@ -188,29 +206,15 @@ impl Catalog {
         founding::force(&self.context, deadline).await
     }
 
-    pub(crate) async fn read<T: DeserializeOwned>(&self, read: Read, deadline: Instant) -> Result<T> {
-        let mut met = self.parts.witness.met.subscribe();
-        loop {
-            let met_before = *met.borrow_and_update();
-            let (answer, leader): (Bytes, _) = self.ask_leader(Request::Read(wire::encode(&read)), deadline).await?;
-            // A box sweeps what is unlisted. So the log must first have had all the results that this box holds.
-            if met_before == Some(leader) || !matches!(read, Read::unlisted { .. }) {
-                return wire::decode_compressed(&answer).map_err(|error| Error::Unavailable(error.to_string()));
-            }
-            if timeout_at(deadline, met.changed()).await.is_err() {
-                return Err(Error::Unavailable("this box has yet to hand in its results to the log".into()));
-            }
-        }
-    }
-
-    async fn ask_leader<T: DeserializeOwned>(&self, request: Request, deadline: Instant) -> Result<T> {
+    /// Asks again, whoever leads, until there is an answer.
+    pub async fn ask_leader<T: Cbor>(&self, request: &impl Message, deadline: Instant) -> Result<T> {
         let context = &self.context;
         let mut leader = context.leader.subscribe();
         let ask = async {
             loop {
                 let Some(node) = leader.wait_for(Option::is_some).await.ok().and_then(|it| *it) else { continue };
                 let answer = tokio::select! { biased;
-                    answer = context.call(node, Class::Control, &request) => answer,
+                    answer = context.call(node, Class::Control, request) => answer,
                     _ = leader.wait_for(|now| now.is_some_and(|now| now != node)) => continue,
                 };
                 match answer {

@@ -6,17 +6,17 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use openraft::ServerState;
-use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_net::Class;
 
 use crate::context::Context;
+use crate::lineage::Turn;
 use crate::message::{Finding, NoAnswer, Request};
 use crate::parts::Parts;
 use crate::raft::{LeaderId, LogId, Replica, Vote};
 use crate::voter::Voter;
-use crate::{Leadership, RecoveryChange, Rules, State, finder, fitness, holders, membership, term};
+use crate::{CLUSTER_VERSIONS, Error, Leadership, finder, fitness, membership, term};
 
 /// One box at a time is told of the latest entry. So the whole grid writes four notes a second at most.
 const WITNESS_EVERY: Duration = Duration::from_millis(250);
@@ -24,7 +24,6 @@ const WITNESS_EVERY: Duration = Duration::from_millis(250);
 /// later is still taken.
 const HAND_IN_PAUSE_MAX: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(100);
-const CHANGED_RESULTS_MAX: usize = 1_024;
 
 /// Does the leader's work whenever Raft makes this box the leader.
 pub async fn run(parts: &Parts, voter: &Arc<Voter>) -> ! {
@@ -61,8 +60,12 @@ async fn lead(parts: &Parts, voter: &Arc<Voter>, vote: Option<Vote>) -> ! {
     // Once an entry of its own is applied, so is every earlier one.
     let is_own = |replica: &Replica| replica.meta.last_log_id.is_some_and(|last| last.leader_id == vote.leader_id);
     _ = voter.machine.replica.subscribe().wait_for(is_own).await;
-    let (changed_results, changes) = mpsc::channel(CHANGED_RESULTS_MAX);
-    let leadership = Leadership::new(context.clone(), voter.clone(), vote, changed_results);
+    let leadership = Leadership::new(context.clone(), voter.clone(), vote);
+    // Before all else, since nothing that this program writes may land among the entries of an earlier version.
+    let version = *CLUSTER_VERSIONS.start();
+    if leadership.cluster_version() < version && leadership.turn(Turn::Upgrade(version)).await.is_err() {
+        std::future::pending().await
+    }
     tracing::info!(term = vote.leader_id.term, "this box leads");
     let _step_down = StepDown(parts);
     *parts.leading.lock() = Some(leadership.clone());
@@ -70,11 +73,11 @@ async fn lead(parts: &Parts, voter: &Arc<Voter>, vote: Option<Vote>) -> ! {
         if leadership.info().halted_by.is_none() {
             let witness = tokio::select! { biased;
                 witness = first_to_dispute(voter, vote.leader_id) => witness,
-                never = serve(parts, &leadership, changes) => never,
+                never = serve(parts, &leadership) => never,
             };
             stop_serving(parts);
             // A leader that has been replaced lacks entries too. It cannot commit this.
-            if leadership.record(RecoveryChange::Halt { witness, epoch: leadership.epoch() }).await.is_ok() {
+            if leadership.turn(Turn::Halt { witness, epoch: leadership.epoch() }).await.is_ok() {
                 tracing::error!(%witness, "the log is halted: a box has witnessed a commit that it lacks");
             }
         }
@@ -96,7 +99,7 @@ async fn first_to_dispute(voter: &Voter, leader: LeaderId) -> NodeId {
     dispute.ok().and_then(|it| *it).expect("the voter holds the sender").1
 }
 
-async fn serve(parts: &Parts, leadership: &Leadership, changed_results: mpsc::Receiver<String>) -> ! {
+async fn serve(parts: &Parts, leadership: &Leadership) -> ! {
     let context = &*parts.context;
     if let Err(error) = open(parts, leadership).await {
         tracing::warn!(%error, "could not open the log");
@@ -106,16 +109,12 @@ async fn serve(parts: &Parts, leadership: &Leadership, changed_results: mpsc::Re
     tokio::select! { biased;
         never = announce(context, leadership) => never,
         never = refresh_witnesses(context, leadership) => never,
-        never = holders::tend(context, leadership, changed_results) => never,
     }
 }
 
-/// Gives a log this program's rules and its identity, and finishes a forced recovery.
+/// Gives a log its identity, and finishes a forced recovery.
 async fn open(parts: &Parts, leadership: &Leadership) -> crate::Result<()> {
     let (context, identity) = (&*parts.context, parts.context.config.identity);
-    if !leadership.state(|state| state.follows(Rules::LATEST)) {
-        leadership.record(RecoveryChange::Rules(Rules::LATEST)).await?;
-    }
     if leadership.is_recovering() {
         let mut restored = parts.restored.subscribe();
         let stalls = async {
@@ -129,10 +128,12 @@ async fn open(parts: &Parts, leadership: &Leadership) -> crate::Result<()> {
         }
         let unheard = std::mem::take(&mut *leadership.awaited.lock());
         tracing::warn!(epoch = leadership.epoch(), ?unheard, "a forced recovery has taken in what its witnesses hold");
-    } else if leadership.state(State::identity) == Some(identity) {
+    } else if leadership.opening().identity == Some(identity) {
         return Ok(());
     }
-    leadership.record(RecoveryChange::Open { identity, epoch: leadership.epoch() }).await
+    leadership.turn(Turn::Open { identity, epoch: leadership.epoch() }).await?;
+    let is_own = leadership.opening().identity == Some(identity);
+    is_own.then_some(()).ok_or_else(|| Error::Refused("this log belongs to another cluster".into()))
 }
 
 /// Returns once every box that is up has handed in its results, which a witness does before it answers.

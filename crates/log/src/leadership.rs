@@ -1,27 +1,29 @@
 //! This box's time as leader.
 
+use std::any::Any;
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use openraft::ReadPolicy;
 use openraft::raft::WriteOption;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
-use xorcast_model::NodeId;
+use xorcast_model::{NodeId, cbor};
 
 use crate::context::Context;
-use crate::message::{LeaderInfo, NoAnswer, Request};
+use crate::lineage::{Opening, Turn};
+use crate::message::{LeaderInfo, Message, NoAnswer, Request};
 use crate::raft::election::three_quarters;
-use crate::raft::{LogId, Proposal, Replica, Vote};
-use crate::state::Verdict;
+use crate::raft::{Kind, LogId, Proposal, Replica, Vote};
 use crate::voter::Voter;
-use crate::{Applied, Command, Error, Interest, Owner, RecoveryChange, Refusal, Result, State, is_query_id};
+use crate::{ClusterVersion, Error, Result, StateMachine};
 
 const RETRY: Duration = Duration::from_millis(100);
 const WITNESS_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -30,22 +32,19 @@ const SHORT_COMMAND_BYTES_MAX: usize = 4 << 10;
 /// Of longer commands that are in the log and not yet committed. One that is longer than that goes alone.
 const UNCOMMITTED_BATCHES_MAX: usize = 32;
 
-/// Given by [`crate::Catalog::lead`]. It is of no use once lost, even if the box leads again.
+/// Given by [`crate::ReplicatedLog::lead`]. It is of no use once lost, even if the box leads again.
 #[derive(Clone)]
 pub struct Leadership {
-    pub(crate) context: Arc<Context>,
+    pub context: Arc<Context>,
     voter: Arc<Voter>,
     vote: Vote,
     replica: watch::Receiver<Replica>,
     pub(crate) lost: CancellationToken,
-    /// For `holders`, which finds later what does not fit in here.
-    changed_results: mpsc::Sender<String>,
     confirmations: Arc<Confirmations>,
     /// In bytes. A proposal that is given up while it waits here costs the log nothing.
     room: Arc<Semaphore>,
     /// The boxes that a forced recovery waits for.
     pub(crate) awaited: Arc<Mutex<BTreeSet<NodeId>>>,
-    pub interest: Arc<Interest>,
 }
 
 /// The rounds in which a majority confirms the leader, one at a time.
@@ -57,16 +56,9 @@ struct Confirmations {
 }
 
 impl Leadership {
-    pub(crate) fn new(
-        context: Arc<Context>,
-        voter: Arc<Voter>,
-        vote: Vote,
-        changed_results: mpsc::Sender<String>,
-    ) -> Self {
+    pub(crate) fn new(context: Arc<Context>, voter: Arc<Voter>, vote: Vote) -> Self {
         let replica = voter.machine.replica.subscribe();
-        let interest = Arc::new(Interest::at_opening(&replica.borrow().state));
         Self {
-            interest,
             room: Arc::new(Semaphore::new(room_bytes(&context))),
             awaited: Arc::default(),
             context,
@@ -74,14 +66,13 @@ impl Leadership {
             vote,
             replica,
             lost: CancellationToken::new(),
-            changed_results,
             confirmations: Arc::default(),
         }
     }
 
     /// The same from when clients can reach it. It can be lost sooner.
     pub(crate) fn for_serving(&self) -> Self {
-        Self { lost: self.lost.child_token(), interest: Arc::new(self.state(Interest::at_opening)), ..self.clone() }
+        Self { lost: self.lost.child_token(), ..self.clone() }
     }
 
     /// Greater than that of any earlier leadership, on any box. Two boxes may lead in one of openraft's terms.
@@ -90,12 +81,22 @@ impl Leadership {
     }
 
     /// Everything committed so far, unless another box has taken over unnoticed. Applying waits for `read`.
-    pub fn state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
-        read(&self.replica.borrow().state)
+    pub fn state<S: StateMachine, T>(&self, read: impl FnOnce(&S) -> T) -> T {
+        let state: &dyn Any = &*self.replica.borrow().state;
+        read(state.downcast_ref().expect("an application has one type of state"))
     }
 
-    pub(crate) fn note_interest(&self, id: &str) {
-        self.state(|state| self.interest.note(state, id));
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.replica.borrow().lineage.version
+    }
+
+    pub(crate) fn opening(&self) -> Opening {
+        self.replica.borrow().lineage.opening
+    }
+
+    /// Whether this very entry is part of the log's history.
+    pub fn contains(&self, entry: LogId) -> bool {
+        self.voter.contains(entry)
     }
 
     /// As committed. During a change, both the old voters and the new.
@@ -113,25 +114,25 @@ impl Leadership {
     }
 
     /// Never forwarded, so a leader that has been replaced commits nothing.
-    pub async fn propose(&self, command: Command) -> Result<Applied> {
-        // Beforehand, since whoever runs a job is stopped as soon as it has ended.
-        if let Command::Commit { job, .. } = &command {
-            _ = self.changed_results.try_send(job.clone());
-        }
-        let verdict = self.write(encode_proposal(&self.context, &command)?).await;
-        let applied = verdict.map_err(|_| Error::Unavailable("this box no longer leads".into()))??;
-        if let Command::ReplaceObject { owner: Owner::Output { job }, .. } = command {
-            _ = self.changed_results.try_send(job);
-        }
-        Ok(applied)
+    pub async fn propose(&self, command: Bytes) -> Result<Bytes> {
+        let verdict = self.write(proposal_of(&self.context, command)?).await;
+        verdict.map_err(|_| Error::Unavailable("this box no longer leads".into()))
     }
 
-    pub(crate) async fn record(&self, change: RecoveryChange) -> Result<()> {
-        // No limit on its size, since a job with a long commit must come back too.
-        let proposal = Proposal::new(&Command::Recovery(change), self.context.random());
+    /// For what a forced recovery takes back. It may have any size, and fails only if the lead is lost.
+    pub async fn record(&self, command: Bytes) -> Result<Bytes> {
+        self.insist(Kind::Command, command).await
+    }
+
+    pub(crate) async fn turn(&self, turn: Turn) -> Result<()> {
+        self.insist(Kind::Turn, cbor::encode(&turn)).await.map(drop)
+    }
+
+    async fn insist(&self, kind: Kind, command: Bytes) -> Result<Bytes> {
+        let proposal = Proposal::new(kind, command, self.context.random());
         loop {
             match self.write(proposal.clone()).await {
-                Ok(verdict) => return Ok(verdict.map(drop)?),
+                Ok(verdict) => return Ok(verdict),
                 // Raft refuses writes during a hand-over, which may come to nothing.
                 Err(_) if !self.lost.is_cancelled() => sleep(RETRY).await,
                 Err(cause) => return Err(Error::Unavailable(cause.to_string())),
@@ -141,17 +142,15 @@ impl Leadership {
 
     /// Has every box note a running job's ID, and an entry after its submission. A job's output follows from its
     /// submission, so this can run beside the job, and must end before its commit.
-    pub async fn have_witnessed(&self, job: &str) -> Result<()> {
-        // No recovery brings a query back, and its ID would push out that of a job.
-        let request = Request::Witness { entry: self.applied(), job: (!is_query_id(job)).then(|| job.to_owned()) };
-        match self.have_most_boxes_note(request).await {
+    pub async fn have_witnessed(&self, job: Option<String>) -> Result<()> {
+        match self.have_most_boxes_note(Request::Witness { entry: self.applied(), job }).await {
             true => Ok(()),
             false => Err(Error::Unavailable("too few boxes could note the job on their disks".into())),
         }
     }
 
     /// True once most of the boxes that are up have synced, and enough for any three quarters to include one.
-    pub(crate) async fn have_most_boxes_note(&self, request: Request) -> bool {
+    pub async fn have_most_boxes_note(&self, request: impl Message) -> bool {
         let (context, (enough, is_enough)) = (self.context.clone(), oneshot::channel());
         let ask = async move {
             let boxes = context.boxes();
@@ -192,15 +191,22 @@ impl Leadership {
         }
     }
 
-    pub(crate) fn applied(&self) -> LogId {
+    pub fn applied(&self) -> LogId {
         self.replica.borrow().meta.last_log_id.expect("a leadership begins once its first entry is applied")
     }
 
     pub(crate) fn info(&self) -> LeaderInfo {
         let voters = self.voter.metrics(|metrics| metrics.membership_config.voter_ids().collect());
-        let halted_by = self.state(State::halted_by).filter(|_| !self.is_recovering());
+        let halted_by = self.opening().halted_by.filter(|_| !self.is_recovering());
         let awaited = self.is_recovering().then(|| self.awaited.lock().clone());
-        LeaderInfo { leader: self.context.link.id(), voters, applied: self.applied(), halted_by, awaited }
+        LeaderInfo {
+            leader: self.context.link.id(),
+            voters,
+            applied: self.applied(),
+            halted_by,
+            awaited,
+            cluster_version: self.cluster_version(),
+        }
     }
 
     pub(crate) fn epoch(&self) -> u64 {
@@ -209,10 +215,10 @@ impl Leadership {
 
     /// Whether a forced recovery has yet to be finished.
     pub(crate) fn is_recovering(&self) -> bool {
-        self.state(State::opened_epoch) < self.epoch()
+        self.opening().epoch < self.epoch()
     }
 
-    pub(crate) async fn write(&self, proposal: Proposal) -> Result<Verdict, NoAnswer> {
+    pub(crate) async fn write(&self, proposal: Proposal) -> Result<Bytes, NoAnswer> {
         if proposal.command.len() <= SHORT_COMMAND_BYTES_MAX {
             return self.append(proposal).await;
         }
@@ -226,7 +232,7 @@ impl Leadership {
         append.await.unwrap_or(Err(NoAnswer::NotLeader))
     }
 
-    async fn append(&self, proposal: Proposal) -> Result<Verdict, NoAnswer> {
+    async fn append(&self, proposal: Proposal) -> Result<Bytes, NoAnswer> {
         let write = async {
             let option = WriteOption::default().with_leader(self.vote.leader_id);
             let mut results = self.voter.raft.client_write_many([proposal], option).await.ok()?;
@@ -237,7 +243,7 @@ impl Leadership {
 
     /// Asks a majority, and trusts no clock, so a leader that wakes from a pause cannot answer from old state. Any
     /// round that begins after the call will do.
-    pub(crate) async fn confirm(&self) -> Result<(), NoAnswer> {
+    pub async fn confirm(&self) -> Result<(), NoAnswer> {
         let confirm = async {
             let Confirmations { begun, ended } = &*self.confirmations;
             let begun_before = begun.load(Ordering::SeqCst);
@@ -263,10 +269,10 @@ fn room_bytes(context: &Context) -> usize {
     UNCOMMITTED_BATCHES_MAX * context.pace.batch_bytes
 }
 
-pub(crate) fn encode_proposal(context: &Context, command: &Command) -> Result<Proposal, Refusal> {
-    let (proposal, bytes_max) = (Proposal::new(command, context.random()), context.config.command_bytes_max);
-    if proposal.command.len() > bytes_max {
-        return Err(Refusal::Invalid(format!("a catalog entry may have at most {} MiB", bytes_max >> 20)));
+pub(crate) fn proposal_of(context: &Context, command: Bytes) -> Result<Proposal> {
+    let bytes_max = context.config.command_bytes_max;
+    if command.len() > bytes_max {
+        return Err(Error::Refused(format!("a catalog entry may have at most {} MiB", bytes_max >> 20)));
     }
-    Ok(proposal)
+    Ok(Proposal::new(Kind::Command, command, context.random()))
 }

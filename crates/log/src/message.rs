@@ -1,105 +1,179 @@
-//! What catalogs say to each other. Each reply is a `Result<_, NoAnswer>` of the type that its request names.
+//! What the log's boxes say to each other. Each reply is a `Result<_, NoAnswer>` of the type that its request names.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use minicbor::{Decode, Decoder, Encode};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest, VoteResponse,
 };
-use serde::{Deserialize, Serialize};
-use xorcast_model::{Digest, NodeId, wire};
+use xorcast_model::NodeId;
+use xorcast_model::cbor::{self, Cbor};
 use xorcast_net::{CallError, Service};
 
-use crate::held_cautions::HeldCaution;
 use crate::raft::election::Support;
 use crate::raft::parcel::Part;
-use crate::raft::{LeaderId, LogId, Proposal, SnapshotMeta, Types, Vote};
-use crate::{Job, LogIdentity, Obstacle};
+use crate::raft::{LeaderId, LogId, Proposal, SnapshotMeta, Types, Vote, foreign};
+use crate::{CLUSTER_VERSIONS, ClusterVersion, LogIdentity, Obstacle, Release};
 
-pub const SERVICE: Service = Service(16);
-
-#[derive(Serialize, Deserialize)]
-pub enum Request {
-    /// [`Appended`]
-    Append(AppendEntriesRequest<Types>),
-    /// [`Ballot`]
-    Vote { request: VoteRequest<Types>, wakes_blank: bool },
-    /// [`Support`]
-    Support,
-    /// `usize`: how much of the parcel the receiver has.
-    Part(Part),
-    /// `TransferLeaderResponse`
-    TransferLeader(TransferLeaderRequest<Types>),
-    /// `Admission`
-    Admit { run: u64 },
-    /// [`Report`]
-    Report,
-    /// `()`. The sender leads.
-    Announce(LeaderInfo),
-    /// `()`. An operator's word that the receiver's log is the best there is. No box in reach knows of a later term.
-    Force { after_term: u64, nomination: Option<Nomination> },
-    /// `(Verdict, LogId)`, with a committed entry that is the proposal's or later.
-    Propose(Proposal),
-    /// The answer to an encoded `Read`, compressed, and who gave it: `(Bytes, LeaderId)`.
-    Read(Bytes),
-    /// `Option<Job>`, once the job has ended, or after a while.
-    WaitForJob(String),
-    /// `()`. Start the cluster's log. A repeat of one request has the same key.
-    Found { key: u64 },
-    /// `()`, once the receiver has durably noted this committed entry, and the ID of a job that starts.
-    Witness { entry: LogId, job: Option<String> },
-    /// [`Finding`]. The sender knows this entry to be committed.
-    Testify { leader: LeaderId, entry: LogId },
-    /// `()`. What the sender has of a history that a forced recovery gave up.
-    Restore { committed: Vec<Job>, started: Vec<String> },
-    /// `Option<BTreeSet<String>>`: the names of the results that the receiver holds, unless they have this digest.
-    ListResults { unless: Digest },
-    /// `()`. The log had these jobs by `entry`.
-    HoldResults { entry: LogId, keep: Vec<Job>, discard: BTreeSet<String> },
-    /// [`Leaning`]. The sender, whose log ends here, thinks of standing. The answer binds no one.
-    Canvass { last: Option<LogId> },
-    /// `()`. The sender's election is waiting for disks.
-    Campaigning(LeaderId),
-    /// [`Appended`]. The command of its one entry has come in parts.
-    AppendParcel { request: AppendEntriesRequest<Types>, bytes: usize },
-    /// `SnapshotResponse`. The snapshot has come in parts.
-    InstallSnapshot { vote: Vote, meta: SnapshotMeta, bytes: usize },
-    /// `bool`: whether the receiver finds the sender's port much slower than that of this neighbour.
-    ComparePorts { neighbour: NodeId },
-    /// The same `Bytes`.
-    Echo(Bytes),
-    /// `()`, once the receiver has it on its disk.
-    HoldCaution(HeldCaution),
-    /// `()`. The last entry that the sender has witnessed, and cautions that it holds. A forced recovery may have given them up.
-    Recall { witnessed: Option<LogId>, cautions: Vec<HeldCaution> },
+/// The requests of one service. Each travels behind the cluster version that it needs, and the log's identity.
+pub trait Message: Cbor + Send + Sync + 'static {
+    const SERVICE: Service;
 }
 
-impl Request {
-    pub fn encode(&self, identity: LogIdentity) -> Bytes {
-        wire::encode(&(self, identity))
-    }
+pub fn seal(request: &impl Message, identity: LogIdentity) -> Bytes {
+    cbor::encode(&(CLUSTER_VERSIONS.start(), identity, request))
+}
 
-    pub fn decode(bytes: &[u8], own: LogIdentity) -> Result<Self, NoAnswer> {
-        let (request, identity): (Self, LogIdentity) = wire::decode(bytes).map_err(|_| NoAnswer::Malformed)?;
-        if identity == own { Ok(request) } else { Err(NoAnswer::OtherLog) }
+pub fn unseal<M: Message>(bytes: &[u8], own: LogIdentity) -> Result<M, NoAnswer> {
+    let (mut decoder, malformed) = (Decoder::new(bytes), |_| NoAnswer::Malformed);
+    decoder.array().map_err(malformed)?;
+    if !CLUSTER_VERSIONS.contains(&decoder.u32().map_err(malformed)?) {
+        return Err(NoAnswer::OtherVersion);
     }
+    if own != decoder.decode().map_err(malformed)? {
+        return Err(NoAnswer::OtherLog);
+    }
+    decoder.decode().map_err(malformed)
+}
+
+pub fn reply<T: Cbor>(answer: Result<T, NoAnswer>) -> Bytes {
+    cbor::encode(&answer)
+}
+
+#[derive(Encode, Decode)]
+#[cbor(flat)]
+pub enum Request {
+    /// [`Appended`]
+    #[n(0)]
+    Append(#[cbor(n(0), with = "foreign")] AppendEntriesRequest<Types>),
+    /// [`Ballot`]
+    #[n(1)]
+    Vote {
+        #[cbor(n(0), with = "foreign")]
+        request: VoteRequest<Types>,
+        #[n(1)]
+        wakes_blank: bool,
+    },
+    /// [`Support`]
+    #[n(2)]
+    Support,
+    /// `usize`: how much of the parcel the receiver has.
+    #[n(3)]
+    Part(#[n(0)] Part),
+    /// `()`
+    #[n(4)]
+    TransferLeader(#[cbor(n(0), with = "foreign")] TransferLeaderRequest<Types>),
+    /// `Admission`
+    #[n(5)]
+    Admit {
+        #[n(0)]
+        run: u64,
+    },
+    /// [`Report`]
+    #[n(6)]
+    Report,
+    /// `()`. The sender leads.
+    #[n(7)]
+    Announce(#[n(0)] LeaderInfo),
+    /// `()`. An operator's word that the receiver's log is the best there is. No box in reach knows of a later term.
+    #[n(8)]
+    Force {
+        #[n(0)]
+        after_term: u64,
+        #[n(1)]
+        nomination: Option<Nomination>,
+    },
+    /// `(Bytes, LogId)`: the verdict, and a committed entry that is the proposal's or later.
+    #[n(9)]
+    Propose(#[n(0)] Proposal),
+    /// `()`. Start the cluster's log. A repeat of one request has the same key.
+    #[n(10)]
+    Found {
+        #[n(0)]
+        key: u64,
+    },
+    /// `()`, once the receiver has durably noted this committed entry, and the ID of a job that starts.
+    #[n(11)]
+    Witness {
+        #[cbor(n(0), with = "foreign")]
+        entry: LogId,
+        #[n(1)]
+        job: Option<String>,
+    },
+    /// [`Finding`]. The sender knows this entry to be committed.
+    #[n(12)]
+    Testify {
+        #[cbor(n(0), with = "foreign")]
+        leader: LeaderId,
+        #[cbor(n(1), with = "foreign")]
+        entry: LogId,
+    },
+    /// [`Leaning`]. The sender, whose log ends here, thinks of standing. The answer binds no one.
+    #[n(13)]
+    Canvass {
+        #[cbor(n(0), with = "foreign")]
+        last: Option<LogId>,
+    },
+    /// `()`. The sender's election is waiting for disks.
+    #[n(14)]
+    Campaigning(#[cbor(n(0), with = "foreign")] LeaderId),
+    /// [`Appended`]. The command of its one entry has come in parts.
+    #[n(15)]
+    AppendParcel {
+        #[cbor(n(0), with = "foreign")]
+        request: AppendEntriesRequest<Types>,
+        #[n(1)]
+        bytes: usize,
+    },
+    /// The receiver's `Vote`. The snapshot has come in parts.
+    #[n(16)]
+    InstallSnapshot {
+        #[cbor(n(0), with = "foreign")]
+        vote: Vote,
+        #[cbor(n(1), with = "foreign")]
+        meta: SnapshotMeta,
+        #[n(2)]
+        bytes: usize,
+    },
+    /// `bool`: whether the receiver finds the sender's port much slower than that of this neighbour.
+    #[n(17)]
+    ComparePorts {
+        #[n(0)]
+        neighbour: NodeId,
+    },
+    /// The same `Bytes`.
+    #[n(18)]
+    Echo(#[cbor(n(0), with = "foreign")] Bytes),
+}
+
+impl Message for Request {
+    const SERVICE: Service = Service(16);
 }
 
 /// What a leader makes of a witness's entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
 pub enum Finding {
+    #[n(0)]
     Contained,
     /// The log lacks it, but an operator has since accepted that.
+    #[n(1)]
     GivenUp,
+    #[n(2)]
     Lacking,
 }
 
 /// Openraft's `AppendResult`, which has no encoding of its own.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
+#[cbor(flat)]
 pub enum Appended {
-    Through(Option<LogId>),
-    Conflict(LogId, Option<Vec<LogId>>),
-    HigherVote(Vote),
+    #[n(0)]
+    Through(#[cbor(n(0), with = "foreign")] Option<LogId>),
+    #[n(1)]
+    Conflict(#[cbor(n(0), with = "foreign")] LogId, #[cbor(n(1), with = "foreign")] Option<Vec<LogId>>),
+    #[n(2)]
+    HigherVote(#[cbor(n(0), with = "foreign")] Vote),
 }
 
 impl From<AppendResult<Types>> for Appended {
@@ -124,37 +198,51 @@ impl From<Appended> for AppendResult<Types> {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct Leaning {
+    #[n(0)]
     pub is_leaderless: bool,
+    #[cbor(n(1), with = "foreign")]
     pub last: Option<LogId>,
+    #[n(2)]
     pub support: Support,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct Ballot {
+    #[cbor(n(0), with = "foreign")]
     pub response: Option<VoteResponse<Types>>,
+    #[n(1)]
     pub support: Support,
 }
 
 /// Voters for a log that is empty, or whose own voters cannot elect it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub struct Nomination {
     /// The end of the log that it was made for.
+    #[cbor(n(0), with = "foreign")]
     pub after: Option<LogId>,
+    #[n(1)]
     pub voters: BTreeSet<NodeId>,
 }
 
 /// What a leader says of itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct LeaderInfo {
+    #[n(0)]
     pub leader: NodeId,
+    #[n(1)]
     pub voters: BTreeSet<NodeId>,
     /// A committed entry of its own term.
+    #[cbor(n(2), with = "foreign")]
     pub applied: LogId,
+    #[n(3)]
     pub halted_by: Option<NodeId>,
     /// Until a forced recovery has ended, the boxes that have yet to hand in their results.
+    #[n(4)]
     pub awaited: Option<BTreeSet<NodeId>>,
+    #[n(5)]
+    pub cluster_version: ClusterVersion,
 }
 
 impl LeaderInfo {
@@ -166,25 +254,38 @@ impl LeaderInfo {
 }
 
 /// What a box knows about the cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Report {
     /// Hearsay, unless it names the box that reports.
+    #[n(0)]
     pub leader: Option<LeaderInfo>,
     /// The end of its log, and the highest term that it has heard of.
+    #[cbor(n(1), with = "foreign")]
     pub last: Option<LogId>,
+    #[n(2)]
     pub term: u64,
     /// The last entry that it knows to be committed.
+    #[cbor(n(3), with = "foreign")]
     pub witnessed: Option<LogId>,
+    #[n(4)]
     pub is_blank: bool,
     /// By its own log. Two sets while they are changing.
+    #[n(5)]
     pub voters: Vec<BTreeSet<NodeId>>,
     /// As it last noted them, with the entry of that time.
+    #[cbor(n(6), with = "foreign")]
     pub witnessed_voters: Option<(LogId, BTreeSet<NodeId>)>,
+    #[n(7)]
     pub disk_is_failing: bool,
+    #[n(8)]
     pub is_proven: bool,
+    #[n(9)]
     pub obstacle: Option<Obstacle>,
     /// The request by which it founded the log, if it has not restarted since.
+    #[n(10)]
     pub founding_key: Option<u64>,
+    #[n(11)]
+    pub release: Release,
 }
 
 pub type Reports = BTreeMap<NodeId, Report>;
@@ -200,28 +301,46 @@ impl Report {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, thiserror::Error)]
+#[cbor(flat)]
 pub enum NoAnswer {
     #[error("it does not lead")]
+    #[n(0)]
     NotLeader,
     #[error("it is not voting")]
+    #[n(1)]
     NotVoting,
     #[error("too few voters answered")]
+    #[n(2)]
     TooFewVoters,
     #[error("it did not answer in time")]
+    #[n(3)]
     TimedOut,
     #[error("its message was malformed")]
+    #[n(4)]
     Malformed,
     #[error(transparent)]
-    Link(#[from] CallError),
+    #[n(5)]
+    Link(
+        #[from]
+        #[n(0)]
+        CallError,
+    ),
     #[error("it belongs to another cluster")]
+    #[n(6)]
     OtherLog,
     #[error("it has witnessed a commit that the log lacks")]
+    #[n(7)]
     Disputed,
     #[error("its disk failed")]
+    #[n(8)]
     Disk,
     #[error("it has a log already")]
+    #[n(9)]
     HasLog,
+    #[error("its release cannot serve under this cluster version")]
+    #[n(10)]
+    OtherVersion,
 }
 
 impl From<std::io::Error> for NoAnswer {

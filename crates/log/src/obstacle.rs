@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Grid, NodeId};
 
@@ -11,28 +12,72 @@ const FORCE: &str = "`xorcast cluster recover --accept-loss`";
 const OR_FORCE: &str = "To go on without those that are away, run";
 const REPLACE: &str = "Put empty boxes in the place of any that are destroyed, or revoke those";
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum Obstacle {
     /// There is no running majority, and too few witnesses answer to rule out that the voters have forgotten.
-    TooFewBoxes { heard: usize, needed: usize },
+    #[n(0)]
+    TooFewBoxes {
+        #[n(0)]
+        heard: usize,
+        #[n(1)]
+        needed: usize,
+    },
     /// No box that answers has a log, or has heard of one.
+    #[n(1)]
     NotFounded,
     /// Every voter answers, but most have no log.
-    TooFewLogs { logs: usize, voters: usize },
+    #[n(2)]
+    TooFewLogs {
+        #[n(0)]
+        logs: usize,
+        #[n(1)]
+        voters: usize,
+    },
     /// These boxes remember commits that no log in reach contains.
-    Forgotten { witnesses: BTreeSet<NodeId> },
+    #[n(3)]
+    Forgotten {
+        #[n(0)]
+        witnesses: BTreeSet<NodeId>,
+    },
     /// The log had gone on when this box came with a commit that it does not contain.
-    Halted { witness: NodeId },
+    #[n(4)]
+    Halted {
+        #[n(0)]
+        witness: NodeId,
+    },
     /// Most voters answer, but too few to start without a running majority.
-    VotersAway { away: BTreeSet<NodeId> },
+    #[n(5)]
+    VotersAway {
+        #[n(0)]
+        away: BTreeSet<NodeId>,
+    },
     /// Half or more do not, so not even an operator can start the log.
-    MostVotersAway { away: BTreeSet<NodeId> },
+    #[n(6)]
+    MostVotersAway {
+        #[n(0)]
+        away: BTreeSet<NodeId>,
+    },
     /// So many voters have left the grid that the rest cannot start the log.
-    VotersLeft { left: usize, voters: usize },
+    #[n(7)]
+    VotersLeft {
+        #[n(0)]
+        left: usize,
+        #[n(1)]
+        voters: usize,
+    },
     /// The box with the newest log cannot write.
-    DiskFails { node: NodeId },
+    #[n(8)]
+    DiskFails {
+        #[n(0)]
+        node: NodeId,
+    },
     /// A forced recovery waits for these boxes to hand in their results.
-    Opening { awaited: BTreeSet<NodeId> },
+    #[n(9)]
+    Opening {
+        #[n(0)]
+        awaited: BTreeSet<NodeId>,
+    },
 }
 
 impl Obstacle {

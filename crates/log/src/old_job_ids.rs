@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use xorcast_model::{Digest, wire};
+use xorcast_model::{Digest, cbor};
 use xorcast_store::Disk;
 
 use crate::raft::record;
@@ -11,8 +11,8 @@ use crate::raft::record;
 const FOLDER: &str = "job-ids";
 
 /// The file is named by its content, so a repeat after a crash adds nothing.
-pub async fn keep(disk: &dyn Disk, ids: &[String]) -> io::Result<()> {
-    let content = wire::encode(&ids);
+pub(crate) async fn keep(disk: &dyn Disk, ids: &[String]) -> io::Result<()> {
+    let content = cbor::encode(&ids);
     disk.put(&format!("{FOLDER}/{}", Digest::of(&content)), record::frame(content)).await
 }
 
@@ -21,5 +21,5 @@ pub async fn files(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
 }
 
 pub async fn read(disk: &dyn Disk, file: &str) -> io::Result<Vec<String>> {
-    record::read_whole(disk, file).await
+    record::read_whole(disk, file).await?.decode()
 }

@@ -1,4 +1,4 @@
-//! One box's catalog, put together.
+//! One box's log, put together.
 
 use std::sync::Arc;
 
@@ -6,11 +6,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::Leadership;
 use crate::context::Context;
 use crate::message::{NoAnswer, Report};
 use crate::voter::{LocalLog, LogState, Voter};
 use crate::witness::Witness;
+use crate::{Leadership, Release};
 
 pub struct Parts {
     pub context: Arc<Context>,
@@ -20,7 +20,7 @@ pub struct Parts {
     pub leading: Mutex<Option<Leadership>>,
     /// While it also serves the cluster.
     pub serving: watch::Sender<Option<Leadership>>,
-    /// Held while the leader takes in a witness's results, so that each goes into the log once.
+    /// Held while the leader takes in what a witness hands in, so that it goes into the log once.
     pub restoring: tokio::sync::Mutex<()>,
     /// Marked whenever it has.
     pub restored: watch::Sender<()>,
@@ -60,6 +60,7 @@ impl Parts {
             is_proven,
             obstacle: context.obstacle_found.lock().clone(),
             founding_key: *self.founding_key.lock(),
+            release: Release::own(),
         })
     }
 }

@@ -1,49 +1,46 @@
 //! Answers other boxes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest};
+use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::{EntryPayload, ReadPolicy};
-use serde::Serialize;
-use xorcast_model::{Digest, NodeId, wire};
+use xorcast_model::NodeId;
 use xorcast_net::Class;
 
-use crate::context::Heeding;
-use crate::held_cautions::{self, HeldCaution};
-use crate::message::{Appended, Ballot, Finding, NoAnswer, Request};
+use crate::context::{Context, Heeding};
+use crate::message::{Appended, Ballot, Finding, Message, NoAnswer, Request, reply, unseal};
 use crate::parts::Parts;
 use crate::raft::election::Support;
+use crate::raft::foreign::Coded;
 use crate::raft::parcel::{Parcel, Part};
 use crate::raft::standing::Admission;
-use crate::raft::{LeaderId, LogId, Proposal, Snapshot, SnapshotMeta, Types, Vote};
-use crate::reads::Read;
-use crate::state::Verdict;
+use crate::raft::{Kind, LeaderId, LogId, Proposal, Snapshot, SnapshotMeta, Types, Vote};
 use crate::voter::{Order, Voter};
-use crate::{Caution, Job, Leadership, campaign, finder, fitness, founding, held_results, leader, restoring, witness};
-
-/// After this long the caller is told that the job is still running, and asks again.
-const WAIT_MAX: Duration = Duration::from_secs(10);
-const KEEPER_WAIT_MAX: Duration = Duration::from_secs(1);
+use crate::{campaign, finder, fitness, founding, leader, witness};
 
 type Answer<T> = Result<T, NoAnswer>;
 
-pub async fn handle(parts: Arc<Parts>, from: NodeId, request: Bytes) -> Bytes {
-    let request = match Request::decode(&request, parts.context.config.identity) {
-        Ok(request) => request,
-        Err(refusal) => return reply::<()>(Err(refusal)),
-    };
-    let answer = parts.context.stop.run_until_cancelled(dispatch(&parts, from, request)).await;
-    answer.unwrap_or_else(|| reply::<()>(Err(NoAnswer::NotVoting)))
+/// Answers those requests of a service that are for this log, until it is shut down.
+pub fn serve<M: Message, F>(context: &Context, answer: impl Fn(NodeId, M) -> F + Send + Sync + 'static)
+where
+    F: Future<Output = Bytes> + Send + 'static,
+{
+    let (identity, stop, answer) = (context.config.identity, context.stop.clone(), Arc::new(answer));
+    context.link.serve(M::SERVICE, move |from, request| {
+        let (stop, answer) = (stop.clone(), answer.clone());
+        async move {
+            let answered = match unseal(&request, identity) {
+                Ok(request) => stop.run_until_cancelled(answer(from, request)).await.ok_or(NoAnswer::NotVoting),
+                Err(refusal) => Err(refusal),
+            };
+            answered.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))
+        }
+    });
 }
 
-fn reply<T: Serialize>(answer: Answer<T>) -> Bytes {
-    wire::encode(&answer)
-}
-
-async fn dispatch(parts: &Parts, from: NodeId, request: Request) -> Bytes {
+pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes {
+    let parts = &*parts;
     match request {
         Request::Append(request) => reply(append(parts, from, request).await),
         Request::Vote { request, wakes_blank } => reply(vote(parts, request, wakes_blank).await),
@@ -57,9 +54,9 @@ async fn dispatch(parts: &Parts, from: NodeId, request: Request) -> Bytes {
         Request::AppendParcel { request, bytes } => reply(append_parcel(parts, from, request, bytes).await),
         Request::InstallSnapshot { vote, meta, bytes } => reply(install_snapshot(parts, from, vote, meta, bytes).await),
         Request::ComparePorts { neighbour } => reply(fitness::compare_ports(&parts.context, from, neighbour).await),
-        Request::Echo(bytes) => reply(Ok(bytes)),
+        Request::Echo(bytes) => reply(Ok(Coded(bytes))),
         Request::TransferLeader(request) => {
-            let transfer = async { parts.log.voter()?.raft.handle_transfer_leader(request).await.ok() };
+            let transfer = async { parts.log.voter()?.raft.handle_transfer_leader(request).await.ok()?.ok() };
             reply(transfer.await.ok_or(NoAnswer::NotVoting))
         }
         Request::Admit { run } => reply(admit(parts, from, run).await),
@@ -70,93 +67,20 @@ async fn dispatch(parts: &Parts, from: NodeId, request: Request) -> Bytes {
         }
         Request::Force { after_term, nomination } => reply(founding::obey_force(parts, after_term, nomination)),
         Request::Propose(proposal) => reply(propose(parts, proposal).await),
-        Request::Read(query) => reply(read(parts, &query).await),
-        Request::WaitForJob(id) => reply(wait_for_job(parts, &id).await),
         Request::Found { key } => reply(founding::obey_found(parts, key)),
         Request::Witness { entry, job } => reply(parts.witness.note(&parts.context, entry, job).await),
         Request::Testify { leader, entry } => reply(leader::hear_witness(parts, from, leader, entry)),
-        Request::Restore { committed, started } => reply(restoring::restore(parts, committed, started).await),
-        Request::ListResults { unless } => reply(list_results(parts, unless).await),
-        Request::HoldResults { entry, keep, discard } => reply(hold_results(parts, entry, keep, discard).await),
-        Request::HoldCaution(held) => reply(hold_caution(parts, &held).await),
-        Request::Recall { witnessed, cautions } => reply(restoring::recall(parts, witnessed, cautions).await),
     }
 }
 
-fn leadership(parts: &Parts) -> Answer<Leadership> {
-    parts.serving.borrow().clone().ok_or(NoAnswer::NotLeader)
-}
-
-async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Verdict, LogId)> {
-    let leadership = leadership(parts)?;
+async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Coded<Bytes>, Coded<LogId>)> {
+    if proposal.kind != Kind::Command {
+        return Err(NoAnswer::Malformed);
+    }
+    let leadership = parts.serving.borrow().clone().ok_or(NoAnswer::NotLeader)?;
     let verdict = leadership.write(proposal.clone()).await?;
-    let applied = wire::decode(&proposal.command).ok().filter(|_| verdict.is_ok());
-    if let Some(caution) = applied.and_then(|command| leadership.state(|state| state.caution_after(&command))) {
-        have_caution_held(&leadership, caution).await?;
-    }
-    Ok((verdict, leadership.applied()))
-}
-
-async fn have_caution_held(leadership: &Leadership, caution: Caution) -> Answer<()> {
-    let (context, only_keeper) = (&leadership.context, caution.only_keeper());
-    let request = Request::HoldCaution(HeldCaution { entry: leadership.applied(), caution });
-    let Some(keeper) = only_keeper else {
-        return leadership.have_most_boxes_note(request).await.then_some(()).ok_or(NoAnswer::TimedOut);
-    };
-    // A box whose disk fails must still be able to deliver.
-    _ = context.call_within::<()>(context.pace.stretch(KEEPER_WAIT_MAX), keeper, Class::Control, &request).await;
-    Ok(())
-}
-
-async fn read(parts: &Parts, query: &[u8]) -> Answer<(Bytes, LeaderId)> {
-    let query: Read = wire::decode(query).map_err(|_| NoAnswer::Malformed)?;
-    if let Read::job { id } = &query {
-        leadership(parts)?.note_interest(id);
-    }
-    let leadership = leadership(parts)?;
-    leadership.confirm().await?;
-    Ok((leadership.state(|state| query.answer(state)), leadership.applied().leader_id))
-}
-
-async fn wait_for_job(parts: &Parts, id: &str) -> Answer<Option<Job>> {
-    let mut leadership = leadership(parts)?;
-    leadership.note_interest(id);
-    let lost = leadership.lost();
-    let ended = async {
-        while leadership.state(|state| state.is_running(id)) {
-            leadership.changed().await;
-        }
-    };
-    tokio::select! { biased;
-        () = lost => return Err(NoAnswer::NotLeader),
-        _ = tokio::time::timeout(WAIT_MAX, ended) => {}
-    }
-    // A commit is final, so even a leader that has been replaced may tell of it.
-    let job = leadership.state(|state| state.job(id));
-    if job.as_ref().is_some_and(|job| job.output().is_some()) {
-        return Ok(job);
-    }
-    leadership.confirm().await?;
-    Ok(leadership.state(|state| state.job(id)))
-}
-
-async fn list_results(parts: &Parts, unless: Digest) -> Answer<Option<BTreeSet<String>>> {
-    let names = held_results::names(&*parts.context.disk).await?;
-    Ok((held_results::digest_of(&names) != unless).then_some(names))
-}
-
-/// The entry goes first, so that a log that contains a witness's entry has all of its results.
-async fn hold_results(parts: &Parts, entry: LogId, keep: Vec<Job>, discard: BTreeSet<String>) -> Answer<()> {
-    parts.witness.note(&parts.context, entry, None).await?;
-    for job in &keep {
-        held_results::keep(&*parts.context.disk, job).await?;
-    }
-    Ok(held_results::discard(&*parts.context.disk, &discard).await?)
-}
-
-async fn hold_caution(parts: &Parts, held: &HeldCaution) -> Answer<()> {
-    parts.witness.note(&parts.context, held.entry, None).await?;
-    Ok(held_cautions::keep(&*parts.context.disk, held).await?)
+    parts.context.application.before_answer(&leadership, &proposal.command, &verdict).await?;
+    Ok((Coded(verdict), Coded(leadership.applied())))
 }
 
 /// Before this box takes anything from a leader, that leader must have all that the box knows to be committed, and must
@@ -256,11 +180,12 @@ async fn install_snapshot(
     vote: Vote,
     meta: SnapshotMeta,
     bytes: usize,
-) -> Answer<SnapshotResponse<Types>> {
+) -> Answer<Coded<Vote>> {
     let voter = follow(parts, from, &vote).await?;
     let _heeding = heed(parts, vote.leader_id);
     let snapshot = take_parcel(parts, &Parcel::Snapshot(vote, meta.clone()), bytes)?;
-    voter.raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.map_err(|_| NoAnswer::NotVoting)
+    let installed = voter.raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await;
+    installed.map(|response| Coded(response.vote)).map_err(|_| NoAnswer::NotVoting)
 }
 
 /// Unless this box has voted for a later one.

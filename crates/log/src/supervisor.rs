@@ -66,8 +66,8 @@ async fn keep_log(parts: &Parts, open_log: &mut Option<Log>) -> io::Result<()> {
     parts.witness.load(context).await?;
     let stop = context.stop.child_token();
     let _stop_machine = stop.clone().drop_guard();
-    let machine = Machine::load(context.disk.clone(), context.cpu.clone(), stop).await?;
-    witness::check_identity(machine.replica.borrow().state.identity(), context.config.identity)?;
+    let machine = Machine::load(context.application.clone(), context.disk.clone(), context.cpu.clone(), stop).await?;
+    witness::check_identity(machine.replica.borrow().lineage.opening.identity, context.config.identity)?;
     let (log, file) = Log::load(&*context.disk, machine.applied()).await?;
     let log = &*open_log.insert(log.with_batches_of(context.pace.batch_bytes));
     let mut order = Order::Join;
@@ -144,7 +144,7 @@ async fn nomination_fails(context: &Context, voter: &Voter) {
 async fn start(context: &Arc<Context>, log: &Log, machine: &Machine) -> io::Result<Arc<Voter>> {
     let config = Arc::new(raft::config(context.pace.heartbeat, context.config.compaction_entries));
     let peers = Peers::new(context.clone(), log.clone());
-    let raft = Raft::new(context.link.id(), config, peers.clone(), log.clone(), machine.clone());
+    let raft = Raft::new(context.link.id(), config, peers.clone(), log.clone(), machine.for_new_instance());
     let raft = Runtime::scope(context.random(), raft).await.map_err(io::Error::other)?;
     _ = peers.metrics.set(raft.metrics());
     Ok(Arc::new(Voter::new(raft, log.clone(), machine.clone(), peers)))

@@ -90,7 +90,7 @@ impl Voter {
         match replica.meta.last_log_id.filter(|applied| entry.index <= applied.index) {
             Some(applied) => {
                 entry <= applied
-                    && replica.state.has_entry(entry.index, (entry.leader_id.term, entry.leader_id.node_id))
+                    && replica.lineage.terms.has_entry(entry.index, (entry.leader_id.term, entry.leader_id.node_id))
             }
             None => self.log.has(entry),
         }

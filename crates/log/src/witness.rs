@@ -10,19 +10,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
-use xorcast_model::{NodeId, wire};
+use xorcast_model::{NodeId, cbor, wire};
 use xorcast_net::Class;
 use xorcast_store::Disk;
 
 use crate::context::Context;
-use crate::hand_in::HandIn;
 use crate::message::{Finding, NoAnswer, Request};
 use crate::raft::record_file::RecordFile;
-use crate::raft::{LeaderId, LogId, record};
+use crate::raft::{LeaderId, LogId, foreign, record};
 use crate::{LogIdentity, old_job_ids};
 
 /// Records are appended, so a note costs one sync of one page.
@@ -37,14 +36,19 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const OPTIONAL_WAIT_MAX: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(500);
 
-/// A stored format: add variants at the end.
-#[derive(Serialize, Deserialize)]
-enum Record {
-    Identity(LogIdentity),
-    Entry(LogId),
-    JobStarted(String),
+/// `Deserialize` reads the records of 0.5.0 and earlier.
+#[derive(serde::Deserialize, Encode, Decode)]
+#[cbor(flat)]
+pub enum Record {
+    #[n(0)]
+    Identity(#[n(0)] LogIdentity),
+    #[n(1)]
+    Entry(#[cbor(n(0), with = "foreign")] LogId),
+    #[n(2)]
+    JobStarted(#[n(0)] String),
     /// The voters about the time of this entry.
-    Voters(LogId, BTreeSet<NodeId>),
+    #[n(3)]
+    Voters(#[cbor(n(0), with = "foreign")] LogId, #[n(1)] BTreeSet<NodeId>),
 }
 
 struct Notes {
@@ -57,7 +61,6 @@ struct Notes {
     records: Option<usize>,
     /// The file was missing or damaged, so the box may hold results from after `entry`.
     is_incomplete: bool,
-    hand_in: HandIn,
 }
 
 impl Notes {
@@ -65,7 +68,7 @@ impl Notes {
         let mut bytes = record::read_or_empty(disk, FILE).await?;
         let (mut found, file_bytes) = (Vec::new(), bytes.len());
         while let Some(content) = record::take(&mut bytes)? {
-            found.push(record::decode(&content)?);
+            found.push(content.decode()?);
         }
         let records = Some(found.len()).filter(|&records| records > 0 && bytes.is_empty());
         let mut notes = Self {
@@ -76,13 +79,13 @@ impl Notes {
             job_ids: Vec::new(),
             records,
             is_incomplete: records.is_none(),
-            hand_in: HandIn::default(),
         };
         found.into_iter().for_each(|record| notes.apply(record));
         if notes.entry.is_none()
-            && let Some(content) = record::take(&mut record::read_or_empty(disk, EARLIER_FILE).await?)?
+            && let Some(record::Content::Postcard(content)) =
+                record::take(&mut record::read_or_empty(disk, EARLIER_FILE).await?)?
         {
-            notes.entry = record::decode(&content)?;
+            notes.entry = wire::decode(&content)?;
         }
         check_identity(notes.identity, identity).map(|()| notes)
     }
@@ -121,7 +124,7 @@ impl Notes {
 }
 
 fn encode<'a>(records: impl IntoIterator<Item = &'a Record>) -> Bytes {
-    records.into_iter().flat_map(|record| record::frame(wire::encode(record))).collect()
+    records.into_iter().flat_map(|record| record::frame(cbor::encode(record))).collect()
 }
 
 pub fn check_identity(stored: Option<LogIdentity>, own: LogIdentity) -> io::Result<()> {
@@ -190,7 +193,7 @@ impl Witness {
         match ask_about(context, entry.leader_id, notes.entry).await? {
             Finding::Contained if !notes.is_incomplete => {}
             Finding::Contained | Finding::GivenUp => {
-                notes.hand_in.resume(context, entry.leader_id, notes.entry, &notes.job_ids).await?
+                context.application.hand_in(context, entry.leader_id, notes.entry, &notes.job_ids).await?
             }
             Finding::Lacking => return Err(NoAnswer::Disputed),
         }

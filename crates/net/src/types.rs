@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::iter::Sum;
 use std::ops::{AddAssign, Index, IndexMut};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xorcast_model::NodeId;
 
@@ -39,15 +40,20 @@ impl Class {
 }
 
 /// Why a call has no reply. Its handler may or may not have run, but not more than once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum CallError {
     #[error("the box shows no sign of life, has restarted, is not in the grid, or cannot get the message")]
+    #[n(0)]
     Unreachable,
     #[error("the box has no handler for this service, or its handler failed")]
+    #[n(1)]
     NotServed,
     #[error("the request or its reply is larger than {} MiB", MESSAGE_BYTES_MAX >> 20)]
+    #[n(2)]
     TooLarge,
     #[error("this box's link is shut down")]
+    #[n(3)]
     Closed,
 }
 

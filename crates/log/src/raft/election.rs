@@ -9,21 +9,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use xorcast_model::NodeId;
 
 /// How long a candidate without a proven majority waits for voters beyond those that it needs.
 pub const PATIENCE: Duration = Duration::from_millis(150);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
 pub enum Support {
+    #[n(0)]
     Proven {
+        #[n(0)]
         run: u64,
     },
+    #[n(1)]
     Unproven {
+        #[n(0)]
         run: u64,
     },
     /// It has no log, and does not vote.
+    #[n(2)]
     Blank,
 }
 

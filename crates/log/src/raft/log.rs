@@ -11,17 +11,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::{EntryPayload, OptionalSend};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
-use xorcast_model::wire;
+use xorcast_model::cbor;
 use xorcast_store::Disk;
 
 use super::record_file::RecordFile;
-use super::{Entry, LogId, Types, Vote, record};
+use super::{Entry, LogId, Types, Vote, foreign, record};
 
 pub const FILE: &str = "catalog/log";
 const RETRY: Duration = Duration::from_millis(500);
@@ -29,12 +29,18 @@ const RETRY: Duration = Duration::from_millis(500);
 const WRITE_TIME_MAX: Duration = Duration::from_secs(10);
 const WRITTEN_BYTES_PER_S_MIN: f64 = 1e6;
 
-#[derive(Serialize, Deserialize)]
-enum Change {
-    Vote(Vote),
-    Append(Entry),
-    TruncateAfter(Option<LogId>),
-    PurgeThrough(LogId),
+/// `Deserialize` reads the records of 0.5.0 and earlier.
+#[derive(serde::Deserialize, Encode, Decode)]
+#[cbor(flat)]
+pub(super) enum Change {
+    #[n(0)]
+    Vote(#[cbor(n(0), with = "foreign")] Vote),
+    #[n(1)]
+    Append(#[cbor(n(0), with = "foreign")] Entry),
+    #[n(2)]
+    TruncateAfter(#[cbor(n(0), with = "foreign")] Option<LogId>),
+    #[n(3)]
+    PurgeThrough(#[cbor(n(0), with = "foreign")] LogId),
 }
 
 #[derive(Default)]
@@ -93,7 +99,7 @@ impl Content {
         let head = self.vote.map(Change::Vote).into_iter().chain(self.purged.map(Change::PurgeThrough));
         let mut bytes = Vec::new();
         for change in head.chain(self.firm_entries().cloned().map(Change::Append)) {
-            bytes.extend_from_slice(&record::frame(wire::encode(&change)));
+            bytes.extend_from_slice(&record::frame(cbor::encode(&change)));
         }
         bytes.into()
     }
@@ -121,7 +127,7 @@ impl Inner {
             (entry, change) => entry.filter(|_| matches!(change, Change::Vote(_))),
         };
         self.wants_rewrite |= matches!(change, Change::PurgeThrough(_));
-        self.unwritten.extend_from_slice(&record::frame(wire::encode(&change)));
+        self.unwritten.extend_from_slice(&record::frame(cbor::encode(&change)));
         self.content.apply(change);
         self.put_tentative(tentative);
     }
@@ -158,7 +164,7 @@ impl Log {
         let mut bytes = record::read_or_empty(disk, FILE).await?;
         let (mut inner, file_bytes) = (Inner::default(), bytes.len());
         while let Some(change) = record::take(&mut bytes)? {
-            inner.content.apply(record::decode(&change)?);
+            inner.content.apply(change.decode()?);
         }
         let mut file = RecordFile::found(FILE, file_bytes - bytes.len());
         if inner.content.purged > snapshot || inner.content.has_hole() && snapshot.is_none() {

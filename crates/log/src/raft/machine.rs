@@ -15,9 +15,9 @@ use tokio_util::sync::CancellationToken;
 use xorcast_model::Cpu;
 use xorcast_store::Disk;
 
-use super::{LogId, Proposal, Replica, Snapshot, SnapshotMeta, Types, record};
-use crate::Applied;
-use crate::state::Verdict;
+use super::record::Content;
+use super::{Entry, LogId, Replica, Snapshot, SnapshotMeta, Types, record};
+use crate::{Application, StateMachine};
 
 pub const FILE: &str = "catalog/snapshot";
 const RETRY: Duration = Duration::from_millis(500);
@@ -43,6 +43,7 @@ impl AsRef<[u8]> for Shared {
 #[derive(Clone)]
 pub struct Machine {
     pub replica: watch::Sender<Replica>,
+    application: Arc<dyn Application>,
     disk: Arc<dyn Disk>,
     cpu: Cpu,
     stop: CancellationToken,
@@ -51,18 +52,49 @@ pub struct Machine {
     snapshot_bytes: Arc<AtomicU64>,
     /// Of the commands that were applied after the snapshot.
     later_bytes: Arc<AtomicU64>,
+    /// Which instance of Raft this handle belongs to, and which is the latest.
+    instance: u64,
+    latest_instance: Arc<AtomicU64>,
+}
+
+/// `None` if there is none, or it is damaged.
+async fn read_snapshot(disk: &dyn Disk) -> io::Result<Option<Bytes>> {
+    Ok(record::take(&mut record::read_or_empty(disk, FILE).await?)?.map(|content| match content {
+        Content::Postcard(snapshot) => Replica::wrap_unversioned(&snapshot),
+        Content::Cbor(snapshot) => snapshot,
+    }))
 }
 
 impl Machine {
-    pub async fn load(disk: Arc<dyn Disk>, cpu: Cpu, stop: CancellationToken) -> io::Result<Self> {
-        let content = record::take(&mut record::read_or_empty(&*disk, FILE).await?)?;
-        let replica: Replica = match content {
-            Some(content) => cpu.brief(move || Replica::from_snapshot(&content)).await?,
-            None => Replica::default(),
+    pub async fn load(
+        application: Arc<dyn Application>,
+        disk: Arc<dyn Disk>,
+        cpu: Cpu,
+        stop: CancellationToken,
+    ) -> io::Result<Self> {
+        let reader = application.clone();
+        let replica = match read_snapshot(&*disk).await? {
+            Some(content) => cpu.brief(move || Replica::from_snapshot(&*reader, &content)).await?,
+            None => Replica::new(&*application),
         };
         let saved = replica.meta.last_log_id.map(|_| Saved { meta: replica.meta.clone(), content: Weak::new() });
-        let (saved, (snapshot_bytes, later_bytes)) = (Arc::new(Mutex::new(saved)), Default::default());
-        Ok(Self { replica: watch::Sender::new(replica), disk, cpu, stop, saved, snapshot_bytes, later_bytes })
+        Ok(Self {
+            replica: watch::Sender::new(replica),
+            application,
+            disk,
+            cpu,
+            stop,
+            saved: Arc::new(Mutex::new(saved)),
+            snapshot_bytes: Arc::default(),
+            later_bytes: Arc::default(),
+            instance: 0,
+            latest_instance: Arc::default(),
+        })
+    }
+
+    /// Raft's worker outlives its shutdown, and may be in the middle of a conversion. It applies nothing from now on.
+    pub fn for_new_instance(&self) -> Self {
+        Self { instance: self.latest_instance.fetch_add(1, Ordering::SeqCst) + 1, ..self.clone() }
     }
 
     pub fn bytes_after_snapshot(&self) -> u64 {
@@ -110,9 +142,42 @@ impl Machine {
         Ok(())
     }
 
-    fn apply_proposal(&self, replica: &mut Replica, proposal: &Proposal) -> io::Result<Verdict> {
-        self.later_bytes.fetch_add(proposal.command.len() as u64, Ordering::Relaxed);
-        Ok(replica.apply_once(proposal.id, record::decode(&proposal.command)?))
+    /// The new state, if the entry ends an unversioned log. That takes seconds, in which heartbeats must go on.
+    async fn convert_at(&self, entry: &Entry) -> Option<Box<dyn StateMachine>> {
+        let EntryPayload::Normal(proposal) = &entry.payload else { return None };
+        let ended = self.replica.borrow().ended_by(proposal)?;
+        tracing::info!(index = entry.log_id.index, "converting the catalog of an earlier release");
+        Some(self.cpu.heavy(move || ended.convert()).await)
+    }
+
+    fn apply_entry(
+        &self,
+        replica: &mut Replica,
+        entry: Entry,
+        converted: Option<Box<dyn StateMachine>>,
+    ) -> io::Result<Bytes> {
+        if self.instance != self.latest_instance.load(Ordering::SeqCst) {
+            return Err(io::Error::other("another instance of Raft has taken over"));
+        }
+        let (LogId { leader_id, index }, mut verdict) = (entry.log_id, Bytes::new());
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Normal(proposal) => {
+                self.later_bytes.fetch_add(proposal.command.len() as u64, Ordering::Relaxed);
+                verdict = replica.apply(&*self.application, &proposal)?;
+            }
+            EntryPayload::Membership(membership) => {
+                replica.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+            }
+        }
+        if let Some(state) = converted {
+            (replica.state, replica.unversioned, replica.lineage.converted_at) = (state, None, Some(index));
+            // The next snapshot is worthwhile at once.
+            self.snapshot_bytes.store(0, Ordering::Relaxed);
+        }
+        replica.lineage.terms.note_entry(index, (leader_id.term, leader_id.node_id));
+        replica.meta.last_log_id = Some(entry.log_id);
+        Ok(verdict)
     }
 }
 
@@ -137,21 +202,8 @@ impl RaftStateMachine<Types> for Machine {
                 (applied, turn_began_at) = (0, self.bytes_after_snapshot());
             }
             applied += 1;
-            let mut verdict = Ok(Ok(Applied::Unchanged));
-            self.replica.send_modify(|replica| {
-                match entry.payload {
-                    EntryPayload::Blank => {}
-                    EntryPayload::Normal(proposal) => verdict = self.apply_proposal(replica, &proposal),
-                    EntryPayload::Membership(membership) => {
-                        replica.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
-                    }
-                }
-                if verdict.is_ok() {
-                    let LogId { leader_id, index } = entry.log_id;
-                    replica.state.note_entry(index, (leader_id.term, leader_id.node_id));
-                    replica.meta.last_log_id = Some(entry.log_id);
-                }
-            });
+            let (converted, mut verdict) = (self.convert_at(&entry).await, Ok(Bytes::new()));
+            self.replica.send_modify(|replica| verdict = self.apply_entry(replica, entry, converted));
             let verdict = verdict?;
             if let Some(responder) = responder {
                 responder.send(verdict);
@@ -169,7 +221,9 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, content: Bytes) -> io::Result<()> {
-        let (replica, file) = self.cpu.brief(move || (Replica::from_snapshot(&content), record::frame(content))).await;
+        let application = self.application.clone();
+        let read = move || (Replica::from_snapshot(&*application, &content), record::frame(content));
+        let (replica, file) = self.cpu.brief(read).await;
         let replica = replica?;
         if replica.meta != *meta {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a snapshot does not cover what its sender said"));
@@ -184,7 +238,7 @@ impl RaftStateMachine<Types> for Machine {
         let Some(saved) = &mut *guard else { return Ok(None) };
         let content = match saved.content.upgrade() {
             Some(content) => Some(content),
-            None => record::take(&mut record::read_or_empty(&*self.disk, FILE).await?)?.map(Arc::new),
+            None => read_snapshot(&*self.disk).await?.map(Arc::new),
         };
         if let Some(content) = content {
             saved.content = Arc::downgrade(&content);

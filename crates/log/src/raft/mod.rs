@@ -1,6 +1,9 @@
 //! What openraft needs from us: a log, a state machine and a network.
 
+#[cfg(test)]
+mod diary;
 pub mod election;
+pub mod foreign;
 pub mod fuzz;
 pub mod log;
 pub mod machine;
@@ -19,18 +22,16 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use openraft::rt::deterministic_rng::DeterministicRng;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
-use xorcast_model::{Digest, NodeId, wire};
-
-use crate::Command;
-use crate::state::Verdict;
+use xorcast_model::{Digest, NodeId};
 
 pub type Runtime = DeterministicRng<openraft::impls::TokioRuntime>;
 
 openraft::declare_raft_types!(
-    pub Types: D = Proposal, R = Verdict, NodeId = NodeId, Node = openraft::EmptyNode, AsyncRuntime = Runtime
+    pub Types: D = Proposal, R = Bytes, NodeId = NodeId, Node = openraft::EmptyNode, AsyncRuntime = Runtime
 );
 
 pub type Raft = openraft::Raft<Types, machine::Machine>;
@@ -43,18 +44,38 @@ pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
 
 /// A command, encoded once by its proposer. Its retries have the same `id`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
 pub struct Proposal {
+    #[n(0)]
     pub id: u64,
+    #[cbor(n(1), with = "foreign")]
     pub command: Bytes,
+    #[n(2)]
+    #[serde(skip)]
+    pub kind: Kind,
+}
+
+/// Who reads a proposal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Kind {
+    /// [`crate::Unversioned`]. All that were stored in postcard are of this kind.
+    #[default]
+    #[n(0)]
+    Unversioned,
+    /// The log itself.
+    #[n(1)]
+    Turn,
+    /// [`crate::StateMachine`].
+    #[n(2)]
+    Command,
 }
 
 impl Proposal {
-    pub fn new(command: &Command, nonce: u64) -> Self {
-        let command = wire::encode(command);
+    pub fn new(kind: Kind, command: Bytes, nonce: u64) -> Self {
         // Mixing in the content keeps two commands apart even if two boxes were given one seed.
         let id = nonce ^ u128::from_le_bytes(Digest::of(&command).0) as u64;
-        Self { id, command }
+        Self { id, command, kind }
     }
 }
 

@@ -1,24 +1,31 @@
 //! What is too long for one message goes in parts. Such a transfer fails only when it stops advancing, and then resumes.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
-use super::{LogId, SnapshotMeta, Vote};
+use super::{LogId, SnapshotMeta, Vote, foreign};
 
 /// One name never has two contents.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(flat)]
 pub enum Parcel {
     /// The command of this entry.
-    Command(LogId),
+    #[n(0)]
+    Command(#[cbor(n(0), with = "foreign")] LogId),
     /// This leader's snapshot.
-    Snapshot(Vote, SnapshotMeta),
+    #[n(1)]
+    Snapshot(#[cbor(n(0), with = "foreign")] Vote, #[cbor(n(1), with = "foreign")] SnapshotMeta),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct Part {
+    #[cbor(n(0), with = "foreign")]
     pub leader: Vote,
+    #[n(1)]
     pub parcel: Parcel,
+    #[n(2)]
     pub offset: usize,
+    #[cbor(n(3), with = "foreign")]
     pub bytes: Bytes,
 }
 

@@ -17,13 +17,14 @@ use openraft::raft::{
 use openraft::type_config::alias::WatchReceiverOf;
 use openraft::{EmptyNode, EntryPayload, OptionalSend};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use xorcast_model::NodeId;
+use xorcast_model::cbor::Cbor;
 use xorcast_net::Class;
 
 use super::election::{Mandate, PATIENCE, Support, Tally};
+use super::foreign::Coded;
 use super::log::Log;
 use super::parcel::{Parcel, Part};
 use super::{Metrics, Snapshot, Types, Vote};
@@ -114,7 +115,7 @@ pub struct Peer {
 }
 
 impl Peer {
-    async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, NoAnswer> {
+    async fn call<T: Cbor>(&self, request: Request) -> Result<T, NoAnswer> {
         let context = &self.peers.context;
         context.call_within(context.pace.stretch(CALL_TIMEOUT), self.node, Class::Control, &request).await
     }
@@ -254,8 +255,7 @@ impl RaftNetworkV2<Types> for Peer {
             self.send_in_parts(vote, Parcel::Snapshot(vote, meta.clone()), &snapshot, Class::Repair).await?;
             // However long its disk takes. A voter that is stuck is replaced.
             let install = Request::InstallSnapshot { vote, meta, bytes: snapshot.len() };
-            let SnapshotResponse::<Types> { vote: theirs } =
-                self.peers.context.call(self.node, Class::Control, &install).await?;
+            let Coded::<Vote>(theirs) = self.peers.context.call(self.node, Class::Control, &install).await?;
             Ok(SnapshotResponse::new(if theirs == vote { vote } else { as_hearsay(theirs) }))
         };
         tokio::select! { biased;
@@ -269,6 +269,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        self.call(Request::TransferLeader(request)).await.map_err(unreachable)
+        // Raft would only log a refusal.
+        self.call(Request::TransferLeader(request)).await.map(Ok).map_err(unreachable)
     }
 }

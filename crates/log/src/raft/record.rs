@@ -1,37 +1,64 @@
-//! How the log and the snapshot are framed on disk: length (4 bytes), digest (16), format version (1), content.
+//! How the log's files are framed on disk: length (4 bytes), digest (16), format version (1), content.
 
 use std::io;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use xorcast_model::cbor::{self, Cbor};
 use xorcast_model::{Digest, wire};
 use xorcast_store::{Disk, is_damage};
 
-const VERSION: u8 = 1;
+/// The format of 0.5.0 and earlier. It is read where it lies, so one file may have records of both.
+pub(crate) const POSTCARD: u8 = 1;
+pub(crate) const CBOR: u8 = 2;
 pub const HEADER_BYTES: usize = 21;
 const SECTOR_BYTES: usize = 4096;
 
+pub enum Content {
+    Postcard(Bytes),
+    Cbor(Bytes),
+}
+
+impl Content {
+    /// For a type whose `Deserialize` still reads what 0.5.0 wrote.
+    pub fn decode<T: Cbor + DeserializeOwned>(&self) -> io::Result<T> {
+        Ok(match self {
+            Self::Postcard(bytes) => wire::decode(bytes)?,
+            Self::Cbor(bytes) => cbor::decode(bytes)?,
+        })
+    }
+}
+
 /// Works in place if `content` is not shared, since a snapshot is tens of megabytes.
 pub fn frame(content: Bytes) -> Bytes {
+    frame_as(CBOR, content)
+}
+
+pub(crate) fn frame_as(version: u8, content: Bytes) -> Bytes {
     let mut record = Vec::from(content);
     let length = u32::try_from(record.len() + 1).expect("a record fits in a box's memory");
     record.reserve_exact(HEADER_BYTES);
-    record.splice(..0, length.to_le_bytes().into_iter().chain([0; 16]).chain([VERSION]));
+    record.splice(..0, length.to_le_bytes().into_iter().chain([0; 16]).chain([version]));
     let digest = Digest::of(&record[HEADER_BYTES - 1..]);
     record[4..][..16].copy_from_slice(&digest.0);
     record.into()
 }
 
 /// Takes one record's content from the front of `bytes`, or gives `None` if it is torn or damaged. A sound record of
-/// another version is an error, so that an older program never throws away what a newer one wrote.
-pub fn take(bytes: &mut Bytes) -> io::Result<Option<Bytes>> {
+/// a later version is an error, so that an older program never throws away what a newer one wrote.
+pub fn take(bytes: &mut Bytes) -> io::Result<Option<Content>> {
     let Some(body) = sound_body(bytes) else { return Ok(None) };
-    if body[0] != VERSION {
-        let message = format!("the catalog's files have format version {}, and this program reads {VERSION}", body[0]);
-        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-    }
+    let content = match body[0] {
+        POSTCARD => Content::Postcard,
+        CBOR => Content::Cbor,
+        version => {
+            let message =
+                format!("the catalog's files have format version {version}, and this program reads up to {CBOR}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+    };
     let length = body.len();
-    Ok(Some(bytes.split_to(HEADER_BYTES - 1 + length).slice(HEADER_BYTES..)))
+    Ok(Some(content(bytes.split_to(HEADER_BYTES - 1 + length).slice(HEADER_BYTES..))))
 }
 
 fn sound_body(bytes: &[u8]) -> Option<&[u8]> {
@@ -41,14 +68,10 @@ fn sound_body(bytes: &[u8]) -> Option<&[u8]> {
     (!body.is_empty() && Digest::of(body).0 == *digest).then_some(body)
 }
 
-pub fn decode<T: DeserializeOwned>(content: &[u8]) -> io::Result<T> {
-    wire::decode(content).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
-}
-
 /// A file that is one record.
-pub async fn read_whole<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<T> {
+pub async fn read_whole(disk: &dyn Disk, name: &str) -> io::Result<Content> {
     let content = take(&mut read_or_empty(disk, name).await?)?;
-    decode(&content.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it is damaged"))?)
+    content.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it is damaged"))
 }
 
 /// A bad sector is damage like any other: the file reads as ending before it.

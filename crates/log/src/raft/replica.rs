@@ -1,162 +1,155 @@
-//! What a snapshot holds: the state, and the verdicts that retries may still ask for.
+//! What a snapshot holds: the log's own state, what retries may still ask for, and the application's state.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use xorcast_model::wire;
+use minicbor::{Decode, Encode};
+use xorcast_model::cbor;
 
-use super::SnapshotMeta;
-use crate::state::Verdict;
-use crate::state::v1::StoredState;
-use crate::{Applied, Command, ScheduleChange, State, Submission, v1};
+use super::{Kind, Proposal, SnapshotMeta, foreign};
+use crate::lineage::{Lineage, Turn};
+use crate::{Application, Outcome, StateMachine, Unversioned, version};
 
-/// Older snapshots start with 0 or 1, so neither program takes the other's for its own.
-const VERSION_3: [u8; 2] = [0xff, 3];
-/// The content of version 3, and then the state's additions.
-const VERSION_4: [u8; 2] = [0xff, 4];
-/// Retries come within seconds. The commands that come by the thousand are not counted: they are idempotent anyway.
-const REMEMBERED_PROPOSALS_MAX: usize = 4_096;
+/// Retries come within seconds. The commands that come by the thousand leave no memo: they are idempotent anyway.
+const MEMOS_MAX: usize = 4_096;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Replica {
     pub meta: SnapshotMeta,
-    pub state: State,
-    verdicts: BTreeMap<u64, Verdict>,
-    verdict_order: VecDeque<u64>,
+    pub lineage: Lineage,
+    memos: Memos,
+    pub state: Box<dyn StateMachine>,
+    /// While there is one, `state` is empty and no one reads it.
+    pub unversioned: Option<Box<dyn Unversioned>>,
+}
+
+#[derive(Clone, Default, Encode, Decode)]
+struct Memos {
+    #[cbor(n(0), with = "cbor::shared")]
+    by_proposal: BTreeMap<u64, Bytes>,
+    #[n(1)]
+    order: VecDeque<u64>,
+}
+
+/// A snapshot is an optional head, and then the state. Without a head, what follows is a whole unversioned snapshot.
+#[derive(Encode, Decode)]
+struct Head {
+    #[n(0)]
+    lineage: Lineage,
+    #[cbor(n(1), with = "foreign")]
+    meta: SnapshotMeta,
+    #[n(2)]
+    memos: Memos,
+    #[n(3)]
+    is_unversioned: bool,
+}
+
+impl Clone for Replica {
+    fn clone(&self) -> Self {
+        let (state, unversioned) = (self.state.fork(), self.unversioned.as_ref().map(|it| it.fork()));
+        Self { meta: self.meta.clone(), lineage: self.lineage.clone(), memos: self.memos.clone(), state, unversioned }
+    }
 }
 
 impl Replica {
+    pub fn new(application: &dyn Application) -> Self {
+        let (meta, lineage, memos) = Default::default();
+        Self { meta, lineage, memos, state: application.new_state(), unversioned: None }
+    }
+
     pub(super) fn to_snapshot(&self) -> Bytes {
-        wire::encode(&(VERSION_4, self, self.state.additions()))
-    }
-
-    pub(super) fn from_snapshot(content: &[u8]) -> io::Result<Self> {
-        Self::decode(content).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
-    }
-
-    fn decode(content: &[u8]) -> Result<Self, wire::Malformed> {
-        if let Some(content) = content.strip_prefix(&VERSION_4) {
-            let (mut replica, additions): (Self, Vec<_>) = wire::decode(content)?;
-            additions.into_iter().for_each(|addition| replica.state.restore(addition));
-            Ok(replica)
-        } else if let Some(content) = content.strip_prefix(&VERSION_3) {
-            wire::decode(content)
-        } else {
-            let ((meta, state, verdicts, verdict_order), tail) = wire::decode_front(content)?;
-            Ok(Self { meta, state: StoredState::migrate(state, tail)?, verdicts, verdict_order })
+        let (lineage, meta, memos) = (self.lineage.clone(), self.meta.clone(), self.memos.clone());
+        let head = Head { lineage, meta, memos, is_unversioned: self.unversioned.is_some() };
+        let mut snapshot = cbor::encode(&head).into();
+        match &self.unversioned {
+            Some(state) => state.save(&mut snapshot),
+            None => self.state.save(&mut snapshot),
         }
+        snapshot.into()
     }
 
-    /// A retry must not take effect twice: a late `Submit` would undo a `Cancel`.
-    pub fn apply_once(&mut self, id: u64, command: Command) -> Verdict {
-        let job = match command.change() {
-            Command::AddFile { .. }
-            | Command::AddSpooledFile { .. }
-            | Command::NoteMarker { .. }
-            | Command::Mark { .. }
-            | Command::ReplaceObject { .. }
-            | Command::Age { .. }
-            | Command::AgeSparing { .. }
-            | Command::Condemn { .. } => {
-                return self.state.apply(command);
-            }
-            Command::Intake { intake, .. } if intake.is_idempotent() => return self.state.apply(command),
-            Command::Submit(Submission { id, .. }) | Command::SubmitV1(v1::Submission { id, .. }) => Some(id.clone()),
-            Command::Schedules(ScheduleChange::Submit { submission, .. }) => Some(submission.id.clone()),
-            Command::Commit { job, .. } | Command::Fail { job, .. } | Command::Cancel { job, .. } => Some(job.clone()),
-            _ => None,
+    pub(super) fn wrap_unversioned(snapshot: &[u8]) -> Bytes {
+        [&cbor::encode(&None::<Head>), snapshot].concat().into()
+    }
+
+    pub(super) fn from_snapshot(application: &dyn Application, content: &[u8]) -> io::Result<Self> {
+        let (head, saved) = cbor::decode_front(content)?;
+        let Some(Head { lineage, meta, memos, is_unversioned }) = head else {
+            let state = application.load_unversioned(Some(saved))?;
+            let (meta, terms) = state.origin();
+            let lineage = Lineage { opening: state.opening(), terms, ..Lineage::default() };
+            return Ok(Self { meta, lineage, unversioned: Some(state), ..Self::new(application) });
         };
-        if !self.verdicts.contains_key(&id) {
-            let verdict = self.state.apply(command);
-            self.verdicts.insert(
-                id,
-                verdict.map(|it| if matches!(it, Applied::Job(_)) && job.is_some() { Applied::Changed } else { it }),
-            );
-            self.verdict_order.push_back(id);
-        }
-        let verdict = self.verdicts[&id].clone();
-        if self.verdict_order.len() > REMEMBERED_PROPOSALS_MAX {
-            self.verdict_order.pop_front().and_then(|oldest| self.verdicts.remove(&oldest));
-        }
-        // A job is looked up again, so that thousands are not kept twice.
-        let job = job.filter(|_| verdict == Ok(Applied::Changed)).and_then(|id| self.state.job(&id));
-        verdict.map(|it| job.map_or(it, |job| Applied::Job(Box::new(job))))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{RecoveryChange, Rules, Table, TableChange};
-
-    const COMMANDS: &[u8] = include_bytes!("../../tests/fixtures/commands-0.4.0.bin");
-    const SNAPSHOT: &[u8] = include_bytes!("../../tests/fixtures/snapshot-0.4.0.bin");
-    const LOGS_0_5_0: [&[u8]; 2] = [
-        include_bytes!("../../tests/fixtures/logs-0.5.0.bin"),
-        include_bytes!("../../tests/fixtures/logs-third-rules.bin"),
-    ];
-
-    fn replayed(commands: Vec<Command>) -> Replica {
-        let mut replica = Replica::default();
-        (0..).zip(commands).for_each(|(id, command)| _ = replica.apply_once(id, command));
-        replica
+        version::check_is_known(lineage.version)?;
+        let (state, unversioned) = match is_unversioned {
+            true => (application.new_state(), Some(application.load_unversioned(Some(saved))?)),
+            false => (application.load_state(saved)?, None),
+        };
+        Ok(Self { meta, lineage, memos, state, unversioned })
     }
 
-    /// Each log's commands, and the snapshot that they gave.
-    fn logs_of_0_5_0() -> Vec<(Vec<Command>, Vec<u8>)> {
-        LOGS_0_5_0.into_iter().flat_map(|logs| wire::decode_compressed::<Vec<_>>(logs).unwrap()).collect()
-    }
-
-    #[test]
-    fn a_log_of_0_4_0_replays_to_the_state_and_the_verdicts_that_it_gave_then() {
-        let replica = replayed(wire::decode_compressed(COMMANDS).unwrap());
-        assert_eq!(replica.state, Replica::from_snapshot(SNAPSHOT).unwrap().state);
-        assert!(wire::encode(&(VERSION_3, &replica)) == SNAPSHOT);
-    }
-
-    #[test]
-    fn logs_of_0_5_0_replay_to_the_states_and_the_verdicts_that_they_gave_then() {
-        for (commands, snapshot) in logs_of_0_5_0() {
-            let (replayed, stored) = (replayed(commands), Replica::from_snapshot(&snapshot).unwrap());
-            assert_eq!(replayed.state, stored.state);
-            assert_eq!(replayed.verdicts, stored.verdicts);
-        }
-    }
-
-    #[test]
-    fn new_rules_give_one_state_after_a_replay_and_after_any_snapshot() {
-        let log_of_0_4_0 = (wire::decode_compressed(COMMANDS).unwrap(), SNAPSHOT.to_vec());
-        for (commands, snapshot) in logs_of_0_5_0().into_iter().chain([log_of_0_4_0]) {
-            let [replayed, loaded] = [replayed(commands), Replica::from_snapshot(&snapshot).unwrap()].map(|mut it| {
-                assert!(!it.state.follows(Rules::LATEST));
-                it.apply_once(u64::MAX, Command::Recovery(RecoveryChange::Rules(Rules::LATEST))).unwrap();
-                it
-            });
-            assert!(replayed.state.follows(Rules::LATEST));
-            assert_eq!(replayed.state, loaded.state);
-            assert_eq!(replayed.state, Replica::from_snapshot(&loaded.to_snapshot()).unwrap().state);
-        }
-    }
-
-    #[test]
-    fn a_snapshot_keeps_what_later_rules_know_of_tables_that_are_then_dropped() {
-        for (commands, _) in logs_of_0_5_0() {
-            let latest = Command::Recovery(RecoveryChange::Rules(Rules::LATEST));
-            let mut replica = replayed([latest].into_iter().chain(commands).collect());
-            for Table { name, created_at, .. } in replica.state.tables() {
-                assert_eq!(replica.state, Replica::from_snapshot(&replica.to_snapshot()).unwrap().state);
-                let (change, by) = (TableChange::Drop, Default::default());
-                _ = replica.state.apply(Command::ChangeTable { name, created_at, change, by });
+    /// Returns the verdict. Only a command has one.
+    pub fn apply(
+        &mut self,
+        application: &dyn Application,
+        Proposal { id, command, kind }: &Proposal,
+    ) -> io::Result<Bytes> {
+        match kind {
+            Kind::Command => return self.apply_once(*id, command),
+            Kind::Turn => self.turn(cbor::decode(command)?)?,
+            Kind::Unversioned if self.lineage.version > 0 => {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "an unversioned entry follows an upgrade"));
             }
-            assert_eq!(replica.state, Replica::from_snapshot(&replica.to_snapshot()).unwrap().state);
+            Kind::Unversioned => {
+                let state = match &mut self.unversioned {
+                    Some(state) => state,
+                    none => none.insert(application.load_unversioned(None)?),
+                };
+                state.apply(*id, command)?;
+                self.lineage.opening = state.opening();
+            }
         }
+        Ok(Bytes::new())
     }
 
-    #[test]
-    fn a_snapshot_with_state_that_this_program_does_not_know_is_refused() {
-        let unknown = wire::encode(&(VERSION_4, Replica::default(), vec![(100_u8, 0_u8)]));
-        assert!(Replica::from_snapshot(&unknown).is_err());
+    /// A retry must not take effect twice, since it could undo a later command.
+    fn apply_once(&mut self, id: u64, command: &[u8]) -> io::Result<Bytes> {
+        let Memos { by_proposal, order } = &mut self.memos;
+        if let Some(memo) = by_proposal.get(&id) {
+            return self.state.repeat(command, memo);
+        }
+        let Outcome { verdict, memo } = self.state.apply(command)?;
+        if let Some(memo) = memo {
+            by_proposal.insert(id, memo);
+            order.push_back(id);
+        }
+        if order.len() > MEMOS_MAX {
+            order.pop_front().and_then(|oldest| by_proposal.remove(&oldest));
+        }
+        Ok(verdict)
+    }
+
+    fn turn(&mut self, turn: Turn) -> io::Result<()> {
+        let Lineage { version, opening, .. } = &mut self.lineage;
+        match turn {
+            Turn::Open { identity, epoch } => {
+                if *opening.identity.get_or_insert(identity) == identity && epoch > opening.epoch {
+                    (opening.epoch, opening.halted_by) = (epoch, None);
+                    self.state.begin_epoch(epoch);
+                }
+            }
+            Turn::Halt { witness, epoch } => (opening.epoch, opening.halted_by) = (epoch, Some(witness)),
+            Turn::Upgrade(to) => {
+                version::check_is_known(to)?;
+                *version = to.max(*version);
+            }
+        }
+        Ok(())
+    }
+
+    /// A copy of the state that must be converted at this entry, if any.
+    pub(super) fn ended_by(&self, proposal: &Proposal) -> Option<Box<dyn Unversioned>> {
+        let ends = || proposal.kind == Kind::Turn && matches!(cbor::decode(&proposal.command), Ok(Turn::Upgrade(1..)));
+        self.unversioned.as_ref().filter(|_| ends()).map(|state| state.fork())
     }
 }

@@ -8,10 +8,10 @@
 //! 2. It is proven once its log has reached that entry, and so holds all that it may have acknowledged before.
 //! 3. Until then its vote counts only towards the larger quorum of [`super::election`].
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::election::{Mandate, Support};
-use super::{LeaderId, LogId, Vote};
+use super::{LeaderId, LogId, Vote, foreign};
 
 /// Leave to win one election without a running majority.
 #[derive(Clone, Copy, Debug)]
@@ -20,9 +20,11 @@ pub struct Clearance {
     pub mandate: Mandate,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct Admission {
+    #[cbor(n(0), with = "foreign")]
     pub leader: Vote,
+    #[cbor(n(1), with = "foreign")]
     pub last: Option<LogId>,
 }
 

@@ -1,18 +1,24 @@
 //! The storage under damage, and the parts of Raft that need no cluster.
 
+use std::sync::Arc;
+
 use openraft::RaftLogReader;
 use openraft::entry::RaftEntry;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-use xorcast_model::Cpu;
+use xorcast_model::{Cpu, cbor};
 use xorcast_store::MemoryDisk;
 
+use super::diary::Diary;
 use super::election::{Support, Tally};
 use super::log::Log;
 use super::machine::Machine;
 use super::*;
+use crate::lineage::Turn;
+use crate::message::{self, NoAnswer, Request};
+use crate::{CLUSTER_VERSIONS, LogIdentity};
 
 async fn open(disk: &MemoryDisk) -> (AbortOnDropHandle<()>, Log) {
     let disk = disk.mount();
@@ -22,7 +28,7 @@ async fn open(disk: &MemoryDisk) -> (AbortOnDropHandle<()>, Log) {
 }
 
 async fn open_machine(disk: &MemoryDisk) -> Machine {
-    Machine::load(disk.mount(), Cpu::simulated(), CancellationToken::new()).await.unwrap()
+    Machine::load(Arc::new(Diary::default()), disk.mount(), Cpu::simulated(), CancellationToken::new()).await.unwrap()
 }
 
 struct EmptyDisks;
@@ -60,22 +66,18 @@ async fn a_snapshot_covers_what_was_applied_when_it_was_asked_for_and_is_install
 
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_has_the_whole_state_on_disk_and_on_another_box() {
-    let (table, by, life) = (|| "t".into(), crate::Stamp::default, crate::v1::SpoolLife::UNRECORDED);
-    let commands = [
-        Command::CreateTable { name: table(), definition: String::new(), is_lookup: false, by: by() },
-        Command::OpenSpool { table: table(), node: NodeId(0), window_s: 900, life, by: by() },
-    ];
+    let commands = ["a", "b"].map(|text| Proposal::new(Kind::Command, text.into(), 0));
     let (disk, leader) = (MemoryDisk::new(0), Vote::new(1, NodeId(0)).leader_id);
-    let entry = |(index, command)| Ok((Entry::new_normal(LogId::new(leader, index), Proposal::new(command, 0)), None));
+    let entry = |(index, command)| Ok((Entry::new_normal(LogId::new(leader, index), command), None));
     let mut machine = open_machine(&disk).await;
-    machine.apply(futures::stream::iter((0..).zip(&commands).map(entry))).await.unwrap();
+    machine.apply(futures::stream::iter((0..).zip(commands.clone()).map(entry))).await.unwrap();
     let Snapshot { meta, snapshot } = machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
     let mut other = open_machine(&MemoryDisk::new(0)).await;
     other.install_snapshot(&meta, snapshot).await.unwrap();
-    let state = machine.replica.borrow().state.clone();
-    assert!(state.has_marks());
     for copy in [other, open_machine(&disk).await] {
-        assert_eq!(copy.replica.borrow().state, state);
+        let mut replica = copy.replica.borrow().clone();
+        assert_eq!(replica.apply(&Diary::default(), &commands[0]).unwrap(), "a", "a retry gets the first verdict");
+        assert_eq!(replica.apply(&Diary::default(), &Proposal::new(Kind::Command, "c".into(), 0)).unwrap(), "abc");
     }
 }
 
@@ -133,20 +135,37 @@ async fn all_receivers_share_one_copy_of_the_snapshot() {
 
 #[test]
 fn a_record_of_a_later_version_is_an_error_and_not_damage() {
-    let body = [2, 0];
+    let body = [3, 0];
     let file = [&2u32.to_le_bytes()[..], &Digest::of(&body).0, &body].concat();
-    assert!(record::take(&mut file.into()).unwrap_err().to_string().contains("format version 2"));
+    assert!(record::take(&mut file.into()).unwrap_err().to_string().contains("format version 3"));
 }
 
 #[test]
 fn a_late_retry_does_not_undo_what_followed_it() {
-    let by = crate::Stamp::default;
-    let create = Command::CreateTable { name: "t".into(), definition: String::new(), is_lookup: false, by: by() };
-    let mut replica = Replica::default();
-    replica.apply_once(1, create.clone()).unwrap();
-    replica.apply_once(2, Command::DropTable { name: "t".into(), by: by() }).unwrap();
-    assert_eq!(replica.apply_once(1, create), Ok(crate::Applied::Changed));
-    assert_eq!(replica.state.tables(), []);
+    let mut replica = Replica::new(&Diary::default());
+    let verdicts = ["make ", "drop ", "make ", "read"]
+        .map(|text| replica.apply(&Diary::default(), &Proposal::new(Kind::Command, text.into(), 0)).unwrap());
+    assert_eq!(verdicts, ["make ", "make drop ", "make ", "make drop read"]);
+}
+
+#[test]
+fn an_entry_a_snapshot_and_a_message_of_a_later_cluster_version_are_refused() {
+    let (later, mut replica) = (CLUSTER_VERSIONS.end() + 1, Replica::new(&Diary::default()));
+    let upgrade = Proposal::new(Kind::Turn, cbor::encode(&Turn::Upgrade(later)), 0);
+    assert!(replica.apply(&Diary::default(), &upgrade).unwrap_err().to_string().contains("cluster version"));
+    replica.lineage.version = later;
+    assert!(Replica::from_snapshot(&Diary::default(), &replica.to_snapshot()).is_err());
+    let request = cbor::encode(&(later, LogIdentity::default(), "of a kind that is yet to come"));
+    assert_eq!(message::unseal::<Request>(&request, LogIdentity::default()).err(), Some(NoAnswer::OtherVersion));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_worker_of_a_raft_that_was_replaced_applies_nothing() {
+    let mut replaced = open_machine(&MemoryDisk::new(0)).await;
+    let successor = replaced.for_new_instance();
+    let first = Entry::new_blank(LogId::new(Vote::new(1, NodeId(0)).leader_id, 0));
+    replaced.apply(futures::stream::iter([Ok((first, None))])).await.unwrap_err();
+    assert_eq!(successor.applied(), None);
 }
 
 #[test]

@@ -1,19 +1,23 @@
 //! The part of a datagram that travels in the clear. It is authenticated with the rest.
 //!
 //! ```text
-//! always      isolated:1 version:2 class:3 long:1 multicast:1, sender:16
+//! always      isolated:1 kind:2 class:3 long:1 multicast:1, sender:16
 //! multicast   audience:48
 //! short form  counter:24
-//! long form   counter:64, incarnation:64, age in ms:16, receiver's tag:32, acquainted:8
+//! long form   counter:64, incarnation:64, age in ms:16, receiver's tag:32, version:7 acquainted:1
 //! ```
+//!
+//! A short frame can be opened only after a long one of its incarnation, so it needs no version.
 
 use bytes::{Buf, BufMut};
 use xorcast_model::NodeId;
 
 use crate::{Class, Incarnation};
 
-/// It has two bits, and 0 marks a piece. Release 0.3.0 had 2, and 0.4.0 had 1.
-const VERSION: u8 = 3;
+/// Of the frames' layout. Those of another version are dropped.
+const VERSION: u8 = 4;
+/// The kinds. Releases 0.3.0 and 0.4.0 sent the other two.
+const WHOLE: u8 = 3;
 const PIECE: u8 = 0;
 
 pub const IP_AND_UDP_BYTES: usize = 20 + 8;
@@ -83,8 +87,8 @@ impl Header {
 
     pub fn write(&self, out: &mut Vec<u8>) {
         let form = u8::from(self.introduction.is_some()) << 1 | u8::from(self.audience.is_some());
-        let version = if self.is_piece { PIECE } else { VERSION };
-        out.put_u8(u8::from(self.isolated) << 7 | version << 5 | (self.class as u8) << 2 | form);
+        let kind = if self.is_piece { PIECE } else { WHOLE };
+        out.put_u8(u8::from(self.isolated) << 7 | kind << 5 | (self.class as u8) << 2 | form);
         out.put_u16(self.sender.0);
         if let Some(audience) = self.audience {
             out.put_u32(audience.places);
@@ -95,7 +99,7 @@ impl Header {
         out.put_u64(introduction.incarnation.0);
         out.put_u16(introduction.age_ms);
         out.put_u32(introduction.receiver_tag);
-        out.put_u8(introduction.acquainted.into());
+        out.put_u8(VERSION << 1 | u8::from(introduction.acquainted));
     }
 
     /// Returns the header and its length.
@@ -103,8 +107,8 @@ impl Header {
         let first = *bytes.first()?;
         let (isolated, long, multicast) = (first >> 7 != 0, first & 2 != 0, first & 1 != 0);
         let len = Self::len(multicast, long);
-        let (version, is_piece) = (first >> 5 & 3, first >> 5 & 3 == PIECE);
-        if version != VERSION && !is_piece || bytes.len() < len {
+        let (kind, is_piece) = (first >> 5 & 3, first >> 5 & 3 == PIECE);
+        if kind != WHOLE && !is_piece || bytes.len() < len || long && bytes[len - 1] >> 1 != VERSION {
             return None;
         }
         let class = *Class::ALL.get(usize::from(bytes.get_u8() >> 2 & 7))?;
@@ -115,8 +119,34 @@ impl Header {
             incarnation: Incarnation(bytes.get_u64()),
             age_ms: bytes.get_u16(),
             receiver_tag: bytes.get_u32(),
-            acquainted: bytes.get_u8() != 0,
+            acquainted: bytes.get_u8() & 1 != 0,
         });
         Some((Self { class, sender, is_piece, isolated, audience, counter, introduction }, len))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_introduction_is_read_only_if_it_has_this_version() {
+        let introduction = Introduction { incarnation: Incarnation(1), age_ms: 2, receiver_tag: 3, acquainted: true };
+        let header = Header {
+            class: Class::Control,
+            sender: NodeId(4),
+            is_piece: false,
+            isolated: false,
+            audience: None,
+            counter: 5,
+            introduction: Some(introduction),
+        };
+        let mut bytes = Vec::new();
+        header.write(&mut bytes);
+        assert_eq!(Header::read(&bytes), Some((header, bytes.len())));
+        for version in [0, VERSION + 1] {
+            *bytes.last_mut().unwrap() = version << 1 | 1;
+            assert_eq!(Header::read(&bytes), None);
+        }
     }
 }

@@ -13,12 +13,11 @@ pub const TAG_BYTES: usize = 16;
 /// It is kept as bytes, because the library's own type has room for AES, and a box has one for every peer.
 pub struct FrameKey([u8; 32]);
 
-/// Raise its number when any message between boxes changes, since the header's own versions are used up. Boxes that differ
-/// in it cannot read each other's frames.
-const LINK_VERSION: &[u8] = b"xorcast link 3";
+/// Releases up to 0.5.0 had other salts, so neither they nor this one can open the other's frames.
+const SALT: &[u8] = b"xorcast link 4";
 
 pub fn extract(key: &ClusterKey) -> Prk {
-    Salt::new(HKDF_SHA256, LINK_VERSION).extract(&key.secret)
+    Salt::new(HKDF_SHA256, SALT).extract(&key.secret)
 }
 
 impl FrameKey {

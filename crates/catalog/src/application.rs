@@ -1,0 +1,65 @@
+//! The log's hooks into the catalog.
+
+use std::io;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tokio::sync::Mutex;
+use xorcast_log::{Application, Context, LeaderId, Leadership, LogId, NoAnswer, StateMachine, Unversioned};
+use xorcast_model::cbor;
+use xorcast_net::Class;
+
+use crate::State;
+use crate::hand_in::HandIn;
+use crate::held_cautions::HeldCaution;
+use crate::machine::{Legacy, Machine, Verdict};
+use crate::message::Request;
+
+const KEEPER_WAIT_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Hooks {
+    hand_in: Mutex<HandIn>,
+}
+
+#[async_trait]
+impl Application for Hooks {
+    fn new_state(&self) -> Box<dyn StateMachine> {
+        Box::new(Machine(State::default()))
+    }
+
+    fn load_state(&self, saved: &[u8]) -> io::Result<Box<dyn StateMachine>> {
+        let state: State = cbor::decode(saved)?;
+        state.input().check()?;
+        Ok(Box::new(Machine(state)))
+    }
+
+    fn load_unversioned(&self, snapshot: Option<&[u8]>) -> io::Result<Box<dyn Unversioned>> {
+        let replica = snapshot.map(xorcast_legacy::Replica::from_snapshot).transpose()?;
+        Ok(Box::new(Legacy(replica.unwrap_or_default())))
+    }
+
+    /// Has boxes hold the command's caution, if it has one.
+    async fn before_answer(&self, leadership: &Leadership, command: &[u8], verdict: &[u8]) -> Result<(), NoAnswer> {
+        let (Ok(command), Ok(Ok(_))) = (cbor::decode(command), cbor::decode::<Verdict>(verdict)) else { return Ok(()) };
+        let Some(caution) = leadership.state(|Machine(state)| state.caution_after(&command)) else { return Ok(()) };
+        let (context, only_keeper) = (&leadership.context, caution.only_keeper());
+        let request = Request::HoldCaution(HeldCaution { entry: leadership.applied(), caution });
+        let Some(keeper) = only_keeper else {
+            return leadership.have_most_boxes_note(request).await.then_some(()).ok_or(NoAnswer::TimedOut);
+        };
+        // A box whose disk fails must still be able to deliver.
+        _ = context.call_within::<()>(context.pace.stretch(KEEPER_WAIT_MAX), keeper, Class::Control, &request).await;
+        Ok(())
+    }
+
+    async fn hand_in(
+        &self,
+        context: &Context,
+        leader: LeaderId,
+        witnessed: Option<LogId>,
+        job_ids: &[String],
+    ) -> Result<(), NoAnswer> {
+        self.hand_in.lock().await.resume(context, leader, witnessed, job_ids).await
+    }
+}

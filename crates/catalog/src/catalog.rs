@@ -1,0 +1,141 @@
+//! The handle that the rest of a box uses.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::DropGuard;
+use xorcast_log::ReplicatedLog;
+use xorcast_log::foreign::Coded;
+use xorcast_model::cbor::{self, Cbor};
+use xorcast_model::{Cpu, vital};
+use xorcast_net::Link;
+use xorcast_store::Disk;
+
+use crate::application::Hooks;
+use crate::machine::{Machine, Verdict};
+use crate::message::Request;
+use crate::reads::Read;
+use crate::{Applied, Command, Config, Error, Interest, Job, Leadership, Refusal, Result, holders, service};
+
+const CHANGED_RESULTS_MAX: usize = 1_024;
+
+/// It also has the methods of its log. Its tasks stop when the last clone is dropped.
+#[derive(Clone)]
+pub struct Catalog {
+    shared: Arc<Shared>,
+    _stop: Arc<DropGuard>,
+}
+
+pub(crate) struct Shared {
+    pub log: ReplicatedLog,
+    pub changed_results: mpsc::Sender<String>,
+    /// Of the latest term in which this box served.
+    interest: Mutex<Option<(u128, Arc<Interest>)>>,
+}
+
+impl Shared {
+    pub fn serving(&self, log: xorcast_log::Leadership) -> Leadership {
+        let latest = &mut *self.interest.lock();
+        latest.take_if(|(term, _)| *term < log.term());
+        let at_opening = || (log.term(), Arc::new(log.state(|Machine(state)| Interest::at_opening(state))));
+        let interest = latest.get_or_insert_with(at_opening).1.clone();
+        Leadership { log, changed_results: self.changed_results.clone(), interest }
+    }
+
+    async fn tend_holders(self: Arc<Self>, mut changed: mpsc::Receiver<String>) {
+        loop {
+            let lead = self.serving(self.log.lead().await);
+            tokio::select! { biased;
+                () = lead.lost() => {}
+                never = holders::tend(&lead.context, &lead, &mut changed) => never,
+            }
+        }
+    }
+}
+
+impl Deref for Catalog {
+    type Target = ReplicatedLog;
+
+    fn deref(&self) -> &ReplicatedLog {
+        &self.shared.log
+    }
+}
+
+impl Catalog {
+    /// Keeps its files in the disk's folder `catalog`. The voters follow the link's grid.
+    pub fn start(link: Link, disk: Arc<dyn Disk>, cpu: Cpu, config: Config) -> Self {
+        let log = ReplicatedLog::start(link, disk, cpu, config, Arc::new(Hooks::default()));
+        let (stop, (changed_results, changed)) = (log.context.stop.clone(), mpsc::channel(CHANGED_RESULTS_MAX));
+        let shared = Arc::new(Shared { log, changed_results, interest: Mutex::default() });
+        let served = shared.clone();
+        shared.log.serve(move |_, request| service::answer(served.clone(), request));
+        tokio::spawn(stop.clone().run_until_cancelled_owned(vital::task(shared.clone().tend_holders(changed))));
+        Self { shared, _stop: Arc::new(stop.drop_guard()) }
+    }
+
+    /// Returns once a majority of the voters has fsynced the command, and a box that does not vote has witnessed it. It
+    /// takes effect before that, and at most once, however often it has to be sent. The time that its bytes take to
+    /// reach the voters is added to the deadline.
+    pub async fn propose(&self, command: Command, mut deadline: Instant) -> Result<Applied> {
+        let (verdict, entry) = self.shared.log.propose(cbor::encode(&command), &mut deadline).await?;
+        let applied = cbor::decode::<Verdict>(&verdict)??;
+        self.secure(entry, command.is_input(), deadline).await?;
+        Ok(applied)
+    }
+
+    /// Waits until the job has ended. At the deadline it gives the job as last seen, which is still running.
+    pub async fn wait_for_job(&self, id: String, deadline: Instant) -> Result<Job> {
+        let mut seen = self.job(id.clone(), deadline).await?.ok_or_else(|| Refusal::NoJob(id.clone()))?;
+        while seen.is_running()
+            && let Ok(Some(job)) = self.ask_leader(&Request::WaitForJob(id.clone()), deadline).await
+        {
+            seen = job;
+        }
+        Ok(seen)
+    }
+
+    /// Resolves when this box leads and has applied the whole log.
+    pub async fn lead(&self) -> Leadership {
+        self.shared.serving(self.shared.log.lead().await)
+    }
+
+    /// Runs `duty` whenever this box leads, and drops it when the lead is lost. It never returns.
+    pub async fn while_leading<F: Future<Output = ()>>(&self, duty: impl Fn(Leadership) -> F) {
+        loop {
+            let lead = self.lead().await;
+            tokio::select! { biased;
+                () = lead.lost() => {}
+                () = duty(lead.clone()) => {}
+            }
+        }
+    }
+
+    /// [`ReplicatedLog::found`]
+    pub async fn found(&self, key: Option<u64>, deadline: Instant) -> Result<()> {
+        Ok(self.shared.log.found(key, deadline).await?)
+    }
+
+    /// [`ReplicatedLog::force_recovery`]
+    pub async fn force_recovery(&self, deadline: Instant) -> Result<()> {
+        Ok(self.shared.log.force_recovery(deadline).await?)
+    }
+
+    pub(crate) async fn read<T: Cbor>(&self, read: Read, deadline: Instant) -> Result<T> {
+        let (mut met, request) = (self.met(), Request::Read(read));
+        loop {
+            let met_before = *met.borrow_and_update();
+            let (Coded::<Bytes>(answer), Coded(leader)) = self.ask_leader(&request, deadline).await?;
+            // A box sweeps what is unlisted. So the log must first have had all the results that this box holds.
+            if met_before == Some(leader) || !matches!(request, Request::Read(Read::unlisted { .. })) {
+                return Ok(cbor::decode_compressed(&answer)?);
+            }
+            if timeout_at(deadline, met.changed()).await.is_err() {
+                return Err(Error::Unavailable("this box has yet to hand in its results to the log".into()));
+            }
+        }
+    }
+}

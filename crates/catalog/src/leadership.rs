@@ -1,0 +1,69 @@
+//! This box's time as leader, in the catalog's types.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use tokio::sync::mpsc;
+use xorcast_model::cbor;
+
+use crate::machine::{Machine, Verdict};
+use crate::{Applied, Command, Interest, Owner, RecoveryChange, Result, State, is_query_id};
+
+/// Given by [`crate::Catalog::lead`]. It is of no use once lost, even if the box leads again.
+#[derive(Clone)]
+pub struct Leadership {
+    pub(crate) log: xorcast_log::Leadership,
+    /// For `holders`, which finds later what does not fit in here.
+    pub(crate) changed_results: mpsc::Sender<String>,
+    pub interest: Arc<Interest>,
+}
+
+impl Deref for Leadership {
+    type Target = xorcast_log::Leadership;
+
+    fn deref(&self) -> &Self::Target {
+        &self.log
+    }
+}
+
+impl DerefMut for Leadership {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.log
+    }
+}
+
+impl Leadership {
+    /// Everything committed so far, unless another box has taken over unnoticed. The log waits for `read`.
+    pub fn state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
+        self.log.state(|Machine(state)| read(state))
+    }
+
+    /// The same on a copy and on another thread, for a read that grows with files, windows or results.
+    pub async fn study<T: Send + 'static>(&self, read: impl FnOnce(&State) -> T + Send + 'static) -> T {
+        let state = self.state(State::clone);
+        self.context.cpu.planning(move || read(&state)).await
+    }
+
+    /// Never forwarded, so a leader that has been replaced commits nothing.
+    pub async fn propose(&self, command: Command) -> Result<Applied> {
+        // Beforehand, since whoever runs a job is stopped as soon as it has ended.
+        if let Command::Commit { job, .. } = &command {
+            _ = self.changed_results.try_send(job.clone());
+        }
+        let applied = cbor::decode::<Verdict>(&self.log.propose(cbor::encode(&command)).await?)??;
+        if let Command::ReplaceObject { owner: Owner::Output { job }, .. } = command {
+            _ = self.changed_results.try_send(job);
+        }
+        Ok(applied)
+    }
+
+    pub(crate) async fn record(&self, change: RecoveryChange) -> Result<Applied> {
+        Ok(cbor::decode::<Verdict>(&self.log.record(cbor::encode(&Command::Recovery(change))).await?)??)
+    }
+
+    /// Has every box note a running job's ID. It must end before the job's commit.
+    pub async fn have_witnessed(&self, job: &str) -> Result<()> {
+        // No recovery brings a query back, and its ID would push out that of a job.
+        Ok(self.log.have_witnessed((!is_query_id(job)).then(|| job.to_owned())).await?)
+    }
+}

@@ -1,0 +1,63 @@
+//! What catalogs say to each other. Each reply is a `Result<_, NoAnswer>` of the type that its request names.
+
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+use xorcast_log::{LogId, Message, foreign};
+use xorcast_model::Digest;
+use xorcast_net::Service;
+
+use crate::Job;
+use crate::held_cautions::HeldCaution;
+use crate::reads::Read;
+
+#[derive(Encode, Decode)]
+#[cbor(flat)]
+pub enum Request {
+    /// `(Bytes, LeaderId)`: the answer, compressed, and who gave it.
+    #[n(0)]
+    Read(#[n(0)] Read),
+    /// `Option<Job>`, once the job has ended, or after a while.
+    #[n(1)]
+    WaitForJob(#[n(0)] String),
+    /// `Option<BTreeSet<String>>`: the names of the results that the receiver holds, unless they have this digest.
+    #[n(2)]
+    ListResults {
+        #[n(0)]
+        unless: Digest,
+    },
+    /// `()`. The log had these jobs by `entry`.
+    #[n(3)]
+    HoldResults {
+        #[cbor(n(0), with = "foreign")]
+        entry: LogId,
+        #[n(1)]
+        keep: Vec<Job>,
+        #[n(2)]
+        discard: BTreeSet<String>,
+    },
+    /// `()`, once the receiver has it on its disk.
+    #[n(4)]
+    HoldCaution(#[n(0)] HeldCaution),
+    /// `()`. What the sender has of a history that a forced recovery gave up.
+    #[n(5)]
+    Restore {
+        #[n(0)]
+        committed: Vec<Job>,
+        #[n(1)]
+        started: Vec<String>,
+    },
+    /// `()`. The last entry that the sender has witnessed, and cautions that it holds, with their keys. A forced recovery
+    /// may have given them up.
+    #[n(6)]
+    Recall {
+        #[cbor(n(0), with = "foreign")]
+        witnessed: Option<LogId>,
+        #[n(1)]
+        cautions: Vec<(Digest, HeldCaution)>,
+    },
+}
+
+impl Message for Request {
+    const SERVICE: Service = Service(17);
+}

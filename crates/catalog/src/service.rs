@@ -1,0 +1,103 @@
+//! Answers other boxes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use xorcast_log::foreign::Coded;
+use xorcast_log::{LeaderId, LogId, NoAnswer, reply};
+use xorcast_model::Digest;
+
+use crate::catalog::Shared;
+use crate::held_cautions::{self, HeldCaution};
+use crate::message::Request;
+use crate::reads::Read;
+use crate::{Job, Leadership, held_results, restoring};
+
+/// After this long the caller is told that the job is still running, and asks again.
+const WAIT_MAX: Duration = Duration::from_secs(10);
+
+type Answer<T> = Result<T, NoAnswer>;
+
+pub async fn answer(shared: Arc<Shared>, request: Request) -> Bytes {
+    let shared = &*shared;
+    let opening = |log| Leadership { log, changed_results: shared.changed_results.clone(), interest: Arc::default() };
+    match request {
+        Request::Read(query) => reply(read(shared, query).await),
+        Request::WaitForJob(id) => reply(wait_for_job(shared, &id).await),
+        Request::ListResults { unless } => reply(list_results(shared, unless).await),
+        Request::HoldResults { entry, keep, discard } => reply(hold_results(shared, entry, keep, discard).await),
+        Request::HoldCaution(held) => reply(hold_caution(shared, &held).await),
+        Request::Restore { committed, started } => {
+            reply(shared.log.take_back(|log| restoring::restore(opening(log), committed, started)).await)
+        }
+        Request::Recall { witnessed, cautions } => {
+            reply(shared.log.take_back(|log| restoring::recall(opening(log), witnessed, cautions)).await)
+        }
+    }
+}
+
+fn leadership(shared: &Shared) -> Answer<Leadership> {
+    Ok(shared.serving(shared.log.leadership().ok_or(NoAnswer::NotLeader)?))
+}
+
+async fn read(shared: &Shared, query: Read) -> Answer<(Coded<Bytes>, Coded<LeaderId>)> {
+    let leadership = leadership(shared)?;
+    if let Read::job { id } = &query {
+        leadership.state(|state| leadership.interest.note(state, id));
+    }
+    leadership.confirm().await?;
+    let leader = leadership.applied().leader_id;
+    let answer = match query.is_one_lookup() {
+        true => leadership.state(|state| query.answer(state)),
+        false => leadership.study(|state| query.answer(state)).await,
+    };
+    Ok((Coded(answer), Coded(leader)))
+}
+
+/// It compares each of the job's windows with what the job read.
+async fn job_now(leadership: &Leadership, id: String) -> Option<Job> {
+    leadership.study(move |state| state.job(&id)).await
+}
+
+async fn wait_for_job(shared: &Shared, id: &str) -> Answer<Option<Job>> {
+    let mut leadership = leadership(shared)?;
+    leadership.state(|state| leadership.interest.note(state, id));
+    let lost = leadership.lost();
+    let ended = async {
+        while leadership.state(|state| state.is_running(id)) {
+            leadership.changed().await;
+        }
+    };
+    tokio::select! { biased;
+        () = lost => return Err(NoAnswer::NotLeader),
+        _ = tokio::time::timeout(WAIT_MAX, ended) => {}
+    }
+    // A commit is final, so even a leader that has been replaced may tell of it.
+    let job = job_now(&leadership, id.to_owned()).await;
+    if job.as_ref().is_some_and(|job| job.output().is_some()) {
+        return Ok(job);
+    }
+    leadership.confirm().await?;
+    Ok(job_now(&leadership, id.to_owned()).await)
+}
+
+async fn list_results(shared: &Shared, unless: Digest) -> Answer<Option<BTreeSet<String>>> {
+    let names = held_results::names(&*shared.log.context.disk).await?;
+    Ok((held_results::digest_of(&names) != unless).then_some(names))
+}
+
+/// The entry goes first, so that a log that contains a witness's entry has all of its results.
+async fn hold_results(shared: &Shared, entry: LogId, keep: Vec<Job>, discard: BTreeSet<String>) -> Answer<()> {
+    shared.log.witness(entry).await?;
+    for job in &keep {
+        held_results::keep(&*shared.log.context.disk, job).await?;
+    }
+    Ok(held_results::discard(&*shared.log.context.disk, &discard).await?)
+}
+
+async fn hold_caution(shared: &Shared, held: &HeldCaution) -> Answer<()> {
+    shared.log.witness(held.entry).await?;
+    Ok(held_cautions::keep(&*shared.log.context.disk, held).await?)
+}
