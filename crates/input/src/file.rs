@@ -1,0 +1,173 @@
+//! The facts about one file, which is some bytes from one source.
+
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+use xorcast_model::{Digest, Window};
+
+use crate::listing::{Head, Listing, Part};
+use crate::window::Expiries;
+use crate::{Label, Position, Route, Source, TableId};
+
+const NAMES_MAX: usize = 16;
+
+/// When something was said of a file in each window. It lapses when that window expires.
+pub(crate) type Said = BTreeMap<Window, Position>;
+
+/// A file that has been delivered, refused or named by a receipt.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct FileFacts {
+    #[n(0)]
+    pub table: TableId,
+    #[n(1)]
+    pub source: Source,
+    /// A file whose SHA-256 is not known goes by its BLAKE3 until it comes again.
+    #[n(2)]
+    pub sha256: Digest,
+    #[n(3)]
+    pub blake3: Digest,
+    #[n(4)]
+    pub progress: Progress,
+    #[n(5)]
+    pub route: Route,
+    /// Oldest first. Those that have ended or expired tell which jobs hold the file.
+    #[n(6)]
+    pub listings: Vec<Listing>,
+    /// The latest that it has come under.
+    #[n(7)]
+    pub names: Vec<String>,
+    #[n(8)]
+    pub set_aside_rows: u64,
+    #[n(9)]
+    pub claims: Vec<Claim>,
+    /// The last window whose receipt has named it.
+    #[n(10)]
+    pub named_through: Option<Window>,
+    /// An operator has stood in for this window's receipt, which might have named it.
+    #[n(11)]
+    pub excused_through: Option<Window>,
+    /// No receipt of these windows waits for it. If it comes after all, it counts.
+    #[n(12)]
+    pub struck_off: Said,
+    /// Its name and the reason, if it could not be read, and the windows in which to show that.
+    #[n(13)]
+    pub rejection: Option<(String, String)>,
+    #[n(14)]
+    pub rejected_in: Said,
+    #[n(15)]
+    pub flaw: Option<String>,
+    /// Why else it is in doubt. It completes "a file, which".
+    #[n(16)]
+    pub suspicion: Option<String>,
+    /// Another source is known to have the same bytes, so its windows must look for equal files.
+    #[n(17)]
+    pub is_shared: bool,
+    /// An operator has said that its rows count.
+    #[n(18)]
+    pub kept: Said,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub(crate) enum Progress {
+    /// Some of its rows may be listed.
+    #[default]
+    #[n(0)]
+    Awaited,
+    #[n(1)]
+    Acknowledged,
+    #[n(2)]
+    Withdrawn,
+}
+
+/// The lines for these bytes in a source's receipts for one window.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub(crate) struct Claim {
+    #[n(0)]
+    pub window: Window,
+    #[n(1)]
+    pub source: Source,
+    #[n(2)]
+    pub is_pushed: bool,
+    /// A pusher's may have several, for twins.
+    #[n(3)]
+    pub names: Vec<String>,
+    #[n(4)]
+    pub at: Position,
+}
+
+impl FileFacts {
+    pub fn name(&self) -> String {
+        self.names.first().cloned().unwrap_or_default()
+    }
+
+    pub fn add_name(&mut self, label: &str) {
+        let name = Label::bare(label);
+        if !self.names.contains(&name) {
+            self.names.drain(..self.names.len().saturating_sub(NAMES_MAX - 1));
+            self.names.push(name);
+        }
+    }
+
+    /// A push of a file that a spool accounts for does not make the box a second source.
+    pub fn hear_from(&mut self, source: &Source) {
+        if source.name != Source::INGEST {
+            self.source.clone_from(source);
+        }
+    }
+
+    pub fn claim(&mut self, claim: Claim) {
+        let is_same =
+            |it: &&mut Claim| (it.window, &it.source, it.is_pushed) == (claim.window, &claim.source, claim.is_pushed);
+        match self.claims.iter_mut().find(is_same) {
+            Some(earlier) if earlier.names.len() < claim.names.len() => *earlier = claim,
+            Some(_) => {}
+            None => self.claims.push(claim),
+        }
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = Part<'_>> {
+        self.listings.iter().flat_map(Listing::parts)
+    }
+
+    /// Those that a job would read now.
+    pub fn live_parts(&self, expiries: &Expiries) -> impl Iterator<Item = Part<'_>> {
+        self.parts().filter(|part| expiries.is_live(part))
+    }
+
+    /// Gives whether there were any such parts.
+    pub fn change_parts(&mut self, is_meant: impl Fn(&Part) -> bool, change: impl Fn(&mut Head)) -> bool {
+        let mut meant = Vec::from_iter(self.listings.iter_mut().filter_map(|it| it.split_off(&is_meant)));
+        meant.iter_mut().for_each(|it| change(&mut it.head));
+        let did_change = !meant.is_empty();
+        self.add_listings(meant);
+        did_change
+    }
+
+    pub fn add_listings(&mut self, listings: impl IntoIterator<Item = Listing>) {
+        self.listings.extend(listings);
+        self.listings.retain(|it| !it.is_empty());
+        self.listings.sort_by_key(|it| it.head.added_at);
+    }
+
+    /// These parts are wrong, by a word that was given `at` some position: for later jobs, and in all that hold them.
+    pub fn take_back(&mut self, is_meant: impl Fn(&Part) -> bool, at: Position, now: Position) -> bool {
+        self.change_parts(
+            |part| part.head.withdrawn_at.is_none() && is_meant(part),
+            |head| (head.ended_at, head.withdrawn_at) = (head.ended_at.or(Some(now)), Some(at)),
+        )
+    }
+
+    /// Drops what has lapsed with its window or its table. A window's expiry does not visit every file that it concerns.
+    pub fn catch_up(&mut self, table: TableId, expiries: &Expiries) {
+        if self.table != table {
+            let Self { source, sha256, blake3, listings, .. } = std::mem::take(self);
+            *self = Self { table, source, sha256, blake3, listings, ..Self::default() };
+        }
+        self.claims.retain(|claim| expiries.after(claim.window, claim.at).is_none());
+        for said in [&mut self.struck_off, &mut self.rejected_in, &mut self.kept] {
+            said.retain(|&window, at| expiries.after(window, *at).is_none());
+        }
+        self.listings.iter_mut().for_each(|it| it.release_objects(|part| expiries.has_taken(part)));
+    }
+}

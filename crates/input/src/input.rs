@@ -1,0 +1,180 @@
+//! All tables, and how they are made, altered and dropped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use imbl::OrdMap;
+use minicbor::{Decode, Encode};
+use xorcast_model::wire::Malformed;
+use xorcast_model::{NodeId, Window};
+
+use crate::persistent::{self, Shared};
+use crate::source::Standing;
+use crate::table::TableData;
+use crate::window::{Expiries, Expiry};
+use crate::{Applied, Command, Position, Refusal, Table, TableId, Traits, Verdict, changed, check_name};
+
+const DROPPED_TABLES_MAX: usize = 256;
+const FILES_OF_DROPPED_TABLE_MAX: usize = 1 << 13;
+
+/// By table, the windows whose own facts a command has changed.
+pub type Touched = BTreeMap<String, BTreeSet<Window>>;
+
+/// A clone shares everything.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Input {
+    #[cbor(n(0), with = "persistent::map")]
+    pub(crate) tables: OrdMap<String, Shared<TableData>>,
+    /// What the next table of each name starts with.
+    #[cbor(n(1), with = "persistent::map")]
+    pub(crate) legacies: OrdMap<String, Shared<TableData>>,
+    /// The boxes that may have fed a table which the last forced recovery lost.
+    #[n(2)]
+    pub(crate) roll: BTreeSet<NodeId>,
+}
+
+impl Input {
+    pub fn apply(&mut self, command: Command, now: Position) -> Result<(Applied, Touched), Refusal> {
+        let verdict = self.execute(command, now);
+        let touched = self.settle(now);
+        Ok((verdict?, touched))
+    }
+
+    fn execute(&mut self, command: Command, now: Position) -> Verdict {
+        match command {
+            Command::CreateTable { name, definition, traits, .. } => self.create(name, definition, traits, now),
+            Command::AlterTable { name, id, from, to, traits, .. } => {
+                self.data_mut(&name)?.alter(id, from, to, traits, now)
+            }
+            Command::DropTable { name, id, .. } => changed(self.drop_table(name, id, now).is_some()),
+            Command::SetRetention { table, retention_s, .. } => {
+                changed(std::mem::replace(&mut self.data_mut(&table)?.table.retention_s, retention_s) != retention_s)
+            }
+            Command::LoadLookup { table, files, seen, by } => self.data_mut(&table)?.load_lookup(files, seen, by, now),
+            Command::RestoreLookup { table, version, files } => self.data_mut(&table)?.restore_lookup(version, files),
+            Command::NoteSpills { table, window, spills } => {
+                let known = self.windowed_mut(&table)?.spills.entry(window).or_default();
+                spills.0.into_iter().for_each(|run| known.add_run(run));
+                changed(true)
+            }
+            Command::Intake { table, intake } => self.windowed_mut(&table)?.take_in(intake, now),
+            Command::Age { agreed_unix_ms, default_retention_s, spared, spared_versions } => {
+                let did_date = self.date(agreed_unix_ms);
+                let expire = |default_s| self.expire(agreed_unix_ms, default_s, &spared, &spared_versions, now);
+                changed(default_retention_s.is_some_and(expire) || did_date)
+            }
+        }
+    }
+
+    pub(crate) fn settle(&mut self, now: Position) -> Touched {
+        let open = self.names_where(|data| !data.touched.is_empty() || !data.shelf.is_settled());
+        let settled = open.into_iter().map(|name| (self.tables[&name].settle(now), name));
+        settled.filter(|(windows, _)| !windows.is_empty()).map(|(windows, name)| (name, windows)).collect()
+    }
+
+    pub(crate) fn names_where(&self, is_meant: impl Fn(&TableData) -> bool) -> Vec<String> {
+        self.tables.iter().filter(|(_, data)| is_meant(data)).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Whether all that is compressed in a state which was just read can be unpacked.
+    pub fn check(&self) -> Result<(), Malformed> {
+        self.tables.values().chain(self.legacies.values()).try_for_each(|data| data.shelf.check())
+    }
+
+    pub fn table(&self, name: &str) -> Option<Table> {
+        self.data(name).map(|data| data.table.clone())
+    }
+
+    pub fn table_id(&self, name: &str) -> Option<TableId> {
+        self.data(name).map(|data| data.table.created_at)
+    }
+
+    pub fn tables(&self) -> Vec<Table> {
+        self.tables.values().map(|data| data.table.clone()).collect()
+    }
+
+    /// 0 for a table without windows.
+    pub fn window_s(&self, table: &str) -> u32 {
+        self.data(table).map_or(0, |data| data.table.window_s)
+    }
+
+    /// The definition with which a job that was pinned at this position reads the table.
+    pub fn definition_at(&self, table: &str, position: Position) -> Option<&str> {
+        let data = self.data(table)?;
+        Some(data.replaced_definitions.range(position..).next().map_or(&data.table.definition, |(_, it)| it))
+    }
+
+    pub(crate) fn data(&self, table: &str) -> Option<&TableData> {
+        self.tables.get(table).map(|data| &**data)
+    }
+
+    pub(crate) fn data_mut(&mut self, table: &str) -> Result<&mut TableData, Refusal> {
+        Ok(self.tables.get_mut(table).ok_or_else(|| Refusal::NoTable(table.to_owned()))?)
+    }
+
+    fn windowed_mut(&mut self, table: &str) -> Result<&mut TableData, Refusal> {
+        let data = self.data_mut(table)?;
+        if data.table.is_lookup { Err(Refusal::IsLookup(table.to_owned())) } else { Ok(data) }
+    }
+
+    fn create(&mut self, name: String, definition: String, traits: Traits, now: Position) -> Verdict {
+        let Traits { is_lookup, window_s, has_key, counts_equal_files } = traits;
+        check_name("a table's name", &name)?;
+        if let Some(data) = self.data(&name) {
+            // The script that set up an older collector still works.
+            let is_known =
+                data.replaced_definitions.values().chain([&data.table.definition]).any(|it| *it == definition);
+            return if is_known { changed(false) } else { Err(Refusal::TableExists(name)) };
+        } else if window_s == 0 && !is_lookup {
+            return Err(Refusal::Invalid("a table's windows must last a second or more".into()));
+        }
+        let mut data = if is_lookup { None } else { self.legacies.remove(&name) }.unwrap_or_default();
+        let (window_s, created_at, retention_s) = (if is_lookup { 0 } else { window_s }, now, None);
+        data.table =
+            Table { name, definition, is_lookup, created_at, retention_s, window_s, has_key, counts_equal_files };
+        self.tables.insert(data.table.name.clone(), data);
+        changed(true)
+    }
+
+    fn drop_table(&mut self, name: String, id: TableId, now: Position) -> Option<()> {
+        self.table_id(&name).filter(|&it| it == id)?;
+        let mut data = self.tables.remove(&name)?;
+        if !data.table.is_lookup {
+            data.become_legacy(now);
+            if self.legacies.len() >= DROPPED_TABLES_MAX {
+                let oldest = self.legacies.iter().min_by_key(|(_, it)| it.table.created_at)?.0.clone();
+                self.legacies.remove(&oldest);
+            }
+            self.legacies.insert(name, data);
+        }
+        Some(())
+    }
+}
+
+impl TableData {
+    fn alter(&mut self, id: TableId, from: String, to: String, traits: Traits, now: Position) -> Verdict {
+        let table = &mut self.table;
+        if table.created_at != id {
+            return Err(Refusal::NoTable(table.name.clone()));
+        } else if table.definition == to {
+            return changed(false);
+        } else if table.definition != from {
+            return Err(Refusal::Invalid(format!("table {:?} was altered meanwhile: try again", table.name)));
+        }
+        (table.definition, table.has_key, table.counts_equal_files) = (to, traits.has_key, traits.counts_equal_files);
+        self.replaced_definitions.insert(now, from);
+        changed(true)
+    }
+
+    /// Its sources still owe receipts, its results still hold its files, and what was withdrawn may come again.
+    fn become_legacy(&mut self, now: Position) {
+        self.expire(&self.windows.keys().copied().collect(), FILES_OF_DROPPED_TABLE_MAX, now);
+        self.settle(now);
+        let Self { table, sources, shelf, expiries, losses, spent, withdrawn, .. } = std::mem::take(self);
+        let heard = sources.into_iter().filter(|(_, facts)| facts.standing != Standing::Presumed);
+        let sources = heard.filter_map(|(source, facts)| Some((source, facts.successor()?))).collect();
+        let emptied = |Expiry { at, forgotten, .. }| Expiry { at, forgotten, known_from: now, ..Expiry::default() };
+        let expiries = Expiries(expiries.0.into_iter().map(|(window, expiry)| (window, emptied(expiry))).collect());
+        let table = Table { created_at: now, ..table };
+        *self = Self { table, sources, shelf, expiries, losses, spent, withdrawn, ..Self::default() };
+    }
+}

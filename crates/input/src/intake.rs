@@ -1,0 +1,286 @@
+//! The commands by which files and receipts come in, and operators settle what will not.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use minicbor::{Decode, Encode};
+use xorcast_model::{Digest, NodeId, Object, ObjectId, SegmentId, Window};
+
+use crate::table::TableData;
+use crate::{Applied, File, Position, Source, Stamp, Verdict, Whom, changed};
+
+/// Every `sha256` is the first half of one. `via` is the box that a source's word came through.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Intake {
+    /// What a box's folder for the table holds. From now on each box of the `grid` is counted on, until it has said that
+    /// it has no such folder.
+    #[n(0)]
+    OpenSpool {
+        #[n(0)]
+        node: NodeId,
+        #[n(1)]
+        folders: BTreeMap<String, Folder>,
+        #[n(2)]
+        holds_files: bool,
+        #[n(3)]
+        grid: Vec<RangeInclusive<NodeId>>,
+    },
+    /// Of the boxes that have not been heard from, those `without` a folder are no source, and the rest are.
+    #[n(1)]
+    RollCall {
+        #[n(0)]
+        presumed: BTreeSet<NodeId>,
+        #[n(1)]
+        without: BTreeSet<NodeId>,
+    },
+    #[n(2)]
+    Deliver(#[n(0)] Delivery),
+    #[n(3)]
+    Reject {
+        #[n(0)]
+        source: Source,
+        #[n(1)]
+        via: NodeId,
+        #[n(2)]
+        sha256: Digest,
+        #[n(3)]
+        rejection: Rejection,
+    },
+    /// The source collected throughout the window, and these files hold its rows. Receipts add up. It is refused if the
+    /// table was made after `seen`, since the log may then not know the spool's other sources.
+    #[n(4)]
+    Receipt {
+        #[n(0)]
+        source: Source,
+        #[n(1)]
+        via: NodeId,
+        #[n(2)]
+        window: Window,
+        #[n(3)]
+        files: Vec<(Digest, String)>,
+        #[n(4)]
+        is_pushed: bool,
+        #[n(5)]
+        seen: Position,
+    },
+    /// Takes a file out of later jobs and, if it has not come, off the receipts. `file` is a name or a digest.
+    #[n(5)]
+    Withdraw {
+        #[n(0)]
+        whom: Whom,
+        #[n(1)]
+        window: Window,
+        #[n(2)]
+        file: String,
+        #[n(3)]
+        by: Stamp,
+    },
+    /// The window no longer waits for its refused files, nor for input that expired or was lost before it was filled
+    /// again. With `keep_rows`, the rows of its files in doubt count.
+    #[n(6)]
+    Dismiss {
+        #[n(0)]
+        window: Window,
+        #[n(1)]
+        keep_rows: bool,
+        #[n(2)]
+        by: Stamp,
+    },
+    /// Stands in for the receipts for one window, or for all that start `before` a time.
+    #[n(7)]
+    DeclareLost {
+        #[n(0)]
+        whom: Whom,
+        #[n(1)]
+        window: Option<Window>,
+        #[n(2)]
+        before: Window,
+        #[n(3)]
+        by: Stamp,
+    },
+    /// The source owes receipts from now on, whether or not a box has seen its folder.
+    #[n(8)]
+    StartFeeding {
+        #[n(0)]
+        source: Source,
+        #[n(1)]
+        by: Stamp,
+    },
+    #[n(9)]
+    StopFeeding {
+        #[n(0)]
+        whom: Whom,
+        #[n(1)]
+        by: Stamp,
+    },
+    /// Later jobs do without the segment's listings in these windows that have a `lost` object.
+    #[n(10)]
+    WriteOff {
+        #[n(0)]
+        segment: SegmentId,
+        #[n(1)]
+        windows: BTreeSet<Window>,
+        #[n(2)]
+        lost: BTreeSet<ObjectId>,
+        #[n(3)]
+        by: Stamp,
+    },
+}
+
+/// A folder inside a table's folder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Folder {
+    #[n(0)]
+    pub has_files: bool,
+    #[n(1)]
+    pub has_receipt: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Route {
+    /// Each row goes into the window of its time, and the file is its bytes.
+    #[default]
+    #[n(0)]
+    Spooled,
+    /// All of it goes into one window. It is also its name, because a user who names two files means both.
+    #[n(1)]
+    Pushed,
+    #[n(2)]
+    PushedByTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Delivery {
+    #[n(0)]
+    pub source: Source,
+    #[n(1)]
+    pub via: NodeId,
+    #[n(2)]
+    pub sha256: Digest,
+    #[n(3)]
+    pub blake3: Digest,
+    #[n(4)]
+    pub route: Route,
+    /// For a push, the window that it names.
+    #[n(5)]
+    pub arrived_in: Window,
+    /// The file's rows, in order of window.
+    #[cbor(n(6), with = "crate::listing::delivered")]
+    pub parts: Vec<(Window, File)>,
+    /// A long file takes several entries, newest windows first. This is the first window of the one before.
+    #[n(7)]
+    pub listed_from: Option<Window>,
+    /// With these parts, all of the file is in. Only then is it acknowledged.
+    #[n(8)]
+    pub is_complete: bool,
+    /// Why too many of its rows are bad.
+    #[n(9)]
+    pub flaw: Option<String>,
+    /// Rows of the file that belong to no window.
+    #[n(10)]
+    pub set_aside_rows: u64,
+    /// Then it takes the place of its listings from before the table was last altered.
+    #[n(11)]
+    pub has_optional_column: bool,
+    /// A position that the log had reached before the objects were stored. It shows that this is no stale repeat of a
+    /// listing that has since been dropped, and whose objects may have been swept.
+    #[n(12)]
+    pub stored_after: Position,
+    /// Objects of an earlier delivery that their keepers do not confirm. The new ones take their place.
+    #[n(13)]
+    pub replaces: BTreeSet<ObjectId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Delivered {
+    #[n(0)]
+    pub is_new: bool,
+    #[n(1)]
+    pub was_reread: bool,
+    /// The objects of earlier deliveries that stand for this one. Listed is not stored: ask their keepers.
+    #[n(2)]
+    pub earlier: Vec<Object>,
+    /// Another pushed file of the window that has the same bytes. Both count.
+    #[n(3)]
+    pub twin: Option<String>,
+}
+
+/// A file that a box could not read.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Rejection {
+    #[n(0)]
+    pub name: String,
+    #[n(1)]
+    pub reason: String,
+    /// Where its rows probably belong. This only decides where it is shown until a receipt comes.
+    #[n(2)]
+    pub windows: BTreeSet<Window>,
+}
+
+impl Intake {
+    pub(crate) fn describe(&self, table: &str) -> Option<(&Stamp, String)> {
+        let in_full = |whom: &Whom| match whom {
+            Whom::Source(Source { node: Some(node), name }) => format!("source {name:?} of {node}"),
+            whom => whom.to_string(),
+        };
+        Some(match self {
+            Self::Withdraw { whom, window, file, by } => {
+                (by, format!("withdrew file {file:?} of {} from table {table:?}, window {window}", in_full(whom)))
+            }
+            Self::Dismiss { window, keep_rows, by } => {
+                let kept = if *keep_rows { ", and kept their rows" } else { "" };
+                (by, format!("dismissed the refused files of table {table:?}, window {window}{kept}"))
+            }
+            Self::DeclareLost { whom, window, before, by } => {
+                let (whom, when) =
+                    (in_full(whom), window.map_or(format!("before {before}"), |it| format!("window {it}")));
+                (by, format!("declared lost the readings that {whom} left out of table {table:?}, {when}"))
+            }
+            Self::StartFeeding { source, by } => (by, format!("had {source} start feeding table {table:?}")),
+            Self::StopFeeding { whom, by } => (by, format!("stopped {} feeding table {table:?}", in_full(whom))),
+            Self::WriteOff { segment: SegmentId(segment), windows, by, .. } => {
+                let (first, last) = (windows.first()?, windows.last()?);
+                (by, format!("wrote off the lost files of segment {segment} in table {table:?}, {first} to {last}"))
+            }
+            _ => return None,
+        })
+    }
+}
+
+impl TableData {
+    pub fn take_in(&mut self, intake: Intake, now: Position) -> Verdict {
+        match intake {
+            Intake::OpenSpool { node, folders, holds_files, grid } => {
+                let sources = self.open_spool(node, &folders, holds_files)?;
+                grid.iter().flat_map(|ids| ids.start().0..=ids.end().0).for_each(|id| self.presume(NodeId(id)));
+                Ok(Applied::Sources(sources))
+            }
+            Intake::RollCall { presumed, without } => {
+                presumed.into_iter().for_each(|node| self.presume(node));
+                without.into_iter().for_each(|node| self.deny(node));
+                changed(true)
+            }
+            Intake::Deliver(delivery) => self.deliver(delivery, now).map(Applied::Delivered),
+            Intake::Reject { source, via, sha256, rejection } => self.reject(&source, via, sha256, rejection, now),
+            Intake::Receipt { source, via, window, files, is_pushed, seen } => {
+                crate::recovery::check_seen(seen, self.table.created_at, now)?;
+                self.check_sources([&source])?;
+                self.hear_from(&source, Some(via), !is_pushed);
+                self.add_receipt(&source, window, files, is_pushed, now);
+                changed(true)
+            }
+            Intake::Withdraw { whom, window, file, .. } => self.withdraw(&whom, window, &file, now),
+            Intake::Dismiss { window, keep_rows, .. } => self.dismiss(window, keep_rows, now),
+            Intake::DeclareLost { whom, window, before, .. } => self.declare_lost(&whom, window, before, now),
+            Intake::StartFeeding { source, .. } => {
+                self.check_sources([&source])?;
+                self.hear_from(&source, None, true);
+                changed(true)
+            }
+            Intake::StopFeeding { whom, by } => self.stop_feeding(&whom, by.unix_ms),
+            Intake::WriteOff { segment, windows, lost, .. } => self.write_off(segment, &windows, &lost, now),
+        }
+    }
+}

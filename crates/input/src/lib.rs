@@ -1,0 +1,73 @@
+//! The rules for input. They are a pure function of the commands applied, and know nothing of the log or of jobs.
+//!
+//! There are three kinds of facts: about a source (`source`), a file (`file`) and a window (`window`). What a file means
+//! for its windows is a function of its facts (`effect`). Every change to a file goes through `TableData::edit`, which
+//! keeps the sum of that function for each window. So no command draws a conclusion that another must remember to undo,
+//! and neither `wholeness` nor `reading` looks at any file.
+
+mod calendar;
+mod command;
+mod content;
+mod delivery;
+mod effect;
+mod expiry;
+mod file;
+mod input;
+mod intake;
+mod label;
+mod listing;
+mod lookup;
+mod objects;
+mod operator;
+pub mod persistent;
+mod reading;
+mod receipt;
+mod recovery;
+mod shelf;
+mod shortfall;
+mod source;
+mod spills;
+mod table;
+mod wholeness;
+mod window;
+mod withdrawal;
+
+pub use calendar::{Feed, RANGE_WINDOWS_MAX, WindowSummary, WindowsNeeded, starts, window_after};
+pub use command::{Applied, Command, Refusal, Stamp};
+pub use content::{Content, File, Totals};
+pub use expiry::{DEFAULT_RETENTION_S, Spared};
+pub use input::{Input, Touched};
+pub use intake::{Delivered, Delivery, Folder, Intake, Rejection, Route};
+pub use label::Label;
+pub use lookup::LookupVersion;
+pub use objects::Owner;
+pub use reading::{Reading, SincePin, WindowState};
+pub use recovery::{Caution, POSITION_BITS, WithdrawnFile, was_recovered_between};
+pub use shortfall::{Cause, Doubt, RefusedFile, Shortfall, Wholeness};
+pub use source::{Source, Whom};
+pub use spills::Spills;
+pub use table::{Table, Traits};
+pub use window::Removal;
+
+/// The most items in one page of a listing.
+pub const PAGE_ITEMS_MAX: usize = 1_000;
+pub const NAME_BYTES_MAX: usize = 255;
+pub const RECEIPT_FILES_MAX: usize = 10_000;
+
+/// Counts the commands applied so far.
+pub type Position = u64;
+/// The position at which a table was made. One that is made again is another table.
+pub type TableId = Position;
+
+type Verdict = Result<Applied, Refusal>;
+
+fn changed(did_change: bool) -> Verdict {
+    Ok(if did_change { Applied::Changed } else { Applied::Unchanged })
+}
+
+fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
+    if name.is_empty() || name.len() > NAME_BYTES_MAX {
+        return Err(Refusal::Invalid(format!("{what} must have 1 to {NAME_BYTES_MAX} bytes")));
+    }
+    Ok(())
+}

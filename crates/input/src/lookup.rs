@@ -1,0 +1,62 @@
+//! The versions of lookup tables. Each goes by the position at which it was loaded.
+
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::recovery::check_seen;
+use crate::table::TableData;
+use crate::{File, Input, Position, Refusal, Stamp, Verdict, changed};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct LookupVersion {
+    #[n(0)]
+    pub loaded: Stamp,
+    #[n(1)]
+    pub files: Vec<File>,
+}
+
+impl LookupVersion {
+    pub fn has_contents_of(&self, files: &[File]) -> bool {
+        self.files.iter().map(|file| file.content).eq(files.iter().map(|file| file.content))
+    }
+}
+
+impl Input {
+    pub fn lookup_versions(&self, table: &str) -> BTreeMap<Position, LookupVersion> {
+        self.data(table).iter().flat_map(|data| &data.versions).map(|(&at, it)| (at, it.loaded.clone())).collect()
+    }
+
+    /// That version, or else the current one.
+    pub fn lookup_version(&self, table: &str, version: Option<Position>) -> Option<(Position, &LookupVersion)> {
+        let versions = &self.data(table)?.versions;
+        let version = version.or(versions.get_max().map(|&(at, _)| at))?;
+        Some((version, &versions.get(&version)?.loaded))
+    }
+}
+
+impl TableData {
+    pub fn load_lookup(&mut self, files: Vec<File>, seen: Position, loaded: Stamp, now: Position) -> Verdict {
+        check_seen(seen, self.defined_at(), now)?;
+        if !self.table.is_lookup {
+            return Err(Refusal::NotLookup(self.table.name.clone()));
+        }
+        let stored = |files: &[File]| Vec::from_iter(files.iter().flat_map(|it| &it.objects).map(|it| it.digest));
+        let is_current = self.versions.get_max().is_some_and(|(version, current)| {
+            // The same files may have a column that the table has gained since.
+            let has_more = *version < self.defined_at() && stored(&current.loaded.files) != stored(&files);
+            current.loaded.has_contents_of(&files) && !has_more
+        });
+        if !is_current {
+            self.versions.entry(now).or_default().loaded = LookupVersion { loaded, files };
+        }
+        changed(!is_current)
+    }
+
+    pub fn restore_lookup(&mut self, version: Position, files: Vec<File>) -> Verdict {
+        let lost = self.versions.get_mut(&version).filter(|it| it.loaded.has_contents_of(&files));
+        lost.ok_or(Refusal::ObjectMoved)?.loaded.files = files;
+        changed(true)
+    }
+}

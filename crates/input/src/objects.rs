@@ -1,0 +1,109 @@
+//! The stored objects that input lists: what repair looks after, and what a sweep must leave alone.
+
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use xorcast_model::{NodeId, Object, ObjectId, Window};
+
+use crate::listing::Listing;
+use crate::table::TableData;
+use crate::{Applied, Input, Position, Refusal, changed};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
+pub enum Owner {
+    #[n(0)]
+    File {
+        #[n(0)]
+        table: String,
+        #[n(1)]
+        window: Window,
+        #[n(2)]
+        node: NodeId,
+        #[n(3)]
+        name: String,
+    },
+    #[n(1)]
+    Lookup {
+        #[n(0)]
+        table: String,
+        #[n(1)]
+        version: Position,
+    },
+}
+
+impl TableData {
+    fn lookup_objects(&self) -> impl Iterator<Item = (Position, &Object)> {
+        self.versions
+            .iter()
+            .flat_map(|(&at, it)| it.loaded.files.iter().flat_map(|file| &file.objects).map(move |it| (at, it)))
+    }
+
+    fn objects_since(&self, since: Position) -> impl Iterator<Item = (Owner, Object)> {
+        let table = || self.table.name.clone();
+        let lookups =
+            self.lookup_objects().map(move |(version, it)| (Owner::Lookup { table: table(), version }, it.clone()));
+        let blocks =
+            self.shelf.blocks.iter().rev().filter(move |(_, block)| block.windows > 0 && block.changed_at >= since);
+        let listings = self.files_in(blocks.map(|(&id, _)| id)).flat_map(|(_, file)| file.listings);
+        lookups.chain(listings.flat_map(move |listing| {
+            let mut last_windows = BTreeMap::new();
+            listing.parts().for_each(|part| last_windows.extend(part.wholes().map(|object| (object.id, part.window))));
+            let Listing { head, objects, .. } = listing;
+            objects.into_iter().filter_map(move |object| {
+                let window = *last_windows.get(&object.id)?;
+                Some((Owner::File { table: table(), window, node: head.node, name: head.name.clone() }, object))
+            })
+        }))
+    }
+}
+
+impl Input {
+    pub fn lists(&self, id: ObjectId) -> bool {
+        self.tables.values().any(|data| data.shelf.blocks_listing(id).next().is_some())
+            || self.tables.values().flat_map(|data| data.lookup_objects()).any(|(_, object)| object.id == id)
+    }
+
+    pub fn object_count(&self) -> usize {
+        self.tables.values().map(|data| data.shelf.object_count() + data.lookup_objects().count()).sum()
+    }
+
+    /// Those of lookup tables, and at least those of the files that have changed from `since` on, newest first. Each is
+    /// whole. This unpacks files, so walk a clone.
+    pub fn objects_since(&self, since: Position) -> impl Iterator<Item = (Owner, Object)> {
+        self.tables.values().flat_map(move |data| data.objects_since(since))
+    }
+
+    /// Moves an object after repair, if it is still where `old` says. All excerpts of it go together.
+    pub fn replace_object(
+        &mut self,
+        table: &str,
+        old: &Object,
+        new: &Object,
+        now: Position,
+    ) -> Result<Applied, Refusal> {
+        let (old, new) = (old.whole(), new.whole());
+        if (old.digest, old.chunks, old.bytes) != (new.digest, new.chunks, new.bytes) {
+            return Err(Refusal::Invalid("an object can be moved, but not changed".into()));
+        }
+        let data = self.data_mut(table).map_err(|_| Refusal::ObjectMoved)?;
+        let mut has_moved = None;
+        let mut swap = |slot: &mut Object| {
+            if [&*old, &*new].contains(&&*slot) {
+                *has_moved.get_or_insert(false) |= std::mem::replace(slot, new.clone().into_owned()) != *new;
+            }
+        };
+        for id in Vec::from_iter([old.id, new.id].into_iter().flat_map(|id| data.shelf.blocks_listing(id))) {
+            // Where an object is has no effect on any window.
+            let listings = data.shelf.files_mut(id).iter_mut().flat_map(|file| &mut file.listings);
+            listings.flat_map(|listing| &mut listing.objects).for_each(&mut swap);
+        }
+        let versions = data.lookup_objects().filter(|(_, object)| [old.id, new.id].contains(&object.id));
+        for version in Vec::from_iter(versions.map(|(version, _)| version)) {
+            data.versions[&version].loaded.files.iter_mut().flat_map(|file| &mut file.objects).for_each(&mut swap);
+        }
+        data.settle(now);
+        changed(has_moved.ok_or(Refusal::ObjectMoved)?)
+    }
+}

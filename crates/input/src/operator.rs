@@ -1,0 +1,184 @@
+//! An operator's word on what will not come, and on files in doubt.
+
+use std::collections::BTreeSet;
+use std::ops::{Bound, RangeBounds};
+
+use xorcast_model::{ObjectId, SegmentId, Window};
+
+use crate::effect::Note;
+use crate::listing::Part;
+use crate::shelf::Place;
+use crate::source::{SourceFacts, Standing};
+use crate::table::TableData;
+use crate::window::Voucher;
+use crate::{PAGE_ITEMS_MAX, Position, Refusal, Route, Source, Verdict, Whom, changed};
+
+impl TableData {
+    /// The files that have such a note in some of these windows, each with those.
+    pub fn files_noted(
+        &self,
+        windows: impl RangeBounds<Window> + Clone,
+        is_meant: impl Fn(&Source, &Note) -> bool,
+    ) -> Vec<(Place, Vec<Window>)> {
+        let (mut noted, mut sources) = (BTreeSet::new(), BTreeSet::new());
+        for (&window, facts) in self.windows.range(windows) {
+            for (source, _) in facts.notes.keys().filter(|(source, note)| is_meant(source, note)) {
+                noted.insert(window);
+                sources.insert(source);
+            }
+        }
+        let may_hold = |holder: &Source| {
+            sources.contains(holder) || holder.node.is_some_and(|it| sources.contains(&Source::new(it, Source::INGEST)))
+        };
+        let files = self.files_in(self.blocks_in(noted.iter().copied(), may_hold));
+        let files = files.map(|(place, file)| {
+            let windows = file.noted(&self.expiries, &is_meant).into_iter().filter(|it| noted.contains(it));
+            (place, Vec::from_iter(windows))
+        });
+        files.filter(|(_, windows)| !windows.is_empty()).collect()
+    }
+
+    pub fn not_feeding(&self, whom: &Whom) -> Refusal {
+        Refusal::NotFeeding { table: self.table.name.clone(), whom: whom.clone() }
+    }
+
+    /// The owed sources that an operator means.
+    fn chosen(&self, whom: &Whom) -> Result<Vec<(Source, SourceFacts)>, Refusal> {
+        if let Whom::Source(source) = whom {
+            // A box that is only presumed to feed stands for all its folders, which a word about one must not give up.
+            if self.sources.get(source).ok_or_else(|| self.not_feeding(whom))?.standing == Standing::Presumed {
+                return Err(Refusal::Invalid(format!(
+                    "{source} has not yet said which sources it has. Leave out the source, to give up all of them"
+                )));
+            }
+        }
+        let owed = self.sources.iter().filter(|(source, facts)| whom.covers(source) && facts.is_owed());
+        Ok(owed.map(|(source, facts)| (source.clone(), facts.clone())).collect())
+    }
+
+    /// Only in place of receipts that have not come. A file that one has left out stays unnamed.
+    fn excuse_files(&mut self, whom: &Whom, windows: impl RangeBounds<Window> + Clone) -> bool {
+        let mut did_excuse = false;
+        for (place, windows) in self.files_noted(windows, |source, note| whom.covers(source) && *note == Note::Unnamed)
+        {
+            self.shelf.open(place.0);
+            let source = self.shelf.files(place.0)[place.1].source.clone();
+            if let Some(last) = windows.into_iter().rfind(|&it| self.voucher(&source, it) != Some(Voucher::Receipt)) {
+                self.edit(place, |file, _| file.excused_through = Some(last));
+                did_excuse = true;
+            }
+        }
+        did_excuse
+    }
+
+    pub fn declare_lost(&mut self, whom: &Whom, only: Option<Window>, before: Window, now: Position) -> Verdict {
+        let (untaken, chosen): (Vec<_>, Vec<_>) =
+            self.chosen(whom)?.into_iter().partition(|it| it.1.has_untaken_files());
+        if let ([(folder, _), ..], []) = (&untaken[..], &chosen[..]) {
+            return Err(Refusal::Invalid(format!(
+                "the files of {folder} have not been taken, as it may be an archive. If so, run `table stop-feeding` for it. \
+                 If a collector writes there, run `table start-feeding --source {}` first",
+                folder.name
+            )));
+        }
+        let windows =
+            only.map_or((Bound::Unbounded, Bound::Excluded(before)), |it| (Bound::Included(it), Bound::Included(it)));
+        let did_excuse = self.excuse_files(whom, windows);
+        if chosen.is_empty() {
+            // A stopped source owes nothing, but is among the feeds while its files hold a window back.
+            let has_fed = self.sources.iter().any(|(source, it)| whom.covers(source) && it.own_files > 0);
+            return if has_fed || did_excuse { changed(did_excuse) } else { Err(self.not_feeding(whom)) };
+        }
+        let is_awaited = |source: &Source, note: &Note| {
+            matches!(note, Note::Awaited { .. }) && chosen.iter().any(|(it, _)| it == source)
+        };
+        for (place, windows) in self.files_noted(windows, is_awaited) {
+            self.edit(place, |file, _| file.struck_off.extend(windows.into_iter().map(|window| (window, now))));
+        }
+        let is_on_calendar = |window: &Window| window.start_unix_s.checked_rem(self.table.window_s.into()) == Some(0);
+        let recorded = only.filter(|it| is_on_calendar(it) || self.windows.contains_key(it));
+        for (source, facts) in chosen {
+            if let Some(window) = recorded {
+                if !self.windows.contains_key(&window) {
+                    self.renew(window, true);
+                }
+                self.window_mut(window).vouchers.entry(source).or_insert(Voucher::Operator);
+            } else if only.is_none() {
+                self.source_mut(&source).excused_before = facts.excused_before.max(Some(before));
+            }
+        }
+        changed(true)
+    }
+
+    pub fn stop_feeding(&mut self, whom: &Whom, unix_ms: i64) -> Verdict {
+        let chosen = self.chosen(whom)?;
+        let begun = Window { start_unix_s: unix_ms / 1000 + 1 };
+        let owed_before = if self.expects_receipts() { begun } else { Window::EARLIEST };
+        for (source, _) in &chosen {
+            let facts = self.source_mut(source);
+            facts.standing = if facts.is_undecided() { Standing::Archive } else { Standing::Stopped { owed_before } };
+            (facts.is_collector, facts.has_held_files, facts.resumed_with) = (false, false, None);
+        }
+        if let Whom::Box(node) = whom {
+            self.deny(*node);
+        }
+        changed(self.excuse_files(whom, ..) || !chosen.is_empty())
+    }
+
+    pub fn dismiss(&mut self, window: Window, keep_rows: bool, now: Position) -> Verdict {
+        let mut doubts = self.doubts(window);
+        if !keep_rows && !doubts.is_empty() {
+            doubts.truncate(PAGE_ITEMS_MAX);
+            return Err(Refusal::InDoubt { window, files: doubts });
+        }
+        let mut did_change = !doubts.is_empty();
+        for place in Vec::from_iter(doubts.iter().filter_map(|(source, doubt)| self.find(source, doubt.sha256))) {
+            self.edit(place, |file, expiries| {
+                let all =
+                    file.live_parts(expiries).map(|part| part.window).chain(file.claims.iter().map(|it| it.window));
+                let kept = Vec::from_iter(all.filter(|&it| it == window || file.route != Route::Pushed));
+                file.kept.extend(kept.into_iter().map(|window| (window, now)));
+                // A flawed file may never be listed in full.
+                file.struck_off.extend(file.flaw.as_ref().map(|_| (window, now)));
+            });
+        }
+        for (place, _) in self.files_noted(window..=window, |_, note| matches!(note, Note::Refused { .. })) {
+            self.edit(place, |file, _| file.struck_off.insert(window, now));
+            did_change = true;
+        }
+        if self.windows.contains_key(&window) {
+            if self.has_ever_expired(window) {
+                did_change |= !std::mem::replace(&mut self.window_mut(window).is_called_refilled, true);
+            }
+            did_change |= self.losses.get_mut(&window).is_some_and(|losses| std::mem::take(&mut losses.is_lost));
+            self.touched.insert(window);
+        }
+        changed(did_change)
+    }
+
+    pub fn write_off(
+        &mut self,
+        segment: SegmentId,
+        windows: &BTreeSet<Window>,
+        lost: &BTreeSet<ObjectId>,
+        now: Position,
+    ) -> Verdict {
+        let mut did_change = false;
+        let is_lost = |part: &Part| {
+            part.head.segment == segment
+                && windows.contains(&part.window)
+                && part.wholes().any(|it| lost.contains(&it.id))
+        };
+        let blocks = BTreeSet::from_iter(lost.iter().flat_map(|&id| self.shelf.blocks_listing(id)));
+        let files = self.files_in(blocks).filter(|(_, file)| file.parts().any(|part| is_lost(&part)));
+        for place in Vec::from_iter(files.map(|(place, _)| place)) {
+            did_change |= self.edit(place, |file, expiries| {
+                file.change_parts(
+                    |part| is_lost(part) && expiries.is_live(part),
+                    |head| (head.ended_at, head.is_written_off) = (Some(now), true),
+                )
+            });
+        }
+        changed(did_change)
+    }
+}

@@ -1,0 +1,229 @@
+//! What a job reads of a table, and what has become of that since. Only the list of its files looks at any.
+
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use xorcast_model::{NodeId, SegmentId, Window};
+
+use crate::listing::{Part, join};
+use crate::shelf::hint_of_push;
+use crate::table::TableData;
+use crate::window::SegmentPart;
+use crate::{Content, File, Input, PAGE_ITEMS_MAX, Position, Refusal, Source, TableId, Totals};
+
+/// Some windows of a table, less some segments, as they were at a position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Reading {
+    #[n(0)]
+    pub table: TableId,
+    #[n(1)]
+    pub position: Position,
+    #[n(2)]
+    pub read: Content,
+    /// With the rows that were left out or had expired.
+    #[n(3)]
+    pub rows_known: u64,
+    #[n(4)]
+    pub set_aside_rows: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SincePin {
+    /// Its windows have just the content that it read, but for the segments that it left out.
+    pub is_current: bool,
+    /// Acknowledged for its windows since.
+    pub later_rows: u64,
+    pub has_withdrawn_input: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WindowState {
+    /// Expiry does not change it.
+    pub content: Content,
+    pub stored: Totals,
+    /// It has expired, or went in a forced recovery, and has not been filled again.
+    pub is_expired: bool,
+    pub was_refilled: bool,
+    /// Since it last expired. They may have been withdrawn.
+    pub has_files: bool,
+    /// By some receipt, or by an operator.
+    pub is_vouched_for: bool,
+    /// When a listing last began or ended.
+    pub changed_at: Position,
+}
+
+type Segments = BTreeSet<SegmentId>;
+
+impl TableData {
+    fn content(&self, window: Window) -> Content {
+        match self.expiries.get(window).filter(|_| self.is_expired(window)) {
+            Some(expiry) => expiry.known,
+            None => self.windows.get(&window).map(|facts| facts.stored()).unwrap_or_default(),
+        }
+    }
+
+    fn segments(&self, windows: &BTreeSet<Window>) -> impl Iterator<Item = (&SegmentId, &SegmentPart)> {
+        windows.iter().filter_map(|window| self.windows.get(window)).flat_map(|facts| &facts.segments)
+    }
+
+    pub fn pushed_file(&self, window: Window, source: &Source, name: &str) -> Option<File> {
+        let (holder, blocks) = (source.holder(), self.shelf.blocks_with(hint_of_push(window, name)));
+        self.files_in(blocks.filter(|(_, it)| **it == holder).map(|(id, _)| id)).find_map(|(_, file)| {
+            let part = file.live_parts(&self.expiries).find(|part| part.window == window && part.head.name == name)?;
+            Some(part.file(file.blake3))
+        })
+    }
+}
+
+impl Input {
+    pub fn window(&self, table: &str, window: Window) -> WindowState {
+        let Some(data) = self.data(table) else { return WindowState::default() };
+        let (facts, is_expired) = (data.windows.get(&window), data.is_expired(window));
+        let changed_at = facts.map_or(0, |facts| facts.changed_at);
+        let mut owed = data.sources.values().filter(|it| it.is_owed()).peekable();
+        WindowState {
+            content: data.content(window),
+            stored: facts.map(|facts| facts.stored().totals).unwrap_or_default(),
+            is_expired: is_expired || data.is_lost(window),
+            was_refilled: !is_expired && data.has_ever_expired(window),
+            has_files: changed_at > 0,
+            is_vouched_for: facts.is_some_and(|facts| !facts.vouchers.is_empty())
+                || (owed.peek().is_some() && owed.all(|it| Some(window) < it.excused_before)),
+            changed_at,
+        }
+    }
+
+    /// Those of some segments that have files in a window.
+    pub fn boxes_on(&self, table: &str, window: Window, segments: &Segments) -> BTreeSet<NodeId> {
+        let facts = self.data(table).and_then(|data| data.windows.get(&window));
+        segments
+            .iter()
+            .filter_map(|it| facts?.segments.get(it))
+            .flat_map(|it| it.files_by_box.keys().copied())
+            .collect()
+    }
+
+    pub fn read(
+        &self,
+        table: &str,
+        windows: &BTreeSet<Window>,
+        left_out: &Segments,
+        now: Position,
+    ) -> Result<Reading, Refusal> {
+        let data = self.data(table).ok_or_else(|| Refusal::NoTable(table.to_owned()))?;
+        let parts = || data.segments(windows).filter(|(segment, _)| !left_out.contains(segment)).map(|(_, part)| part);
+        // A file with rows in several of the windows counts once.
+        let set_aside = parts().flat_map(|part| &part.set_aside_rows);
+        let set_aside = set_aside.filter(|(previous, _)| previous.is_none_or(|it| !windows.contains(&it)));
+        Ok(Reading {
+            table: data.table.created_at,
+            position: now,
+            read: parts().map(|part| part.content).sum(),
+            rows_known: windows.iter().map(|&window| data.content(window)).sum::<Content>().totals.rows,
+            set_aside_rows: set_aside.fold(0, |sum, (_, &rows)| sum.saturating_add(rows)),
+        })
+    }
+
+    pub fn since_pin(
+        &self,
+        table: &str,
+        reading: &Reading,
+        windows: &BTreeSet<Window>,
+        left_out: &Segments,
+    ) -> SincePin {
+        let Some(data) = self.legacies.get(table).or(self.tables.get(table)) else { return SincePin::default() };
+        let (pin, is_same_table) = (reading.position, reading.table == data.table.created_at);
+        let mut content: Content = windows.iter().map(|&window| data.content(window)).sum();
+        let rows = content.totals.rows;
+        data.segments(windows)
+            .filter(|(segment, _)| left_out.contains(segment))
+            .for_each(|(_, it)| content -= it.content);
+
+        let (mut removed_rows, mut holds, mut may_hold_unseen) = (0_u64, false, false);
+        for (&window, losses) in windows.iter().filter_map(|window| data.losses.get_key_value(window)) {
+            for (removal, &count) in losses.removals.iter().filter(|(removal, _)| removal.counted_at(pin)) {
+                removed_rows = removed_rows.saturating_add(removal.rows.saturating_mul(count));
+                holds |= removal.withdrawn_at.is_some() && !left_out.contains(&removal.segment);
+            }
+            holds |= losses.withdrawn_at > pin && losses.lost_pins.contains(&pin);
+            let forgotten = data.expiries.get(window).and_then(|expiry| expiry.forgotten);
+            if forgotten.is_some_and(|(at, through)| pin <= through && at < losses.withdrawn_at) {
+                // A forgotten file that came again and was withdrawn is still in the digest of what the window had.
+                (holds, may_hold_unseen) = (true, may_hold_unseen || data.is_expired(window));
+            }
+        }
+        let has_same_content = content.digest == reading.read.digest && !may_hold_unseen;
+        let later_rows = rows.saturating_add(removed_rows).saturating_sub(reading.rows_known);
+        SincePin {
+            is_current: has_same_content && is_same_table,
+            later_rows: if has_same_content && left_out.is_empty() { 0 } else { later_rows },
+            has_withdrawn_input: holds && !has_same_content,
+        }
+    }
+
+    /// `None` if some are gone. Those that have come again since will do.
+    pub fn files_read(
+        &self,
+        table: &str,
+        reading: &Reading,
+        windows: &BTreeSet<Window>,
+        left_out: &Segments,
+    ) -> Option<Vec<File>> {
+        let data = self.data(table).filter(|data| data.table.created_at == reading.table)?;
+        let (files, Content { totals, digest }) = self.files_as_of(table, windows, reading.position, left_out);
+        let is_lost =
+            |window| data.losses.get(window).is_some_and(|it| it.is_lost || it.lost_pins.contains(&reading.position));
+        // Files from before the pin can go, but none can come. A lost file that is stored again may take other bytes.
+        let are_as_many = (totals.files, totals.rows) == (reading.read.totals.files, reading.read.totals.rows);
+        if digest == reading.read.digest || (are_as_many && !windows.iter().any(is_lost)) {
+            return Some(files);
+        }
+        let (files, now) = self.files_as_of(table, windows, Position::MAX, left_out);
+        (now.digest == reading.read.digest && data.defined_at() < reading.position).then_some(files)
+    }
+
+    /// The files that counted just before a position, and have not expired, in order of window, box and name.
+    pub fn files_as_of(
+        &self,
+        table: &str,
+        windows: &BTreeSet<Window>,
+        position: Position,
+        left_out: &Segments,
+    ) -> (Vec<File>, Content) {
+        let Some(data) = self.data(table) else { return Default::default() };
+        let counted = |part: &Part| {
+            (part.head.added_at < position && part.head.ended_at.is_none_or(|at| position <= at))
+                && (windows.contains(&part.window) && !left_out.contains(&part.head.segment))
+                && !data.expiries.has_taken(part)
+        };
+        let (mut files, mut content) = (Vec::new(), Content::default());
+        for id in data.blocks_in(windows.iter().copied(), |_| true) {
+            for file in data.shelf.files(id).iter() {
+                let parts = Vec::from_iter(file.parts().filter(counted));
+                content += parts.iter().map(|part| part.content(file.blake3)).sum();
+                files.extend(parts.chunk_by(Part::leads_to).map(|run| (run[0].window, join(run, file.blake3))));
+            }
+        }
+        files.sort_by(|(window, a), (other, b)| (window, a.node, &a.name).cmp(&(other, b.node, &b.name)));
+        (files.into_iter().map(|(_, file)| file).collect(), content)
+    }
+
+    /// In order of box and name. Two sources of a box may have files of one name, which are on one page.
+    pub fn files(&self, table: &str, window: Window, after: Option<(NodeId, String)>, limit: usize) -> Vec<File> {
+        let (mut files, _) = self.files_as_of(table, &[window].into(), Position::MAX, &Segments::new());
+        files.retain(|file| after.as_ref().is_none_or(|(node, name)| (file.node, &file.name) > (*node, name)));
+        let mut page = Vec::new();
+        for namesakes in files.chunk_by(|a, b| (a.node, &a.name) == (b.node, &b.name)) {
+            if page.len() < limit.min(PAGE_ITEMS_MAX) {
+                page.extend_from_slice(namesakes);
+            }
+        }
+        page
+    }
+
+    /// The file that a source has pushed into a window under a name.
+    pub fn file(&self, table: &str, window: Window, source: &Source, name: &str) -> Option<File> {
+        self.data(table)?.pushed_file(window, source, name)
+    }
+}

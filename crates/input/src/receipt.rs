@@ -1,0 +1,88 @@
+//! Receipts, and files that could not be read. Files and receipts may come in any order, and no clock matters.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use xorcast_model::{Digest, NodeId, Window};
+
+use crate::delivery::REASON_CHARS_MAX;
+use crate::effect::Note;
+use crate::file::{Claim, Progress};
+use crate::shelf::hint_of_bytes;
+use crate::table::TableData;
+use crate::window::Voucher;
+use crate::{Input, Position, Rejection, Source, Verdict, changed};
+
+impl TableData {
+    pub fn add_receipt(
+        &mut self,
+        source: &Source,
+        window: Window,
+        files: Vec<(Digest, String)>,
+        is_pushed: bool,
+        now: Position,
+    ) {
+        let facts = self.source_mut(source);
+        facts.receipts = Some(facts.receipts.map_or((window, window), |it| (it.0.min(window), it.1.max(window))));
+        facts.resumed_with.get_or_insert(window);
+        self.renew(window, true);
+        let mut named = BTreeMap::<_, Vec<_>>::new();
+        files.into_iter().unique().for_each(|(sha256, name)| named.entry(sha256).or_default().push(name));
+        // In order of block, so that each is unpacked once.
+        let named = named.into_iter().map(|(sha256, names)| (self.find_or_add(source, sha256, window), names)).sorted();
+        for (place, mut names) in named {
+            names.truncate(if is_pushed { names.len() } else { 1 });
+            self.edit(place, |file, _| {
+                file.hear_from(source);
+                file.named_through = file.named_through.max(Some(window));
+                file.claim(Claim { window, source: source.clone(), is_pushed, names, at: now });
+            });
+        }
+        // An operator only stands in for a receipt. A file that the receipt leaves out is probably half written.
+        if self.window_mut(window).vouchers.insert(source.clone(), Voucher::Receipt) != Some(Voucher::Receipt) {
+            for (place, _) in self.files_noted(window..=window, |own, note| own == source && *note == Note::Excused) {
+                self.edit(place, |file, _| file.excused_through = None);
+            }
+        }
+    }
+
+    pub fn reject(
+        &mut self,
+        source: &Source,
+        via: NodeId,
+        sha256: Digest,
+        rejection: Rejection,
+        now: Position,
+    ) -> Verdict {
+        let Rejection { name, reason, windows } = rejection;
+        self.check_sources([source])?;
+        self.hear_from(source, Some(via), source.name != Source::INGEST);
+        let Some(place) =
+            windows.last().map(|&it| self.find_or_add(source, sha256, it)).or_else(|| self.find(source, sha256))
+        else {
+            return changed(true);
+        };
+        let reason = String::from_iter(reason.chars().take(REASON_CHARS_MAX));
+        self.edit(place, |file, expiries| {
+            file.add_name(&name);
+            if file.live_parts(expiries).any(|part| part.head.is_by_time) {
+                // Its rows count, and a mended copy may follow.
+                file.flaw = Some(reason);
+            } else if file.progress != Progress::Withdrawn {
+                file.rejection = Some((name, reason));
+                file.rejected_in.extend(windows.into_iter().map(|window| (window, now)));
+            }
+        });
+        changed(true)
+    }
+}
+
+impl Input {
+    /// Whether a receipt of this source has named these bytes.
+    pub fn is_named(&self, table: &str, source: &Source, sha256: Digest) -> bool {
+        self.data(table).is_some_and(|data| {
+            let mut files = data.files_in(data.blocks_of(source, hint_of_bytes(sha256)));
+            files.any(|(_, file)| file.sha256 == sha256 && file.named_through.is_some())
+        })
+    }
+}

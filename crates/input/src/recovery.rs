@@ -1,0 +1,265 @@
+//! What a forced recovery must take back, because results would be final and wrong without it.
+//!
+//! Most of an operator's words let a result go. If a recovery loses one, the result waits again. Those that hold a result
+//! back, a withdrawal and a source that was announced, are kept by every box, which hands them in afterwards. A pusher
+//! has no folder by which its box could tell of it again, so that box keeps word of its first receipt.
+
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+use xorcast_model::{Digest, NodeId, Window};
+
+use crate::effect::Effect;
+use crate::file::{FileFacts, Progress};
+use crate::source::Standing;
+use crate::table::TableData;
+use crate::window::Removal;
+use crate::{Command, Input, Intake, Position, Refusal, Route, Source, TableId, Touched, Whom, window_after};
+
+/// Those above count forced recoveries, so that a position of a history that was given up is before all of this one's.
+pub const POSITION_BITS: u32 = 40;
+
+/// Whether a forced recovery lies between two positions. What was read at the first may then be gone.
+pub fn was_recovered_between(earlier: Position, later: Position) -> bool {
+    earlier >> POSITION_BITS < later >> POSITION_BITS
+}
+
+/// Refuses what was prepared when the log was at `seen`, if that was before `least` or in another history.
+pub(crate) fn check_seen(seen: Position, least: Position, now: Position) -> Result<(), Refusal> {
+    if seen < least || was_recovered_between(seen, now) { Err(Refusal::Swept) } else { Ok(()) }
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Caution {
+    #[n(0)]
+    Feeds {
+        #[n(0)]
+        table: String,
+        #[n(1)]
+        source: Source,
+    },
+    #[n(1)]
+    Pushes {
+        #[n(0)]
+        table: String,
+        #[n(1)]
+        source: Source,
+        #[n(2)]
+        via: NodeId,
+    },
+    /// All that is withdrawn from some sources' part of a window. The removals tell which jobs hold it.
+    #[n(2)]
+    Withdrawn {
+        #[n(0)]
+        table: String,
+        #[n(1)]
+        table_id: TableId,
+        #[n(2)]
+        window: Window,
+        #[n(3)]
+        at: Position,
+        #[n(4)]
+        files: Vec<WithdrawnFile>,
+        #[n(5)]
+        removals: Vec<(Window, Removal)>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct WithdrawnFile {
+    #[n(0)]
+    pub source: Source,
+    #[n(1)]
+    pub sha256: Digest,
+    /// The names of pushed files with the same bytes, which still count.
+    #[n(2)]
+    pub twins: Vec<String>,
+}
+
+impl Caution {
+    /// The box that keeps it, if not all do.
+    pub fn only_keeper(&self) -> Option<NodeId> {
+        if let Self::Pushes { source, .. } = self { source.node } else { None }
+    }
+}
+
+impl TableData {
+    pub fn is_lost(&self, window: Window) -> bool {
+        self.losses.get(&window).is_some_and(|losses| losses.is_lost)
+    }
+
+    fn withdrawals(&self, whom: &Whom, window: Window) -> Caution {
+        let (mut files, mut removals) = (Vec::new(), Vec::new());
+        for (_, file) in self.files_of(whom, window) {
+            let has_lost_twin = file.route == Route::Pushed
+                && file.parts().any(|part| part.window == window && part.head.withdrawn_at.is_some());
+            if (file.progress == Progress::Withdrawn && file.struck_off.contains_key(&window)) || has_lost_twin {
+                let twins =
+                    file.live_parts(&self.expiries).filter(|it| it.window == window).map(|it| it.head.name.clone());
+                files.push(WithdrawnFile { source: file.source.clone(), sha256: file.sha256, twins: twins.collect() });
+                for (window, effect) in file.effects(&self.expiries) {
+                    removals.extend(if let Effect::Removal(removal) = effect { Some((window, removal)) } else { None });
+                }
+            }
+        }
+        let at = self.losses.get(&window).map_or(0, |losses| losses.withdrawn_at);
+        Caution::Withdrawn {
+            table: self.table.name.clone(),
+            table_id: self.table.created_at,
+            window,
+            at,
+            files,
+            removals,
+        }
+    }
+
+    /// The file that took its place may have been lost too, so its windows wait for an operator.
+    fn withdraw_again(&mut self, window: Window, file: WithdrawnFile, at: Position, now: Position) {
+        let WithdrawnFile { source, sha256, twins } = file;
+        let is_meant = |name: &str| !twins.iter().any(|twin| twin == name);
+        let known = self.find(&source, sha256).map(|place| self.file_at(place)).unwrap_or_default();
+        let FileFacts { progress, route, .. } = known;
+        let is_listed = known.live_parts(&self.expiries).any(|it| it.window == window && is_meant(&it.head.name));
+        let counts =
+            if progress == Progress::Acknowledged && route == Route::Pushed { is_listed } else { twins.is_empty() };
+        if counts && !self.is_withdrawn(&source, sha256) {
+            let place = self.find_or_add(&source, sha256, window);
+            let windows = self.take_out(place, window, is_meant, at, now);
+            self.lose(windows.into_iter().collect());
+        }
+    }
+
+    /// A withdrawal may be among what was lost, so the files that the log has count only once a receipt names them again.
+    fn lose(&mut self, mut windows: BTreeSet<Window>) {
+        windows.retain(|&window| !std::mem::replace(&mut self.losses.entry(window).or_default().is_lost, true));
+        self.touched.extend(&windows);
+        let mut unnamed = Vec::new();
+        for (place, file) in self.files_in(self.blocks_in(windows.iter().copied(), |_| true)) {
+            let listed = BTreeSet::from_iter(file.live_parts(&self.expiries).map(|part| part.window));
+            let first = listed.iter().chain(&file.named_through).copied().filter(|it| windows.contains(it)).min();
+            unnamed.extend(first.map(|first| (place, file.source, first, listed)));
+        }
+        for (place, source, first, listed) in unnamed {
+            self.edit(place, |file, _| {
+                let before = Some(window_after(first, -1)).filter(|_| file.route != Route::PushedByTime);
+                (file.named_through, file.excused_through) =
+                    (file.named_through.min(before), file.excused_through.min(before));
+            });
+            // Its source owes those receipts again, so that an operator can stand in for one that is gone.
+            for &window in listed.range(first..) {
+                self.window_mut(window).vouchers.retain(|it, _| it.holder() != source.holder());
+            }
+        }
+        windows.iter().for_each(|window| self.windows.get_mut(window).into_iter().for_each(|it| it.vouchers.clear()));
+    }
+
+    /// A box tells of its own folders, and one that is down cannot tell again. So each is counted on until it has.
+    fn call_the_roll(&mut self, grid: &BTreeSet<NodeId>) {
+        for &node in grid {
+            let facts = self.source_mut(&Source::new(node, Source::SPOOL));
+            if let Standing::Stopped { owed_before } = facts.standing {
+                facts.excused_before = facts.excused_before.max(Some(owed_before));
+            }
+            if !facts.is_owed() {
+                facts.standing = Standing::Presumed;
+            }
+        }
+    }
+}
+
+impl Input {
+    /// For a command that has been applied, be it as a repeat.
+    pub fn caution_after(&self, command: &Command) -> Option<Caution> {
+        let Command::Intake { table, intake } = command else { return None };
+        let data = self.data(table)?;
+        match intake {
+            Intake::StartFeeding { source, .. } => {
+                Some(Caution::Feeds { table: table.clone(), source: source.clone() })
+            }
+            Intake::Withdraw { whom, window, .. } => Some(data.withdrawals(whom, *window)),
+            Intake::Receipt { source, via, window, is_pushed, .. } if *is_pushed || source.node.is_none() => {
+                let is_first = data.sources.get(source)?.resumed_with == Some(*window);
+                is_first.then(|| Caution::Pushes { table: table.clone(), source: source.clone(), via: *via })
+            }
+            _ => None,
+        }
+    }
+
+    /// The table with windows of this name, or what one will start with once it is made again.
+    fn heir_mut(&mut self, table: &str) -> &mut TableData {
+        if let Some(data) = self.tables.get_mut(table).filter(|data| !data.table.is_lookup) {
+            return data;
+        }
+        let is_new = !self.legacies.contains_key(table);
+        let legacy = self.legacies.entry(table.to_owned()).or_default();
+        if is_new {
+            legacy.call_the_roll(&self.roll);
+        }
+        legacy
+    }
+
+    pub fn recall(&mut self, caution: Caution, now: Position) -> Touched {
+        match caution {
+            Caution::Feeds { table, source } => self.heir_mut(&table).hear_from(&source, None, true),
+            Caution::Pushes { table, source, via } => self.heir_mut(&table).hear_from(&source, Some(via), true),
+            Caution::Withdrawn { table, table_id, window, at, files, removals } => {
+                let data = self.heir_mut(&table);
+                for file in files {
+                    match data.table.created_at == table_id {
+                        true => data.withdraw_again(window, file, at, now),
+                        false => _ = data.withdrawn.entry((file.sha256, file.source.holder())).or_insert(table_id),
+                    }
+                }
+                for (window, removal) in removals {
+                    let known = &mut data.losses.entry(window).or_default().removals;
+                    if known.keys().all(|it| it.from != removal.from) {
+                        known.insert(removal, 1);
+                        data.touched.insert(window);
+                    }
+                }
+            }
+        }
+        self.settle_with_legacies(now)
+    }
+
+    pub fn call_the_roll(&mut self, grid: &BTreeSet<NodeId>) {
+        self.roll.clone_from(grid);
+        let legacies = Vec::from_iter(self.legacies.keys().cloned());
+        let names = self.names_where(|data| !data.table.is_lookup).into_iter().chain(legacies);
+        names.for_each(|name| self.heir_mut(&name).call_the_roll(grid));
+    }
+
+    /// These windows had input that this log lacks. The job that shows it, if it is known, was `pinned_at` some position.
+    pub fn lose(
+        &mut self,
+        table: &str,
+        windows: &BTreeSet<Window>,
+        pinned_at: Option<Position>,
+        now: Position,
+    ) -> Touched {
+        self.heir_mut(table).lose(windows.clone());
+        pinned_at.into_iter().for_each(|at| self.note_lost_pin(table, windows, at));
+        self.settle_with_legacies(now)
+    }
+
+    /// A job of a history that was given up may hold any file that is withdrawn from these windows after its pin.
+    pub fn note_lost_pin(&mut self, table: &str, windows: &BTreeSet<Window>, pinned_at: Position) {
+        let losses = &mut self.heir_mut(table).losses;
+        windows.iter().for_each(|&window| _ = losses.entry(window).or_default().lost_pins.insert(pinned_at));
+    }
+
+    /// Whether a window went in a forced recovery, and no operator has called it whole since.
+    pub fn is_lost(&self, table: &str, window: Window) -> bool {
+        self.legacies.get(table).or(self.tables.get(table)).is_some_and(|data| data.is_lost(window))
+    }
+
+    fn settle_with_legacies(&mut self, now: Position) -> Touched {
+        let changed = self.legacies.iter().filter(|(_, data)| !data.touched.is_empty()).map(|(name, _)| name.clone());
+        let mut touched = Touched::from_iter(
+            Vec::from_iter(changed).into_iter().map(|it| (it.clone(), self.legacies[&it].settle(now))),
+        );
+        touched.extend(self.settle(now));
+        touched
+    }
+}

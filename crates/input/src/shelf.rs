@@ -1,0 +1,200 @@
+//! Keeps the facts of a table's files in little room, and finds them.
+//!
+//! A day of a large grid is over half a million files. A source's files of one window have nearly the same names and
+//! keepers, so a few of them are compressed together as a block. A command unpacks only the blocks that it needs.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use imbl::{OrdMap, OrdSet};
+use minicbor::{Decode, Encode};
+use xorcast_model::wire::Malformed;
+use xorcast_model::{Digest, ObjectId, Window, cbor};
+
+use crate::file::FileFacts;
+use crate::{Position, Source, persistent};
+
+const BLOCK_FILES_MAX: usize = 16;
+/// A long history must not slow down the files that follow it.
+const BLOCK_BYTES_MAX: usize = 8 << 10;
+const OPEN_BLOCKS_MAX: usize = 256;
+
+pub(crate) type BlockId = u32;
+/// A short hash by which to look for a file. Others may have it too.
+pub(crate) type Hint = u32;
+
+/// A file's block, and its place in that. It stays there until the whole block is forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place(pub BlockId, pub usize);
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct Shelf {
+    #[cbor(n(0), with = "persistent::map")]
+    pub blocks: OrdMap<BlockId, Block>,
+    #[cbor(n(1), with = "persistent::set")]
+    hints: OrdSet<(Hint, BlockId)>,
+    /// An ID is in two halves, which saves a quarter of the room.
+    #[cbor(n(2), with = "persistent::set")]
+    objects: OrdSet<([u32; 2], BlockId)>,
+    /// By holder and window, the block that takes the next file.
+    #[cbor(n(3), with = "persistent::map")]
+    newest: OrdMap<(Window, Source), BlockId>,
+    #[n(4)]
+    next_id: BlockId,
+    /// Empty between commands.
+
+    #[cbor(skip)]
+    open: BTreeMap<BlockId, OpenBlock>,
+
+    #[cbor(skip)]
+    changed: BTreeSet<BlockId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct Block {
+    #[n(0)]
+    pub holder: Source,
+    #[n(1)]
+    pub files: u32,
+    /// How many kept windows have it among theirs.
+    #[n(2)]
+    pub windows: u32,
+    #[n(3)]
+    pub changed_at: Position,
+    #[cbor(n(4), with = "cbor::shared")]
+    packed: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct OpenBlock {
+    files: Vec<FileFacts>,
+    /// What the indexes have of it, once it may have changed.
+    indexed: Option<Keys>,
+}
+
+type Keys = (BTreeSet<Hint>, BTreeSet<[u32; 2]>);
+
+pub(crate) fn hint_of_bytes(digest: Digest) -> Hint {
+    xxhash_rust::xxh3::xxh3_64(&digest.0) as Hint
+}
+
+pub(crate) fn hint_of_push(window: Window, name: &str) -> Hint {
+    xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), window.start_unix_s as u64) as Hint
+}
+
+fn halves(ObjectId(id): ObjectId) -> [u32; 2] {
+    [(id >> 32) as u32, id as u32]
+}
+
+fn keys_of(files: &[FileFacts]) -> Keys {
+    let listings = || files.iter().flat_map(|file| &file.listings);
+    let pushed = listings().filter(|it| !it.head.is_by_time).flat_map(|it| it.parts());
+    let pushed = pushed.map(|part| hint_of_push(part.window, &part.head.name));
+    let hints = files.iter().map(|file| hint_of_bytes(file.sha256)).chain(pushed).collect();
+    (hints, listings().flat_map(|it| &it.objects).map(|object| halves(object.id)).collect())
+}
+
+fn reindex<K: Ord + Copy>(index: &mut OrdSet<(K, BlockId)>, id: BlockId, old: &BTreeSet<K>, new: &BTreeSet<K>) {
+    old.difference(new).for_each(|&key| _ = index.remove(&(key, id)));
+    index.extend(new.difference(old).map(|&key| (key, id)));
+}
+
+impl Shelf {
+    pub fn files(&self, id: BlockId) -> Cow<'_, [FileFacts]> {
+        match self.open.get(&id) {
+            Some(open) => Cow::Borrowed(&open.files),
+            None => {
+                Cow::Owned(cbor::decode_compressed(&self.blocks[&id].packed).expect("it was packed here, or checked"))
+            }
+        }
+    }
+
+    pub fn check(&self) -> Result<(), Malformed> {
+        self.blocks.values().try_for_each(|it| cbor::decode_compressed::<Vec<FileFacts>>(&it.packed).map(drop))
+    }
+
+    /// Each with its holder.
+    pub fn blocks_with(&self, hint: Hint) -> impl Iterator<Item = (BlockId, &Source)> {
+        self.hints.range((hint, 0)..=(hint, BlockId::MAX)).map(|&(_, id)| (id, &self.blocks[&id].holder))
+    }
+
+    pub fn blocks_listing(&self, object: ObjectId) -> impl Iterator<Item = BlockId> {
+        self.objects.range((halves(object), 0)..=(halves(object), BlockId::MAX)).map(|&(_, id)| id)
+    }
+
+    pub fn object_count(&self) -> usize {
+        self.objects.len()
+    }
+
+    /// Keeps a block unpacked for the rest of the command.
+    pub fn open(&mut self, id: BlockId) {
+        if !self.open.contains_key(&id) {
+            if self.open.len() >= OPEN_BLOCKS_MAX {
+                self.pack();
+            }
+            self.open.insert(id, OpenBlock { files: self.files(id).into_owned(), indexed: None });
+        }
+    }
+
+    pub fn files_mut(&mut self, id: BlockId) -> &mut Vec<FileFacts> {
+        self.open(id);
+        let OpenBlock { files, indexed } = self.open.entry(id).or_default();
+        indexed.get_or_insert_with(|| keys_of(files));
+        files
+    }
+
+    /// Puts a new file beside its holder's others of that window.
+    pub fn add(&mut self, window: Window, file: FileFacts) -> Place {
+        let key = (window, file.source.holder());
+        let has_room = |it: &Block| (it.files as usize) < BLOCK_FILES_MAX && it.packed.len() < BLOCK_BYTES_MAX;
+        let id = self.newest.get(&key).copied().filter(|id| self.blocks.get(id).is_some_and(has_room));
+        let id = id.unwrap_or_else(|| {
+            self.next_id = self.next_id.wrapping_add(1);
+            self.blocks.insert(self.next_id, Block { holder: key.1.clone(), ..Block::default() });
+            self.open.insert(self.next_id, OpenBlock::default());
+            self.newest.insert(key, self.next_id);
+            self.next_id
+        });
+        self.blocks[&id].files += 1;
+        let files = self.files_mut(id);
+        files.push(file);
+        Place(id, files.len() - 1)
+    }
+
+    /// The window's next file begins a new block.
+    pub fn close(&mut self, window: Window) {
+        let own = self.newest.range((window, Source::default())..).take_while(|(key, _)| key.0 == window);
+        Vec::from_iter(own.map(|(key, _)| key.clone())).iter().for_each(|key| _ = self.newest.remove(key));
+    }
+
+    pub fn remove(&mut self, id: BlockId) -> Vec<FileFacts> {
+        let files = std::mem::take(self.files_mut(id));
+        self.pack();
+        self.blocks.remove(&id);
+        self.changed.remove(&id);
+        files
+    }
+
+    fn pack(&mut self) {
+        for (id, OpenBlock { files, indexed }) in std::mem::take(&mut self.open) {
+            let Some(old) = indexed else { continue };
+            let new = keys_of(&files);
+            reindex(&mut self.hints, id, &old.0, &new.0);
+            reindex(&mut self.objects, id, &old.1, &new.1);
+            // A compressor leaves room for the worst case, which would stay allocated.
+            self.blocks[&id].packed = Bytes::copy_from_slice(&cbor::encode_compressed(&files));
+            self.changed.insert(id);
+        }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.open.is_empty() && self.changed.is_empty()
+    }
+
+    /// Ends a command.
+    pub fn settle(&mut self, now: Position) {
+        self.pack();
+        std::mem::take(&mut self.changed).iter().for_each(|id| self.blocks[id].changed_at = now);
+    }
+}

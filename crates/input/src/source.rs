@@ -1,0 +1,330 @@
+//! A table's sources, and which of them owe receipts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use itertools::Itertools;
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use xorcast_model::{NodeId, Window};
+
+use crate::table::TableData;
+use crate::{Folder, Input, Refusal, check_name};
+
+const FOLDERS_PER_BOX_MAX: usize = 256;
+const NAMED_SOURCES_MAX: usize = 16_384;
+
+/// One collector.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+pub struct Source {
+    /// `None` for a name that starts with `@`, which is one source on whichever box.
+    #[n(0)]
+    pub node: Option<NodeId>,
+    /// A folder inside the table's folder, or one of the two names below, which no such folder has.
+    #[n(1)]
+    pub name: String,
+}
+
+impl Source {
+    /// The table's folder itself.
+    pub const SPOOL: &str = ".";
+    /// Whoever pushes files to the box, and gives no name.
+    pub const INGEST: &str = ".ingest";
+
+    pub fn new(node: NodeId, name: &str) -> Self {
+        Self { node: Some(node).filter(|_| !name.starts_with('@')), name: name.to_owned() }
+    }
+
+    /// For a name that starts with `@`.
+    pub fn named(name: &str) -> Self {
+        Self { node: None, name: name.to_owned() }
+    }
+
+    /// As users see it, on a box that they call `node`.
+    pub fn describe(node: &str, name: &str) -> String {
+        match name {
+            Self::SPOOL => node.to_owned(),
+            _ if name.starts_with('@') => name.to_owned(),
+            _ => format!("{node}/{name}"),
+        }
+    }
+
+    /// Equal bytes from sources with one holder are one file.
+    pub(crate) fn holder(&self) -> Self {
+        if self.name == Self::INGEST { Self { node: self.node, name: Self::SPOOL.to_owned() } } else { self.clone() }
+    }
+
+    fn is_folder(&self) -> bool {
+        !self.name.starts_with('.')
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&Self::describe(&self.node.unwrap_or_default().to_string(), &self.name))
+    }
+}
+
+/// The sources that an operator means.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
+pub enum Whom {
+    /// All that belong to it.
+    #[n(0)]
+    Box(#[n(0)] NodeId),
+    #[n(1)]
+    Source(#[n(0)] Source),
+}
+
+impl Whom {
+    pub fn new(node: NodeId, source: Option<&str>) -> Self {
+        source.map_or(Self::Box(node), |name| Self::Source(Source::new(node, name)))
+    }
+
+    pub(crate) fn covers(&self, source: &Source) -> bool {
+        match self {
+            Self::Box(node) => source.node == Some(*node),
+            Self::Source(own) => own == source,
+        }
+    }
+}
+
+impl fmt::Display for Whom {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Box(node) => node.fmt(f),
+            Self::Source(source) => source.fmt(f),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+#[cbor(flat)]
+pub(crate) enum Standing {
+    /// The box has not said whether it has a folder.
+    #[default]
+    #[n(0)]
+    Presumed,
+    /// A folder that is neither announced nor has had a receipt. For each box that has it, whether it holds files.
+    #[n(1)]
+    Undecided(#[n(0)] BTreeMap<NodeId, bool>),
+    /// Such a folder, once an operator has stopped it.
+    #[n(2)]
+    Archive,
+    #[n(3)]
+    Feeding,
+    /// What it still owed of earlier windows is given up.
+    #[n(4)]
+    Stopped {
+        #[n(0)]
+        owed_before: Window,
+    },
+}
+
+impl Standing {
+    const ABSENT: Self = Self::Stopped { owed_before: Window::EARLIEST };
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct SourceFacts {
+    #[n(0)]
+    pub standing: Standing,
+    /// It has a folder, or an operator has announced it.
+    #[n(1)]
+    pub is_collector: bool,
+    /// The box that it was last heard through.
+    #[n(2)]
+    pub via: Option<NodeId>,
+    /// The first and the last window for which it has sent a receipt.
+    #[n(3)]
+    pub receipts: Option<(Window, Window)>,
+    /// The window of its first receipt since it was last stopped.
+    #[n(4)]
+    pub resumed_with: Option<Window>,
+    /// All that it has ever delivered, less those that a spool accounts for.
+    #[n(5)]
+    pub own_files: u64,
+    /// An operator has stood in for its receipts of earlier windows.
+    #[n(6)]
+    pub excused_before: Option<Window>,
+    /// These two tell whether a table's own folder is a source.
+    #[n(7)]
+    pub has_held_files: bool,
+    #[n(8)]
+    pub has_held_sources: bool,
+}
+
+impl SourceFacts {
+    pub fn is_owed(&self) -> bool {
+        match self.standing {
+            Standing::Presumed | Standing::Undecided(_) => true,
+            Standing::Feeding => self.is_collector || self.receipts.is_some() || self.own_files > 0,
+            Standing::Archive | Standing::Stopped { .. } => false,
+        }
+    }
+
+    pub fn is_undecided(&self) -> bool {
+        matches!(self.standing, Standing::Undecided(_))
+    }
+
+    pub fn has_untaken_files(&self) -> bool {
+        matches!(&self.standing, Standing::Undecided(boxes) if boxes.values().any(|&has_files| has_files))
+    }
+
+    fn collects(&self) -> bool {
+        self.is_undecided() || (self.standing == Standing::Feeding && self.is_collector)
+    }
+
+    /// In a table that is made again.
+    pub fn successor(&self) -> Option<Self> {
+        (self.is_owed() || self.standing == Standing::Archive).then(|| Self {
+            is_collector: self.is_collector || self.receipts.is_some(),
+            receipts: None,
+            resumed_with: None,
+            excused_before: None,
+            ..self.clone()
+        })
+    }
+}
+
+impl TableData {
+    pub fn expects_receipts(&self) -> bool {
+        self.sources.values().any(|it| it.collects() || it.receipts.is_some())
+    }
+
+    pub fn sources_of(&self, node: Option<NodeId>) -> impl Iterator<Item = (&Source, &SourceFacts)> {
+        self.sources.range(Source { node, name: String::new() }..).take_while(move |(source, _)| source.node == node)
+    }
+
+    pub fn source_mut(&mut self, source: &Source) -> &mut SourceFacts {
+        self.sources.entry(source.clone()).or_insert_with(|| SourceFacts { via: source.node, ..Default::default() })
+    }
+
+    pub fn box_of(&self, source: &Source) -> Option<NodeId> {
+        source.node.or_else(|| self.sources.get(source)?.via)
+    }
+
+    pub fn check_sources<'a>(&self, sources: impl IntoIterator<Item = &'a Source>) -> Result<(), Refusal> {
+        let new = Vec::from_iter(sources.into_iter().filter(|&it| !self.sources.contains_key(it)));
+        for source @ Source { node, name } in &new {
+            check_name("a source's name", name)?;
+            if !source.is_folder() && ![Source::SPOOL, Source::INGEST].contains(&name.as_str()) {
+                return Err(Refusal::Invalid("a source's name cannot start with a dot".into()));
+            } else if node.is_none() != name.starts_with('@') {
+                return Err(Refusal::Invalid("a source belongs to a box unless its name starts with @".into()));
+            }
+        }
+        for (node, count) in new.iter().filter(|it| it.is_folder()).map(|it| it.node).counts().into_iter().sorted() {
+            let (most, what) = match node {
+                Some(_) => (FOLDERS_PER_BOX_MAX, "source folders on a box"),
+                None => (NAMED_SOURCES_MAX, "sources whose names start with @"),
+            };
+            if count + self.sources_of(node).filter(|(source, _)| source.is_folder()).count() > most {
+                return Err(Refusal::Invalid(format!("a table may have {most} {what}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// A source that is heard from feeds, even if it had been stopped.
+    pub fn hear_from(&mut self, source: &Source, via: Option<NodeId>, is_collector: bool) {
+        let facts = self.source_mut(source);
+        (facts.standing, facts.via, facts.has_held_files) = (Standing::Feeding, via.or(facts.via), true);
+        facts.is_collector |= is_collector;
+    }
+
+    pub fn presume(&mut self, node: NodeId) {
+        let source = Source::new(node, Source::SPOOL);
+        if !self.sources.contains_key(&source) {
+            self.source_mut(&source);
+        }
+    }
+
+    pub fn deny(&mut self, node: NodeId) {
+        let facts = self.source_mut(&Source::new(node, Source::SPOOL));
+        if facts.standing == Standing::Presumed {
+            facts.standing = Standing::ABSENT;
+        }
+    }
+
+    /// Gives the folders that are sources. The table's own is one too, unless it has only ever held folders.
+    pub fn open_spool(
+        &mut self,
+        node: NodeId,
+        folders: &BTreeMap<String, Folder>,
+        holds_files: bool,
+    ) -> Result<BTreeSet<String>, Refusal> {
+        let folders = BTreeMap::from_iter(folders.iter().map(|(name, folder)| (Source::new(node, name), folder)));
+        self.check_sources(folders.keys())?;
+        self.forget_undecided(node, |source| !folders.contains_key(source));
+        let mut sources = BTreeSet::new();
+        for (source, folder) in &folders {
+            let facts = self.source_mut(source);
+            facts.via.get_or_insert(node);
+            match (&mut facts.standing, folder.has_receipt) {
+                (Standing::Presumed, false) => facts.standing = Standing::Undecided([(node, folder.has_files)].into()),
+                (Standing::Undecided(boxes), false) => _ = boxes.insert(node, folder.has_files),
+                (Standing::Archive, false) => {}
+                _ => {
+                    self.hear_from(source, None, true);
+                    sources.insert(source.name.clone());
+                }
+            }
+        }
+        let own = self.source_mut(&Source::new(node, Source::SPOOL));
+        own.has_held_files |= holds_files;
+        own.has_held_sources |= !sources.is_empty();
+        if own.has_held_files || (folders.is_empty() && !own.has_held_sources) {
+            (own.standing, own.is_collector) = (Standing::Feeding, true);
+        } else if !matches!(own.standing, Standing::Stopped { .. }) {
+            own.standing = Standing::ABSENT;
+        }
+        Ok(sources)
+    }
+
+    fn forget_undecided(&mut self, node: NodeId, is_gone: impl Fn(&Source) -> bool) {
+        let known = self.sources_of(Some(node)).chain(self.sources_of(None));
+        let gone = known.filter(|(source, facts)| facts.is_undecided() && is_gone(source));
+        for source in Vec::from_iter(gone.map(|(source, _)| source.clone())) {
+            if let Standing::Undecided(boxes) = &mut self.source_mut(&source).standing {
+                boxes.remove(&node);
+                if boxes.is_empty() {
+                    self.sources.remove(&source);
+                }
+            }
+        }
+    }
+}
+
+impl Input {
+    pub fn expects_receipts(&self, table: &str) -> bool {
+        self.data(table).is_some_and(TableData::expects_receipts)
+    }
+
+    /// Every box that the table has heard of, whether or not it still feeds.
+    pub fn known_feeders(&self, table: &str) -> Vec<NodeId> {
+        self.sources(table).filter_map(|(_, facts)| facts.via).sorted().dedup().collect()
+    }
+
+    /// Those of `boxes` that have not said whether they have a folder for the table, if any box has one or they are
+    /// counted on meanwhile. Each comes with whether it is.
+    pub fn unheard(&self, table: &str, boxes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
+        let Some(data) = self.data(table) else { return Vec::new() };
+        let has_spool = self.sources(table).any(|(source, facts)| source.name != Source::INGEST && facts.collects());
+        let unheard = |node| match data.sources.get(&Source::new(node, Source::SPOOL)) {
+            Some(facts) => (facts.standing == Standing::Presumed).then_some((node, true)),
+            None => has_spool.then_some((node, false)),
+        };
+        boxes.filter_map(unheard).collect()
+    }
+
+    /// The boxes with a source that has sent no receipt for any window before `end`.
+    pub fn later_sources(&self, table: &str, end: Window) -> BTreeSet<NodeId> {
+        let owed = self.sources(table).map(|(_, facts)| facts).filter(|it| it.is_owed());
+        owed.filter(|it| it.receipts.is_none_or(|(first, _)| first >= end)).filter_map(|it| it.via).collect()
+    }
+
+    fn sources(&self, table: &str) -> impl Iterator<Item = (&Source, &SourceFacts)> {
+        self.data(table).into_iter().flat_map(|data| &data.sources)
+    }
+}

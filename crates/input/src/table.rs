@@ -1,0 +1,271 @@
+//! All that is known of one table, and the one way to change a file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use imbl::{OrdMap, OrdSet};
+use itertools::{EitherOrBoth, Itertools};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use xorcast_model::{Digest, Window};
+
+use crate::effect::Effect;
+use crate::file::{FileFacts, Progress};
+use crate::persistent::{self, Shared};
+use crate::shelf::{BlockId, Hint, Place, Shelf, hint_of_bytes};
+use crate::source::SourceFacts;
+use crate::window::{Expiries, Losses, WindowFacts};
+use crate::{Content, LookupVersion, Position, Source, Spills, TableId};
+
+/// What the rules need of a definition, which only the boxes can read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Traits {
+    #[n(0)]
+    pub is_lookup: bool,
+    #[n(1)]
+    pub window_s: u32,
+    /// A row counts once, in whichever files it comes.
+    #[n(2)]
+    pub has_key: bool,
+    #[n(3)]
+    pub counts_equal_files: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Table {
+    #[n(0)]
+    pub name: String,
+    #[n(1)]
+    pub definition: String,
+    #[n(2)]
+    pub is_lookup: bool,
+    #[n(3)]
+    pub created_at: TableId,
+    #[n(4)]
+    pub retention_s: Option<u64>,
+    #[n(5)]
+    pub window_s: u32,
+    #[n(6)]
+    pub has_key: bool,
+    #[n(7)]
+    pub counts_equal_files: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct TableData {
+    #[n(0)]
+    pub table: Table,
+    /// By the position at which each was replaced.
+    #[n(1)]
+    pub replaced_definitions: BTreeMap<Position, String>,
+    #[cbor(n(2), with = "persistent::map")]
+    pub versions: OrdMap<Position, Shared<Version>>,
+    #[cbor(n(3), with = "persistent::map")]
+    pub sources: OrdMap<Source, SourceFacts>,
+    #[n(4)]
+    pub shelf: Shelf,
+    #[cbor(n(5), with = "persistent::map")]
+    pub windows: OrdMap<Window, Shared<WindowFacts>>,
+    #[n(6)]
+    pub expiries: Expiries,
+    /// The first and the last of each run of windows that have expired, and of which no more is known.
+    #[n(7)]
+    pub expired_runs: BTreeMap<Window, Window>,
+    #[cbor(n(8), with = "persistent::map")]
+    pub losses: OrdMap<Window, Losses>,
+    /// These outlive their windows, so that a query learns of rows that expired under another window.
+    #[cbor(n(9), with = "persistent::map")]
+    pub spills: OrdMap<Window, Spills>,
+    /// Blocks that no kept window needs. They are remembered for a while, in case their files come again.
+    #[cbor(n(10), with = "persistent::set")]
+    pub spent: OrdSet<BlockId>,
+    /// By digest and holder, the table from which each file was withdrawn. This is never forgotten.
+    #[cbor(n(11), with = "persistent::map")]
+    pub withdrawn: OrdMap<(Digest, Source), TableId>,
+    /// The shared files that have live rows: their BLAKE3, whether they are listed by time, and their holder.
+    #[cbor(n(12), with = "persistent::set")]
+    pub shared: OrdSet<(Digest, bool, Source)>,
+    /// The windows that the command under way has changed.
+
+    #[cbor(skip)]
+    pub touched: BTreeSet<Window>,
+    /// Those of them whose listings it has.
+
+    #[cbor(skip)]
+    pub relisted: BTreeSet<Window>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct Version {
+    #[n(0)]
+    pub loaded: LookupVersion,
+    /// When the leader first saw it.
+    #[n(1)]
+    pub unix_ms: Option<i64>,
+}
+
+impl TableData {
+    /// A file that was read before this may have lost a column that the table now has.
+    pub fn defined_at(&self) -> Position {
+        self.replaced_definitions.keys().next_back().copied().unwrap_or(self.table.created_at)
+    }
+
+    pub fn window_mut(&mut self, window: Window) -> &mut WindowFacts {
+        self.touched.insert(window);
+        self.windows.entry(window).or_default()
+    }
+
+    /// Retention starts again. For a window that goes by the time, it does not start before the close.
+    pub fn renew(&mut self, window: Window, is_by_time: bool) {
+        let close_unix_ms = if is_by_time { window.close_unix_ms(self.table.window_s) } else { i64::MIN };
+        let facts = self.window_mut(window);
+        (facts.is_dated, facts.keep_from_unix_ms) = (false, facts.keep_from_unix_ms.max(close_unix_ms));
+    }
+
+    /// The blocks with a hint that may have a source's file. A pusher without a name shares those of its box's folders.
+    pub fn blocks_of(&self, source: &Source, hint: Hint) -> Vec<BlockId> {
+        let own = source.holder();
+        let is_meant = |holder: &Source| *holder == own || (source.name == Source::INGEST && holder.node == own.node);
+        let blocks = self.shelf.blocks_with(hint).filter(|(_, holder)| is_meant(holder));
+        blocks.sorted_by_key(|&(_, holder)| (*holder != own, holder)).map(|(id, _)| id).collect()
+    }
+
+    pub fn find(&mut self, source: &Source, sha256: Digest) -> Option<Place> {
+        self.blocks_of(source, hint_of_bytes(sha256)).into_iter().find_map(|id| self.find_in(id, sha256))
+    }
+
+    pub fn find_in(&mut self, id: BlockId, sha256: Digest) -> Option<Place> {
+        self.shelf.open(id);
+        Some(Place(id, self.shelf.files(id).iter().position(|file| file.sha256 == sha256)?))
+    }
+
+    /// A new file is put with the source's others of this window.
+    pub fn find_or_add(&mut self, source: &Source, sha256: Digest, window: Window) -> Place {
+        let place = self.find(source, sha256).unwrap_or_else(|| {
+            let progress = if self.is_withdrawn(source, sha256) { Progress::Withdrawn } else { Progress::Awaited };
+            let (table, source) = (self.table.created_at, source.clone());
+            self.shelf.add(window, FileFacts { table, source, sha256, progress, ..FileFacts::default() })
+        });
+        self.mention(window, place.0, false);
+        let table = self.table.created_at;
+        // In a table that was made again, it is the first to bring these bytes.
+        if let Some(file) = self.shelf.files_mut(place.0).get_mut(place.1).filter(|it| it.table != table)
+            && file.source.holder() == source.holder()
+        {
+            file.source.clone_from(source);
+        }
+        place
+    }
+
+    pub fn is_withdrawn(&self, source: &Source, digest: Digest) -> bool {
+        self.withdrawn.get(&(digest, source.holder())) == Some(&self.table.created_at)
+    }
+
+    pub fn file_at(&self, Place(id, index): Place) -> FileFacts {
+        let mut file = self.shelf.files(id)[index].clone();
+        file.catch_up(self.table.created_at, &self.expiries);
+        file
+    }
+
+    pub fn files_in(&self, blocks: impl IntoIterator<Item = BlockId>) -> impl Iterator<Item = (Place, FileFacts)> {
+        blocks.into_iter().flat_map(move |id| {
+            self.shelf.files(id).into_owned().into_iter().enumerate().map(move |(index, mut file)| {
+                file.catch_up(self.table.created_at, &self.expiries);
+                (Place(id, index), file)
+            })
+        })
+    }
+
+    /// Those that have files of these windows, from the holders that are meant. They may have other files too.
+    pub fn blocks_in(
+        &self,
+        windows: impl IntoIterator<Item = Window>,
+        is_meant: impl Fn(&Source) -> bool,
+    ) -> BTreeSet<BlockId> {
+        let mut blocks = BTreeSet::new();
+        windows.into_iter().filter_map(|it| self.windows.get(&it)).for_each(|facts| blocks.extend(facts.blocks.keys()));
+        blocks.retain(|id| is_meant(&self.shelf.blocks[id].holder));
+        blocks
+    }
+
+    /// Changes a file's facts, and every sum by as much as that changes their effects.
+    pub fn edit<T>(&mut self, Place(id, index): Place, change: impl FnOnce(&mut FileFacts, &Expiries) -> T) -> T {
+        let file = &mut self.shelf.files_mut(id)[index];
+        file.catch_up(self.table.created_at, &self.expiries);
+        let (old_effects, old_source, old_progress) =
+            (file.effects(&self.expiries), file.source.clone(), file.progress);
+        let outcome = change(file, &self.expiries);
+        let (effects, source, progress) = (file.effects(&self.expiries), file.source.clone(), file.progress);
+
+        if progress == Progress::Withdrawn {
+            self.withdrawn.insert((file.sha256, source.holder()), self.table.created_at);
+        } else if old_progress == Progress::Withdrawn {
+            self.withdrawn.remove(&(file.sha256, source.holder()));
+        }
+        if file.is_shared {
+            let with_rows = file.live_parts(&self.expiries).find(|part| part.rows > 0);
+            [false, true].into_iter().for_each(|it| _ = self.shared.remove(&(file.blake3, it, source.holder())));
+            self.shared.extend(with_rows.map(|part| (file.blake3, part.head.is_by_time, source.holder())));
+        }
+        for (source, progress, sign) in [(source, progress, 1), (old_source, old_progress, -1)] {
+            if progress != Progress::Awaited
+                && let Some(facts) = self.sources.get_mut(&source)
+            {
+                facts.own_files = facts.own_files.saturating_add_signed(sign);
+            }
+        }
+        for difference in old_effects.into_iter().merge_join_by(effects, Ord::cmp) {
+            match difference {
+                EitherOrBoth::Left((window, effect)) => self.tally(window, id, effect, false),
+                EitherOrBoth::Right((window, effect)) => self.tally(window, id, effect, true),
+                EitherOrBoth::Both(..) => {}
+            }
+        }
+        outcome
+    }
+
+    fn tally(&mut self, window: Window, block: BlockId, effect: Effect, is_added: bool) {
+        let add = |sum: &mut Content, content| if is_added { *sum += content } else { *sum -= content };
+        self.touched.insert(window);
+        match effect {
+            Effect::Mention { is_visited } => self.mention(window, block, is_visited),
+            Effect::Stored(segment, node, content) => {
+                self.relisted.insert(window);
+                let part = self.window_mut(window).segments.entry(segment).or_default();
+                add(&mut part.content, content);
+                count(&mut part.files_by_box, node, 1, is_added);
+            }
+            Effect::Known(content) => add(&mut self.expiries.0.entry(window).or_default().known, content),
+            Effect::SetAside { segment, previous, rows } => {
+                let part = self.window_mut(window).segments.entry(segment).or_default();
+                count(&mut part.set_aside_rows, previous, rows, is_added);
+            }
+            Effect::Removal(removal) => {
+                count(&mut self.losses.entry(window).or_default().removals, removal, 1, is_added)
+            }
+            Effect::Note(source, note) => count(&mut self.window_mut(window).notes, (source, note), 1, is_added),
+        }
+    }
+
+    fn mention(&mut self, window: Window, block: BlockId, is_visited: bool) {
+        let blocks = &mut self.window_mut(window).blocks;
+        let is_new = !blocks.contains_key(&block);
+        *blocks.entry(block).or_default() |= is_visited;
+        if is_new {
+            self.shelf.blocks[&block].windows += 1;
+            self.spent.remove(&block);
+        }
+    }
+
+    /// Ends a command, and gives the windows that it has changed.
+    pub fn settle(&mut self, now: Position) -> BTreeSet<Window> {
+        self.shelf.settle(now);
+        std::mem::take(&mut self.relisted).into_iter().for_each(|window| self.window_mut(window).changed_at = now);
+        std::mem::take(&mut self.touched)
+    }
+}
+
+fn count<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K, amount: u64, is_added: bool) {
+    let before = counts.remove(&key).unwrap_or(0);
+    let after = if is_added { before.wrapping_add(amount) } else { before.wrapping_sub(amount) };
+    counts.extend((after > 0).then_some((key, after)));
+}

@@ -1,0 +1,159 @@
+//! Whether a window is whole. A pin, `doctor`, `table feeds`, the console and retention all ask this one function.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use xorcast_model::{NodeId, Window};
+
+use crate::effect::Note;
+use crate::source::{SourceFacts, Standing};
+use crate::table::TableData;
+use crate::window::Voucher;
+use crate::{Cause, Doubt, Input, Label, RefusedFile, Shortfall, Source, Wholeness};
+
+const AWAITED_NAMES_MAX: usize = 3;
+const DOUBTS_PER_SOURCE_MAX: usize = 16;
+
+impl TableData {
+    /// Whoever submits a job by hand vouches for it, if the table has no spool and has never had a receipt.
+    pub fn wholeness(&self, window: Window, is_scheduled: bool) -> Wholeness {
+        let mut shortfalls = BTreeMap::<Source, Shortfall>::new();
+        let mut refused = BTreeSet::new();
+        let mut refuse = |source, name: &String, reason: &String| {
+            let node = self.box_of(source).unwrap_or_default();
+            refused.insert(RefusedFile { window, node, name: name.clone(), reason: reason.clone() });
+        };
+        let doubts = self.doubts(window);
+        for (source, doubt) in &doubts {
+            if let Cause::Flawed(reason) = &doubt.cause {
+                refuse(source, &Label::new(&doubt.name, doubt.sha256).of_strays().to_string(), reason);
+            }
+            let own = &mut shortfalls.entry(source.clone()).or_default().doubts;
+            own.extend((own.len() < DOUBTS_PER_SOURCE_MAX).then(|| doubt.clone()));
+        }
+        if is_scheduled || self.expects_receipts() {
+            for (source, facts, voucher) in self.vouchers(window) {
+                if (facts.is_owed() && voucher.is_none()) || facts.has_untaken_files() {
+                    let shortfall = shortfalls.entry(source.clone()).or_default();
+                    (shortfall.lacks_receipt, shortfall.is_undecided) = (true, facts.is_undecided());
+                }
+            }
+            for (source, note, count) in self.notes(window) {
+                let is_owed = || self.sources.get(source).is_some_and(SourceFacts::is_owed);
+                match note {
+                    // Even a stopped source's: it is probably half written, and counts twice.
+                    Note::Unnamed => shortfalls.entry(source.clone()).or_default().unnamed_files = count,
+                    Note::Awaited { names } if is_owed() => {
+                        let Shortfall { awaited_files, awaited_names, .. } =
+                            shortfalls.entry(source.clone()).or_default();
+                        *awaited_files += count;
+                        awaited_names.extend((awaited_names.len() < AWAITED_NAMES_MAX).then(|| names.clone()));
+                    }
+                    Note::Refused { name, reason, is_awaited, .. }
+                        if is_owed() && (*is_awaited || self.voucher(source, window).is_none()) =>
+                    {
+                        refuse(source, name, reason);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        shortfalls.iter_mut().for_each(|(source, shortfall)| shortfall.via = self.box_of(source));
+        Wholeness {
+            is_expired: self.is_expired(window) || self.is_lost(window),
+            is_sourceless: is_scheduled && !self.sources.values().any(SourceFacts::is_owed),
+            shortfalls: shortfalls.into_iter().collect(),
+            refused_files: refused.into_iter().collect(),
+        }
+    }
+
+    /// The files whose rows count in no final result, until an operator has withdrawn or kept them.
+    pub fn doubts(&self, window: Window) -> Vec<(Source, Doubt)> {
+        let minds_equal_files = !self.table.has_key && !self.table.counts_equal_files;
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        for (source, note, _) in self.notes(window) {
+            if let (Note::Shared { blake3, .. }, true) = (note, minds_equal_files) {
+                holders.entry(blake3).or_default().push(source);
+            }
+        }
+        // Without a key, a file that came after a flawed one was kept may be its mended copy.
+        let grew_at = self.windows.get(&window).filter(|_| !self.table.has_key).map_or(0, |facts| facts.grew_at);
+        let doubts = self.notes(window).filter_map(|(source, note, _)| {
+            let (sha256, name, cause) = match note {
+                Note::Flawed { sha256, name, reason, kept_at } if *kept_at < Some(grew_at) => {
+                    (sha256, name, Cause::Flawed(reason.clone()))
+                }
+                Note::Suspect { sha256, name, why } => (sha256, name, Cause::Other(why.clone())),
+                Note::Shared { sha256, name, blake3, is_by_time, is_kept: false } if minds_equal_files => {
+                    // Two pushes into different windows are no pair. A push and a file that goes by time are, anywhere.
+                    let unlike = self.shared.range((*blake3, !is_by_time, Source::default())..).next();
+                    let unlike = unlike.filter(|it| (it.0, it.1) == (*blake3, !is_by_time)).map(|it| &it.2);
+                    let other = holders[blake3].iter().copied().find(|&it| it != source).or(unlike)?;
+                    (sha256, name, Cause::EqualTo(other.clone()))
+                }
+                _ => return None,
+            };
+            Some((source.clone(), Doubt { name: name.clone(), sha256: *sha256, cause }))
+        });
+        doubts.collect()
+    }
+
+    fn notes(&self, window: Window) -> impl Iterator<Item = (&Source, &Note, u32)> {
+        let notes = self.windows.get(&window).into_iter().flat_map(|facts| &facts.notes);
+        notes.map(|((source, note), &count)| (source, note, count as u32))
+    }
+
+    pub fn voucher(&self, source: &Source, window: Window) -> Option<Voucher> {
+        let own = self.windows.get(&window).and_then(|facts| facts.vouchers.get(source)).copied();
+        own.or_else(|| standing_voucher(self.sources.get(source)?, window))
+    }
+
+    /// The same for every source. Both lists are sorted, so this looks nothing up.
+    fn vouchers(&self, window: Window) -> impl Iterator<Item = (&Source, &SourceFacts, Option<Voucher>)> {
+        let mut own = self.windows.get(&window).into_iter().flat_map(|facts| &facts.vouchers).peekable();
+        self.sources.iter().map(move |(source, facts)| {
+            while own.next_if(|&(it, _)| it < source).is_some() {}
+            let own = own.next_if(|&(it, _)| it == source).map(|(_, &voucher)| voucher);
+            (source, facts, own.or(standing_voucher(facts, window)))
+        })
+    }
+}
+
+fn standing_voucher(source: &SourceFacts, window: Window) -> Option<Voucher> {
+    (Some(window) < source.excused_before).then_some(Voucher::Operator)
+}
+
+impl Input {
+    /// A lookup table lacks nothing.
+    pub fn wholeness(&self, table: &str, window: Window, is_scheduled: bool) -> Wholeness {
+        let data = self.data(table).filter(|data| !data.table.is_lookup);
+        data.map(|data| data.wholeness(window, is_scheduled)).unwrap_or_default()
+    }
+
+    /// The boxes of which the window may lack rows by an operator's word, though they owe nothing.
+    pub fn given_up(&self, table: &str, window: Window) -> BTreeSet<NodeId> {
+        let Some(data) = self.data(table).filter(|data| !data.is_expired(window)) else { return BTreeSet::new() };
+        let unvouched = data.vouchers(window).filter(|&(_, facts, voucher)| match (voucher, &facts.standing) {
+            (None, Standing::Stopped { owed_before }) => window < *owed_before,
+            _ => voucher == Some(Voucher::Operator),
+        });
+        let noted = data.notes(window).filter(|&(source, note, _)| match note {
+            Note::Awaited { .. } => !data.sources.get(source).is_some_and(SourceFacts::is_owed),
+            _ => *note == Note::GivenUp,
+        });
+        unvouched.map(|it| it.0).chain(noted.map(|it| it.0)).filter_map(|source| data.box_of(source)).collect()
+    }
+
+    /// An operator's word does not count here.
+    pub fn has_every_receipt(&self, table: &str, window: Window) -> bool {
+        let mut vouchers = self.data(table).into_iter().flat_map(|data| data.vouchers(window));
+        vouchers.all(|(_, facts, voucher)| !facts.is_owed() || voucher == Some(Voucher::Receipt))
+    }
+
+    /// Whether the window is whole by its sources' own receipts, and every file that they name has come or was withdrawn.
+    pub fn has_met_receipts(&self, table: &str, window: Window) -> bool {
+        let mut notes = self.data(table).into_iter().flat_map(|data| data.notes(window));
+        self.has_every_receipt(table, window)
+            && self.wholeness(table, window, true).is_whole()
+            && notes.all(|(_, note, _)| *note != Note::StruckOff)
+    }
+}

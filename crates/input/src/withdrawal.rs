@@ -1,0 +1,125 @@
+//! Finds the file that an operator means, and takes it out.
+
+use itertools::Itertools;
+use xorcast_model::Window;
+
+use crate::effect::Note;
+use crate::file::{FileFacts, Progress};
+use crate::listing::Part;
+use crate::shelf::Place;
+use crate::table::TableData;
+use crate::{Label, Position, Refusal, Route, Source, Verdict, Whom, changed, check_name};
+
+/// How a file answers to an operator's word in one window.
+#[derive(Default)]
+struct Match {
+    /// It is listed or awaited under that name, or was refused.
+    counts: bool,
+    was_withdrawn: bool,
+}
+
+impl TableData {
+    /// Those that the window may concern. A box stands also for the files of named sources that came through it.
+    pub fn files_of(&self, whom: &Whom, window: Window) -> impl Iterator<Item = (Place, FileFacts)> {
+        let may_hold = |holder: &Source| match whom {
+            Whom::Box(node) => holder.node.is_none_or(|it| it == *node),
+            Whom::Source(source) => source.holder() == *holder,
+        };
+        self.files_in(self.blocks_in([window], may_hold)).filter(move |(_, file)| match *whom {
+            Whom::Box(node) if file.listings.is_empty() => self.box_of(&file.source) == Some(node),
+            Whom::Box(node) => file.source.node.is_some() || file.listings.iter().any(|it| it.head.node == node),
+            Whom::Source(_) => true,
+        })
+    }
+
+    fn match_file(&self, file: &FileFacts, window: Window, text: &str) -> Match {
+        let answers = |name: &String| answers_to(text, name, file);
+        let parts = Vec::from_iter(file.parts().filter(|it| it.window == window && !self.expiries.has_taken(it)));
+        let claimed = Vec::from_iter(file.claims.iter().filter(|it| it.window == window).flat_map(|it| &it.names));
+        if file.route == Route::Pushed
+            && file.progress == Progress::Acknowledged
+            && !file.rejected_in.contains_key(&window)
+        {
+            let is_noted = |is_meant: fn(&Note) -> bool| {
+                claimed.iter().copied().any(answers)
+                    && file.noted(&self.expiries, |_, it| is_meant(it)).contains(&window)
+            };
+            let named = || parts.iter().filter(|part| answers(&part.head.name));
+            return Match {
+                counts: named().any(|it| it.head.withdrawn_at.is_none())
+                    || is_noted(|it| matches!(it, Note::Awaited { .. })),
+                was_withdrawn: named().any(|it| it.head.withdrawn_at.is_some())
+                    || is_noted(|it| *it == Note::StruckOff),
+            };
+        }
+        let is_concerned = !parts.is_empty() || !claimed.is_empty() || file.rejected_in.contains_key(&window);
+        let mut names = file.names.iter().chain(claimed).chain(parts.iter().map(|part| &part.head.name));
+        if !is_concerned || !names.any(answers) {
+            return Match::default();
+        }
+        Match { counts: file.progress != Progress::Withdrawn, was_withdrawn: file.progress == Progress::Withdrawn }
+    }
+
+    pub fn withdraw(&mut self, whom: &Whom, window: Window, text: &str, now: Position) -> Verdict {
+        check_name("a file's name", text)?;
+        let (mut meant, mut has_withdrawn_namesake) = (Vec::new(), false);
+        for (place, file) in self.files_of(whom, window) {
+            let Match { counts, was_withdrawn } = self.match_file(&file, window, text);
+            has_withdrawn_namesake |= was_withdrawn && !counts;
+            meant.extend(counts.then_some((place, file)));
+        }
+        let is_known =
+            self.sources.iter().any(|(source, it)| whom.covers(source) || it.via.map(Whom::Box).as_ref() == Some(whom));
+        let why = match &meant[..] {
+            [] if has_withdrawn_namesake => return changed(false),
+            [] if !is_known => return Err(self.not_feeding(whom)),
+            [] => format!("in window {window}, {whom} has no file {text:?}"),
+            // A mended file often has the name of the one that was withdrawn, and a repeated request must not take it out.
+            [(_, file)] if has_withdrawn_namesake => format!(
+                "{text:?} was withdrawn before, and {} has another file of that name. To withdraw that one too, give its \
+                 source and 8 or more digits of its SHA-256",
+                file.source
+            ),
+            [(place, file)] => {
+                let windows = self.take_out(*place, window, |name| answers_to(text, name, file), now, now);
+                windows.into_iter().for_each(|it| self.losses.entry(it).or_default().withdrawn_at = now);
+                return changed(true);
+            }
+            several => format!(
+                "in window {window}, {whom} has several files {text:?}, so give the digest and the source of one: {}",
+                several.iter().map(|(_, file)| format!("{} of {}", file.sha256, file.source)).join(", ")
+            ),
+        };
+        Err(Refusal::Invalid(why))
+    }
+
+    /// A file that is listed by time goes from all its windows, which this gives. A pushed one may have twins, which stay.
+    pub fn take_out(
+        &mut self,
+        place: Place,
+        window: Window,
+        is_meant: impl Fn(&str) -> bool,
+        at: Position,
+        now: Position,
+    ) -> Vec<Window> {
+        let windows = self.edit(place, |file, expiries| {
+            let goes = |part: &Part| part.head.is_by_time || (part.window == window && is_meant(&part.head.name));
+            let mut windows = Vec::from_iter(file.parts().filter(goes).map(|part| part.window).chain([window]));
+            file.take_back(goes, at, now);
+            file.struck_off.insert(window, now);
+            if file.live_parts(expiries).next().is_none() {
+                windows.extend(file.claims.iter().map(|claim| claim.window));
+                (file.progress, file.flaw, file.suspicion, file.rejection) = (Progress::Withdrawn, None, None, None);
+            }
+            windows
+        });
+        self.touched.extend(&windows);
+        windows
+    }
+}
+
+fn answers_to(text: &str, name: &str, file: &FileFacts) -> bool {
+    Label::gives_digest(text, file.sha256)
+        || Label::stands_for(text, name, file.sha256)
+        || Label::stands_for(text, &Label::new(name, file.sha256).of_strays().to_string(), file.sha256)
+}
