@@ -13,8 +13,6 @@ use crate::table::TableData;
 use crate::window::Expiries;
 use crate::{Delivered, Delivery, File, Position, Refusal, Route, Source, check_name};
 
-pub(crate) const REASON_CHARS_MAX: usize = 500;
-
 impl TableData {
     pub fn deliver(&mut self, delivery: Delivery, now: Position) -> Result<Delivered, Refusal> {
         self.check_delivery(&delivery, now)?;
@@ -166,7 +164,8 @@ impl<'a> Arrival<'a> {
         if route == Route::Pushed {
             let is_empty = file.progress == Progress::Acknowledged && parts[0].1.rows == 0;
             if file.route == Route::Pushed || !(has_live_parts || is_empty) {
-                (file.route, file.progress, file.flaw) = (route, Progress::Acknowledged, flaw.clone());
+                (file.route, file.progress) = (route, Progress::Acknowledged);
+                file.set_flaw(flaw.as_deref());
                 file.set_aside_rows = self.delivery.set_aside_rows;
                 return self.carry_out(self.plan(file, true), file);
             }
@@ -189,13 +188,12 @@ impl<'a> Arrival<'a> {
             || file.flaw.is_some()
             || file.live_parts(self.expiries).any(|part| self.outdates(&part));
         let plan = self.plan(file, is_open);
-        let flaw = flaw.as_ref().map(|it| it.chars().take(REASON_CHARS_MAX).collect::<String>());
         let is_news = !plan.listed.is_empty() || !plan.wrong.is_empty() || flaw.is_some() != file.flaw.is_some();
         if is_open && (is_complete || is_news) {
             file.progress = if is_complete { Progress::Acknowledged } else { Progress::Awaited };
             file.set_aside_rows = self.delivery.set_aside_rows;
         }
-        file.flaw = flaw;
+        file.set_flaw(flaw.as_deref());
         self.carry_out(plan, file)
     }
 

@@ -10,6 +10,7 @@ use crate::window::Expiries;
 use crate::{Label, Position, Route, Source, TableId};
 
 const NAMES_MAX: usize = 16;
+const REASON_CHARS_MAX: usize = 500;
 
 /// When something was said of a file in each window. It lapses when that window expires.
 pub(crate) type Said = BTreeMap<Window, Position>;
@@ -96,6 +97,10 @@ pub(crate) struct Claim {
     pub at: Position,
 }
 
+pub(crate) fn shortened(reason: &str) -> String {
+    reason.chars().take(REASON_CHARS_MAX).collect()
+}
+
 impl FileFacts {
     pub fn name(&self) -> String {
         self.names.first().cloned().unwrap_or_default()
@@ -114,6 +119,14 @@ impl FileFacts {
         if source.name != Source::INGEST {
             self.source.clone_from(source);
         }
+    }
+
+    /// An operator who kept the file did not know of a flaw that is found later.
+    pub fn set_flaw(&mut self, flaw: Option<&str>) {
+        if self.flaw.is_none() && flaw.is_some() {
+            self.kept.clear();
+        }
+        self.flaw = flaw.map(shortened);
     }
 
     pub fn claim(&mut self, claim: Claim) {

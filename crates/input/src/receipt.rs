@@ -1,17 +1,19 @@
 //! Receipts, and files that could not be read. Files and receipts may come in any order, and no clock matters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use xorcast_model::{Digest, NodeId, Window};
 
-use crate::delivery::REASON_CHARS_MAX;
 use crate::effect::Note;
-use crate::file::{Claim, Progress};
+use crate::file::{Claim, Progress, shortened};
 use crate::shelf::hint_of_bytes;
 use crate::table::TableData;
 use crate::window::Voucher;
 use crate::{Input, Position, Rejection, Source, Verdict, changed};
+
+/// Every source may have sent the same unreadable bytes, such as none.
+const HOLDERS_SEARCHED_MAX: usize = 16;
 
 impl TableData {
     pub fn add_receipt(
@@ -57,22 +59,23 @@ impl TableData {
         let Rejection { name, reason, windows } = rejection;
         self.check_sources([source])?;
         self.hear_from(source, Some(via), source.name != Source::INGEST);
-        let Some(place) =
-            windows.last().map(|&it| self.find_or_add(source, sha256, it)).or_else(|| self.find(source, sha256))
-        else {
-            return changed(true);
-        };
-        let reason = String::from_iter(reason.chars().take(REASON_CHARS_MAX));
-        self.edit(place, |file, expiries| {
-            file.add_name(&name);
-            if file.live_parts(expiries).any(|part| part.head.is_by_time) {
-                // Its rows count, and a mended copy may follow.
-                file.flaw = Some(reason);
-            } else if file.progress != Progress::Withdrawn {
-                file.rejection = Some((name, reason));
-                file.rejected_in.extend(windows.into_iter().map(|window| (window, now)));
-            }
-        });
+        let own = windows.last().map(|&it| self.find_or_add(source, sha256, it)).or_else(|| self.find(source, sha256));
+        let blocks = self.shelf.blocks_with(hint_of_bytes(sha256)).map(|(id, _)| id).take(HOLDERS_SEARCHED_MAX);
+        let others = Vec::from_iter(blocks).into_iter().filter_map(|id| self.find_in(id, sha256));
+        for place in BTreeSet::from_iter(others.chain(own)) {
+            self.edit(place, |file, expiries| {
+                if file.live_parts(expiries).any(|part| part.head.is_by_time) {
+                    // These bytes were read before, here or by another source. Their rows count, and a mended copy may follow.
+                    file.set_flaw(Some(&reason));
+                } else if Some(place) == own && file.progress != Progress::Withdrawn {
+                    file.rejection = Some((name.clone(), shortened(&reason)));
+                    file.rejected_in.extend(windows.iter().map(|&window| (window, now)));
+                }
+                if Some(place) == own {
+                    file.add_name(&name);
+                }
+            });
+        }
         changed(true)
     }
 }

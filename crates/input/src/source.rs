@@ -301,6 +301,11 @@ impl Input {
         self.data(table).is_some_and(TableData::expects_receipts)
     }
 
+    /// Whether a folder's files may be taken.
+    pub fn is_feeding(&self, table: &str, source: &Source) -> bool {
+        self.data(table).and_then(|data| data.sources.get(source)).is_some_and(|it| it.standing == Standing::Feeding)
+    }
+
     /// Every box that the table has heard of, whether or not it still feeds.
     pub fn known_feeders(&self, table: &str) -> Vec<NodeId> {
         self.sources(table).filter_map(|(_, facts)| facts.via).sorted().dedup().collect()

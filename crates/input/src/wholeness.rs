@@ -83,11 +83,13 @@ impl TableData {
                     (sha256, name, Cause::Flawed(reason.clone()))
                 }
                 Note::Suspect { sha256, name, why } => (sha256, name, Cause::Other(why.clone())),
-                Note::Shared { sha256, name, blake3, is_by_time, is_kept: false } if minds_equal_files => {
-                    // Two pushes into different windows are no pair. A push and a file that goes by time are, anywhere.
+                Note::Shared { sha256, name, blake3, is_by_time, is_kept: false } if !self.table.counts_equal_files => {
+                    // Two pushes into different windows are no pair. A push and a file that goes by time are, anywhere,
+                    // and even with a key, since no one job need read both.
                     let unlike = self.shared.range((*blake3, !is_by_time, Source::default())..).next();
                     let unlike = unlike.filter(|it| (it.0, it.1) == (*blake3, !is_by_time)).map(|it| &it.2);
-                    let other = holders[blake3].iter().copied().find(|&it| it != source).or(unlike)?;
+                    let other =
+                        holders.get(blake3).into_iter().flatten().copied().find(|&it| it != source).or(unlike)?;
                     (sha256, name, Cause::EqualTo(other.clone()))
                 }
                 _ => return None,
