@@ -1,0 +1,223 @@
+//! Follows a change of input to the results that it reaches, and tells of those in each schedule's feed.
+//!
+//! Whether a result is current is always worked out, by `staleness`. This only keeps track of where that need not be done.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use itertools::Itertools;
+use minicbor::{Decode, Encode};
+use xorcast_input::Touched;
+use xorcast_model::{Digest, Window, cbor};
+
+use crate::ranges::{ALL_TIME, LATEST};
+use crate::result_tables::results_table;
+use crate::series::{Entry, Series};
+use crate::{Job, PAGE_ITEMS_MAX, Refusal, Standing, State, window_after};
+
+/// Input may be touched and stay the same. So each commit also looks at this many of its schedule's unsettled windows.
+const TIDIED_PER_COMMIT: usize = 2;
+
+/// A place in one schedule's feed. The default is its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Cursor {
+    #[n(0)]
+    entries: u64,
+    /// Of the last of them, which tells this feed from any other, and from one that a forced recovery gave up.
+    #[n(1)]
+    check: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Change {
+    #[n(0)]
+    pub job_id: String,
+    #[n(1)]
+    pub window: Window,
+    #[n(2)]
+    pub is_provisional: bool,
+    #[n(3)]
+    pub committed_unix_ms: i64,
+    /// `None` for its commit, and otherwise how it has come to stand since.
+    #[n(4)]
+    pub standing: Option<Standing>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Changes {
+    #[n(0)]
+    pub changes: Vec<Change>,
+    /// After the last of them.
+    #[n(1)]
+    pub cursor: Cursor,
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:016x}", self.entries, self.check)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = |(entries, check): (&str, &str)| {
+            Some(Self { entries: entries.parse().ok()?, check: u64::from_str_radix(check, 16).ok()? })
+        };
+        text.split_once('-').and_then(parse).ok_or_else(|| format!("{text:?} is not a cursor"))
+    }
+}
+
+/// Which results to compare with their input again.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Review {
+    /// Files come by the thousand, and only the first makes a result outdated.
+    Current,
+    All,
+}
+
+impl State {
+    /// What follows the cursor in a schedule's feed, oldest first. `None` if there never was such a schedule.
+    pub fn changes(&self, schedule: &str, after: Cursor, limit: usize) -> Result<Option<Changes>, Refusal> {
+        let Some(series) = self.series.get(schedule) else { return Ok(None) };
+        let first = usize::try_from(after.entries)
+            .ok()
+            .filter(|&it| it <= series.feed.len() && self.cursor(series, it) == after);
+        let first = first.ok_or_else(|| {
+            Refusal::Invalid(format!("cursor {after} is not one of schedule {schedule:?}, or went in a forced recovery: start again without a cursor"))
+        })?;
+        let end = series.feed.len().min(first + limit.min(PAGE_ITEMS_MAX));
+        let change = |Entry { job, standing, .. }| {
+            let job = self.jobs.at(job);
+            let (window, committed_unix_ms) = (job.slot()?.1, job.committed()?.unix_ms);
+            Some(Change {
+                job_id: job.id.clone(),
+                window,
+                is_provisional: job.is_provisional(),
+                committed_unix_ms,
+                standing,
+            })
+        };
+        let changes = (first..end).filter_map(|index| change(series.feed[index])).collect();
+        Ok(Some(Changes { changes, cursor: self.cursor(series, end) }))
+    }
+
+    /// Whether the feed no longer ends at this cursor.
+    pub fn has_changes(&self, schedule: &str, after: Cursor) -> bool {
+        self.series.get(schedule).map_or(0, |series| series.feed.len() as u64) != after.entries
+    }
+
+    fn cursor(&self, series: &Series, entries: usize) -> Cursor {
+        let Some(last) = entries.checked_sub(1).map(|index| series.feed[index]) else { return Cursor::default() };
+        let job = self.jobs.at(last.job);
+        let digest = Digest::of(&cbor::encode(&(last, &job.id, job.submitted.unix_ms)));
+        Cursor { entries: entries as u64, check: u128::from_le_bytes(digest.0) as u64 }
+    }
+
+    pub(crate) fn note_touched(&mut self, touched: Touched, review: Review) {
+        // A roll-up is compared with the help of what has settled, so all is unsettled first.
+        touched.iter().for_each(|(table, windows)| self.unsettle_readers(table, windows, &mut Vec::new()));
+        touched.iter().for_each(|(table, windows)| self.review_readers(table, windows, review));
+    }
+
+    pub(crate) fn note_commit(&mut self, name: &str, window: Window, job: &Job) {
+        if self.choose_result(name, window, job) {
+            let (at, series) = (self.position, self.series_mut(name));
+            let slot = series.slot_mut(window);
+            slot.told = Standing::Current;
+            let entry = slot.result.as_ref().map(|result| Entry { at, job: result.position, standing: None });
+            series.feed.extend(entry);
+            self.note_touched([(results_table(name), [window].into())].into(), Review::Current);
+        }
+        let series = &self.series[name];
+        let next = series.tidied_to.map_or(Window::EARLIEST, |it| window_after(it, 1));
+        let in_turn = series.unsettled_in(next..LATEST).map(|(window, _)| window).take(TIDIED_PER_COMMIT).collect_vec();
+        self.series_mut(name).tidied_to = in_turn.get(TIDIED_PER_COMMIT - 1).copied();
+        self.review(name, in_turn.into_iter().chain([window]).collect(), Review::All);
+    }
+
+    /// Compares every unsettled result with its input.
+    pub fn settle_all(&mut self) {
+        for (name, series) in self.series.clone().iter() {
+            self.review(name, series.unsettled_in(ALL_TIME).map(|(window, _)| window).collect(), Review::All);
+        }
+    }
+
+    /// By schedule, the runs of windows whose jobs may have read these of a table.
+    fn readers_of(&self, table: &str, windows: &BTreeSet<Window>) -> Vec<(String, Vec<Range<Window>>)> {
+        let runs = |series: &Series| {
+            let each = windows.iter().map(|&window| series.readers(window..window_after(window, 1)));
+            each.coalesce(|a, b| if b.start <= a.end { Ok(a.start..b.end) } else { Err((a, b)) }).collect()
+        };
+        self.series
+            .iter()
+            .filter(|(_, series)| series.tables.contains(table))
+            .map(|(name, series)| (name.clone(), runs(series)))
+            .collect()
+    }
+
+    /// Two schedules that have changed places have each read the other, so `path` has those on the way here.
+    fn unsettle_readers(&mut self, table: &str, windows: &BTreeSet<Window>, path: &mut Vec<String>) {
+        for (name, runs) in self.readers_of(table, windows) {
+            let reached = self.windows_with_results(&name, &runs, Review::All);
+            if !reached.is_empty() && !path.contains(&name) {
+                let (table, series) = (results_table(&name), self.series_mut(&name));
+                runs.into_iter().for_each(|run| series.settled.remove(run));
+                path.push(name);
+                self.unsettle_readers(&table, &reached, path);
+                path.pop();
+            }
+        }
+    }
+
+    fn review_readers(&mut self, table: &str, windows: &BTreeSet<Window>, review: Review) {
+        for (name, runs) in self.readers_of(table, windows) {
+            self.review(&name, self.windows_with_results(&name, &runs, review), review);
+        }
+    }
+
+    fn windows_with_results(&self, name: &str, runs: &[Range<Window>], review: Review) -> BTreeSet<Window> {
+        let slots = runs.iter().flat_map(|run| self.series[name].slots_in(run.clone()));
+        let wanted = slots
+            .filter(|(_, slot)| slot.result.is_some() && (review == Review::All || slot.told == Standing::Current));
+        wanted.map(|(window, _)| window).collect()
+    }
+
+    fn review(&mut self, name: &str, mut windows: BTreeSet<Window>, review: Review) {
+        windows.retain(|&window| self.review_one(name, window));
+        if !windows.is_empty() {
+            self.review_readers(&results_table(name), &windows, review);
+        }
+    }
+
+    /// Says whether the feed had news.
+    fn review_one(&mut self, name: &str, window: Window) -> bool {
+        let Some(result) = self.result(name, window) else { return false };
+        let standing =
+            if self.may_have_lost_successor(&result) { Standing::Void } else { self.since_pin(&result).into() };
+        let is_settled = standing == Standing::Current && self.needs_no_other(name, window, &result);
+        let (at, job) = (self.position, result.pin.position);
+        let series = self.series_mut(name);
+        let is_news = std::mem::replace(&mut series.slot_mut(window).told, standing) != standing;
+        series.feed.extend(is_news.then_some(Entry { at, job, standing: Some(standing) }));
+        if is_settled {
+            series.settle(window);
+        }
+        is_news
+    }
+
+    /// Of a current result, until its input is touched. A provisional one may become final without that, as when a source
+    /// is stopped, unless it reads only results or some of its readings have expired.
+    fn needs_no_other(&self, name: &str, window: Window, result: &Job) -> bool {
+        let (slot, readings) = (&self.series[name].slots[&window], &result.pin.reads);
+        let has_expired = || readings.keys().any(|table| self.input.window(table, result.span().start).is_expired);
+        slot.jobs.last().is_some_and(|&(_, last)| last == result.pin.position)
+            && slot.backfilled_at < Some(result.pin.position)
+            && (!result.is_provisional()
+                || has_expired()
+                || (readings.is_empty() && !result.pin.gaps.leaves_out_more_than(&Default::default())))
+    }
+}

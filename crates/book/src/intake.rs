@@ -1,0 +1,110 @@
+//! Hands commands to the input, and keeps from it what jobs and schedules still need.
+
+use std::collections::BTreeSet;
+
+use xorcast_input::{Applied, Command, Feed, Position, Spared, WindowSummary};
+use xorcast_model::Window;
+
+use crate::changes::Review;
+use crate::command::Verdict;
+use crate::ranges::ALL_TIME;
+use crate::requests::Subject;
+use crate::{State, window_after};
+
+/// Of one table. A roll-up over results can run again for ever, but a version may be as large as a day of readings.
+const ROLL_UP_VERSIONS_MAX: usize = 32;
+
+impl State {
+    /// A table that a schedule reads needs receipts.
+    pub fn is_scheduled(&self, table: &str) -> bool {
+        self.schedules.values().any(|it| it.schedule.tables.contains(table))
+    }
+
+    pub fn feeds(&self, table: &str, before: Window) -> Vec<Feed> {
+        self.input.feeds(table, before, self.is_scheduled(table))
+    }
+
+    /// Newest first.
+    pub fn windows(&self, table: &str, before: Option<Window>, limit: usize) -> Vec<WindowSummary> {
+        self.input.windows(table, before, limit, self.is_scheduled(table))
+    }
+
+    /// Whether an `Age` with this retention would drop anything.
+    pub fn has_overdue_input(&self, now_unix_ms: i64, default_retention_s: u64, spared: &Spared) -> bool {
+        let (mut spared, mut versions) = (spared.clone(), BTreeSet::new());
+        self.spare_what_is_read(now_unix_ms, default_retention_s, &mut spared, &mut versions);
+        let overdue = self.input.overdue_windows(now_unix_ms, default_retention_s);
+        overdue.into_iter().any(|(table, windows)| !windows.is_subset(spared.entry(table).or_default()))
+            || !self.input.overdue_versions(now_unix_ms, default_retention_s).is_subset(&versions)
+    }
+
+    pub(crate) fn take_in(&mut self, mut command: Command) -> Verdict {
+        self.condemned.check(command.objects())?;
+        let (deed, subject) = (command.describe(), command.subject());
+        let (mut altered, mut dropped) = (None, None);
+        let sets_retention = matches!(command, Command::SetRetention { .. });
+        match &mut command {
+            Command::AlterTable { name, .. } => altered = Some(name.clone()),
+            Command::DropTable { name, id, .. } if self.input.table_id(name) == Some(*id) => {
+                self.check_can_be_dropped(name)?;
+                dropped = Some(name.clone());
+            }
+            Command::Age { agreed_unix_ms, default_retention_s: Some(retention_s), spared, spared_versions } => {
+                self.roll_up_versions = self.kept_roll_up_versions();
+                self.spare_what_is_read(*agreed_unix_ms, *retention_s, spared, spared_versions);
+            }
+            _ => {}
+        }
+        let (applied, touched) = self.input.apply(command, self.position)?;
+        self.note_touched(touched, if deed.is_some() { Review::All } else { Review::Current });
+        if applied == Applied::Changed {
+            if altered.is_some() || dropped.is_some() {
+                self.plans_changed_at = self.position;
+            }
+            altered.into_iter().for_each(|table| self.note_alteration(table));
+            dropped.into_iter().for_each(|table| _ = self.alterations.remove(&table));
+            for subject in subject.map(Subject::Input).into_iter().chain(sets_retention.then_some(Subject::Retention)) {
+                self.revisions.raise(subject, self.position);
+            }
+            deed.into_iter().for_each(|(by, what)| self.record(by, what));
+        }
+        Ok(applied.into())
+    }
+
+    fn spare_what_is_read(
+        &self,
+        now_unix_ms: i64,
+        retention_s: u64,
+        windows: &mut Spared,
+        versions: &mut BTreeSet<Position>,
+    ) {
+        for (table, overdue) in self.input.overdue_windows(now_unix_ms, retention_s) {
+            let readers = Vec::from_iter(self.running_jobs().filter(|job| job.pin.reads.contains_key(&table)));
+            let read = overdue.into_iter().filter(|&window| readers.iter().any(|job| job.reads(window)));
+            windows.entry(table).or_default().extend(read);
+        }
+        if !self.input.overdue_versions(now_unix_ms, retention_s).is_empty() {
+            versions.extend(self.running_jobs().flat_map(|job| job.pin.versions.values()));
+            versions.extend(self.kept_roll_up_versions());
+            versions.extend(self.versions_of_kept_windows());
+        }
+    }
+
+    /// Those of the results whose own window still has readings.
+    fn versions_of_kept_windows(&self) -> impl Iterator<Item = Position> {
+        let slots = self.series.values().flat_map(|series| {
+            let kept = series.tables.iter().flat_map(|table| self.input.kept_windows(table, ALL_TIME));
+            kept.flat_map(|window| series.slots_in(series.containing(window)..window_after(window, 1)))
+        });
+        slots.filter_map(|(_, slot)| slot.result.as_ref()).flat_map(|result| result.versions.iter().copied())
+    }
+
+    fn kept_roll_up_versions(&self) -> BTreeSet<Position> {
+        let newest = |table: String| {
+            let own =
+                self.roll_up_versions.iter().rev().filter(move |&&version| self.has_lookup_version(&table, version));
+            own.take(ROLL_UP_VERSIONS_MAX).copied()
+        };
+        self.input.tables().into_iter().filter(|table| table.is_lookup).flat_map(|table| newest(table.name)).collect()
+    }
+}

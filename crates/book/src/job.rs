@@ -1,0 +1,315 @@
+//! What a job is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use minicbor::{Decode, Encode};
+use xorcast_input::{Position, Reading, Stamp, Totals};
+use xorcast_model::engine::OutputFormat;
+use xorcast_model::{JobError, JobStats, NodeId, Object, Output, SegmentId, Shuffle, Window};
+
+use crate::{Gaps, is_query_id, window_after};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Submission {
+    #[n(0)]
+    pub id: String,
+    #[n(1)]
+    pub sql: String,
+    #[n(2)]
+    pub windows: BTreeSet<Window>,
+    /// The job also reads every window that starts in this range, and of results only those. Any of them may be empty.
+    /// For a query it holds only for results.
+    #[n(3)]
+    pub range: Option<Range<Window>>,
+    /// The tables that the SQL reads.
+    #[n(4)]
+    pub tables: BTreeSet<String>,
+    /// The columns of those that are a schedule's results.
+    #[n(5)]
+    pub results: BTreeMap<String, Vec<String>>,
+    /// The versions to read of some lookup tables. The others are read as they are now.
+    #[n(6)]
+    pub lookups: BTreeMap<String, Position>,
+    #[n(7)]
+    pub format: OutputFormat,
+    #[n(8)]
+    pub options: JobOptions,
+    /// Accepts a result with [`Gaps`].
+    #[n(9)]
+    pub provisional: bool,
+    /// The files that these segments took in are not read. Only a provisional job may leave any out.
+    #[n(10)]
+    pub leave_out: BTreeSet<SegmentId>,
+    /// Nor are these results, by table.
+    #[n(11)]
+    pub unreadable_results: BTreeMap<String, BTreeSet<Window>>,
+    /// The schedule that asked for it.
+    #[n(12)]
+    pub schedule: Option<String>,
+    /// The version of the query engine on the box that proposes it.
+    #[n(13)]
+    pub engine: u32,
+    #[n(14)]
+    pub by: Stamp,
+}
+
+/// How an attempt runs. None of this changes the result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct JobOptions {
+    /// The faults that it was asked to survive. It survives the cluster's limit, which is no lower.
+    #[n(0)]
+    pub s: u16,
+    #[n(1)]
+    pub shuffle: Shuffle,
+    /// How long it may wait for boxes that are away.
+    #[n(2)]
+    pub deadline_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Job {
+    #[n(0)]
+    pub id: String,
+    #[n(1)]
+    pub sql: String,
+    #[n(2)]
+    pub windows: BTreeSet<Window>,
+    #[n(3)]
+    pub format: OutputFormat,
+    #[n(4)]
+    pub schedule: Option<String>,
+    /// Orders the jobs of one scheduled window, from 1. Unlike a position, it is the same after a forced recovery.
+    #[n(5)]
+    pub revision: u32,
+    /// The first submission. Its time is the query's `now()`.
+    #[n(6)]
+    pub submitted: Stamp,
+    #[n(7)]
+    pub pin: Pin,
+    /// The current or last attempt, counted from 1, and its options and engine. A new leader carries on the same attempt.
+    #[n(8)]
+    pub attempt: u32,
+    #[n(9)]
+    pub options: JobOptions,
+    #[n(10)]
+    pub engine: u32,
+    #[n(11)]
+    pub state: JobState,
+    /// As of when the job was read.
+    #[n(12)]
+    pub since_pin: SincePin,
+}
+
+/// ```text
+/// Submit --> Running --Commit--> Committed
+///             ^   |--Fail------> Failed ----+
+///             |   +--Cancel----> Cancelled -+
+///             +-----------Submit------------+
+/// ```
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(flat)]
+pub enum JobState {
+    #[n(0)]
+    Running(#[n(0)] Running),
+    #[n(1)]
+    Committed(#[n(0)] Committed),
+    #[n(2)]
+    Failed(#[n(0)] Failed),
+    #[n(3)]
+    Cancelled(#[n(0)] Cancelled),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Running {
+    #[n(0)]
+    pub since_unix_ms: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Committed {
+    #[n(0)]
+    pub output: Output,
+    /// Emptied once the job is no longer among the latest thousand to end.
+    #[n(1)]
+    pub stats: JobStats,
+    #[n(2)]
+    pub unix_ms: i64,
+    /// Rows that differ under one key and version.
+    #[n(3)]
+    pub conflicting_rows: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Failed {
+    #[n(0)]
+    pub error: JobError,
+    #[n(1)]
+    pub unix_ms: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Cancelled {
+    #[n(0)]
+    pub by: Stamp,
+}
+
+/// What a job reads. It never changes.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Pin {
+    /// Where the job is filed. A forced recovery gives it another place.
+    #[n(0)]
+    pub position: Position,
+    #[n(1)]
+    pub tables: BTreeMap<String, Totals>,
+    /// For each of `tables` that has readings: which table of that name it was, and the digest of what was read.
+    #[n(2)]
+    pub reads: BTreeMap<String, Reading>,
+    /// The version of each lookup table.
+    #[n(3)]
+    pub versions: BTreeMap<String, Position>,
+    /// For each of `tables` that is a schedule's results.
+    #[n(4)]
+    pub results: BTreeMap<String, PinnedResults>,
+    #[n(5)]
+    pub gaps: Gaps,
+    /// Rows of the pinned files that belong to no window.
+    #[n(6)]
+    pub set_aside_rows: u64,
+    /// The boxes of which an operator gave something up, here or behind its results. They owe nothing, so they are no gap.
+    #[n(7)]
+    pub given_up: BTreeSet<NodeId>,
+    /// The time that the job is for, without its lookback.
+    #[n(8)]
+    pub own: Option<Range<Window>>,
+    /// See [`Submission::range`].
+    #[n(9)]
+    pub range: Option<Range<Window>>,
+    /// For a job that came without digests: what had happened to its input by then.
+    #[n(10)]
+    pub carried: Option<SincePin>,
+}
+
+/// Outputs are kept for ever and never change, so a job pins only which results it reads.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct PinnedResults {
+    /// As in a `CREATE TABLE` statement.
+    #[n(0)]
+    pub columns: Vec<String>,
+    /// The window and the revision of each, newest window first.
+    #[n(1)]
+    pub read: Vec<(Window, u32)>,
+}
+
+/// What has happened to a job's input since it was pinned, through any results that it read down to the readings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct SincePin {
+    /// What it read is not what its windows have now.
+    #[n(0)]
+    pub is_outdated: bool,
+    /// Acknowledged for its windows, and not in it.
+    #[n(1)]
+    pub later_rows: u64,
+    /// It holds rows of a file that was withdrawn.
+    #[n(2)]
+    pub has_withdrawn_input: bool,
+    /// It is a scheduled roll-up, and a window that it read has a later result, or should have and cannot.
+    #[n(3)]
+    pub has_revised_input: bool,
+    /// Its output is known to be wrong, and not merely short: it holds a withdrawn file, or cannot follow a revision.
+    #[n(4)]
+    pub is_void: bool,
+}
+
+impl Pin {
+    /// Lookup tables aside.
+    pub fn window_rows(&self) -> u64 {
+        let windowed = self.tables.iter().filter(|(table, _)| !self.versions.contains_key(*table));
+        windowed.fold(0, |rows, (_, totals)| rows.saturating_add(totals.rows))
+    }
+}
+
+impl Job {
+    pub fn is_provisional(&self) -> bool {
+        !self.pin.gaps.is_empty()
+    }
+
+    /// The schedule and the window that it is for.
+    pub fn slot(&self) -> Option<(&str, Window)> {
+        self.schedule.as_deref().zip(self.windows.last().copied())
+    }
+
+    /// From the first window that it reads to the last.
+    pub fn span(&self) -> Range<Window> {
+        let named = self.windows.first().zip(self.windows.last()).map(|(&first, &last)| first..window_after(last, 1));
+        self.pin.range.clone().or(named).unwrap_or(Window::EARLIEST..Window::EARLIEST)
+    }
+
+    /// A query names each window of readings that it needs, so that its range may start before the table did.
+    pub(crate) fn readings_range(&self) -> Option<&Range<Window>> {
+        self.pin.range.as_ref().filter(|_| !is_query_id(&self.id))
+    }
+
+    pub fn reads(&self, window: Window) -> bool {
+        self.windows.contains(&window) || self.readings_range().is_some_and(|range| range.contains(&window))
+    }
+
+    /// Roughly, while it is not packed. The log's limits go by this, so it is a rule.
+    pub fn bytes_in_memory(&self) -> usize {
+        let (gaps, results) = (&self.pin.gaps, self.pin.results.values().map(|it| it.read.len()).sum::<usize>());
+        let of_results = gaps.results.values().map(|it| it.missing.len() + it.provisional.len()).sum::<usize>();
+        let named = gaps.shortfalls.iter().map(|it| it.sources.len()).sum::<usize>() + gaps.refused_files.len();
+        2_048 + self.sql.len() + 16 * (self.windows.len() + gaps.expired.len() + results + of_results) + 128 * named
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.state, JobState::Running(_))
+    }
+
+    pub fn committed(&self) -> Option<&Committed> {
+        if let JobState::Committed(committed) = &self.state { Some(committed) } else { None }
+    }
+
+    pub fn output(&self) -> Option<&Output> {
+        self.committed().map(|committed| &committed.output)
+    }
+
+    pub(crate) fn output_objects(&self) -> impl Iterator<Item = &Object> {
+        self.output().into_iter().flat_map(|output| &output.parts).map(|part| &part.object)
+    }
+}
+
+/// `NAME@WINDOW`, then `NAME@WINDOW.2` and so on.
+pub fn scheduled_id(schedule: &str, window: Window, revision: u32) -> String {
+    if revision == 1 { format!("{schedule}@{window}") } else { format!("{schedule}@{window}.{revision}") }
+}
+
+/// See [`scheduled_id`].
+pub fn revision_of(id: &str) -> u32 {
+    id.rsplit_once('.').and_then(|(_, number)| number.parse().ok()).unwrap_or(1)
+}
+
+/// Chooses jobs for a listing. The default takes all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct JobFilter {
+    #[n(0)]
+    pub schedule: Option<String>,
+    #[n(1)]
+    pub window: Option<Window>,
+    #[n(2)]
+    pub only_running: bool,
+    #[n(3)]
+    pub only_committed: bool,
+    #[n(4)]
+    pub only_final: bool,
+}
+
+impl JobFilter {
+    pub(crate) fn takes(&self, job: &Job) -> bool {
+        (self.schedule.is_none() || self.schedule == job.schedule)
+            && self.window.is_none_or(|window| job.windows.contains(&window))
+            && (!self.only_running || job.is_running())
+            && (!self.only_committed || job.output().is_some())
+            && !(self.only_final && job.is_provisional())
+    }
+}

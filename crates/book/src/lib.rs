@@ -1,0 +1,55 @@
+//! The book of jobs and results. Joined with the [input](xorcast_input), it is the [`State`] that the log replicates:
+//! a pure function of the [`Command`]s applied to it.
+//!
+//! Each group of modules builds on those above it:
+//!
+//! | Modules | Job |
+//! |---|---|
+//! | `job`, `gaps`, `schedule`, `command` | Values |
+//! | `shelf`, `series`, `objects`, `requests` | Where jobs, each schedule's windows, outputs and revision numbers are kept |
+//! | `ranges`, `staleness`, `result_tables`, `pins` | What a job reads, and whether that is still so |
+//! | `results`, `baselines`, `reruns`, `backfills` | Which job is a window's result, and whether it can have another |
+//! | `changes` | Follows a change of input to the results that it reaches |
+//! | `jobs`, `queries`, `schedules`, `intake`, `recovery`, `state` | The commands |
+
+mod backfills;
+mod baselines;
+mod changes;
+mod command;
+mod gaps;
+mod intake;
+mod job;
+mod jobs;
+mod objects;
+mod pins;
+mod queries;
+mod ranges;
+mod recovery;
+mod requests;
+mod reruns;
+mod result_tables;
+mod results;
+mod schedule;
+mod schedules;
+mod series;
+mod shelf;
+mod staleness;
+mod state;
+mod stored;
+
+pub use backfills::BackfillPlan;
+pub use baselines::{BASELINE_WINDOWS, Baselines};
+pub use changes::{Change, Changes, Cursor};
+pub use command::{Applied, Command, RecoveryChange, Refusal, ScheduleChange};
+pub use gaps::{Gaps, ResultGaps, WindowShortfalls};
+pub use job::*;
+pub use objects::Owner;
+pub use pins::{PinnedInput, PinnedResult};
+pub use queries::{QUERY_ID_PREFIX, has_no_start, is_query_id};
+pub use recovery::Caution;
+pub use reruns::ScheduledQuery;
+pub use result_tables::{results_definition, schedule_behind};
+pub use schedule::*;
+pub use series::Standing;
+pub use state::{AuditEntry, Setting, State};
+use xorcast_input::{PAGE_ITEMS_MAX, RANGE_WINDOWS_MAX, window_after};

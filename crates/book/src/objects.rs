@@ -1,0 +1,157 @@
+//! Every stored object that the catalog lists: what repair looks after, and what a sweep must leave alone.
+
+use std::iter::repeat_n;
+
+use itertools::Itertools;
+use minicbor::{Decode, Encode};
+use xorcast_input::{self as input, Position};
+use xorcast_model::{NodeId, Object, ObjectId, Window};
+
+use crate::command::{Verdict, changed};
+use crate::stored::{List, Map};
+use crate::{Applied, JobState, Refusal, State};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(flat)]
+pub enum Owner {
+    #[n(0)]
+    File {
+        #[n(0)]
+        table: String,
+        #[n(1)]
+        window: Window,
+        #[n(2)]
+        node: NodeId,
+        #[n(3)]
+        name: String,
+    },
+    #[n(1)]
+    Lookup {
+        #[n(0)]
+        table: String,
+        #[n(1)]
+        version: Position,
+    },
+    #[n(2)]
+    Output {
+        #[n(0)]
+        job: String,
+    },
+}
+
+impl From<input::Owner> for Owner {
+    fn from(owner: input::Owner) -> Self {
+        match owner {
+            input::Owner::File { table, window, node, name } => Self::File { table, window, node, name },
+            input::Owner::Lookup { table, version } => Self::Lookup { table, version },
+        }
+    }
+}
+
+/// Counts the parts of outputs that use each object. A revision shares most of its objects with the one before.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+#[cbor(transparent)]
+pub(crate) struct Outputs(#[n(0)] Map<ObjectId, u32>);
+
+impl Outputs {
+    pub fn list<'a>(&mut self, objects: impl IntoIterator<Item = &'a Object>) {
+        for object in objects {
+            *self.0.entry(object.id).or_default() += 1;
+        }
+    }
+
+    pub fn unlist<'a>(&mut self, objects: impl IntoIterator<Item = &'a Object>) {
+        for object in objects {
+            let count = self.0.get_mut(&object.id).expect("it was listed when its job committed");
+            *count -= 1;
+            if *count == 0 {
+                self.0.remove(&object.id);
+            }
+        }
+    }
+}
+
+/// The latest objects that were swept without being listed.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct Condemned {
+    #[n(0)]
+    ids: Map<ObjectId, ()>,
+    #[n(1)]
+    order: List<ObjectId>,
+}
+
+impl Condemned {
+    const IDS_MAX: usize = 65_536;
+
+    pub fn check<'a>(&self, objects: impl IntoIterator<Item = &'a Object>) -> Result<(), Refusal> {
+        if objects.into_iter().any(|object| self.ids.contains_key(&object.id)) { Err(Refusal::Swept) } else { Ok(()) }
+    }
+
+    pub fn add(&mut self, id: ObjectId) {
+        if self.ids.insert(id, ()).is_none() {
+            self.order.push_back(id);
+        }
+        if self.order.len() > Self::IDS_MAX
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.ids.remove(&oldest);
+        }
+    }
+}
+
+impl State {
+    /// Those of `ids` that no file or output uses.
+    pub fn unlisted(&self, ids: &[ObjectId]) -> Vec<ObjectId> {
+        ids.iter().copied().filter(|&id| !self.outputs.0.contains_key(&id) && !self.input.lists(id)).collect()
+    }
+
+    pub fn object_count(&self) -> usize {
+        self.outputs.0.len() + self.input.object_count()
+    }
+
+    /// Outputs, and then input.
+    pub fn objects(&self) -> impl Iterator<Item = (Owner, Object)> {
+        self.objects_since(0)
+    }
+
+    /// The same, without the input that last changed before `since`.
+    pub fn objects_since(&self, since: Position) -> impl Iterator<Item = (Owner, Object)> {
+        let outputs = self.latest_jobs().flat_map(|job| {
+            let wholes = job.output_objects().unique_by(|object| object.id).map(|object| object.whole().into_owned());
+            wholes.map(|whole| (Owner::Output { job: job.id.clone() }, whole)).collect_vec()
+        });
+        outputs.chain(self.input.objects_since(since).map(|(owner, object)| (owner.into(), object)))
+    }
+
+    pub(crate) fn condemn(&mut self, ids: &[ObjectId]) -> Applied {
+        let unlisted = self.unlisted(ids);
+        unlisted.iter().for_each(|&id| self.condemned.add(id));
+        Applied::Condemned(unlisted)
+    }
+
+    pub(crate) fn replace_object(&mut self, owner: Owner, old: &Object, new: &Object) -> Verdict {
+        self.condemned.check([new])?;
+        if (old.digest, old.chunks, old.bytes) != (new.digest, new.chunks, new.bytes) {
+            return Err(Refusal::Invalid("an object can be moved, but not changed".into()));
+        }
+        match owner {
+            Owner::File { table, .. } | Owner::Lookup { table, .. } => {
+                Ok(self.input.replace_object(&table, old, new, self.position)?.into())
+            }
+            Owner::Output { job } => changed(self.move_output(&job, old, new).ok_or(Refusal::ObjectMoved)? > 0),
+        }
+    }
+
+    /// Gives how many parts have moved: all that are excerpts of the same whole go together.
+    fn move_output(&mut self, id: &str, old: &Object, new: &Object) -> Option<usize> {
+        let (old, new, mut job) = (old.whole(), new.whole(), self.jobs.with_stats(self.jobs.position(id)?));
+        let JobState::Committed(committed) = &mut job.state else { return None };
+        let objects = committed.output.parts.iter_mut().map(|part| &mut part.object);
+        let moves = |slot: &mut Object| usize::from(std::mem::replace(slot, slot.within(&new)) != *slot);
+        let moved = objects.filter(|object| [&old, &new].contains(&&object.whole())).map(moves).sum1()?;
+        self.outputs.unlist(repeat_n(&*old, moved));
+        self.outputs.list(repeat_n(&*new, moved));
+        self.jobs.put(job);
+        Some(moved)
+    }
+}

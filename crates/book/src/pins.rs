@@ -1,0 +1,229 @@
+//! Pins a job's input, which costs a look at each of its windows, and later finds the files that the pin stands for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use xorcast_input::{File, Position, Reading, Totals};
+use xorcast_model::engine::{Query, QueryTable};
+use xorcast_model::{NodeId, Object, Window};
+
+use crate::ranges::{Asker, Extent};
+use crate::{
+    Gaps, Job, Pin, RANGE_WINDOWS_MAX, Refusal, Schedule, State, Submission, is_query_id, results_definition,
+    schedule_behind, window_after,
+};
+
+/// A job's pinned input, with its objects where they are now. Tables and files always come in the same order.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PinnedInput {
+    #[n(0)]
+    pub query: Query,
+    /// For each of `query.tables`, by name.
+    #[n(1)]
+    pub files: BTreeMap<String, Vec<File>>,
+    /// In place of files, for each table of results.
+    #[n(2)]
+    pub results: BTreeMap<String, Vec<PinnedResult>>,
+}
+
+/// One of the results that a job reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct PinnedResult {
+    #[n(0)]
+    pub job_id: String,
+    #[n(1)]
+    pub window: Window,
+    /// As of the reader's pin.
+    #[n(2)]
+    pub is_provisional: bool,
+    #[n(3)]
+    pub output_bytes: u64,
+    /// The boxes that hold its largest part.
+    #[n(4)]
+    pub keepers: Vec<NodeId>,
+    /// See [`xorcast_model::engine::ResultFile::dropped_columns`].
+    #[n(5)]
+    pub dropped_columns: Vec<usize>,
+}
+
+impl PinnedInput {
+    pub fn objects(&self, table: &str) -> impl Iterator<Item = &Object> {
+        self.files.get(table).into_iter().flatten().flat_map(|file| &file.objects)
+    }
+}
+
+impl State {
+    /// This walks every file of the job.
+    pub fn pinned_input(&self, id: &str) -> Result<PinnedInput, Refusal> {
+        let job = self.jobs.get(id).ok_or_else(|| Refusal::NoJob(id.to_owned()))?;
+        self.input_of(&job).ok_or_else(|| Refusal::InputExpired(id.to_owned()))
+    }
+
+    fn input_of(&self, job: &Job) -> Option<PinnedInput> {
+        let (mut tables, mut files, mut results) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        for (name, totals) in &job.pin.tables {
+            let definition = if let Some(pinned) = job.pin.results.get(name) {
+                results.insert(name.clone(), self.pinned_results(job, name, pinned)?);
+                results_definition(name, &pinned.columns)
+            } else if let Some(&version) = job.pin.versions.get(name) {
+                files.insert(name.clone(), self.input.lookup_version(name, Some(version))?.1.files.clone());
+                self.input.definition_at(name, job.pin.position)?.to_owned()
+            } else {
+                let reading = job.pin.reads.get(name)?;
+                let windows = self.windows_read(name, &job.windows, job.readings_range());
+                files.insert(name.clone(), self.input.files_read(name, reading, &windows, &job.pin.gaps.left_out)?);
+                self.input.definition_at(name, reading.position)?.to_owned()
+            };
+            tables.push(QueryTable { name: name.clone(), definition, bytes: totals.bytes });
+        }
+        let query = Query { sql: job.sql.clone(), tables, now_unix_ms: job.submitted.unix_ms, format: job.format };
+        Some(PinnedInput { query, files, results })
+    }
+
+    /// Whether it is plain, without walking its files, that a job cannot be tried again.
+    pub(crate) fn has_lost_its_input(&self, job: &Job) -> bool {
+        let has_lost = |(table, reading): (&String, &Reading)| {
+            let has_expired =
+                |window: Window| self.input.window(table, window).is_expired && !job.pin.gaps.expired.contains(&window);
+            self.input.table_id(table) != Some(reading.table)
+                || self.windows_read(table, &job.windows, job.readings_range()).into_iter().any(has_expired)
+        };
+        job.pin.reads.iter().any(has_lost)
+            || job.pin.versions.iter().any(|(table, &it)| !self.has_lookup_version(table, it))
+    }
+
+    /// When a window's input or its lookup tables last changed, and the window's bytes.
+    pub fn last_change(&self, tables: &BTreeSet<String>, window: Window) -> (Position, u64) {
+        tables.iter().fold((0, 0), |(changed_at, bytes), table| {
+            let (own, version) =
+                (self.input.window(table, window), self.input.lookup_version(table, None).map_or(0, |it| it.0));
+            (changed_at.max(version).max(own.changed_at), bytes + own.stored.bytes)
+        })
+    }
+
+    /// The files that a table has now in these windows.
+    pub fn files_in(&self, table: &str, windows: &BTreeSet<Window>) -> Vec<File> {
+        self.input.files_as_of(table, windows, self.position + 1, &BTreeSet::new()).0
+    }
+
+    /// What the schedule's job for this window would pin now.
+    pub fn input_so_far(&self, schedule: &Schedule, window: Window, now_unix_ms: i64) -> Result<PinnedInput, Refusal> {
+        let (mut tables, mut files) = (Vec::new(), BTreeMap::new());
+        for name in &schedule.tables {
+            let table = self.input.table(name).ok_or_else(|| Refusal::NoTable(name.clone()))?;
+            let own = match self.input.lookup_version(name, None) {
+                Some((_, version)) => version.files.clone(),
+                None => self.files_in(name, &[window].into()),
+            };
+            tables.push(QueryTable {
+                name: name.clone(),
+                definition: table.definition.clone(),
+                bytes: Totals::of(&own).bytes,
+            });
+            files.insert(name.clone(), own);
+        }
+        let query = Query { sql: schedule.sql.clone(), tables, now_unix_ms, format: schedule.format };
+        Ok(PinnedInput { query, files, results: BTreeMap::new() })
+    }
+
+    pub(crate) fn pin(&self, submission: &Submission) -> Result<Pin, Refusal> {
+        let Submission { id, tables, windows, range, leave_out, .. } = submission;
+        let asker = match submission.schedule {
+            _ if is_query_id(id) => Asker::Query { now_unix_ms: submission.by.unix_ms },
+            Some(_) => Asker::Schedule,
+            None => Asker::Job,
+        };
+        let gaps = Gaps {
+            left_out: leave_out.clone(),
+            ..self.gaps_for(asker, tables, Extent { windows, range: range.as_ref() })
+        };
+        let mut pin = Pin {
+            position: self.position,
+            gaps,
+            range: range.clone(),
+            own: self.own_time(submission),
+            ..Pin::default()
+        };
+        for name in tables {
+            match (submission.results.get(name), self.input.table(name)) {
+                (Some(columns), _) => self.pin_results(&mut pin, submission, name, columns),
+                (None, Some(table)) if table.is_lookup => self.pin_lookup(&mut pin, submission, name)?,
+                (None, Some(_)) => self.pin_readings(&mut pin, submission, name)?,
+                (None, None) => return Err(Refusal::NoTable(name.clone())),
+            }
+        }
+        // In a range, a window without files is no mistake.
+        if range.is_none() && !is_query_id(id) {
+            self.check_named_windows(&pin, submission)?;
+        }
+        if pin.gaps.is_empty() || submission.provisional {
+            Ok(pin)
+        } else {
+            Err(Refusal::Incomplete(Box::new(pin.gaps)))
+        }
+    }
+
+    fn pin_lookup(&self, pin: &mut Pin, submission: &Submission, table: &str) -> Result<(), Refusal> {
+        let wanted = submission.lookups.get(table).copied();
+        let (version, loaded) = self.input.lookup_version(table, wanted).ok_or_else(|| match wanted {
+            Some(_) => Refusal::InputExpired(submission.id.clone()),
+            None => Refusal::NotLoaded(table.to_owned()),
+        })?;
+        pin.versions.insert(table.to_owned(), version);
+        pin.tables.insert(table.to_owned(), Totals::of(&loaded.files));
+        Ok(())
+    }
+
+    fn pin_readings(&self, pin: &mut Pin, submission: &Submission, table: &str) -> Result<(), Refusal> {
+        let Submission { id, windows, range, leave_out, .. } = submission;
+        let read = self.windows_read(table, windows, range.as_ref().filter(|_| !is_query_id(id)));
+        if range.is_some() && read.len() > RANGE_WINDOWS_MAX {
+            return Err(Refusal::Invalid(format!("a range may have {RANGE_WINDOWS_MAX} windows at most")));
+        }
+        let reading = self.input.read(table, &read, leave_out, self.position)?;
+        for &window in read.iter().filter(|_| !is_query_id(id)) {
+            pin.given_up.extend(self.input.given_up(table, window));
+            if !leave_out.is_empty() {
+                pin.gaps.missing_boxes.extend(self.input.boxes_on(table, window, leave_out));
+            }
+        }
+        pin.set_aside_rows = pin.set_aside_rows.saturating_add(reading.set_aside_rows);
+        pin.tables.insert(table.to_owned(), reading.read.totals);
+        pin.reads.insert(table.to_owned(), reading);
+        Ok(())
+    }
+
+    fn check_named_windows(&self, pin: &Pin, Submission { tables, windows, .. }: &Submission) -> Result<(), Refusal> {
+        if windows.is_empty() && !(pin.reads.is_empty() && pin.results.is_empty()) {
+            return Err(Refusal::Invalid("the job names no window".into()));
+        }
+        for &window in windows.iter().filter(|_| !pin.reads.is_empty()) {
+            let states = || pin.reads.keys().map(|table| self.input.window(table, window));
+            // Every source has said that there was nothing to deliver.
+            let is_vouched_empty =
+                || states().any(|it| it.is_vouched_for) && self.gaps(tables, &[window].into()).is_empty();
+            if !states().any(|it| it.has_files) && !is_vouched_empty() {
+                let has_expired = pin.gaps.expired.contains(&window);
+                return Err(if has_expired { Refusal::WindowExpired(window) } else { Refusal::EmptyWindow(window) });
+            }
+        }
+        Ok(())
+    }
+
+    /// From its first named window to the end of its last, or else its range. A query has none.
+    fn own_time(&self, Submission { id, tables, windows, range, schedule, .. }: &Submission) -> Option<Range<Window>> {
+        let of_schedule = |name: &str| self.schedules.get(name).map(|it| it.schedule.window_s);
+        let of_table = |table: &String| match schedule_behind(table) {
+            Some(name) => of_schedule(name),
+            None => self.input.table(table).filter(|it| !it.is_lookup).map(|it| it.window_s),
+        };
+        let named = || {
+            let window_s =
+                schedule.as_deref().and_then(of_schedule).or_else(|| tables.iter().filter_map(of_table).max())?;
+            Some(*windows.first()?..window_after(*windows.last()?, window_s.into()))
+        };
+        named().or(range.clone()).filter(|_| !is_query_id(id))
+    }
+}

@@ -1,0 +1,119 @@
+//! Which windows a job reads of each table, and what it would lack in them.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use xorcast_model::Window;
+
+use crate::{Gaps, RANGE_WINDOWS_MAX, State, schedule_behind, window_after};
+
+pub(crate) const LATEST: Window = Window { start_unix_s: i64::MAX };
+pub(crate) const ALL_TIME: Range<Window> = Window::EARLIEST..LATEST;
+
+/// Who reads a range. That decides who must vouch for it, and what it asks of the time before a schedule's first window.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Asker {
+    Schedule,
+    Job,
+    Query { now_unix_ms: i64 },
+}
+
+/// The windows that a job names, and its range.
+#[derive(Clone, Copy)]
+pub(crate) struct Extent<'a> {
+    pub windows: &'a BTreeSet<Window>,
+    pub range: Option<&'a Range<Window>>,
+}
+
+/// The windows of this length that start in a range, up to one more than a job may read.
+pub(crate) fn steps(range: Range<Window>, window_s: u32) -> impl Iterator<Item = Window> {
+    all_steps(range, window_s).take(RANGE_WINDOWS_MAX + 1)
+}
+
+/// There are none while their length is not known.
+pub(crate) fn all_steps(range: Range<Window>, window_s: u32) -> impl Iterator<Item = Window> {
+    let last_second = window_after(range.start, i64::from(window_s) - 1).start_unix_s;
+    let first = (window_s > 0).then(|| Window::containing(last_second, window_s));
+    let windows = std::iter::successors(first, move |&window| Some(window_after(window, window_s.into())));
+    windows.take_while(move |window| *window < range.end)
+}
+
+/// The windows of a schedule whose jobs read some of these of a table: those in which they lie, and those that look back.
+pub(crate) fn readers(windows: Range<Window>, window_s: u32, lookback_s: u32) -> Range<Window> {
+    let job_of = |window: Window| Window::containing(window.start_unix_s, window_s);
+    job_of(windows.start)..window_after(job_of(window_after(windows.end, i64::from(lookback_s) - 1)), window_s.into())
+}
+
+impl State {
+    /// `windows`, and those that the table has or should have in the range.
+    pub fn windows_read(
+        &self,
+        table: &str,
+        windows: &BTreeSet<Window>,
+        range: Option<&Range<Window>>,
+    ) -> BTreeSet<Window> {
+        let Some(range) = range else { return windows.clone() };
+        let expected = steps(range.clone(), self.input.window_s(table));
+        self.input.kept_windows(table, range.clone()).chain(expected).chain(windows.iter().copied()).collect()
+    }
+
+    /// What a scheduled job over these tables and windows would lack now.
+    pub fn gaps(&self, tables: &BTreeSet<String>, windows: &BTreeSet<Window>) -> Gaps {
+        self.gaps_in(tables, windows, None, true)
+    }
+
+    /// What a job would lack now, be its tables of readings or of results.
+    pub fn gaps_in(
+        &self,
+        tables: &BTreeSet<String>,
+        windows: &BTreeSet<Window>,
+        range: Option<&Range<Window>>,
+        is_scheduled: bool,
+    ) -> Gaps {
+        self.gaps_for(if is_scheduled { Asker::Schedule } else { Asker::Job }, tables, Extent { windows, range })
+    }
+
+    pub(crate) fn gaps_for(&self, asker: Asker, tables: &BTreeSet<String>, extent: Extent) -> Gaps {
+        let (mut gaps, is_query) = (Gaps::default(), matches!(asker, Asker::Query { .. }));
+        for table in tables {
+            if schedule_behind(table).is_some() {
+                self.add_result_gaps(&mut gaps, table, extent, asker);
+            } else if self.input.window_s(table) > 0 {
+                for window in self.windows_read(table, extent.windows, extent.range.filter(|_| !is_query)) {
+                    if tables.len() == 1 || !self.is_part_of_another(table, window, extent.windows) {
+                        gaps.add(
+                            table,
+                            window,
+                            self.input.wholeness(table, window, !self.can_vouch(asker, table, window)),
+                        );
+                    }
+                }
+            }
+        }
+        gaps
+    }
+
+    /// Whoever submits a job by hand vouches for a table without receipts. Nobody can do that for a window that is still open.
+    fn can_vouch(&self, asker: Asker, table: &str, window: Window) -> bool {
+        let Asker::Query { now_unix_ms } = asker else { return asker == Asker::Job };
+        let span = window..window_after(window, self.input.window_s(table).into());
+        !span.contains(&Window { start_unix_s: now_unix_ms.div_euclid(1000) })
+            || !self.input.window(table, window).has_files
+    }
+
+    /// A job reads the same windows of all its tables. Those of a table with shorter ones lie inside this table's own.
+    fn is_part_of_another(&self, table: &str, window: Window, read: &BTreeSet<Window>) -> bool {
+        let own = Window::containing(window.start_unix_s, self.input.window_s(table).max(1));
+        own != window && read.contains(&own) && !self.input.window(table, window).has_files
+    }
+
+    /// The rows that a table has in these windows, or that are behind its results. `None` if it has no file or result.
+    pub fn rows_in(&self, table: &str, windows: Range<Window>) -> Option<u64> {
+        if let Some(name) = schedule_behind(table) {
+            let results = self.series.get(name)?.slots_in(windows).filter_map(|(_, slot)| slot.result.as_ref());
+            return results.map(|result| result.rows).reduce(u64::saturating_add);
+        }
+        let kept = self.input.kept_windows(table, windows).map(|window| self.input.window(table, window));
+        kept.filter(|it| it.has_files).map(|it| it.stored.rows).reduce(u64::saturating_add)
+    }
+}

@@ -1,0 +1,183 @@
+//! What a forced recovery takes back into the log.
+
+use minicbor::{Decode, Encode};
+use xorcast_input::{self as input, Reading, Stamp, Touched};
+use xorcast_model::{Digest, JobError, Window};
+
+use crate::changes::Review;
+use crate::command::{Verdict, changed};
+use crate::{Command, Failed, Job, JobState, Pin, RecoveryChange, State, Submission, revision_of, window_after};
+
+const LOST: &str = "a forced recovery lost this job. It may have given an output, so its ID is not used again";
+
+/// What must outlive the log, because results would be final and wrong without it. Boxes hand it in after a recovery.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Caution {
+    #[n(0)]
+    pub input: Option<input::Caution>,
+    /// The audit trail's line.
+    #[n(1)]
+    pub deed: Option<(Stamp, String)>,
+    /// Jobs that are known to hold a withdrawn file, where the input cannot tell.
+    #[n(2)]
+    pub void_jobs: Vec<String>,
+}
+
+impl Caution {
+    /// The box that keeps it, if not all do.
+    pub fn only_keeper(&self) -> Option<xorcast_model::NodeId> {
+        self.input.as_ref()?.only_keeper()
+    }
+}
+
+impl State {
+    /// After a forced recovery. Every position of the history that was given up is before all that follow.
+    pub fn begin_epoch(&mut self, epoch: u64) {
+        self.position = self.position.max(epoch.min(u16::MAX.into()) << input::POSITION_BITS);
+    }
+
+    /// For a command that has been applied, be it as a repeat.
+    pub fn caution_after(&self, command: &Command) -> Option<Caution> {
+        let Command::Input(command) = command.change() else { return None };
+        Some(Caution {
+            input: Some(self.input.caution_after(command)?),
+            deed: command.describe(),
+            void_jobs: Vec::new(),
+        })
+    }
+
+    /// Each is taken back once, so that a box that returns late does not overrule what an operator has done since.
+    pub fn has_recalled(&self, key: Digest) -> bool {
+        self.recalled.contains_key(&key)
+    }
+
+    /// Without their statistics.
+    pub fn committed_jobs(&self) -> impl Iterator<Item = std::borrow::Cow<'_, Job>> {
+        self.latest_jobs().filter(|job| job.output().is_some())
+    }
+
+    /// Whether [`RecoveryChange::Restore`] would have anything to do or to record for this job.
+    pub fn lacks_result(&self, job: &Job) -> bool {
+        let digests =
+            |job: &Job| job.output().map(|_| Vec::from_iter(job.output_objects().map(|object| object.digest)));
+        self.jobs.get(&job.id).and_then(|known| digests(&known)) != digests(job)
+    }
+
+    pub(crate) fn recover(&mut self, change: RecoveryChange) -> Verdict {
+        match change {
+            RecoveryChange::Restore { committed, started } => {
+                committed.into_iter().for_each(|job| self.restore(job));
+                started.iter().for_each(|id| self.retire(id));
+            }
+            RecoveryChange::Recall { key, .. } | RecoveryChange::CallTheRoll { key, .. } if self.has_recalled(key) => {
+                return changed(false);
+            }
+            RecoveryChange::Recall { key, caution } => {
+                self.recalled.insert(key, ());
+                self.recall(caution);
+            }
+            RecoveryChange::CallTheRoll { key, grid } => {
+                self.recalled.insert(key, ());
+                self.input.call_the_roll(&grid);
+            }
+        }
+        changed(true)
+    }
+
+    fn restore(&mut self, mut job: Job) {
+        let Some(by) = job.committed().map(|committed| recovery_stamp(committed.unix_ms)) else { return };
+        let known = self.jobs.get(&job.id).map(std::borrow::Cow::into_owned);
+        // Jobs are filed by position, and several come in one entry.
+        self.position += 1;
+        if known.as_ref().is_some_and(|known| known.output().is_some()) {
+            if self.lacks_result(&job) {
+                self.record(
+                    by,
+                    format!("found an output of job {:?} that is stored apart from the log's, and may differ", job.id),
+                );
+            }
+            return;
+        }
+        let touched = self.compare_with_input(&mut job, known.as_ref());
+        job.pin.position = known.as_ref().map_or(self.position, |known| known.pin.position);
+        job.pin.carried = known.and_then(|known| known.pin.carried).or(job.pin.carried);
+        self.record(by, format!("restored job {:?} from a box that holds its output", job.id));
+        self.note_touched(touched, Review::All);
+        self.adopt(job);
+    }
+
+    /// If a scheduled job read other input than the log has, then files or withdrawals went with the entries that were
+    /// given up. Its windows count as expired until an operator says that they are whole.
+    fn compare_with_input(&mut self, job: &mut Job, known: Option<&Job>) -> Touched {
+        if let Some(known) = known.filter(|known| known.submitted == job.submitted) {
+            job.pin = known.pin.clone();
+            return Touched::new();
+        }
+        let mut touched = Touched::new();
+        for (table, pinned) in job.pin.reads.clone() {
+            let windows = self.windows_read(&table, &job.windows, job.readings_range());
+            let now = self.input.read(&table, &windows, &job.pin.gaps.left_out, self.position).ok();
+            let mut pinned = pinned;
+            // One that came without an ID and a digest can be compared only by its totals.
+            if let Some(now) = now.filter(|_| pinned.table == 0) {
+                let read = if now.read.totals == pinned.read.totals { now.read } else { pinned.read };
+                pinned = Reading { table: now.table, read, ..pinned };
+                job.pin.reads.insert(table.clone(), pinned);
+            }
+            if !self.input.since_pin(&table, &pinned, &windows, &job.pin.gaps.left_out).is_current {
+                match job.schedule {
+                    Some(_) => touched.extend(self.input.lose(&table, &windows, Some(pinned.position), self.position)),
+                    None => self.input.note_lost_pin(&table, &windows, pinned.position),
+                }
+            }
+        }
+        touched
+    }
+
+    /// Takes the ID with a job that no one can submit again.
+    fn retire(&mut self, id: &str) {
+        if self.has_job(id) {
+            return;
+        }
+        self.position += 1;
+        let submission = Submission { id: id.to_owned(), by: recovery_stamp(0), ..Submission::default() };
+        let job = Job::new(submission, Pin { position: self.position, ..Pin::default() });
+        self.adopt(Job { state: JobState::Failed(Failed { error: JobError::Query(LOST.into()), unix_ms: 0 }), ..job });
+        // A scheduled job is made only for new input.
+        let slot = id.rsplit_once('@').and_then(|(name, rest)| {
+            Some((self.schedules.get(name)?.clone(), rest.split('.').next()?.parse::<Window>().ok()?))
+        });
+        let Some((of, window)) = slot else { return };
+        let slot = self.series_mut(&of.name).slot_mut(window);
+        slot.lost_revision = slot.lost_revision.max(revision_of(id));
+        let (own, mut touched) = (window..window_after(window, of.schedule.window_s.into()), Touched::new());
+        for table in &of.schedule.tables {
+            if self.input.window_s(table) > 0 {
+                let windows = self.windows_read(table, &[window].into(), Some(&own));
+                self.input.lose(table, &windows, None, self.position);
+                touched.insert(table.clone(), windows);
+            }
+        }
+        self.note_touched(touched, Review::All);
+    }
+
+    fn recall(&mut self, Caution { input, deed, void_jobs }: Caution) {
+        let mut touched = input.map(|caution| self.input.recall(caution, self.position)).unwrap_or_default();
+        for id in void_jobs {
+            // Its result, if a box has it, takes this place.
+            self.retire(&id);
+            let mut job = self.job(&id).expect("it has a job now");
+            job.pin.carried.get_or_insert_default().has_withdrawn_input = true;
+            for table in job.pin.tables.keys() {
+                touched.entry(table.clone()).or_default().extend(&job.windows);
+            }
+            self.jobs.put(job);
+        }
+        self.note_touched(touched, Review::All);
+        deed.into_iter().for_each(|(by, what)| self.record(recovery_stamp(by.unix_ms), what));
+    }
+}
+
+fn recovery_stamp(unix_ms: i64) -> Stamp {
+    Stamp { who: "recovery".into(), unix_ms }
+}

@@ -1,0 +1,100 @@
+//! What a schedule is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use minicbor::{Decode, Encode};
+use xorcast_input::Position;
+use xorcast_model::Window;
+use xorcast_model::engine::OutputFormat;
+
+use crate::ranges::{readers, steps};
+use crate::{JobOptions, window_after};
+
+/// A named query that runs after every window.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Schedule {
+    #[n(0)]
+    pub sql: String,
+    #[n(1)]
+    pub tables: BTreeSet<String>,
+    #[n(2)]
+    pub format: OutputFormat,
+    #[n(3)]
+    pub options: JobOptions,
+    /// The first window that it covers, and the length of each.
+    #[n(4)]
+    pub from: Window,
+    #[n(5)]
+    pub window_s: u32,
+    /// How long after a window's close it waits for receipts.
+    #[n(6)]
+    pub grace_ms: u32,
+    #[n(7)]
+    pub coverage: Option<Coverage>,
+    /// How long after a close the window must have a result, if only a provisional one. `None` is the default.
+    #[n(8)]
+    pub deadline_ms: Option<u32>,
+}
+
+/// The columns of a schedule's output by which results are compared, to judge what one lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Coverage {
+    #[n(0)]
+    pub key: String,
+    /// The number of input rows behind a row of output.
+    #[n(1)]
+    pub count: String,
+}
+
+/// Decides which of two schedules goes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Rank {
+    #[n(0)]
+    pub priority: i32,
+    #[n(1)]
+    pub made_at: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct RankedSchedule {
+    #[n(0)]
+    pub name: String,
+    #[n(1)]
+    pub schedule: Schedule,
+    #[n(2)]
+    pub rank: Rank,
+    #[n(3)]
+    pub reach: Reach,
+}
+
+/// What a schedule's jobs read, if that is not just one window of its tables.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Reach {
+    #[n(0)]
+    pub lookback_s: u32,
+    /// The length of its tables' shortest windows, if that is not the schedule's.
+    #[n(1)]
+    pub step_s: Option<u32>,
+    /// The columns of each table of results, as they were when the schedule was set.
+    #[n(2)]
+    pub results: BTreeMap<String, Vec<String>>,
+}
+
+impl RankedSchedule {
+    /// The range that the job of a window reads, unless it reads just that window.
+    pub fn range(&self, window: Window) -> Option<Range<Window>> {
+        let (back_s, on_s) = (i64::from(self.reach.lookback_s), i64::from(self.schedule.window_s));
+        (self.reach != Reach::default()).then(|| window_after(window, -back_s)..window_after(window, on_s))
+    }
+
+    /// The windows whose jobs read this one of a table: its own, and those that look back over it.
+    pub fn jobs_that_read(&self, window: Window) -> Range<Window> {
+        readers(window..window_after(window, 1), self.schedule.window_s, self.reach.lookback_s)
+    }
+
+    /// Those that start in a range, up to one more than a job may read.
+    pub fn windows_in(&self, range: Range<Window>) -> impl Iterator<Item = Window> + use<> {
+        steps(range, self.schedule.window_s)
+    }
+}

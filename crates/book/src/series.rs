@@ -1,0 +1,197 @@
+//! The windows that have been run under one schedule's name.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use minicbor::{Decode, Encode};
+use xorcast_input::Position;
+use xorcast_model::{Digest, NodeId, Window, cbor};
+
+use crate::ranges::readers;
+use crate::stored::{List, Map, Runs};
+use crate::{Job, SincePin, State, window_after};
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct Series {
+    /// It is 0 while only restored jobs are known that do not say it.
+    #[n(0)]
+    pub window_s: u32,
+    /// All that any of its queries has read, and the furthest that any looked back.
+    #[n(1)]
+    pub tables: BTreeSet<String>,
+    #[n(2)]
+    pub lookback_s: u32,
+    #[n(3)]
+    pub slots: Map<Window, Slot>,
+    /// The windows whose result was found to be current and to need no other, and whose input has not been touched since.
+    /// This only saves work: every answer is the same without it.
+    #[n(4)]
+    pub settled: Runs,
+    /// The unsettled window that was last looked at in its turn.
+    #[n(5)]
+    pub tidied_to: Option<Window>,
+    #[n(6)]
+    pub feed: List<Entry>,
+}
+
+/// One window of a schedule.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct Slot {
+    /// The revision and the position of each job, by revision.
+    #[n(0)]
+    pub jobs: Vec<(u32, Position)>,
+    #[n(1)]
+    pub result: Option<Summary>,
+    /// The last of its results that lacked nothing.
+    #[n(2)]
+    pub last_final: Option<Position>,
+    /// What the feed last said of its result.
+    #[n(3)]
+    pub told: Standing,
+    /// The highest revision that may have committed in entries that a forced recovery gave up.
+    #[n(4)]
+    pub lost_revision: u32,
+    /// When its last backfill was asked for.
+    #[n(5)]
+    pub backfilled_at: Option<Position>,
+}
+
+/// What is needed of thousands of results at a time, without unpacking their jobs.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub(crate) struct Summary {
+    #[n(0)]
+    pub revision: u32,
+    #[n(1)]
+    pub position: Position,
+    #[n(2)]
+    pub is_provisional: bool,
+    /// Of the readings behind it.
+    #[n(3)]
+    pub rows: u64,
+    /// Of its output, as stored.
+    #[n(4)]
+    pub bytes: u64,
+    /// The same for results with the same SQL, tables and lookup versions.
+    #[n(5)]
+    pub query: Digest,
+    #[n(6)]
+    pub versions: Vec<Position>,
+    #[n(7)]
+    pub given_up: Vec<NodeId>,
+}
+
+/// How a result compares with its window's input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Standing {
+    #[default]
+    #[n(0)]
+    Current,
+    #[n(1)]
+    Outdated,
+    /// It is no longer served as final.
+    #[n(2)]
+    Void,
+}
+
+/// In the feed of changes.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+pub(crate) struct Entry {
+    #[n(0)]
+    pub at: Position,
+    /// The position of the result.
+    #[n(1)]
+    pub job: Position,
+    /// `None` for its commit.
+    #[n(2)]
+    pub standing: Option<Standing>,
+}
+
+impl From<SincePin> for Standing {
+    fn from(since: SincePin) -> Self {
+        match since {
+            SincePin { is_void: true, .. } => Self::Void,
+            SincePin { is_outdated: true, .. } => Self::Outdated,
+            _ => Self::Current,
+        }
+    }
+}
+
+impl Summary {
+    pub fn of(job: &Job) -> Self {
+        let ids = Vec::from_iter(job.pin.reads.values().map(|reading| reading.table));
+        Self {
+            revision: job.revision,
+            position: job.pin.position,
+            is_provisional: job.is_provisional(),
+            rows: job.pin.window_rows(),
+            bytes: job.output_objects().fold(0, |bytes, object| bytes.saturating_add(object.bytes)),
+            query: Digest::of(&cbor::encode(&(&job.sql, job.format, ids, &job.pin.versions))),
+            versions: job.pin.versions.values().copied().collect(),
+            given_up: job.pin.given_up.iter().copied().collect(),
+        }
+    }
+}
+
+impl Slot {
+    pub fn position_of(&self, revision: u32) -> Option<Position> {
+        self.jobs.iter().rfind(|(number, _)| *number == revision).map(|&(_, position)| position)
+    }
+}
+
+impl Series {
+    pub fn slots_in(&self, range: Range<Window>) -> impl DoubleEndedIterator<Item = (Window, &Slot)> {
+        self.slots.range(range.start..range.end.max(range.start)).map(|(&window, slot)| (window, slot))
+    }
+
+    pub fn unsettled_in(&self, range: Range<Window>) -> impl DoubleEndedIterator<Item = (Window, &Slot)> {
+        self.settled.gaps(range).flat_map(|gap| self.slots_in(gap))
+    }
+
+    pub fn slot_mut(&mut self, window: Window) -> &mut Slot {
+        self.settled.remove(window..window_after(window, 1));
+        self.slots.entry(window).or_default()
+    }
+
+    /// Up to the next window, so that settled ones join into a run.
+    pub fn settle(&mut self, window: Window) {
+        let end = window_after(self.containing(window), self.window_s.max(1).into());
+        let next = self.slots_in(window_after(window, 1)..end).next().map_or(end, |(next, _)| next);
+        self.settled.insert(window..next);
+    }
+
+    pub fn containing(&self, window: Window) -> Window {
+        Window::containing(window.start_unix_s, self.window_s.max(1))
+    }
+
+    /// Its windows whose jobs may read these of a table.
+    pub fn readers(&self, windows: Range<Window>) -> Range<Window> {
+        readers(windows, self.window_s.max(1), self.lookback_s)
+    }
+
+    /// A forced recovery takes jobs back in any order.
+    pub fn list(&mut self, job: &Job, window: Window) {
+        let seconds =
+            |from: Window, to: Window| u32::try_from(to.start_unix_s.saturating_sub(from.start_unix_s)).unwrap_or(0);
+        if let (0, Some(own)) = (self.window_s, job.pin.own.as_ref().or(job.pin.range.as_ref())) {
+            self.window_s = seconds(window, own.end);
+        }
+        self.lookback_s = self.lookback_s.max(seconds(job.span().start, window));
+        self.tables.extend(job.pin.tables.keys().cloned());
+        let (jobs, own) = (&mut self.slot_mut(window).jobs, (job.revision, job.pin.position));
+        if let Err(index) = jobs.binary_search(&own) {
+            jobs.reserve_exact(1);
+            jobs.insert(index, own);
+        }
+    }
+}
+
+impl State {
+    pub(crate) fn slot(&self, schedule: &str, window: Window) -> Option<&Slot> {
+        self.series.get(schedule)?.slots.get(&window)
+    }
+
+    pub(crate) fn series_mut(&mut self, schedule: &str) -> &mut Series {
+        self.series.entry(schedule.to_owned()).or_default()
+    }
+}

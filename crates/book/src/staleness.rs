@@ -1,0 +1,154 @@
+//! Whether a job is current: whether what it read is what its windows have now.
+//!
+//! Readings are compared by the digest of their content, and results by their windows and revisions. Neither depends on a
+//! place in the log or on the order of events, and nothing is marked when input changes.
+
+use std::collections::BTreeMap;
+
+use xorcast_input::{Position, Reading};
+
+use crate::ranges::Extent;
+use crate::{Job, PinnedResults, SincePin, State};
+
+impl SincePin {
+    fn add(&mut self, other: Self) {
+        self.later_rows = self.later_rows.saturating_add(other.later_rows);
+        self.has_withdrawn_input |= other.has_withdrawn_input;
+        self.has_revised_input |= other.has_revised_input;
+        self.is_void |= other.is_void || other.has_withdrawn_input;
+        self.is_outdated |= other != Self::default();
+    }
+}
+
+impl State {
+    pub fn since_pin(&self, job: &Job) -> SincePin {
+        Comparison::new(self).of(job)
+    }
+
+    /// Whether a job with the same query, that left the same out, would now read something else. A roll-up would not until
+    /// the schedule below it has run again.
+    pub fn has_other_input(&self, job: &Job) -> bool {
+        let has_other_files = |(table, pinned): (&String, &Reading)| {
+            let windows = self.windows_read(table, &job.windows, job.readings_range());
+            !self.input.since_pin(table, pinned, &windows, &job.pin.gaps.left_out).is_current
+        };
+        job.pin.reads.iter().any(has_other_files)
+            || job
+                .pin
+                .results
+                .iter()
+                .any(|(table, pinned)| self.results_beside(job, table, pinned).any(|it| it.is_revised))
+    }
+
+    /// Whether a later revision may have committed and been lost, and no operator has called its window whole since.
+    pub(crate) fn may_have_lost_successor(&self, job: &Job) -> bool {
+        job.slot().is_some_and(|(name, window)| {
+            self.slot(name, window).is_some_and(|slot| slot.lost_revision > job.revision)
+                && job.pin.reads.keys().any(|table| self.input.is_lost(table, window))
+        })
+    }
+
+    fn since_reading(&self, job: &Job, table: &str, pinned: &Reading) -> SincePin {
+        let windows = self.windows_read(table, &job.windows, job.readings_range());
+        let since = self.input.since_pin(table, pinned, &windows, &job.pin.gaps.left_out);
+        let is_outdated = match self.input.table_id(table) == Some(pinned.table) {
+            true => !since.is_current,
+            // A result outlives its table. Another of that name says something of it only by having other files.
+            false => {
+                let now = self.input.read(table, &windows, &job.pin.gaps.left_out, self.position);
+                now.is_ok_and(|now| now.read.totals.rows > 0 && now.read.digest != pinned.read.digest)
+            }
+        };
+        let later_rows = if is_outdated { since.later_rows } else { 0 };
+        SincePin { is_outdated, later_rows, has_withdrawn_input: since.has_withdrawn_input, ..SincePin::default() }
+    }
+
+    /// For each window in the job's reach that has a result, but for those that it read and that have settled.
+    fn results_beside<'a>(
+        &'a self,
+        job: &'a Job,
+        table: &'a str,
+        pinned: &'a PinnedResults,
+    ) -> impl Iterator<Item = Beside> {
+        let unreadable = job.pin.gaps.results.get(table).map(|it| &it.unreadable);
+        let results = self.results_in(table, Extent { windows: &job.windows, range: job.pin.range.as_ref() });
+        results.filter(move |it| unreadable.is_none_or(|windows| !windows.contains(&it.window))).filter_map(|now| {
+            let Ok(index) = pinned.read.binary_search_by(|(window, _)| now.window.cmp(window)) else {
+                return Some(Beside {
+                    position: Some(now.result.position),
+                    unread_rows: Some(now.result.rows),
+                    is_revised: true,
+                });
+            };
+            // After a forced recovery, the one that it read may be later than any that the log has.
+            let revision = pinned.read[index].1;
+            (revision != now.result.revision || !now.is_settled).then(|| Beside {
+                position: now.slot.position_of(revision),
+                unread_rows: None,
+                is_revised: revision < now.result.revision,
+            })
+        })
+    }
+}
+
+/// A window of another schedule, as one of its readers has it.
+struct Beside {
+    /// Of the result that was read, or else of the one that has come since.
+    position: Option<Position>,
+    /// If none was read, those behind the one that has come.
+    unread_rows: Option<u64>,
+    is_revised: bool,
+}
+
+/// Compares jobs with their input. Roll-ups share the results below them, so each of those is looked at once.
+pub(crate) struct Comparison<'a> {
+    state: &'a State,
+    known: BTreeMap<Position, SincePin>,
+}
+
+impl<'a> Comparison<'a> {
+    pub fn new(state: &'a State) -> Self {
+        Self { state, known: BTreeMap::new() }
+    }
+
+    pub fn of(&mut self, job: &Job) -> SincePin {
+        let (state, mut since, is_scheduled) = (self.state, SincePin::default(), job.schedule.is_some());
+        since.add(job.pin.carried.unwrap_or_default());
+        for (table, pinned) in &job.pin.reads {
+            since.add(state.since_reading(job, table, pinned));
+        }
+        let mut is_revised = false;
+        for beside in job.pin.results.iter().flat_map(|(table, pinned)| state.results_beside(job, table, pinned)) {
+            let below = beside.position.map(|position| self.at(position)).unwrap_or_default();
+            is_revised |= beside.is_revised;
+            since.add(match beside.unread_rows {
+                Some(rows) => SincePin { later_rows: rows.saturating_add(below.later_rows), ..SincePin::default() },
+                None => {
+                    let is_left_behind = is_scheduled && below.is_void && !below.has_withdrawn_input;
+                    SincePin { has_revised_input: is_left_behind, is_void: is_left_behind, ..below }
+                }
+            });
+        }
+        if is_revised {
+            let is_void = is_scheduled && !state.can_run_again(job);
+            since.add(SincePin { is_outdated: true, has_revised_input: is_scheduled, is_void, ..SincePin::default() });
+        }
+        since
+    }
+
+    /// Whether a result that lacked nothing may still be served as final.
+    pub fn is_final(&mut self, job: &Job) -> bool {
+        !job.is_provisional() && !self.of(job).is_void && !self.state.may_have_lost_successor(job)
+    }
+
+    fn at(&mut self, position: Position) -> SincePin {
+        if let Some(&known) = self.known.get(&position) {
+            return known;
+        }
+        // Jobs that come back from two lost histories could name each other.
+        self.known.insert(position, SincePin::default());
+        let since = self.of(&self.state.jobs.at(position));
+        self.known.insert(position, since);
+        since
+    }
+}

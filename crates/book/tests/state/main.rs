@@ -1,0 +1,11 @@
+//! The rules for jobs and results, without Raft.
+
+mod changes;
+mod commands;
+mod jobs;
+mod overtaken;
+mod queries;
+mod recovery;
+mod refills;
+mod results;
+mod roll_ups;

@@ -1,0 +1,74 @@
+//! Requests that a paused box sends after their repeats.
+
+use xorcast_book::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+use crate::roll_ups::{load, remove};
+
+#[test]
+fn a_stale_copy_of_a_request_undoes_nothing_that_followed_its_repeat() {
+    let (node, by) = (NodeId(0), Stamp::default);
+    let withdraw = intake(Intake::Withdraw { whom: Whom::Box(node), window: WINDOW, file: "1.csv".into(), by: by() });
+    let stop = intake(Intake::StopFeeding { whom: Whom::Box(node), by: by() });
+    let lookup = load_names;
+    let start = after([create("names", true), add(file(0, 1)), Command::Submit(submission("j")), load(nth(0))]);
+    let cases = [
+        (withdraw, add(file(0, 1))),
+        (stop, add(file(0, 2))),
+        (cancel(), Command::Submit(submission("j"))),
+        (load(nth(1)), load(nth(2))),
+        (load(nth(1)), remove("load")),
+        (remove("load"), load(nth(2))),
+        (lookup(3), lookup(4)),
+        (
+            Command::Schedules(ScheduleChange::Backfill { name: "load".into(), windows: [WINDOW].into(), by: by() }),
+            lookup(4),
+        ),
+        (
+            create("new", false),
+            InputCommand::DropTable { name: "new".into(), id: start.position() + 1, by: by() }.into(),
+        ),
+    ];
+    for (request, sequel) in cases {
+        let mut state = start.clone();
+        let (request, audited) = (request.as_of(state.position()), state.audit(None, 99).len());
+        state.apply(request.clone()).unwrap();
+        assert_eq!(state.audit(None, 99).len(), audited + 1, "{request:?}");
+        state.apply(sequel).unwrap();
+        let mut untouched = state.clone();
+        untouched.apply(Command::ForgetQueries { ids: Vec::new() }).unwrap();
+        let refusal = state.apply(request.clone()).expect_err("it must say that it did nothing");
+        assert!(refusal.to_string().contains("ask again"), "{request:?}");
+        assert!(state == untouched, "{request:?}");
+    }
+}
+
+#[test]
+fn two_requests_that_make_the_same_table_at_once_both_succeed() {
+    let mut state = after([]);
+    let request = create("new", false).as_of(state.position());
+    assert_eq!([request.clone(), request].map(|it| state.apply(it)), [Ok(Applied::Changed), Ok(Applied::Unchanged)]);
+}
+
+#[test]
+fn nothing_expires_by_a_retention_that_was_lowered_after_the_leader_chose_what_to_spare() {
+    let mut state = after([add(file(0, 1)), expire(0)]);
+    let expiry = expire(5_000);
+    let stale = expiry.clone().as_of(state.position());
+    apply(
+        &mut state,
+        [InputCommand::SetRetention { table: TABLE.into(), retention_s: Some(1), by: Stamp::default() }.into()],
+    );
+    assert_eq!(state.apply(stale), Err(Refusal::Overtaken));
+    assert_eq!(state.apply(expiry.as_of(state.position())), Ok(Applied::Changed));
+}
+
+#[test]
+fn what_the_audit_trail_says_or_forgets_decides_nothing() {
+    let (mut state, note) = (after([]), |what: &str| Command::Note { what: what.into(), by: Stamp::default() });
+    let request = load(nth(1)).as_of(state.position());
+    apply(&mut state, [note("set schedule \"load\""), request.clone(), load(nth(2))]);
+    apply(&mut state, (0..20_000).map(|_| note("exported")));
+    assert_eq!(state.apply(request), Err(Refusal::Overtaken));
+}

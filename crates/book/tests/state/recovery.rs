@@ -1,0 +1,199 @@
+//! What a forced recovery takes back.
+
+use xorcast_book::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+use crate::results::{receipt, run, scheduled, set, withdraw};
+use crate::roll_ups;
+
+#[test]
+fn the_last_revision_is_the_result_in_whatever_order_a_forced_recovery_takes_them_back() {
+    let (ids, mut lost) = (["s@w", "s@w.2", "s@w.10"], after([]));
+    for (number, id) in (1..).zip(ids) {
+        apply(&mut lost, [add(file(0, number)), receipt(number)]);
+        assert_eq!(run(&mut lost, scheduled(id))[1], id);
+    }
+    let restore = |committed, started| Command::Recovery(RecoveryChange::Restore { committed, started });
+    for order in itertools::Itertools::permutations(ids.into_iter(), ids.len()) {
+        // A witness that holds no output may come first, and know only some of the IDs.
+        for retired in [&[][..], &ids[2..], &ids] {
+            let mut state = after([restore(Vec::new(), retired.iter().map(ToString::to_string).collect())]);
+            apply(&mut state, order.iter().map(|id| restore(vec![lost.job(id).unwrap()], Vec::new())));
+            assert_eq!(state.results("s", None, true, 1)[0].id, ids[2], "{order:?} after {retired:?}");
+            assert!(ids.iter().all(|id| state.job(id).unwrap().output().is_some()));
+        }
+    }
+}
+
+#[test]
+fn a_window_is_not_final_again_on_less_input_than_a_recovered_result_read() {
+    let mut state = after([add(file(0, 1)), receipt(1)]);
+    let mut lost = state.clone();
+    run(&mut lost, scheduled("s@w"));
+    apply(&mut lost, [add(file(0, 2)), receipt(2)]);
+    run(&mut lost, scheduled("s@w.2"));
+    let restore =
+        |id| Command::Recovery(RecoveryChange::Restore { committed: vec![lost.job(id).unwrap()], started: Vec::new() });
+    let is_whole = |state: &State| state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).is_empty();
+    apply(&mut state, [restore("s@w")]);
+    assert!(is_whole(&state), "it read just what the log has");
+    apply(&mut state, [restore("s@w.2")]);
+    assert_eq!(run(&mut state, scheduled("s@w.3")), ["s@w.2", "s@w.2"]);
+    let dismiss = intake(Intake::Dismiss { keep_rows: false, window: WINDOW, by: Stamp::default() });
+    apply(&mut state, [add(file(0, 2)), receipt(1), receipt(2), dismiss]);
+    assert_eq!(run(&mut state, scheduled("s@w.4")), ["s@w.4", "s@w.4"]);
+}
+
+#[test]
+fn a_file_whose_withdrawal_went_in_a_forced_recovery_is_in_no_final_result() {
+    let mended = [file(0, 2), File { objects: vec![Object { bytes: 7, ..object(2) }], ..file(0, 2) }];
+    for mended in mended {
+        let mut state = after([add(file(0, 1)), receipt(1)]);
+        run(&mut state, scheduled("s@w"));
+        let mut lost = state.clone();
+        apply(&mut lost, [withdraw(1), add(mended.clone()), receipt(2)]);
+        run(&mut lost, scheduled("s@w.2"));
+        let restore = RecoveryChange::Restore { committed: vec![lost.job("s@w.2").unwrap()], started: Vec::new() };
+        let dismiss = intake(Intake::Dismiss { keep_rows: false, window: WINDOW, by: Stamp::default() });
+        apply(&mut state, [Command::Recovery(restore), add(mended), receipt(2), dismiss]);
+        let is_whole = |state: &State| state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).is_empty();
+        assert!(!is_whole(&state));
+        apply(&mut state, [withdraw(1)]);
+        assert!(is_whole(&state));
+    }
+}
+
+#[test]
+fn a_final_result_is_withheld_while_a_later_one_may_have_been_lost() {
+    let mut state = after([add(file(0, 1)), receipt(1), set("s", None)]);
+    let id = format!("s@{WINDOW}");
+    assert_eq!(run(&mut state, scheduled(&id))[1], id);
+    let started = vec![format!("{id}.2")];
+    apply(&mut state, [Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started })]);
+    assert_eq!([true, false].map(|only_final| state.results("s", None, only_final, 1).len()), [0, 1]);
+    apply(&mut state, [intake(Intake::Dismiss { keep_rows: false, window: WINDOW, by: Stamp::default() })]);
+    assert_eq!(state.results("s", None, true, 1)[0].id, id);
+}
+
+#[test]
+fn a_file_that_was_stored_by_a_history_that_was_given_up_is_not_listed() {
+    let mut state = after([]);
+    let of_lost_history = state.position() + 100;
+    state.begin_epoch(1);
+    let deliver = |stored_after| {
+        intake(Intake::Deliver(Delivery { stored_after, ..delivery(Source::SPOOL, vec![(WINDOW, file(0, 1))]) }))
+    };
+    assert_eq!(state.apply(deliver(of_lost_history)), Err(Refusal::Swept));
+    assert!(state.apply(deliver(state.position())).is_ok());
+}
+
+/// What a box would hand in of a command that was applied to `lost`.
+fn recalled(lost: &mut State, command: Command) -> Command {
+    lost.apply(command.clone()).unwrap();
+    let (key, caution) = (Digest::of(&lost.position().to_le_bytes()), lost.caution_after(&command).unwrap());
+    Command::Recovery(RecoveryChange::Recall { key, caution })
+}
+
+#[test]
+fn a_withdrawal_that_is_recalled_takes_out_its_file_and_no_twin_and_only_once() {
+    let twin = File { name: "twin.csv".into(), objects: vec![object(9)], ..file(0, 1) };
+    for (others, left) in [(vec![], vec![]), (vec![add(twin)], vec!["twin.csv"])] {
+        let mut state = after([add(file(0, 1))].into_iter().chain(others));
+        let names =
+            |state: &State| Vec::from_iter(state.input().files(TABLE, WINDOW, None, 9).into_iter().map(|it| it.name));
+        let recall = recalled(&mut state.clone(), withdraw(1));
+        apply(&mut state, [recall.clone()]);
+        assert_eq!(names(&state), left);
+        assert!(state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).expired.contains(&WINDOW));
+        apply(&mut state, [add(file(0, 1)), recall]);
+        assert_eq!(names(&state).len(), left.len() + 1, "an operator has undone it since");
+    }
+}
+
+#[test]
+fn a_spooled_file_that_came_and_was_withdrawn_in_lost_entries_is_not_taken_again() {
+    let spooled = intake(Intake::Deliver(delivery(Source::SPOOL, vec![(WINDOW, file(0, 1)), (nth(2), file(0, 1))])));
+    for is_in_log in [true, false] {
+        let mut lost = after([spooled.clone()]);
+        let mut state = after(is_in_log.then(|| spooled.clone()));
+        apply(&mut state, [recalled(&mut lost, withdraw(1))]);
+        let again = Delivery { stored_after: Position::MAX, ..delivery(Source::SPOOL, vec![(nth(2), file(0, 1))]) };
+        assert_eq!(state.apply(intake(Intake::Deliver(again))), Err(xorcast_input::Refusal::Withdrawn.into()));
+        assert!([WINDOW, nth(2)].iter().all(|&window| state.input().files(TABLE, window, None, 1).is_empty()));
+    }
+}
+
+#[test]
+fn a_restored_result_that_holds_a_withdrawn_file_is_not_final_even_in_an_empty_log() {
+    let mut lost = after([add(file(0, 1)), receipt(1)]);
+    assert_eq!(run(&mut lost, scheduled("s@w")), ["s@w", "s@w"]);
+    let restore = RecoveryChange::Restore { committed: vec![lost.job("s@w").unwrap()], started: Vec::new() };
+    let (restore, recall) = (Command::Recovery(restore), recalled(&mut lost, withdraw(1)));
+    for order in [[restore.clone(), recall.clone()], [recall, restore]] {
+        let mut state = State::default();
+        apply(&mut state, order);
+        assert_eq!([true, false].map(|only_final| state.results("s", None, only_final, 1).len()), [0, 1]);
+    }
+}
+
+#[test]
+fn an_announced_source_is_owed_in_a_table_that_is_made_again_after_a_recovery() {
+    let source = Source::new(NodeId(3), Source::INGEST);
+    let announce = intake(Intake::StartFeeding { source: source.clone(), by: Stamp::default() });
+    let mut state = State::default();
+    apply(&mut state, [recalled(&mut after([]), announce), create(TABLE, false)]);
+    assert_eq!(state.feeds(TABLE, WINDOW)[0].source, source);
+}
+
+#[test]
+fn after_lost_entries_each_box_is_counted_on_until_it_has_denied_a_folder_again() {
+    let (grid, key) = ([0, 1].map(NodeId), Digest::of(b""));
+    let call = Command::Recovery(RecoveryChange::CallTheRoll { key, grid: grid.into() });
+    let deny = intake(Intake::RollCall { presumed: [].into(), without: grid.into() });
+    let lacking = |state: &State| state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).missing_boxes;
+    let mut state = after([add(file(0, 1)), receipt(1), deny.clone(), call.clone()]);
+    assert_eq!(lacking(&state), grid.into());
+    assert_eq!(state.input().unheard(TABLE, grid.into_iter()), grid.map(|node| (node, true)));
+    apply(&mut state, [deny, call]);
+    assert_eq!(lacking(&state), [].into());
+}
+
+fn restore(state: &mut State, committed: impl IntoIterator<Item = Job>) {
+    state.begin_epoch(1);
+    let committed = committed.into_iter().collect();
+    state.apply(Command::Recovery(RecoveryChange::Restore { committed, started: Vec::new() })).unwrap();
+}
+
+#[test]
+fn a_restored_result_is_void_once_its_file_has_come_again_and_been_withdrawn() {
+    let mut state = after([set("s", None)]);
+    let mut lost = state.clone();
+    apply(&mut lost, [vouched(WINDOW, 1), vouched(WINDOW, 2)].concat());
+    run(&mut lost, scheduled("s@w"));
+    run(&mut lost, submission("bill"));
+    restore(&mut state, lost.jobs(&JobFilter::default(), None, 9));
+    apply(&mut state, [vouched(WINDOW, 1), vouched(WINDOW, 2)].concat());
+    let since = |state: &State| ["s@w", "bill"].map(|id| state.job(id).unwrap().since_pin);
+    assert_eq!(since(&state), [SincePin::default(); 2], "they have these rows");
+    apply(&mut state, [withdraw(2)]);
+    assert!(since(&state).iter().all(|it| it.has_withdrawn_input) && state.results("s", None, true, 1).is_empty());
+}
+
+#[test]
+fn roll_ups_stand_as_they_did_in_whatever_order_they_come_back() {
+    let early = after(
+        [vouched(nth(0), 1), vouched(nth(1), 2)].concat().into_iter().chain([roll_ups::load(nth(0)), roll_ups::sum()]),
+    );
+    let mut lost = roll_ups::rolled_up(early.clone());
+    apply(&mut lost, vouched(nth(1), 3));
+    roll_ups::run(&mut lost, "load", nth(1));
+    let jobs = lost.jobs(&JobFilter::default(), None, 9);
+    for order in itertools::Itertools::permutations(jobs.iter().cloned(), jobs.len()) {
+        let mut state = early.clone();
+        restore(&mut state, order);
+        apply(&mut state, vouched(nth(1), 3));
+        assert!(jobs.iter().all(|job| state.job(&job.id).unwrap().since_pin == job.since_pin));
+        assert!(state.results("sum", None, false, 1)[0].since_pin.has_revised_input);
+    }
+}

@@ -1,0 +1,99 @@
+//! Results whose input is given up, expires, or comes again.
+
+use xorcast_book::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+use crate::roll_ups::{load, ranked, run};
+
+pub fn declare_lost(window: Option<Window>) -> Command {
+    intake(Intake::DeclareLost { whom: Whom::Box(BOX), window, before: nth(4), by: Stamp::default() })
+}
+
+#[test]
+fn a_window_that_is_declared_lost_gets_a_final_empty_result() {
+    for window in [None, Some(nth(2))] {
+        let mut state = after([vouched(nth(1), 1), vouched(nth(3), 2)].concat().into_iter().chain([load(nth(1))]));
+        let due =
+            |state: &State| Vec::from_iter(state.scheduled_windows(&ranked(state, "load"), Window::EARLIEST..nth(9)));
+        assert_eq!(due(&state), [3, 1].map(nth));
+        state.apply(declare_lost(window)).unwrap();
+        assert_eq!(due(&state), [3, 2, 1].map(nth));
+        assert!(!run(&mut state, "load", nth(2)).is_provisional());
+    }
+}
+
+#[test]
+fn rows_that_expire_without_reaching_a_result_stay_among_its_later_rows() {
+    let mut state = after(vouched(nth(1), 1).into_iter().chain([load(nth(1))]));
+    let id = run(&mut state, "load", nth(1)).id;
+    for (round, file_id) in [(1, 2), (2, 3)] {
+        apply(&mut state, [push(nth(1), file(0, file_id)), expire(round << 40), expire(round << 41)]);
+        assert!(state.windows(TABLE, None, 1).is_empty());
+        assert_eq!(state.job(&id).unwrap().since_pin.later_rows, 5 * round as u64);
+    }
+}
+
+#[test]
+fn an_expired_window_that_is_called_whole_replaces_no_result_that_read_more() {
+    let mut state = after([vouched(nth(1), 1), vouched(nth(1), 2)].concat().into_iter().chain([load(nth(1))]));
+    let result = run(&mut state, "load", nth(1));
+    apply(&mut state, [expire(1 << 40), expire(1 << 41), push(nth(1), file(0, 3))]);
+    state.apply(intake(Intake::Dismiss { keep_rows: false, window: nth(1), by: Stamp::default() })).unwrap();
+    assert!(state.lacks_input_of(&result));
+    apply(&mut state, [push(nth(1), file(0, 4)), declare_lost(None)]);
+    assert!(state.lacks_input_of(&result), "as many rows may be other ones");
+    apply(&mut state, vouched(nth(1), 4));
+    assert!(!state.lacks_input_of(&result));
+}
+
+#[test]
+fn a_withdrawal_lets_an_expired_window_run_on_fewer_rows_only_if_its_receipts_are_met() {
+    let mut state = after([vouched(nth(1), 1), vouched(nth(1), 2)].concat().into_iter().chain([load(nth(1))]));
+    let (result, by) = (run(&mut state, "load", nth(1)), Stamp::default());
+    let withdraw =
+        intake(Intake::Withdraw { whom: Whom::Box(NodeId(0)), window: nth(1), file: "2.csv".into(), by: by.clone() });
+    apply(&mut state, [withdraw, expire(1 << 40), expire(1 << 41), push(nth(1), File { rows: 1, ..file(0, 3) })]);
+    apply(&mut state, [declare_lost(None), intake(Intake::Dismiss { keep_rows: false, window: nth(1), by })]);
+    assert!(state.lacks_input_of(&result));
+    let [file, receipt] = vouched(nth(1), 1);
+    apply(&mut state, [vouched(nth(1), 3)[1].clone(), receipt, declare_lost(None)]);
+    assert!(state.lacks_input_of(&result), "a file that it names was given up");
+    state.apply(file).unwrap();
+    assert!(!state.lacks_input_of(&result));
+}
+
+#[test]
+fn a_job_by_hand_takes_an_expired_window_for_whole_only_once_it_has_its_rows_back() {
+    let mut state = after([add(file(0, 1)), add(file(0, 2)), expire(1 << 40), expire(1 << 41), add(file(0, 1))]);
+    state.apply(intake(Intake::Dismiss { keep_rows: false, window: WINDOW, by: Stamp::default() })).unwrap();
+    assert!(state.apply(Command::Submit(submission("j"))).unwrap_err().to_string().contains("has expired"));
+    state.apply(add(file(0, 2))).unwrap();
+    assert!(!job(&mut state, Command::Submit(submission("j"))).is_provisional());
+}
+
+#[test]
+fn a_short_refill_that_expires_does_not_lower_what_the_window_had() {
+    let dismiss = || intake(Intake::Dismiss { keep_rows: false, window: WINDOW, by: Stamp::default() });
+    let mut state = after([add(file(0, 1)), add(file(0, 2)), expire(1 << 40), expire(1 << 41)]);
+    apply(&mut state, [add(file(0, 3)), dismiss(), expire(1 << 42), expire(1 << 43), add(file(0, 4)), dismiss()]);
+    assert!(state.apply(Command::Submit(submission("j"))).unwrap_err().to_string().contains("has expired"));
+}
+
+#[test]
+fn a_lookup_version_stays_while_a_window_that_read_it_may_run_again() {
+    let load = load_names;
+    let tables = [TABLE.into(), "names".into()].into();
+    let scheduled = Submission { tables, schedule: Some("s".into()), provisional: true, ..submission("j") };
+    let mut state = after([
+        create("names", true),
+        load(2),
+        intake(Intake::Deliver(delivery(Source::SPOOL, vec![(WINDOW, file(0, 1))]))),
+    ]);
+    let lookups = job(&mut state, Command::Submit(scheduled.clone())).pin.versions;
+    for command in [commit(1, 10), load(3), expire(0), expire(20_000)] {
+        state.apply(command).unwrap();
+    }
+    state.apply(Command::Submit(Submission { id: "again".into(), lookups, ..scheduled })).unwrap();
+    assert_eq!(pinned(&state, "again", "names"), [2]);
+}
