@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Intake, Leadership, Position, Spared, State};
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Command, DEFAULT_RETENTION_S, InputCommand, Leadership, Position, Spared, State};
 use xorcast_model::{NodeId, wire};
 use xorcast_net::Class;
 use xorcast_schedule::needed_input;
@@ -42,17 +42,13 @@ pub(crate) fn serve(node: &Node, disk: Arc<dyn Disk>) {
 
 /// Dates new input and expires old, for as long as this box leads.
 pub(crate) async fn keep(node: &Node, lead: Leadership) {
-    futures::join!(name_departed(node, &lead), age(node, lead.clone()));
-}
-
-async fn age(node: &Node, lead: Leadership) {
     let mut agreement = None::<(Instant, i64)>;
     let (mut disks_seen_at, mut up_since) = (None::<Instant>, BTreeMap::new());
     loop {
         let up = Vec::from_iter(node.link.grid().nodes().filter(|&it| node.link.is_up(it)));
         up_since = up.into_iter().map(|it| (it, up_since.get(&it).copied().unwrap_or_else(Instant::now))).collect();
-        state_calendars(node, &lead).await;
-        if lead.state(|state| !state.tables().is_empty())
+
+        if lead.state(|state| !state.input().tables().is_empty())
             && agreement.is_none_or(|it| it.0.elapsed() > AGREEMENT_AGE_MAX)
         {
             let warn = |error: &Error| tracing::warn!(%error, "no input expires");
@@ -72,11 +68,18 @@ async fn age(node: &Node, lead: Leadership) {
                         .for_each(|it| (0..it.len().div_ceil(RELEASE_DIVISOR)).for_each(|_| _ = it.pop_first()));
                 }
             }
+            let age = |default_retention_s, spared| {
+                Command::from(InputCommand::Age {
+                    agreed_unix_ms,
+                    default_retention_s,
+                    spared,
+                    spared_versions: Default::default(),
+                })
+            };
             if lead.state(|state| state.has_overdue_input(agreed_unix_ms, DEFAULT_RETENTION_S, &spared)) {
-                let expiry = Command::AgeSparing { agreed_unix_ms, default_retention_s: DEFAULT_RETENTION_S, spared };
-                _ = lead.propose(expiry.as_of(seen)).await;
-            } else if lead.state(|state| state.has_undated_input() || state.has_marks()) {
-                _ = lead.propose(Command::Age { agreed_unix_ms, default_retention_s: None }).await;
+                _ = lead.propose(age(Some(DEFAULT_RETENTION_S), spared).as_of(seen)).await;
+            } else if lead.state(|state| state.input().has_undated_input()) {
+                _ = lead.propose(age(None, Spared::new())).await;
             }
         }
         sleep(INTERVAL).await;
@@ -90,7 +93,7 @@ async fn needed_now(
     now_unix_ms: i64,
     up_since: BTreeMap<NodeId, Instant>,
 ) -> (Position, Spared) {
-    let has_overdue = |state: &State| !state.overdue_windows(now_unix_ms, DEFAULT_RETENTION_S).is_empty();
+    let has_overdue = |state: &State| !state.input().overdue_windows(now_unix_ms, DEFAULT_RETENTION_S).is_empty();
     let (seen, state) = lead.state(|state| (state.position(), has_overdue(state).then(|| state.clone())));
     let Some(state) = state else { return (seen, Spared::new()) };
     let up_for = BTreeMap::from_iter(up_since.into_iter().map(|(node, since)| (node, since.elapsed())));
@@ -105,29 +108,6 @@ async fn are_disks_short(node: &Node) -> bool {
         .map(|(_, answer)| wire::decode::<Option<u64>>(&answer.ok()?).ok()?);
     let short = free.filter(|free| std::future::ready(free.is_some_and(|it| it < FREE_BYTES_MIN))).count().await;
     short > node.policy.faults_max.into()
-}
-
-async fn state_calendars(node: &Node, lead: &Leadership) {
-    for table in lead.state(|state| state.tables_without_calendar()) {
-        if let Ok(info) = node.table_info(table.definition).await {
-            _ = lead
-                .propose(Command::Intake { table: table.name, intake: Intake::Calendar { window_s: info.window_s } })
-                .await;
-        }
-    }
-}
-
-/// A collector may turn to another box as soon as its own has left. A change of the grid counts as one of its health.
-async fn name_departed(node: &Node, lead: &Leadership) {
-    let mut health = node.link.health();
-    loop {
-        if let Some(departed) = lead.state(|state| state.newly_departed(&node.link.grid().nodes().collect())) {
-            _ = lead.propose(Command::Departed(departed)).await;
-        }
-        if let Ok(Err(_)) = timeout(INTERVAL, health.changed()).await {
-            return;
-        }
-    }
 }
 
 /// The leader's own monotonic clock times this, so no wrong date can take an output from under its reader.
@@ -185,7 +165,9 @@ impl Node {
             }
         }
         let (table, retention_s) = (table.name, Some(request.retention_s));
-        self.propose_unless_overtaken(Command::SetRetention { table, retention_s, by: self.stamp(who) }).await.map(drop)
+        self.propose_unless_overtaken(InputCommand::SetRetention { table, retention_s, by: self.stamp(who) }.into())
+            .await
+            .map(drop)
     }
 }
 

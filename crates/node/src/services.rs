@@ -8,5 +8,6 @@ pub const TIME: Service = Service(65);
 pub const SLOTS: Service = Service(80);
 pub const REDUNDANCY: Service = Service(81);
 pub const RESULT: Service = Service(82);
+pub const CHANGES: Service = Service(87);
 pub const STORE_RESULTS: Service = Service(83);
 pub const FREE_BYTES: Service = Service(90);

@@ -68,6 +68,50 @@ pub struct ResultQuery {
     pub shares: Option<bool>,
 }
 
+/// Asks what has happened to a schedule's results.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChangesQuery {
+    pub schedule: String,
+    /// That of the last answer. Without one, the feed is read from its start.
+    pub cursor: Option<String>,
+    /// How long to wait if there is nothing new, up to 60,000.
+    #[serde(default)]
+    pub wait_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Changes {
+    /// Oldest first, and 1,000 at most. It is empty once the client has caught up.
+    pub changes: Vec<Change>,
+    /// For the next request.
+    pub cursor: String,
+}
+
+/// A window's last change names its result, and says how that stands.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Change {
+    pub kind: ChangeKind,
+    pub job_id: String,
+    pub window: String,
+    /// The result lacked something when it was made, or is void.
+    pub provisional: bool,
+    pub committed_unix_ms: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum ChangeKind {
+    /// The window has a new result.
+    Committed,
+    /// The window's input is no longer what its result read.
+    Outdated,
+    /// The result is known to be wrong, as when it holds a withdrawn file.
+    Void,
+    /// The input is again what the result read.
+    Current,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RemoveSchedule {
@@ -124,9 +168,9 @@ pub struct IncompleteResults {
 }
 
 impl From<(String, ResultGaps)> for IncompleteResults {
-    fn from((table, ResultGaps { provisional, missing }): (String, ResultGaps)) -> Self {
+    fn from((table, ResultGaps { provisional, missing, unreadable }): (String, ResultGaps)) -> Self {
         let [provisional_windows, missing_windows] =
-            [provisional, missing].map(|windows| windows.iter().map(ToString::to_string).collect());
+            [provisional, &missing | &unreadable].map(|windows| windows.iter().map(ToString::to_string).collect());
         Self { table, provisional_windows, missing_windows }
     }
 }

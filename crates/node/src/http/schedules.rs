@@ -17,6 +17,12 @@ pub(super) fn add_to(routes: &mut Routes) {
         result_output,
         "That result's file. The header Xorcast-Job-Id names its job",
     );
+    routes.get(
+        "/v1/changes",
+        Role::Read,
+        changes,
+        "Every result of a schedule in the order of their commits, and when each stopped being current",
+    );
     routes.get("/v1/job/missing", Role::Read, missing, "What share of each key a job's result probably lacks");
     routes.post("/v1/schedules", Role::Admin, set_schedule, "Makes or replaces a schedule");
     routes.post(
@@ -67,6 +73,11 @@ async fn result(
 ) -> Result<Json<api::ScheduleResult>> {
     query.wait_ms = query.wait_ms.min(WAIT_MAX.as_millis() as u64);
     api.node.await_result(&query).await.map(Json)
+}
+
+async fn changes(State(api): State<Api>, Params(mut query): Params<api::ChangesQuery>) -> Result<Json<api::Changes>> {
+    query.wait_ms = query.wait_ms.min(WAIT_MAX.as_millis() as u64);
+    api.node.changes(&query).await.map(Json)
 }
 
 /// The headers say which result it is.

@@ -1,9 +1,11 @@
 //! The API's side of schedules: setting them, and reading their results. The `schedule` crate runs them.
 
+mod changes;
 mod empty_cells;
 mod missing;
 mod result_tables;
 mod results;
+mod watch;
 
 use std::collections::BTreeSet;
 
@@ -23,7 +25,8 @@ const NAME_BYTES_MAX: usize = 100;
 const DEFAULT_GRACE_S: f64 = 3.0;
 
 pub(crate) fn serve(node: &Node) {
-    results::serve(node);
+    watch::serve::<results::Wanted>(node);
+    watch::serve::<changes::Feed>(node);
     result_tables::serve(node);
 }
 

@@ -2,36 +2,37 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
-use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
-use xorcast_catalog::{Job, Position};
-use xorcast_model::{Window, wire};
-use xorcast_net::Class;
+use minicbor::{Decode, Encode};
+use tokio::time::{Instant, timeout, timeout_at};
+use xorcast_catalog::{Job, Position, State};
+use xorcast_model::Window;
+use xorcast_net::Service;
 
 use super::no_schedule;
+use super::watch::Watch;
 use crate::services::RESULT;
 use crate::{Error, ErrorKind, Node, Result, api};
 
-/// After this long the leader says that there is nothing yet, and is asked again.
-const WATCH_MAX: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Unless they are asked for, a final result does not wait longer for the outputs from which its missing shares are estimated.
 const SHARES_WAIT_MAX: Duration = Duration::from_secs(3);
 
-#[derive(Serialize, Deserialize)]
-struct Wanted {
+#[derive(Encode, Decode)]
+pub(super) struct Wanted {
+    #[n(0)]
     schedule: String,
+    #[n(1)]
     window: Option<Window>,
+    #[n(2)]
     only_final: bool,
+    #[n(3)]
     after: Option<Recency>,
 }
 
 /// A later window's result is newer, and so is a later result of the same window.
-type Recency = (Option<Window>, Position);
+type Recency = (Option<Window>, u32);
 
 fn recency(job: &Job) -> Recency {
-    (job.windows.last().copied(), job.pin.position)
+    (job.windows.last().copied(), job.revision)
 }
 
 impl Wanted {
@@ -40,31 +41,16 @@ impl Wanted {
     }
 }
 
-/// A commit is final, so even a leader that has been replaced may tell of it.
-pub(super) fn serve(node: &Node) {
-    let catalog = node.catalog.clone();
-    node.link.serve(RESULT, move |_, request| {
-        let lead = catalog.lead().now_or_never();
-        let watch = async move {
-            let (mut lead, wanted) = (lead?, wire::decode::<Wanted>(&request).ok()?);
-            let (mut lost, mut looked_at) = (std::pin::pin!(lead.lost()), None);
-            loop {
-                // The log changes with every file, and few changes end a job.
-                let newest = lead.state(|state| {
-                    let has_news = looked_at.replace(state.last_ended()) != Some(state.last_ended());
-                    has_news.then(|| state.results(&wanted.schedule, wanted.window, wanted.only_final, 1).pop())?
-                });
-                if let Some(job) = newest.filter(|job| wanted.is_met_by(job)) {
-                    return Some(job);
-                }
-                tokio::select! { biased;
-                    () = &mut lost => return None,
-                    () = lead.changed() => {}
-                }
-            }
-        };
-        timeout(WATCH_MAX, watch).map(|job| wire::encode_compressed(&job.ok().flatten()))
-    });
+impl Watch for Wanted {
+    const SERVICE: Service = RESULT;
+    type Found = Job;
+    type Memory = Option<Option<Position>>;
+
+    fn look(&self, state: &State, last_ended: &mut Self::Memory) -> Option<Job> {
+        let has_news = last_ended.replace(state.last_ended()) != Some(state.last_ended());
+        let newest = has_news.then(|| state.results(&self.schedule, self.window, self.only_final, 1).pop())?;
+        newest.filter(|job| self.is_met_by(job))
+    }
 }
 
 impl Node {
@@ -112,11 +98,8 @@ impl Node {
             (Some(true), _) | (None, true) => self.missing_of(&job).await?,
         };
         // A reader who looks only at `provisional` must not take withdrawn rows for the window's result.
-        let job = self.view(job);
-        Ok(api::ScheduleResult {
-            missing,
-            job: api::Job { provisional: job.provisional || job.withdrawn_input, ..job },
-        })
+        let (is_void, job) = (job.since_pin.is_void, self.view(job));
+        Ok(api::ScheduleResult { missing, job: api::Job { provisional: job.provisional || is_void, ..job } })
     }
 
     async fn wanted(&self, query: &api::ResultQuery) -> Result<Wanted> {
@@ -131,23 +114,6 @@ impl Node {
             wanted.after = Some(recency(&job));
         }
         Ok(wanted)
-    }
-
-    async fn watch_for(&self, wanted: &Wanted) -> Job {
-        let mut leader = self.catalog.leader();
-        loop {
-            let asked = *leader.borrow_and_update();
-            let ask = async {
-                let reply = self.link.call(asked?, RESULT, Class::Control, wire::encode(wanted)).await;
-                wire::decode_compressed::<Option<Job>>(&reply.ok()?).ok()?
-            };
-            tokio::select! { biased;
-                answer = timeout(2 * WATCH_MAX, ask) => if let Ok(Some(job)) = answer { return job },
-                () = leader.wait_for(|now| *now != asked).map(drop) => continue,
-            }
-            // A box learns of a new leader when it has something to ask the log.
-            _ = tokio::join!(self.catalog.position(self.deadline()), sleep(RETRY_DELAY));
-        }
     }
 }
 
