@@ -74,14 +74,22 @@ impl Node {
             return Err(Error::new(ErrorKind::NotNow, reason));
         }
         let lead_ms = request.sent_unix_ms.map_or(0, |it| it.saturating_sub(now_unix_ms));
-        let date =
-            request.written_unix_ms.or(request.sent_unix_ms).map(|it| ReceiptDate::new(it, lead_ms, now_unix_ms));
-        if let Some(date) = date.filter(|it| it.is_premature(window.close_unix_ms(table.window_s))) {
-            return Err(Error::invalid(format!(
-                "the receipt was written before window {window} had closed, by a clock that is {} s fast. Set that clock \
-                 right, send the rows that followed, and write the receipt again",
-                date.lead_s()
-            )));
+        let (own_date, close_unix_ms) =
+            (request.written_unix_ms.or(request.sent_unix_ms), window.close_unix_ms(table.window_s));
+        // Only a date can show that a sender knows its window to be open.
+        let date = ReceiptDate::new(own_date.unwrap_or(close_unix_ms), lead_ms, now_unix_ms);
+        if date.is_premature(close_unix_ms) {
+            let lead_s = date.lead_s();
+            return Err(Error::invalid(match own_date {
+                Some(_) => format!(
+                    "the receipt was written before window {window} had closed, by a clock that is {lead_s} s fast. Set \
+                     that clock right, send the rows that followed, and write the receipt again"
+                ),
+                None => format!(
+                    "window {window} is open for another {lead_s} s. If the sender's clock is fast, set it right, send the \
+                     rows that follow, and write the receipt again. To vouch for an open window, send `sent_unix_ms`"
+                ),
+            }));
         }
         Ok(self.ingester().send_receipt(&table, Source::INGEST, window, receipt).await?)
     }

@@ -2,6 +2,7 @@
 //! dated after the close, and was written before it.
 //!
 //! Such a receipt waits until its collector has written another after the true close, and the files before that are taken.
+//! The box writes what it saw into the receipt's name, as in `WINDOW.early-8000ms.receipt`, since no later look could tell.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +10,7 @@ use xorcast_ingest::{ReceiptDate, plausible_windows};
 use xorcast_model::Window;
 
 use crate::folder::Entry;
-use crate::take_receipt::{is_receipt, window_in};
+use crate::take_receipt::{ReceiptName, is_receipt};
 
 /// With a longer one, a box does not know when a new file came.
 const SCAN_GAP_MS_MAX: i64 = 2_000;
@@ -17,15 +18,19 @@ const SCAN_GAP_MS_MAX: i64 = 2_000;
 /// One file of a scan.
 pub(crate) struct Dated<'a> {
     source: &'a str,
-    /// If it is a receipt.
-    window: Option<Window>,
+    receipt: Option<ReceiptName>,
+    /// By its writer's clock.
     written_unix_ms: i64,
+    /// By the box's clock, at the latest. A copy that keeps a file's date does not keep this.
+    came_unix_ms: i64,
 }
 
 impl<'a> Dated<'a> {
     pub fn of(entry: &'a Entry, window_s: u32) -> Self {
-        let window = is_receipt(&entry.name).then(|| window_in(&entry.name.to_string_lossy(), window_s).ok()).flatten();
-        Self { source: &entry.folder.source, window, written_unix_ms: (entry.status.modified_ns / 1_000_000) as i64 }
+        let name = is_receipt(&entry.name).then(|| ReceiptName::parse(&entry.name, window_s).ok());
+        let [written_unix_ms, came_unix_ms] =
+            [entry.status.modified_ns, entry.status.changed_ns].map(|it| (it / 1_000_000) as i64);
+        Self { source: &entry.folder.source, receipt: name.flatten(), written_unix_ms, came_unix_ms }
     }
 }
 
@@ -39,8 +44,8 @@ struct Sighting {
 pub(crate) struct FastClocks {
     /// Those in the folder, by source, window and date.
     receipts: BTreeMap<(String, Window, i64), Sighting>,
-    /// By source and window, the last receipt that may release a held one, even if it has been taken.
-    later: BTreeMap<(String, Window), ReceiptDate>,
+    /// By source and window, the first sighting of the last receipt, which may release a held one even if it has been taken.
+    later: BTreeMap<(String, Window), Sighting>,
     last_scan_unix_ms: Option<i64>,
 }
 
@@ -54,28 +59,31 @@ impl FastClocks {
             self.last_scan_unix_ms.replace(now_unix_ms).is_some_and(|it| now_unix_ms - it <= SCAN_GAP_MS_MAX);
         let lead_ms = if was_looking { 0 } else { lead_ms.min(i64::from(window_s) * 1000) };
         let (mut oldest_files, plausible) = (BTreeMap::new(), plausible_windows(now_unix_ms / 1000, window_s));
-        for &Dated { source, window, written_unix_ms } in files {
-            let Some(window) = window else {
+        for &Dated { source, receipt, written_unix_ms, came_unix_ms } in files {
+            let Some(ReceiptName { window, early_ms }) = receipt else {
                 let oldest = oldest_files.entry(source).or_insert(written_unix_ms);
                 *oldest = written_unix_ms.min(*oldest);
                 continue;
             };
             let key = (source.to_owned(), window, written_unix_ms);
-            let date = ReceiptDate::new(written_unix_ms, lead_ms, now_unix_ms);
             if let Some(&known) = before.get(&key) {
                 self.receipts.insert(key, known);
-            } else if plausible.contains(&window) {
-                self.later.insert((source.to_owned(), window), date);
-                self.receipts
-                    .insert(key, Sighting { date, is_held: date.is_premature(window.close_unix_ms(window_s)) });
+            } else if plausible.contains(&window) && (early_ms.is_some() || !self.receipts.contains_key(&key)) {
+                let came_unix_ms = if was_looking { now_unix_ms } else { now_unix_ms.min(came_unix_ms - lead_ms) };
+                let date = ReceiptDate::new(written_unix_ms, early_ms.unwrap_or(lead_ms), came_unix_ms);
+                let is_held = early_ms.is_some() || date.is_premature(window.close_unix_ms(window_s));
+                self.later.insert((source.to_owned(), window), Sighting { date, is_held });
+                self.receipts.insert(key, Sighting { date, is_held });
             }
         }
         let mut first_held = BTreeMap::new();
         for ((source, window, _), sighting) in self.receipts.iter_mut().filter(|(_, it)| it.is_held) {
             let oldest_file = oldest_files.get(source.as_str());
             let mut later = self.later.range((source.clone(), *window)..).take_while(|(key, _)| key.0 == *source);
-            sighting.is_held = !later.any(|(_, date)| {
-                !date.is_before(window.close_unix_ms(window_s)) && oldest_file.is_none_or(|&it| it > date.own_unix_ms)
+            sighting.is_held = !later.any(|((_, its_window), Sighting { date, is_held })| {
+                (its_window > window || !is_held)
+                    && !date.is_before(window.close_unix_ms(window_s))
+                    && oldest_file.is_none_or(|&it| it > date.own_unix_ms)
             });
             if sighting.is_held {
                 first_held.entry(source).or_insert(*window);
@@ -84,8 +92,19 @@ impl FastClocks {
         self.later.retain(|(source, window), _| first_held.get(source).is_some_and(|first| first <= window));
     }
 
-    pub fn holds_back(&self, Dated { source, window, written_unix_ms }: Dated) -> bool {
-        window.and_then(|it| self.receipts.get(&(source.to_owned(), it, written_unix_ms))).is_some_and(|it| it.is_held)
+    pub fn holds_back(&self, file: Dated) -> bool {
+        self.held(&file).is_some()
+    }
+
+    fn held(&self, file: &Dated) -> Option<ReceiptDate> {
+        let sighting = self.receipts.get(&(file.source.to_owned(), file.receipt?.window, file.written_unix_ms))?;
+        sighting.is_held.then_some(sighting.date)
+    }
+
+    /// The name that a held receipt must get, unless it has it.
+    pub fn new_name(&self, file: &Dated) -> Option<ReceiptName> {
+        let (name, date) = (file.receipt.filter(|it| it.early_ms.is_none())?, self.held(file)?);
+        Some(ReceiptName { early_ms: Some(date.own_unix_ms.saturating_sub(date.grid_unix_ms)), ..name })
     }
 
     pub fn warning(&self) -> Option<String> {
@@ -102,8 +121,33 @@ mod tests {
     use super::*;
 
     fn dated(window_start_s: Option<i64>, written_unix_s: i64) -> Dated<'static> {
-        let window = window_start_s.map(|start_unix_s| Window { start_unix_s });
-        Dated { source: ".", window, written_unix_ms: written_unix_s * 1000 }
+        let receipt =
+            window_start_s.map(|start_unix_s| ReceiptName { window: Window { start_unix_s }, early_ms: None });
+        Dated { source: ".", receipt, written_unix_ms: written_unix_s * 1000, came_unix_ms: written_unix_s * 1000 }
+    }
+
+    #[test]
+    fn its_new_name_holds_a_receipt_after_a_restart_whatever_its_dates_are_by_then() {
+        let mut clocks = FastClocks::default();
+        clocks.observe(&[dated(Some(0), 900)], 840_000, 0, 900);
+        let receipt = clocks.new_name(&dated(Some(0), 900));
+        for written_unix_s in [900, 990] {
+            let (copy, renamed) =
+                (|| dated(Some(0), written_unix_s), || Dated { receipt, ..dated(None, written_unix_s) });
+            let mut restarted = FastClocks::default();
+            restarted.observe(&[copy(), renamed(), copy()], 1_000_000, 0, 900);
+            assert!(restarted.holds_back(renamed()) && restarted.holds_back(copy()));
+        }
+    }
+
+    #[test]
+    fn a_box_that_was_down_goes_by_when_a_receipt_was_copied_in() {
+        for (came_unix_s, lead_s, is_held) in [(840, 0, true), (901, 0, false), (841, -60, false)] {
+            let (mut clocks, copied) =
+                (FastClocks::default(), || Dated { came_unix_ms: came_unix_s * 1000, ..dated(Some(0), 900) });
+            clocks.observe(&[copied()], 1_000_000, lead_s * 1000, 900);
+            assert_eq!(clocks.holds_back(copied()), is_held);
+        }
     }
 
     #[test]

@@ -165,10 +165,18 @@ impl Feed {
         let dated = Vec::from_iter(entries.iter().map(|it| Dated::of(it, window_s)));
         let now_unix_ms = now_unix_ms.inspect_err(|_| self.queue.clear())?;
         self.fast_clocks.observe(&dated, now_unix_ms, self.ingester.host.own_unix_ms() - now_unix_ms, window_s);
+        let newly_held = entries
+            .iter()
+            .zip(&dated)
+            .filter_map(|(entry, it)| self.fast_clocks.new_name(it).map(|name| (entry.clone(), name)));
+        let newly_held = Vec::from_iter(newly_held);
         self.readiness.observe(&entries, Instant::now());
         self.unnamed.observe(&entries, |path| self.queue.is_running(path));
         let present = self.queue.refill(entries);
         self.failed.retain(|path, _| present.contains(path));
+        for (entry, name) in newly_held {
+            self.ingester.cpu.brief(move || entry.rename(&name.to_string())).await?;
+        }
         Ok(present.len())
     }
 

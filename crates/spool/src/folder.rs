@@ -154,6 +154,14 @@ impl Entry {
         Ok(Some(Self { is_claimed: true, status: disk.status(&claimed)?, ..self.clone() }))
     }
 
+    /// Does nothing if it has changed since the scan.
+    pub fn rename(&self, name: &str) -> io::Result<()> {
+        if self.is_unchanged() {
+            self.folder.disk.rename(&self.path(), &self.folder.path.join(name))?;
+        }
+        self.folder.disk.sync_folder(&self.folder.path)
+    }
+
     pub fn is_unchanged(&self) -> bool {
         self.folder.disk.status(&self.path()).is_ok_and(|status| status == self.status)
     }

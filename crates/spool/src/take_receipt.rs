@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
+use std::fmt;
 use std::io::Read;
 
 use xorcast_catalog::{Intake, Label};
@@ -12,6 +13,7 @@ use crate::disk::{FileKind, is_passing};
 use crate::take::Taker;
 
 const ENDING: &str = ".receipt";
+const EARLY: &str = ".early-";
 const MARKER_REASON: &str = "a WINDOW.end file no longer vouches for its window. Have the collector write WINDOW.receipt \
     in its place: the output of `sha256sum` for its files with rows of that window, or the line `none`";
 
@@ -31,7 +33,7 @@ impl EarlyReceipts {
     pub const NONE: Self = Self { through: Window::EARLIEST };
 
     pub fn hold_back(&mut self, name: &OsStr, written_unix_s: i64, now_unix_s: i64, window_s: u32) -> bool {
-        let window = window_in(&name.to_string_lossy(), window_s).ok();
+        let window = ReceiptName::parse(name, window_s).ok().map(|it| it.window);
         let Some(window) = window.filter(|it| plausible_windows(now_unix_s, window_s).contains(it)) else {
             return false;
         };
@@ -44,8 +46,29 @@ impl EarlyReceipts {
     }
 }
 
-pub(crate) fn window_in(name: &str, window_s: u32) -> Result<Window> {
-    check_start(Label::bare(name).trim_end_matches(ENDING).parse().map_err(Error::invalid)?, window_s)
+#[derive(Clone, Copy)]
+pub(crate) struct ReceiptName {
+    pub window: Window,
+    /// A box saw it come this long before its date, and [holds it](crate::fast_clocks).
+    pub early_ms: Option<i64>,
+}
+
+impl ReceiptName {
+    pub fn parse(name: &OsStr, window_s: u32) -> Result<Self> {
+        let name = Label::bare(&name.to_string_lossy());
+        let stem = name.trim_end_matches(ENDING);
+        let early =
+            stem.split_once(EARLY).and_then(|(start, lead)| Some((start, lead.strip_suffix("ms")?.parse().ok()?)));
+        let (start, early_ms) = early.unzip();
+        Ok(Self { window: check_start(start.unwrap_or(stem).parse().map_err(Error::invalid)?, window_s)?, early_ms })
+    }
+}
+
+impl fmt::Display for ReceiptName {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let early = self.early_ms.map(|it| format!("{EARLY}{it}ms")).unwrap_or_default();
+        write!(formatter, "{}{early}{ENDING}", self.window)
+    }
 }
 
 /// How collectors ended a window before there were receipts.
@@ -91,7 +114,8 @@ impl Taker {
     }
 
     fn receipt_window(&self) -> Result<Window> {
-        let (window, window_s) = (window_in(&self.name(), self.table.window_s)?, self.table.window_s);
+        let (window, window_s) =
+            (ReceiptName::parse(&self.entry.name, self.table.window_s)?.window, self.table.window_s);
         if !plausible_windows(self.now_unix_s, window_s).contains(&window) {
             return Err(Error::invalid(format!("window {window} is over a year ago or over a day ahead")));
         }

@@ -112,7 +112,7 @@ pub struct SendReceipt {
     pub text: String,
     /// When the receipt was written, by the sender's clock. It is refused if that clock had ended the window early.
     pub written_unix_ms: Option<i64>,
-    /// The same clock's time now.
+    /// The same clock's time now. A receipt with neither date is refused while its window is open.
     pub sent_unix_ms: Option<i64>,
 }
 

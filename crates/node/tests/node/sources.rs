@@ -62,18 +62,14 @@ async fn a_pushed_receipt_that_a_fast_clock_wrote_before_the_close_is_refused_ev
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_issue_a_pushed_receipt_without_a_date_vouches_for_a_window_that_is_still_open() {
+async fn a_pushed_receipt_without_a_date_vouches_only_for_a_window_that_has_closed() {
     let site = Site::small().await;
-    site.until_after_close(1_000).await;
-    site.schedule(1).await;
-    site.deliver(1..5, 1).await;
-    let receipt =
-        SendReceipt { table: "t".into(), window: window(1).to_string(), text: "none".into(), ..Default::default() };
+    let (table, window, text) = ("t".into(), window(0).to_string(), "none".into());
+    let receipt = SendReceipt { table, window, text, ..Default::default() };
+    site.until_after_close(-3_000).await;
+    assert!(site.nodes[0].push_receipt(receipt.clone()).await.unwrap_err().message.contains("is open for another"));
+    site.until_after_close(-1_000).await;
     site.nodes[0].push_receipt(receipt).await.unwrap();
-    let (tables, windows) = (["t".into()].into(), [window(1)].into());
-    let leader = site.nodes[0].catalog.leader().borrow().unwrap();
-    let lead = site.nodes[usize::from(leader.0)].catalog.lead().await;
-    assert!(lead.state(|state| state.gaps(&tables, &windows)).is_empty(), "with a quarter of an hour to go");
 }
 
 #[tokio::test(start_paused = true)]

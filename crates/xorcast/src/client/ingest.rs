@@ -13,6 +13,7 @@ use xorcast_node::http::INBOX_FOLDER;
 use super::{Client, json};
 use crate::cluster::NodeState;
 use crate::exit::bad_file;
+use crate::host::now_unix_ms;
 use crate::input::InputFile;
 
 const LIVENESS_PERIOD: Duration = Duration::from_secs(2);
@@ -40,7 +41,7 @@ impl Client {
     }
 
     pub async fn send_receipt(&self, name: &str, request: SendReceipt) -> Result<()> {
-        let node = self.named(name)?;
+        let (node, request) = (self.named(name)?, SendReceipt { sent_unix_ms: Some(now_unix_ms()), ..request });
         tokio::select! {
             answer = json(self.request(&node, Method::POST, "/v1/receipt").json(&request)) => {
                 Ok(answer.map_err(|miss| miss.into_error(&node))?)

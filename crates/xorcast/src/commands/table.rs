@@ -15,7 +15,6 @@ use xorcast_node::{Digests, Receipt, unread_columns_advice};
 use super::ClusterArg;
 use crate::exit::{bad_file, bad_input, print};
 use crate::files::{name_of, read_text};
-use crate::host::now_unix_ms;
 use crate::input::{InputFile, check_names_differ, note_twins};
 use crate::progress::bytes;
 
@@ -271,8 +270,8 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
         }
     }
     if let Some((text, window)) = receipt.zip(args.window) {
-        let (table, sent_unix_ms) = (args.table, Some(now_unix_ms()));
-        let request = SendReceipt { table, window: window.to_string(), text, written_unix_ms, sent_unix_ms };
+        let request =
+            SendReceipt { table: args.table, window: window.to_string(), text, written_unix_ms, ..Default::default() };
         client.send_receipt(&args.node, request).await?;
         print(format_args!("the receipt for {window} is acknowledged"))?;
     }

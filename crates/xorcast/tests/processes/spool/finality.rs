@@ -147,23 +147,39 @@ fn a_receipt_that_was_written_before_its_window_waits_for_the_close_even_if_its_
 
 #[test]
 fn a_receipt_from_a_clock_that_is_fast_waits_for_the_rows_that_follow_it() {
+    assert_fast_receipt_waits(&[], &[]);
+}
+
+#[test]
+fn a_receipt_from_a_clock_that_is_fast_still_waits_after_a_restart() {
+    assert_fast_receipt_waits(&[], &["kill n000", "restart n000"]);
+}
+
+#[test]
+fn a_receipt_from_a_clock_that_is_fast_waits_though_its_box_was_down_until_the_close() {
+    assert_fast_receipt_waits(&["kill n000"], &["restart n000"]);
+}
+
+fn assert_fast_receipt_waits(faults_before_it: &[&str], faults_after_close: &[&str]) {
     let spools = Spools::new(&["n000"]);
     let (window, now_unix_s) = (spools.next_window() + 1, || chrono::Utc::now().timestamp());
     let (start_unix_s, second) = (spools.window(window).start_unix_s, window * super::WINDOW_S);
     let [head, tail] =
         [("a.csv", 0..2), ("b.csv", 2..10)].map(|(name, it)| spools.file(name, "a", it.map(|s| second + s)));
     spools.deliver("n000", &head);
+    faults_before_it.iter().for_each(|it| spools.fault(it));
     let (receipt, draft) = (spools.receipt(window, &[&head]), spools.folder("n000").join(".draft"));
     std::fs::write(&draft, &receipt.bytes).unwrap();
     let close = std::time::UNIX_EPOCH + std::time::Duration::from_secs((start_unix_s + super::WINDOW_S) as u64);
     std::fs::File::open(&draft).unwrap().set_modified(close).unwrap();
     std::fs::rename(draft, spools.folder("n000").join(&receipt.name)).unwrap();
     crate::harness::eventually("the window closes", || now_unix_s() > start_unix_s + super::WINDOW_S);
+    faults_after_close.iter().for_each(|it| spools.fault(it));
+    crate::harness::eventually("doctor says so", || spools.site.doctor().contains("s fast, so each receipt waits"));
     spools.waits(window, NO_RECEIPT);
-    assert!(spools.site.doctor().contains("s fast, so each receipt waits"));
     spools.deliver("n000", &tail);
     spools.vouch("n000", window + 1, &[&tail]);
-    spools.wait_until_taken("n000", &receipt.name);
+    crate::harness::eventually("all is taken", || spools.waiting("n000").is_empty());
     spools.ends_final(window, "a,10,10\n");
 }
 
