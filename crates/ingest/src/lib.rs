@@ -4,7 +4,10 @@
 //! log lists them. Only that entry makes any of it count, so a file that fails at its last line leaves nothing but
 //! orphans for the sweep.
 
+mod by_time;
 mod error;
+mod history;
+mod late_rows;
 mod listing;
 mod notes;
 mod packer;
@@ -21,12 +24,15 @@ use xorcast_model::{Cpu, Design, Digest, Scratch, Window, wire};
 use xorcast_net::Link;
 use xorcast_vault::Vault;
 
+pub use by_time::{Pass, Tally, TimedFile};
 pub use error::{Error, Result};
+pub use history::Lane;
 pub use listing::Digests;
 pub use notes::unread_columns_advice;
-pub use packer::{Filled, Packer};
+use packer::{Filled, Packer};
 pub use receipt::{RECEIPT_BYTES_MAX, Receipt, ReceiptDate, check_start, plausible_windows};
-pub use store::{Delivery, PUTS_AT_ONCE_MAX};
+pub use store::Delivery;
+use store::PUTS_AT_ONCE_MAX;
 
 /// Enough for one file's broadcast and log entry to hide behind the parsing of the next.
 pub const FILES_AT_ONCE_MAX: usize = 4;
@@ -51,12 +57,13 @@ pub trait Host: Send + Sync {
 /// Bounds the files that one box works on at once. All its ingesters share one.
 pub struct Turns {
     files: Semaphore,
+    history: Semaphore,
     parsing: Arc<Mutex<()>>,
 }
 
 impl Default for Turns {
     fn default() -> Self {
-        Self { files: Semaphore::new(FILES_AT_ONCE_MAX), parsing: Arc::default() }
+        Self { files: Semaphore::new(FILES_AT_ONCE_MAX), history: Semaphore::new(1), parsing: Arc::default() }
     }
 }
 
@@ -74,8 +81,9 @@ pub struct Ingester {
 
 impl Ingester {
     /// Waits until the box has room for another file.
-    pub async fn admit(&self) -> SemaphorePermit<'_> {
-        self.turns.files.acquire().await.expect("it is never closed")
+    pub async fn admit(&self, lane: Lane) -> SemaphorePermit<'_> {
+        let places = if lane == Lane::Live { &self.turns.files } else { &self.turns.history };
+        places.acquire().await.expect("it is never closed")
     }
 
     /// As in SQL, a name may be given in any letter case.
@@ -90,7 +98,13 @@ impl Ingester {
 
     /// In this order, so that the log refuses what is stored by this definition once the table has another.
     pub async fn position_and_table(&self, name: &str) -> Result<(Position, Table)> {
-        Ok((self.catalog.position(self.catalog.deadline()).await?, self.table(name).await?))
+        loop {
+            let (position, table) = (self.catalog.position(self.catalog.deadline()).await?, self.table(name).await?);
+            // Otherwise it was made between the two reads, and the position is of no use with it.
+            if table.created_at <= position {
+                return Ok((position, table));
+            }
+        }
     }
 
     /// All boxes must give a local time the same meaning. So one whose rules are not the leader's takes no such file.

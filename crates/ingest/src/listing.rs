@@ -2,7 +2,8 @@
 
 use std::io::{self, Read};
 
-use xorcast_catalog::{Applied, Command, Delivered, Delivery, File, Intake, Position, Stamp};
+use xorcast_catalog::input::Command;
+use xorcast_catalog::{Applied, Delivered, Delivery, File, Intake, Position, Stamp};
 use xorcast_model::Digest;
 use xorcast_vault::Protection;
 
@@ -32,22 +33,23 @@ impl Digests {
 
 impl Ingester {
     pub async fn take_in(&self, table: &str, intake: Intake) -> Result<Applied> {
-        self.propose(Command::Intake { table: table.to_owned(), intake }).await
+        self.propose(Command::Intake { table: table.to_owned(), intake }.into()).await
     }
 
     /// A file that comes again is often one that was lost. So an earlier delivery stands for this one only if its
     /// keepers confirm it, and otherwise these objects take its place.
     pub async fn list(&self, table: &str, mut delivery: Delivery) -> Result<Delivered> {
         self.vault.secure_input(delivery.parts.iter_mut().flat_map(|(_, file)| &mut file.objects).collect()).await?;
-        let mut is_new = false;
+        let (mut is_new, mut was_reread) = (false, false);
         loop {
             let Applied::Delivered(delivered) = self.take_in(table, Intake::Deliver(delivery.clone())).await? else {
                 return Err(Error::unavailable("the log did not say what it listed"));
             };
             is_new |= delivered.is_new;
+            was_reread |= delivered.was_reread;
             if delivered.earlier.is_empty() || self.vault.is_confirmed(&delivered.earlier, Protection::Shards).await {
                 self.check_is_stored(Vec::from_iter(delivery.parts.iter().map(|(_, file)| file))).await?;
-                return Ok(Delivered { is_new, ..delivered });
+                return Ok(Delivered { is_new, was_reread, ..delivered });
             }
             if !delivery.replaces.is_empty() {
                 return Err(Error::unavailable(
@@ -67,9 +69,8 @@ impl Ingester {
     /// definition that the table had at `seen`.
     pub async fn list_lookup(&self, table: &str, files: &mut [File], seen: Position, by: Stamp) -> Result<bool> {
         self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect()).await?;
-        let applied = self
-            .propose(Command::LoadLookup { table: table.to_owned(), files: files.to_vec(), by }.as_of(seen))
-            .await?;
+        let load = Command::LoadLookup { table: table.to_owned(), files: files.to_vec(), seen, by };
+        let applied = self.propose(xorcast_catalog::Command::from(load).as_of(seen)).await?;
         self.check_is_stored(files.iter().collect()).await?;
         Ok(applied == Applied::Changed)
     }

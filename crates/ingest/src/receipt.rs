@@ -2,11 +2,10 @@
 
 use std::ops::RangeInclusive;
 
-use xorcast_catalog::{Intake, NAME_BYTES_MAX, RECEIPT_FILES_MAX, Source};
-use xorcast_model::engine::TableInfo;
+use xorcast_catalog::{NAME_BYTES_MAX, RECEIPT_FILES_MAX};
 use xorcast_model::{Digest, Window};
 
-use crate::{Error, Ingester, Result};
+use crate::{Error, Result};
 
 /// What one request may carry.
 pub const RECEIPT_BYTES_MAX: u64 = 1 << 20;
@@ -104,13 +103,6 @@ pub fn check_start(window: Window, window_s: u32) -> Result<Window> {
         start => {
             Err(Error::invalid(format!("no window starts at {window}: they start every {window_s} s, as at {start}")))
         }
-    }
-}
-
-impl Ingester {
-    pub async fn send_receipt(&self, table: &TableInfo, source: &str, window: Window, receipt: Receipt) -> Result<()> {
-        let (source, window_s) = (Source::new(self.link.id(), source), table.window_s);
-        self.take_in(&table.name, Intake::Receipt { source, window, window_s, files: receipt.0 }).await.map(drop)
     }
 }
 

@@ -327,11 +327,6 @@ pub trait Engine: Send + Sync {
         Err(EngineError::Invalid("this engine cannot export".into()))
     }
 
-    /// A hash of each row of these chunks. It covers the columns that the table had under `earlier_definition`.
-    fn hash_rows(&self, _definition: &str, _earlier_definition: &str, _chunks: &[Bytes]) -> Result<Vec<u128>> {
-        Err(EngineError::Invalid("this engine cannot compare rows".into()))
-    }
-
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>>;
 
     /// Refuses whatever `plan` would. `SHOW TABLES` lists `all_tables`.

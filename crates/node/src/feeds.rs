@@ -1,6 +1,6 @@
 //! A table's sources, and an operator's word on readings that will never come or should not have.
 
-use xorcast_catalog::{Command, Feed, Intake, Shortfall, Source};
+use xorcast_catalog::{Doubt, Feed, Intake, Shortfall, Source, Whom, input};
 use xorcast_model::{NodeId, Window};
 
 use crate::{Error, ErrorKind, Node, Result, api};
@@ -18,23 +18,39 @@ fn no_box(name: &str) -> Error {
     Error::new(ErrorKind::NotFound, format!("there is no box {name:?}. {advice}"))
 }
 
+pub(crate) fn parse_window(text: &str) -> Result<Window> {
+    text.parse().map_err(Error::invalid)
+}
+
+/// A source that no folder can be named after would be owed for ever.
+pub(crate) fn check_source_name(name: &str) -> Result<&str> {
+    match name == "@" || name.contains('/') {
+        true => Err(Error::invalid(format!("{name:?} is no name for a source. Give one such as `north` or `@north`"))),
+        false => Ok(name),
+    }
+}
+
 impl Node {
     pub async fn feeds(&self, table: &str) -> Result<Vec<api::Feed>> {
-        let (table, grid) = (self.table_info(self.table(table).await?.definition).await?, self.link.grid());
+        let (table, grid) = (self.table(table).await?, self.link.grid());
         let before = due_before(self.grid_unix_ms().await?, table.window_s);
+        let doubt = |it: &Doubt| api::FileInDoubt { name: it.name.clone(), sha256: it.sha256.to_string() };
         let view = |feed: Feed| {
             let gap = |(window, shortfall): &(Window, Shortfall)| api::Gap {
                 from: window.to_string(),
                 to: Window { start_unix_s: window.close_unix_ms(table.window_s) / 1000 }.to_string(),
                 is_initial: feed.is_before_its_time(*window, shortfall),
-                reason: match feed.expired.contains(window) {
+                reason: grid.with_names(&match feed.expired.contains(window) {
                     true => format!("{shortfall} since its earlier files expired"),
-                    false => grid.with_names(&shortfall.to_string()),
-                },
+                    false => shortfall.to_string(),
+                }),
+                files_in_doubt: shortfall.doubts.iter().map(doubt).collect(),
             };
             api::Feed {
-                node: grid.name(feed.source.node),
+                node: feed.via.map(|it| grid.name(it)).unwrap_or_default(),
                 source: feed.source.name.clone(),
+                is_stopped: feed.is_stopped,
+                is_undecided: feed.is_undecided,
                 marked_through: feed.receipts.map(|(_, last)| last.to_string()),
                 gaps: feed.shortfalls.iter().rev().map(gap).collect(),
             }
@@ -44,71 +60,78 @@ impl Node {
 
     /// No later result is final without this source, even if its box is down and has never seen its folder.
     pub async fn start_feeding(&self, who: &str, request: api::StartFeeding) -> Result<()> {
-        let (table, node) = self.feeder(&request.table, &request.node).await?;
-        let source = Source::new(node, request.source.as_deref().unwrap_or(Source::SPOOL));
+        let (table, name) =
+            (self.table(&request.table).await?.name, request.source.as_deref().unwrap_or(Source::SPOOL));
+        let source = self.source(&table, request.node.as_deref(), name).await?;
         self.take_in(&table, Intake::StartFeeding { source, by: self.stamp(who) }).await
     }
 
     /// Results are final without this source from now on. If it is heard from again, it feeds again.
     pub async fn stop_feeding(&self, who: &str, request: api::StopFeeding) -> Result<()> {
-        let (table, node) = self.feeder(&request.table, &request.node).await?;
-        self.take_in(&table, Intake::StopFeeding { node, source: request.source, by: self.stamp(who) }).await
+        let table = self.table(&request.table).await?.name;
+        let whom = self.whom(&table, request.node, request.source).await?;
+        self.take_in(&table, Intake::StopFeeding { whom, by: self.stamp(who) }).await
     }
 
     /// Stands in for receipts. What comes later must be named by one again.
     pub async fn declare_lost(&self, who: &str, request: api::DeclareLost) -> Result<()> {
-        let (table, node) = self.feeder(&request.table, &request.node).await?;
-        let window = request.window.map(|window| window.parse().map_err(Error::invalid)).transpose()?;
-        let window_s = self.table_info(self.table(&table).await?.definition).await?.window_s;
-        let (before, by) = (Window::containing(self.grid_unix_ms().await? / 1000, window_s), self.stamp(who));
+        let table = self.table(&request.table).await?;
+        let whom = self.whom(&table.name, request.node, request.source).await?;
+        let window = request.window.as_deref().map(parse_window).transpose()?;
+        let (before, by) = (Window::containing(self.grid_unix_ms().await? / 1000, table.window_s), self.stamp(who));
         if let Some(open) = window.filter(|&window| window >= before) {
-            return Err(Error::new(
-                ErrorKind::NotNow,
-                format!("window {open} has not closed, so its readings may yet come"),
-            ));
+            let reason = format!("window {open} has not closed, so its readings may yet come");
+            return Err(Error::new(ErrorKind::NotNow, reason));
         }
-        self.take_in(&table, Intake::DeclareLost { node, source: request.source, window, before, by }).await
+        self.take_in(&table.name, Intake::DeclareLost { whom, window, before, by }).await
     }
 
     pub async fn withdraw(&self, who: &str, request: api::Withdraw) -> Result<()> {
-        let (table, node) = self.feeder(&request.table, &request.node).await?;
-        let window = request.window.parse().map_err(Error::invalid)?;
-        self.take_in(&table, Intake::Withdraw { node, window, file: request.file, by: self.stamp(who) }).await
+        let table = self.table(&request.table).await?.name;
+        let (whom, window) = (self.whom(&table, request.node, request.source).await?, parse_window(&request.window)?);
+        self.take_in(&table, Intake::Withdraw { whom, window, file: request.file, by: self.stamp(who) }).await
     }
 
     /// The window may be final without its refused files.
     pub async fn dismiss_refusals(&self, who: &str, request: api::DismissRefusals) -> Result<()> {
-        let (table, window) = (self.table(&request.table).await?.name, request.window.parse().map_err(Error::invalid)?);
-        // A repeat of this request through another box may end first, while this one compares rows.
-        let seen = self.catalog.position(self.deadline()).await?;
-        self.withdraw_mended_files(who, &table, window, request.keep_rows).await?;
-        let by = self.stamp(who);
-        let intake =
-            if request.keep_rows { Intake::KeepRefusedRows { window, by } } else { Intake::Dismiss { window, by } };
-        self.propose(Command::Intake { table, intake }.as_of(seen)).await.map(drop)
+        let (table, window) = (self.table(&request.table).await?.name, parse_window(&request.window)?);
+        self.take_in(&table, Intake::Dismiss { window, keep_rows: request.keep_rows, by: self.stamp(who) }).await
     }
 
-    async fn take_in(&self, table: &str, intake: Intake) -> Result<()> {
-        self.propose_unless_overtaken(Command::Intake { table: table.to_owned(), intake }).await.map(drop)
+    pub(crate) async fn take_in(&self, table: &str, intake: Intake) -> Result<()> {
+        self.propose_unless_overtaken(input::Command::Intake { table: table.to_owned(), intake }.into()).await.map(drop)
     }
 
-    async fn feeder(&self, table: &str, name: &str) -> Result<(String, NodeId)> {
-        let (table, grid) = (self.table(table).await?.name, self.link.grid());
+    async fn whom(&self, table: &str, node: Option<String>, source: Option<String>) -> Result<Whom> {
+        match source {
+            Some(name) => self.source(table, node.as_deref(), &name).await.map(Whom::Source),
+            None => self.feeder(table, node.as_deref()).await.map(Whom::Box),
+        }
+    }
+
+    async fn source(&self, table: &str, node: Option<&str>, name: &str) -> Result<Source> {
+        match check_source_name(name)?.starts_with('@') {
+            true => Ok(Source::named(name)),
+            false => Ok(Source::new(self.feeder(table, node).await?, name)),
+        }
+    }
+
+    async fn feeder(&self, table: &str, name: Option<&str>) -> Result<NodeId> {
+        let name = name.ok_or_else(|| Error::invalid("name a node, or a source that starts with @"))?;
         // A box that has left the grid may still be owed, and its files may still be read.
-        let known = self.catalog.known_feeders(table.clone(), self.deadline()).await?;
-        let node = grid.find(name).or_else(|| known.into_iter().find(|&it| grid.name(it) == name));
-        Ok((table, node.ok_or_else(|| no_box(name))?))
+        let (known, grid) = (self.catalog.known_feeders(table.to_owned(), self.deadline()).await?, self.link.grid());
+        grid.find(name).or_else(|| known.into_iter().find(|&it| grid.name(it) == name)).ok_or_else(|| no_box(name))
     }
 
     pub(crate) fn view_shortfalls(&self, gaps: &xorcast_catalog::Gaps) -> Vec<api::MissingSource> {
         let grid = self.link.grid();
         let mut missing = Vec::new();
         for shortfalls in &gaps.shortfalls {
-            missing.extend(shortfalls.sources.iter().map(|(Source { node, name }, shortfall)| api::MissingSource {
+            missing.extend(shortfalls.sources.iter().map(|(source, shortfall)| api::MissingSource {
                 table: shortfalls.table.clone(),
                 window: shortfalls.window.to_string(),
-                node: grid.name(*node),
-                source: name.clone(),
+                node: shortfall.via.map(|it| grid.name(it)).unwrap_or_default(),
+                source: source.name.clone(),
                 lacks_receipt: shortfall.lacks_receipt,
                 reason: grid.with_names(&shortfall.to_string()),
             }));

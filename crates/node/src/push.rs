@@ -1,20 +1,19 @@
-//! Takes in the files and receipts that clients push through the API.
+//! Takes in the files that clients push through the API.
 
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use xorcast_catalog::{Command, File, NAME_BYTES_MAX, Position, Refusal, Source};
-use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Receipt, ReceiptDate, check_start};
+use xorcast_catalog::{Delivered, File, NAME_BYTES_MAX, Position, Refusal, Route, Source, input};
+use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Lane, TimedFile, check_start};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, TableInfo};
 use xorcast_vault::Protection;
 
-use crate::api::{self, Acknowledged};
+use crate::api::Acknowledged;
+use crate::feeds::check_source_name;
 use crate::{Error, ErrorKind, Node, Result};
 
 const REFUSALS_NAMED_MAX: usize = 10;
-/// Clocks that agree may differ by this much.
-const RECEIPT_LEAD_S_MAX: i64 = 60;
 /// Picks the cell for a lookup table, which has no window of its own.
 const LOOKUP_WINDOW: Window = Window { start_unix_s: 0 };
 
@@ -23,21 +22,42 @@ pub struct Pushed {
     pub delivery: Delivery,
     /// The sender knows that it is not cut short, as by its receipt.
     pub is_whole: bool,
+    /// All its rows go into the window named, even in a table with a key.
+    pub is_unsplit: bool,
 }
 
 impl From<Delivery> for Pushed {
     fn from(delivery: Delivery) -> Self {
-        Self { delivery, is_whole: false }
+        Self { delivery, is_whole: false, is_unsplit: false }
     }
 }
 
+/// What became of a file's rows.
+struct Listed {
+    rows: u64,
+    set_aside_rows: u64,
+    delivered: Delivered,
+}
+
 impl Node {
-    /// Returns once every file would survive the loss of any s boxes. A window's files are taken or refused one by
-    /// one. A lookup table's files become its new version together, or not at all.
+    /// For a sender that names no source.
     pub async fn ingest(
         &self,
         who: &str,
         table: &str,
+        window: Option<Window>,
+        deliveries: Vec<impl Into<Pushed>>,
+    ) -> Result<Vec<Acknowledged>> {
+        self.ingest_as(who, table, None, window, deliveries).await
+    }
+
+    /// Returns once every file would survive the loss of any s boxes. A window's files are taken or refused one by
+    /// one. A lookup table's files become its new version together, or not at all.
+    pub async fn ingest_as(
+        &self,
+        who: &str,
+        table: &str,
+        source: Option<&str>,
         window: Option<Window>,
         deliveries: Vec<impl Into<Pushed>>,
     ) -> Result<Vec<Acknowledged>> {
@@ -53,7 +73,8 @@ impl Node {
         }
         let window = window.ok_or_else(|| Error::invalid(format!("files of table {:?} need a window", table.name)))?;
         check_start(window, table.window_s)?;
-        let outcomes = stream::iter(deliveries).map(|delivery| self.add_file(table, window, delivery));
+        let source = &self.pushing_source(source)?;
+        let outcomes = stream::iter(deliveries).map(|delivery| self.add_file(table, source, window, delivery));
         // A bad file holds back no other. A box that is cut off says so once, not after a wait for each file.
         let verdicts = outcomes.buffered(FILES_AT_ONCE_MAX).map(|outcome| match outcome {
             Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
@@ -62,51 +83,23 @@ impl Node {
         all_or_refusals(verdicts.try_collect().await?)
     }
 
-    /// For the files that were pushed to this box.
-    pub async fn push_receipt(&self, request: api::SendReceipt) -> Result<()> {
-        let (window, receipt) = (request.window.parse().map_err(Error::invalid)?, Receipt::parse(&request.text)?);
-        let table = self.table_info(self.table(&request.table).await?.definition).await?;
-        let window = check_start(window, table.window_s)?;
-        let now_unix_ms = self.settled_unix_ms().await;
-        if window.start_unix_s > now_unix_ms / 1000 + RECEIPT_LEAD_S_MAX {
-            let reason =
-                format!("window {window} has not begun, so nobody can vouch for it: is the sender's clock right?");
-            return Err(Error::new(ErrorKind::NotNow, reason));
-        }
-        let lead_ms = request.sent_unix_ms.map_or(0, |it| it.saturating_sub(now_unix_ms));
-        let (own_date, close_unix_ms) =
-            (request.written_unix_ms.or(request.sent_unix_ms), window.close_unix_ms(table.window_s));
-        // Only a date can show that a sender knows its window to be open.
-        let date = ReceiptDate::new(own_date.unwrap_or(close_unix_ms), lead_ms, now_unix_ms);
-        if date.is_premature(close_unix_ms) {
-            let lead_s = date.lead_s();
-            return Err(Error::invalid(match own_date {
-                Some(_) => format!(
-                    "the receipt was written before window {window} had closed, by a clock that is {lead_s} s fast. Set \
-                     that clock right, send the rows that followed, and write the receipt again"
-                ),
-                None => format!(
-                    "window {window} is open for another {lead_s} s. If the sender's clock is fast, set it right, send the \
-                     rows that follow, and write the receipt again. To vouch for an open window, send `sent_unix_ms`"
-                ),
-            }));
-        }
-        Ok(self.ingester().send_receipt(&table, Source::INGEST, window, receipt).await?)
+    pub(crate) fn pushing_source(&self, name: Option<&str>) -> Result<Source> {
+        Ok(Source::new(self.link.id(), check_source_name(name.unwrap_or(Source::INGEST))?))
     }
 
     /// Plain CSV has no end mark, so a last line without an end may be what a cut has left.
-    async fn examine(&self, table: &TableInfo, window: Option<Window>, file: &Pushed) -> Result<FileNotes> {
+    async fn examine(&self, table: &TableInfo, source: Option<&Source>, file: &Pushed) -> Result<FileNotes> {
         let (ingest, Delivery { name, path, .. }) = (self.ingester(), &file.delivery);
         ingest.check_zone_rules(table).await?;
         let notes = ingest.examine(table, path.clone(), name.clone()).await?;
         let Some(line) = notes.open_last_line.as_ref().filter(|_| !file.is_whole) else { return Ok(notes) };
-        if window.is_some() {
+        if let Some(source) = source {
             let sha256 = ingest.digests_of(&file.delivery).await?.sha256;
-            if self.catalog.is_named(table.name.clone(), self.link.id(), sha256, self.deadline()).await? {
+            if self.catalog.is_named(table.name.clone(), source.clone(), sha256, self.deadline()).await? {
                 return Ok(notes);
             }
         }
-        let receipt = if window.is_some() { "send it with a receipt that names it, " } else { "" };
+        let receipt = if source.is_some() { "send it with a receipt that names it, " } else { "" };
         Err(Error::invalid(format!(
             "{name}, {line}: the last line has no end, so its last value may be cut short; if the file is whole, end \
              that line, compress the file, {receipt}or declare trust_last_line = true"
@@ -123,53 +116,89 @@ impl Node {
         Ok((position, now))
     }
 
-    async fn add_file(&self, table: &TableInfo, window: Window, pushed: Pushed) -> Result<Acknowledged> {
-        let ingest = self.ingester();
-        let _turn = ingest.admit().await;
-        let (node, name, delivery) = (self.link.id(), pushed.delivery.name.clone(), pushed.delivery.clone());
+    async fn add_file(
+        &self,
+        table: &TableInfo,
+        source: &Source,
+        window: Window,
+        pushed: Pushed,
+    ) -> Result<Acknowledged> {
+        let ingester = &self.ingester();
+        let turn = ingester.admit(Lane::Live).await;
+        let (delivery, is_split) = (&pushed.delivery, |table: &TableInfo| table.has_key && !pushed.is_unsplit);
         let listed =
-            async { Ok(self.catalog.file(table.name.clone(), window, node, name.clone(), self.deadline()).await?) };
-        let ((stored_after, ref table), listed) = tokio::try_join!(self.table_now(table), listed)?;
-        let check_is_unchanged = delivery.watch();
-        let FileNotes { unread_columns, has_optional_column, doubtful_titles, .. } =
-            self.examine(table, Some(window), &pushed).await?;
+            self.catalog.file(table.name.clone(), window, source.clone(), delivery.name.clone(), self.deadline());
+        let ((position, ref table), listed) = tokio::try_join!(self.table_now(table), async { Ok(listed.await?) })?;
+        let file = TimedFile {
+            ingester,
+            table,
+            position,
+            source: source.clone(),
+            pushed_for: Some(window),
+            path: delivery.path.clone(),
+            name: delivery.name.clone(),
+            now_unix_s: if is_split(table) { self.grid_unix_ms().await? } else { self.best_unix_ms() } / 1000,
+            check_is_unchanged: &delivery.watch(),
+        };
+        let notes = self.examine(table, Some(source), &pushed).await?;
         let _hold = self.vault.hold_puts();
-        let (file, digests) = match listed {
-            None => ingest.store(table, window, delivery).await?,
-            Some(file) => match ingest.digests_of(&delivery).await? {
-                digests if digests.blake3 != file.content => {
-                    return Err(Refusal::FileDiffers { node, window, name }.into());
+        if !is_split(table) {
+            match self.add_whole(&file, window, delivery, listed, &notes).await {
+                // A spool has put its rows into their windows, and a new column must follow them there.
+                Err(xorcast_ingest::Error::Refused(Refusal::Input(input::Refusal::NeedsSplit { .. }))) => {}
+                listed => return Ok(listed?.acknowledge(file.name, notes)),
+            }
+        }
+        if let Some(listed) = add_by_time(&file, delivery, &notes, Lane::Live).await? {
+            return Ok(listed.acknowledge(file.name, notes));
+        }
+        drop(turn);
+        let _turn = ingester.admit(Lane::History).await;
+        let listed = add_by_time(&file, delivery, &notes, Lane::History).await?;
+        Ok(listed.expect("that lane takes any file").acknowledge(file.name, notes))
+    }
+
+    /// `listed` is what the source has pushed under this name before.
+    async fn add_whole(
+        &self,
+        file: &TimedFile<'_>,
+        window: Window,
+        delivery: &Delivery,
+        listed: Option<File>,
+        notes: &FileNotes,
+    ) -> xorcast_ingest::Result<Listed> {
+        let (ingester, node) = (file.ingester, self.link.id());
+        let store = || ingester.store(file.table, window, delivery.clone());
+        let (stored, digests) = match listed {
+            None => store().await?,
+            Some(listed) => match ingester.digests_of(delivery).await? {
+                digests if digests.blake3 != listed.content => {
+                    return Err(Refusal::from(input::Refusal::FileDiffers { node, window, name: listed.name }).into());
                 }
-                _ if has_optional_column => ingest.store(table, window, delivery).await?,
-                digests if self.vault.is_confirmed(&file.objects, Protection::Shards).await => (file, digests),
-                _ => ingest.store(table, window, delivery).await?,
+                _ if notes.has_optional_column || listed.node != node => store().await?,
+                digests if self.vault.is_confirmed(&listed.objects, Protection::Shards).await => (listed, digests),
+                _ => store().await?,
             },
         };
-        check_is_unchanged()?;
-        let rows = file.rows;
+        (file.check_is_unchanged)()?;
+        let rows = stored.rows;
         let delivery = xorcast_catalog::Delivery {
-            source: Source::new(node, Source::INGEST),
+            source: file.source.clone(),
+            via: node,
             sha256: digests.sha256,
             blake3: digests.blake3,
-            window_s: table.window_s,
+            route: Route::Pushed,
             arrived_in: window,
-            parts: vec![(window, file)],
+            parts: vec![(window, stored)],
+            listed_from: None,
             is_complete: true,
+            flaw: None,
             set_aside_rows: 0,
-            stored_after,
+            has_optional_column: notes.has_optional_column,
+            stored_after: file.position,
             replaces: BTreeSet::new(),
         };
-        let has_gained_column = has_optional_column
-            && ingest.reread_pushed(table, pushed.delivery.path, &delivery, check_is_unchanged).await?;
-        let delivered = ingest.list(&table.name, delivery).await?;
-        Ok(Acknowledged {
-            name,
-            rows,
-            is_new: delivered.is_new || has_gained_column,
-            same_as: delivered.twin,
-            unread_columns,
-            doubtful_titles,
-        })
+        Ok(Listed { rows, set_aside_rows: 0, delivered: ingester.list(&file.table.name, delivery).await? })
     }
 
     async fn load_lookup(&self, who: &str, table: &TableInfo, deliveries: Vec<Pushed>) -> Result<Vec<Acknowledged>> {
@@ -179,7 +208,7 @@ impl Node {
         let _hold = self.vault.hold_puts();
         let store = |pushed: Pushed| async move {
             let ingest = self.ingester();
-            let _turn = ingest.admit().await;
+            let _turn = ingest.admit(Lane::Live).await;
             let check_is_unchanged = pushed.delivery.watch();
             let notes = self.examine(table, None, &pushed).await?;
             let (file, _) = ingest.store(table, LOOKUP_WINDOW, pushed.delivery).await?;
@@ -195,15 +224,10 @@ impl Node {
         }
         let is_new = self.ingester().list_lookup(&table.name, &mut files, seen, self.stamp(who)).await?;
         let acknowledge = |(index, file): (usize, &File)| {
-            let same_as = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
-            Acknowledged {
-                name: file.name.clone(),
-                rows: file.rows,
-                is_new,
-                same_as,
-                unread_columns: notes[index].unread_columns.clone(),
-                doubtful_titles: notes[index].doubtful_titles.clone(),
-            }
+            let twin = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
+            let delivered = Delivered { is_new, twin, ..Delivered::default() };
+            Listed { rows: file.rows, set_aside_rows: 0, delivered }
+                .acknowledge(file.name.clone(), notes[index].clone())
         };
         Ok(files.iter().enumerate().map(acknowledge).collect())
     }
@@ -218,10 +242,43 @@ impl Node {
         if !self.vault.is_confirmed(&old, Protection::Shards).await {
             let objects = files.iter_mut().flat_map(|file| &mut file.objects).collect();
             self.vault.secure_input(objects).await?;
-            self.propose(Command::RestoreLookup { table: table.to_owned(), version, files: files.to_vec() }).await?;
+            let restore = input::Command::RestoreLookup { table: table.to_owned(), version, files: files.to_vec() };
+            self.propose(restore.into()).await?;
         }
         Ok(())
     }
+}
+
+impl Listed {
+    fn acknowledge(self, name: String, FileNotes { unread_columns, doubtful_titles, .. }: FileNotes) -> Acknowledged {
+        let Self { rows, set_aside_rows, delivered: Delivered { is_new, was_reread, twin: same_as, .. } } = self;
+        Acknowledged {
+            name,
+            rows,
+            is_new: is_new || was_reread,
+            same_as,
+            unread_columns,
+            doubtful_titles,
+            set_aside_rows,
+        }
+    }
+}
+
+/// `None` if it must take the other lane.
+async fn add_by_time(
+    file: &TimedFile<'_>,
+    delivery: &Delivery,
+    notes: &FileNotes,
+    lane: Lane,
+) -> Result<Option<Listed>> {
+    let Some((pass, digests)) = file.store(lane, file.ingester.digests_of(delivery)).await? else { return Ok(None) };
+    pass.outcome.clone()?;
+    // Its sender is there to hear of it, so nothing need be left in doubt.
+    if let Some(flaw) = pass.tally.flaw() {
+        return Err(Error::invalid(format!("{}: {flaw}", file.name)));
+    }
+    let (rows, set_aside_rows) = (pass.tally.good_rows(), pass.tally.stray_rows);
+    Ok(Some(Listed { rows, set_aside_rows, delivered: file.list(&file.name, digests?, notes, pass).await? }))
 }
 
 fn table_has_changed() -> Error {

@@ -1,7 +1,7 @@
 //! Creating, altering, dropping and listing tables.
 
 use futures::future::try_join_all;
-use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Table, TableChange, Totals, schedule_behind};
+use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Table, Totals, Traits, input, schedule_behind};
 use xorcast_model::engine::{Query, TableInfo};
 
 use crate::trial::TableStatement;
@@ -12,14 +12,13 @@ impl Node {
     pub async fn create_table(&self, who: &str, statement: String) -> Result<api::Table> {
         let seen = self.catalog.position(self.deadline()).await?;
         self.try_out(TableStatement::Create(statement.clone())).await?;
-        let TableInfo { name, definition, is_lookup, .. } = self.table_info(statement).await?;
+        let info = self.table_info(statement).await?;
+        let (traits, TableInfo { name, definition, .. }) = (traits_of(&info), info);
         if let Some(schedule) = schedule_behind(&name) {
             return Err(Error::invalid(format!("the name {name:?} is kept for the results of schedule {schedule:?}")));
         }
-        self.propose(
-            Command::CreateTable { name: name.clone(), definition, is_lookup, by: self.stamp(who) }.as_of(seen),
-        )
-        .await?;
+        let create = input::Command::CreateTable { name: name.clone(), definition, traits, by: self.stamp(who) };
+        self.propose(Command::from(create).as_of(seen)).await?;
         self.view_table(self.table(&name).await?).await
     }
 
@@ -29,23 +28,25 @@ impl Node {
         let (engine, from, text) = (self.engine.clone(), table.definition.clone(), statement.clone());
         let to = self.cpu.brief(move || engine.alter_table(&from, &text)).await?;
         self.check_schedules_under(&table.name, &to).await?;
-        let change = TableChange::Alter { from: table.definition, to, statement };
-        self.change_table(who, &table.name, table.created_at, change).await?;
+        let (traits, by) = (traits_of(&self.table_info(to.clone()).await?), self.stamp(who));
+        let (name, id, from) = (table.name.clone(), table.created_at, table.definition);
+        self.change_table(table.name.clone(), input::Command::AlterTable { name, id, from, to, traits, statement, by })
+            .await?;
         self.view_table(self.table(&table.name).await?).await
     }
 
     pub async fn drop_table(&self, who: &str, request: api::DropTable) -> Result<()> {
-        let (name, created_at) = match request.created_at {
+        let (name, id) = match request.created_at {
             Some(created_at) => (request.table, created_at),
             None => self.table(&request.table).await.map(|table| (table.name, table.created_at))?,
         };
-        self.change_table(who, &name, created_at, TableChange::Drop).await
+        self.change_table(name.clone(), input::Command::DropTable { name, id, by: self.stamp(who) }).await
     }
 
-    async fn change_table(&self, who: &str, name: &str, created_at: u64, change: TableChange) -> Result<()> {
-        let (node, name, by) = (self.clone(), name.to_owned(), self.stamp(who));
+    async fn change_table(&self, name: String, change: input::Command) -> Result<()> {
+        let node = self.clone();
         self.to_the_end(async move {
-            node.propose(Command::ChangeTable { name: name.clone(), created_at, change, by }).await?;
+            node.propose(change.into()).await?;
             xorcast_spool::tell_of_change(&node.link, &name).await;
             Ok(())
         })
@@ -85,7 +86,7 @@ impl Node {
     }
 
     async fn view_table(&self, table: Table) -> Result<api::Table> {
-        let TableInfo { name, definition, is_lookup, window_s } = self.table_info(table.definition).await?;
+        let TableInfo { name, definition, is_lookup, window_s, .. } = self.table_info(table.definition).await?;
         Ok(api::Table {
             name,
             definition,
@@ -117,6 +118,10 @@ impl Node {
     pub(crate) async fn table(&self, name: &str) -> Result<Table> {
         Ok(self.ingester().table(name).await?)
     }
+}
+
+fn traits_of(&TableInfo { is_lookup, window_s, has_key, counts_equal_files, .. }: &TableInfo) -> Traits {
+    Traits { is_lookup, window_s, has_key, counts_equal_files }
 }
 
 impl From<Totals> for api::Totals {

@@ -7,7 +7,6 @@ use std::path::Path;
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{SchemaRef, TimestampMicrosecondType};
-use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, check_widening, read_chunk};
@@ -120,19 +119,6 @@ pub fn export(table: &Table, chunks: &[Bytes]) -> Result<Bytes> {
     }
     file.extend(writer.finish()?);
     Ok(file.into())
-}
-
-/// Of the first `columns`.
-pub fn hash_rows(table: &Table, columns: usize, chunks: &[Bytes]) -> Result<Vec<u128>> {
-    let (schema, columns, mut hashes) = (table.schema(), Vec::from_iter(0..columns), Vec::new());
-    for chunk in chunks {
-        let batch = read_chunk(&schema, chunk, &columns)?;
-        let fields = batch.columns().iter().map(|column| SortField::new(column.data_type().clone())).collect();
-        let rows =
-            RowConverter::new(fields).and_then(|it| it.convert_columns(batch.columns())).map_err(error::failed)?;
-        hashes.extend(rows.iter().map(|row| xxhash_rust::xxh3::xxh3_128(row.as_ref())));
-    }
-    Ok(hashes)
 }
 
 fn canonical(batch: RecordBatch) -> Result<RecordBatch> {

@@ -110,10 +110,6 @@ impl Engine for SqlEngine {
         files::export(&Table::parse(definition)?, chunks)
     }
 
-    fn hash_rows(&self, definition: &str, earlier_definition: &str, chunks: &[Bytes]) -> Result<Vec<u128>> {
-        files::hash_rows(&Table::parse(definition)?, Table::parse(earlier_definition)?.schema().fields().len(), chunks)
-    }
-
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
         Ok(Arc::new(error::without_panic(EngineError::Invalid, || plan::SqlPlan::new(query, self.lookups.clone()))?))
     }

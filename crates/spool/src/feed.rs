@@ -1,6 +1,6 @@
 //! Feeds one table from its folder: looks at what is there, and takes each file and receipt once it is whole.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -8,33 +8,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture, join};
-use tokio::sync::Mutex;
+use futures::future::{BoxFuture, join};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Intake, Position, Refusal, was_recovered_between};
+use xorcast_catalog::{Position, Refusal, was_recovered_between};
 use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::engine::TableInfo;
-use xorcast_model::{Moment, NodeId, Window};
+use xorcast_model::{Moment, Window};
 
 use crate::fast_clocks::{Dated, FastClocks};
-use crate::folder::{Entry, Folder, Scan};
-use crate::history::Lane;
+use crate::folder::{Entry, Folder};
+use crate::pace::{EAGER_POLL, IDLE_POLL, REST_PER_FILE, RETRY_DELAY_MIN, retry_delay};
 use crate::queue::{Kind, Queue};
 use crate::readiness::{Readiness, Verdict};
+use crate::sources::Sources;
 use crate::take::{Taken, Taker};
 use crate::take_receipt::{EarlyReceipts, is_marker};
 use crate::unnamed::UnnamedFiles;
-use crate::{Spool, Status, left_alone};
-
-pub(crate) const IDLE_POLL: Duration = Duration::from_millis(250);
-/// While a window's receipt is due, because the result waits for it. Most file systems tell of arrivals anyway.
-const EAGER_POLL: Duration = Duration::from_millis(20);
-const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// About how often feeds may start again, counting those of all boxes.
-const RESTARTS_PER_S_MAX: u32 = 25;
-/// Between scans, so that a backlog of any length costs about a tenth of a core to watch.
-const REST_PER_FILE: Duration = Duration::from_micros(50);
+use crate::{Spool, Status};
 
 /// The leader's time-zone rules change a few times a year.
 const ZONE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -47,16 +38,8 @@ pub(crate) async fn run(spool: Spool, folder: Folder, name: String) {
     loop {
         let Err(error) = async { Feed::start(&spool, &folder, &name).await?.run().await }.await;
         spool.status.note(&name, Some(&error));
-        sleep(restart_delay(&spool.ingester)).await;
+        sleep(retry_delay(&spool.ingester)).await;
     }
-}
-
-/// Boxes mostly fail together, as when their table has yet to be made. Their retries must not grow with the grid, and
-/// are spread so that they do not all come back at once.
-fn restart_delay(ingester: &Ingester) -> Duration {
-    let boxes = ingester.link.grid().members.len() as u32;
-    let longest = RETRY_DELAY.max(Duration::from_secs(1) * boxes / RESTARTS_PER_S_MAX);
-    longest - longest / 2 * (u32::from(ingester.link.id().0) % boxes.max(1)) / boxes.max(1)
 }
 
 struct Feed {
@@ -68,19 +51,15 @@ struct Feed {
     position: Position,
     epoch: u64,
     zone_check_due: Instant,
-    /// The source folders that the log was last told of, and whether the table's own folder held files.
-    told: Option<(Vec<String>, bool)>,
+    sources: Sources,
     /// The name of a source folder that is a symbolic link, to warn about.
     link: Option<String>,
-    /// The name of a folder that is left alone though it has a receipt, likewise.
-    mistaken: Option<String>,
     readiness: Readiness,
     unnamed: UnnamedFiles,
     last_receipt: Window,
     early_receipts: EarlyReceipts,
     fast_clocks: FastClocks,
     queue: Queue,
-    history_turn: Arc<Mutex<()>>,
     /// Files are known by the paths that they have once claimed.
     takes: JoinSet<(PathBuf, Result<Taken>)>,
     failed: BTreeMap<PathBuf, (Instant, Error)>,
@@ -88,11 +67,12 @@ struct Feed {
 
 impl Feed {
     async fn start(spool: &Spool, folder: &Folder, name: &str) -> Result<Self> {
-        let Spool { ingester, status, history_turn, .. } = spool.clone();
+        let Spool { ingester, status, .. } = spool.clone();
         let epoch = ingester.catalog.epoch();
         let (position, table) = ingester.position_and_table(name).await?;
         let table = ingester.table_info(table.definition).await?;
-        let (told, link, mistaken, readiness, unnamed, queue, takes, failed) = Default::default();
+        let sources = Sources::new(ingester.clone(), table.name.clone());
+        let (link, readiness, unnamed, queue, takes, failed) = Default::default();
         let (folder, name, last_receipt) = (folder.clone(), name.to_owned(), Window::EARLIEST);
         Ok(Self {
             ingester,
@@ -103,16 +83,14 @@ impl Feed {
             position,
             epoch,
             zone_check_due: Instant::now(),
-            told,
+            sources,
             link,
-            mistaken,
             readiness,
             unnamed,
             last_receipt,
             early_receipts: EarlyReceipts::NONE,
             fast_clocks: FastClocks::default(),
             queue,
-            history_turn,
             takes,
             failed,
         })
@@ -126,7 +104,7 @@ impl Feed {
             let arrival = self.folder.disk.arrival();
             if self.status.was_asked_about(&self.name) {
                 self.catch_up().await?;
-                self.told = None;
+                self.sources.tell_again();
             }
             let (now_unix_ms, looked) = (self.ingester.host.grid_unix_ms().await?, self.look().await);
             let rest = sleep(REST_PER_FILE * looked.as_ref().map_or(0, |&files| files as u32));
@@ -152,9 +130,8 @@ impl Feed {
             .link
             .iter()
             .map(|name| Error::invalid(format!("source {name:?} is a symbolic link, which is not followed. {advice}")));
-        let mistaken = self.mistaken.iter().map(|name| Error::invalid(left_alone::advice(name)));
         let failed = self.failed.values().map(|(_, error)| error.clone());
-        link.chain(mistaken).chain(failed).chain(self.fast_clocks.warning().map(Error::invalid)).next()
+        link.chain(failed).chain(self.fast_clocks.warning().map(Error::invalid)).next()
     }
 
     /// Scans the folder, and gives the number of its files. The log hears of every source in the folder before any of their receipts.
@@ -184,7 +161,7 @@ impl Feed {
     async fn check_zone_rules(&mut self) -> Result<()> {
         if Instant::now() >= self.zone_check_due {
             if let Err(error) = self.ingester.check_zone_rules(&self.table).await {
-                sleep(restart_delay(&self.ingester)).await;
+                sleep(retry_delay(&self.ingester)).await;
                 return Err(error);
             }
             self.zone_check_due = Instant::now() + ZONE_CHECK_INTERVAL;
@@ -193,48 +170,17 @@ impl Feed {
     }
 
     async fn scan(&mut self) -> Result<Vec<Entry>> {
-        let folder = self.folder.clone();
-        let Scan { entries, folders, links, holds_files, mistaken } =
-            match self.ingester.cpu.brief(move || folder.scan()).await {
-                Ok(scan) => scan,
-                // The log must still learn that this box feeds the table, or results would be final without it.
-                Err(error) if self.told.is_none() => return self.tell(Vec::new(), false).await.and(Err(error.into())),
-                Err(error) => return Err(error.into()),
-            };
-        if self.told.as_ref().is_none_or(|(told, held)| *told != folders || (holds_files && !held && !told.is_empty()))
-        {
-            self.tell(folders, holds_files).await?;
-        }
-        (self.link, self.mistaken) = (links.into_iter().min(), mistaken);
-        Ok(entries)
-    }
-
-    async fn tell(&mut self, folders: Vec<String>, holds_files: bool) -> Result<()> {
-        let mut grid = Vec::<std::ops::RangeInclusive<NodeId>>::new();
-        for id in BTreeSet::from_iter(self.ingester.link.grid().nodes()) {
-            match grid.last_mut() {
-                Some(run) if run.end().0 + 1 == id.0 => *run = *run.start()..=id,
-                _ => grid.push(id..=id),
-            }
-        }
-        let open = Intake::OpenSpool {
-            node: self.ingester.link.id(),
-            folders: folders.iter().cloned().collect(),
-            holds_files,
-            grid,
-        };
-        self.ingester.take_in(&self.table.name, open).await?;
-        self.told = Some((folders, holds_files));
-        // This entry also answers a roll call that came meanwhile, so that need not be answered again.
-        self.status.was_asked_about(&self.name);
-        Ok(())
+        // Telling the log also answers a roll call that came meanwhile, so that need not be answered again.
+        let scan = self.sources.scan(&self.folder, || _ = self.status.was_asked_about(&self.name)).await?;
+        self.link = scan.links.into_iter().min();
+        Ok(scan.entries)
     }
 
     fn start_takes(&mut self, now_unix_s: i64) {
         let now = Instant::now();
         while let Some((entry, kind)) = self.queue.pop() {
             let path = entry.claimed_path();
-            let has_just_failed = self.failed.get(&path).is_some_and(|(at, _)| now < *at + RETRY_DELAY);
+            let has_just_failed = self.failed.get(&path).is_some_and(|(at, _)| now < *at + RETRY_DELAY_MIN);
             if !has_just_failed && let Some(take) = self.take(entry, kind, now_unix_s, now) {
                 self.queue.begin(path.clone(), kind);
                 self.takes.spawn(take.map(|outcome| (path, outcome)));
@@ -258,7 +204,6 @@ impl Feed {
         let (ingester, table, position) = (self.ingester.clone(), self.table.clone(), self.position);
         let mut taker = Taker { ingester, table, position, entry, now_unix_s };
         let Kind::File(lane) = kind else { return self.take_receipt(taker, now) };
-        let history_turn = (lane == Lane::History).then(|| self.history_turn.clone().lock_owned());
         let take = async move {
             if let Some(named) = named
                 && !taker.digests().await.is_ok_and(|digests| named.contains(&digests.sha256))
@@ -270,7 +215,6 @@ impl Feed {
             if is_marker(&taker.entry.name) {
                 return taker.take_marker().await.map(|()| Taken::Done);
             }
-            let _turn = OptionFuture::from(history_turn).await;
             taker.take_file(lane).await
         };
         Some(take.boxed())

@@ -8,19 +8,20 @@
 //! A claim keeps a collector that reuses a name from replacing a file between its reading and its removal. Neither a
 //! claim nor a removal is synced: a file that comes back after a crash is recognised by its content, which is.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub(crate) use xorcast_catalog::input::Folder as Contents;
 use xorcast_catalog::{Label, Source};
 use xorcast_model::Blob;
 
 use crate::disk::{FileKind, FileStatus, SpoolDisk};
-use crate::left_alone;
 use crate::take_receipt::is_receipt;
 
-pub(crate) const TAKING: &str = ".taking";
+const TAKING: &str = ".taking";
 const REFUSED: &str = "refused";
 const DRAFT_ENDINGS: [&str; 6] = [".tmp", ".part", ".partial", ".filepart", ".crdownload", "~"];
 
@@ -42,25 +43,33 @@ pub(crate) struct Entry {
 /// What a table's folder holds.
 #[derive(Default)]
 pub(crate) struct Scan {
+    /// Its own files, and those of the sources inside it.
     pub entries: Vec<Entry>,
-    /// The sources inside it.
-    pub folders: Vec<String>,
+    pub folders: BTreeMap<String, Contents>,
     /// Those of them that are links. They deliver nothing, since a link could have the box read and delete files that the
     /// collector may not. But results must wait for whoever writes there.
     pub links: Vec<String>,
     /// Whether the table's own folder has files, counting those that are still being written.
     pub holds_files: bool,
-    /// A folder that is [left alone](crate::left_alone), and has a receipt. Results wait for it, as for a link.
-    pub mistaken: Option<String>,
+    /// How many were listed in folders that are no source.
+    pub names_left_alone: usize,
 }
+
+/// Of a folder that cannot be looked into.
+const UNKNOWN: Contents = Contents { has_files: true, has_receipt: false };
 
 pub(crate) fn is_draft(name: &OsStr) -> bool {
     let name = name.to_string_lossy();
     name.starts_with('.') || DRAFT_ENDINGS.iter().any(|ending| name.ends_with(ending))
 }
 
-pub(crate) fn is_reserved(name: &str) -> bool {
+fn is_reserved(name: &str) -> bool {
     name.starts_with('.') || name == REFUSED || name == "lost+found"
+}
+
+fn contents_of<'a>(mut names: impl Iterator<Item = &'a OsString> + Clone) -> Contents {
+    let has_files = names.clone().any(|name| !is_reserved(&name.to_string_lossy()));
+    Contents { has_files, has_receipt: names.any(|name| !is_draft(name) && is_receipt(name)) }
 }
 
 impl Folder {
@@ -68,8 +77,41 @@ impl Folder {
         Self { disk, path, source: Source::SPOOL.to_owned() }
     }
 
-    pub fn scan(&self) -> io::Result<Scan> {
+    /// Takes the entries only of the folders that are `sources`. Any other is listed unless its contents are `known`.
+    pub fn scan(&self, sources: &BTreeSet<String>, known: &BTreeMap<String, Contents>) -> io::Result<Scan> {
         let mut scan = Scan::default();
+        for entry in self.list()? {
+            if entry.is_claimed || !matches!(entry.status.kind, FileKind::Folder | FileKind::LinkToFolder) {
+                scan.holds_files |= entry.status.kind != FileKind::Folder;
+                scan.entries.push(entry);
+                continue;
+            }
+            let source = entry.name.to_string_lossy().into_owned();
+            let inner = Self { disk: self.disk.clone(), path: entry.path(), source: source.clone() };
+            let contents = if entry.status.kind == FileKind::LinkToFolder {
+                scan.links.push(source.clone());
+                UNKNOWN
+            } else if sources.contains(&source) {
+                inner.list().map_or(UNKNOWN, |entries| {
+                    let contents = contents_of(entries.iter().map(|entry| &entry.name));
+                    scan.entries.extend(entries);
+                    contents
+                })
+            } else if let Some(&contents) = known.get(&source) {
+                contents
+            } else {
+                let names = self.disk.list(&inner.path).inspect(|names| scan.names_left_alone += names.len());
+                names.map_or(UNKNOWN, |names| contents_of(names.iter()))
+            };
+            scan.folders.insert(source, contents);
+        }
+        scan.entries.retain(|entry| entry.status.kind != FileKind::Folder && !is_draft(&entry.name));
+        Ok(scan)
+    }
+
+    /// What is claimed comes first.
+    fn list(&self) -> io::Result<Vec<Entry>> {
+        let mut entries = Vec::new();
         for (folder, is_claimed) in [(self.path.join(TAKING), true), (self.path.clone(), false)] {
             let names = match self.disk.list(&folder) {
                 Err(error) if is_claimed && error.kind() == io::ErrorKind::NotFound => continue,
@@ -77,36 +119,10 @@ impl Folder {
             };
             for name in names.into_iter().filter(|name| !is_reserved(&name.to_string_lossy())) {
                 let Ok(status) = self.disk.status(&folder.join(&name)) else { continue };
-                let is_among_sources = self.source == Source::SPOOL && !is_claimed;
-                let is_folder = matches!(status.kind, FileKind::Folder | FileKind::LinkToFolder);
-                if is_folder && is_among_sources && self.disk.status(&left_alone::mark(&self.path, &name)).is_ok() {
-                    let has_receipt =
-                        self.disk.list(&folder.join(&name)).is_ok_and(|it| it.iter().any(|it| is_receipt(it)));
-                    let mistaken = has_receipt.then(|| name.to_string_lossy().into_owned());
-                    scan.folders.extend(mistaken.clone());
-                    scan.mistaken = scan.mistaken.or(mistaken);
-                } else if status.kind == FileKind::LinkToFolder && is_among_sources {
-                    scan.links.push(name.to_string_lossy().into_owned());
-                } else if status.kind != FileKind::Folder {
-                    scan.holds_files = true;
-                    scan.entries.extend((!is_draft(&name)).then(|| Entry {
-                        folder: self.clone(),
-                        name,
-                        is_claimed,
-                        status,
-                    }));
-                } else if is_among_sources {
-                    let source = name.to_string_lossy().into_owned();
-                    scan.folders.push(source.clone());
-                    // It still counts as a source if it cannot be read.
-                    let inner = Self { disk: self.disk.clone(), path: folder.join(name), source }.scan();
-                    scan.entries.extend(inner.into_iter().flat_map(|inner| inner.entries));
-                }
+                entries.push(Entry { folder: self.clone(), name, is_claimed, status });
             }
         }
-        scan.folders.extend(scan.links.iter().cloned());
-        scan.folders.sort();
-        Ok(scan)
+        Ok(entries)
     }
 
     /// Returns once the rows are safe, so that the file they came from may go.

@@ -8,13 +8,12 @@ mod disk;
 mod fast_clocks;
 mod feed;
 mod folder;
-mod history;
-mod late_rows;
-mod left_alone;
+mod pace;
 mod queue;
 mod readiness;
 mod renames;
 mod roll_call;
+mod sources;
 mod take;
 mod take_receipt;
 mod unnamed;
@@ -31,7 +30,6 @@ use xorcast_model::engine::FileNotes;
 
 pub use crate::disk::{FileKind, FileStatus, RealDisk, SpoolDisk};
 use crate::folder::Folder;
-pub use crate::left_alone::{leave_ignored_folders_alone, leave_old_folders_alone};
 pub use crate::roll_call::tell_of_change;
 
 const UNREAD_COLUMNS_MAX: usize = 100;
@@ -103,13 +101,11 @@ pub struct Spool {
     disk: Arc<dyn SpoolDisk>,
     root: PathBuf,
     status: Arc<Status>,
-    /// The box takes one file of history at a time, whatever its table.
-    history_turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Spool {
     pub fn new(ingester: Ingester, disk: Arc<dyn SpoolDisk>, root: PathBuf, status: Arc<Status>) -> Self {
-        Self { ingester, disk, root, status, history_turn: Arc::default() }
+        Self { ingester, disk, root, status }
     }
 
     /// Feeds each table that has a folder of its name in the root. Never returns.
@@ -130,7 +126,7 @@ impl Spool {
                     AbortOnDropHandle::new(tokio::spawn(feed::run(self.clone(), folder, name.clone())))
                 });
             }
-            _ = timeout(feed::IDLE_POLL, arrival).await;
+            _ = timeout(pace::IDLE_POLL, arrival).await;
         }
     }
 

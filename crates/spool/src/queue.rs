@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use xorcast_ingest::FILES_AT_ONCE_MAX;
+
+use xorcast_ingest::{FILES_AT_ONCE_MAX, Lane};
 
 use crate::folder::Entry;
-use crate::history::Lane;
 use crate::take_receipt::is_receipt;
 
 /// Each kind has its own limit on how many are taken at once, so no kind waits for another.

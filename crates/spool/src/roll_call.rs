@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::time::{sleep, timeout};
-use xorcast_catalog::{Catalog, Command, Intake, Leadership};
+use xorcast_catalog::{Catalog, Intake, Leadership, input};
 use xorcast_ingest::Result;
 use xorcast_model::wire;
 use xorcast_net::{Class, Link, Service};
@@ -55,7 +55,7 @@ async fn keep_calling(link: &Link, lead: Leadership) {
         let pause = interval.mul_f64(link.slowness());
         sleep(pause).await;
         let mut is_waiting = false;
-        for table in lead.state(|state| state.tables()) {
+        for table in lead.state(|state| state.input().tables()) {
             is_waiting |= call(link, &lead, table.name, pause * 2).await.unwrap_or(true);
         }
         interval = if is_waiting { INTERVAL_MAX.min(interval * 2) } else { INTERVAL_MIN };
@@ -64,7 +64,7 @@ async fn keep_calling(link: &Link, lead: Leadership) {
 
 /// Whether some box that is up has still to be heard from.
 async fn call(link: &Link, lead: &Leadership, table: String, patience: Duration) -> Result<bool> {
-    let unheard = lead.state(|state| state.unheard(&table, link.grid().nodes()));
+    let unheard = lead.state(|state| state.input().unheard(&table, link.grid().nodes()));
     let presumed: BTreeSet<_> = unheard.iter().filter(|(_, is_counted)| !is_counted).map(|&(id, _)| id).collect();
     let asked: Vec<_> = unheard.into_iter().map(|(id, _)| id).filter(|&id| link.is_up(id)).collect();
     let mut without = BTreeSet::new();
@@ -77,7 +77,7 @@ async fn call(link: &Link, lead: &Leadership, table: String, patience: Duration)
     _ = timeout(patience, denials).await;
     let is_waiting = without.len() < asked.len();
     if !(presumed.is_empty() && without.is_empty()) {
-        lead.propose(Command::Intake { table, intake: Intake::RollCall { presumed, without } }).await?;
+        lead.propose(input::Command::Intake { table, intake: Intake::RollCall { presumed, without } }.into()).await?;
     }
     Ok(is_waiting)
 }

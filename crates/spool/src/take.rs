@@ -1,55 +1,17 @@
-//! Takes one claimed file: reads it, stores each window's rows, and lists them.
+//! Takes one claimed file: has its rows stored and listed, and then removes it or sets it aside.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::collections::BTreeSet;
 
-use futures::channel::mpsc;
-use futures::future::OptionFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt};
-use xorcast_catalog::{Delivery, File, Intake, Label, Position, Refusal, Rejection, Source};
-use xorcast_ingest::{Digests, Error, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, plausible_windows};
-use xorcast_model::engine::{EngineError, FileNotes, TableInfo, Timed};
-use xorcast_model::{Blob, Digest, Moment, Object, Window};
+use xorcast_catalog::{Intake, Label, Position, Refusal, Rejection, Source, input};
+use xorcast_ingest::{Digests, Error, Ingester, Lane, Pass, Result, Tally, TimedFile};
+use xorcast_model::engine::{EngineError, FileNotes, TableInfo};
+use xorcast_model::{Digest, Window};
 
 use crate::disk::{FileKind, is_passing};
 use crate::folder::Entry;
-use crate::history::{self, Lane};
-use crate::late_rows;
 
-/// One meter with a wild clock must not keep every window from being final. A collector with one must.
-const STRAY_SHARE_MAX: f64 = 0.01;
-/// A year's history goes into the log in several entries.
-const PARTS_PER_ENTRY_MAX: usize = 256;
 /// A file that cannot be read is shown in this many windows at most.
 const SUSPECT_WINDOWS_MAX: usize = 96;
-
-/// What reading a file gave besides its chunks.
-#[derive(Default)]
-struct Tally {
-    rows: BTreeMap<Window, u64>,
-    stray_rows: u64,
-    strays: Vec<Blob>,
-    /// The reading was broken off, to leave the live lane.
-    is_history: bool,
-}
-
-impl Tally {
-    fn all_rows(&self) -> u64 {
-        self.stray_rows + self.rows.values().sum::<u64>()
-    }
-
-    fn has_too_many_strays(&self) -> bool {
-        self.stray_rows as f64 > self.all_rows() as f64 * STRAY_SHARE_MAX
-    }
-}
-
-/// One reading of a file.
-struct Pass {
-    wanted: RangeInclusive<Window>,
-    tally: Tally,
-    outcome: std::result::Result<(), EngineError>,
-    objects: Vec<(Window, Object)>,
-}
 
 pub(crate) enum Taken {
     Done,
@@ -86,16 +48,23 @@ impl Taker {
             self.refuse(None, format!("{}: not a regular file", self.name()), BTreeSet::new()).await?;
             return Ok(Taken::Done);
         }
-        let _turn = OptionFuture::from((lane == Lane::Live).then(|| self.ingester.admit())).await;
+        let _turn = self.ingester.admit(lane).await;
         let _hold = self.ingester.vault.hold_puts();
-        let plausible = plausible_windows(self.now_unix_s, self.table.window_s);
-        let wanted = history::first_pass(lane, plausible, self.now_unix_s, self.table.window_s);
-        // The hashing comes after the parsing, so that it hides behind the broadcast.
-        let hash = async |pass: &Pass| OptionFuture::from((!pass.tally.is_history).then(|| self.digests())).await;
+        let file = TimedFile {
+            ingester: &self.ingester,
+            table: &self.table,
+            position: self.position,
+            source: self.source(),
+            pushed_for: None,
+            path: self.entry.path(),
+            name: Label::bare(&self.name()),
+            now_unix_s: self.now_unix_s,
+            check_is_unchanged: &|| self.check_unchanged(),
+        };
         // A power cut could otherwise bring back a part of a file that has been listed, and that would count as another.
         let sync = self.entry.folder.disk.sync_file(&self.entry.path());
-        let (stored, synced) = futures::join!(self.store(lane, wanted, hash), sync);
-        let (pass, Some(digests)) = stored? else { return Ok(Taken::IsHistory) };
+        let (stored, synced) = futures::join!(file.store(lane, self.digests()), sync);
+        let Some((pass, digests)) = stored? else { return Ok(Taken::IsHistory) };
         match (&pass.outcome, digests) {
             (_, Err(error)) if is_passing(&error) => Err(error.into()),
             (_, Err(error)) => self.refuse(None, format!("{}: {error}", self.name()), BTreeSet::new()).await,
@@ -106,9 +75,9 @@ impl Taker {
             (Ok(()), Ok(digests)) => {
                 synced?;
                 let windows = pass.tally.rows.keys().copied().collect();
-                match self.deliver(digests, pass).await {
+                match self.deliver(&file, digests, pass).await {
                     // Some of these windows may have its rows by now.
-                    Err(why @ (Error::Invalid(_) | Error::Refused(Refusal::Copy { .. }))) => {
+                    Err(Error::Invalid(why)) => {
                         self.refuse(Some(digests.sha256), format!("{}: {why}", self.name()), windows).await
                     }
                     outcome => return outcome,
@@ -116,35 +85,6 @@ impl Taker {
             }
         }?;
         Ok(Taken::Done)
-    }
-
-    /// Reads the file once, and stores its rows of the `wanted` windows. `meanwhile` runs once the parsing is over.
-    async fn store<T>(
-        &self,
-        lane: Lane,
-        wanted: RangeInclusive<Window>,
-        meanwhile: impl AsyncFnOnce(&Pass) -> T,
-    ) -> Result<(Pass, T)> {
-        let (sender, filled) = match lane {
-            Lane::Live => self.ingester.turn_to_parse().map(|(sender, filled)| (sender, filled.left_stream())).await,
-            Lane::History => {
-                let (sender, filled) = mpsc::unbounded();
-                (sender, filled.right_stream())
-            }
-        };
-        let is_urgent = |window: Window| window.is_closing(self.now_unix_s * 1000, self.table.window_s);
-        let objects = filled
-            .map(|filled| self.ingester.put(&self.table, filled, is_urgent))
-            .buffered(PUTS_AT_ONCE_MAX)
-            .try_concat();
-        let read = async {
-            let pass = self.read(lane, wanted, sender).await;
-            let result = meanwhile(&pass).await;
-            Ok((pass, result))
-        };
-        let ((pass, result), objects) = futures::try_join!(read, objects)?;
-        self.check_unchanged()?;
-        Ok((Pass { objects, ..pass }, result))
     }
 
     pub fn name(&self) -> String {
@@ -170,125 +110,27 @@ impl Taker {
         Ok(self.entry.folder.disk.remove(&self.entry.path())?)
     }
 
-    async fn read(&self, lane: Lane, wanted: RangeInclusive<Window>, sender: mpsc::UnboundedSender<Filled>) -> Pass {
-        let (engine, definition) = (self.ingester.engine.clone(), self.table.definition.clone());
-        let (scratch, path, name) = (self.ingester.scratch.for_job(), self.entry.path(), Label::bare(&self.name()));
-        let plausible = plausible_windows(self.now_unix_s, self.table.window_s);
-        let first_live = Moment::new(self.now_unix_s * 1000, self.table.window_s).closed;
-        let mut gauge = history::Gauge::new(first_live);
-        let read = move || {
-            let (mut tally, mut packers) = (Tally::default(), BTreeMap::new());
-            let outcome = engine.read_by_window(&definition, &path, &name, plausible, wanted.clone(), &mut |piece| {
-                match piece {
-                    Timed::Rows(window, rows) => {
-                        *tally.rows.entry(window).or_default() += rows;
-                        tally.is_history = lane == Lane::Live && gauge.is_history(window, rows, tally.rows.len());
-                    }
-                    Timed::Chunk(window, chunk) => {
-                        let new = || Packer::new(scratch.clone(), window, sender.clone());
-                        packers.entry(window).or_insert_with(new).push(chunk)?;
-                    }
-                    Timed::Strays(rows, csv) => {
-                        tally.stray_rows += rows;
-                        tally.strays.push(scratch.keep(csv)?);
-                    }
-                }
-                if tally.is_history { Err(EngineError::Local("it is history".into())) } else { Ok(()) }
-            });
-            let mut packers = Vec::from_iter(packers.into_values());
-            // The newest rows always get their own object, by which the log knows a copy of the file.
-            let first_alone = tally.rows.keys().next_back().map_or(first_live, |&newest| newest.min(first_live));
-            let mut entries = packers.rchunks_mut(PARTS_PER_ENTRY_MAX);
-            let outcome = outcome.and_then(|()| entries.try_for_each(|packers| late_rows::flush(packers, first_alone)));
-            Pass { wanted, tally, outcome, objects: Vec::new() }
-        };
-        self.ingester.cpu.heavy(read).await
-    }
-
-    /// Lists what the first pass has stored, and then stores and lists any earlier windows, newest first.
-    async fn deliver(&self, Digests { sha256, blake3 }: Digests, first: Pass) -> Result<Taken> {
-        let notes = self.ingester.examine(&self.table, self.entry.path(), Label::bare(&self.name())).await?;
-        let (node, segment, label) =
-            (self.ingester.link.id(), self.ingester.segment()?, Label::new(&self.name(), sha256));
-        let Pass { mut wanted, tally, mut objects, .. } = first;
-        let (mut unlisted, set_aside_rows) = (tally.rows.clone(), tally.stray_rows);
-        // Its good rows are listed, but it is not acknowledged. So its windows wait for an operator.
-        let rejection =
-            tally.has_too_many_strays().then(|| (self.about_strays(&tally), unlisted.keys().copied().collect()));
-        self.set_strays_aside(&label, tally).await?;
-        let (mut stored_after, mut is_last) = (self.position, unlisted.is_empty() && rejection.is_some());
-        let mut files = BTreeMap::new();
-        while !is_last {
-            if files.is_empty() {
-                if !unlisted.is_empty() && unlisted.range(wanted.clone()).next().is_none() {
-                    (wanted, stored_after) = (history::next_pass(&unlisted), self.later_position().await?);
-                    let (pass, ()) = self.store(Lane::History, wanted.clone(), async |_| ()).await?;
-                    objects = pass.outcome.map(|()| pass.objects)?;
-                }
-                let file =
-                    |rows| File { node, segment, name: label.to_string(), content: blake3, rows, objects: Vec::new() };
-                files.extend(unlisted.split_off(wanted.start()).into_iter().map(|(window, rows)| (window, file(rows))));
-                for (window, object) in objects.drain(..) {
-                    files.get_mut(&window).expect("rows come before their chunks").objects.push(object);
-                }
+    async fn deliver(&self, file: &TimedFile<'_>, digests: Digests, mut pass: Pass) -> Result<Taken> {
+        let notes = self.ingester.examine(&self.table, file.path.clone(), file.name.clone()).await?;
+        let label = Label::new(&self.name(), digests.sha256);
+        self.set_strays_aside(&label, &mut pass.tally).await?;
+        if let Some(flaw) = pass.tally.flaw().filter(|_| pass.tally.rows.is_empty()) {
+            self.reject(digests.sha256, &label.of_strays(), format!("{}: {flaw}", file.name), BTreeSet::new()).await?;
+            return self.remove().map(|()| Taken::Listed(notes));
+        }
+        match file.list(&label.to_string(), digests, &notes, pass).await {
+            Err(Error::Refused(why @ Refusal::Input(input::Refusal::Withdrawn))) => {
+                self.set_aside(label, why.to_string()).await.map(|()| Taken::Done)
             }
-            let mut parts = Vec::from_iter(std::iter::from_fn(|| files.pop_last()).take(PARTS_PER_ENTRY_MAX));
-            parts.reverse();
-            is_last = files.is_empty() && unlisted.is_empty();
-            let delivery = Delivery {
-                source: self.source(),
-                sha256,
-                blake3,
-                window_s: self.table.window_s,
-                arrived_in: Window::containing(self.now_unix_s, self.table.window_s),
-                parts,
-                is_complete: is_last && rejection.is_none(),
-                set_aside_rows,
-                stored_after,
-                replaces: BTreeSet::new(),
-            };
-            let list = async {
-                if notes.has_optional_column {
-                    self.ingester.reread(&self.table.name, &delivery).await?;
-                }
-                self.ingester.list(&self.table.name, delivery).await
-            };
-            match list.await {
-                Err(Error::Refused(why @ Refusal::Withdrawn)) => {
-                    return self.set_aside(label, why.to_string()).await.map(|()| Taken::Done);
-                }
-                outcome => outcome?,
-            };
+            outcome => outcome.and_then(|_| self.remove()).map(|()| Taken::Listed(notes)),
         }
-        if let Some((reason, windows)) = rejection {
-            self.reject(sha256, &label.of_strays(), reason, windows).await?;
-        }
-        self.remove().map(|()| Taken::Listed(notes))
     }
 
-    /// A fresh position for the next pass. The log refuses objects that were stored before its last expiry, and a long file
-    /// may outlast one.
-    async fn later_position(&self) -> Result<Position> {
-        let (position, table) = self.ingester.position_and_table(&self.table.name).await?;
-        let is_same_table =
-            table.created_at <= self.position && self.ingester.table_info(table.definition).await? == self.table;
-        if is_same_table { Ok(position) } else { Err(Refusal::Swept.into()) }
-    }
-
-    fn about_strays(&self, tally: &Tally) -> String {
-        let (name, stray_rows, all_rows) = (self.name(), tally.stray_rows, tally.all_rows());
-        format!(
-            "{name}: {stray_rows} of {all_rows} rows have no time, or one that is over a year ago or over a day ahead"
-        )
-    }
-
-    async fn set_strays_aside(&self, label: &Label, tally: Tally) -> Result<()> {
-        if tally.stray_rows == 0 {
-            return Ok(());
-        }
-        let (folder, label, reason) = (self.entry.folder.clone(), label.of_strays(), self.about_strays(&tally));
+    async fn set_strays_aside(&self, label: &Label, tally: &mut Tally) -> Result<()> {
+        let Some(reason) = tally.about_strays().map(|it| format!("{}: {it}", self.name())) else { return Ok(()) };
+        let (folder, label, strays) = (self.entry.folder.clone(), label.of_strays(), std::mem::take(&mut tally.strays));
         tracing::warn!(table = self.table.name, file = %label, reason, "set rows aside");
-        Ok(self.ingester.cpu.brief(move || folder.set_aside(&label, &tally.strays, &reason)).await?)
+        Ok(self.ingester.cpu.brief(move || folder.set_aside(&label, &strays, &reason)).await?)
     }
 
     /// Tells the log, and then sets the file aside. `windows` are where its rows belong, as far as can be told.
@@ -323,7 +165,10 @@ impl Taker {
         }
         let rejection = Rejection { name: label.to_string(), reason, windows };
         self.ingester
-            .take_in(&self.table.name, Intake::Reject { source: self.source(), sha256, rejection })
+            .take_in(
+                &self.table.name,
+                Intake::Reject { source: self.source(), via: self.ingester.link.id(), sha256, rejection },
+            )
             .await
             .map(drop)
     }

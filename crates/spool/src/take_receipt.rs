@@ -101,8 +101,8 @@ impl Taker {
         self.check_unchanged()?;
         match read {
             Ok((window, receipt)) => {
-                let (source, window_s, seen) = (self.source(), self.table.window_s, self.position);
-                let receipt = Intake::SpooledReceipt { source, window, window_s, files: receipt.0, seen };
+                let (source, via, seen) = (self.source(), self.ingester.link.id(), self.position);
+                let receipt = Intake::Receipt { source, via, window, files: receipt.0, is_pushed: false, seen };
                 self.ingester.take_in(&self.table.name, receipt).await?;
                 self.remove()
             }

@@ -142,11 +142,6 @@ impl Engine for Toy {
         Ok(rows.len() as u64)
     }
 
-    fn hash_rows(&self, _definition: &str, _earlier_definition: &str, chunks: &[Bytes]) -> Result<Vec<u128>> {
-        let rows = chunks.iter().flat_map(|chunk| decode(chunk));
-        Ok(rows.map(|(key, value)| u128::from(key) << u64::BITS | u128::from(value)).collect())
-    }
-
     fn read_by_window(
         &self,
         definition: &str,

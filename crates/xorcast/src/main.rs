@@ -16,14 +16,15 @@ mod progress;
 mod sandbox;
 mod task;
 mod tls;
-mod upgrade;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use commands::{audit, cluster as cluster_command, demo, job, reference, run, schedule, serve, sql, submit, table};
+use commands::{
+    audit, cluster as cluster_command, demo, ingest, job, reference, run, schedule, serve, sql, submit, table,
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 static VERSION: LazyLock<String> = LazyLock::new(|| xorcast_query::engine().version());
@@ -51,7 +52,7 @@ enum Command {
     #[command(subcommand)]
     Table(table::Command),
     /// Hand files to a box, and wait until they are acknowledged
-    Ingest(table::IngestArgs),
+    Ingest(ingest::IngestArgs),
     /// Run a job, wait for its commit, and write its output
     Submit(submit::Args),
     /// Run a query and print its answer
@@ -106,7 +107,7 @@ fn execute(command: Command) -> Result<()> {
             Command::Reference(args) => exit::interruptible(reference::reference(args)).await,
             Command::Cluster(command) => cluster_command::execute(command).await,
             Command::Table(command) => table::execute(command).await,
-            Command::Ingest(args) => table::ingest(args).await,
+            Command::Ingest(args) => ingest::ingest(args).await,
             Command::Submit(args) => exit::interruptible(submit::submit(args)).await,
             Command::Sql(args) => sql::sql(args).await,
             Command::Explain(args) => job::explain(args).await,

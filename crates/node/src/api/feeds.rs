@@ -22,9 +22,14 @@ pub struct SetRetention {
 /// One source of a table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Feed {
+    /// Its box. For an `@NAME`, the last that it came through, or empty before its first word.
     pub node: String,
-    /// A folder inside the table's, `.` for the table's own, or `.ingest` for files that are pushed.
+    /// An `@NAME`, a folder inside the table's, `.` for the table's own, or `.ingest` for files pushed without a source.
     pub source: String,
+    /// It owes nothing, but its files hold a window back.
+    pub is_stopped: bool,
+    /// It is a folder that is not announced and has had no receipt, so its files are left alone.
+    pub is_undecided: bool,
     /// The last window for which it has sent a receipt.
     pub marked_through: Option<String>,
     /// Each keeps its windows provisional.
@@ -62,14 +67,24 @@ pub struct Gap {
     /// It is before the source's first receipt, so there is nothing to mend.
     pub is_initial: bool,
     pub reason: String,
+    /// The first of its files that are flawed, or may be copies. Each must be withdrawn or kept.
+    pub files_in_doubt: Vec<FileInDoubt>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct FileInDoubt {
+    pub name: String,
+    /// The first 32 digits.
+    pub sha256: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DeclareLost {
     pub table: String,
-    pub node: String,
-    /// By default, all the box's sources.
+    /// A source that starts with `@` needs none.
+    pub node: Option<String>,
+    /// By default, all the box's own sources, and no `@NAME`.
     pub source: Option<String>,
     /// By default, every window that has closed.
     pub window: Option<String>,
@@ -79,7 +94,8 @@ pub struct DeclareLost {
 #[serde(deny_unknown_fields)]
 pub struct StartFeeding {
     pub table: String,
-    pub node: String,
+    /// A source that starts with `@` needs none.
+    pub node: Option<String>,
     /// By default, the table's own folder.
     pub source: Option<String>,
 }
@@ -88,8 +104,9 @@ pub struct StartFeeding {
 #[serde(deny_unknown_fields)]
 pub struct StopFeeding {
     pub table: String,
-    pub node: String,
-    /// By default, all the box's sources.
+    /// A source that starts with `@` needs none.
+    pub node: Option<String>,
+    /// By default, all the box's own sources, and no `@NAME`.
     pub source: Option<String>,
 }
 
@@ -97,7 +114,10 @@ pub struct StopFeeding {
 #[serde(deny_unknown_fields)]
 pub struct Withdraw {
     pub table: String,
-    pub node: String,
+    /// A source that starts with `@` needs none.
+    pub node: Option<String>,
+    /// By default, any whose files came through the box.
+    pub source: Option<String>,
     pub window: String,
     /// Its name, or at least 8 digits of its SHA-256.
     pub file: String,
@@ -107,6 +127,8 @@ pub struct Withdraw {
 #[serde(deny_unknown_fields)]
 pub struct SendReceipt {
     pub table: String,
+    /// As for its files.
+    pub source: Option<String>,
     pub window: String,
     /// The output of `sha256sum`, or `none`.
     pub text: String,
@@ -121,7 +143,33 @@ pub struct SendReceipt {
 pub struct DismissRefusals {
     pub table: String,
     pub window: String,
-    /// No other file repeats the rows of refused files that still count, and no file is a copy.
+    /// The rows of flawed files and of equal files count: none has come twice.
     #[serde(default)]
     pub keep_rows: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WriteOff {
+    pub table: String,
+    pub segment: u16,
+    /// By default, every window, newest first.
+    pub window: Option<String>,
+    /// The last answer's `continue_before`.
+    pub before: Option<String>,
+    /// Also give up the files that boxes which are down may still have.
+    #[serde(default)]
+    pub accept_loss: bool,
+}
+
+/// A file counts once for each of its windows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct WrittenOff {
+    pub files: u64,
+    pub rows: u64,
+    pub windows: Vec<String>,
+    /// They cannot be read now, and were kept, since boxes that are down may have them.
+    pub files_out_of_reach: u64,
+    /// Earlier windows have not been looked at. Ask again, with this as `before`.
+    pub continue_before: Option<String>,
 }

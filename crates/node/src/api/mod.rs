@@ -37,7 +37,7 @@ pub struct Table {
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AlterTable {
-    /// One ALTER TABLE ... ADD COLUMN statement.
+    /// One ALTER TABLE ... ADD COLUMN or ADD PRIMARY KEY statement.
     pub statement: String,
 }
 
@@ -65,13 +65,19 @@ pub struct Totals {
     pub bytes: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Ingest {
     pub table: String,
+    /// An `@NAME` is one source through whichever box, and any other belongs to this box. By default `.ingest`.
+    pub source: Option<String>,
     /// A lookup table needs none.
     pub window: Option<String>,
     pub files: Vec<Upload>,
+    /// For `run` and `bench`, whose one job reads one window: all rows go there, even in a table with a key.
+    #[serde(default)]
+    #[schemars(skip)]
+    pub is_unsplit: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -99,6 +105,9 @@ pub struct Acknowledged {
     /// A warning, if lines above its header were skipped that have the cells of a row.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubtful_titles: Option<String>,
+    /// In a table with a key, the rows that were not stored because their time is in no plausible window.
+    #[serde(default)]
+    pub set_aside_rows: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]

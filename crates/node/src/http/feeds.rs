@@ -22,6 +22,7 @@ pub(super) fn add_to(routes: &mut Routes) {
     routes.post("/v1/table/stop-feeding", Role::Admin, stop_feeding, "Lets results be final without a source");
     routes.post("/v1/table/declare-lost", Role::Admin, declare_lost, "Stands in for a source's receipts");
     routes.post("/v1/table/dismiss", Role::Admin, dismiss_refusals, "Lets a window be final without its refused files");
+    routes.post("/v1/table/write-off", Role::Admin, write_off, "Gives up the files that were lost with a segment");
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -83,4 +84,12 @@ async fn dismiss_refusals(
     Payload(request): Payload<api::DismissRefusals>,
 ) -> Result<Json<()>> {
     api.node.dismiss_refusals(&caller.0, request).await.map(Json)
+}
+
+async fn write_off(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<api::WriteOff>,
+) -> Result<Json<api::WrittenOff>> {
+    api.node.write_off(&caller.0, request).await.map(Json)
 }

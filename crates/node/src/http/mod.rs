@@ -266,9 +266,12 @@ async fn ingest(
     let deliveries = request.files.into_iter().zip(&claimed);
     let deliveries = deliveries.map(|(file, claimed)| {
         let delivery = Delivery { name: file.name, path: claimed.0.clone(), content: None };
-        crate::push::Pushed { delivery, is_whole: file.is_whole }
+        crate::push::Pushed { delivery, is_whole: file.is_whole, is_unsplit: request.is_unsplit }
     });
-    api.node.ingest(&caller.0, &request.table, window, Vec::from_iter(deliveries)).await.map(Json)
+    api.node
+        .ingest_as(&caller.0, &request.table, request.source.as_deref(), window, Vec::from_iter(deliveries))
+        .await
+        .map(Json)
 }
 
 async fn submit(

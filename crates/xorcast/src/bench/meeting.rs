@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use xorcast_model::{SegmentId, Window};
-use xorcast_node::api::{CreateTable, Submit, Table, WindowTotals};
+use xorcast_node::api::{CreateTable, Ingest, Submit, Table, WindowTotals};
 
 use crate::client::Client;
 use crate::cluster::{Cluster, TemporaryCluster};
@@ -64,7 +64,8 @@ impl Meeting {
             file.write_record(["segment", "note"])?;
             file.write_record([segment.0.to_string(), serde_json::to_string(&note)?])?;
             file.flush()?;
-            client.ingest(node, TABLE, Some(window), &[InputFile::new(None, &path, "note".into())?]).await?;
+            let request = Ingest { table: TABLE.into(), window: Some(window.to_string()), ..Default::default() };
+            client.ingest(node, request, &[InputFile::new(None, &path, "note".into())?]).await?;
         }
         wait_for_files(client, TABLE, window, self.segments as u64).await?;
         let sql = format!("SELECT segment, note FROM {TABLE} ORDER BY segment");

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use xorcast_model::{NodeId, Window};
-use xorcast_node::api::Acknowledged;
+use xorcast_node::api::{Acknowledged, Ingest};
 use xorcast_node::{Error, ErrorKind, FILES_AT_ONCE_MAX};
 
 use super::Client;
@@ -75,9 +75,15 @@ impl Client {
         progressed: &Cell<Instant>,
     ) -> Result<Vec<Acknowledged>> {
         let is_passing = |error: &Error| error.kind == ErrorKind::Unavailable;
+        let request = Ingest {
+            table: table.to_owned(),
+            window: Some(window.to_string()),
+            is_unsplit: true,
+            ..Default::default()
+        };
         let mut first_failure = None;
         loop {
-            let outcome = self.ingest(name, table, Some(window), files).await;
+            let outcome = self.ingest(name, request.clone(), files).await;
             let stuck_since = progressed.get().max(*first_failure.get_or_insert_with(Instant::now));
             match outcome {
                 Err(error)

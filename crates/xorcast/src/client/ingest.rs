@@ -5,7 +5,6 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
-use xorcast_model::Window;
 use xorcast_node::Error;
 use xorcast_node::api::{Acknowledged, Ingest, SendReceipt, Upload};
 use xorcast_node::http::INBOX_FOLDER;
@@ -20,17 +19,11 @@ const LIVENESS_PERIOD: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Returns once all the files are acknowledged. Large files may take any time, but a silent box is given up.
-    pub async fn ingest(
-        &self,
-        name: &str,
-        table: &str,
-        window: Option<Window>,
-        files: &[InputFile],
-    ) -> Result<Vec<Acknowledged>> {
+    pub async fn ingest(&self, name: &str, request: Ingest, files: &[InputFile]) -> Result<Vec<Acknowledged>> {
         let node = self.named(name)?;
         let deliver = async {
             let files = stream::iter(files).then(|file| self.hand_over(&node, file)).try_collect().await?;
-            let request = Ingest { table: table.to_owned(), window: window.map(|it| it.to_string()), files };
+            let request = Ingest { files, ..request };
             let answer = json(self.request(&node, Method::POST, "/v1/ingest").json(&request)).await;
             Ok(answer.map_err(|miss| miss.into_error(&node))?)
         };

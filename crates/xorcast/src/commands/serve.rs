@@ -122,7 +122,6 @@ async fn run_node(args: NodeArgs) -> Result<()> {
         slow_down_syncs(Duration::from_millis(least.into())..=Duration::from_millis(most.into()));
     }
     let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&name));
-    crate::upgrade::prepare(&data_dir, &spool_dir).map_err(unusable(&spool_dir))?;
     let cores = host::cores();
     let threads = args.threads.map(usize::from).or(config.node.threads).unwrap_or(cores.min(DEFAULT_THREADS_MAX));
     heap::suit_to(threads);

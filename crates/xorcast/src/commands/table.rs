@@ -1,21 +1,20 @@
-//! `xorcast table` and `xorcast ingest`.
+//! `xorcast table`.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
 use xorcast_node::api::{
-    AlterTable, CreateTable, DeclareLost, DismissRefusals, DropTable, Feed, SendReceipt, SetRetention, StartFeeding,
-    StopFeeding, Table, WindowTotals, Withdraw,
+    AlterTable, CreateTable, DeclareLost, DismissRefusals, DropTable, Feed, SetRetention, StartFeeding, StopFeeding,
+    Table, WindowTotals, Withdraw, WriteOff, WrittenOff,
 };
-use xorcast_node::{Digests, Receipt, unread_columns_advice};
 
 use super::ClusterArg;
-use crate::exit::{bad_file, bad_input, print};
-use crate::files::{name_of, read_text};
-use crate::input::{InputFile, check_names_differ, note_twins};
+use crate::client::Client;
+use crate::exit::{bad_input, print};
+use crate::files::read_text;
 use crate::progress::bytes;
 
 #[derive(Subcommand)]
@@ -28,11 +27,11 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         schema: PathBuf,
     },
-    /// Add columns. They are NULL in earlier rows, and in files that lack them
+    /// Add a primary key, or columns. Those are NULL in earlier rows, and in files that lack them
     Alter {
         #[command(flatten)]
         cluster: ClusterArg,
-        /// ALTER TABLE t ADD COLUMN name TYPE
+        /// ALTER TABLE t ADD COLUMN name TYPE, or ADD PRIMARY KEY (columns)
         #[arg(long, value_name = "STATEMENT")]
         sql: String,
     },
@@ -61,30 +60,26 @@ pub enum Command {
     StartFeeding {
         #[command(flatten)]
         table: TableArg,
-        #[arg(long)]
-        node: String,
-        /// The collector's folder inside the table's [default: the table's folder itself]
-        #[arg(long)]
+        /// The collector's box. An @NAME needs none
+        #[arg(long, required_unless_present = "source")]
+        node: Option<String>,
+        /// The collector's folder inside the table's, or its @NAME [default: the table's folder itself]
+        #[arg(long, value_name = "NAME")]
         source: Option<String>,
     },
-    /// Let results be final without a source whose readings will never come
+    /// Let results be final without a source whose readings will never come, or a folder that is an archive
     StopFeeding {
         #[command(flatten)]
         table: TableArg,
-        #[arg(long)]
-        node: String,
         #[command(flatten)]
-        source: SourceArg,
+        whom: WhomArgs,
     },
     /// Take a wrong file out of later jobs, or strike a lost one off a receipt
     Withdraw {
         #[command(flatten)]
         table: TableArg,
-        #[arg(long)]
-        node: String,
-        /// Makes no difference, since the same bytes on one box are one file
-        #[arg(long, value_name = "NAME", hide = true)]
-        source: Option<String>,
+        #[command(flatten)]
+        whom: WhomArgs,
         #[arg(long, value_name = "W")]
         window: Window,
         /// Its name, or at least 8 digits of its SHA-256
@@ -95,9 +90,10 @@ pub enum Command {
     DeclareLost {
         #[command(flatten)]
         table: TableArg,
-        #[arg(long, required_unless_present = "all_nodes")]
+        /// The source's box. An @NAME needs none
+        #[arg(long, required_unless_present_any = ["all_nodes", "source"])]
         node: Option<String>,
-        /// Every box that has a gap, as after a power cut that stopped the collectors
+        /// Every box and @NAME that has a gap, as after a power cut that stopped the collectors
         #[arg(long, conflicts_with = "node")]
         all_nodes: bool,
         #[command(flatten)]
@@ -112,9 +108,26 @@ pub enum Command {
         table: TableArg,
         #[arg(long, value_name = "W")]
         window: Window,
-        /// No row has come twice: rows of those files that count stay, and so do equal files of two boxes
+        /// No row has come twice: the good rows of flawed files count, and so do equal files of two sources
         #[arg(long)]
         keep_rows: bool,
+    },
+    /// Let windows be final without the files that were lost with a segment. Files that can be read stay
+    WriteOff {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        /// Its number, as in a result's left_out_segments
+        #[arg(long, value_name = "N")]
+        segment: u16,
+        /// Only this table
+        #[arg(long, value_name = "T")]
+        table: Option<String>,
+        /// Only this window
+        #[arg(long, value_name = "W")]
+        window: Option<Window>,
+        /// Also give up the files that boxes which are down may still have
+        #[arg(long)]
+        accept_loss: bool,
     },
 }
 
@@ -128,28 +141,18 @@ pub struct TableArg {
 
 #[derive(Args)]
 pub struct SourceArg {
-    /// A folder inside the table's, `.` for the table's own, or `.ingest` [default: all the box's sources]
+    /// An @NAME, a folder inside the table's, `.` for the table's own, or `.ingest` [default: all the box's sources]
     #[arg(long, value_name = "NAME")]
     source: Option<String>,
 }
 
 #[derive(Args)]
-pub struct IngestArgs {
+pub struct WhomArgs {
+    /// The source's box. An @NAME needs none
+    #[arg(long, required_unless_present = "source")]
+    node: Option<String>,
     #[command(flatten)]
-    cluster: ClusterArg,
-    /// The box that receives the files
-    #[arg(long)]
-    node: String,
-    #[arg(long, value_name = "T")]
-    table: String,
-    /// The window's start, such as 2027-01-05T10:15Z. A lookup table needs none: the files are its new version
-    #[arg(long, value_name = "W")]
-    window: Option<Window>,
-    /// Vouch for the window: the output of `sha256sum` for all this box's files of it, or the line `none`
-    #[arg(long, value_name = "FILE", requires = "window")]
-    receipt: Option<PathBuf>,
-    #[arg(required_unless_present = "receipt", value_name = "FILE")]
-    files: Vec<PathBuf>,
+    source: SourceArg,
 }
 
 pub async fn execute(command: Command) -> Result<()> {
@@ -182,7 +185,14 @@ pub async fn execute(command: Command) -> Result<()> {
         Command::Feeds(TableArg { cluster, table }) => {
             let feeds: Vec<Feed> = cluster.client()?.get("/v1/feeds", &[("table", table)]).await?;
             feeds.iter().try_for_each(|feed| {
-                print(format_args!("{}  {}", feed.label(), feed.marked_through.as_deref().unwrap_or("-")))?;
+                let standing = if feed.is_undecided {
+                    "  not announced"
+                } else if feed.is_stopped {
+                    "  stopped"
+                } else {
+                    ""
+                };
+                print(format_args!("{}  {}{standing}", feed.label(), feed.marked_through.as_deref().unwrap_or("-")))?;
                 feed.gaps.iter().try_for_each(|gap| print(format_args!("    {}  {}", gap.from, gap.reason)))
             })
         }
@@ -192,27 +202,38 @@ pub async fn execute(command: Command) -> Result<()> {
         Command::StartFeeding { table: TableArg { cluster, table }, node, source } => {
             Ok(cluster.client()?.post("/v1/table/start-feeding", &StartFeeding { table, node, source }).await?)
         }
-        Command::StopFeeding { table: TableArg { cluster, table }, node, source: SourceArg { source } } => {
-            Ok(cluster.client()?.post("/v1/table/stop-feeding", &StopFeeding { table, node, source }).await?)
-        }
-        Command::Withdraw { table: TableArg { cluster, table }, node, window, file, .. } => {
-            let request = Withdraw { table, node, window: window.to_string(), file };
+        Command::StopFeeding { table: TableArg { cluster, table }, whom: WhomArgs { node, source } } => Ok(cluster
+            .client()?
+            .post("/v1/table/stop-feeding", &StopFeeding { table, node, source: source.source })
+            .await?),
+        Command::Withdraw { table: TableArg { cluster, table }, whom: WhomArgs { node, source }, window, file } => {
+            let request = Withdraw { table, node, source: source.source, window: window.to_string(), file };
             Ok(cluster.client()?.post("/v1/table/withdraw", &request).await?)
         }
         Command::DeclareLost {
-            table: TableArg { cluster, table }, node, source: SourceArg { source }, window, ..
+            table: TableArg { cluster, table },
+            node,
+            all_nodes,
+            source: SourceArg { source },
+            window,
         } => {
             let (client, window) = (cluster.client()?, window.map(|it| it.to_string()));
-            let mut nodes = BTreeSet::from_iter(node);
-            if nodes.is_empty() {
-                let feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &table)]).await?;
-                let is_meant = |feed: &Feed| source.as_ref().is_none_or(|source| *source == feed.source);
-                nodes.extend(feeds.into_iter().filter(|it| is_meant(it) && !it.gaps.is_empty()).map(|it| it.node));
-                ensure!(!nodes.is_empty(), "no closed window waits for such a source");
+            let mut debtors = BTreeSet::from([(node, source.clone())]);
+            if all_nodes {
+                let mut feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &table)]).await?;
+                // Whether a folder is a source at all is for a word about that folder.
+                feeds.retain(|it| {
+                    !it.gaps.is_empty() && !it.is_undecided && source.as_ref().is_none_or(|name| *name == it.source)
+                });
+                let debtor = |feed: Feed| match feed.source.starts_with('@') {
+                    true => (None, Some(feed.source)),
+                    false => (Some(feed.node), source.clone()),
+                };
+                debtors = feeds.into_iter().map(debtor).collect();
+                ensure!(!debtors.is_empty(), "no closed window waits for such a source");
             }
-            for node in nodes {
-                let request =
-                    DeclareLost { table: table.clone(), node, source: source.clone(), window: window.clone() };
+            for (node, source) in debtors {
+                let request = DeclareLost { table: table.clone(), node, source, window: window.clone() };
                 client.post::<()>("/v1/table/declare-lost", &request).await?;
             }
             Ok(())
@@ -220,6 +241,11 @@ pub async fn execute(command: Command) -> Result<()> {
         Command::Dismiss { table: TableArg { cluster, table }, window, keep_rows } => {
             let request = DismissRefusals { table, window: window.to_string(), keep_rows };
             Ok(cluster.client()?.post("/v1/table/dismiss", &request).await?)
+        }
+        Command::WriteOff { cluster, segment, table, window, accept_loss } => {
+            let request =
+                WriteOff { segment, window: window.map(|it| it.to_string()), accept_loss, ..Default::default() };
+            write_off(&cluster.client()?, table, request).await
         }
         Command::Windows { table: TableArg { cluster, table }, limit } => {
             let query = [("table", table), ("limit", limit.to_string())];
@@ -243,48 +269,27 @@ pub async fn execute(command: Command) -> Result<()> {
     }
 }
 
-pub async fn ingest(args: IngestArgs) -> Result<()> {
-    let mut files =
-        args.files.iter().map(|path| InputFile::new(None, path, name_of(path))).collect::<Result<Vec<_>>>()?;
-    check_names_differ(&files)?;
-    note_twins(&files)?;
-    let (client, receipt) = (args.cluster.client()?, args.receipt.as_deref().map(read_receipt).transpose()?);
-    let written_unix_ms = args.receipt.as_deref().and_then(modified_unix_ms);
-    let named = receipt.as_deref().map(Receipt::parse).transpose()?.map(|receipt| receipt.0).unwrap_or_default();
-    for file in &mut files {
-        let digest = || std::fs::File::open(&file.path).and_then(Digests::of).map_err(bad_file(&file.path));
-        let own = (!named.is_empty()).then(digest).transpose()?;
-        file.is_whole = own.is_some_and(|own| named.iter().any(|(sha256, _)| *sha256 == own.sha256));
-    }
-    if !files.is_empty() {
-        for file in client.ingest(&args.node, &args.table, args.window, &files).await? {
-            let verdict = if file.is_new { "acknowledged" } else { "acknowledged before" };
-            let twin = file.same_as.map(|name| format!(". It has the same bytes as {name}, and both count"));
-            print(format_args!("{}: {} rows {verdict}{}", file.name, file.rows, twin.unwrap_or_default()))?;
-            if !file.unread_columns.is_empty() {
-                eprintln!("warning: {}: {}", file.name, unread_columns_advice(&file.unread_columns));
-            }
-            if let Some(warning) = file.doubtful_titles {
-                eprintln!("warning: {}: {warning}", file.name);
+async fn write_off(client: &Client, table: Option<String>, request: WriteOff) -> Result<()> {
+    let all: Vec<Table> = client.get("/v1/tables", &()).await?;
+    let with_windows = || all.into_iter().filter(|it| !it.is_lookup).map(|it| it.name).collect();
+    let mut out_of_reach = 0;
+    for table in table.map_or_else(with_windows, |name| vec![name]) {
+        let (mut request, mut files, mut rows, mut windows) = (WriteOff { table, ..request.clone() }, 0, 0, 0);
+        loop {
+            let part: WrittenOff = client.post("/v1/table/write-off", &request).await?;
+            (files, rows, windows) = (files + part.files, rows + part.rows, windows + part.windows.len());
+            out_of_reach += part.files_out_of_reach;
+            request.before = part.continue_before;
+            if request.before.is_none() {
+                break;
             }
         }
+        print(format_args!("{}: wrote off {files} files with {rows} rows, in {windows} windows", request.table))?;
     }
-    if let Some((text, window)) = receipt.zip(args.window) {
-        let request =
-            SendReceipt { table: args.table, window: window.to_string(), text, written_unix_ms, ..Default::default() };
-        client.send_receipt(&args.node, request).await?;
-        print(format_args!("the receipt for {window} is acknowledged"))?;
-    }
+    ensure!(
+        out_of_reach == 0,
+        "{out_of_reach} files cannot be read now, and were kept, since boxes that are down may have them. If those disks \
+         are gone for good, add --accept-loss"
+    );
     Ok(())
-}
-
-fn modified_unix_ms(path: &Path) -> Option<i64> {
-    Some(chrono::DateTime::<chrono::Utc>::from(path.metadata().ok()?.modified().ok()?).timestamp_millis())
-}
-
-/// A bad receipt is refused before any file is sent.
-fn read_receipt(path: &Path) -> Result<String> {
-    let text = read_text(path)?;
-    Receipt::parse(&text).map_err(bad_file(path))?;
-    Ok(text)
 }

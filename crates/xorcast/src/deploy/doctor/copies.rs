@@ -17,7 +17,8 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
             findings.push(format!("in all, that goes for {count} objects. `/v1/redundancy` names more"));
         }
     };
-    let advice = "Put back a wiped box's old disk, or else send the file again, or run the job under a new ID";
+    let advice = "Put back a wiped box's old disk, or else send the file again, or run the job under a new ID. \
+        `xorcast table write-off` gives up a segment's lost files";
     name(lost, &found.lost_names, "is lost", advice);
     name(unreadable, &found.unreadable_names, "cannot be read now", "Bring back the silent boxes with their disks");
     let short = exposed - lost - unreadable;

@@ -3,6 +3,7 @@
 mod columns;
 mod copies;
 mod readings;
+mod results;
 mod schedules;
 
 use std::collections::{BTreeMap, BTreeSet};

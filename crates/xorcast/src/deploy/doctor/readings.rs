@@ -3,25 +3,40 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use xorcast_node::api::{Feed, Table};
+use xorcast_node::api::{Feed, Gap, Table};
 
 use super::about;
 use crate::client::Client;
 
+const ADVICE: &str = " Have the collector send what is missing, or give it up with `xorcast table declare-lost`. \
+    A file that was refused needs `xorcast table dismiss`, and a wrong one `xorcast table withdraw`";
+
 pub async fn findings(client: &Client) -> Result<Vec<String>> {
-    let advice = "`xorcast table feeds` lists them all. Have the collector send what is missing, or give it up with \
-        `xorcast table declare-lost`. A file that was refused needs `xorcast table dismiss`";
     let mut findings = Vec::new();
     for Table { name, .. } in client.get::<Vec<_>>("/v1/tables", &()).await? {
-        let mut by_gap = BTreeMap::<_, Vec<_>>::new();
+        let mut sources = BTreeMap::<_, Vec<_>>::new();
         for feed in client.get::<Vec<Feed>>("/v1/feeds", &[("table", &name)]).await? {
-            if let Some(gap) = feed.gaps.iter().rfind(|gap| !gap.is_initial) {
-                by_gap.entry((gap.from.clone(), gap.reason.clone())).or_default().push(feed.label());
-            }
+            troubles(&name, &feed).into_iter().for_each(|it| sources.entry(it).or_default().push(feed.label()));
         }
-        findings.extend(by_gap.into_iter().filter_map(|((window, reason), sources)| {
-            about(&sources, format_args!("{reason} for window {window} of table {name}. {advice}"))
-        }));
+        findings.extend(sources.into_iter().filter_map(|(trouble, sources)| about(&sources, trouble)));
     }
     Ok(findings)
+}
+
+/// The newest gap of each kind, so that a silent collector hides no question for the operator.
+fn troubles(table: &str, feed: &Feed) -> Vec<String> {
+    if feed.is_undecided {
+        return vec![format!(
+            "has sent no receipt for table {table} and was not announced, so its files are left alone and results are \
+             provisional. If a collector writes there, run `xorcast table start-feeding` with this --source. If it is an \
+             archive, move it out of the spool, or run `xorcast table stop-feeding` likewise"
+        )];
+    }
+    let newest =
+        |has_doubts| feed.gaps.iter().rfind(|gap| !gap.is_initial && gap.files_in_doubt.is_empty() != has_doubts);
+    let describe = |Gap { from, reason, files_in_doubt, .. }: &Gap| {
+        let advice = if files_in_doubt.is_empty() { ADVICE } else { "" };
+        format!("{reason} for window {from} of table {table}. `xorcast table feeds` lists them all.{advice}")
+    };
+    [false, true].into_iter().filter_map(newest).map(describe).collect()
 }

@@ -27,7 +27,11 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
                 format!("{name}: window {window} has readings, and no job. Check that its lookup tables are loaded")
             }));
         }
-        findings.extend(failing_window(client, &name, &jobs).await);
+        let own = jobs.iter().rev().filter(|job| job.schedule.as_ref() == Some(&name));
+        let lasts = BTreeMap::from_iter(own.filter_map(|job| Some((job.windows.last()?, job))));
+        let results = Vec::from_iter(lasts.values().rev().copied().filter(|job| job.state == JobState::Committed));
+        findings.extend(failing_window(client, &name, lasts).await);
+        findings.extend(super::results::findings(client, &name, &tables, &results).await?);
         findings.extend(stuck_window.map(|window| {
             format!(
                 "{name}: the result of window {window} is out of date, and a table or lookup version of its query has gone \
@@ -38,10 +42,8 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
     Ok(findings)
 }
 
-/// A window keeps the SQL of its result, which a later release may refuse. `jobs` come newest first.
-async fn failing_window(client: &Client, name: &str, jobs: &[Job]) -> Option<String> {
-    let own = jobs.iter().rev().filter(|job| job.schedule.as_deref() == Some(name));
-    let lasts = BTreeMap::from_iter(own.filter_map(|job| Some((job.windows.last()?, job))));
+/// A window keeps the SQL of its result, which a later release may refuse.
+async fn failing_window(client: &Client, name: &str, lasts: BTreeMap<&String, &Job>) -> Option<String> {
     for (window, job) in lasts.into_iter().filter(|(_, job)| job.state == JobState::Failed) {
         let query = [("schedule", name), ("window", window), ("provisional", "true"), ("shares", "false")];
         if client.get::<ScheduleResult>("/v1/result", &query).await.is_ok_and(|result| result.job.sql == job.sql) {

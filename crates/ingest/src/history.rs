@@ -16,7 +16,7 @@ const LIVE_OLD_ROWS_MAX: u64 = 5_000_000;
 const WINDOWS_PER_PASS: usize = 900;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Lane {
+pub enum Lane {
     Live,
     History,
 }

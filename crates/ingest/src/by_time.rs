@@ -1,0 +1,218 @@
+//! Puts each row of a file into the window of its time: reads the file, stores each window's rows, and lists them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use futures::channel::mpsc;
+use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use xorcast_catalog::{Delivered, Delivery, File, Position, Refusal, Route, Source};
+use xorcast_model::engine::{EngineError, FileNotes, TableInfo, Timed};
+use xorcast_model::{Blob, Moment, Object, Window};
+
+use crate::history::{self, Lane};
+use crate::{Digests, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, late_rows, plausible_windows};
+
+/// One meter with a wild clock must not keep every window from being final. A collector with one must.
+const STRAY_SHARE_MAX: f64 = 0.01;
+/// A year's history goes into the log in several entries.
+const PARTS_PER_ENTRY_MAX: usize = 256;
+
+/// What reading a file gave besides its chunks.
+#[derive(Default)]
+pub struct Tally {
+    pub rows: BTreeMap<Window, u64>,
+    /// They belong to no window.
+    pub stray_rows: u64,
+    /// The same, as CSV.
+    pub strays: Vec<Blob>,
+    /// The reading was broken off, to leave the live lane.
+    is_history: bool,
+}
+
+impl Tally {
+    pub fn good_rows(&self) -> u64 {
+        self.rows.values().sum()
+    }
+
+    pub fn about_strays(&self) -> Option<String> {
+        let (stray_rows, all_rows) = (self.stray_rows, self.stray_rows + self.good_rows());
+        (stray_rows > 0).then(|| {
+            format!("{stray_rows} of {all_rows} rows have no time, or one that is over a year ago or over a day ahead")
+        })
+    }
+
+    /// Why its good rows must reach no final result.
+    pub fn flaw(&self) -> Option<String> {
+        let allowed = (self.stray_rows + self.good_rows()) as f64 * STRAY_SHARE_MAX;
+        self.about_strays().filter(|_| self.stray_rows as f64 > allowed)
+    }
+}
+
+/// One reading of a file.
+pub struct Pass {
+    pub tally: Tally,
+    pub outcome: std::result::Result<(), EngineError>,
+    wanted: RangeInclusive<Window>,
+    objects: Vec<(Window, Object)>,
+}
+
+/// Call `store` and then `list`, and hold the vault's puts meanwhile.
+pub struct TimedFile<'a> {
+    pub ingester: &'a Ingester,
+    pub table: &'a TableInfo,
+    /// The log had come this far before anything was stored.
+    pub position: Position,
+    pub source: Source,
+    /// The window that its sender named. A spooled file has none.
+    pub pushed_for: Option<Window>,
+    pub path: PathBuf,
+    /// For messages.
+    pub name: String,
+    pub now_unix_s: i64,
+    pub check_is_unchanged: &'a (dyn Fn() -> Result<()> + Sync),
+}
+
+impl TimedFile<'_> {
+    /// Reads the file for the first time. `None` if it is history, and must be stored in the other lane. `meanwhile` runs
+    /// once the parsing is over, so that it hides behind the broadcast.
+    pub async fn store<T>(&self, lane: Lane, meanwhile: impl Future<Output = T>) -> Result<Option<(Pass, T)>> {
+        let wanted = history::first_pass(lane, self.plausible(), self.now_unix_s, self.table.window_s);
+        let (pass, result) = self.store_pass(lane, wanted, meanwhile).await?;
+        Ok(result.map(|result| (pass, result)))
+    }
+
+    /// Lists what the first pass has stored, and then stores and lists any earlier windows, newest first.
+    pub async fn list(&self, listed_name: &str, digests: Digests, notes: &FileNotes, first: Pass) -> Result<Delivered> {
+        let (node, segment) = (self.ingester.link.id(), self.ingester.segment()?);
+        let (Digests { sha256, blake3 }, Pass { mut wanted, tally, mut objects, .. }) = (digests, first);
+        let flaw = tally.flaw().map(|flaw| format!("{}: {flaw}", self.name));
+        let (mut unlisted, mut files) = (tally.rows, BTreeMap::new());
+        let (mut stored_after, mut listed_from, mut all) = (self.position, None, Delivered::default());
+        loop {
+            if files.is_empty() {
+                if !unlisted.is_empty() && unlisted.range(wanted.clone()).next().is_none() {
+                    (wanted, stored_after) = (history::next_pass(&unlisted), self.later_position().await?);
+                    let (pass, _) = self.store_pass(Lane::History, wanted.clone(), async {}).await?;
+                    objects = pass.outcome.map(|()| pass.objects)?;
+                }
+                let file = |rows| File {
+                    node,
+                    segment,
+                    name: listed_name.to_owned(),
+                    content: blake3,
+                    rows,
+                    objects: Vec::new(),
+                };
+                files.extend(unlisted.split_off(wanted.start()).into_iter().map(|(window, rows)| (window, file(rows))));
+                for (window, object) in objects.drain(..) {
+                    files.get_mut(&window).expect("rows come before their chunks").objects.push(object);
+                }
+            }
+            let mut parts = Vec::from_iter(std::iter::from_fn(|| files.pop_last()).take(PARTS_PER_ENTRY_MAX));
+            parts.reverse();
+            let is_complete = files.is_empty() && unlisted.is_empty();
+            let delivery = Delivery {
+                source: self.source.clone(),
+                via: node,
+                sha256,
+                blake3,
+                route: if self.pushed_for.is_some() { Route::PushedByTime } else { Route::Spooled },
+                arrived_in: self.pushed_for.unwrap_or(Window::containing(self.now_unix_s, self.table.window_s)),
+                listed_from: std::mem::replace(&mut listed_from, parts.first().map(|&(window, _)| window)),
+                parts,
+                is_complete,
+                flaw: flaw.clone(),
+                set_aside_rows: tally.stray_rows,
+                has_optional_column: notes.has_optional_column,
+                stored_after,
+                replaces: BTreeSet::new(),
+            };
+            let delivered = self.ingester.list(&self.table.name, delivery).await?;
+            all.is_new |= delivered.is_new;
+            all.was_reread |= delivered.was_reread;
+            if is_complete {
+                return Ok(all);
+            }
+        }
+    }
+
+    /// A sender may name any window, however old.
+    fn plausible(&self) -> RangeInclusive<Window> {
+        let named_unix_s = self.pushed_for.map_or(self.now_unix_s, |window| window.start_unix_s);
+        let [now, then] = [self.now_unix_s, named_unix_s].map(|it| plausible_windows(it, self.table.window_s));
+        *now.start().min(then.start())..=*now.end().max(then.end())
+    }
+
+    /// Reads the file once, and stores its rows of the `wanted` windows.
+    async fn store_pass<T>(
+        &self,
+        lane: Lane,
+        wanted: RangeInclusive<Window>,
+        meanwhile: impl Future<Output = T>,
+    ) -> Result<(Pass, Option<T>)> {
+        let (sender, filled) = match lane {
+            Lane::Live => self.ingester.turn_to_parse().map(|(sender, filled)| (sender, filled.left_stream())).await,
+            Lane::History => {
+                let (sender, filled) = mpsc::unbounded();
+                (sender, filled.right_stream())
+            }
+        };
+        let is_urgent = |window: Window| window.is_closing(self.now_unix_s * 1000, self.table.window_s);
+        let objects = filled
+            .map(|filled| self.ingester.put(self.table, filled, is_urgent))
+            .buffered(PUTS_AT_ONCE_MAX)
+            .try_concat();
+        let read = async {
+            let pass = self.read(lane, wanted, sender).await;
+            let result = OptionFuture::from((!pass.tally.is_history).then_some(meanwhile)).await;
+            Ok((pass, result))
+        };
+        let ((pass, result), objects) = futures::try_join!(read, objects)?;
+        (self.check_is_unchanged)()?;
+        Ok((Pass { objects, ..pass }, result))
+    }
+
+    async fn read(&self, lane: Lane, wanted: RangeInclusive<Window>, sender: mpsc::UnboundedSender<Filled>) -> Pass {
+        let (engine, definition) = (self.ingester.engine.clone(), self.table.definition.clone());
+        let (scratch, path, name) = (self.ingester.scratch.for_job(), self.path.clone(), self.name.clone());
+        let plausible = self.plausible();
+        let first_live = Moment::new(self.now_unix_s * 1000, self.table.window_s).closed;
+        let mut gauge = history::Gauge::new(first_live);
+        let read = move || {
+            let (mut tally, mut packers) = (Tally::default(), BTreeMap::new());
+            let outcome = engine.read_by_window(&definition, &path, &name, plausible, wanted.clone(), &mut |piece| {
+                match piece {
+                    Timed::Rows(window, rows) => {
+                        *tally.rows.entry(window).or_default() += rows;
+                        tally.is_history = lane == Lane::Live && gauge.is_history(window, rows, tally.rows.len());
+                    }
+                    Timed::Chunk(window, chunk) => {
+                        let new = || Packer::new(scratch.clone(), window, sender.clone());
+                        packers.entry(window).or_insert_with(new).push(chunk)?;
+                    }
+                    Timed::Strays(rows, csv) => {
+                        tally.stray_rows += rows;
+                        tally.strays.push(scratch.keep(csv)?);
+                    }
+                }
+                if tally.is_history { Err(EngineError::Local("it is history".into())) } else { Ok(()) }
+            });
+            let mut packers = Vec::from_iter(packers.into_values());
+            let mut entries = packers.rchunks_mut(PARTS_PER_ENTRY_MAX);
+            let outcome = outcome.and_then(|()| entries.try_for_each(|packers| late_rows::flush(packers, first_live)));
+            Pass { wanted, tally, outcome, objects: Vec::new() }
+        };
+        self.ingester.cpu.heavy(read).await
+    }
+
+    /// A fresh position for the next pass. The log refuses objects that were stored before its last expiry, and a long file
+    /// may outlast one.
+    async fn later_position(&self) -> Result<Position> {
+        let (position, table) = self.ingester.position_and_table(&self.table.name).await?;
+        let is_same_table =
+            table.created_at <= self.position && self.ingester.table_info(table.definition).await? == *self.table;
+        if is_same_table { Ok(position) } else { Err(Refusal::Swept.into()) }
+    }
+}

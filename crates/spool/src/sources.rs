@@ -1,0 +1,115 @@
+//! Tells the log which folders a table's folder holds, and learns which of them are sources.
+//!
+//! A folder is one once it is announced or has a receipt. Until then it may be an archive, and its files stay where they are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+use xorcast_catalog::{Applied, Intake, Source};
+use xorcast_ingest::{Error, Ingester, Result};
+use xorcast_model::NodeId;
+
+use crate::folder::{Contents, Folder, Scan};
+use crate::pace::{REST_PER_FILE, retry_delay};
+
+pub(crate) struct Sources {
+    ingester: Ingester,
+    table: String,
+    /// The folders whose files may be taken.
+    names: BTreeSet<String>,
+    told: Option<Told>,
+    /// The others are not listed again before this, so that a large archive slows no scan.
+    next_listing: Instant,
+}
+
+/// What the log last heard.
+struct Told {
+    folders: BTreeMap<String, Contents>,
+    holds_files: bool,
+    /// Ends once one of the other folders is a source, by an operator's word or a receipt through another box.
+    announcement: Option<AbortOnDropHandle<()>>,
+}
+
+impl Sources {
+    pub fn new(ingester: Ingester, table: String) -> Self {
+        Self { ingester, table, names: BTreeSet::new(), told: None, next_listing: Instant::now() }
+    }
+
+    pub fn tell_again(&mut self) {
+        self.told = None;
+    }
+
+    /// The log has heard of every folder in the scan. `on_told` is called if it had to be told.
+    pub async fn scan(&mut self, folder: &Folder, on_told: impl Fn()) -> Result<Scan> {
+        loop {
+            let scan = match self.list(folder.clone()).await {
+                // The log must still learn that this box feeds the table, or results would be final without it.
+                Err(error) if self.told.is_none() => return self.tell(&Scan::default()).await.and(Err(error)),
+                scan => scan?,
+            };
+            if !self.is_news(&scan) {
+                return Ok(scan);
+            }
+            let scanned = self.names.clone();
+            self.tell(&scan).await?;
+            on_told();
+            if self.names == scanned {
+                return Ok(scan);
+            }
+        }
+    }
+
+    async fn list(&mut self, folder: Folder) -> Result<Scan> {
+        let recent = self.told.as_ref().filter(|_| Instant::now() < self.next_listing);
+        let (names, known) = (self.names.clone(), recent.map(|told| told.folders.clone()).unwrap_or_default());
+        let scan = self.ingester.cpu.brief(move || folder.scan(&names, &known)).await?;
+        self.next_listing = self.next_listing.max(Instant::now() + REST_PER_FILE * scan.names_left_alone as u32);
+        Ok(scan)
+    }
+
+    fn is_news(&self, scan: &Scan) -> bool {
+        let Some(Told { folders, holds_files, announcement }) = &self.told else { return true };
+        !folders.keys().eq(scan.folders.keys())
+            || scan.folders.iter().any(|(name, contents)| !self.names.contains(name) && *contents != folders[name])
+            || (scan.holds_files && !holds_files && !folders.is_empty())
+            || announcement.as_ref().is_some_and(|it| it.is_finished())
+    }
+
+    async fn tell(&mut self, scan: &Scan) -> Result<()> {
+        let (node, folders, holds_files) = (self.ingester.link.id(), scan.folders.clone(), scan.holds_files);
+        let grid = runs_of(self.ingester.link.grid().nodes().collect());
+        let open = Intake::OpenSpool { node, folders: folders.clone(), holds_files, grid };
+        let Applied::Sources(names) = self.ingester.take_in(&self.table, open).await? else {
+            return Err(Error::unavailable("the log did not say which folders are sources"));
+        };
+        let others = Vec::from_iter(folders.keys().filter(|&it| !names.contains(it)).map(|it| Source::new(node, it)));
+        let announcement = (!others.is_empty()).then(|| {
+            AbortOnDropHandle::new(tokio::spawn(until_one_feeds(self.ingester.clone(), self.table.clone(), others)))
+        });
+        (self.names, self.told) = (names, Some(Told { folders, holds_files, announcement }));
+        Ok(())
+    }
+}
+
+async fn until_one_feeds(ingester: Ingester, table: String, sources: Vec<Source>) {
+    let catalog = &ingester.catalog;
+    loop {
+        sleep(retry_delay(&ingester)).await;
+        if catalog.any_feeds(table.clone(), sources.clone(), catalog.deadline()).await.unwrap_or(false) {
+            return;
+        }
+    }
+}
+
+fn runs_of(boxes: BTreeSet<NodeId>) -> Vec<RangeInclusive<NodeId>> {
+    let mut runs = Vec::<RangeInclusive<NodeId>>::new();
+    for id in boxes {
+        match runs.last_mut() {
+            Some(run) if run.end().0 + 1 == id.0 => *run = *run.start()..=id,
+            _ => runs.push(id..=id),
+        }
+    }
+    runs
+}

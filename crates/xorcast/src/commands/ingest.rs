@@ -1,0 +1,96 @@
+//! `xorcast ingest`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::Args;
+use xorcast_model::Window;
+use xorcast_node::api::{Ingest, SendReceipt};
+use xorcast_node::{Digests, Receipt, unread_columns_advice};
+
+use super::ClusterArg;
+use crate::exit::{bad_file, print};
+use crate::files::{name_of, read_text};
+use crate::input::{InputFile, check_names_differ, note_twins};
+
+#[derive(Args)]
+pub struct IngestArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// The box that receives the files
+    #[arg(long)]
+    node: String,
+    #[arg(long, value_name = "T")]
+    table: String,
+    /// Who sends them. An @NAME is one source through whichever box, and any other belongs to this box [default: .ingest]
+    #[arg(long, value_name = "NAME")]
+    source: Option<String>,
+    /// The window's start, such as 2027-01-05T10:15Z. A lookup table needs none: the files are its new version
+    #[arg(long, value_name = "W")]
+    window: Option<Window>,
+    /// Vouch for the window: the output of `sha256sum` for all this source's files of it, or the line `none`
+    #[arg(long, value_name = "FILE", requires = "window")]
+    receipt: Option<PathBuf>,
+    #[arg(required_unless_present = "receipt", value_name = "FILE")]
+    files: Vec<PathBuf>,
+}
+
+pub async fn ingest(args: IngestArgs) -> Result<()> {
+    let mut files =
+        args.files.iter().map(|path| InputFile::new(None, path, name_of(path))).collect::<Result<Vec<_>>>()?;
+    check_names_differ(&files)?;
+    note_twins(&files)?;
+    let (client, receipt) = (args.cluster.client()?, args.receipt.as_deref().map(read_receipt).transpose()?);
+    let written_unix_ms = args.receipt.as_deref().and_then(modified_unix_ms);
+    let named = receipt.as_deref().map(Receipt::parse).transpose()?.map(|receipt| receipt.0).unwrap_or_default();
+    for file in &mut files {
+        let digest = || std::fs::File::open(&file.path).and_then(Digests::of).map_err(bad_file(&file.path));
+        let own = (!named.is_empty()).then(digest).transpose()?;
+        file.is_whole = own.is_some_and(|own| named.iter().any(|(sha256, _)| *sha256 == own.sha256));
+    }
+    if !files.is_empty() {
+        let (table, source, window) = (args.table.clone(), args.source.clone(), args.window.map(|it| it.to_string()));
+        let request = Ingest { table, source, window, ..Default::default() };
+        for file in client.ingest(&args.node, request, &files).await? {
+            let verdict = if file.is_new { "acknowledged" } else { "acknowledged before" };
+            let twin = file.same_as.map(|name| format!(". It has the same bytes as {name}, and both count"));
+            print(format_args!("{}: {} rows {verdict}{}", file.name, file.rows, twin.unwrap_or_default()))?;
+            if !file.unread_columns.is_empty() {
+                eprintln!("warning: {}: {}", file.name, unread_columns_advice(&file.unread_columns));
+            }
+            if let rows @ 1.. = file.set_aside_rows {
+                eprintln!(
+                    "warning: {}: {rows} rows were not stored, as their time is in no plausible window",
+                    file.name
+                );
+            }
+            if let Some(warning) = file.doubtful_titles {
+                eprintln!("warning: {}: {warning}", file.name);
+            }
+        }
+    }
+    if let Some((text, window)) = receipt.zip(args.window) {
+        let request = SendReceipt {
+            table: args.table,
+            source: args.source,
+            window: window.to_string(),
+            text,
+            written_unix_ms,
+            ..Default::default()
+        };
+        client.send_receipt(&args.node, request).await?;
+        print(format_args!("the receipt for {window} is acknowledged"))?;
+    }
+    Ok(())
+}
+
+fn modified_unix_ms(path: &Path) -> Option<i64> {
+    Some(chrono::DateTime::<chrono::Utc>::from(path.metadata().ok()?.modified().ok()?).timestamp_millis())
+}
+
+/// A bad receipt is refused before any file is sent.
+fn read_receipt(path: &Path) -> Result<String> {
+    let text = read_text(path)?;
+    Receipt::parse(&text).map_err(bad_file(path))?;
+    Ok(text)
+}
