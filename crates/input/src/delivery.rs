@@ -157,7 +157,9 @@ impl<'a> Arrival<'a> {
         (file.blake3, file.rejection) = (self.delivery.blake3, None);
         if file.progress == Progress::Withdrawn {
             // A push undoes a withdrawal. A spool's receipt then waits for the spool's copy again.
-            file.claims.iter().filter(|it| !it.is_pushed).for_each(|it| _ = file.struck_off.remove(&it.window));
+            let pushers =
+                |window: &Window| file.claims.iter().filter(|it| it.window == *window).map(|it| it.is_pushed).min();
+            file.struck_off.retain(|window, _| pushers(window) == Some(true));
             file.progress = Progress::Awaited;
         }
         let has_live_parts = file.live_parts(self.expiries).next().is_some();

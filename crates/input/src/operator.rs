@@ -173,6 +173,8 @@ impl TableData {
         let files = self.files_in(blocks).filter(|(_, file)| file.parts().any(|part| is_lost(&part)));
         for place in Vec::from_iter(files.map(|(place, _)| place)) {
             did_change |= self.edit(place, |file, expiries| {
+                let windows = Vec::from_iter(file.live_parts(expiries).filter(is_lost).map(|part| (part.window, now)));
+                file.struck_off.extend(windows);
                 file.change_parts(
                     |part| is_lost(part) && expiries.is_live(part),
                     |head| (head.ended_at, head.is_written_off) = (Some(now), true),

@@ -1,0 +1,15 @@
+//! The rules for input, one case at a time.
+
+mod calendar;
+mod commands;
+mod content;
+mod doubts;
+mod expiry;
+mod folders;
+mod late_rows;
+mod lookups;
+mod receipts;
+mod recovery;
+mod repeats;
+mod sources;
+mod withdrawals;

@@ -1,0 +1,112 @@
+//! What a forced recovery takes back from a history that it gave up.
+
+use xorcast_input::*;
+
+use crate::commands::*;
+
+fn recovered(state: &State) -> State {
+    State { position: 1 << POSITION_BITS, ..state.clone() }
+}
+
+/// Applies a command in the history that is lost, and hands its caution in.
+fn recall(state: &mut State, lost: &mut State, command: Command) {
+    lost.apply(command.clone()).unwrap();
+    let now = state.advance();
+    state.input.recall(lost.caution_after(&command).unwrap(), now);
+}
+
+fn lose(state: &mut State, job: Option<&Pin>) {
+    let now = state.advance();
+    state.input.lose(TABLE, &[WINDOW].into(), job.map(|it| it.reading.position), now);
+}
+
+#[test]
+fn a_lost_window_needs_its_files_named_again_in_a_later_window_too() {
+    let mut state = recovered(&after([spool(1, &[WINDOW, NEXT]), receipt(WINDOW, &[1]), receipt(NEXT, &[1])]));
+    lose(&mut state, None);
+    assert!(by_hand(&state).is_expired);
+    apply(&mut state, [dismiss(), spool(2, &[WINDOW])]);
+    assert_eq!(
+        lacks_after(&mut state.clone(), receipt(WINDOW, &[2])),
+        "n000 has delivered a file that no receipt names"
+    );
+    assert_eq!(lacks_after(&mut state.clone(), receipt(WINDOW, &[1, 2])), "");
+    assert_eq!(lacks_after(&mut state, give_up(BOX)), "");
+}
+
+#[test]
+fn a_query_needs_a_lost_window_of_a_table_that_is_made_again() {
+    let mut state = recovered(&State::default());
+    lose(&mut state, None);
+    state.apply(create(TABLE, false)).unwrap();
+    assert_eq!(state.windows_needed(TABLE, nth(0)..nth(4), nth(9)).unwrap().within, [WINDOW].into());
+}
+
+#[test]
+fn a_file_that_was_stored_by_a_history_that_was_given_up_is_not_listed() {
+    let stale = deliver(Delivery { stored_after: 9, ..spooled(Source::SPOOL, 1, &[WINDOW]) });
+    assert_eq!(recovered(&after([])).apply(stale), Err(Refusal::Swept));
+}
+
+#[test]
+fn a_withdrawal_that_is_recalled_takes_out_its_file_and_no_twin() {
+    let twin = File { name: "twin.csv".into(), objects: vec![object(9)], ..file(0, 1) };
+    for (others, left) in [(vec![], vec![]), (vec![add(twin)], vec!["twin.csv"])] {
+        let mut lost = after([add(file(0, 1))].into_iter().chain(others));
+        let mut state = recovered(&lost);
+        recall(&mut state, &mut lost, withdraw("1.csv"));
+        assert_eq!(Vec::from_iter(state.files(TABLE, WINDOW, None, 9).into_iter().map(|it| it.name)), left);
+        assert!(by_hand(&state).is_expired);
+    }
+}
+
+#[test]
+fn a_recalled_withdrawal_keeps_its_file_out_and_reaches_just_the_jobs_that_held_it() {
+    for start in [State::default(), after([]), after([spool(1, &[WINDOW, NEXT])])] {
+        let (mut state, mut lost) = (recovered(&start), after([spool(1, &[WINDOW, NEXT]), spool(2, &[NEXT])]));
+        let holding = pin(&mut lost, NEXT);
+        recall(&mut state, &mut lost, withdraw("1.csv"));
+        let later = pin(&mut lost, NEXT);
+        assert_eq!([holding, later].map(|it| it.since(&state).has_withdrawn_input), [true, false]);
+        assert!(state.apply(spool(1, &[WINDOW, NEXT])).is_err() && rows(&state).iter().all(|&it| it == 0));
+    }
+}
+
+#[test]
+fn a_restored_job_is_current_once_its_files_are_back_and_holds_one_that_is_then_withdrawn() {
+    let files = [spool(1, &[WINDOW]), spool(2, &[WINDOW])];
+    let (mut state, job) = (recovered(&after([])), pin(&mut after(files.clone()), WINDOW));
+    lose(&mut state, Some(&job));
+    apply(&mut state, files);
+    assert_eq!(job.since(&state), SincePin { is_current: true, ..SincePin::default() });
+    state.apply(withdraw("2.csv")).unwrap();
+    assert_eq!(job.since(&state), SincePin { has_withdrawn_input: true, ..SincePin::default() });
+}
+
+#[test]
+fn a_source_that_was_announced_or_resumed_pushing_is_owed_even_in_a_table_that_is_made_again() {
+    let pushed = |window| receipt_via(OTHER, Source::INGEST, window, &[]);
+    let stopped = after([pushed(nth(0)), stop_feeding(OTHER, None)]);
+    for word in [start_feeding(OTHER, Source::INGEST), pushed(NEXT)] {
+        for start in [&stopped, &State::default()] {
+            let mut state = recovered(start);
+            recall(&mut state, &mut stopped.clone(), word.clone());
+            assert_eq!(lacks_after(&mut state, create(TABLE, false)), "n001/.ingest has sent no receipt");
+        }
+    }
+}
+
+#[test]
+fn each_box_is_counted_on_until_it_has_denied_a_folder_again_though_the_table_knew_no_source() {
+    let grid = [BOX, OTHER];
+    let deny = intake(Intake::RollCall { presumed: [].into(), without: grid.into() });
+    for start in [after([]), after([deny.clone()]), State::default()] {
+        let mut state = recovered(&start);
+        state.input.call_the_roll(&grid.into());
+        recall(&mut state, &mut after([]), receipt_via(BOX, Source::INGEST, nth(0), &[]));
+        apply(&mut state, [create(TABLE, false)].into_iter().chain(vouched(WINDOW, 1)));
+        assert_eq!(lacks(&state), "n000 has sent no receipt; n001 has sent no receipt");
+        assert_eq!(state.unheard(TABLE, grid.into_iter()), grid.map(|node| (node, true)));
+        assert_eq!(lacks_after(&mut state, deny.clone()), "");
+    }
+}
