@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
-use xorcast_catalog::{Command, Intake, Source};
+use xorcast_catalog::{Command, Intake, Source, input};
 use xorcast_model::{Cpu, Digest, Grid, NodeId, Window};
 use xorcast_net::sim::Network;
 use xorcast_node::api::{Job, JobState, SetSchedule};
@@ -70,8 +70,8 @@ impl Site {
         self.nodes[0].set_schedule("test", request).await.unwrap();
     }
 
-    pub async fn propose(&self, command: Command) {
-        self.nodes[0].catalog.propose(command, Instant::now() + Duration::from_secs(30)).await.unwrap();
+    pub async fn propose(&self, command: impl Into<Command>) {
+        self.nodes[0].catalog.propose(command.into(), Instant::now() + Duration::from_secs(30)).await.unwrap();
     }
 
     pub async fn ingest(&self, node: usize, index: i64, name: &str) {
@@ -92,9 +92,10 @@ impl Site {
     }
 
     pub async fn send_receipt(&self, node: NodeId, index: i64, files: Vec<(Digest, String)>) {
-        let intake =
-            Intake::Receipt { source: Source::new(node, Source::INGEST), window: window(index), window_s: 900, files };
-        self.propose(Command::Intake { table: "t".into(), intake }).await;
+        let seen = self.nodes[0].catalog.position(Instant::now() + Duration::from_secs(30)).await.unwrap();
+        let source = Source::new(node, Source::INGEST);
+        let intake = Intake::Receipt { source, via: node, window: window(index), files, is_pushed: true, seen };
+        self.propose(input::Command::Intake { table: "t".into(), intake }).await;
     }
 
     pub async fn set(&self, name: &str, sql: &str, first: i64, priority: Option<i32>) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xorcast_catalog::{Command, Intake, Source};
+use xorcast_catalog::input::{Command, Intake, Source, Whom};
 use xorcast_model::NodeId;
 use xorcast_node::api::{SendReceipt, StartFeeding};
 
@@ -26,10 +26,10 @@ async fn a_window_in_which_every_source_had_nothing_has_a_final_empty_result() {
 async fn a_withdrawal_reaches_the_log_when_its_box_has_left_the_grid() {
     let (site, gone) = (Site::small().await, NodeId(9));
     site.vouch(9, -1, &[]).await;
-    let intake = Intake::StopFeeding { node: gone, source: None, by: Default::default() };
+    let intake = Intake::StopFeeding { whom: Whom::Box(gone), by: Default::default() };
     site.propose(Command::Intake { table: "t".into(), intake }).await;
-    let (table, node, window) = ("t".into(), gone.to_string(), window(-1).to_string());
-    let request = xorcast_node::api::Withdraw { table, node, window, file: "b".into() };
+    let (table, node, window) = ("t".into(), Some(gone.to_string()), window(-1).to_string());
+    let request = xorcast_node::api::Withdraw { table, node, source: None, window, file: "b".into() };
     let refusal = site.nodes[0].withdraw("test", request).await.unwrap_err();
     assert!(refusal.message.contains("has no file"), "the log was not asked: {refusal}");
 }
@@ -40,7 +40,7 @@ async fn nobody_vouches_for_a_window_that_is_still_to_come() {
     let (table, text) = (|| "t".to_owned(), "none".into());
     let receipt = SendReceipt { table: table(), window: window(2).to_string(), text, ..Default::default() };
     assert!(site.nodes[0].push_receipt(receipt).await.unwrap_err().message.contains("has not begun"));
-    let (node, window) = (NodeId(1).to_string(), Some(window(0).to_string()));
+    let (node, window) = (Some(NodeId(1).to_string()), Some(window(0).to_string()));
     let lost = xorcast_node::api::DeclareLost { table: table(), node, source: None, window };
     assert!(site.nodes[0].declare_lost("test", lost).await.unwrap_err().message.contains("has not closed"));
 }

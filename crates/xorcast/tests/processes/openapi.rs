@@ -73,6 +73,7 @@ async fn the_description_matches_the_router_and_its_answers() {
         "from" if path.ends_with("/backfill") => json!(WINDOW),
         "name" => json!("other"),
         "node" => json!("n001"),
+        "segment" => json!(0),
         "part" => json!("0"),
         "retention_s" => json!(86_400),
         "key" => json!("k"),

@@ -36,3 +36,20 @@ fn an_older_window_whose_own_sql_fails_on_its_late_rows_is_named_until_it_is_bac
     spools.run(&format!("schedule backfill --name cast --from {window}"));
     eventually("the doctor is content with it", || !site.doctor().contains(&finding));
 }
+
+#[test]
+fn a_result_that_waits_though_no_source_is_behind_is_named_with_its_cause() {
+    let spools = Spools::with_long_windows(&[]);
+    let (site, file) = (&spools.site, spools.file("a.csv", "a", 0..10));
+    spools.push("n000", 0, &[&file], None);
+    eventually("the doctor misses receipts", || {
+        site.doctor().contains("s: no result is final, since table t has no source")
+    });
+    spools.push("n001", 1, &[], Some(&[]));
+    spools.push("n000", 0, &[], Some(&[&file]));
+    let finding = format!("n001/.ingest began after window {}", spools.window(0));
+    eventually("the doctor names the newcomer", || site.doctor().contains(&finding));
+    spools.operate("declare-lost --node n001");
+    spools.ends_final(0, "a,10,10\n");
+    assert!(!site.doctor().contains(&finding));
+}

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use super::{Spools, UNNAMED, lacks};
+use super::{SCHEMA, Spools, UNNAMED, lacks};
 use crate::harness::eventually;
 
 #[test]
-fn the_same_bytes_count_once_under_any_name_but_once_for_each_box() {
-    let spools = Spools::new(&["n000", "n001"]);
+fn the_same_bytes_count_once_under_any_name_but_once_for_each_source_if_the_table_says_so() {
+    let spools = Spools::with_schema(&SCHEMA.replace("WITH (", "WITH (equal_files = 'count', "), &["n000", "n001"]);
     let file = spools.file("a.csv", "a", 0..10);
     ["a.csv", "a.csv", "again.csv"].iter().for_each(|name| spools.deliver("n000", &file.named(name)));
     spools.vouch("n000", 0, &[&file]);
@@ -79,34 +79,15 @@ fn files_count_once_however_often_their_box_is_killed() {
 }
 
 #[test]
-fn a_compressed_copy_in_an_archive_folder_does_not_count() {
-    let spools = Spools::new(&["n000"]);
-    let files = [spools.file("a.csv", "a", 0..10), spools.file("b.csv", "b", 5..15)];
-    files.iter().for_each(|file| spools.deliver("n000", file));
-    std::fs::create_dir(spools.folder("n000/sent")).unwrap();
-    files.iter().for_each(|file| spools.deliver("n000/sent", &file.gzipped()));
-    let refused = spools.refused("n000/sent");
-    assert!(refused.len() == 2 && refused[0].1.contains("the same rows as \"a.csv\""), "{refused:?}");
-
-    // Another collector's file of the same size is no copy.
-    let other = spools.file("a.csv", "c", 0..10).gzipped();
-    spools.deliver_whole("n000/sent", 0, &other);
-    spools.vouch("n000", 0, &[&files[0], &files[1]]);
-    spools.ends_final(0, "a,10,10\nb,5,5\nc,10,10\n");
-}
-
-#[test]
-fn an_original_takes_the_place_of_its_compressed_copy_that_came_first() {
-    let spools = Spools::new(&["n000"]);
-    let file = spools.file("a.csv", "a", 0..10);
-    spools.deliver_whole("n000", 1, &spools.file("b.csv", "a", 10..20));
-    std::fs::create_dir(spools.folder("n000/sent")).unwrap();
-    spools.deliver("n000/sent", &file.gzipped());
-    spools.deliver("n000", &file);
-    spools.vouch("n000", 0, &[&file]);
-    std::fs::remove_dir_all(spools.folder("n000/sent")).unwrap();
-    spools.operate("stop-feeding --node n000 --source sent");
-    spools.ends_final(0, "a,10,10\n");
+fn equal_files_of_two_sources_wait_until_an_operator_keeps_both() {
+    let spools = Spools::new(&["n000/a", "n000/b"]);
+    ["n000/a", "n000/b"].iter().for_each(|source| spools.deliver_whole(source, 0, &spools.file("a.csv", "a", 0..10)));
+    let dismiss = format!("table dismiss --cluster c --table t --window {}", spools.window(0));
+    ["\"a.csv\"", "table withdraw", "--keep-rows"].iter().for_each(|words| spools.site.fails(&dismiss, 2, words));
+    spools.operate("declare-lost --all-nodes");
+    spools.waits(0, "n000/a has the same bytes");
+    spools.site.ok(&format!("{dismiss} --keep-rows"));
+    spools.ends_final(0, "a,20,20\n");
 }
 
 #[test]
@@ -116,58 +97,10 @@ fn a_file_that_comes_again_through_another_box_is_not_final_twice() {
     spools.deliver_whole("n000", 0, &file);
     spools.ends_final(0, "a,10,10\n");
     spools.push("n001", 0, &[&file], Some(&[&file]));
-    spools.waits(0, "the same bytes as a file of n000");
-    assert!(spools.site.doctor().contains("the same bytes as a file of n000"));
+    spools.waits(0, "n000 has the same bytes");
+    assert!(spools.site.doctor().contains("n000 has the same bytes"));
     spools.operate(&format!("withdraw --node n001 --window {} --file a.csv", spools.window(0)));
     spools.ends_final(0, "a,10,10\n");
-}
-
-#[test]
-fn known_issue_joined_copies_in_an_archive_folder_count_in_provisional_results() {
-    let spools = Spools::new(&["n000"]);
-    let [first, last] = [0..5, 5..10].map(|it| spools.file(&format!("{}.csv", it.start), "a", it));
-    [&first, &last].iter().for_each(|file| spools.deliver("n000", file));
-    std::fs::create_dir(spools.folder("n000/sent")).unwrap();
-    spools.deliver("n000/sent", &spools.file("all.csv", "a", 0..10));
-    spools.result(0, "--provisional", |rows, _| rows == "a,20,20\n");
-}
-
-#[test]
-fn no_operator_vouches_unawares_for_the_copies_in_an_archive_folder() {
-    let spools = Spools::new(&["n000"]);
-    let files = [0..5, 5..10].map(|it| spools.file(&format!("{}.csv", it.start), "a", it));
-    files.iter().for_each(|file| spools.deliver("n000", file));
-    spools.vouch("n000", 0, &[&files[0], &files[1]]);
-    spools.ends_final(0, "a,10,10\n");
-    std::fs::create_dir(spools.folder("n000/sent")).unwrap();
-    spools.deliver("n000/sent", &spools.file("all.csv", "a", (0..10).rev()));
-    // An archive may have the collector's receipts too.
-    spools.vouch("n000/sent", 1, &[]);
-    let window = spools.window(0);
-    for words in
-        ["stop-feeding --source sent", "declare-lost", &format!("declare-lost --source sent --window {window}")]
-    {
-        spools.site.fails(&format!("table {words} --node n000 --table t --cluster c"), 2, "may be an archive");
-    }
-    spools.operate(&format!("withdraw --node n000 --window {window} --file all.csv"));
-    std::fs::remove_dir_all(spools.folder("n000/sent")).unwrap();
-    spools.operate("stop-feeding --node n000 --source sent");
-    spools.ends_final(0, "a,10,10\n");
-}
-
-#[test]
-fn an_operator_vouches_for_a_second_collector_that_is_known_to_be_one() {
-    let spools = Spools::new(&["n000"]);
-    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
-    spools.ends_final(0, "a,10,10\n");
-    for source in ["n000/b", "n000/c"] {
-        std::fs::create_dir(spools.folder(source)).unwrap();
-        spools.deliver(source, &spools.file("first.csv", &source[5..], 5..10));
-    }
-    spools.operate("start-feeding --node n000 --source b");
-    spools.deliver_whole("n000/c", 1, &spools.file("second.csv", "c", 10..20));
-    spools.operate(&format!("declare-lost --node n000 --window {}", spools.window(0)));
-    spools.ends_final(0, "a,10,10\nb,5,5\nc,5,5\n");
 }
 
 #[test]

@@ -3,16 +3,18 @@
 //! A test goes through a delivery that must not be final, and ends with the one that must. On the way no other final
 //! result may have committed. Windows last 10 s, and are an hour old unless a test says otherwise, so no clock decides.
 
+mod archives;
 mod columns;
 mod doctor;
 mod duplicates;
 mod expiry;
+mod failover;
 mod finality;
 mod grid;
+mod keys;
 mod lone_columns;
 mod losses;
 mod odd_places;
-mod old_folders;
 mod pushed;
 mod refusals;
 mod roll_ups;
@@ -20,6 +22,7 @@ mod shares;
 mod sources;
 mod titles;
 mod unknowable;
+mod write_off;
 mod writing;
 
 use std::collections::BTreeSet;
@@ -78,7 +81,7 @@ impl File {
     }
 }
 
-/// A cluster `c` with a table `t` and a schedule `s`. A source is written `n000`, or `n000/FOLDER`.
+/// A cluster `c` with a table `t` and a schedule `s`. A source is written `n000`, `n000/FOLDER` or `n000/@NAME`.
 pub struct Spools {
     pub site: Site,
     /// The start of window 0.
@@ -97,22 +100,29 @@ impl Spools {
 
     /// No whole window passes during the test. `doctor` names a source's newest gap, and that would be one.
     fn with_long_windows(sources: &[&str]) -> Self {
-        Self::stretched(60, "--nodes-per-segment 3", sources)
+        Self::stretched(60, SCHEMA, "--nodes-per-segment 3", sources)
     }
 
     fn on(grid: &str, sources: &[&str]) -> Self {
-        Self::stretched(1, grid, sources)
+        Self::stretched(1, SCHEMA, grid, sources)
     }
 
-    fn stretched(stretch: i64, grid: &str, sources: &[&str]) -> Self {
+    fn with_schema(schema: &str, sources: &[&str]) -> Self {
+        Self::stretched(1, schema, "--nodes-per-segment 3", sources)
+    }
+
+    fn stretched(stretch: i64, schema: &str, grid: &str, sources: &[&str]) -> Self {
         let window_s = WINDOW_S * stretch;
         let (site, start_unix_s) = (Site::new(), Utc::now().timestamp() / window_s * window_s - 3600);
         let this = Self { site, start_unix_s, stretch, serial: AtomicU32::new(0), accepted: Mutex::default() };
-        this.site.write("t.sql", &SCHEMA.replace("window_seconds = 10", &format!("window_seconds = {window_s}")));
+        this.site.write("t.sql", &schema.replace("window_seconds = 10", &format!("window_seconds = {window_s}")));
         this.site.write("job.sql", SQL);
         this.run(&format!("cluster up --threads 1 {grid}"));
         sources.iter().for_each(|source| fs::create_dir_all(this.folder(source)).unwrap());
         this.run("table create --schema t.sql");
+        for (node, folder) in sources.iter().filter_map(|source| source.split_once('/')) {
+            this.operate(&format!("start-feeding --node {node} --source {folder}"));
+        }
         this.run(&format!("schedule set --name s --sql job.sql --key k --count n --from {}", this.window(0)));
         this.wait_for_sources(sources);
         this
@@ -137,7 +147,8 @@ impl Spools {
         eventually(&format!("the sources are {sources:?}"), || {
             let feeds = self.operate("feeds");
             let listed = feeds.lines().filter_map(|line| line.split(' ').next().filter(|name| !name.is_empty()));
-            BTreeSet::from_iter(listed) == BTreeSet::from_iter(sources.iter().copied())
+            BTreeSet::from_iter(listed)
+                == BTreeSet::from_iter(sources.iter().map(|it| &it[it.find('@').unwrap_or(0)..]))
         });
     }
 

@@ -68,7 +68,7 @@ fn a_few_rows_with_a_wild_time_leave_a_result_final_and_it_counts_them() {
 }
 
 #[test]
-fn a_file_with_many_wild_times_keeps_its_good_rows_and_its_mended_copy_counts_once() {
+fn a_flawed_files_good_rows_are_in_no_final_result_until_it_is_withdrawn_or_kept() {
     let spools = Spools::new(&["n000"]);
     for window in [0, 1] {
         let good = spools.file(&format!("{window}.csv"), "a", window * 10..window * 10 + 9);
@@ -76,36 +76,47 @@ fn a_file_with_many_wild_times_keeps_its_good_rows_and_its_mended_copy_counts_on
         spools.waits(window, "1 of 10 rows");
     }
     spools.deliver_whole("n000", 0, &spools.file("0-mended.csv", "a", 0..10));
-    [0, 1].into_iter().for_each(|window| _ = spools.operate(&format!("dismiss --window {}", spools.window(window))));
+    spools.operate("declare-lost --node n000");
+    for window in [0, 1] {
+        let dismiss = format!("table dismiss --cluster c --table t --window {}", spools.window(window));
+        let name = format!("\"{window}.csv\"");
+        [&name, "is flawed", "table withdraw", "--keep-rows"]
+            .iter()
+            .for_each(|words| spools.site.fails(&dismiss, 2, words));
+        spools.waits(window, "is flawed");
+    }
+    spools.result(1, "--provisional", |rows, _| rows == "a,9,9\n");
+    assert!(spools.site.doctor().contains("is flawed"));
+    spools.operate(&format!("withdraw --node n000 --window {} --file 0.csv", spools.window(0)));
+    spools.operate(&format!("dismiss --keep-rows --window {}", spools.window(1)));
     assert_eq!(spools.ends_final(0, "a,10,10\n")["set_aside_rows"], 0);
     assert_eq!(spools.ends_final(1, "a,9,9\n")["set_aside_rows"], 1);
 }
 
 #[test]
-fn a_mended_copy_is_known_by_its_rows_and_by_nothing_else() {
+fn of_two_flawed_files_of_one_name_one_is_withdrawn_by_its_digest_and_the_other_kept() {
     let spools = Spools::new(&["n000"]);
-    let refused = |key| spools.file("data.csv", key, 0..9).followed_by(&format!(",{key},1\n"));
-    let files =
-        [spools.file("unrelated.csv", "a", 0..10), refused("a"), refused("b"), spools.file("data.csv", "c", 0..10)];
+    let flawed = |key| spools.file("data.csv", key, 0..9).followed_by(&format!(",{key},1\n"));
+    let files = [spools.file("mended.csv", "a", 0..10), flawed("a"), flawed("b"), spools.file("data.csv", "c", 0..10)];
     spools.vouch("n000", 0, &files.each_ref());
     files.iter().for_each(|file| spools.deliver("n000", file));
-    let dismiss = format!("dismiss --window {}", spools.window(0));
-    spools.site.fails(&format!("table {dismiss} --table t --cluster c"), 2, "9 of \"data.csv\" of n000");
-    spools.operate(&format!("{dismiss} --keep-rows"));
+    let (window, digest) = (spools.window(0), &files[1].sha256()[..16]);
+    spools.site.fails(&format!("table dismiss --window {window} --table t --cluster c"), 2, digest);
+    spools.operate(&format!("withdraw --node n000 --window {window} --file {digest}"));
+    spools.waits(0, &files[2].sha256()[..16]);
+    spools.operate(&format!("dismiss --window {window} --keep-rows"));
     spools.ends_final(0, "a,10,10\nb,9,9\nc,10,10\n");
 }
 
 #[test]
-fn dismiss_asks_about_a_mended_copy_that_came_through_another_box() {
+fn a_mended_copy_through_another_box_is_not_final_beside_rows_that_were_kept_before() {
     let spools = Spools::new(&["n000", "n001"]);
-    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..9).followed_by(",a,1\n"));
-    spools.deliver_whole("n001", 0, &spools.file("mended.csv", "a", 0..10));
     let window = spools.window(0);
-    spools.site.fails(
-        &format!("table dismiss --window {window} --table t --cluster c"),
-        2,
-        "\"mended.csv\" of n001 has them all",
-    );
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..9).followed_by(",a,1\n"));
+    spools.operate(&format!("dismiss --window {window} --keep-rows"));
+    spools.deliver_whole("n001", 0, &spools.file("mended.csv", "a", 0..10));
+    spools.site.fails(&format!("table dismiss --window {window} --table t --cluster c"), 2, "is flawed");
+    spools.waits(0, "is flawed");
     spools.operate(&format!("withdraw --node n000 --window {window} --file a.csv"));
     spools.ends_final(0, "a,10,10\n");
 }

@@ -110,6 +110,8 @@ fn stopping_a_source_does_not_excuse_a_half_written_file_that_its_receipt_left_o
     fs::remove_dir_all(spools.folder("n001")).unwrap();
     spools.operate("stop-feeding --node n001");
     spools.waits(0, super::UNNAMED);
+    assert!(spools.operate("feeds").contains(&format!("n001  {}  stopped\n", spools.window(0))));
+    assert!(spools.site.doctor().contains(&format!("n001: {}", super::UNNAMED)));
     spools.operate(&format!("withdraw --node n001 --window {} --file half.csv", spools.window(0)));
     spools.ends_final(0, "a,10,10\nb,10,10\n");
 }

@@ -1,0 +1,47 @@
+//! A segment's files are lost.
+
+use std::fs;
+
+use super::{File, Spools};
+use crate::harness::eventually;
+
+const LOST: &str = "n006 n007 n008";
+const WRITE_OFF: &str = "table write-off --cluster c --segment 2";
+
+/// The last of three segments goes down with a file of window 0, and before its receipt.
+fn with_a_segment_down() -> (Spools, File) {
+    let spools = Spools::on("--segments 3 --nodes-per-segment 3 -s 1", &["n000", "n007"]);
+    let lost = spools.file("b.csv", "b", 0..7);
+    spools.deliver("n007", &lost);
+    assert!(spools.site.ok(&format!("{WRITE_OFF} --accept-loss")).contains("wrote off 0 files"));
+    spools.fault(&format!("kill {LOST}"));
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
+    (spools, lost)
+}
+
+#[test]
+fn files_that_were_wiped_are_written_off_and_count_if_they_come_again() {
+    let (spools, lost) = with_a_segment_down();
+    LOST.split(' ').for_each(|node| fs::remove_dir_all(spools.site.path(&format!("c/data/{node}/packs"))).unwrap());
+    spools.fault(&format!("restart {LOST}"));
+    eventually("doctor advises it", || spools.site.doctor().contains("table write-off"));
+    assert_eq!(spools.new_finals(0), [""; 0]);
+
+    assert!(spools.site.ok(&format!("{WRITE_OFF} --window {}", spools.window(1))).contains("wrote off 0 files"));
+    assert_eq!(spools.site.ok(WRITE_OFF), "t: wrote off 1 files with 7 rows, in 1 windows\n");
+    assert!(spools.site.ok(WRITE_OFF).contains("wrote off 0 files"));
+    spools.ends_final(0, "a,10,10\n");
+    assert!(spools.run("audit log").contains("wrote off"));
+
+    spools.deliver_whole("n007", 0, &lost);
+    spools.ends_final(0, "a,10,10\nb,7,7\n");
+}
+
+#[test]
+fn files_on_boxes_that_are_down_are_written_off_only_on_a_further_word() {
+    let (spools, _) = with_a_segment_down();
+    spools.site.fails(WRITE_OFF, 1, "add --accept-loss");
+    assert!(spools.operate("windows").contains("2 files  17 rows"));
+    assert!(spools.site.ok(&format!("{WRITE_OFF} --accept-loss")).contains("wrote off 1 files"));
+    spools.ends_final(0, "a,10,10\n");
+}
