@@ -13,6 +13,9 @@ it is after the close, while the grid's time is before it. Such a receipt waits 
 A box that first sees a receipt after the close, as after a restart, takes its own clock's lead off that date. `ingest` sends the receipt's date and its own
 time, and the box refuses a receipt that was written early, however late it is sent. A further receipt from 2 s before the close still got through, and gave 8 of 10 rows. So the
 grid's 2 s of doubt now count against a clock that is known to be fast.
+A later tester restarted a box that held such a receipt, and got 12 of 20 rows as final: the hold was only in memory. A mark beside the receipt would miss a spool that
+is restored without its dates, and one in the log would cost an entry for each window. So the box renames it to `WINDOW.early-8000ms.receipt`. A box that was down
+goes by the file's change time, which a copy cannot keep. A pushed receipt without a date counts as dated at the close, so it is refused while its window is open.
 
 **Test.** `crates/spool/src/take_receipt.rs`: `once_a_receipt_comes_before_its_window_has_begun_each_waits_for_its_close`.
 `crates/spool/src/fast_clocks.rs`: `a_box_that_first_sees_a_receipt_after_the_close_goes_by_its_own_clock`.
@@ -20,9 +23,8 @@ grid's 2 s of doubt now count against a clock that is known to be fast.
 `crates/xorcast/tests/processes/spool/finality.rs`: `a_receipt_from_a_clock_that_is_fast_waits_for_the_rows_that_follow_it` and
 `ingest_refuses_a_receipt_that_is_dated_after_a_close_still_to_come`.
 
-**Cost.** While a clock is over 2 s fast, a spool's final results come up to two windows late, and a pusher's receipts are refused. **Open:** a client of the API that
-sends no date, and a late receipt whose clock is not the box's or has been set right since. Neither leaves anything to tell it from a right one.
-`known_issue_a_pushed_receipt_without_a_date_vouches_for_a_window_that_is_still_open` in `crates/node/tests/node/sources.rs` shows the first.
+**Cost.** While a clock is over 2 s fast, a spool's final results come up to two windows late, and a pusher's receipts are refused. **Open:** a receipt that is written
+early and first seen after the close, without a date or by a clock that the box cannot compare with its own. Nothing tells it from a right one.
 
 **Tried.** Holding every early receipt until the close was weighed. It says the same then, so the result would be as short. Refusing every one would
 stop every program that delivers an open window whole, as a replay does. Rows that follow make the window run again, and count in `later_rows` meanwhile.

@@ -40,7 +40,7 @@ fn files_that_were_wiped_are_written_off_and_count_if_they_come_again() {
 #[test]
 fn files_on_boxes_that_are_down_are_written_off_only_on_a_further_word() {
     let (spools, _) = with_a_segment_down();
-    spools.site.fails(WRITE_OFF, 1, "add --accept-loss");
+    spools.site.fails(WRITE_OFF, 4, "add --accept-loss");
     assert!(spools.operate("windows").contains("2 files  17 rows"));
     assert!(spools.site.ok(&format!("{WRITE_OFF} --accept-loss")).contains("wrote off 1 files"));
     spools.ends_final(0, "a,10,10\n");
