@@ -14,6 +14,7 @@ pub(crate) const CBOR: u8 = 2;
 pub const HEADER_BYTES: usize = 21;
 const SECTOR_BYTES: usize = 4096;
 
+#[derive(Debug)]
 pub enum Content {
     Postcard(Bytes),
     Cbor(Bytes),
