@@ -23,6 +23,7 @@ mod interest;
 mod leadership;
 mod machine;
 mod message;
+mod pending;
 mod reads;
 mod restoring;
 mod service;

@@ -77,6 +77,8 @@ reads! {
     22 fn setting(0 name: String) -> Option<Setting> = |state| state.setting(&name);
     23 fn audit(0 before: Option<Position>, 1 limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);
     24 fn unlisted(0 ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
+    25 fn any_feeds(0 table: String, 1 sources: Vec<Source>) -> bool =
+        |state| sources.iter().any(|source| state.input().is_feeding(&table, source));
 }
 
 impl Read {
