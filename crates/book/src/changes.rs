@@ -119,8 +119,17 @@ impl State {
 
     pub(crate) fn note_touched(&mut self, touched: Touched, review: Review) {
         // A roll-up is compared with the help of what has settled, so all is unsettled first.
-        touched.iter().for_each(|(table, windows)| self.unsettle_readers(table, windows, &mut Vec::new()));
-        touched.iter().for_each(|(table, windows)| self.review_readers(table, windows, review));
+        let mut reached = Vec::new();
+        touched
+            .iter()
+            .for_each(|(table, windows)| self.unsettle_readers(table, windows, &mut Vec::new(), &mut reached));
+        for (name, windows) in reached {
+            for window in windows {
+                if review == Review::All || self.series[&name].slots[&window].told == Standing::Current {
+                    self.review_one(&name, window);
+                }
+            }
+        }
     }
 
     pub(crate) fn note_commit(&mut self, name: &str, window: Window, job: &Job) {
@@ -136,13 +145,13 @@ impl State {
         let next = series.tidied_to.map_or(Window::EARLIEST, |it| window_after(it, 1));
         let in_turn = series.unsettled_in(next..LATEST).map(|(window, _)| window).take(TIDIED_PER_COMMIT).collect_vec();
         self.series_mut(name).tidied_to = in_turn.get(TIDIED_PER_COMMIT - 1).copied();
-        self.review(name, in_turn.into_iter().chain([window]).collect(), Review::All);
+        self.review(name, in_turn.into_iter().chain([window]).collect());
     }
 
     /// Compares every unsettled result with its input.
     pub fn settle_all(&mut self) {
         for (name, series) in self.series.clone().iter() {
-            self.review(name, series.unsettled_in(ALL_TIME).map(|(window, _)| window).collect(), Review::All);
+            self.review(name, series.unsettled_in(ALL_TIME).map(|(window, _)| window).collect());
         }
     }
 
@@ -160,37 +169,30 @@ impl State {
     }
 
     /// Two schedules that have changed places have each read the other, so `path` has those on the way here.
-    fn unsettle_readers(&mut self, table: &str, windows: &BTreeSet<Window>, path: &mut Vec<String>) {
+    fn unsettle_readers(
+        &mut self,
+        table: &str,
+        windows: &BTreeSet<Window>,
+        path: &mut Vec<String>,
+        reached: &mut Vec<(String, BTreeSet<Window>)>,
+    ) {
         for (name, runs) in self.readers_of(table, windows) {
-            let reached = self.windows_with_results(&name, &runs, Review::All);
-            if !reached.is_empty() && !path.contains(&name) {
+            let slots = runs.iter().flat_map(|run| self.series[&name].slots_in(run.clone()));
+            let own = BTreeSet::from_iter(slots.filter(|(_, slot)| slot.result.is_some()).map(|(window, _)| window));
+            if !own.is_empty() && !path.contains(&name) {
                 let (table, series) = (results_table(&name), self.series_mut(&name));
                 runs.into_iter().for_each(|run| series.settled.remove(run));
+                reached.push((name.clone(), own.clone()));
                 path.push(name);
-                self.unsettle_readers(&table, &reached, path);
+                self.unsettle_readers(&table, &own, path, reached);
                 path.pop();
             }
         }
     }
 
-    fn review_readers(&mut self, table: &str, windows: &BTreeSet<Window>, review: Review) {
-        for (name, runs) in self.readers_of(table, windows) {
-            self.review(&name, self.windows_with_results(&name, &runs, review), review);
-        }
-    }
-
-    fn windows_with_results(&self, name: &str, runs: &[Range<Window>], review: Review) -> BTreeSet<Window> {
-        let slots = runs.iter().flat_map(|run| self.series[name].slots_in(run.clone()));
-        let wanted = slots
-            .filter(|(_, slot)| slot.result.is_some() && (review == Review::All || slot.told == Standing::Current));
-        wanted.map(|(window, _)| window).collect()
-    }
-
-    fn review(&mut self, name: &str, mut windows: BTreeSet<Window>, review: Review) {
+    fn review(&mut self, name: &str, mut windows: BTreeSet<Window>) {
         windows.retain(|&window| self.review_one(name, window));
-        if !windows.is_empty() {
-            self.review_readers(&results_table(name), &windows, review);
-        }
+        self.note_touched([(results_table(name), windows)].into(), Review::All);
     }
 
     /// Says whether the feed had news.

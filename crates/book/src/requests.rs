@@ -5,7 +5,7 @@
 //! position it saw. Only a client that still waits can tell that its request is no stale copy, so it is told to ask again.
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{self as input, Position};
+use xorcast_input::{self as input, Intake, Position};
 use xorcast_model::Digest;
 
 use crate::stored::{List, Map};
@@ -71,6 +71,11 @@ impl State {
             {
                 return Err(Refusal::Overtaken);
             }
+            // It names no file, and must not keep one that came after the operator had looked.
+            Command::Input(input::Command::Intake {
+                table,
+                intake: Intake::Dismiss { window, keep_rows: true, .. },
+            }) if self.input.window(table, *window).changed_at > seen => return Err(Refusal::Overtaken),
             Command::Input(input::Command::Age { .. }) => Some(Subject::Retention),
             Command::Input(command) => command.subject().map(Subject::Input),
             Command::Schedules(ScheduleChange::Backfill { name, .. }) => Some(Subject::Backfills(name.clone())),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
-use xorcast_input::Position;
+use xorcast_input::{Position, WindowState};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{Digest, Window};
 
@@ -57,7 +57,8 @@ impl State {
     pub fn lacks_input_of(&self, result: &Job) -> bool {
         result.pin.reads.iter().any(|(table, pinned)| {
             let kept = || self.input.kept_windows(table, result.span());
-            let refilled = Vec::from_iter(kept().filter(|&window| self.input.window(table, window).was_refilled));
+            let has_ever_expired = |it: WindowState| it.is_expired || it.was_refilled;
+            let refilled = Vec::from_iter(kept().filter(|&window| has_ever_expired(self.input.window(table, window))));
             let has_fewer = self.rows_in(table, result.span()).unwrap_or(0) < pinned.read.totals.rows;
             if refilled.is_empty()
                 && !(has_fewer && kept().any(|window| !self.input.given_up(table, window).is_empty()))
