@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, File, Spills};
+use xorcast_catalog::input::{Command, File, Spills};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{Blob, Digest, Object, SegmentId, Window};
 use xorcast_vault::{Freshness, VaultError};
@@ -74,7 +74,7 @@ impl Ingester {
         let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
         let (((rows, spills), digests), objects) = futures::try_join!(read, objects)?;
         if !table.is_lookup && !spills.is_empty() {
-            self.propose(Command::NoteSpills { table: table.name.clone(), window, spills }).await?;
+            self.propose(Command::NoteSpills { table: table.name.clone(), window, spills }.into()).await?;
         }
         let (node, segment) = (self.link.id(), self.segment()?);
         let objects = objects.into_iter().map(|(_, object)| object).collect();
