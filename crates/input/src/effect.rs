@@ -98,7 +98,7 @@ pub(crate) enum Note {
 
 impl FileFacts {
     /// Sorted. The facts have caught up with `expiries`.
-    pub fn effects(&self, expiries: &Expiries) -> Vec<(Window, Effect)> {
+    pub(crate) fn effects(&self, expiries: &Expiries) -> Vec<(Window, Effect)> {
         let mut by_window = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
         self.parts().for_each(|part| by_window.entry(part.window).or_default().0.push(part));
         self.claims.iter().for_each(|claim| by_window.entry(claim.window).or_default().1.push(claim));
@@ -195,7 +195,7 @@ impl FileFacts {
     }
 
     /// The windows in which it has such a note.
-    pub fn noted(&self, expiries: &Expiries, is_meant: impl Fn(&Source, &Note) -> bool) -> Vec<Window> {
+    pub(crate) fn noted(&self, expiries: &Expiries, is_meant: impl Fn(&Source, &Note) -> bool) -> Vec<Window> {
         let effects = self.effects(expiries).into_iter();
         effects
             .filter(|(_, it)| matches!(it, Effect::Note(source, note) if is_meant(source, note)))

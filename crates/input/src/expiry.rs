@@ -74,6 +74,10 @@ impl TableData {
                 visited.extend((is_visited || is_spent).then_some(id));
             }
             self.shelf.close(window);
+            // Where nobody noted the times of its rows, every query would need the window for ever.
+            if self.spills.get(&window).is_some_and(|it| it.0.first().is_some_and(|run| run.0 == Window::EARLIEST)) {
+                self.spills.remove(&window);
+            }
             self.touched.insert(window);
         }
         let mut remembered = 0;

@@ -13,11 +13,11 @@ const NAMES_MAX: usize = 16;
 const REASON_CHARS_MAX: usize = 500;
 
 /// When something was said of a file in each window. It lapses when that window expires.
-pub(crate) type Said = BTreeMap<Window, Position>;
+pub type Said = BTreeMap<Window, Position>;
 
 /// A file that has been delivered, refused or named by a receipt.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
-pub(crate) struct FileFacts {
+pub struct FileFacts {
     #[n(0)]
     pub table: TableId,
     #[n(1)]
@@ -70,7 +70,7 @@ pub(crate) struct FileFacts {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
-pub(crate) enum Progress {
+pub enum Progress {
     /// Some of its rows may be listed.
     #[default]
     #[n(0)]
@@ -83,7 +83,7 @@ pub(crate) enum Progress {
 
 /// The lines for these bytes in a source's receipts for one window.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
-pub(crate) struct Claim {
+pub struct Claim {
     #[n(0)]
     pub window: Window,
     #[n(1)]

@@ -12,6 +12,7 @@ mod delivery;
 mod effect;
 mod expiry;
 mod file;
+pub mod import;
 mod input;
 mod intake;
 mod label;

@@ -11,7 +11,7 @@ use xorcast_model::{Digest, NodeId, Object, SegmentId, Window};
 use crate::{Content, File, Position, Totals};
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
-pub(crate) struct Listing {
+pub struct Listing {
     #[n(0)]
     pub head: Head,
     /// Each is whole.
@@ -22,7 +22,7 @@ pub(crate) struct Listing {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
-pub(crate) struct Head {
+pub struct Head {
     #[n(0)]
     pub node: NodeId,
     #[n(1)]
@@ -49,7 +49,7 @@ pub(crate) struct Head {
 
 /// In order of window.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Slices(Vec<Slice>);
+pub struct Slices(Vec<Slice>);
 
 /// A window's chunks of one object. The first of a window has its rows.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,7 +64,7 @@ struct Slice {
 
 /// A listing's rows in one window.
 #[derive(Clone, Copy)]
-pub(crate) struct Part<'a> {
+pub struct Part<'a> {
     pub window: Window,
     pub rows: u64,
     pub head: &'a Head,

@@ -171,16 +171,18 @@ impl Input {
         left_out: &Segments,
     ) -> Option<Vec<File>> {
         let data = self.data(table).filter(|data| data.table.created_at == reading.table)?;
-        let (files, Content { totals, digest }) = self.files_as_of(table, windows, reading.position, left_out);
+        let (files, then @ Content { totals, .. }) = self.files_as_of(table, windows, reading.position, left_out);
         let is_lost =
             |window| data.losses.get(window).is_some_and(|it| it.is_lost || it.lost_pins.contains(&reading.position));
         // Files from before the pin can go, but none can come. A lost file that is stored again may take other bytes.
         let are_as_many = (totals.files, totals.rows) == (reading.read.totals.files, reading.read.totals.rows);
-        if digest == reading.read.digest || (are_as_many && !windows.iter().any(is_lost)) {
+        // The digest of an imported pin lacks the windows that had expired.
+        let is_same = |it: Content| (it.digest, it.totals.rows) == (reading.read.digest, reading.read.totals.rows);
+        if is_same(then) || (are_as_many && !windows.iter().any(is_lost)) {
             return Some(files);
         }
         let (files, now) = self.files_as_of(table, windows, Position::MAX, left_out);
-        (now.digest == reading.read.digest && data.defined_at() < reading.position).then_some(files)
+        (is_same(now) && data.defined_at() < reading.position).then_some(files)
     }
 
     /// The files that counted just before a position, and have not expired, in order of window, box and name.

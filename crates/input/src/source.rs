@@ -100,7 +100,7 @@ impl fmt::Display for Whom {
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 #[cbor(flat)]
-pub(crate) enum Standing {
+pub enum Standing {
     /// The box has not said whether it has a folder.
     #[default]
     #[n(0)]
@@ -126,7 +126,7 @@ impl Standing {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
-pub(crate) struct SourceFacts {
+pub struct SourceFacts {
     #[n(0)]
     pub standing: Standing,
     /// It has a folder, or an operator has announced it.
@@ -288,8 +288,10 @@ impl TableData {
         for source in Vec::from_iter(gone.map(|(source, _)| source.clone())) {
             if let Standing::Undecided(boxes) = &mut self.source_mut(&source).standing {
                 boxes.remove(&node);
-                if boxes.is_empty() {
-                    self.sources.remove(&source);
+                match (boxes.is_empty(), self.sources[&source].own_files) {
+                    (true, 0) => _ = self.sources.remove(&source),
+                    (true, _) => self.source_mut(&source).standing = Standing::Archive,
+                    (false, _) => {}
                 }
             }
         }

@@ -44,7 +44,7 @@ pub(crate) struct WindowFacts {
 /// Who has said that a source's files of a window are all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
-pub(crate) enum Voucher {
+pub enum Voucher {
     #[n(0)]
     Receipt,
     #[n(1)]
@@ -79,7 +79,7 @@ impl WindowFacts {
 
 /// What stays of a window that has expired, or gone with its table.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
-pub(crate) struct Expiry {
+pub struct Expiry {
     /// Each time that it did, in order.
     #[n(0)]
     pub at: Vec<Position>,
@@ -101,7 +101,7 @@ pub(crate) struct Expiry {
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 #[cbor(transparent)]
-pub(crate) struct Expiries(#[cbor(n(0), with = "persistent::map")] pub OrdMap<Window, Expiry>);
+pub struct Expiries(#[cbor(n(0), with = "persistent::map")] pub OrdMap<Window, Expiry>);
 
 impl Expiries {
     pub fn get(&self, window: Window) -> Option<&Expiry> {

@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `state` | Their state machine. An old entry must replay as it did, so change nothing there |
+//! | `state::convert` | Gives today's state for theirs |
 //! | `replica` | Their snapshot, and the replay of entries on it |
 
 mod replica;
@@ -10,5 +11,6 @@ pub mod state;
 
 pub use replica::Replica;
 use state::Table;
+pub use state::convert::{caution, held_result};
 
 const DEFAULT_RETENTION_S: u64 = 24 * 3600;

@@ -74,6 +74,10 @@ impl Replica {
         Ok(())
     }
 
+    pub fn convert(self) -> xorcast_book::State {
+        self.state.convert()
+    }
+
     /// A retry must not take effect twice: a late `Submit` would undo a `Cancel`.
     pub fn apply_once(&mut self, id: u64, command: Command) -> Verdict {
         let job = match command.change() {

@@ -19,7 +19,7 @@ impl BoxLedger {
     }
 
     /// Whether a collector has delivered a file through another folder than this.
-    fn has_collector_besides(&self, index: SourceIndex) -> bool {
+    pub(super) fn has_collector_besides(&self, index: SourceIndex) -> bool {
         self.contents().filter(|(_, it)| it.source != index).any(|(_, content)| {
             let source = self.source(content.source);
             let is_collectors = source.name == Source::SPOOL || source.is_announced();

@@ -22,7 +22,7 @@ const FILES_WITHOUT_ROWS_SPAN_S: i64 = 86_400;
 pub(super) struct BoxLedger {
     pub sources: Vec<SourceRecord>,
     contents: DigestMap<Content>,
-    rejections: Vec<(SourceIndex, Digest, Rejection)>,
+    pub(super) rejections: Vec<(SourceIndex, Digest, Rejection)>,
 }
 
 impl BoxLedger {

@@ -16,14 +16,14 @@ use super::{Command, Intake, PAGE_ITEMS_MAX, Position, Refusal, Source, State, V
 /// A stored format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Caution {
-    table: String,
+    pub(super) table: String,
     /// The audit trail's line, by which a repeat of the request is known, and its time.
-    deed: (String, i64),
-    word: Word,
+    pub(super) deed: (String, i64),
+    pub(super) word: Word,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Word {
+pub(super) enum Word {
     Feeds(Source),
     /// All that is withdrawn from one box's part of a window, and the jobs that may hold it.
     Withdrawn {
@@ -36,11 +36,11 @@ enum Word {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct WithdrawnFile {
-    source: Source,
-    sha256: Digest,
+pub(super) struct WithdrawnFile {
+    pub(super) source: Source,
+    pub(super) sha256: Digest,
     /// The names of pushed files with the same bytes, which still count.
-    twins: Vec<String>,
+    pub(super) twins: Vec<String>,
 }
 
 impl State {

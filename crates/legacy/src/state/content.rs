@@ -83,7 +83,7 @@ impl Content {
         self.named_twins.extend(std::iter::repeat_n(window, further));
     }
 
-    fn named_in(&self, window: Window) -> usize {
+    pub(super) fn named_in(&self, window: Window) -> usize {
         usize::from(Some(window) <= self.named_through) + count(&self.named_twins, window)
     }
 

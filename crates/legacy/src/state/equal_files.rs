@@ -20,10 +20,10 @@ use super::{Label, Refusal, Rules, State};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct EqualFiles {
     /// Another box has had the same bytes, and no operator has said that both count.
-    undecided: Arc<BTreeSet<FileKey>>,
-    doubts: Arc<BTreeMap<FileKey, Doubt>>,
+    pub(super) undecided: Arc<BTreeSet<FileKey>>,
+    pub(super) doubts: Arc<BTreeMap<FileKey, Doubt>>,
     /// From a dropped table of this name. They may have been wrong only by its definition.
-    withdrawn_before: Arc<BTreeSet<Digest>>,
+    pub(super) withdrawn_before: Arc<BTreeSet<Digest>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub(super) struct Doubt {
     pub other: FileKey,
     pub cause: Cause,
     /// Those that wait.
-    windows: BTreeSet<Window>,
+    pub(super) windows: BTreeSet<Window>,
 }
 
 /// A stored format: add variants at the end.

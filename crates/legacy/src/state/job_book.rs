@@ -39,7 +39,7 @@ pub(super) struct JobBook {
     sql: BTreeMap<Digest, Arc<str>>,
     running: BTreeSet<Position>,
     pub ended: VecDeque<Position>,
-    scheduled: BTreeMap<String, BTreeSet<(Window, Position)>>,
+    pub(super) scheduled: BTreeMap<String, BTreeSet<(Window, Position)>>,
 }
 
 impl JobBook {

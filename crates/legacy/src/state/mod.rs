@@ -7,6 +7,7 @@ mod calendar;
 mod cautions;
 mod command;
 mod content;
+pub(crate) mod convert;
 mod copies;
 mod delivered_parts;
 mod delivery;

@@ -42,7 +42,7 @@ impl ObjectIndex {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Condemned {
     ids: BTreeSet<ObjectId>,
-    order: VecDeque<ObjectId>,
+    pub(super) order: VecDeque<ObjectId>,
 }
 
 impl Condemned {

@@ -31,7 +31,7 @@ pub(super) fn readings_range<'a>(id: &str, range: &'a Option<Range<Window>>) -> 
 
 /// The other windows to which rows of a window belong by their time. A pushed file goes under one window, whole.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Spills(BTreeSet<(Window, Window)>);
+pub struct Spills(pub(super) BTreeSet<(Window, Window)>);
 
 impl Spills {
     pub fn add(&mut self, window: Window) {

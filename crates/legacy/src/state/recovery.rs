@@ -197,7 +197,7 @@ impl State {
         self.jobs.put(job);
     }
 
-    fn slot_of(&self, id: &str) -> Option<(&Schedule, Window)> {
+    pub(super) fn slot_of(&self, id: &str) -> Option<(&Schedule, Window)> {
         let (name, rest) = id.rsplit_once('@')?;
         Some((self.schedules.get(name)?, rest.split('.').next()?.parse().ok()?))
     }

@@ -35,7 +35,7 @@ pub(super) struct Guard {
     kept_at: Position,
     /// Its source has been stopped since, or its box has left. It may feed again, after a copy has gone another way.
     has_moved: bool,
-    has_rival: bool,
+    pub has_rival: bool,
 }
 
 impl Guard {
@@ -69,7 +69,7 @@ impl RefusedRows {
         self.0.retain(|window, _| !windows.contains(window));
     }
 
-    fn get(&self, window: Window, key: FileKey) -> Option<&Guard> {
+    pub(super) fn get(&self, window: Window, key: FileKey) -> Option<&Guard> {
         self.0.get(&window)?.get(&key)
     }
 

@@ -22,7 +22,7 @@ pub struct PinnedResults {
     /// The positions of the jobs, newest window first.
     pub(super) jobs: Vec<Position>,
     /// Of their IDs. A forced recovery gives jobs other positions.
-    digest: Digest,
+    pub(super) digest: Digest,
 }
 
 /// One of the results that a job reads.
@@ -69,7 +69,12 @@ pub fn results_definition(table: &str, columns: &[String]) -> String {
 
 impl State {
     /// Of the windows in `range` if there is one, and otherwise of `windows`. Newest first.
-    fn results_in(&self, schedule: &str, windows: &BTreeSet<Window>, range: Option<&Range<Window>>) -> Vec<Job> {
+    pub(super) fn results_in(
+        &self,
+        schedule: &str,
+        windows: &BTreeSet<Window>,
+        range: Option<&Range<Window>>,
+    ) -> Vec<Job> {
         let named = windows.first().zip(windows.last()).map(|(&first, &last)| first..window_after(last, 1));
         let Some(span) = range.cloned().or(named) else { return Vec::new() };
         let jobs = self.jobs.of_schedule(schedule, span.end).map(|job| (job.windows.last().copied(), job));
@@ -213,6 +218,6 @@ impl State {
     }
 }
 
-fn digest_of<'a>(ids: impl Iterator<Item = &'a String>) -> Digest {
+pub(super) fn digest_of<'a>(ids: impl Iterator<Item = &'a String>) -> Digest {
     Digest::of(&wire::encode(&ids.collect_vec()))
 }

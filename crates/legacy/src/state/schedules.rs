@@ -92,7 +92,7 @@ impl RankedSchedule {
 pub(super) struct ScheduleBook {
     ranks: BTreeMap<String, Rank>,
     /// When each window's last backfill was asked for. It is 0 once the schedule has been removed.
-    backfills: BTreeMap<String, BTreeMap<Window, Position>>,
+    pub(super) backfills: BTreeMap<String, BTreeMap<Window, Position>>,
     changed_at: Position,
     reaches: BTreeMap<String, Reach>,
     /// When each window last got a result, for the schedules whose results another has ever read.

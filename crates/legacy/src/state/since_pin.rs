@@ -77,7 +77,7 @@ impl State {
         counted.max(pinned.saturating_sub(job.pin.window_rows()))
     }
 
-    fn rows_since_pin(&self, job: &Job, table: &str) -> u64 {
+    pub(super) fn rows_since_pin(&self, job: &Job, table: &str) -> u64 {
         let Some(data) = self.tables.get(table) else { return 0 };
         let (windows, pin) =
             (self.windows_read(table, &job.windows, readings_range(&job.id, &job.pin.range)), &job.pin);

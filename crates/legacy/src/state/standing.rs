@@ -15,9 +15,9 @@ pub(super) const AWAITED_NAMES_MAX: usize = 3;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct SourceRecord {
     pub name: String,
-    standing: Standing,
+    pub(super) standing: Standing,
     pub receipts: Option<(Window, Window)>,
-    has_held_files: bool,
+    pub(super) has_held_files: bool,
     /// Its own files, withdrawn or not. A push of a file that a spool accounts for does not make the box a second source.
     pub files: u64,
     /// An operator has given up its receipts for earlier windows.
@@ -26,7 +26,7 @@ pub(super) struct SourceRecord {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Standing {
+pub(super) enum Standing {
     /// The box has not said whether it has a folder.
     Presumed,
     Feeding,

@@ -1,0 +1,138 @@
+//! Jobs, from the log or from a box that holds their output.
+
+use std::collections::BTreeMap;
+
+use xorcast_book as book;
+use xorcast_input::Input;
+use xorcast_model::{Window, wire};
+
+use super::readings::unknown_reading;
+use crate::state::result_tables::digest_of;
+use crate::state::{Job, Pin, PinnedResults, Position, SincePin, State, schedule_behind};
+
+const HELD_RESULT_FORMAT: u8 = 1;
+/// Of a result that a roll-up read, where nobody knows which. Any real one is later.
+const UNKNOWN_REVISION: u32 = 0;
+
+/// The window and the revision of each scheduled job.
+pub type Slots = BTreeMap<Position, (Window, u32)>;
+
+/// The content of a file in a box's `results` folder. A recovery compares its totals with the log's.
+pub fn held_result(content: &[u8]) -> Option<book::Job> {
+    let job: Job = wire::decode(content.strip_prefix(&[HELD_RESULT_FORMAT])?).ok()?;
+    let mut job = unbound(job);
+    let withdrawn = book::SincePin { has_withdrawn_input: true, ..Default::default() };
+    job.pin.carried = job.since_pin.has_withdrawn_input.then_some(withdrawn);
+    Some(job)
+}
+
+/// Without anything that only the state can tell.
+fn unbound(job: Job) -> book::Job {
+    let reads = job.pin.readings().map(|(table, _)| (table.clone(), unknown_reading(&job, table, 0))).collect();
+    let first = job.span().start;
+    let Job { id, sql, windows, format, schedule, submitted, pin, attempt, options, state, since_pin } = job;
+    let Pin { position, tables, versions, gaps, set_aside_rows, range, results } = pin;
+    let SincePin { later_rows, has_withdrawn_input, has_revised_input } = since_pin;
+    let results = results.into_iter().map(|(table, PinnedResults { columns, jobs, .. })| {
+        (table, book::PinnedResults { columns, read: Vec::from_iter(jobs.first().map(|_| (first, UNKNOWN_REVISION))) })
+    });
+    let pin = book::Pin {
+        position,
+        tables: tables.into_iter().map(|(table, totals)| (table, totals.into())).collect(),
+        reads,
+        versions,
+        results: results.collect(),
+        gaps: gaps.into(),
+        set_aside_rows,
+        range,
+        ..book::Pin::default()
+    };
+    book::Job {
+        revision: book::revision_of(&id),
+        id,
+        sql,
+        windows,
+        format,
+        schedule,
+        submitted: submitted.into(),
+        pin,
+        attempt,
+        options: options.into(),
+        engine: 0,
+        state: state.into(),
+        since_pin: book::SincePin { later_rows, has_withdrawn_input, has_revised_input, ..Default::default() },
+    }
+}
+
+impl State {
+    pub(super) fn converted_job(&self, position: Position, input: &Input, slots: &Slots) -> book::ImportedJob {
+        let old = self.read_job(position);
+        let (mut job, mut lost_tables) = (unbound(old.clone()), Vec::new());
+        for (table, reading) in &mut job.pin.reads {
+            let is_lost;
+            (*reading, is_lost) = self.converted_reading(&old, table, input);
+            lost_tables.extend(is_lost.then(|| table.clone()));
+        }
+        for (table, pinned) in &mut job.pin.results {
+            if let Some(read) = self.results_read_by(&old, table, slots) {
+                pinned.read = read;
+            }
+        }
+        job.revision = slots.get(&position).map_or(job.revision, |&(_, revision)| revision);
+        job.pin.given_up = self.additions.given_up.get(&position).cloned().unwrap_or_default();
+        job.since_pin.is_void = self.is_void(&old) || self.was_taken_back(&old);
+        book::ImportedJob { job, lost_tables }
+    }
+
+    /// A forced recovery gave jobs other positions, so the results that a roll-up read may also be the present ones.
+    fn results_read_by(&self, job: &Job, table: &str, slots: &Slots) -> Option<Vec<(Window, u32)>> {
+        let pinned = &job.pin.results[table];
+        let confirmed = |positions: &[Position]| {
+            let read = positions.iter().map(|position| slots.get(position).copied()).collect::<Option<_>>()?;
+            let ids = Vec::from_iter(positions.iter().map(|&position| self.jobs.at(position).id.clone()));
+            (digest_of(ids.iter()) == pinned.digest).then_some(read)
+        };
+        confirmed(&pinned.jobs).or_else(|| {
+            let present = self.results_in(schedule_behind(table)?, &job.windows, job.pin.range.as_ref());
+            confirmed(&Vec::from_iter(present.iter().map(|it| it.pin.position)))
+        })
+    }
+
+    /// Whether it is its window's last final result, and was withheld because a later one read less.
+    fn was_taken_back(&self, job: &Job) -> bool {
+        let (Some(schedule), Some(&window)) = (&job.schedule, job.windows.last()) else { return false };
+        let jobs = Vec::from_iter(self.revisions(schedule, window));
+        let last_final = jobs.iter().find(|it| it.output().is_some() && !it.is_provisional());
+        last_final.is_some_and(|it| it.id == job.id)
+            && self.result_among(&jobs, true).is_none()
+            && !self.may_have_lost_successor(job)
+    }
+
+    pub(super) fn slots(&self) -> Slots {
+        let mut slots = Slots::new();
+        for keys in self.jobs.scheduled.values() {
+            let mut last = None;
+            for &(window, position) in keys {
+                let least = last
+                    .filter(|&(it, _)| it == window)
+                    .map_or(1, |(_, revision): (_, u32)| revision.saturating_add(1));
+                slots
+                    .insert(position, *last.insert((window, book::revision_of(&self.jobs.at(position).id).max(least))));
+            }
+        }
+        slots
+    }
+
+    pub(super) fn backfills(&self) -> impl Iterator<Item = (String, Window, Position)> {
+        let all = self.schedule_book.backfills.iter().flat_map(|(name, it)| it.iter().map(move |it| (name, it)));
+        all.filter(|&(_, (_, &at))| at > 0).map(|(name, (&window, &at))| (name.clone(), window, at))
+    }
+
+    /// A forced recovery took the ID of each with a job that has no window.
+    pub(super) fn lost_revisions(&self) -> impl Iterator<Item = (String, Window, u32)> {
+        self.jobs.since(0).filter(|job| job.windows.is_empty() && job.sql.is_empty()).filter_map(|job| {
+            let ((_, window), (name, _)) = (self.slot_of(&job.id)?, job.id.rsplit_once('@')?);
+            Some((name.to_owned(), window, book::revision_of(&job.id)))
+        })
+    }
+}
