@@ -4,16 +4,16 @@
 
 use std::time::Instant;
 
-use xorcast_catalog::{Command, Delivery, File, Intake, Source, Stamp, State, Submission};
+use xorcast_catalog::{Command, Delivery, File, Intake, Route, Source, Stamp, State, Submission, Traits, input};
 use xorcast_model::*;
 
 fn main() {
     let number = |place| std::env::args().nth(place).map(|word| word.parse::<u16>().expect("a number"));
     let (boxes, late_windows) = (number(1).unwrap_or(400), number(2).unwrap_or(0));
     let mut state = State::default();
-    let create =
-        Command::CreateTable { name: "t".into(), definition: "t".into(), is_lookup: false, by: Stamp::default() };
-    state.apply(create).unwrap();
+    let traits = Traits { window_s: 900, ..Traits::default() };
+    let create = input::Command::CreateTable { name: "t".into(), definition: "t".into(), traits, by: Stamp::default() };
+    state.apply(create.into()).unwrap();
     let (mut log_bytes, mut slowest) = (0, std::time::Duration::ZERO);
     let began = Instant::now();
     for minute in 0..24 * 60 {
@@ -25,21 +25,25 @@ fn main() {
                 source: source.clone(),
                 sha256: sha256(minute),
                 blake3: part.content,
-                window_s: 900,
+                route: Route::Spooled,
+                via: NodeId(node),
+                listed_from: None,
+                flaw: None,
+                has_optional_column: false,
                 arrived_in: window,
                 parts: late_parts(&part, window, late_windows.into()).chain([(window, part.clone())]).collect(),
                 is_complete: true,
                 set_aside_rows: 0,
-                stored_after: 1,
+                stored_after: state.position(),
                 replaces: Default::default(),
             });
             let receipt = (minute % 15 == 14).then(|| {
                 let files = (minute - 14..=minute).map(|it| (sha256(it), format!("{it}.csv"))).collect();
-                Intake::Receipt { source, window, window_s: 900, files }
+                Intake::Receipt { source, via: NodeId(node), window, files, is_pushed: false, seen: state.position() }
             });
             for intake in [deliver].into_iter().chain(receipt) {
-                let command = Command::Intake { table: "t".into(), intake };
-                log_bytes += wire::encode(&command).len();
+                let command = Command::Input(input::Command::Intake { table: "t".into(), intake });
+                log_bytes += cbor::encode(&command).len();
                 let applying = Instant::now();
                 state.apply(command).unwrap();
                 slowest = slowest.max(applying.elapsed());
@@ -67,7 +71,9 @@ fn main() {
         .unwrap();
     timed("files pinned", || state.pinned_input("j").unwrap().files["t"].len());
     timed("a clone at position", || state.clone().position() as usize);
-    timed("bytes of snapshot", || wire::encode(&state).len());
+    timed("bytes of snapshot", || cbor::encode(&state).len());
+    let snapshot = cbor::encode(&state);
+    timed("loaded at position", || cbor::decode::<State>(&snapshot).unwrap().position() as usize);
 }
 
 fn timed(what: &str, work: impl FnOnce() -> usize) {

@@ -1,18 +1,18 @@
 //! Seeds for the catalog's targets.
 
-use xorcast_catalog::fuzz::SEPARATOR;
-use xorcast_catalog::v1::{self, Span, SpoolLife};
+use xorcast_catalog::fuzz::{SEPARATOR, record_seeds};
+use xorcast_catalog::input::Command::{Age, AlterTable, CreateTable, DropTable, LoadLookup, NoteSpills};
 use xorcast_catalog::{
-    Command, Delivery, File, Intake, Mending, Owner, RecoveryChange, Rejection, Schedule, ScheduleChange, Source,
-    Spills, Stamp, Submission, TableChange,
+    Command, Delivery, File, Folder, Intake, Owner, RecoveryChange, Rejection, Route, Schedule, ScheduleChange, Source,
+    Spills, Stamp, Submission, Traits, Whom, input,
 };
 use xorcast_model::{
-    Cell, Design, Digest, JobError, NodeId, Object, ObjectId, Output, OutputPart, Placement, SegmentId, Window, wire,
+    Cell, Design, Digest, JobError, NodeId, Object, ObjectId, Output, OutputPart, Placement, SegmentId, Window, cbor,
 };
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let join = |commands: Vec<_>| Vec::from_iter(commands.iter().map(|it| wire::encode(it).to_vec())).join(&SEPARATOR);
-    stories().map(join).into()
+    let join = |commands: Vec<_>| Vec::from_iter(commands.iter().map(|it| cbor::encode(it).to_vec())).join(&SEPARATOR);
+    [stories().map(join), record_seeds()].concat()
 }
 
 /// What each story leaves on a disk, at several points.
@@ -22,7 +22,7 @@ pub fn file_seeds() -> Vec<Vec<u8>> {
     beginnings.flat_map(xorcast_catalog::fuzz::files_after).collect()
 }
 
-/// One from the last release's commands on, and one of a schedule.
+/// One of input and its mishaps, and one of a schedule.
 fn stories() -> [Vec<Command>; 2] {
     let (window, node, by, name) = (Window { start_unix_s: 0 }, NodeId(0), Stamp::default, String::from);
     let object = |id| {
@@ -38,13 +38,29 @@ fn stories() -> [Vec<Command>; 2] {
         let (windows, tables) = ([window].into(), [name("t"), name("l")].into());
         Command::Submit(Submission { id: name("j"), windows, tables, ..Submission::default() })
     };
-    let intake = |intake| Command::Intake { table: name("t"), intake };
+    let intake = |intake| Command::Input(input::Command::Intake { table: name("t"), intake });
+    let create = |table, window_s| {
+        let traits = Traits { is_lookup: window_s == 0, window_s, ..Traits::default() };
+        CreateTable { name: name(table), definition: name(table), traits, by: by() }.into()
+    };
+    let load = |file| LoadLookup { table: name("l"), files: vec![file], seen: 99, by: by() }.into();
+    let age = |agreed_unix_ms, default_retention_s| {
+        Age { agreed_unix_ms, default_retention_s, spared: [].into(), spared_versions: [].into() }.into()
+    };
+    let receipt = |source, id: u8| {
+        let (source, files) = (Source::new(node, source), vec![(Digest([!id; 16]), id.to_string())]);
+        intake(Intake::Receipt { source, via: node, window, files, is_pushed: false, seen: 99 })
+    };
     let deliver = |source, id: u64| {
         intake(Intake::Deliver(Delivery {
             source: Source::new(node, source),
             sha256: Digest([!id as u8; 16]),
             blake3: file(id).content,
-            window_s: 9,
+            via: node,
+            route: if source == Source::INGEST { Route::Pushed } else { Route::Spooled },
+            listed_from: None,
+            flaw: (id == 9).then(String::new),
+            has_optional_column: false,
             arrived_in: window,
             parts: vec![(window, file(id))],
             is_complete: true,
@@ -56,70 +72,51 @@ fn stories() -> [Vec<Command>; 2] {
     let spans = vec![Span { seconds: 1..3, silence_s_max: [1, 1] }];
     let output = Output { parts: vec![OutputPart { object: object(5), bytes: 1 }] };
     let commands = [
-        Command::CreateTable { name: name("t"), definition: name("t"), is_lookup: false, by: by() },
-        Command::CreateTable { name: name("l"), definition: name("l"), is_lookup: true, by: by() },
-        Command::LoadLookup { table: name("l"), files: vec![file(1)], by: by() },
-        Command::AddFile { table: name("t"), window, file: file(2), unix_ms: 0 },
-        Command::SubmitV1(v1::Submission {
-            id: name("old"),
-            windows: [window].into(),
-            tables: [name("t")].into(),
-            ..Default::default()
-        }),
-        Command::StartFeeding { table: name("t"), node, from: window },
-        Command::OpenSpool {
-            table: name("t"),
-            node,
-            window_s: 9,
-            life: SpoolLife { id: 1, marked_through: window },
-            by: by(),
-        },
-        Command::AddSpooledFile { table: name("t"), window, file: file(4), spans, unix_ms: 0 },
-        Command::NoteMarker { table: name("t"), node, window },
-        Command::AdoptDoubts,
-        Command::OpenSpool { table: name("t"), node, window_s: 9, life: SpoolLife::UNRECORDED, by: by() },
-        Command::Mark { table: name("t"), node, through: window, refused: Vec::new(), unix_ms: 0 },
-        Command::DeclareLost { table: name("t"), node, window: None, by: by() },
-        Command::LoadLookup { table: name("l"), files: vec![file(3)], by: by() },
+        create("t", 9),
+        create("l", 0),
+        load(file(1)),
+        load(file(3)),
+        intake(Intake::StartFeeding { source: Source::named("@b"), by: by() }),
         intake(Intake::OpenSpool {
             node,
-            folders: [name("a")].into(),
+            folders: [(name("a"), Folder::default())].into(),
             holds_files: true,
             grid: vec![node..=NodeId(1)],
         }),
         intake(Intake::RollCall { presumed: [].into(), without: [NodeId(1)].into() }),
         deliver(Source::INGEST, 7),
         deliver(Source::SPOOL, 7),
+        deliver("@b", 7),
+        deliver("@b", 9),
         deliver("a", 4),
-        intake(Intake::Receipt {
-            source: Source::new(node, "a"),
-            window,
-            window_s: 9,
-            files: vec![(Digest([8; 16]), name("8"))],
-        }),
+        receipt("a", 8),
         intake(Intake::Reject {
             source: Source::new(node, "a"),
-            sha256: Digest([8; 16]),
+            via: node,
+            sha256: Digest([!8; 16]),
             rejection: Rejection { name: name("8"), reason: name(""), windows: [window].into() },
         }),
-        intake(Intake::Dismiss { window, by: by() }),
-        intake(Intake::KeepRefusedRows { window, by: by() }),
-        intake(Intake::Supersede {
-            mending: Mending { sha256: Digest([8; 16]), refused: (node, name("8")), copy: (node, name("4")), seen: 9 },
-            by: by(),
-        }),
-        intake(Intake::Withdraw { node, window, file: name("4"), by: by() }),
-        intake(Intake::DeclareLost { node, source: None, window: Some(window), before: window, by: by() }),
+        intake(Intake::Dismiss { window, keep_rows: false, by: by() }),
+        intake(Intake::Dismiss { window, keep_rows: true, by: by() }).as_of(99),
+        intake(Intake::Withdraw { whom: Whom::Box(node), window, file: name("4"), by: by() }),
+        intake(Intake::DeclareLost { whom: Whom::Box(node), window: Some(window), before: window, by: by() }),
+        receipt("@b", 7),
+        receipt("@b", 9),
         submit(),
         Command::Fail { job: name("j"), attempt: 1, error: JobError::Query(name("")), unix_ms: 0 },
         submit(),
         Command::Commit { job: name("j"), attempt: 2, output, stats: Default::default(), unix_ms: 0 },
         Command::ReplaceObject { owner: Owner::Output { job: name("j") }, old: object(5), new: object(6) },
-        Command::Expire { now_unix_ms: 5_000, default_retention_s: 1 },
-        intake(Intake::StopFeeding { node, source: None, by: by() }),
-        Command::Age { agreed_unix_ms: 0, default_retention_s: None },
-        Command::Age { agreed_unix_ms: 50_000, default_retention_s: Some(1) },
-        Command::DropTable { name: name("t"), by: by() },
+        intake(Intake::WriteOff {
+            segment: SegmentId(0),
+            windows: [window].into(),
+            lost: [ObjectId(9)].into(),
+            by: by(),
+        }),
+        intake(Intake::StopFeeding { whom: Whom::Box(node), by: by() }),
+        age(0, None),
+        age(50_000, Some(1)),
+        DropTable { name: name("t"), id: 1, by: by() }.into(),
     ];
     let submission = |id, table| Submission {
         id: name(id),
@@ -136,6 +133,7 @@ fn stories() -> [Vec<Command>; 2] {
         window_s: 9,
         grace_ms: 1,
         coverage: None,
+        deadline_ms: None,
     };
     let commit = |job, object| {
         let output = Output { parts: vec![OutputPart { object, bytes: 1 }] };
@@ -147,13 +145,10 @@ fn stories() -> [Vec<Command>; 2] {
     let scheduled = Submission { schedule: Some(s()), ..submission("s@0", "t") };
     let of_results =
         Submission { results: [(name("results.s"), vec![s()])].into(), ..submission(".sql/1", "results.s") };
-    let alter = TableChange::Alter { from: name("t"), to: name("u"), statement: name("") };
     let in_service = [
-        Command::Recovery(RecoveryChange::Rules(xorcast_catalog::Rules::LATEST)),
-        Command::Recovery(RecoveryChange::Open { identity: Default::default(), epoch: 0 }),
-        Command::CreateTable { name: name("t"), definition: name("t"), is_lookup: false, by: by() },
-        Command::CreateTable { name: name("l"), definition: name("l"), is_lookup: true, by: by() },
-        Command::LoadLookup { table: name("l"), files: vec![excerpt], by: by() },
+        create("t", 9),
+        create("l", 0),
+        load(excerpt),
         Command::Schedules(ScheduleChange::Set {
             name: s(),
             schedule,
@@ -162,26 +157,28 @@ fn stories() -> [Vec<Command>; 2] {
             columns: vec![s()],
             by: by(),
         }),
-        Command::NoteSpills { table: name("t"), window, spills },
+        NoteSpills { table: name("t"), window, spills }.into(),
         deliver(Source::SPOOL, 7),
-        intake(Intake::Receipt {
-            source: Source::new(node, Source::SPOOL),
-            window,
-            window_s: 9,
-            files: vec![(Digest([!7; 16]), name("7"))],
-        }),
+        receipt(Source::SPOOL, 7),
         Command::Schedules(ScheduleChange::Submit { submission: scheduled, seen: 99 }),
         commit("s@0", object(5)),
         Command::Submit(of_results),
         commit(".sql/1", object(6)),
         Command::ForgetQueries { ids: vec![name(".sql/1")] },
         Command::Schedules(ScheduleChange::Backfill { name: s(), windows: [window].into(), by: by() }),
-        Command::ChangeTable { name: name("t"), created_at: 3, change: alter, by: by() },
-        Command::Recovery(RecoveryChange::Halt { witness: node, epoch: 0 }),
+        AlterTable {
+            name: name("t"),
+            id: 1,
+            from: name("t"),
+            to: name("u"),
+            traits: Traits { window_s: 9, has_key: true, ..Traits::default() },
+            statement: name(""),
+            by: by(),
+        }
+        .into(),
         Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started: vec![name("k")] }),
-        Command::Recovery(RecoveryChange::Open { identity: Default::default(), epoch: 1 }),
         Command::Schedules(ScheduleChange::Remove { name: s(), by: by() }),
-        Command::ChangeTable { name: name("t"), created_at: 3, change: TableChange::Drop, by: by() },
+        DropTable { name: name("t"), id: 1, by: by() }.into(),
     ];
     [commands.into(), in_service.into()]
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Applied, Catalog, Command, Config, Result, Role, Stamp};
+use xorcast_catalog::{Applied, Catalog, Command, Config, Result, Role, Stamp, Traits, input};
 use xorcast_model::{Cpu, Grid, NodeId};
 use xorcast_net::sim::Network;
 use xorcast_store::MemoryDisk;
@@ -14,6 +14,7 @@ pub struct Cluster {
     pub disks: BTreeMap<NodeId, MemoryDisk>,
     pub running: BTreeMap<NodeId, Catalog>,
     pub config: Config,
+    pub cpu: Cpu,
 }
 
 pub fn within(seconds: u64) -> Instant {
@@ -25,7 +26,8 @@ pub async fn wait(seconds: u64) {
 }
 
 pub fn create_table(name: &str) -> Command {
-    Command::CreateTable { name: name.into(), definition: name.into(), is_lookup: false, by: Stamp::default() }
+    let (traits, by) = (Traits { window_s: 60, ..Traits::default() }, Stamp::default());
+    input::Command::CreateTable { name: name.into(), definition: name.into(), traits, by }.into()
 }
 
 /// A command of about this many bytes, which the state keeps.
@@ -49,6 +51,7 @@ impl Cluster {
             disks,
             running: BTreeMap::new(),
             config,
+            cpu: Cpu::simulated(),
         }
     }
 
@@ -78,7 +81,7 @@ impl Cluster {
         for &node in nodes {
             self.config.seed = self.config.seed.wrapping_add(1 << 20);
             let (link, disk) = (self.network.attach(node), self.disks[&node].mount());
-            self.running.insert(node, Catalog::start(link, disk, Cpu::simulated(), self.config.clone()));
+            self.running.insert(node, Catalog::start(link, disk, self.cpu.clone(), self.config.clone()));
         }
     }
 

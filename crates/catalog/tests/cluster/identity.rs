@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use xorcast_catalog::{
-    Applied, Command, Config, Error, LogIdentity, Obstacle, QUERY_ID_PREFIX, Refusal, Role, Stamp, Submission,
-    check_data_folder,
+    Applied, Command, Config, Error, LogIdentity, Obstacle, QUERY_ID_PREFIX, Refusal, Role, Stamp, Submission, Traits,
+    check_data_folder, input,
 };
 use xorcast_model::{Cell, Design, Digest, Keeper, NodeId, Object, ObjectId, Output, OutputPart, Placement};
 use xorcast_store::DiskImage;
@@ -65,7 +65,7 @@ impl Cluster {
     }
 
     /// Nothing is answered, and every box gives the same reason.
-    async fn obstacle(&self) -> Obstacle {
+    pub async fn obstacle(&self) -> Obstacle {
         assert!(matches!(self.run("job", "second").await, Err(Error::Unavailable(_))));
         assert!(self.tables().await.is_err());
         let obstacle = self.client().status().obstacle.expect("it says why");
@@ -202,9 +202,15 @@ async fn with_only_the_voters_left_input_is_not_acknowledged_but_other_changes_a
     let mut cluster = Cluster::of_eight().await;
     cluster.crash(&cluster.nodes()[3..]);
     let (table, by) = (|| String::from("lookup"), Stamp::default);
-    let create = Command::CreateTable { name: table(), definition: table(), is_lookup: true, by: by() };
-    cluster.client().propose(create, within(5)).await.unwrap();
-    let load = Command::LoadLookup { table: table(), files: Vec::new(), by: by() };
+    let create = input::Command::CreateTable {
+        name: table(),
+        definition: table(),
+        traits: Traits { is_lookup: true, ..Traits::default() },
+        by: by(),
+    };
+    cluster.client().propose(create.into(), within(5)).await.unwrap();
+    let seen = cluster.client().position(within(5)).await.unwrap();
+    let load = Command::Input(input::Command::LoadLookup { table: table(), files: Vec::new(), seen, by: by() });
     assert!(matches!(cluster.client().propose(load.clone(), within(5)).await, Err(Error::Unavailable(_))));
     cluster.start(&HOLDERS[..1]);
     cluster.client().propose(load, within(5)).await.unwrap();

@@ -7,4 +7,5 @@ mod harness;
 mod identity;
 mod recovery;
 mod transfers;
+mod upgrade;
 mod upkeep;

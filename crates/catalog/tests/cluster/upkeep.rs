@@ -3,15 +3,32 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
-use xorcast_catalog::{Applied, Command, Config, File, Role, Stamp};
+use xorcast_catalog::{Applied, Command, Config, Delivery, File, Intake, Role, Route, Source, Stamp, input};
 use xorcast_model::{Digest, NodeId, SegmentId, Window};
 
 use crate::harness::*;
 
 fn add_file(node: NodeId, minute: i64) -> Command {
     let name = format!("{minute}.csv");
-    let file = File { node, segment: SegmentId(0), name, content: Digest::default(), rows: 1, objects: Vec::new() };
-    Command::AddFile { table: "first".into(), window: Window { start_unix_s: minute * 60 }, file, unix_ms: minute }
+    let (content, window) = (Digest::of(format!("{node}/{name}").as_bytes()), Window { start_unix_s: minute * 60 });
+    let file = File { node, segment: SegmentId(0), name, content, rows: 1, objects: Vec::new() };
+    let delivery = Delivery {
+        source: Source::new(node, Source::INGEST),
+        via: node,
+        sha256: content,
+        blake3: content,
+        route: Route::Pushed,
+        arrived_in: window,
+        parts: vec![(window, file)],
+        listed_from: None,
+        is_complete: true,
+        flaw: None,
+        set_aside_rows: 0,
+        has_optional_column: false,
+        stored_after: 1,
+        replaces: BTreeSet::new(),
+    };
+    input::Command::Intake { table: "first".into(), intake: Intake::Deliver(delivery) }.into()
 }
 
 #[tokio::test(start_paused = true)]
@@ -57,18 +74,29 @@ async fn four_hundred_boxes_share_their_syncs() {
     // One sync after another would take two seconds.
     let deadline = tokio::time::Instant::now() + std::time::Duration::from_millis(400);
     let proposals = cluster.running.iter().map(|(&node, catalog)| catalog.propose(add_file(node, 0), deadline));
-    assert!(join_all(proposals).await.iter().all(|applied| *applied == Ok(Applied::Changed)));
+    assert!(join_all(proposals).await.iter().all(|applied| matches!(applied, Ok(Applied::Delivered(it)) if it.is_new)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_disk_stays_level_while_windows_come_and_expire() {
     let cluster = Cluster::up(1, 4, Config { compaction_entries: 100, ..Config::new(1, 1) }).await;
     let propose = |command| cluster.client().propose(command, within(5));
-    propose(Command::SetRetention { table: "first".into(), retention_s: Some(0), by: Stamp::default() }).await.unwrap();
+    propose(
+        input::Command::SetRetention { table: "first".into(), retention_s: Some(180), by: Stamp::default() }.into(),
+    )
+    .await
+    .unwrap();
     let mut used = Vec::new();
     for minute in 0..100 {
         join_all((0..50).map(|node| propose(add_file(NodeId(node), minute)))).await;
-        propose(Command::Expire { now_unix_ms: minute - 3, default_retention_s: 0 }).await.unwrap();
+        let (spared, spared_versions) = Default::default();
+        let age = input::Command::Age {
+            agreed_unix_ms: minute * 60_000,
+            default_retention_s: Some(0),
+            spared,
+            spared_versions,
+        };
+        propose(age.into()).await.unwrap();
         used.push(cluster.disks[&NodeId(1)].used_bytes());
     }
     let (early, late) = (used[..20].iter().max().unwrap(), used[80..].iter().max().unwrap());
