@@ -40,7 +40,7 @@ pub async fn read(disk: &dyn Disk, name: &str) -> io::Result<Vec<(Digest, HeldCa
             let (entry, caution) = wire::decode_front(&content)?;
             let keys = std::iter::successors(Some(Digest::of(&content)), |key| Some(Digest::of(&key.0)));
             Ok(keys
-                .zip(crate::pending::caution(caution))
+                .zip(xorcast_legacy::caution(caution))
                 .map(|(key, caution)| (key, HeldCaution { entry, caution }))
                 .collect())
         }

@@ -40,7 +40,7 @@ pub async fn discard(disk: &dyn Disk, unwanted: &BTreeSet<String>) -> io::Result
 /// `None` if an earlier release wrote it, and it cannot be read.
 pub async fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Job>> {
     Ok(match record::read_whole(disk, name).await? {
-        Content::Postcard(content) => crate::pending::held_result(&content),
+        Content::Postcard(content) => xorcast_legacy::held_result(&content),
         Content::Cbor(content) => Some(cbor::decode(&content)?),
     })
 }

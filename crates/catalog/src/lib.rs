@@ -23,7 +23,6 @@ mod interest;
 mod leadership;
 mod machine;
 mod message;
-mod pending;
 mod reads;
 mod restoring;
 mod service;

@@ -68,6 +68,6 @@ impl Unversioned for Legacy {
     }
 
     fn convert(self: Box<Self>) -> Box<dyn StateMachine> {
-        Box::new(Machine(crate::pending::convert(self.0)))
+        Box::new(Machine(self.0.convert()))
     }
 }

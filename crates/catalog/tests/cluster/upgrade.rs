@@ -119,7 +119,7 @@ async fn a_slow_conversion_outlasts_a_leader_that_is_cut_off_in_it() {
         wait(4).await;
         cluster.network.partition(&[cut_off]);
         wait(5).await;
-        cluster.network.heal();
+        cluster.network.heal(cut_off);
         wait(30).await;
         cluster.assert_whole(&tables).await;
     }

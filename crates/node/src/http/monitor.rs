@@ -21,7 +21,7 @@ pub(super) fn add_to(routes: &mut Routes) {
 }
 
 async fn metrics(State(api): State<Api>) -> Result<([(HeaderName, &'static str); 1], String)> {
-    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], api.node.metrics()?))
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], api.node.metrics().await?))
 }
 
 async fn diagnosis(State(api): State<Api>) -> Result<Json<Diagnosis>> {

@@ -1,8 +1,8 @@
 //! Prometheus's text format. A scrape sends nothing over the link, so only the leader reports on jobs and slots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use xorcast_catalog::{JobFilter, Role, State};
+use xorcast_catalog::{JobFilter, Role, State, Table};
 use xorcast_net::Class;
 
 use super::{Slot, SlotState, slots};
@@ -35,28 +35,19 @@ impl Page {
 }
 
 impl Node {
-    pub fn metrics(&self) -> Result<String> {
+    pub async fn metrics(&self) -> Result<String> {
         let mut page = Page::default();
         self.write_own(&mut page)?;
-        self.if_leading(|lead| {
-            lead.state(|state| {
-                self.write_grid(&mut page);
-                self.write_copies(&mut page);
-                write_jobs(&mut page, state);
-                let count = |table: &str| {
-                    let feeds = state.feeds(table, crate::feeds::due_before((self.clock)(), state.window_s(table)));
-                    let owing = feeds
-                        .iter()
-                        .filter(|it| it.shortfalls.iter().any(|(at, lack)| !it.is_before_its_time(*at, lack)));
-                    std::collections::BTreeSet::from_iter(owing.map(|feed| feed.source.node)).len()
-                };
-                let gaps = state.tables().into_iter().map(|it| (count(&it.name) as f64, it.name));
-                let help = "Boxes that owe a receipt or a file for a closed window, which keeps it provisional.";
-                page.family("boxes_with_gaps", help, "table", gaps.map(|(boxes, table)| (table, boxes)));
-                write_slots(&mut page, &slots::recent(state, (self.clock)()));
-            })
-        });
-        Ok(page.0)
+        let (Some(lead), now_unix_ms) = (self.leadership(), (self.clock)()) else { return Ok(page.0) };
+        self.write_grid(&mut page);
+        self.write_copies(&mut page);
+        let finish = move |state: &State| {
+            write_jobs(&mut page, state);
+            write_gaps(&mut page, state, now_unix_ms);
+            write_slots(&mut page, &slots::recent(state, now_unix_ms));
+            page.0
+        };
+        Ok(lead.study(finish).await)
     }
 
     fn write_own(&self, page: &mut Page) -> Result<()> {
@@ -133,6 +124,16 @@ fn heap_bytes() -> Option<u32> {
     }
     #[cfg(not(target_env = "gnu"))]
     None
+}
+
+fn write_gaps(page: &mut Page, state: &State, now_unix_ms: i64) {
+    let count = |table: Table| {
+        let feeds = state.feeds(&table.name, crate::feeds::due_before(now_unix_ms, table.window_s));
+        let owing = feeds.iter().filter(|it| it.shortfalls.iter().any(|(at, lack)| !it.is_before_its_time(*at, lack)));
+        (table.name, BTreeSet::from_iter(owing.map(|feed| feed.via)).len() as f64)
+    };
+    let help = "Boxes that owe a receipt or a file for a closed window, which keeps it provisional.";
+    page.family("boxes_with_gaps", help, "table", state.input().tables().into_iter().map(count));
 }
 
 fn write_jobs(page: &mut Page, state: &State) {

@@ -27,15 +27,17 @@ const SURVEY_WAIT_MAX: Duration = Duration::from_secs(15);
 pub(crate) fn serve(node: &Node) {
     let own = node.clone();
     node.link.serve(SLOTS, move |_, _| {
-        std::future::ready(wire::encode(
-            &own.if_leading(|lead| lead.state(|state| slots::recent(state, (own.clock)()))),
-        ))
+        let (lead, now_unix_ms) = (own.leadership(), (own.clock)());
+        async move {
+            let Some(lead) = lead else { return wire::encode(&None::<Vec<Slot>>) };
+            wire::encode(&Some(lead.study(move |state| slots::recent(state, now_unix_ms)).await))
+        }
     });
     let own = node.clone();
     node.link.serve(REDUNDANCY, move |_, _| {
         let own = own.clone();
         async move {
-            let Some(lost) = own.if_leading(|lead| lead.lost()) else { return wire::encode(&None::<Redundancy>) };
+            let Some(lost) = own.leadership().map(|lead| lead.lost()) else { return wire::encode(&None::<Redundancy>) };
             tokio::select! { biased;
                 () = lost => wire::encode(&None::<Redundancy>),
                 redundancy = own.copies.current(SURVEY_WAIT_MAX) => wire::encode(&redundancy),
@@ -56,8 +58,8 @@ impl Node {
         self.ask_leader(REDUNDANCY, self.deadline() + SURVEY_WAIT_MAX, failure).await
     }
 
-    fn if_leading<T>(&self, read: impl FnOnce(Leadership) -> T) -> Option<T> {
-        self.catalog.lead().now_or_never().map(read)
+    fn leadership(&self) -> Option<Leadership> {
+        self.catalog.lead().now_or_never()
     }
 
     async fn ask_leader<T: DeserializeOwned>(&self, service: Service, deadline: Instant, failure: &str) -> Result<T> {

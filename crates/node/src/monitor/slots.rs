@@ -76,7 +76,7 @@ fn slot(state: &State, name: &str, schedule: &Schedule, window: Window, now_unix
     let run = |job: &Job| {
         let (state, ended_unix_ms) = match &job.state {
             JobState::Running(_) => (SlotState::Running, None),
-            JobState::Committed(it) if job.is_provisional() || state.is_void(job) => {
+            JobState::Committed(it) if job.is_provisional() || state.since_pin(job).is_void => {
                 (SlotState::Provisional, Some(it.unix_ms))
             }
             JobState::Committed(it) => (SlotState::Final, Some(it.unix_ms)),
@@ -89,7 +89,7 @@ fn slot(state: &State, name: &str, schedule: &Schedule, window: Window, now_unix
     let jobs: Vec<_> = state.revisions(name, window).collect();
     let first_result = jobs.iter().rfind(|job| job.output().is_some());
     let elapsed_s = first_result.and_then(|job| run(job).ended_s).unwrap_or(since_close_s(now_unix_ms));
-    let shown = state.result_among(&jobs, false).or(jobs.first().map(|job| &**job)).map(run);
+    let shown = state.result(name, window).as_deref().or(jobs.first().map(|job| &**job)).map(run);
     let without_job = if elapsed_s < schedule.window_s.into() { SlotState::Waiting } else { SlotState::Absent };
     Slot {
         schedule: name.to_owned(),
