@@ -81,7 +81,7 @@ pub enum Command {
         name: String,
         #[n(1)]
         replaces_version: u64,
-        #[n(2)]
+        #[cbor(n(2), with = "minicbor::bytes")]
         value: Vec<u8>,
         #[n(3)]
         by: Stamp,

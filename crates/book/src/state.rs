@@ -22,7 +22,7 @@ const AUDIT_ENTRIES_MAX: usize = 20_000;
 pub struct Setting {
     #[n(0)]
     pub version: u64,
-    #[n(1)]
+    #[cbor(n(1), with = "minicbor::bytes")]
     pub value: Vec<u8>,
 }
 

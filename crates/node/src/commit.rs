@@ -87,7 +87,9 @@ async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Resu
     let (mut deadline, mut delay, mut results) = (None, RETRY_DELAY_MIN, StoredResults::default());
     let mut may_reuse_output = true;
     loop {
-        let input = lead.state(|state| state.pinned_input(&job.id));
+        // On the job's own threads, so that the first schedule never waits behind a query over a day.
+        let (state, id) = (lead.state(State::clone), job.id.clone());
+        let input = node.cpu.planning(move || state.pinned_input(&id)).await;
         let input = input.map_err(|refusal| JobError::Query(refusal.to_string()))?;
         let scheduled = job.schedule.as_deref().zip(job.windows.last().copied()).filter(|_| job.pin.range.is_none());
         let pinned_results = input.results.clone();

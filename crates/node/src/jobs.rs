@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use xorcast_catalog::{Applied, Command, Job, JobFilter, JobOptions, JobState, Position, Refusal, Submission};
-use xorcast_model::engine::{OutputFormat, Plan, Query, QueryTable};
+use xorcast_model::engine::{OutputFormat, Plan, Query, QueryTable, STAGE_SEMANTICS};
 use xorcast_model::{JobError, JobStats, Window};
 use xorcast_schedule::ResultColumns;
 
@@ -67,6 +67,7 @@ impl Node {
             format,
             options,
             provisional,
+            engine: STAGE_SEMANTICS,
             by,
             ..Default::default()
         };
@@ -146,7 +147,8 @@ impl Node {
         let output_bytes = parts.map(|parts| parts.iter().map(|part| part.bytes).sum());
         let keepers = parts.into_iter().flatten().flat_map(|part| &part.object.placement.keepers);
         let output_copies = self.names(&keepers.map(|keeper| keeper.node).collect::<BTreeSet<_>>());
-        let provisional = job.is_provisional();
+        let (provisional, conflicting_rows) =
+            (job.is_provisional(), job.committed().map_or(0, |it| it.conflicting_rows));
         let none = JobStats::default();
         let (state, reason, ended_unix_ms, stats) = match job.state {
             JobState::Running(_) => (api::JobState::Running, None, None, none),
@@ -197,7 +199,9 @@ impl Node {
             later_rows: job.since_pin.later_rows,
             withdrawn_input: job.since_pin.has_withdrawn_input,
             revised_input: job.since_pin.has_revised_input,
+            outdated: job.since_pin.is_outdated,
             set_aside_rows: job.pin.set_aside_rows,
+            conflicting_rows,
             schedule: job.schedule,
             output_bytes,
             output_copies,

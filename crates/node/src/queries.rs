@@ -12,7 +12,7 @@ use xorcast_catalog::{
     window_after,
 };
 use xorcast_ingest::check_start;
-use xorcast_model::engine::{Column, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX, Scan};
+use xorcast_model::engine::{Column, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX, STAGE_SEMANTICS, Scan};
 use xorcast_model::{Digest, JobError, NodeId, Window, wire};
 use xorcast_schedule::ResultColumns;
 
@@ -208,6 +208,7 @@ Ok(Answer { columns, notices, file })
             format: request.format,
             options: JobOptions { s, deadline_ms, ..JobOptions::default() },
             provisional: request.provisional,
+            engine: STAGE_SEMANTICS,
             by,
             ..Submission::default()
         };
@@ -225,6 +226,10 @@ Ok(Answer { columns, notices, file })
         let mut notices = Vec::from_iter(
             job.is_provisional().then(|| format!("the answer is provisional: {}", describe(job.pin.gaps.clone()))),
         );
+        if job.since_pin.later_rows > 0 && !job.pin.results.is_empty() {
+            notices
+                .push(format!("the results that it reads lack {} rows that came after them", job.since_pin.later_rows));
+        }
         if !in_doubt.is_empty() {
             notices.push(format!(
                 "the answer is provisional: boxes that are down ({}) may have rows from before the first receipt; give the \
@@ -292,7 +297,7 @@ Ok(Answer { columns, notices, file })
         let open = study.open_window(scan.window_s);
         for &window in added {
             let only = window..window_after(window, 1);
-            let found = self.catalog.windows_needed(scan.table.clone(), only, open, scan.window_s, self.deadline());
+            let found = self.catalog.windows_needed(scan.table.clone(), only, open, self.deadline());
             if !found.await??.within.is_empty() {
                 return Err(Error::invalid(format!(
                     "rows of this time were filed under window {window}, which is outside the range: to keep its other \
@@ -314,7 +319,7 @@ Ok(Answer { columns, notices, file })
         choice: &mut Choice,
     ) -> Result<BTreeSet<Window>> {
         let (has_start, open) = (!xorcast_catalog::has_no_start(&range), study.open_window(window_s));
-        let needed = self.catalog.windows_needed(table.to_owned(), range, open, window_s, self.deadline()).await??;
+        let needed = self.catalog.windows_needed(table.to_owned(), range, open, self.deadline()).await??;
         // A source that is away may have rows from before the table's first receipt.
         if let Some((window, mut away)) = needed.unvouched {
             away.retain(|&it| !self.link.is_up(it));
@@ -356,7 +361,11 @@ Ok(Answer { columns, notices, file })
 fn describe(mut gaps: Gaps, open: &BTreeMap<String, Window>) -> String {
     let unclosed: Vec<_> = gaps.shortfalls.extract_if(.., |it| open.get(&it.table) == Some(&it.window)).collect();
     let Some(window) = unclosed.first().map(|it| it.window) else { return gaps.to_string() };
-    unclosed.iter().flat_map(|it| &it.sources).for_each(|(source, _)| _ = gaps.missing_boxes.remove(&source.node));
+    unclosed
+        .iter()
+        .flat_map(|it| &it.sources)
+        .filter_map(|(_, it)| it.via)
+        .for_each(|node| _ = gaps.missing_boxes.remove(&node));
     let rest = gaps.to_string();
     format!("window {window} is still open{}{rest}", if rest.is_empty() { "" } else { "; " })
 }

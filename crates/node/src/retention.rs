@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, DEFAULT_RETENTION_S, InputCommand, Leadership, Position, Spared, State};
+use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Leadership, Position, Spared, State, input};
 use xorcast_model::{NodeId, wire};
 use xorcast_net::Class;
 use xorcast_schedule::needed_input;
@@ -69,7 +69,7 @@ pub(crate) async fn keep(node: &Node, lead: Leadership) {
                 }
             }
             let age = |default_retention_s, spared| {
-                Command::from(InputCommand::Age {
+                Command::from(input::Command::Age {
                     agreed_unix_ms,
                     default_retention_s,
                     spared,
@@ -165,7 +165,7 @@ impl Node {
             }
         }
         let (table, retention_s) = (table.name, Some(request.retention_s));
-        self.propose_unless_overtaken(InputCommand::SetRetention { table, retention_s, by: self.stamp(who) }.into())
+        self.propose_unless_overtaken(input::Command::SetRetention { table, retention_s, by: self.stamp(who) }.into())
             .await
             .map(drop)
     }

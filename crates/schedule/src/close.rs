@@ -38,7 +38,7 @@ pub(crate) fn nearness(
         Moment::new(now_unix_ms, schedule.window_s);
     let side_ms = i64::from(schedule.window_s) * 1000 / DIVISOR;
     let awaits_job = |window| window >= schedule.from && state.revisions(name, window).next().is_none();
-    let has_files = || schedule.tables.iter().any(|it| state.input_change(it, closed..open).is_some());
+    let has_files = || schedule.tables.iter().any(|it| state.rows_in(it, closed..open).is_some());
     let is_expected = since_ms < side_ms.min(schedule.grace_ms.into());
     let is_waiting = since_ms < wait_ms_max(schedule) && awaits_job(closed) && (is_expected || has_files());
     if is_waiting || (until_ms <= side_ms.min(NOTICE_MS_MAX) && awaits_job(open)) {

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_catalog::{
-    Command, File, Gaps, InputChange, Job, JobOptions, JobState, PAGE_ITEMS_MAX, RankedSchedule, ScheduleChange,
-    Shortfall, Source, Stamp, State, Submission, schedule_behind, window_after,
+    Command, File, Gaps, Job, JobOptions, JobState, PAGE_ITEMS_MAX, RankedSchedule, ScheduleChange, Shortfall, Source,
+    Stamp, State, Submission, schedule_behind, scheduled_id, window_after,
 };
+use xorcast_model::engine::STAGE_SEMANTICS;
 use xorcast_model::{Grid, Moment, NodeId, SegmentId, Window};
 
 use crate::RECENT_WINDOWS;
@@ -15,6 +16,7 @@ use crate::airtime;
 use crate::arrivals::{Arrivals, Awaited};
 use crate::close::{Nearness, nearness, wait_ms_max};
 use crate::history::{Ending, History, Query, SCHEDULER};
+use crate::pages::Pages;
 
 /// A schedule that is slower than its windows skips some, and catches them up when it can.
 const RUNNING_JOBS_MAX: usize = 4;
@@ -27,11 +29,6 @@ const RERUN_DELAY_DIVISOR: i64 = 3;
 const RERUN_DOUBLINGS_MAX: usize = 4;
 /// Of old windows, one that would only get another provisional result lets others pass it by this many windows.
 const REFRESH_HANDICAP_WINDOWS: i64 = 4;
-/// One look checks this many windows of a schedule's tables. Older windows that need more take turns, a page at a time.
-const PAGE_WINDOWS: usize = 200;
-const PAGE_TURN_MS: i64 = 100;
-/// So many windows of results cost as much to check as one of readings.
-const RESULTS_PER_WINDOW: usize = 100;
 /// A provisional job that will end this soon is left to do so, though its window has become final.
 const SUPERSEDED_MS_MIN: i64 = 1_000;
 /// After a failure for want of boxes.
@@ -44,6 +41,7 @@ pub(crate) struct Outlook<'a> {
     pub grid: &'a Grid,
     pub down: &'a BTreeSet<NodeId>,
     pub arrivals: &'a Arrivals,
+    pub pages: &'a Pages,
     pub faults_max: usize,
     /// See [`crate::Host::least_faults_max`].
     pub least_faults_max: usize,
@@ -73,9 +71,6 @@ enum Reason {
 impl Outlook<'_> {
     /// The first schedule's come first.
     pub fn commands(&self) -> Vec<Command> {
-        if self.state.has_unranked_schedules() {
-            return vec![Command::Schedules(ScheduleChange::Adopt)];
-        }
         let (schedules, cut_off) = (self.state.ranked_schedules(), self.cut_off_segments());
         let running = self.state.running_jobs().filter(|job| job.schedule.is_some());
         let useless = running.filter(|job| {
@@ -117,8 +112,8 @@ impl Outlook<'_> {
         cut_off: &BTreeSet<SegmentId>,
     ) -> Vec<Submission> {
         let running = self.state.running_jobs().filter(|job| job.schedule.as_ref() == Some(&of.name)).count();
-        let windows = self.closed_windows(of);
-        let (recent, older) = windows.split_at(RECENT_WINDOWS.min(windows.len()));
+        let recent = self.recent_windows(of);
+        let older = recent.last().copied().unwrap_or(Window::EARLIEST);
         let recent: Vec<_> = recent.iter().map(|&window| self.closed_window(of, window, true)).collect();
         let has_rested = recent.iter().filter_map(|closed| closed.history.jobs.first()).all(|job| self.has_rested(job));
         let due = recent.iter().filter_map(|closed| self.submission(closed, cut_off));
@@ -137,12 +132,11 @@ impl Outlook<'_> {
     fn older_submission(
         &self,
         of: &RankedSchedule,
-        windows: &[Window],
+        before: Window,
         is_near_a_close: bool,
         cut_off: &BTreeSet<SegmentId>,
     ) -> Option<Submission> {
-        let pages = windows.chunks((PAGE_WINDOWS / checking_cost(of)).max(1));
-        let page = pages.clone().nth((self.now_unix_ms / PAGE_TURN_MS).unsigned_abs() as usize % pages.len().max(1))?;
+        let page = self.pages.turn(self.state, of, before);
         let closed_windows = page.iter().map(|&window| self.closed_window(of, window, false));
         let due = closed_windows
             .filter_map(|closed| self.submission(&closed, cut_off).map(|(reason, it)| (reason, it, closed)));
@@ -172,9 +166,9 @@ impl Outlook<'_> {
     }
 
     /// Newest first. A window with no files, receipts or results is not among them.
-    fn closed_windows(&self, of: &RankedSchedule) -> Vec<Window> {
+    fn recent_windows(&self, of: &RankedSchedule) -> Vec<Window> {
         let first_open = Window { start_unix_s: self.now_unix_ms / 1000 - i64::from(of.schedule.window_s) + 1 };
-        self.state.scheduled_windows(of, first_open)
+        self.state.scheduled_windows(of, Window::EARLIEST..first_open).take(RECENT_WINDOWS).collect()
     }
 
     fn closed_window<'a>(&'a self, of: &'a RankedSchedule, window: Window, is_recent: bool) -> ClosedWindow<'a> {
@@ -188,10 +182,8 @@ impl Outlook<'_> {
         // Input in the lookback alone is no reason to run a window.
         let own = window..span(window, range).end;
         let input =
-            Vec::from_iter(query.tables.iter().filter_map(|it| Some((it, self.state.input_change(it, own.clone())?))));
-        if self.is_settled(closed, &query) {
-            return None;
-        }
+            Vec::from_iter(query.tables.iter().filter_map(|it| Some((it, self.state.rows_in(it, own.clone())?))));
+
         let gaps = self.state.gaps_in(&query.tables, &windows, range, true);
         let reason = self.reason(closed, &query, &gaps, cut_off).filter(|_| !input.is_empty() || gaps.is_empty())?;
         let files = |table: &str, range: Option<&Range<Window>>| {
@@ -203,19 +195,19 @@ impl Outlook<'_> {
         if !cut_off.is_empty() {
             query.tables.iter().for_each(|table| leave_out.extend(self.unreadable(files(table, range), cut_off)));
         }
-        let has_rows = |(table, change): &(&String, InputChange)| match change.rows {
-            Some(_) if !leave_out.is_empty() => files(table, range.and(Some(&own)))
+        let has_rows = |(table, rows): &(&String, u64)| match schedule_behind(table) {
+            Some(_) => true,
+            None if !leave_out.is_empty() => files(table, range.and(Some(&own)))
                 .iter()
                 .any(|file| file.rows > 0 && !leave_out.contains(&file.segment)),
-            rows => rows != Some(0),
+            None => *rows > 0,
         };
-        let would_be_a_result = match self.state.result_among(&history.jobs, false) {
+        let would_be_a_result = match history.result() {
             // A rerun must not lack input that the last result had.
             Some(result) => {
                 gaps.expired.is_empty()
                     && leave_out.is_subset(&result.pin.gaps.left_out)
-                    && !self.state.lacks_dropped_input(result, &query.tables)
-                    && (history.is_backfilling() || !self.state.lacks_expired_input(result))
+                    && (history.is_backfilling() || !self.state.lacks_input_of(result))
             }
             None => (gaps.is_empty() && leave_out.is_empty()) || input.iter().any(has_rows),
         };
@@ -223,8 +215,8 @@ impl Outlook<'_> {
             return None;
         }
         // Someone may have taken an ID by hand.
-        let id =
-            (history.jobs.len() + 1..).map(|it| job_id(name, window, it)).find(|id| self.state.job(id).is_none())?;
+        let revisions = history.jobs.first().map_or(1, |last| last.revision)..u32::MAX;
+        let id = revisions.map(|it| scheduled_id(name, window, it)).find(|id| !self.state.has_job(id))?;
         let Query { sql, format, tables, lookups, range, results } = query;
         let submission = Submission {
             id,
@@ -238,17 +230,12 @@ impl Outlook<'_> {
             options: JobOptions { s: schedule.options.s.min(self.faults_max as u16), ..schedule.options },
             provisional: true,
             leave_out,
+            unreadable_results: BTreeMap::new(),
             schedule: Some(name.clone()),
+            engine: STAGE_SEMANTICS,
             by: self.stamp(),
         };
         Some((reason, submission))
-    }
-
-    /// Saves working out the gaps of a job that reads only results, which change only by a commit.
-    fn is_settled(&self, ClosedWindow { history, window, .. }: &ClosedWindow, query: &Query) -> bool {
-        query.tables.len() == query.results.len() + query.lookups.len()
-            && !history.is_backfill_due()
-            && history.jobs.first().is_some_and(|last| last.output().is_some() && !self.has_other_rows(last, *window))
     }
 
     fn reason(
@@ -272,13 +259,13 @@ impl Outlook<'_> {
             _ if history.is_backfill_due() => return Some(Reason::Owed),
             Ending::Interrupted => return Some(Reason::Owed),
             Ending::Unreadable(unix_ms) => return self.has_passed(unix_ms, RETRY_DELAY_MS).then_some(Reason::Owed),
-            Ending::GivenUp if last.sql != query.sql && history.last_committed().is_none() => {
+            Ending::GivenUp if last.sql != query.sql && history.result().is_none() => {
                 return Some(Reason::Owed);
             }
             Ending::GivenUp | Ending::Committed => {}
         }
         let last = history.last_try(query)?;
-        if self.has_lost_rows(last, closed.window) {
+        if self.can_shed_withdrawn_rows(last) {
             return Some(Reason::Owed);
         }
         let pinned = &last.pin.gaps;
@@ -287,7 +274,7 @@ impl Outlook<'_> {
         if is_final_now && last.is_provisional() {
             return Some(Reason::BecameFinal);
         }
-        if !(is_back || self.has_other_rows(last, closed.window) || lacks_other_things(pinned, gaps)) {
+        if !(is_back || self.state.has_other_input(last) || lacks_other_things(pinned, gaps)) {
             return None;
         }
         if is_final_now {
@@ -308,11 +295,12 @@ impl Outlook<'_> {
     fn owing_boxes(&self, window: Window, gaps: &Gaps) -> BTreeMap<NodeId, u32> {
         let mut boxes = BTreeMap::new();
         let own = gaps.shortfalls.iter().filter(|it| it.window >= window).flat_map(|it| &it.sources);
-        for (source, it) in own.filter(|(source, _)| !self.down.contains(&source.node)) {
-            let refused = gaps.refused_files.iter().filter(|file| file.node == source.node).count();
+        let by_box = own.filter_map(|(_, shortfall)| Some((shortfall.via?, shortfall)));
+        for (node, it) in by_box.filter(|(node, _)| !self.down.contains(node)) {
+            let refused = gaps.refused_files.iter().filter(|file| file.node == node).count();
             let files = it.awaited_files.saturating_sub(refused as u32);
             if it.lacks_receipt || files > 0 {
-                *boxes.entry(source.node).or_default() += files;
+                *boxes.entry(node).or_default() += files;
             }
         }
         boxes
@@ -329,29 +317,9 @@ impl Outlook<'_> {
         })
     }
 
-    /// Each of a job's tables as it is now, with the rows that the job pinned.
-    fn changes<'a>(&'a self, job: &'a Job, window: Window) -> impl Iterator<Item = (InputChange, u64)> {
-        let read = span(window, self.state.range_of_rerun(job).as_ref());
-        job.pin
-            .tables
-            .iter()
-            .filter_map(move |(table, pinned)| Some((self.state.input_change(table, read.clone())?, pinned.rows)))
-    }
-
-    fn has_other_rows(&self, job: &Job, window: Window) -> bool {
-        // A lost file that is stored again keeps its place, but need not have the same number of rows.
-        self.changes(job, window).any(|(now, pinned_rows)| {
-            now.at > job.pin.position
-                || (now.rows.is_some_and(|it| it != pinned_rows) && job.pin.gaps.left_out.is_empty())
-        })
-    }
-
-    fn has_lost_rows(&self, job: &Job, window: Window) -> bool {
-        // A roll-up over results has nothing new to read until their own schedule has run again.
-        let is_withdrawn = self.state.has_withdrawn_input(job);
-        self.changes(job, window).any(|(now, pinned_rows)| {
-            (is_withdrawn && now.at > job.pin.position) || now.rows.is_some_and(|it| it < pinned_rows)
-        })
+    /// A roll-up has nothing new to read until the schedule below it has run again.
+    fn can_shed_withdrawn_rows(&self, job: &Job) -> bool {
+        self.state.has_other_input(job) && self.state.since_pin(job).has_withdrawn_input
     }
 
     fn has_rested(&self, job: &Job) -> bool {
@@ -448,14 +416,7 @@ impl Outlook<'_> {
     }
 
     fn files(&self, table: &str, window: Window) -> Vec<File> {
-        let mut files = Vec::<File>::new();
-        loop {
-            let after = files.last().map(|file| (file.node, file.name.clone()));
-            match self.state.files(table, window, after, PAGE_ITEMS_MAX) {
-                page if page.is_empty() => return files,
-                page => files.extend(page),
-            }
-        }
+        self.state.files_in(table, &[window].into())
     }
 
     fn stamp(&self) -> Stamp {
@@ -463,10 +424,17 @@ impl Outlook<'_> {
     }
 }
 
+/// What the scheduler would propose at this time, with every box up.
+pub fn due_commands(state: &State, grid: &Grid, now_unix_ms: i64) -> Vec<Command> {
+    let (down, arrivals, pages) = &Default::default();
+    Outlook { state, grid, down, arrivals, pages, faults_max: 1, least_faults_max: 1, now_unix_ms }.commands()
+}
+
 /// Whether a job runs for the window, or will once its delays are over and every segment is back.
 pub(crate) fn is_owed_a_job(state: &State, of: &RankedSchedule, window: Window) -> bool {
-    let (grid, down, arrivals) = &Default::default();
-    let in_the_end = Outlook { state, grid, down, arrivals, faults_max: 0, least_faults_max: 0, now_unix_ms: i64::MAX };
+    let (grid, down, arrivals, pages) = &Default::default();
+    let in_the_end =
+        Outlook { state, grid, down, arrivals, pages, faults_max: 0, least_faults_max: 0, now_unix_ms: i64::MAX };
     let closed = in_the_end.closed_window(of, window, false);
     let history = &closed.history;
     let tries = history.jobs.iter().take_while(|job| job.output().is_none()).map(|job| match history.ending(job) {
@@ -483,21 +451,10 @@ pub(crate) fn span(window: Window, range: Option<&Range<Window>>) -> Range<Windo
     range.cloned().unwrap_or(window..window_after(window, 1))
 }
 
-/// What it takes to check one of a schedule's windows, in windows of readings.
-fn checking_cost(RankedSchedule { schedule, reach, .. }: &RankedSchedule) -> usize {
-    let windows =
-        (schedule.window_s.saturating_add(reach.lookback_s) / reach.step_s.unwrap_or(schedule.window_s)) as usize;
-    if schedule.tables.len() == reach.results.len() { windows.div_ceil(RESULTS_PER_WINDOW) } else { windows }
-}
-
 /// From its submission to its commit.
 fn duration_ms(job: &Job) -> Option<i64> {
     let JobState::Committed(committed) = &job.state else { return None };
     Some(committed.unix_ms.saturating_sub(job.submitted.unix_ms))
-}
-
-fn job_id(schedule: &str, window: Window, revision: usize) -> String {
-    if revision == 1 { format!("{schedule}@{window}") } else { format!("{schedule}@{window}.{revision}") }
 }
 
 fn shortfalls(gaps: &Gaps) -> impl Iterator<Item = &(Source, Shortfall)> {
@@ -509,6 +466,7 @@ fn shortfalls(gaps: &Gaps) -> impl Iterator<Item = &(Source, Shortfall)> {
 fn lacks_other_things(pinned: &Gaps, now: &Gaps) -> bool {
     let was_refused = |node, name| pinned.refused_files.iter().any(|it| (it.node, &it.name) == (node, name));
     now.refused_files.iter().any(|file| !was_refused(file.node, &file.name))
-        || shortfalls(pinned).any(|(source, _)| !now.missing_boxes.contains(&source.node))
-        || shortfalls(now).any(|(source, it)| it.awaited_files > 0 && !pinned.missing_boxes.contains(&source.node))
+        || shortfalls(pinned).any(|(_, it)| it.via.is_some_and(|node| !now.missing_boxes.contains(&node)))
+        || shortfalls(now)
+            .any(|(_, it)| it.awaited_files > 0 && it.via.is_some_and(|node| !pinned.missing_boxes.contains(&node)))
 }

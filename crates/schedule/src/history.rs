@@ -41,17 +41,25 @@ pub(crate) struct History<'a> {
     window: Window,
     /// Newest first.
     pub jobs: Vec<Cow<'a, Job>>,
+    result: Option<Cow<'a, Job>>,
     backfilled_at: Option<Position>,
 }
 
 impl<'a> History<'a> {
     pub fn new(state: &'a State, of: &'a RankedSchedule, window: Window) -> Self {
         let jobs = state.revisions(&of.name, window).collect();
-        Self { state, of, window, jobs, backfilled_at: state.backfilled_at(&of.name, window) }
+        Self {
+            state,
+            of,
+            window,
+            jobs,
+            result: state.result(&of.name, window),
+            backfilled_at: state.backfilled_at(&of.name, window),
+        }
     }
 
-    pub fn last_committed(&self) -> Option<&Job> {
-        self.jobs.iter().find(|job| job.output().is_some()).map(|job| &**job)
+    pub fn result(&self) -> Option<&Job> {
+        self.result.as_deref()
     }
 
     pub fn ending(&self, job: &Job) -> Ending {
@@ -81,7 +89,7 @@ impl<'a> History<'a> {
         ended.find(|job| {
             let is_own =
                 job.sql == query.sql && job.pin.versions == query.lookups && Some(job.pin.position) != backfill;
-            job.output().is_some() || is_own || self.last_committed().is_none()
+            job.output().is_some() || is_own || self.result().is_none()
         })
     }
 
@@ -98,27 +106,20 @@ impl<'a> History<'a> {
         })
     }
 
-    /// That of the last job that committed, which only a backfill changes. Until then, the schedule's own.
+    /// That of its result, which only a backfill changes. Without one, the schedule's own.
     ///
-    /// If that job's tables or lookup versions are gone, it takes a backfill to run.
+    /// If something that the result's query refers to is gone, it takes a backfill to run.
     pub fn query(&self) -> Option<Query<'_>> {
         let schedule = &self.of.schedule;
-        if self.last_committed().is_none() || self.is_backfilling() {
+        if self.result().is_none() || self.is_backfilling() {
             let (tables, lookups) = (schedule.tables.clone(), BTreeMap::new());
             let (range, results) = (self.of.range(self.window), self.of.reach.results.clone());
             return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups, range, results });
         }
-        let job = self.last_committed().filter(|job| self.state.can_run_again(job))?;
+        let job = self.result().filter(|job| self.state.can_run_again(job))?;
         let (tables, lookups) = (job.pin.tables.keys().cloned().collect(), job.pin.versions.clone());
         let results = job.pin.results.iter().map(|(table, it)| (table.clone(), it.columns.clone())).collect();
-        Some(Query {
-            sql: &job.sql,
-            format: job.format,
-            tables,
-            lookups,
-            range: self.state.range_of_rerun(job),
-            results,
-        })
+        Some(Query { sql: &job.sql, format: job.format, tables, lookups, range: job.pin.range.clone(), results })
     }
 }
 

@@ -12,6 +12,7 @@ mod due;
 mod history;
 mod needs;
 mod pace;
+mod pages;
 mod relocation;
 mod rounds;
 mod submitter;
@@ -29,6 +30,7 @@ use xorcast_model::{Digest, Shuffle, Window, wire};
 use xorcast_net::Link;
 
 pub use admission::{Queued, queue};
+pub use due::due_commands;
 pub use needs::needed_input;
 
 /// Those that a forecaster reads, and that late rows mostly belong to.

@@ -14,10 +14,11 @@ use crate::history::{History, Query};
 
 /// Of the windows that are past their time. `up_for` says how long a box has been up without a break.
 pub fn needed_input(state: &State, now_unix_ms: i64, up_for: &dyn Fn(NodeId) -> Option<Duration>) -> Spared {
-    let (overdue, schedules) = (state.overdue_windows(now_unix_ms, DEFAULT_RETENTION_S), state.ranked_schedules());
+    let (overdue, schedules) =
+        (state.input().overdue_windows(now_unix_ms, DEFAULT_RETENTION_S), state.ranked_schedules());
     let now = Window { start_unix_s: now_unix_ms / 1000 };
-    let (awaited, begun, waiting) = Default::default();
-    let mut needs = Needs { state, schedules: &schedules, overdue: &overdue, now, up_for, awaited, begun, waiting };
+    let (awaited, waiting) = Default::default();
+    let mut needs = Needs { state, schedules: &schedules, overdue: &overdue, now, up_for, awaited, waiting };
     let mut going = overdue.clone();
     going.iter_mut().for_each(|(table, windows)| *windows = &*windows - needs.awaited(table));
     for of in &schedules {
@@ -36,8 +37,6 @@ struct Needs<'a> {
     up_for: &'a dyn Fn(NodeId) -> Option<Duration>,
     /// By table.
     awaited: Spared,
-    /// By schedule.
-    begun: BTreeMap<&'a str, BTreeSet<Window>>,
     waiting: BTreeMap<(&'a str, Window), bool>,
 }
 
@@ -46,13 +45,12 @@ impl<'a> Needs<'a> {
         if going.values().all(BTreeSet::is_empty) {
             return;
         }
-        // A window for which nothing has come yet will run the schedule's present query.
-        let mut windows = self.begun(of).clone();
-        for input in of.schedule.tables.iter().filter_map(|table| going.get(table)) {
-            let mut next = of.schedule.from;
-            for readers in input.iter().map(|&window| of.jobs_that_read(window)) {
+        let mut windows = BTreeSet::new();
+        for (table, input) in going.iter() {
+            let mut next = Window::EARLIEST;
+            for readers in input.iter().filter_map(|&window| self.state.windows_reading(&of.name, table, window)) {
                 windows.extend(of.windows_in(readers.start.max(next)..readers.end));
-                next = next.max(readers.end);
+                next = readers.end;
             }
         }
         // Newest first, since one that waits spares its lookback too.
@@ -76,7 +74,7 @@ impl<'a> Needs<'a> {
             return known;
         }
         self.waiting.insert((&of.name, window), false);
-        let (history, has_begun) = (History::new(self.state, of, window), self.begun(of).contains(&window));
+        let (history, has_begun) = (History::new(self.state, of, window), self.has_begun(of, window));
         let waits = history.query().filter(|_| has_begun || window >= of.schedule.from).is_some_and(|query| {
             let read = span(window, query.range.as_ref());
             query.tables.iter().any(|table| self.is_unsettled(table, &read))
@@ -95,14 +93,14 @@ impl<'a> Needs<'a> {
 
     fn awaited(&mut self, table: &str) -> &BTreeSet<Window> {
         let Self { state, overdue, now, up_for, .. } = *self;
-        let work_out = || state.windows_awaited(table, overdue.get(table).unwrap_or(&BTreeSet::new()), now, up_for);
+        let work_out =
+            || state.input().windows_awaited(table, overdue.get(table).unwrap_or(&BTreeSet::new()), now, up_for);
         self.awaited.entry(table.to_owned()).or_insert_with(work_out)
     }
 
-    /// With the open window.
-    fn begun(&mut self, of: &'a RankedSchedule) -> &BTreeSet<Window> {
-        let (state, before) = (self.state, window_after(self.now, 1));
-        self.begun.entry(&of.name).or_insert_with(|| state.scheduled_windows(of, before).into_iter().collect())
+    /// The open window may have.
+    fn has_begun(&self, of: &RankedSchedule, window: Window) -> bool {
+        window <= self.now && self.state.scheduled_windows(of, window..window_after(window, 1)).next().is_some()
     }
 }
 

@@ -69,7 +69,10 @@ async fn run_in_turn(scheduler: &Scheduler, lead: &Leadership, worker: &Worker, 
             if window < schedule.from || !reads_one_window || !pace.is_due(&outlook, now_unix_ms) || must_yield() {
                 continue;
             }
-            let Ok(input) = lead.state(|state| state.input_so_far(schedule, window, now_unix_ms)) else { continue };
+            let own = schedule.clone();
+            let Ok(input) = lead.study(move |state| state.input_so_far(&own, window, now_unix_ms)).await else {
+                continue;
+            };
             let may_move = place == 0 && outlook.close_unix_ms - now_unix_ms > CLOSE_DISTANCE_MS_MIN;
             if may_move
                 && !pace.is_hurried(&outlook, now_unix_ms)

@@ -3,8 +3,7 @@
 use xorcast_catalog::*;
 use xorcast_model::*;
 
-use crate::due::Outlook;
-use crate::needed_input;
+use crate::{due_commands, needed_input};
 
 pub const LOAD: &str = "load";
 pub const OTHER: &str = "other";
@@ -21,7 +20,7 @@ impl Log {
     /// Two tables have windows 1 to `last` from box 0, but for those of the first that are `unsent`.
     pub fn new(last: i64, unsent: &[i64]) -> Self {
         let mut log = Self(State::default());
-        log.apply(Command::Recovery(RecoveryChange::Rules(Rules::LATEST)));
+
         for table in [LOAD, OTHER] {
             log.create(table);
             for index in (1..=last).filter(|it| table == OTHER || !unsent.contains(it)) {
@@ -32,29 +31,42 @@ impl Log {
         log
     }
 
-    pub fn apply(&mut self, command: Command) {
-        self.0.apply(command).unwrap();
+    pub fn apply(&mut self, command: impl Into<Command>) {
+        self.0.apply(command.into()).unwrap();
     }
 
     pub fn create(&mut self, table: &str) {
-        let (name, definition, by) = (table.into(), table.into(), Stamp::default());
-        self.apply(Command::CreateTable { name, definition, is_lookup: false, by });
+        self.create_with(table, Traits { window_s: 900, ..Traits::default() });
     }
 
-    pub fn change_table(&mut self, table: &str, change: TableChange) {
-        let created_at = self.0.table(table).unwrap().created_at;
-        self.apply(Command::ChangeTable { name: table.into(), created_at, change, by: Stamp::default() });
+    pub fn create_with(&mut self, table: &str, traits: Traits) {
+        let (name, definition, by) = (table.into(), table.into(), Stamp::default());
+        self.apply(input::Command::CreateTable { name, definition, traits, by });
+    }
+
+    pub fn drop_table(&mut self, table: &str) {
+        let id = self.0.input().table_id(table).unwrap();
+        self.apply(input::Command::DropTable { name: table.into(), id, by: Stamp::default() });
+    }
+
+    pub fn alter(&mut self, table: &str) {
+        let Table { name, created_at: id, definition: from, .. } = self.0.input().table(table).unwrap();
+        let (traits, statement, by) = Default::default();
+        self.apply(input::Command::AlterTable { name, id, to: format!("wider {from}"), from, traits, statement, by });
     }
 
     pub fn push(&mut self, table: &str, index: i64) {
         let (content, source) = (Digest::of(&index.to_le_bytes()), Source::new(NodeId(0), Source::INGEST));
-        let file =
-            File { node: source.node, segment: SegmentId(0), name: "f".into(), content, rows: 5, objects: vec![] };
+        let file = File { node: NodeId(0), segment: SegmentId(0), name: "f".into(), content, rows: 5, objects: vec![] };
         let delivery = Delivery {
             source,
             sha256: content,
             blake3: content,
-            window_s: 900,
+            via: NodeId(0),
+            route: Route::Pushed,
+            listed_from: None,
+            flaw: None,
+            has_optional_column: false,
             arrived_in: nth(index),
             parts: vec![(nth(index), file)],
             is_complete: true,
@@ -62,14 +74,14 @@ impl Log {
             stored_after: Position::MAX,
             replaces: Default::default(),
         };
-        self.apply(Command::Intake { table: table.into(), intake: Intake::Deliver(delivery) });
+        self.apply(input::Command::Intake { table: table.into(), intake: Intake::Deliver(delivery) });
     }
 
     pub fn vouch(&mut self, table: &str, index: i64) {
         let files = vec![(Digest::of(&index.to_le_bytes()), "f".into())];
         let (source, window) = (Source::new(NodeId(0), Source::INGEST), nth(index));
-        let intake = Intake::Receipt { source, window, window_s: 900, files };
-        self.apply(Command::Intake { table: table.into(), intake });
+        let intake = Intake::Receipt { source, window, via: NodeId(0), is_pushed: true, seen: Position::MAX, files };
+        self.apply(input::Command::Intake { table: table.into(), intake });
     }
 
     pub fn set(&mut self, name: &str, tables: &[&str], from: i64, window_s: u32, lookback_s: u32) {
@@ -92,10 +104,7 @@ impl Log {
 
     /// Submits the first job that is due, and gives its ID.
     pub fn start(&mut self, now_unix_ms: i64) -> Option<String> {
-        let (grid, down, arrivals) = &Default::default();
-        let commands =
-            Outlook { state: &self.0, grid, down, arrivals, faults_max: 1, least_faults_max: 1, now_unix_ms }
-                .commands();
+        let commands = due_commands(&self.0, &Grid::default(), now_unix_ms);
         self.0.apply(commands.into_iter().next()?).unwrap().into_job().map(|job| job.id)
     }
 
@@ -112,18 +121,23 @@ impl Log {
 
     /// Of each table, while the box is away.
     pub fn needed(&mut self) -> [Vec<i64>; 2] {
-        self.apply(Command::Age { agreed_unix_ms: 0, default_retention_s: None });
+        self.age(0, None, Spared::new());
         let needed = needed_input(&self.0, NOW_UNIX_MS, &|_| None);
         [LOAD, OTHER].map(|name| needed.get(name).into_iter().flatten().map(|it| it.start_unix_s / 900).collect())
     }
 
     pub fn expire(&mut self) {
-        self.apply(Command::Age { agreed_unix_ms: 0, default_retention_s: None });
+        self.age(0, None, Spared::new());
         let spared = needed_input(&self.0, NOW_UNIX_MS, &|_| None);
-        self.apply(Command::AgeSparing {
-            agreed_unix_ms: NOW_UNIX_MS,
-            default_retention_s: DEFAULT_RETENTION_S,
+        self.age(NOW_UNIX_MS, Some(DEFAULT_RETENTION_S), spared);
+    }
+
+    fn age(&mut self, agreed_unix_ms: i64, default_retention_s: Option<u64>, spared: Spared) {
+        self.apply(input::Command::Age {
+            agreed_unix_ms,
+            default_retention_s,
             spared,
+            spared_versions: Default::default(),
         });
     }
 
@@ -149,7 +163,8 @@ pub fn setting(name: &str, tables: &[&str], from: i64, window_s: u32, lookback_s
     let reach = Reach { lookback_s, step_s: (window_s != 900).then_some(900), results: results.collect() };
     let (sql, (format, options, by)) = (tables.clone().collect(), Default::default());
     let (tables, from) = (tables.collect(), nth(from));
-    let schedule = Schedule { sql, tables, format, options, from, window_s, grace_ms: 0, coverage: None };
+    let schedule =
+        Schedule { sql, tables, format, options, from, window_s, grace_ms: 0, coverage: None, deadline_ms: None };
     let name = name.into();
     Command::Schedules(ScheduleChange::Set { name, schedule, priority: None, reach, columns, by })
 }

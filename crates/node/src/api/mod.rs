@@ -212,6 +212,10 @@ pub struct Job {
     /// It is a roll-up, and a result that it read has been revised since.
     #[serde(default)]
     pub revised_input: bool,
+    /// What it read is not what its windows have now.
+    pub outdated: bool,
+    /// Rows that differ from the one that counted under their `PRIMARY KEY` and version.
+    pub conflicting_rows: u64,
     /// Rows of its files whose time is in no plausible window.
     pub set_aside_rows: u64,
     pub schedule: Option<String>,

@@ -19,6 +19,8 @@ pub struct SetSchedule {
     pub from: Option<String>,
     /// How long after a window's close to wait for boxes that are up. By default 3.
     pub grace_s: Option<f64>,
+    /// How long after its close a window has a result, if only a provisional one. By default 60, or half a window if that is less.
+    pub deadline_s: Option<f64>,
     /// The output column for whose values a result gives missing shares.
     pub key_column: Option<String>,
     /// The output column that counts the readings behind each row.
@@ -127,6 +129,8 @@ pub struct Schedule {
     pub from: String,
     pub window_s: u32,
     pub grace_s: f64,
+    /// Null for the default.
+    pub deadline_s: Option<f64>,
     pub key_column: Option<String>,
     pub count_column: Option<String>,
     pub priority: i32,

@@ -29,7 +29,7 @@ pub(super) fn add_to(routes: &mut Routes) {
         "/v1/schedule/remove",
         Role::Admin,
         remove_schedule,
-        "Removes a schedule and cancels its running jobs. Its results stay",
+        "Removes a schedule and cancels its running jobs and backfills. Its results stay",
     );
     routes.post(
         "/v1/schedule/backfill",

@@ -39,6 +39,7 @@ impl Node {
             format,
             from,
             grace_s,
+            deadline_s,
             key_column,
             count_column,
             priority,
@@ -53,6 +54,13 @@ impl Node {
         let earlier = self.find_schedule(&name).await?;
         let kept = earlier.as_ref().map(|it| &it.schedule);
         let format = format.or(kept.map(|it| it.format)).unwrap_or_default();
+        if deadline_s.is_some_and(|it| !(0.001..=86_400.0).contains(&it)) {
+            return Err(Error::invalid("the deadline must be above 0, and at most 86,400 s"));
+        }
+        let deadline_ms = deadline_s.map(|it| (it * 1e3).round() as u32).or(kept.and_then(|it| it.deadline_ms));
+        if grace_s.zip(deadline_ms).is_some_and(|(grace_s, deadline_ms)| grace_s * 1e3 >= deadline_ms.into()) {
+            return Err(Error::invalid("the grace must end before the deadline"));
+        }
         let grace_s = grace_s.or(kept.map(|it| f64::from(it.grace_ms) / 1e3));
         let every_s = every_s.or(earlier.as_ref().and_then(|it| it.reach.step_s.and(Some(it.schedule.window_s))));
         let grace_s = Some(grace_s.unwrap_or(DEFAULT_GRACE_S)).filter(|it| (0.0..=86_400.0).contains(it));
@@ -84,7 +92,7 @@ impl Node {
         };
         let deadline_ms = DEFAULT_DEADLINE.as_millis() as u64;
         let options = JobOptions { s: self.policy.faults_max.into(), deadline_ms, ..JobOptions::default() };
-        let schedule = Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage };
+        let schedule = Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms };
         let rank = Rank { priority: priority.or(earlier.map(|it| it.rank.priority)).unwrap_or(0), made_at: 0 };
         let set = RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() };
         let (columns, by) = (plan.result_columns, self.stamp(who));
@@ -200,6 +208,7 @@ fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule, stuck: O
         from: schedule.from.to_string(),
         window_s: schedule.window_s,
         grace_s: f64::from(schedule.grace_ms) / 1e3,
+        deadline_s: schedule.deadline_ms.map(|it| f64::from(it) / 1e3),
         key_column,
         count_column,
         priority: rank.priority,

@@ -1,28 +1,21 @@
-use xorcast_catalog::{Command, Intake, RecoveryChange, Rules, ScheduleChange, Stamp, State, TableChange};
+use xorcast_catalog::{Command, Position, ScheduleChange, Stamp, Traits, input};
 
 use crate::test_log::*;
 
 #[test]
-fn a_window_reads_all_its_time_in_a_table_that_is_made_again_with_shorter_windows() {
-    let mut log = Log::new(0, &[]);
-    log.push(LOAD, 2);
-    log.apply(Command::Intake { table: LOAD.into(), intake: Intake::Calendar { window_s: 1_800 } });
-    let mut plain = setting("s", &[LOAD], 2, 1_800, 0);
-    if let Command::Schedules(ScheduleChange::Set { reach, .. }) = &mut plain {
-        reach.step_s = None;
-    }
-    log.apply(plain);
-    log.catch_up(NOW_UNIX_MS);
-    log.remove("s");
-    log.change_table(LOAD, TableChange::Drop);
-    log.create(LOAD);
-    log.set("s", &[LOAD], 2, 1_800, 0);
-    for index in [3, 2] {
-        log.push(LOAD, index);
-        log.vouch(LOAD, index);
+fn a_windows_query_never_runs_on_a_table_that_is_made_again_whatever_its_windows() {
+    for window_s in [300, 900, 1_800] {
+        let mut log = Log::new(2, &[1]);
+        log.set("s", &[LOAD], 2, 900, 0);
         log.catch_up(NOW_UNIX_MS);
+        let result = log.result("s");
+        log.set("s", &[OTHER], 2, 900, 0);
+        log.drop_table(LOAD);
+        log.create_with(LOAD, Traits { window_s, ..Traits::default() });
+        log.push(LOAD, 2);
+        log.vouch(LOAD, 2);
+        assert_eq!((log.start(NOW_UNIX_MS), log.result("s")), (None, result));
     }
-    assert_eq!((log.is_final("s", 2), log.result("s").pin.window_rows()), (true, 10));
 }
 
 #[test]
@@ -33,7 +26,7 @@ fn the_sql_of_a_removed_schedule_is_checked_by_an_alter_and_runs_again_once_it_i
     log.catch_up(NOW_UNIX_MS);
     log.remove("s");
     assert_eq!(log.0.scheduled_queries(LOAD)[0].kept_from, Some(nth(1)));
-    log.change_table(LOAD, TableChange::Alter { from: LOAD.into(), to: "wider".into(), statement: String::new() });
+    log.alter(LOAD);
     log.set("s", &[OTHER], 1, 900, 0);
     log.vouch(LOAD, 1);
     log.catch_up(NOW_UNIX_MS);
@@ -47,7 +40,7 @@ fn a_window_that_is_out_of_date_and_whose_table_is_gone_is_named_until_a_backfil
     log.set("s", &[LOAD, OTHER], 1, 900, 0);
     log.catch_up(NOW_UNIX_MS);
     log.remove("s");
-    log.change_table(OTHER, TableChange::Drop);
+    log.drop_table(OTHER);
     log.set("s", &[LOAD], 1, 900, 0);
     assert!(log.0.stuck_windows().is_empty(), "its result is up to date");
     log.vouch(LOAD, 1);
@@ -57,19 +50,31 @@ fn a_window_that_is_out_of_date_and_whose_table_is_gone_is_named_until_a_backfil
 }
 
 #[test]
-fn known_issue_earlier_sql_runs_unchecked_on_a_table_that_is_made_again_with_other_columns() {
+fn earlier_sql_that_an_alter_did_not_check_never_runs_on_the_new_columns() {
     let mut log = Log::new(1, &[]);
     log.set("s", &[LOAD], 1, 900, 0);
-    log.catch_up(NOW_UNIX_MS);
+    log.catch_up_while_input_expires();
     log.set("s", &[OTHER], 1, 900, 0);
-    log.change_table(LOAD, TableChange::Drop);
-    let (name, definition) = (LOAD.into(), "other columns".into());
-    log.apply(Command::CreateTable { name, definition, is_lookup: false, by: Stamp::default() });
-    log.push(LOAD, 1);
+    assert!(log.0.can_run_again(&log.result("s")) && log.0.scheduled_queries(LOAD).is_empty());
+    for _ in 0..2 {
+        log.alter(LOAD);
+        assert!(!log.0.can_run_again(&log.result("s")));
+    }
+}
+
+#[test]
+fn every_window_from_the_first_runs_and_the_oldest_is_corrected_behind_any_number_that_wait() {
+    let mut log = Log::new(0, &[]);
+    (1..=1_100).for_each(|index| log.push(LOAD, index));
+    log.set("s", &[LOAD], 1, 900, 0);
+    let now_unix_ms = 2_000 * 900_000 + 60_000;
+    log.catch_up(now_unix_ms);
+    assert_eq!(log.0.windows_run("s").count(), 1_100);
     log.vouch(LOAD, 1);
-    log.catch_up(NOW_UNIX_MS);
-    let result = log.result("s");
-    assert!(result.id.ends_with(".2") && result.sql == LOAD && !result.is_provisional());
+    let (pages, of) = (crate::pages::Pages::default(), log.0.ranked_schedules().remove(0));
+    let looks = Vec::from_iter((0..5).map(|_| pages.turn(&log.0, &of, nth(2_000))));
+    assert!(looks.iter().all(|windows| windows.len() <= 400) && looks.concat().contains(&nth(1)));
+    assert!(crate::due::is_owed_a_job(&log.0, &of, nth(1)));
 }
 
 #[test]
@@ -119,58 +124,25 @@ fn a_roll_up_follows_the_results_that_its_window_keeps_after_the_readings_have_e
     assert!(log.result("daily").id.ends_with(".2"));
 }
 
-fn under_earlier_rules(rules: Rules) -> Log {
-    let mut log = Log(State::default());
-    log.apply(Command::Recovery(RecoveryChange::Rules(rules)));
-    [LOAD, OTHER].into_iter().for_each(|table| log.create(table));
-    log.push(LOAD, 2);
-    log.vouch(LOAD, 2);
-    log.set("a", &[LOAD], 2, 900, 0);
-    log.catch_up(NOW_UNIX_MS);
-    log
-}
-
 #[test]
-fn a_window_keeps_its_length_though_release_0_4_0_moved_its_schedule_to_longer_ones() {
-    let mut log = under_earlier_rules(Rules::First);
-    let mut moved = setting("a", &[OTHER], 2, 1_800, 0);
-    if let Command::Schedules(ScheduleChange::Set { reach, .. }) = &mut moved {
-        reach.step_s = None;
-    }
-    log.apply(moved);
-    log.apply(Command::Recovery(RecoveryChange::Rules(Rules::LATEST)));
-    assert_eq!(log.0.range_of_rerun(&log.result("a")), None);
-}
-
-#[test]
-fn schedules_that_changed_places_before_an_upgrade_are_not_backfilled_into_a_circle() {
-    let mut log = under_earlier_rules(Rules::Third);
-    log.set("b", &["results.a"], 2, 900, 0);
-    log.catch_up(NOW_UNIX_MS);
-    log.set("b", &[LOAD], 2, 900, 0);
-    log.remove("a");
-    log.set("a", &["results.b"], 2, 900, 0);
-    log.apply(Command::Recovery(RecoveryChange::Rules(Rules::LATEST)));
-    let backfill = ScheduleChange::Backfill { name: "a".into(), windows: [nth(2)].into(), by: Stamp::default() };
-    assert!(log.0.apply(Command::Schedules(backfill)).unwrap_err().to_string().contains("still read"));
-    log.backfill("b", 2);
-    log.backfill("a", 2);
-}
-
-#[test]
-fn known_issue_an_alter_is_not_checked_against_the_earlier_sql_of_a_roll_up_whose_readings_have_expired() {
+fn an_alter_is_checked_against_the_earlier_sql_of_a_roll_up_whose_readings_have_expired() {
     let (mut log, names) = (Log::new(1, &[]), || "names".to_owned());
-    log.apply(Command::CreateTable { name: names(), definition: names(), is_lookup: true, by: Stamp::default() });
-    log.apply(Command::LoadLookup { table: names(), files: Vec::new(), by: Stamp::default() });
+    log.create_with("names", Traits { is_lookup: true, ..Traits::default() });
+    log.apply(input::Command::LoadLookup {
+        table: names(),
+        files: Vec::new(),
+        seen: Position::MAX,
+        by: Stamp::default(),
+    });
     log.set("load", &[LOAD], 1, 900, 0);
     log.set("sum", &["results.load", "names"], 1, 900, 0);
     log.catch_up_while_input_expires();
     log.set("sum", &["results.load"], 1, 900, 0);
-    assert!(log.0.can_run_again(&log.result("sum")) && log.0.scheduled_queries("names").is_empty());
+    assert_eq!(log.0.scheduled_queries("names")[0].kept_from, Some(nth(1)));
 }
 
 #[test]
-fn known_issue_a_window_stays_provisional_once_a_schedule_that_only_its_earlier_sql_reads_is_removed() {
+fn a_window_whose_earlier_sql_reads_a_removed_schedule_is_named_until_a_backfill() {
     let mut log = Log::new(1, &[1]);
     log.push(LOAD, 1);
     log.set("source", &[OTHER], 1, 900, 0);
@@ -180,5 +152,7 @@ fn known_issue_a_window_stays_provisional_once_a_schedule_that_only_its_earlier_
     log.remove("source");
     log.vouch(LOAD, 1);
     log.catch_up(NOW_UNIX_MS);
-    assert!(log.result("join").is_provisional() && log.0.stuck_windows().is_empty());
+    assert_eq!(log.0.stuck_windows()["join"], nth(1));
+    log.backfill("join", 1);
+    assert!(log.0.stuck_windows().is_empty() && log.is_final("join", 1));
 }

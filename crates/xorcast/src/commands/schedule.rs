@@ -32,6 +32,9 @@ pub enum Command {
         /// How long after a window's close to wait for boxes that are up [default: 3]
         #[arg(long, value_name = "SECONDS")]
         grace: Option<f64>,
+        /// By this long after its close, a window has a result of what could be read [default: 60, or half a window if that is less]
+        #[arg(long, value_name = "SECONDS")]
+        deadline: Option<f64>,
         /// [default: csv]
         #[arg(long, value_enum)]
         format: Option<FormatArg>,
@@ -58,7 +61,7 @@ pub enum Command {
     },
     /// Print every schedule, as JSON, in the order in which they go
     List(ClusterArg),
-    /// Stop running a schedule, and cancel its running jobs. Its results stay
+    /// Stop running a schedule, and cancel its running jobs and backfills. Its results stay
     Remove(ScheduleArg),
     /// Write the result of the newest window that has one
     Result {
@@ -100,6 +103,7 @@ pub async fn execute(command: Command) -> Result<()> {
             count,
             from,
             grace,
+            deadline,
             format,
             priority,
             every,
@@ -111,6 +115,7 @@ pub async fn execute(command: Command) -> Result<()> {
                 format: format.map(Into::into),
                 from: from.map(|window| window.to_string()),
                 grace_s: grace,
+                deadline_s: deadline,
                 key_column: key,
                 count_column: count,
                 priority,
