@@ -18,15 +18,17 @@ pub const ZSTD_LEVEL: i32 = 1;
 pub struct Results {
     scratch: Scratch,
     chunks: Vec<(Blob, u64)>,
+    pub conflicting_rows: u64,
 }
 
 impl Results {
     pub fn new(scratch: Scratch) -> Self {
-        Self { scratch, chunks: Vec::new() }
+        Self { scratch, chunks: Vec::new(), conflicting_rows: 0 }
     }
 
     pub fn of_chunks(scratch: Scratch, chunks: Vec<Blob>) -> Self {
-        Self { scratch, chunks: chunks.into_iter().map(|chunk| (chunk.clone(), chunk.len() as u64)).collect() }
+        let chunks = chunks.into_iter().map(|chunk| (chunk.clone(), chunk.len() as u64)).collect();
+        Self { chunks, ..Self::new(scratch) }
     }
 
     pub fn push_chunk(&mut self, chunk: Bytes, weight: u64) -> Result<(), EngineError> {
@@ -59,10 +61,11 @@ impl Results {
 
     /// It may block.
     pub fn chunks(&self) -> Outcome<Vec<WeighedChunk>> {
-        self.chunks
-            .iter()
-            .map(|(chunk, weight)| Ok(WeighedChunk { content: chunk.read_all()?, weight: *weight }))
-            .collect()
+        let read = |(chunk, weight): &(Blob, u64)| {
+            Ok(WeighedChunk { content: chunk.read_all()?, weight: *weight, conflicting_rows: 0 })
+        };
+        let conflicts = WeighedChunk { content: Bytes::new(), weight: 0, conflicting_rows: self.conflicting_rows };
+        self.chunks.iter().map(read).chain((self.conflicting_rows > 0).then_some(Ok(conflicts))).collect()
     }
 
     /// Returns once every part would survive the loss of any s boxes.

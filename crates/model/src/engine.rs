@@ -162,6 +162,10 @@ pub struct TableInfo {
     pub is_lookup: bool,
     /// Windows start at multiples of this since 1970.
     pub window_s: u32,
+    /// It has a `PRIMARY KEY`, so a row counts once in whichever files it comes.
+    pub has_key: bool,
+    /// Declared `WITH (equal_files = 'count')`.
+    pub counts_equal_files: bool,
 }
 
 /// What a statement would read and give, as far as can be told without running it.
@@ -484,8 +488,9 @@ pub trait Stage: Send + Sync {
     }
 
     /// Each blob holds one or more whole streams, end to end. `ranges` are the task's own; it may have no rows.
-    /// Gives up soon after `cancelled` is set.
-    fn reduce(&self, ranges: &[TokenRange], streams: Vec<Blob>, cancelled: &AtomicBool, out: Sink<'_>) -> Result<()>;
+    /// Gives up soon after `cancelled` is set. Returns the *conflicting rows*: the distinct rows that have the key and
+    /// version of a row that counts, and other values.
+    fn reduce(&self, ranges: &[TokenRange], streams: Vec<Blob>, cancelled: &AtomicBool, out: Sink<'_>) -> Result<u64>;
 }
 
 /// Map output, ordered by token. All but a sparse index is kept in [`Scratch`].

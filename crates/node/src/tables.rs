@@ -85,7 +85,7 @@ impl Node {
     }
 
     async fn view_table(&self, table: Table) -> Result<api::Table> {
-        let TableInfo { name, definition, is_lookup, window_s } = self.table_info(table.definition).await?;
+        let TableInfo { name, definition, is_lookup, window_s, .. } = self.table_info(table.definition).await?;
         Ok(api::Table {
             name,
             definition,

@@ -8,7 +8,8 @@ mod reduce;
 
 pub use aggregates::{Combinable, aggregate_functions, over_counts, over_growing_frame, with_resources, without_sort};
 pub use reduce::{
-    Cutoff, Emit, Fallback, Limits, Pipeline, Scan, Streams, cutoff_of, first_rows_of, over_whole_partition, spine,
+    Cutoff, Emit, Fallback, Limits, Pipeline, Scan, Streams, TableKey, cutoff_of, first_rows_of, has_subquery,
+    over_whole_partition, spine,
 };
 
 /// Carries one of the engine's errors through DataFusion.

@@ -1,4 +1,4 @@
-//! What an `ALTER TABLE` statement means. Columns can only be added, and only at the end.
+//! What an `ALTER TABLE` statement means. A table can gain columns at its end, and a key.
 
 use std::sync::Arc;
 
@@ -7,12 +7,15 @@ use itertools::Itertools;
 use sqlparser::ast::{AlterTableOperation, Statement};
 use xorcast_model::engine::{EngineError, Result};
 
-use crate::Table;
 use crate::definition::{canonical, field, identifier, match_key, statements};
+use crate::options::Options;
+use crate::{Table, key};
 
 pub struct Alteration {
     pub table: String,
     added: Vec<Field>,
+    key: Vec<String>,
+    version_column: Option<String>,
 }
 
 impl Alteration {
@@ -20,7 +23,7 @@ impl Alteration {
         parse(statement).map_err(EngineError::Invalid)
     }
 
-    /// A column that the table has already, with that type, changes nothing.
+    /// A column that the table has already, with that type, changes nothing. Nor does its own key.
     pub fn apply(&self, table: &Table) -> Result<Table> {
         let (mut fields, mut options) = (table.schema().fields().to_vec(), table.options.clone());
         for new in &self.added {
@@ -38,6 +41,11 @@ impl Alteration {
             options.optional.push(match_key(new.name()));
             fields.push(Arc::new(new.clone()));
         }
+        if options.key.is_empty() {
+            (options.key, options.version_column) = (self.key.clone(), self.version_column.clone());
+        } else if !self.key.is_empty() && (&self.key, &self.version_column) != (&options.key, &options.version_column) {
+            return Err(EngineError::Invalid("the table has another PRIMARY KEY or version_column".into()));
+        }
         Table::parse(&canonical(table.name(), &fields, &options))
     }
 }
@@ -52,16 +60,30 @@ impl Table {
 }
 
 fn parse(text: &str) -> std::result::Result<Alteration, String> {
-    let expected =
-        || "expected ALTER TABLE name ADD COLUMN name TYPE: nothing else about a table can change".to_owned();
+    let expected = || {
+        "expected ALTER TABLE name ADD COLUMN name TYPE, or ADD PRIMARY KEY (columns) [, SET (version_column = 'name')]: \
+         nothing else about a table can change"
+            .to_owned()
+    };
     let Ok(Statement::AlterTable(alter)) = statements(text)?.into_iter().exactly_one() else { return Err(expected()) };
     let name = alter.name.0.iter().exactly_one().ok().and_then(|part| part.as_ident()).ok_or_else(expected)?;
-    let added = alter.operations.iter().map(|operation| match operation {
-        AlterTableOperation::AddColumn { column_def, column_position: None, .. } => match field(column_def)? {
-            new if new.is_nullable() => Ok(new),
-            new => Err(format!("column {:?} cannot be NOT NULL, since earlier rows lack it", new.name())),
-        },
-        _ => Err(expected()),
+    let (mut columns, mut constraints, mut settings) = (Vec::new(), Vec::new(), Vec::new());
+    for operation in alter.operations {
+        match operation {
+            AlterTableOperation::AddColumn { column_def, column_position: None, .. } => columns.push(column_def),
+            AlterTableOperation::AddConstraint { constraint, not_valid: false } => constraints.push(constraint),
+            AlterTableOperation::SetOptionsParens { options } => settings.extend(options),
+            _ => return Err(expected()),
+        }
+    }
+    let (key, mut set) = (key::declared(&columns, &constraints)?, Options::parse(&settings)?);
+    let version_column = set.version_column.take().filter(|_| !key.is_empty());
+    if settings.len() > usize::from(version_column.is_some()) {
+        return Err(expected());
+    }
+    let added = columns.iter().map(|column| match field(column)? {
+        new if new.is_nullable() => Ok(new),
+        new => Err(format!("column {:?} cannot be NOT NULL, since earlier rows lack it", new.name())),
     });
-    Ok(Alteration { table: identifier(name), added: added.try_collect()? })
+    Ok(Alteration { table: identifier(name), added: added.try_collect()?, key, version_column })
 }

@@ -12,6 +12,7 @@ use sqlparser::tokenizer::{Token, Tokenizer};
 use xorcast_model::engine::{self, EngineError, TableInfo};
 
 use crate::excerpt;
+use crate::key::{self, Key};
 use crate::limits::{CLAUSE_TOKENS_MAX, DEFINITION_BYTES_MAX, TABLE_COLUMNS_MAX};
 use crate::options::{DEFAULT_WINDOW_S, Options};
 
@@ -21,6 +22,7 @@ pub struct Table {
     schema: SchemaRef,
     definition: String,
     time_column: Option<usize>,
+    key: Option<Key>,
     pub(crate) options: Options,
 }
 
@@ -51,6 +53,15 @@ impl Table {
         self.time_column
     }
 
+    pub fn key(&self) -> Option<&Key> {
+        self.key.as_ref()
+    }
+
+    /// Whether a file may leave this column empty. Rows from before a table got its key may have NULL there.
+    pub(crate) fn takes_null(&self, field: &Field) -> bool {
+        field.is_nullable() && !self.options.key.contains(&match_key(field.name()))
+    }
+
     pub fn window_s(&self) -> u32 {
         self.options.window_s.unwrap_or(DEFAULT_WINDOW_S)
     }
@@ -72,6 +83,8 @@ impl Table {
             definition: self.definition.clone(),
             is_lookup: self.is_lookup(),
             window_s: self.window_s(),
+            has_key: self.key.is_some(),
+            counts_equal_files: self.options.equal_files.is_some(),
         }
     }
 }
@@ -97,11 +110,12 @@ fn parse(text: &str) -> Result<Table, String> {
     if let Some(twin) = schema.fields().iter().duplicates_by(|field| match_key(field.name())).next() {
         return Err(format!("column {:?} is declared twice", twin.name()));
     }
-    let options = match &create.table_options {
+    let mut options = match &create.table_options {
         CreateTableOptions::None => Options::default(),
         CreateTableOptions::With(list) => Options::parse(list)?,
         _ => return Err("options go in WITH (name = 'value', ...)".into()),
     };
+    options.key = key::declared(&create.columns, &create.constraints)?;
     let time_column = time_column(&schema, options.time_column.as_deref())?;
     if time_column.is_none() && (options.interval_end_s.is_some() || !options.timestamp_columns.is_empty()) {
         return Err("timestamp_columns and interval_end_seconds need one TIMESTAMP column, or time_column".into());
@@ -117,11 +131,12 @@ fn parse(text: &str) -> Result<Table, String> {
     if !options.optional.is_empty() && options.header.is_some() {
         return Err("columns that are taken by position cannot be added or optional".into());
     }
+    let key = Key::of(&schema, &options, time_column)?;
     let definition = canonical(&name, schema.fields(), &options);
     if definition.len() > DEFINITION_BYTES_MAX {
         return Err(too_long());
     }
-    Ok(Table { name, schema: Arc::new(schema), definition, time_column, options })
+    Ok(Table { name, schema: Arc::new(schema), definition, time_column, key, options })
 }
 
 pub(crate) fn canonical(name: &str, fields: &[FieldRef], options: &Options) -> String {
@@ -129,7 +144,9 @@ pub(crate) fn canonical(name: &str, fields: &[FieldRef], options: &Options) -> S
         let not_null = if field.is_nullable() { "" } else { " NOT NULL" };
         format!("{} {}{not_null}", quoted(field.name()), type_name(field.data_type()))
     });
-    format!("CREATE TABLE {} ({}){}", quoted(name), columns.format(", "), options.canonical())
+    let key = options.key.iter().map(|name| quoted(name)).join(", ");
+    let key = (!key.is_empty()).then(|| format!("PRIMARY KEY ({key})"));
+    format!("CREATE TABLE {} ({}){}", quoted(name), columns.chain(key).format(", "), options.canonical())
 }
 
 fn too_long() -> String {
@@ -156,9 +173,10 @@ fn statement(text: &str) -> Result<ast::CreateTable, String> {
     let plain = CreateTableBuilder::new(create.name.clone())
         .if_not_exists(create.if_not_exists)
         .columns(create.columns.clone())
+        .constraints(create.constraints.clone())
         .table_options(create.table_options.clone());
     if plain.build().to_string() != create.to_string() {
-        return Err("only columns and WITH (...) are supported: keys and other clauses would not be enforced".into());
+        return Err("only columns and WITH (...) are supported, and a PRIMARY KEY".into());
     }
     Ok(create)
 }
@@ -198,7 +216,7 @@ pub(crate) fn field(column: &ColumnDef) -> Result<Field, String> {
     for option in &column.options {
         match option.option {
             ColumnOption::NotNull => is_nullable = false,
-            ColumnOption::Null | ColumnOption::Comment(_) => {}
+            ColumnOption::Null | ColumnOption::Comment(_) | ColumnOption::PrimaryKey(_) => {}
             _ => {
                 let option = excerpt(option.to_string().as_bytes());
                 return Err(format!("column {name:?}: {option} would not be enforced; only NOT NULL is supported"));

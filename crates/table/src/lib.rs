@@ -4,6 +4,7 @@
 
 mod alteration;
 mod definition;
+mod key;
 pub mod limits;
 mod options;
 mod read;
@@ -15,6 +16,7 @@ use arrow::util::display::FormatOptions;
 
 pub use alteration::Alteration;
 pub use definition::{Table, type_name};
+pub use key::Key;
 pub use read::Reader;
 pub use write::{ParquetWriter, csv_header, has_lone_empty_cell, read_result, result_columns, write_csv_rows};
 

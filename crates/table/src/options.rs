@@ -56,6 +56,10 @@ pub(crate) struct Options {
     pub time_column: Option<String>,
     /// `None` is [`DEFAULT_WINDOW_S`].
     pub window_s: Option<u32>,
+    /// The match keys of the columns of the `PRIMARY KEY`.
+    pub key: Vec<String>,
+    pub version_column: Option<String>,
+    pub equal_files: Option<EqualFiles>,
 }
 
 /// An option whose value is one of a few words.
@@ -105,6 +109,16 @@ pub(crate) enum SubMicrosecond {
 
 impl Choice for SubMicrosecond {
     const WORDS: &[(&str, Self)] = &[("round", Self::Round), ("truncate", Self::Truncate)];
+}
+
+/// What holds for equal files of two sources, so that no operator is asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EqualFiles {
+    Count,
+}
+
+impl Choice for EqualFiles {
+    const WORDS: &[(&str, Self)] = &[("count", Self::Count)];
 }
 
 /// Why a CSV file's columns are taken by position.
@@ -225,13 +239,15 @@ impl Options {
             "require_line_end" => self.requires_line_end = flag()?,
             "lookup" => self.is_lookup = flag()?,
             "time_column" => self.time_column = Some(match_key(value)),
+            "version_column" => self.version_column = Some(match_key(value)),
+            "equal_files" => self.equal_files = Choice::parse(value)?,
             "window_seconds" => self.window_s = Some(seconds()?).filter(|&seconds| seconds != DEFAULT_WINDOW_S),
             _ => {
                 return Err("unknown; the options are null, timestamp_format, date_format, time_format, time_zone, \
                             repeated_hour, single_pass, only_file, skipped_hour, series, sub_microsecond, \
                             timestamp_columns, interval_end_seconds, decimal_mark, thousands_mark, delimiter, encoding, \
-                            header, comment, footer, require_line_end, trust_last_line, optional, lookup, time_column \
-                            and window_seconds"
+                            header, comment, footer, require_line_end, trust_last_line, optional, lookup, time_column, \
+                            window_seconds, version_column and equal_files"
                     .into());
             }
         }
@@ -262,6 +278,8 @@ impl Options {
             ("single_pass", self.is_single_pass.then(|| "true".into())),
             ("only_file", self.is_only_file.then(|| "true".into())),
             ("trust_last_line", self.trusts_last_line.then(|| "true".into())),
+            ("version_column", self.version_column.clone()),
+            ("equal_files", Choice::word(self.equal_files)),
         ];
         let lists = [
             ("series", &self.series),

@@ -1,4 +1,4 @@
-//! Tables that have gained columns.
+//! Tables that have gained columns or a key.
 
 use std::sync::Arc;
 
@@ -29,4 +29,31 @@ fn an_export_from_before_the_change_is_not_shifted_a_second_time() {
 fn a_table_whose_columns_go_by_position_cannot_gain_one() {
     let table = Table::parse("CREATE TABLE t (v BIGINT) WITH (header = 'none')").unwrap();
     assert!(widened(&table).unwrap_err().contains("by position"));
+}
+
+#[test]
+fn an_added_key_means_what_a_declared_one_does_and_cannot_change() {
+    let alter = |table: &Table, how: &str| Alteration::parse(&format!("ALTER TABLE t {how}"))?.apply(table);
+    let columns = "ts TIMESTAMP, \"Meter ID\" VARCHAR, rev INTEGER";
+    let key = "PRIMARY KEY (meter_id, ts)";
+    let declared = Table::parse(&format!("CREATE TABLE t ({columns}, {key}) WITH (version_column = 'rev')")).unwrap();
+    let statement = format!("ADD {key}, SET (version_column = 'rev')");
+    let keyed = alter(&Table::parse(&format!("CREATE TABLE t ({columns})")).unwrap(), &statement).unwrap();
+    assert_eq!(keyed.info(), declared.info());
+    assert_eq!(alter(&keyed, &statement).unwrap().info(), declared.info());
+    assert_eq!(widened(&keyed).unwrap().key(), Some(&xorcast_table::Key { columns: vec![1, 0], version: Some(2) }));
+    for other in ["ADD PRIMARY KEY (ts)", &format!("ADD {key}"), "SET (version_column = 'rev')", "SET (lookup = true)"]
+    {
+        assert!(alter(&keyed, other).is_err(), "{other}");
+    }
+}
+
+#[test]
+fn a_file_with_an_empty_key_is_refused() {
+    let table =
+        Table::parse("CREATE TABLE t (ts TIMESTAMP, meter INTEGER, kw INTEGER, PRIMARY KEY (meter, ts))").unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(file.path(), "ts,meter,kw\n2027-01-05 10:00:00,1,\n2027-01-05 10:00:00,,7\n").unwrap();
+    let error = table.read(file.path(), "a.csv").unwrap().find_map(Result::err).unwrap().to_string();
+    assert!(error.contains("line 3") && error.contains("\"meter\""), "{error}");
 }

@@ -133,7 +133,14 @@ impl Engine for Toy {
             Some((name, "lookup")) => (name, true, DEFAULT_WINDOW_S),
             Some((name, seconds)) => (name, false, seconds.parse().map_err(invalid)?),
         };
-        Ok(TableInfo { name: name.to_owned(), definition: definition.to_owned(), is_lookup, window_s })
+        Ok(TableInfo {
+            name: name.to_owned(),
+            definition: definition.to_owned(),
+            is_lookup,
+            window_s,
+            has_key: false,
+            counts_equal_files: false,
+        })
     }
 
     fn read_file(&self, _: &str, path: &Path, name: &str, sink: Sink<'_>) -> Result<u64> {
@@ -315,12 +322,13 @@ impl Stage for ToyPlan {
         Ok(())
     }
 
-    fn reduce(&self, _: &[TokenRange], streams: Vec<Blob>, _: &AtomicBool, sink: Sink<'_>) -> Result<()> {
+    fn reduce(&self, _: &[TokenRange], streams: Vec<Blob>, _: &AtomicBool, sink: Sink<'_>) -> Result<u64> {
         let rows = decode_all(&streams)?;
         match &*self.verb {
             verb if verb == "fail" || overflows(&rows) => Err(EngineError::Query("the sum does not fit".to_owned())),
             "sort" => sink(file(&in_token_order(rows)).into()),
             _ => chunks(&group(&rows)).into_iter().try_for_each(sink),
-        }
+        }?;
+        Ok(0)
     }
 }

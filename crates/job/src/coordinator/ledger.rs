@@ -7,19 +7,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use xorcast_model::engine::{Token, TokenRange};
-use xorcast_model::{Blob, NodeId, OutputPart};
+use xorcast_model::{Blob, NodeId};
 
 use super::buckets::{Bucket, is_exact_cover};
 use super::deal::Waiting;
-use crate::protocol::{Founded, Held};
+use crate::protocol::{Founded, Held, StoredParts};
 
 /// A task's output, as the coordinator keeps it.
 pub enum Kept {
     Inline {
         chunks: Vec<Blob>,
         weight: u64,
+        conflicting_rows: u64,
     },
-    Stored(Vec<OutputPart>),
+    Stored(StoredParts),
     Held(Held),
     Founded(Founded),
     /// The stage was not asked for these tokens.
@@ -129,7 +130,7 @@ impl Ledger {
         parts
     }
 
-    pub fn add_stored(&mut self, part: Part, stored: Vec<OutputPart>) {
+    pub fn add_stored(&mut self, part: Part, stored: StoredParts) {
         self.results.push((part.ranges, Kept::Stored(stored)));
     }
 
@@ -295,7 +296,7 @@ mod tests {
     }
 
     fn finish(ledger: &mut Ledger, id: TaskId, ranges: &[TokenRange]) -> Option<Vec<TaskId>> {
-        ledger.finish(id, ranges.to_vec(), Kept::Stored(Vec::new()))
+        ledger.finish(id, ranges.to_vec(), Kept::Stored(StoredParts::default()))
     }
 
     #[test]

@@ -122,20 +122,24 @@ impl<'a> Run<'a> {
             if info.writes_output {
                 return self.join_parts(&*plan, outputs).await;
             }
-            let (mut dataset, mut bytes) = (Dataset::default(), 0);
+            let (mut dataset, mut bytes, mut conflicts) = (Dataset::default(), 0, 0);
             for output in outputs {
                 match output {
-                    ledger::Kept::Inline { chunks, weight } => {
+                    ledger::Kept::Inline { chunks, weight, conflicting_rows } => {
+                        conflicts += conflicting_rows;
                         bytes += weight;
                         dataset.inline.extend(chunks);
                     }
-                    ledger::Kept::Stored(parts) => {
+                    ledger::Kept::Stored(StoredParts { parts, conflicting_rows }) => {
+                        conflicts += conflicting_rows;
                         bytes += parts.iter().map(|part| part.bytes).sum::<u64>();
                         dataset.objects.extend(parts.into_iter().map(|part| part.object));
                     }
                     _ => unreachable!("a stage ends with its results stored"),
                 }
             }
+            // Two stages may read the same rows.
+            self.timeline.count_at_least("conflicting_rows", conflicts);
             finished.push((info.id, bytes));
             self.datasets.insert(Source::Stage(info.id), dataset);
         }
@@ -319,7 +323,7 @@ impl<'a> Run<'a> {
         let mut parts = header.store(self.env, Purpose::Output).await?;
         for output in outputs {
             let ledger::Kept::Stored(stored) = output else { unreachable!("tasks store the output that they write") };
-            parts.extend(stored);
+            parts.extend(stored.parts);
         }
         Ok(parts)
     }

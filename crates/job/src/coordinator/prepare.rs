@@ -71,8 +71,10 @@ pub fn keep(output: TaskOutput, scratch: &Scratch) -> Outcome<Kept> {
     Ok(match output {
         TaskOutput::Inline(chunks) => {
             let weight = chunks.iter().map(|chunk| chunk.weight).sum();
-            let chunks = chunks.into_iter().map(|chunk| scratch.keep(chunk.content)).collect::<Result<_, _>>()?;
-            Kept::Inline { chunks, weight }
+            let conflicting_rows = chunks.iter().map(|chunk| chunk.conflicting_rows).sum();
+            let chunks = chunks.into_iter().filter(|chunk| !chunk.content.is_empty());
+            let chunks = chunks.map(|chunk| scratch.keep(chunk.content)).collect::<Result<_, _>>()?;
+            Kept::Inline { chunks, weight, conflicting_rows }
         }
         TaskOutput::Stored(parts) => Kept::Stored(parts),
         TaskOutput::Held(held) => Kept::Held(held),

@@ -62,6 +62,12 @@ impl<'a> Timeline<'a> {
         *self.stats.counts.entry(name.to_owned()).or_default() += count;
     }
 
+    pub fn count_at_least(&mut self, name: &str, count: u64) {
+        if count > self.stats.counts.get(name).copied().unwrap_or(0) {
+            self.stats.counts.insert(name.to_owned(), count);
+        }
+    }
+
     pub fn end(mut self) -> JobStats {
         self.charge_phase(self.phase.0);
         std::mem::take(&mut self.stats)

@@ -59,7 +59,7 @@ requests! {
     59: Release => ();
     60: EndWave => Drained;
     61: Drain => bool;
-    62: Store => Vec<OutputPart>;
+    62: Store => StoredParts;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -438,7 +438,7 @@ pub struct TaskResult {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TaskOutput {
     Inline(Vec<WeighedChunk>),
-    Stored(Vec<OutputPart>),
+    Stored(StoredParts),
     Held(Held),
     Founded(Founded),
 }
@@ -448,6 +448,14 @@ pub enum TaskOutput {
 pub struct WeighedChunk {
     pub content: Bytes,
     pub weight: u64,
+    /// A reduce tells of these in one more chunk, without content, so that they are kept and replaced with its result.
+    pub conflicting_rows: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StoredParts {
+    pub parts: Vec<OutputPart>,
+    pub conflicting_rows: u64,
 }
 
 /// A result that only its reducer has, until it is asked to [`Store`] it.

@@ -11,8 +11,8 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_coding::Gap;
+use xorcast_model::Blob;
 use xorcast_model::engine::TokenRange;
-use xorcast_model::{Blob, OutputPart};
 use xorcast_net::Class;
 use xorcast_vault::Purpose;
 
@@ -237,7 +237,10 @@ pub async fn reduce(
             true => results.push_output(&piece),
             false => engine.weigh_result(&piece).and_then(|weight| results.push_chunk(piece, weight)),
         };
-        engine.reduce(&ranges, streams, &cancelled, &mut sink).map(|()| results)
+        engine.reduce(&ranges, streams, &cancelled, &mut sink).map(|conflicting_rows| {
+            results.conflicting_rows = conflicting_rows;
+            results
+        })
     };
     Ok(env.cpu.heavy(reduce).await?)
 }
@@ -249,19 +252,21 @@ fn is_inline(stage: &StageState, results: &Results) -> bool {
 pub async fn hand_in(stage: &StageState, results: Results) -> Outcome<TaskOutput> {
     Ok(match is_inline(stage, &results) {
         true => TaskOutput::Inline(results.read(&stage.env).await?),
-        false => TaskOutput::Stored(results.store(&stage.env, purpose(stage)).await?),
+        false => TaskOutput::Stored(store_parts(stage, results).await?),
     })
 }
 
-fn purpose(stage: &StageState) -> Purpose {
-    if stage.spec.info.writes_output { Purpose::Output } else { Purpose::Intermediate { job: stage.spec.job } }
+async fn store_parts(stage: &StageState, results: Results) -> Outcome<StoredParts> {
+    let purpose =
+        if stage.spec.info.writes_output { Purpose::Output } else { Purpose::Intermediate { job: stage.spec.job } };
+    Ok(StoredParts { conflicting_rows: results.conflicting_rows, parts: results.store(&stage.env, purpose).await? })
 }
 
-pub async fn store(worker: Arc<Shared>, Store { stage, ranges }: Store) -> Outcome<Vec<OutputPart>> {
+pub async fn store(worker: Arc<Shared>, Store { stage, ranges }: Store) -> Outcome<StoredParts> {
     let stage = worker.stage(stage).await?;
     let held = stage.held.lock().get(&ranges).cloned();
     if let Some(results) = held {
-        let parts = results.store(&stage.env, purpose(&stage)).await?;
+        let parts = store_parts(&stage, results).await?;
         for result in stage.finished.lock().iter_mut().filter(|result| result.ranges == ranges) {
             result.output = TaskOutput::Stored(parts.clone());
         }

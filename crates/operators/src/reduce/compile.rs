@@ -22,7 +22,7 @@ use super::first_rows::FirstRows;
 use super::grouper::Keys;
 use super::head::Classes;
 use super::measure::Measure;
-use super::numbering::{cutoff_of, first_rows_of};
+use super::numbering::{TableKey, cutoff_of, first_rows_of};
 use super::ordered_window::{Call, OrderedWindow};
 use super::scan::Cutoff;
 use super::task::{Operator, Step};
@@ -38,7 +38,7 @@ pub fn compile(chain: &[LogicalPlan], shapes: Vec<Shape>, runs: usize, props: &E
     Ok(compiler.steps)
 }
 
-fn has_subquery(expr: &Expr) -> bool {
+pub fn has_subquery(expr: &Expr) -> bool {
     let is_subquery = |expr: &Expr| Ok(matches!(expr, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_)));
     expr.exists(is_subquery).unwrap_or(true)
 }
@@ -77,7 +77,7 @@ impl<'a> Compiler<'a> {
         }
         let (keys, order) = (self.keys(partition)?, self.columns.compile_order(order)?);
         if count == 1 && !keeps_ties {
-            self.operate(&keys, FirstRow { keys: keys.clone(), order });
+            self.operate(&keys, FirstRow { keys: keys.clone(), order, table_key: None });
         } else {
             self.operate(&keys, FirstRows { keys: keys.clone(), order, count, keeps_ties });
         }
@@ -114,8 +114,15 @@ impl<'a> Compiler<'a> {
     }
 
     /// Keeps each partition's first row, and makes these columns of it.
-    fn first_row(&mut self, partition: &[Expr], order: &[SortExpr], results: &[Expr]) -> Result<()> {
-        self.cut_off(&Cutoff { partition: partition.to_vec(), order: order.to_vec(), count: 1, keeps_ties: false })?;
+    fn first_row(
+        &mut self,
+        partition: &[Expr],
+        order: &[SortExpr],
+        results: &[Expr],
+        table_key: Option<TableKey>,
+    ) -> Result<()> {
+        let (keys, order) = (self.keys(partition)?, self.columns.compile_order(order)?);
+        self.operate(&keys, FirstRow { keys: keys.clone(), order, table_key });
         self.project(self.columns.compile_all(results)?);
         Ok(())
     }
@@ -131,7 +138,7 @@ impl<'a> Compiler<'a> {
         let calls: Vec<_> = aggregate.aggr_expr.iter().map(call).try_collect()?;
         if let Some(Cutoff { partition, order, .. }) = first_rows_of(aggregate) {
             let results = partition.iter().chain(calls.iter().flat_map(|call| &call.params.args));
-            return self.first_row(&partition, &order, &results.cloned().collect_vec());
+            return self.first_row(&partition, &order, &results.cloned().collect_vec(), None);
         }
         let keys = self.keys(&aggregate.group_expr)?;
         let measure = |(call, expr): (_, &Expr)| Measure::compile(call, &expr.schema_name().to_string(), &self.columns);
@@ -151,7 +158,8 @@ impl<'a> Compiler<'a> {
         match cutoff_of(window, later) {
             Some(Cutoff { partition, order, count: 1, keeps_ties: false }) => {
                 let columns = self.columns.schema.columns().into_iter().map(Expr::Column);
-                return self.first_row(&partition, &order, &columns.chain([lit(1_u64)]).collect_vec());
+                let results = columns.chain([lit(1_u64)]).collect_vec();
+                return self.first_row(&partition, &order, &results, TableKey::of(window));
             }
             Some(cutoff) => self.cut_off(&cutoff)?,
             None => {}

@@ -1,14 +1,14 @@
-//! Keeps the first row of each partition: `row_number() = 1` and DISTINCT ON.
+//! Keeps the first row of each partition: `row_number() = 1`, DISTINCT ON and a table's key.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, BooleanBufferBuilder};
-use arrow::buffer::BooleanBuffer;
 use datafusion::common::Result;
-use itertools::Itertools;
+use itertools::{Itertools, Position};
 
 use super::frame::Frame;
 use super::grouper::{Grouper, Keys};
+use super::numbering::TableKey;
 use super::order::{Entry, Order, RowOrder, merge_runs};
 use super::task::{Frames, Input, Operator, single};
 use crate::kernels::for_each_fall;
@@ -21,6 +21,7 @@ const SEARCHED_ROWS_RATIO: usize = 4;
 pub struct FirstRow {
     pub keys: Arc<Keys>,
     pub order: Order,
+    pub table_key: Option<TableKey>,
 }
 
 impl Operator for FirstRow {
@@ -31,46 +32,65 @@ impl Operator for FirstRow {
     fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>> {
         // The first of the firsts is the first, so a partition need not fit in memory.
         let (mut held, mut held_bytes, mut thin_at_bytes) = (vec![], 0, input.bytes_max() / 8);
-        for frame in input.frames() {
-            held.push(self.thin(frame?)?);
+        for (position, frame) in input.frames().with_position() {
+            held.push(if position == Position::Only { frame? } else { self.thin(frame?)? });
             held_bytes += held.last().map_or(0, Frame::bytes);
-            if held_bytes > thin_at_bytes {
-                held = self.thin_together(held)?.into_iter().collect();
+            if held_bytes > thin_at_bytes && position != Position::Only {
+                held = Frame::concat(held)?.into_iter().map(|frame| self.thin(frame)).try_collect()?;
                 held_bytes = held.iter().map(Frame::bytes).sum();
                 thin_at_bytes = thin_at_bytes.max(2 * held_bytes);
                 input.check_room(4 * thin_at_bytes)?;
             }
         }
-        Ok(single(self.thin_together(held)?))
+        let Some(frame) = Frame::concat(held)? else { return Ok(single(None)) };
+        let Picks { mut keep, rivals } = self.pick(&frame)?;
+        input.note_conflicting_rows(rivals.len() as u64);
+        Ok(single(Some(frame.filter(keep.finish())?)))
     }
 }
 
+struct Picks {
+    keep: BooleanBufferBuilder,
+    /// One copy of each row that has the table's key and version of a kept one, and other values.
+    rivals: Vec<u32>,
+}
+
 impl FirstRow {
-    fn thin_together(&self, mut frames: Vec<Frame>) -> Result<Option<Frame>> {
-        if frames.len() == 1 {
-            return Ok(frames.pop());
-        }
-        Frame::concat(frames)?.map(|frame| self.thin(frame)).transpose()
+    /// Rivals stay, since only the whole partition shows whether a higher version settles their conflict.
+    fn thin(&self, frame: Frame) -> Result<Frame> {
+        let Picks { mut keep, rivals } = self.pick(&frame)?;
+        rivals.into_iter().for_each(|row| keep.set_bit(row as usize, true));
+        frame.filter(keep.finish())
     }
 
-    fn thin(&self, frame: Frame) -> Result<Frame> {
-        let order = self.order.over(&frame)?;
+    fn pick(&self, frame: &Frame) -> Result<Picks> {
+        let order = self.order.over(frame)?;
+        let mut keep = BooleanBufferBuilder::new(frame.rows());
+        keep.append_n(frame.rows(), true);
+        let mut rivals = Vec::new();
+        let lose = |row: u32, first: u32| {
+            keep.set_bit(row as usize, false);
+            if self.table_key.is_some_and(|key| order.first_difference(row, first) >= Some(key.has_version.into())) {
+                rivals.push((first, row));
+            }
+        };
         if let Ok(key) = self.keys.by_row().exactly_one()
             && narrow::fits(&key.data_type)
-            && let values = narrow::narrow(&key.array(&frame)?)?
+            && let values = narrow::narrow(&key.array(frame)?)?
             && values.null_count() == 0
         {
-            let keep = self.by_merging(&frame, values.values(), &order);
-            return frame.filter(keep);
+            self.by_merging(frame, values.values(), &order, lose);
+        } else {
+            self.by_hashing(frame, &order, lose)?;
         }
-        let keep = self.by_hashing(&frame, &order)?;
-        frame.filter(keep)
+        let compare = |a: &(u32, u32), b: &(u32, u32)| a.0.cmp(&b.0).then_with(|| order.compare(a.1, b.1));
+        rivals.sort_unstable_by(compare);
+        rivals.dedup_by(|a, b| compare(a, b).is_eq());
+        Ok(Picks { keep, rivals: rivals.into_iter().map(|(_, row)| row).collect() })
     }
 
     /// Merges the runs of each class by the one key that varies in them. Only rows that meet are compared.
-    fn by_merging(&self, frame: &Frame, key: &[i64], order: &RowOrder) -> BooleanBuffer {
-        let mut keep = BooleanBufferBuilder::new(frame.rows());
-        keep.append_n(frame.rows(), true);
+    fn by_merging(&self, frame: &Frame, key: &[i64], order: &RowOrder, mut lose: impl FnMut(u32, u32)) {
         let class = |run: u32| self.keys.classes.of_run[run as usize];
         let runs = frame.run_ids().map(class).zip(0..).sorted_unstable().collect_vec();
         let (mut entries, mut spare): (Vec<Entry>, _) = (vec![], vec![]);
@@ -118,24 +138,18 @@ impl FirstRow {
                 continue;
             }
             merge_runs(&mut entries, &mut spare);
-            let mut best = entries[0];
-            for &entry in &entries[1..] {
-                if entry.0 != best.0 {
-                    best = entry;
-                } else if order.compare(entry.1, best.1).is_lt() {
-                    keep.set_bit(std::mem::replace(&mut best, entry).1 as usize, false);
-                } else {
-                    keep.set_bit(entry.1 as usize, false);
-                }
+            for met in entries.chunk_by(|a, b| a.0 == b.0).filter(|met| met.len() > 1) {
+                let rows = met.iter().map(|&(_, row)| row);
+                let first = rows.clone().min_by(|&a, &b| order.compare(a, b)).expect("rows have met");
+                rows.filter(|&row| row != first).for_each(|row| lose(row, first));
             }
         }
-        keep.finish()
     }
 
-    fn by_hashing(&self, frame: &Frame, order: &RowOrder) -> Result<BooleanBuffer> {
+    fn by_hashing(&self, frame: &Frame, order: &RowOrder, mut lose: impl FnMut(u32, u32)) -> Result<()> {
         let groups = Grouper::new(&self.keys).group(frame)?;
         let mut firsts: Vec<Entry> = Vec::with_capacity(groups.count);
-        for (group, entry) in groups.of_rows.into_iter().zip(self.order.leads(frame)?.into_iter().zip(0..)) {
+        for (group, entry) in groups.of_rows.iter().copied().zip(self.order.leads(frame)?.into_iter().zip(0..)) {
             match firsts.get_mut(group) {
                 Some(best) if entry.0.cmp(&best.0).then_with(|| order.compare(entry.1, best.1)).is_lt() => {
                     *best = entry
@@ -144,9 +158,8 @@ impl FirstRow {
                 None => firsts.push(entry),
             }
         }
-        let mut keep = BooleanBufferBuilder::new(frame.rows());
-        keep.append_n(frame.rows(), false);
-        firsts.into_iter().for_each(|(_, row)| keep.set_bit(row as usize, true));
-        Ok(keep.finish())
+        let with_firsts = (0..).zip(groups.of_rows.into_iter().map(|group| firsts[group].1));
+        with_firsts.filter(|(row, first)| row != first).for_each(|(row, first)| lose(row, first));
+        Ok(())
     }
 }

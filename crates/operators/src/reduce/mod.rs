@@ -35,8 +35,8 @@ use std::sync::atomic::AtomicBool;
 use datafusion::common::Result;
 use xorcast_model::engine::{self, Resources};
 
-pub use self::compile::over_whole_partition;
-pub use self::numbering::{cutoff_of, first_rows_of};
+pub use self::compile::{has_subquery, over_whole_partition};
+pub use self::numbering::{TableKey, cutoff_of, first_rows_of};
 pub use self::pipeline::{Emit, Fallback, Pipeline, spine};
 pub use self::scan::{Cutoff, Scan};
 pub use self::streams::Streams;

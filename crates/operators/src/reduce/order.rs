@@ -74,6 +74,11 @@ impl RowOrder {
         let mut orderings = self.comparators.iter().map(|compare| compare(a as usize, b as usize));
         orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
     }
+
+    /// The place of the first key in which the rows differ.
+    pub fn first_difference(&self, a: u32, b: u32) -> Option<usize> {
+        self.comparators.iter().position(|compare| compare(a as usize, b as usize).is_ne())
+    }
 }
 
 /// A sort key and its row.

@@ -1,5 +1,7 @@
 //! Finds the part of a plan that the operators can run, and runs it within the memory that it has.
 
+use std::cell::Cell;
+
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result};
@@ -58,39 +60,44 @@ impl Pipeline {
             .collect()
     }
 
-    /// Emits the plan's result over `rows`, which stand for the leaf, in no order.
-    pub fn run(&self, rows: &Streams, limits: Limits, fallback: Fallback<'_>, emit: Emit<'_>) -> Result<()> {
+    /// Emits the plan's result over `rows`, which stand for the leaf, in no order. Returns the conflicting rows.
+    pub fn run(&self, rows: &Streams, limits: Limits, fallback: Fallback<'_>, emit: Emit<'_>) -> Result<u64> {
+        let run = Run { props: &self.props, fallback, conflicting_rows: Cell::new(0) };
         if self.above.is_empty() {
-            return self.run_chain(&self.chain, rows, limits, fallback, emit);
+            run.run_chain(&self.chain, rows, limits, emit)?;
+        } else {
+            let results = spooled(&self.chain, limits, |emit| run.run_chain(&self.chain, rows, limits, emit))?;
+            fallback(&self.above, &results, emit)?;
         }
-        let results = spooled(&self.chain, limits, |emit| self.run_chain(&self.chain, rows, limits, fallback, emit))?;
-        fallback(&self.above, &results, emit)
+        Ok(run.conflicting_rows.get())
     }
 
-    fn run_chain(
-        &self,
-        chain: &[LogicalPlan],
-        rows: &Streams,
-        limits: Limits,
-        fallback: Fallback<'_>,
-        emit: Emit<'_>,
-    ) -> Result<()> {
+    /// As [`Self::run`], and keeps the result in scratch.
+    pub fn spool(&self, rows: &Streams, limits: Limits, fallback: Fallback<'_>) -> Result<(Streams, u64)> {
+        let mut conflicting_rows = 0;
+        let run = |emit: Emit<'_>| self.run(rows, limits, fallback, emit).map(|count| conflicting_rows = count);
+        let results = spooled(if self.above.is_empty() { &self.chain } else { &self.above }, limits, run)?;
+        Ok((results, conflicting_rows))
+    }
+}
+
+struct Run<'a> {
+    props: &'a ExecutionProps,
+    fallback: Fallback<'a>,
+    conflicting_rows: Cell<u64>,
+}
+
+impl Run<'_> {
+    fn run_chain(&self, chain: &[LogicalPlan], rows: &Streams, limits: Limits, emit: Emit<'_>) -> Result<()> {
         let source = Source::of_streams(rows, limits.resources)?.unwrap_or(Source::Plain(rows));
         match self.execute(chain, rows, source, limits, emit)? {
-            Some(rest) => self.run_in_sections(chain, &rest, limits, fallback, emit),
+            Some(rest) => self.run_in_sections(chain, &rest, limits, emit),
             None => Ok(()),
         }
     }
 
     /// Runs the first operator by itself, on rows dealt by its own key, which may be much finer than the chain's.
-    fn run_in_sections(
-        &self,
-        chain: &[LogicalPlan],
-        rows: &Streams,
-        limits: Limits,
-        fallback: Fallback<'_>,
-        emit: Emit<'_>,
-    ) -> Result<()> {
+    fn run_in_sections(&self, chain: &[LogicalPlan], rows: &Streams, limits: Limits, emit: Emit<'_>) -> Result<()> {
         let mut operators = chain.iter().positions(has_partitions);
         let (first, second) = (operators.next().unwrap_or(0), operators.next().unwrap_or(chain.len()));
         let (before, operator, later) = (&chain[..first], &chain[first..second], &chain[second..]);
@@ -100,7 +107,7 @@ impl Pipeline {
             schema: input.clone(),
             shapes: vec![Shape::Unknown; input.fields().len()],
             runs: Classes::one(1),
-            props: &self.props,
+            props: self.props,
         };
         let key = columns.compile_all(&section_key(&chain[first])?)?;
         let mut spool = Spool::new(nullable(input), limits.resources);
@@ -120,7 +127,7 @@ impl Pipeline {
                 let section = section?;
                 let source = Source::of_streams(&section, limits.resources)?.unwrap_or(Source::Plain(&section));
                 if let Some(rest) = self.execute(operator, &section, source, limits, emit)? {
-                    fallback(operator, &rest, emit)?;
+                    (self.fallback)(operator, &rest, emit)?;
                 }
             }
             Ok(())
@@ -128,7 +135,7 @@ impl Pipeline {
         if later.is_empty() {
             return run_sections(emit);
         }
-        self.run_chain(later, &spooled(operator, limits, run_sections)?, limits, fallback, emit)
+        self.run_chain(later, &spooled(operator, limits, run_sections)?, limits, emit)
     }
 
     /// Gives back the rows of the partitions that did not fit in memory, of which nothing was emitted.
@@ -146,7 +153,7 @@ impl Pipeline {
         let last = with_resources(chain[chain.len() - 1].clone(), limits.resources)?;
         let mut nodes = spine(&last);
         let chain = nodes.split_off(nodes.len() - chain.len());
-        let steps = compile(&chain, source.shapes(), source.run_count(), &self.props)?;
+        let steps = compile(&chain, source.shapes(), source.run_count(), self.props)?;
         let task = Task::new(source, steps, limits);
 
         let (input, output) = (nullable(chain[0].inputs()[0].schema()), nullable(last.schema()));
@@ -157,9 +164,12 @@ impl Pipeline {
             let mut frames = task.result_of(piece.clone()).peekable();
             if !matches!(frames.peek(), Some(Err(DataFusionError::ResourcesExhausted(_)))) {
                 frames.try_for_each(|frame| emit(batch_of(&frame?, &output)?))?;
+                self.conflicting_rows.update(|rows| rows + task.take_conflicting_rows());
             } else if pieces.len() == 1 {
                 return Ok(Some(rows.clone()));
             } else {
+                // They are found again when the piece is done in sections.
+                task.take_conflicting_rows();
                 task.source_of(piece.clone()).try_for_each(|frame| rest.push(batch_of(&frame?, &input)?, &[]))?;
             }
         }

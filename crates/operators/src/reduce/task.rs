@@ -1,5 +1,7 @@
 //! Puts a task's runs in order, and pulls them through the steps piece by piece.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::ops::Range;
 use std::sync::Arc;
@@ -49,6 +51,8 @@ pub struct Task<'a> {
     /// For each step, the places in `order` where a partition cannot go on, if it has partitions.
     breaks: Vec<Option<Vec<u32>>>,
     limits: Limits<'a>,
+    /// By the start of the runs in which they were found, since a later operator may read those twice.
+    conflicting_rows: RefCell<BTreeMap<usize, u64>>,
 }
 
 impl<'a> Task<'a> {
@@ -88,7 +92,12 @@ impl<'a> Task<'a> {
         let breaks = scopes.into_iter().map(|scope| scope.map(breaks_of)).collect();
         let mut rows_before = vec![0];
         order.iter().for_each(|&run| rows_before.push(rows_before[rows_before.len() - 1] + source.rows(run)));
-        Self { source, steps, order, rows_before, breaks, limits }
+        Self { source, steps, order, rows_before, breaks, limits, conflicting_rows: RefCell::default() }
+    }
+
+    /// Since the last call.
+    pub fn take_conflicting_rows(&self) -> u64 {
+        self.conflicting_rows.take().into_values().sum()
     }
 
     /// Ranges of runs whose results do not depend on each other.
@@ -169,6 +178,10 @@ impl<'a> Input<'a> {
                 Box::new(pieces.map(move |piece| operator.run(below(piece))).flatten_ok().map(Result::flatten))
             }
         }
+    }
+
+    pub fn note_conflicting_rows(&self, rows: u64) {
+        self.task.conflicting_rows.borrow_mut().insert(self.runs.start, rows);
     }
 
     /// What one operator may hold. The others of a chain mostly hold a frame or two.

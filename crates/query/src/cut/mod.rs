@@ -23,7 +23,7 @@ mod window;
 
 use std::collections::BTreeMap;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
@@ -37,7 +37,7 @@ pub use self::ship::is_whole_minutes;
 pub use self::spec::{Cut, InputSpec, Role, StageSpec, Tokens};
 use crate::leaf::{self, Leaf, Origin};
 use crate::rewrite::with_inputs;
-use crate::sql::Compiled;
+use crate::sql::{Compiled, with_copies};
 
 /// A source up to this size may be given whole to every box.
 const SIDE_BYTES_MAX: u64 = 1 << 20;
@@ -198,19 +198,21 @@ impl Cutter<'_> {
     fn recursion(&mut self, node: &LogicalPlan) -> Result<Flow> {
         let node = node.clone().transform_up(|part| self.with_small_subqueries(&part).map(Transformed::yes))?.data;
         let mut inputs = Vec::new();
-        node.clone().transform_down(|part| {
-            if Leaf::of(&part).is_some() {
-                inputs.push(self.flow(&part)?);
+        let is_table = |part: &LogicalPlan| Leaf::of(part).is_some() || with_copies(part).is_some();
+        node.apply(|part| {
+            if !is_table(part) {
+                return Ok(TreeNodeRecursion::Continue);
             }
-            Ok(Transformed::no(part))
+            inputs.push(self.flow(part)?);
+            Ok(TreeNodeRecursion::Jump)
         })?;
         self.gather(inputs, |plans| {
             let mut plans = plans.into_iter();
-            let replace = |part: LogicalPlan| match Leaf::of(&part) {
-                Some(_) => Ok(Transformed::yes(plans.next().unwrap_or(part))),
-                None => Ok(Transformed::no(part)),
+            let replace = |part: LogicalPlan| match is_table(&part) {
+                true => Ok(Transformed::new(plans.next().unwrap_or(part), true, TreeNodeRecursion::Jump)),
+                false => Ok(Transformed::no(part)),
             };
-            bounded(node.clone().transform_up(replace)?.data, "a recursive query", RECURSION_ROWS_MAX)
+            bounded(node.clone().transform_down(replace)?.data, "a recursive query", RECURSION_ROWS_MAX)
         })
     }
 

@@ -54,6 +54,7 @@ struct Chain<'a> {
 
 impl<'a> Chain<'a> {
     fn of(plan: &LogicalPlan, tables: &Tables<'a>) -> Option<Self> {
+        let plan = crate::sql::with_copies(plan).unwrap_or(plan);
         match plan {
             LogicalPlan::SubqueryAlias(alias) => Self::of(&alias.input, tables),
             LogicalPlan::Projection(projection) => {

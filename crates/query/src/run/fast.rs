@@ -1,14 +1,12 @@
 //! Gives a plan to the operators that work on runs, where they can take it.
 
-use std::sync::atomic::AtomicBool;
-
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{LogicalPlan, Sort};
 use xorcast_model::Blob;
-use xorcast_model::engine::{Resources, Result};
-use xorcast_operators::{Cutoff, Pipeline, Scan, Streams};
+use xorcast_model::engine::Result;
+use xorcast_operators::{Cutoff, Limits as FastLimits, Pipeline, Scan, Streams};
 
 use super::feed::Feed;
 use super::map::Input;
@@ -70,25 +68,33 @@ impl FastReduce {
         self.0.operator_names()
     }
 
-    pub fn reduce(
-        &self,
-        input: &Input,
-        streams: &[Blob],
-        resources: &Resources,
-        cancelled: &AtomicBool,
-        emit: Emit<'_>,
-    ) -> Result<()> {
-        let fallback = |nodes: &[LogicalPlan], rows: &Streams, emit: xorcast_operators::Emit<'_>| {
-            let port = leaf::scan(Origin::Port(0), nodes[0].inputs()[0].schema());
-            let plan = nodes.iter().try_fold(port, |input, node| rewrite::with_inputs(node, [input]))?;
-            let (bytes, rows) = (rows.blobs.iter().map(Blob::len).sum(), rows.clone());
-            let feed = Feed::of_stored(bytes, move || Box::new(rows.batches().map(|batch| batch.map_err(failed))));
-            let plan = bind_ports(&plan, &|_| feed.clone()).map_err(external)?;
-            let limits = Limits::of_task(resources, cancelled);
-            execute(plan, limits, &mut |batch| emit(batch).map_err(failed)).map_err(external)
-        };
-        let rows = Streams { input: input.index, schema: input.schema.clone(), blobs: streams.to_vec() };
-        let limits = xorcast_operators::Limits { resources, cancelled };
-        self.0.run(&rows, limits, &fallback, &mut |batch| emit(batch).map_err(external)).map_err(failed)
+    /// Returns the conflicting rows.
+    pub fn reduce(&self, input: &Input, streams: &[Blob], limits: FastLimits, emit: Emit<'_>) -> Result<u64> {
+        let emit = &mut |batch| emit(batch).map_err(external);
+        self.0.run(&rows_of(input, streams), limits, &fallback(limits), emit).map_err(failed)
+    }
+
+    /// The same, with the result as streams of the first input.
+    pub fn spool(&self, input: &Input, streams: &[Blob], limits: FastLimits) -> Result<(Vec<Blob>, u64)> {
+        let spooled = self.0.spool(&rows_of(input, streams), limits, &fallback(limits));
+        spooled.map(|(rows, conflicting_rows)| (rows.blobs, conflicting_rows)).map_err(failed)
+    }
+}
+
+fn rows_of(input: &Input, streams: &[Blob]) -> Streams {
+    Streams { input: input.index, schema: input.schema.clone(), blobs: streams.to_vec() }
+}
+
+fn fallback(
+    FastLimits { resources, cancelled }: FastLimits,
+) -> impl Fn(&[LogicalPlan], &Streams, xorcast_operators::Emit<'_>) -> datafusion::common::Result<()> {
+    move |nodes, rows, emit| {
+        let port = leaf::scan(Origin::Port(0), nodes[0].inputs()[0].schema());
+        let plan = nodes.iter().try_fold(port, |input, node| rewrite::with_inputs(node, [input]))?;
+        let (bytes, rows) = (rows.blobs.iter().map(Blob::len).sum(), rows.clone());
+        let feed = Feed::of_stored(bytes, move || Box::new(rows.batches().map(|batch| batch.map_err(failed))));
+        let plan = bind_ports(&plan, &|_| feed.clone()).map_err(external)?;
+        let limits = Limits::of_task(resources, cancelled);
+        execute(plan, limits, &mut |batch| emit(batch).map_err(failed)).map_err(external)
     }
 }

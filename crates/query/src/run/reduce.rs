@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 
 use arrow::array::RecordBatch;
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use xorcast_codec::{StreamReader, write_stream};
@@ -18,6 +18,7 @@ use super::token::Tokenizer;
 use super::{Emit, Limits, decoded_bytes, execute, relabel};
 use crate::error::failed;
 use crate::leaf::Origin;
+use crate::sql::with_copies;
 
 /// A join or a window needs a few times the memory of its rows.
 const WORKING_BYTES_PER_ROW_BYTE: usize = 4;
@@ -30,23 +31,29 @@ pub struct Reducer {
     /// DataFusion's joins and windows do not spill, so a large task is given to them a few keys at a time.
     holds_its_rows: bool,
     fast: Option<FastReduce>,
+    /// Applies a table's key before a plan that is otherwise left to DataFusion.
+    key: Option<FastReduce>,
     sorter: Option<Sorter>,
 }
 
 impl Reducer {
-    pub fn new(plan: LogicalPlan) -> Self {
+    pub fn new(mut plan: LogicalPlan, inputs: &[Input]) -> Self {
+        let (fast, mut key) = (FastReduce::new(&plan).filter(|_| inputs.len() == 1), None);
+        if fast.is_none() && inputs.len() == 1 {
+            let take_key = |node: LogicalPlan| {
+                let Some(rows) = with_copies(&node) else { return Ok(Transformed::no(node)) };
+                key = FastReduce::new(&node);
+                Ok(Transformed::yes(if key.is_some() { rows.clone() } else { node }))
+            };
+            plan = plan.transform_up(take_key).expect("the visitor never fails").data;
+        }
         let holds = |node: &LogicalPlan| {
             Ok(matches!(node, LogicalPlan::Window(_) | LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_)))
         };
-        Self {
-            holds_its_rows: plan.exists(holds).unwrap_or(true),
-            sorter: Sorter::new(&plan),
-            fast: FastReduce::new(&plan),
-            plan,
-        }
+        Self { holds_its_rows: plan.exists(holds).unwrap_or(true), sorter: Sorter::new(&plan), fast, key, plan }
     }
 
-    /// Emits the result in no order.
+    /// Emits the result in no order, and returns the conflicting rows.
     pub fn run(
         &self,
         inputs: &[Input],
@@ -54,10 +61,25 @@ impl Reducer {
         resources: &Resources,
         cancelled: &AtomicBool,
         emit: Emit<'_>,
+    ) -> Result<u64> {
+        let limits = xorcast_operators::Limits { resources, cancelled };
+        let (streams, conflicting_rows) = match (&self.fast, &self.key) {
+            (Some(fast), _) => return fast.reduce(&inputs[0], streams, limits, emit),
+            (None, Some(key)) => key.spool(&inputs[0], streams, limits)?,
+            (None, None) => (streams.to_vec(), 0),
+        };
+        self.run_in_slices(inputs, &streams, resources, cancelled, emit)?;
+        Ok(conflicting_rows)
+    }
+
+    fn run_in_slices(
+        &self,
+        inputs: &[Input],
+        streams: &[Blob],
+        resources: &Resources,
+        cancelled: &AtomicBool,
+        emit: Emit<'_>,
     ) -> Result<()> {
-        if let (Some(fast), [input]) = (&self.fast, inputs) {
-            return fast.reduce(input, streams, resources, cancelled, emit);
-        }
         let limits = Limits::of_task(resources, cancelled);
         if !self.holds_its_rows || matches!(inputs[0].tokenizer, Tokenizer::Zero) {
             return self.run_whole(inputs, streams, limits, emit);

@@ -61,7 +61,7 @@ impl SqlStage {
             }
             inputs.push(input);
         }
-        let reducer = Reducer::new(sides.bind(spec.reduce).map_err(failed)?);
+        let reducer = Reducer::new(sides.bind(spec.reduce).map_err(failed)?, &inputs);
         Ok(Self {
             inputs,
             local,
@@ -120,7 +120,7 @@ impl Stage for SqlStage {
         mut streams: Vec<Blob>,
         cancelled: &AtomicBool,
         out: Sink<'_>,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let mut local = Vec::new();
         write_stream(&self.local.each().collect_vec(), ranges, &mut local)?;
         streams.push(self.resources.scratch.keep(local)?);
@@ -128,24 +128,27 @@ impl Stage for SqlStage {
         // An aggregate of no rows still has a row, and one task must give it.
         let has_work = if self.is_gathered { ranges.iter().any(|range| range.first == 0) } else { !streams.is_empty() };
         if !has_work {
-            return Ok(());
+            return Ok(0);
         }
         metered(self.resources.working_bytes_max, || match self.role {
             Role::Writes { columns, .. } => {
                 let limits = Limits::of_task(&self.resources, cancelled);
-                self.reducer.run_sorted(&self.inputs, &streams, limits, &mut |batch| out(csv_rows(&batch, columns)?))
+                self.reducer
+                    .run_sorted(&self.inputs, &streams, limits, &mut |batch| out(csv_rows(&batch, columns)?))?;
+                Ok(0)
             }
             Role::Samples => {
                 let mut writer = ChunkWriter::new(SPLITTERS.clone());
                 writer.push(&rank::choose(shuffled(&self.inputs, 0, &streams).open())?, out)?;
-                writer.finish(out)
+                writer.finish(out).map(|()| 0)
             }
             Role::Rows | Role::Combines(_) => {
                 let schema = &self.result_schema;
                 let mut writer = ChunkWriter::for_result(schema.clone());
                 let mut emit = |batch| writer.push(&relabel(&batch, schema)?, out);
-                self.reducer.run(&self.inputs, &streams, &self.resources, cancelled, &mut emit)?;
-                writer.finish(out)
+                let conflicting_rows =
+                    self.reducer.run(&self.inputs, &streams, &self.resources, cancelled, &mut emit)?;
+                writer.finish(out).map(|()| conflicting_rows)
             }
         })
     }

@@ -14,6 +14,7 @@ mod frames;
 mod functions;
 mod guards;
 mod kernel;
+mod keys;
 mod layers;
 mod lists;
 mod misparsed;
@@ -55,6 +56,7 @@ pub use bounds::{USUAL_ROW_BYTES_MAX, copied_constant_bytes, may_swell};
 pub use catalog::SESSION;
 pub use functions::canonical_floats;
 pub use guards::can_fail;
+pub use keys::with_copies;
 pub use order::{sort, total_order};
 pub use parameters::{numeric_parameters, parameter_types};
 pub use ties::relies_on_row_order;
@@ -91,7 +93,7 @@ pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled
     let plan = optimizer::optimize(passes.iter().try_fold(plan, |plan, pass| pass(plan))?, now_unix_ms)?;
 
     let (plan, order) = order::of_output(guards::apply(plan)?)?;
-    let plan = bounds::on_operators(plan)?;
+    let plan = keys::apply(bounds::on_operators(plan)?, &tables)?;
     let lookups = tables.iter().map(|table| table.info()).filter(|it| it.is_lookup).map(|it| it.name).collect();
     Ok(Compiled { plan, order, header, tables: tables.iter().map(|table| table.name().to_owned()).collect(), lookups })
 }

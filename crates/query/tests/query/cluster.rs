@@ -96,6 +96,8 @@ pub struct Cluster {
     /// If a query can borrow from this one, its first stage's second holder runs this one's map.
     pub lender_sql: Option<String>,
     pub has_borrowed: bool,
+    /// The most that any stage found.
+    pub conflicting_rows: u64,
 }
 
 /// The output as text, from a cluster that the seed shapes.
@@ -122,6 +124,7 @@ impl Cluster {
             tokens_max: 0,
             lender_sql: None,
             has_borrowed: false,
+            conflicting_rows: 0,
             rng,
         }
     }
@@ -204,7 +207,7 @@ impl Cluster {
             }
         }
         self.tokens_max = self.tokens_max.max(tokens.iter().unique().count());
-        let mut result = Vec::new();
+        let (mut result, mut conflicting_rows) = (Vec::new(), 0);
         for ranges in self.tasks(&tokens, info.writes_output) {
             mapped.shuffle(&mut self.rng);
             let (mut streams, mut bytes) = (Vec::new(), Vec::new());
@@ -224,8 +227,9 @@ impl Cluster {
                 result.push(chunk);
                 Ok(())
             };
-            stage.reduce(&ranges, streams, &self.resources.abandoned, &mut keep)?;
+            conflicting_rows += stage.reduce(&ranges, streams, &self.resources.abandoned, &mut keep)?;
         }
+        self.conflicting_rows = self.conflicting_rows.max(conflicting_rows);
         Ok(result)
     }
 

@@ -5,6 +5,7 @@ mod cluster;
 mod corpus;
 mod exactness;
 mod generator;
+mod keys;
 mod large;
 mod long_sql;
 mod lookups;

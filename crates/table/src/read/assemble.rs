@@ -20,6 +20,7 @@ pub struct Assembler {
     schema: SchemaRef,
     /// What each column is converted to, and its null markers.
     columns: Vec<(Field, Markers)>,
+    takes_null: Vec<bool>,
     local_times: Option<LocalTimes>,
     interval_end: Option<IntervalEnd>,
 }
@@ -36,11 +37,12 @@ impl Assembler {
         // NOT NULL does not bind a row that will be dropped.
         let drops_rows = matches!(options.skipped_hour, Some(SkippedHour::Filler | SkippedHour::Drop));
         let columns = schema.fields().iter().map(|field| {
-            let is_nullable = field.is_nullable() || drops_rows;
+            let is_nullable = table.takes_null(field) || drops_rows;
             (Field::clone(field).with_nullable(is_nullable), Markers::new(options, field.data_type()))
         });
         Self {
             columns: columns.collect(),
+            takes_null: schema.fields().iter().map(|field| table.takes_null(field)).collect(),
             local_times: LocalTimes::new(table),
             interval_end: IntervalEnd::new(table),
             schema,
@@ -66,8 +68,8 @@ impl Assembler {
             None => (columns.into_iter().map(|column| column.array).collect(), Vec::new()),
         };
         let is_kept = |row: &usize| dropped.binary_search(row).is_err();
-        for (column, (array, field)) in arrays.iter().zip(self.schema.fields()).enumerate() {
-            if !field.is_nullable()
+        for (column, (array, takes_null)) in arrays.iter().zip(&self.takes_null).enumerate() {
+            if !takes_null
                 && array.null_count() > 0
                 && let Some(row) = (0..array.len()).filter(|&row| array.is_null(row)).find(is_kept)
             {

@@ -13,6 +13,7 @@ mod founding;
 #[path = "../../../query/tests/query/generator.rs"]
 mod generator;
 mod harness;
+mod keys;
 mod namespace;
 mod one_shot;
 mod openapi;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use xorcast_coding::Mask;
 use xorcast_model::engine::TokenRange;
-use xorcast_model::{JobError, NodeId, OutputPart, Shuffle};
+use xorcast_model::{JobError, NodeId, Shuffle};
 use xorcast_net::{Incarnation, Lateness};
 
 use super::pace::Pace;
@@ -77,7 +77,7 @@ pub enum Event {
     },
     Stored {
         part: usize,
-        outcome: Outcome<Vec<OutputPart>>,
+        outcome: Outcome<StoredParts>,
     },
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use xorcast_model::{NodeId, OutputPart};
+use xorcast_model::NodeId;
 
 use super::machine::{Action, Peers};
 use crate::coordinator::ledger::Part;
@@ -19,7 +19,7 @@ const AIRTIME_FACTOR: f64 = 4.0;
 
 pub struct Storing {
     /// Each with where it is now stored, or why it is not.
-    parts: Vec<(Part, Outcome<Vec<OutputPart>>)>,
+    parts: Vec<(Part, Outcome<StoredParts>)>,
     /// The boxes that have more to do.
     queues: BTreeMap<NodeId, Queue>,
     boxes: usize,
@@ -56,7 +56,7 @@ impl Storing {
     }
 
     /// A box that fails once is asked for nothing more.
-    pub fn on_stored(&mut self, part: usize, outcome: Outcome<Vec<OutputPart>>, now: Duration) {
+    pub fn on_stored(&mut self, part: usize, outcome: Outcome<StoredParts>, now: Duration) {
         let node = self.parts[part].0.held.node;
         let Some(queue) = self.queues.get_mut(&node) else { return };
         let Some(asked_at) = queue.under_way.remove(&part) else { return };
@@ -85,7 +85,7 @@ impl Storing {
         self.queues.is_empty()
     }
 
-    pub fn into_outcomes(self) -> Vec<(Part, Outcome<Vec<OutputPart>>)> {
+    pub fn into_outcomes(self) -> Vec<(Part, Outcome<StoredParts>)> {
         self.parts
     }
 }

@@ -140,7 +140,7 @@ impl Rig {
     }
 
     fn finish(&mut self, id: TaskId) -> Vec<Action> {
-        self.handle(self.finished(id, Kept::Inline { chunks: Vec::new(), weight: 0 }))
+        self.handle(self.finished(id, Kept::Inline { chunks: Vec::new(), weight: 0, conflicting_rows: 0 }))
     }
 
     fn finish_all_but(&mut self, node: u16) {
@@ -297,7 +297,7 @@ proptest! {
                     }
                     Action::Probe(task) => Event::Probed { task, exists: !is_bad },
                     Action::Store { part, .. } if is_bad => Event::Stored { part, outcome: Err(Failure::of_box("full")) },
-                    Action::Store { part, .. } => Event::Stored { part, outcome: Ok(Vec::new()) },
+                    Action::Store { part, .. } => Event::Stored { part, outcome: Ok(Default::default()) },
                     _ => continue,
                 },
                 1 if !running.is_empty() => {

@@ -1,0 +1,73 @@
+//! Has each scan of a table with a `PRIMARY KEY` give one row of each key.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
+use datafusion::functions_window::row_number::row_number_udwf;
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, TableScan, Window, WindowFrame, lit};
+use itertools::Itertools;
+use xorcast_model::engine::Source;
+use xorcast_operators::{TableKey, has_subquery};
+use xorcast_table::{Key, Table};
+
+use super::can_fail;
+use crate::leaf::{Leaf, Origin};
+use crate::rewrite::{columns, named, project, with_inputs};
+
+/// This runs after the optimizer, so no rule can move a test of a value to where it would revive a replaced row.
+pub fn apply(plan: LogicalPlan, tables: &[&Table]) -> Result<LogicalPlan> {
+    let keyed = plan.transform_down_with_subqueries(|node| {
+        let (rows, test) = match &node {
+            LogicalPlan::Filter(filter) => (&*filter.input, Some(&filter.predicate)),
+            other => (other, None),
+        };
+        let Some((Leaf { origin: Origin::Stored(Source::Table(name)), .. }, scan)) = Leaf::of(rows) else {
+            return Ok(Transformed::no(node));
+        };
+        let Some(key) = tables.iter().copied().find(|table| table.name() == name).and_then(Table::key) else {
+            return Ok(Transformed::no(node));
+        };
+        let rows = project(one_row_each(scan, key, test)?, columns(&scan.projected_schema))?;
+        let node = if test.is_some() { with_inputs(&node, [rows])? } else { rows };
+        let node = node.map_subqueries(|subquery| apply(subquery, tables).map(Transformed::yes))?.data;
+        Ok(Transformed::new(node, true, TreeNodeRecursion::Jump))
+    })?;
+    Ok(keyed.data)
+}
+
+/// The rows with their copies, if this plan is the step that drops the copies. Both have the same columns.
+pub fn with_copies(plan: &LogicalPlan) -> Option<&LogicalPlan> {
+    let LogicalPlan::Projection(projection) = plan else { return None };
+    let LogicalPlan::Filter(filter) = &*projection.input else { return None };
+    let LogicalPlan::Window(window) = &*filter.input else { return None };
+    TableKey::of(window).map(|_| &*window.input)
+}
+
+/// All columns. Keys for which `test` cannot be true may be left out.
+fn one_row_each(scan: &TableScan, key: &Key, test: Option<&Expr>) -> Result<LogicalPlan> {
+    let schema = Arc::new(DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?);
+    let all = columns(&schema);
+    let partition = key.columns.iter().map(|&place| all[place].clone()).collect_vec();
+
+    let is_of_key = |test: &&Expr| {
+        let reads_key = test.column_refs().into_iter().all(|it| partition.contains(&Expr::Column(it.clone())));
+        reads_key && !has_subquery(test) && !can_fail(test, &schema)
+    };
+    let early = conjunction(test.into_iter().flat_map(split_conjunction).filter(is_of_key).cloned());
+    let mut rows = LogicalPlan::TableScan(TableScan { projection: None, projected_schema: schema, ..scan.clone() });
+    if let Some(early) = early {
+        rows = LogicalPlan::Filter(Filter::try_new(early, Arc::new(rows))?);
+    }
+
+    let deciding = key.version.into_iter().chain(0..all.len()).unique().filter(|place| !key.columns.contains(place));
+    let mut place = WindowFunction::new(row_number_udwf(), Vec::new());
+    place.params.partition_by = partition;
+    place.params.order_by = deciding.map(|place| all[place].clone().sort(false, false)).collect();
+    place.params.window_frame = WindowFrame::new((!place.params.order_by.is_empty()).then_some(true));
+    let name = TableKey { has_version: key.version.is_some() }.alias();
+    let numbered = LogicalPlan::Window(Window::try_new(vec![Expr::from(place).alias(name)], Arc::new(rows))?);
+    project(LogicalPlan::Filter(Filter::try_new(named(name).eq(lit(1_u64)), Arc::new(numbered))?), all)
+}

@@ -1,0 +1,64 @@
+//! A table with a `PRIMARY KEY`, on a running cluster.
+
+use chrono::{DateTime, Utc};
+use xorcast_model::Window;
+
+use crate::harness::{Site, eventually};
+use crate::spool::File;
+
+const WINDOW_S: i64 = 15;
+const NODES: [&str; 3] = ["n000", "n001", "n005"];
+
+#[test]
+fn a_row_counts_once_in_rounds_revisions_and_audits() {
+    let site = Site::new();
+    let columns = "ts TIMESTAMP, feeder VARCHAR, meter VARCHAR, kw BIGINT, rev INTEGER";
+    site.write("r.sql", &format!("CREATE TABLE r ({columns}) WITH (window_seconds = {WINDOW_S})"));
+    site.write("job.sql", "SELECT feeder, count(*) AS n, sum(kw) AS kw FROM r GROUP BY 1 ORDER BY 1");
+    site.ok("cluster up --cluster c --segments 2 --nodes-per-segment 4 --threads 1");
+    site.ok("table create --cluster c --schema r.sql");
+    let key = "ALTER TABLE r ADD PRIMARY KEY (feeder, meter, ts), SET (version_column = 'rev')";
+    assert!(site.command("table alter --cluster c --sql").arg(key).output().unwrap().status.success());
+    site.ok("schedule set --cluster c --name s --sql job.sql");
+
+    let window = Window::containing(Utc::now().timestamp() + WINDOW_S, WINDOW_S as u32);
+    eventually("the window opens", || Utc::now().timestamp() >= window.start_unix_s);
+    let time = DateTime::from_timestamp(window.start_unix_s, 0).unwrap().format("%FT%TZ");
+    let file = |name: &str, rows: &[&str]| {
+        File::new(
+            name,
+            rows.iter().fold("ts,feeder,meter,kw,rev\n".to_owned(), |all, row| format!("{all}{time},{row}\n")),
+        )
+    };
+    let push = |node: &str, option: &str, file: &File| {
+        std::fs::write(site.path(&file.name), &file.bytes).unwrap();
+        site.ok(&format!("ingest --cluster c --node {node} --table r --window {window} {option} {}", file.name));
+    };
+    let vouch = |node: &str, files: &[&File]| {
+        let lines = String::from_iter(files.iter().map(|file| file.receipt_line()));
+        push(node, "--receipt", &File::new(&format!("{window}.receipt"), lines));
+    };
+    let expect = |rows: &str, conflicting_rows: Option<u64>| {
+        let ask = format!("schedule result --cluster c --name s --window {window} --output out.csv --report out.json");
+        eventually(&format!("the final result is {rows:?}"), || {
+            site.command(&ask).output().unwrap().status.success()
+                && site.read("out.csv") == format!("feeder,n,kw\n{rows}")
+        });
+        let report = site.json("out.json");
+        assert_eq!(report["counts"]["conflicting_rows"].as_u64(), conflicting_rows, "{report}");
+        site.ok(&format!("audit verify --cluster c --job-id {}", report["job_id"].as_str().unwrap()));
+    };
+
+    // An equal file through another box, and a retry that was cut differently and has another value.
+    let (first, retry) = (file("a.csv", &["F1,a,1,0", "F1,b,20,0"]), file("b.csv", &["F1,b,30,0", "F2,c,400,0"]));
+    let sent = || NODES.into_iter().zip([&first, &first, &retry]);
+    sent().for_each(|(node, file)| push(node, "", file));
+    eventually("the window closes", || Utc::now().timestamp() > window.start_unix_s + WINDOW_S);
+    sent().for_each(|(node, file)| vouch(node, &[file]));
+    expect("F1,2,31\nF2,1,400\n", Some(1));
+
+    let correction = file("c.csv", &["F1,b,5,1"]);
+    push(NODES[0], "", &correction);
+    vouch(NODES[0], &[&first, &correction]);
+    expect("F1,2,6\nF2,1,400\n", None);
+}
