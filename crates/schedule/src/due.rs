@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_catalog::{
-    Command, File, Gaps, Job, JobOptions, JobState, PAGE_ITEMS_MAX, RankedSchedule, ScheduleChange, Shortfall, Source,
-    Stamp, State, Submission, schedule_behind, scheduled_id, window_after,
+    Command, File, Gaps, Job, JobOptions, JobState, RankedSchedule, ScheduleChange, Shortfall, Source, Stamp, State,
+    Submission, schedule_behind, scheduled_id, window_after,
 };
 use xorcast_model::engine::STAGE_SEMANTICS;
 use xorcast_model::{Grid, Moment, NodeId, SegmentId, Window};
@@ -122,7 +122,9 @@ impl Outlook<'_> {
         if !due.is_empty() || running > 0 {
             return due;
         }
-        Vec::from_iter(self.older_submission(of, older, is_near_a_close, cut_off))
+        let next = self.older_submission(of, older, is_near_a_close, cut_off);
+        next.iter().flat_map(|it| &it.windows).for_each(|&window| self.pages.go_on_after(of, window));
+        Vec::from_iter(next)
     }
 
     /// A window that has no result goes first, newest first. Then comes a rerun that gives a final result, and then whatever
@@ -427,7 +429,8 @@ impl Outlook<'_> {
 /// What the scheduler would propose at this time, with every box up.
 pub fn due_commands(state: &State, grid: &Grid, now_unix_ms: i64) -> Vec<Command> {
     let (down, arrivals, pages) = &Default::default();
-    Outlook { state, grid, down, arrivals, pages, faults_max: 1, least_faults_max: 1, now_unix_ms }.commands()
+    let outlook = Outlook { state, grid, down, arrivals, pages, faults_max: 1, least_faults_max: 1, now_unix_ms };
+    pages.until_found(|| outlook.commands())
 }
 
 /// Whether a job runs for the window, or will once its delays are over and every segment is back.

@@ -11,21 +11,50 @@ const PAGE_WINDOWS: usize = 200;
 /// So many windows of results cost as much to check as one of readings.
 const RESULTS_PER_WINDOW: usize = 100;
 
-/// By schedule, the last window that was checked in its turn.
+/// By schedule, for those that have more than one page.
 #[derive(Default)]
-pub(crate) struct Pages(Mutex<BTreeMap<String, Window>>);
+pub(crate) struct Pages(Mutex<BTreeMap<String, Bookmark>>);
+
+#[derive(Clone, Copy)]
+struct Bookmark {
+    /// The oldest window of the first page.
+    first_end: Window,
+    /// The last that was checked in its turn, unless it was the oldest of all.
+    last: Option<Window>,
+    has_been_through: bool,
+}
 
 impl Pages {
     /// The newest of the windows that may need a job, and the next page of the rest. Newest first.
     pub fn turn(&self, state: &State, of: &RankedSchedule, before: Window) -> Vec<Window> {
         let (size, mut bookmarks) = ((PAGE_WINDOWS / checking_cost(of)).max(1), self.0.lock());
         let mut windows = Vec::from_iter(state.unsettled_windows(of, before).take(size));
-        let bookmark = bookmarks.remove(&of.name);
-        if let Some(&end) = windows.get(size - 1) {
-            windows.extend(state.unsettled_windows(of, bookmark.map_or(end, |it| it.min(end))).take(size));
-            bookmarks.extend(windows.get(2 * size - 1).map(|&last| (of.name.clone(), last)));
+        let earlier = bookmarks.remove(&of.name);
+        if let Some(&first_end) = windows.get(size - 1) {
+            let before = earlier.and_then(|it| it.last).map_or(first_end, |last| last.min(first_end));
+            windows.extend(state.unsettled_windows(of, before).take(size));
+            let last = windows.get(2 * size - 1).copied();
+            let has_been_through = last.is_none() || earlier.is_some_and(|it| it.has_been_through);
+            bookmarks.insert(of.name.clone(), Bookmark { first_end, last, has_been_through });
         }
         windows
+    }
+
+    /// This window gets a job. Its neighbours probably need one too, and should not wait for the page's next turn.
+    pub fn go_on_after(&self, of: &RankedSchedule, window: Window) {
+        if let Some(bookmark) = self.0.lock().get_mut(&of.name).filter(|it| window < it.first_end) {
+            bookmark.last = Some(window);
+        }
+    }
+
+    /// Looks until something is found, or every page has had its turn.
+    pub fn until_found<T>(&self, look: impl Fn() -> Vec<T>) -> Vec<T> {
+        loop {
+            let found = look();
+            if !found.is_empty() || self.0.lock().values().all(|it| it.has_been_through) {
+                return found;
+            }
+        }
     }
 }
 

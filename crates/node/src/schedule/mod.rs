@@ -90,8 +90,11 @@ impl Node {
             Some(_) => Window::containing(window_after(from, i64::from(window_s) - 1).start_unix_s, window_s),
             None => from,
         };
-        let deadline_ms = DEFAULT_DEADLINE.as_millis() as u64;
-        let options = JobOptions { s: self.policy.faults_max.into(), deadline_ms, ..JobOptions::default() };
+        let options = JobOptions {
+            s: self.policy.faults_max.into(),
+            deadline_ms: DEFAULT_DEADLINE.as_millis() as u64,
+            ..JobOptions::default()
+        };
         let schedule = Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms };
         let rank = Rank { priority: priority.or(earlier.map(|it| it.rank.priority)).unwrap_or(0), made_at: 0 };
         let set = RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() };
