@@ -46,11 +46,13 @@ impl Cluster {
         assert_eq!(Vec::from_iter(decided), acknowledged);
         wait(3).await;
         for voter in self.client().status().voters {
-            if self.leader() != voter {
+            // About one hand-over in a hundred ends in an election that another voter wins.
+            for _ in (0..3).take_while(|_| self.leader() != voter) {
                 self.running[&self.leader()].lead().await.hand_over(voter).await;
                 wait(1).await;
             }
-            assert_eq!((self.leader(), &self.client().tables(within(5)).await.unwrap()), (voter, &tables));
+            assert_eq!(self.leader(), voter);
+            assert!(self.client().tables(within(5)).await.unwrap() == tables, "{voter} has other tables");
         }
         self.assert_first_output_stands().await;
     }
@@ -117,7 +119,7 @@ async fn a_slow_conversion_outlasts_a_leader_that_is_cut_off_in_it() {
         cluster.cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(15));
         cluster.start(&cluster.nodes());
         wait(4).await;
-        cluster.network.partition(&[cut_off]);
+        cluster.network.cut(cut_off);
         wait(5).await;
         cluster.network.heal(cut_off);
         wait(30).await;

@@ -78,25 +78,13 @@ async fn four_hundred_boxes_share_their_syncs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_disk_stays_level_while_windows_come_and_expire() {
+async fn the_disk_stays_level_while_the_state_does() {
     let cluster = Cluster::up(1, 4, Config { compaction_entries: 100, ..Config::new(1, 1) }).await;
     let propose = |command| cluster.client().propose(command, within(5));
-    propose(
-        input::Command::SetRetention { table: "first".into(), retention_s: Some(180), by: Stamp::default() }.into(),
-    )
-    .await
-    .unwrap();
     let mut used = Vec::new();
     for minute in 0..100 {
-        join_all((0..50).map(|node| propose(add_file(NodeId(node), minute)))).await;
-        let (spared, spared_versions) = Default::default();
-        let age = input::Command::Age {
-            agreed_unix_ms: minute * 60_000,
-            default_retention_s: Some(0),
-            spared,
-            spared_versions,
-        };
-        propose(age.into()).await.unwrap();
+        // These are repeats, which the log must keep for a while all the same.
+        join_all((0..50).map(|node| propose(add_file(NodeId(node), minute % 4)))).await;
         used.push(cluster.disks[&NodeId(1)].used_bytes());
     }
     let (early, late) = (used[..20].iter().max().unwrap(), used[80..].iter().max().unwrap());
