@@ -29,10 +29,9 @@ pub use error::{Error, Result};
 pub use history::Lane;
 pub use listing::Digests;
 pub use notes::unread_columns_advice;
-use packer::{Filled, Packer};
+pub use packer::{Filled, Packer};
 pub use receipt::{RECEIPT_BYTES_MAX, Receipt, ReceiptDate, check_start, plausible_windows};
-pub use store::Delivery;
-use store::PUTS_AT_ONCE_MAX;
+pub use store::{Delivery, PUTS_AT_ONCE_MAX};
 
 /// Enough for one file's broadcast and log entry to hide behind the parsing of the next.
 pub const FILES_AT_ONCE_MAX: usize = 4;

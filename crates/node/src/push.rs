@@ -272,7 +272,9 @@ async fn add_by_time(
     lane: Lane,
 ) -> Result<Option<Listed>> {
     let Some((pass, digests)) = file.store(lane, file.ingester.digests_of(delivery)).await? else { return Ok(None) };
-    pass.outcome.clone()?;
+    if let Err(error) = pass.outcome {
+        return Err(error.into());
+    }
     // Its sender is there to hear of it, so nothing need be left in doubt.
     if let Some(flaw) = pass.tally.flaw() {
         return Err(Error::invalid(format!("{}: {flaw}", file.name)));
