@@ -230,6 +230,8 @@ mod tests {
             submitted: Default::default(),
             pin: Default::default(),
             attempt: 1,
+            revision: 1,
+            engine: 0,
             options: Default::default(),
             state: JobState::Running(Running { since_unix_ms: 0 }),
             since_pin: Default::default(),

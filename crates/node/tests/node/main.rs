@@ -1,6 +1,7 @@
 //! Whole boxes with the toy engine, without sockets. Their network, disks and clock are simulated.
 
 mod backfills;
+mod changes;
 mod lowered_s;
 mod monitoring;
 mod operations;

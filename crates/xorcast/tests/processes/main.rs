@@ -24,6 +24,7 @@ mod schedules;
 mod several_machines;
 mod spool;
 mod sql;
+mod staleness;
 mod standing;
 mod standing_bench;
 mod stored_formats;
