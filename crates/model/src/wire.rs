@@ -1,13 +1,17 @@
 //! The encoding of messages between boxes. The link's datagram header carries its version.
 
-use std::io::Read;
+use std::cell::RefCell;
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use zstd::bulk::{Compressor, Decompressor};
 
 /// No message inflates to more than this.
 const INFLATED_BYTES_MAX: u64 = 256 << 20;
+/// A block of four bytes can stand for 128 KiB. A frame that states more is not given the memory.
+const RATIO_MAX: u64 = 1 << 15;
+const LEVEL: i32 = 1;
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed message: {0}")]
@@ -47,14 +51,21 @@ pub fn decode_compressed<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malform
     decode(&inflate(bytes)?)
 }
 
+thread_local! {
+    // Making a context takes longer than a short message does, as it asks for the processor's features.
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(LEVEL).expect("the level exists"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
 pub(crate) fn compress(bytes: &[u8]) -> Bytes {
-    zstd::bulk::compress(bytes, 1).expect("compressing in memory cannot fail").into()
+    COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)).expect("compressing in memory cannot fail").into()
 }
 
 pub(crate) fn inflate(bytes: &[u8]) -> Result<Vec<u8>, Malformed> {
-    let mut inflated = Vec::new();
-    zstd::Decoder::with_buffer(bytes)
-        .and_then(|decoder| decoder.take(INFLATED_BYTES_MAX).read_to_end(&mut inflated))
-        .map_err(Malformed::because)?;
+    let bytes_max = INFLATED_BYTES_MAX.min(bytes.len() as u64 * RATIO_MAX);
+    let stated = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten().filter(|&it| it <= bytes_max);
+    let mut inflated =
+        Vec::with_capacity(stated.ok_or_else(|| Malformed::because("its size is unknown or too large"))? as usize);
+    DECOMPRESSOR.with_borrow_mut(|it| it.decompress_to_buffer(bytes, &mut inflated)).map_err(Malformed::because)?;
     Ok(inflated)
 }

@@ -82,3 +82,17 @@ fn a_short_refill_that_expires_does_not_lower_what_the_window_had() {
     apply(&mut state, [add(file(0, 3)), dismiss(), expire(1 << 42), expire(1 << 43), add(file(0, 4)), dismiss()]);
     assert!(by_hand(&state).is_expired);
 }
+
+#[test]
+fn the_state_stops_growing_once_it_remembers_enough_expired_files() {
+    let mut state = after([]);
+    let mut bytes_after = |windows: std::ops::Range<u64>| {
+        for index in windows {
+            let (window, ids) = (nth(index as i64), Vec::from_iter(index * 10_000..(index + 1) * 10_000));
+            apply(&mut state, [spool(ids[0], &[window]), receipt(window, &ids), expire(0), expire(1 << 40)]);
+        }
+        cbor::encode(&state.input).len()
+    };
+    let [half, full, later] = [0..7, 7..14, 14..21].map(&mut bytes_after);
+    assert!(later.abs_diff(full) < half / 50, "{half}, {full}, {later}");
+}
