@@ -55,8 +55,9 @@ async fn a_pushed_receipt_that_a_fast_clock_wrote_before_the_close_is_refused_ev
         let written_unix_ms = Some((window(number + 1).start_unix_s + written_s) * 1000);
         let sent_unix_ms = Some((window(1).start_unix_s + 10 + lead_s) * 1000);
         let (table, window, text) = ("t".into(), window(number).to_string(), "none".into());
-        let answer =
-            site.nodes[0].push_receipt(SendReceipt { table, window, text, written_unix_ms, sent_unix_ms }).await;
+        let answer = site.nodes[0]
+            .push_receipt(SendReceipt { table, source: None, window, text, written_unix_ms, sent_unix_ms })
+            .await;
         assert_eq!(answer.err().map(|it| it.message.contains("s fast")), is_refused.then_some(true), "{written_s}");
     }
 }
@@ -78,6 +79,6 @@ async fn a_source_of_a_box_that_has_left_can_be_announced() {
     let source = Source::new(NodeId(99), "north");
     let intake = Intake::StartFeeding { source, by: Default::default() };
     site.propose(Command::Intake { table: "t".into(), intake }).await;
-    let request = StartFeeding { table: "t".into(), node: "n099".into(), source: Some("north".into()) };
+    let request = StartFeeding { table: "t".into(), node: Some("n099".into()), source: Some("north".into()) };
     site.nodes[0].start_feeding("operator", request).await.unwrap();
 }
