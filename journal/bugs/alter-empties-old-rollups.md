@@ -1,4 +1,4 @@
-# Open: an `alter` is not checked against a roll-up's earlier SQL once the readings have expired
+# An `alter` was not checked against a roll-up's earlier SQL once the readings had expired
 
 **Found by.** An independent tester (a model).
 
@@ -6,9 +6,9 @@
 
 **Cause.** Kept SQL is looked for only in windows that have readings, but a roll-up over results can run again for ever.
 
-**Fix.** None. It was found too late to be tried.
+**Fix.** Every result that can run again is searched, and SQL that an `alter` did not check [no longer runs](../staleness.md).
 
-**Test.** `known_issue_an_alter_is_not_checked_against_the_earlier_sql_of_a_roll_up_whose_readings_have_expired` in
+**Test.** `an_alter_is_checked_against_the_earlier_sql_of_a_roll_up_whose_readings_have_expired` in
 `crates/schedule/src/history/tests.rs`.
 
 **Cost.** None.

@@ -7,10 +7,10 @@
 **Cause.** `alter` checked only the SQL of schedules that are set.
 
 **Fix.** It checks what the windows of removed schedules keep too. The first try let such windows wait for a backfill. A tester showed that this
-stranded windows after harmless changes, and it was undone. So a table that is dropped and made again with other columns is still not checked: that is
-open.
+stranded windows after harmless changes, and it was undone. A table that is dropped and made again is
+[another table](../staleness.md), on which that SQL does not run.
 
 **Test.** `the_sql_of_a_removed_schedule_is_checked_by_an_alter_and_runs_again_once_it_is_set` and
-`known_issue_earlier_sql_runs_unchecked_on_a_table_that_is_made_again_with_other_columns` in `crates/schedule/src/history/tests.rs`.
+`a_windows_query_never_runs_on_a_table_that_is_made_again_whatever_its_windows` in `crates/schedule/src/history/tests.rs`.
 
 **Cost.** Removing a schedule no longer lets such an `alter` through while its windows have readings.

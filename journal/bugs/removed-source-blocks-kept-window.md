@@ -1,4 +1,4 @@
-# Open: a schedule that only a window's earlier SQL reads can be removed
+# Removing a schedule stranded a window whose earlier SQL read it
 
 **Found by.** An independent tester (a model).
 
@@ -6,9 +6,9 @@
 
 **Cause.** `schedule remove` looks only at the present SQL of readers.
 
-**Fix.** None. It was found too late to be tried.
+**Fix.** A removed schedule is [gone like a dropped table](../staleness.md), so `doctor` names the window until a backfill.
 
-**Test.** `known_issue_a_window_stays_provisional_once_a_schedule_that_only_its_earlier_sql_reads_is_removed` in
+**Test.** `a_window_whose_earlier_sql_reads_a_removed_schedule_is_named_until_a_backfill` in
 `crates/schedule/src/history/tests.rs`.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 //!
 //! Whether a result is current is always worked out, by `staleness`. This only keeps track of where that need not be done.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
@@ -15,7 +15,7 @@ use xorcast_model::{Digest, Window, cbor};
 use crate::ranges::{ALL_TIME, LATEST};
 use crate::result_tables::results_table;
 use crate::series::{Entry, Series};
-use crate::{Job, PAGE_ITEMS_MAX, Refusal, Standing, State, window_after};
+use crate::{Job, PAGE_ITEMS_MAX, Refusal, Standing, State, schedule_behind, window_after};
 
 /// Input may be touched and stay the same. So each commit also looks at this many of its schedule's unsettled windows.
 const TIDIED_PER_COMMIT: usize = 2;
@@ -74,7 +74,7 @@ impl FromStr for Cursor {
 /// Which results to compare with their input again.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Review {
-    /// Files come by the thousand, and only the first makes a result outdated.
+    /// Files come by the thousand, and only the first makes a result outdated. One that cannot run again may become void.
     Current,
     All,
 }
@@ -117,17 +117,25 @@ impl State {
         Cursor { entries: entries as u64, check: u128::from_le_bytes(digest.0) as u64 }
     }
 
-    pub(crate) fn note_touched(&mut self, touched: Touched, review: Review) {
+    pub(crate) fn note_touched(&mut self, touched: Touched, mut review: Review) {
         // A roll-up is compared with the help of what has settled, so all is unsettled first.
         let mut reached = Vec::new();
         touched
             .iter()
             .for_each(|(table, windows)| self.unsettle_readers(table, windows, &mut Vec::new(), &mut reached));
-        for (name, windows) in reached {
-            for window in windows {
-                if review == Review::All || self.series[&name].slots[&window].told == Standing::Current {
-                    self.review_one(&name, window);
-                }
+        let mut can_follow = BTreeMap::new();
+        for (name, window) in reached.iter().flat_map(|(name, windows)| windows.iter().map(move |&it| (name, it))) {
+            let slot = &self.series[name].slots[&window];
+            let mut is_stranded = || {
+                slot.result.as_ref().is_some_and(|result| {
+                    !*can_follow
+                        .entry(result.query)
+                        .or_insert_with(|| self.can_run_again(&self.jobs.at(result.position)))
+                })
+            };
+            let is_due = review == Review::All || slot.told == Standing::Current || is_stranded();
+            if is_due && self.review_one(name, window) == Some(Standing::Void) {
+                review = Review::All;
             }
         }
     }
@@ -146,6 +154,16 @@ impl State {
         let in_turn = series.unsettled_in(next..LATEST).map(|(window, _)| window).take(TIDIED_PER_COMMIT).collect_vec();
         self.series_mut(name).tidied_to = in_turn.get(TIDIED_PER_COMMIT - 1).copied();
         self.review(name, in_turn.into_iter().chain([window]).collect());
+    }
+
+    /// After something has come or gone that their queries may refer to. A roll-up that cannot follow a revision is void.
+    pub(crate) fn review_roll_ups(&mut self) {
+        for (name, series) in
+            self.series.clone().iter().filter(|(_, it)| it.tables.iter().any(|table| schedule_behind(table).is_some()))
+        {
+            let behind = series.unsettled_in(ALL_TIME).filter(|(_, slot)| slot.told != Standing::Current);
+            self.review(name, behind.map(|(window, _)| window).collect());
+        }
     }
 
     /// Compares every unsettled result with its input.
@@ -191,13 +209,13 @@ impl State {
     }
 
     fn review(&mut self, name: &str, mut windows: BTreeSet<Window>) {
-        windows.retain(|&window| self.review_one(name, window));
+        windows.retain(|&window| self.review_one(name, window).is_some());
         self.note_touched([(results_table(name), windows)].into(), Review::All);
     }
 
-    /// Says whether the feed had news.
-    fn review_one(&mut self, name: &str, window: Window) -> bool {
-        let Some(result) = self.result(name, window) else { return false };
+    /// Gives what it added to the feed.
+    fn review_one(&mut self, name: &str, window: Window) -> Option<Standing> {
+        let result = self.result(name, window)?;
         let standing =
             if self.may_have_lost_successor(&result) { Standing::Void } else { self.since_pin(&result).into() };
         let is_settled = standing == Standing::Current && self.needs_no_other(name, window, &result);
@@ -208,7 +226,7 @@ impl State {
         if is_settled {
             series.settle(window);
         }
-        is_news
+        is_news.then_some(standing)
     }
 
     /// Of a current result, until its input is touched. A provisional one may become final without that, as when a source

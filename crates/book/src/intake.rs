@@ -50,19 +50,23 @@ impl State {
                 dropped = Some(name.clone());
             }
             Command::Age { agreed_unix_ms, default_retention_s: Some(retention_s), spared, spared_versions } => {
-                self.roll_up_versions = self.kept_roll_up_versions();
                 self.spare_what_is_read(*agreed_unix_ms, *retention_s, spared, spared_versions);
             }
             _ => {}
         }
+        let may_expire = matches!(command, Command::Age { .. });
         let (applied, touched) = self.input.apply(command, self.position)?;
         self.note_touched(touched, if deed.is_some() { Review::All } else { Review::Current });
         if applied == Applied::Changed {
-            if altered.is_some() || dropped.is_some() {
+            let is_redefined = altered.is_some() || dropped.is_some();
+            if is_redefined {
                 self.plans_changed_at = self.position;
             }
             altered.into_iter().for_each(|table| self.note_alteration(table));
             dropped.into_iter().for_each(|table| _ = self.alterations.remove(&table));
+            if is_redefined || (may_expire && self.forget_expired_versions()) {
+                self.review_roll_ups();
+            }
             for subject in subject.map(Subject::Input).into_iter().chain(sets_retention.then_some(Subject::Retention)) {
                 self.revisions.raise(subject, self.position);
             }
@@ -97,6 +101,14 @@ impl State {
             kept.flat_map(|window| series.slots_in(series.containing(window)..window_after(window, 1)))
         });
         slots.filter_map(|(_, slot)| slot.result.as_ref()).flat_map(|result| result.versions.iter().copied())
+    }
+
+    /// Says whether a roll-up had read any.
+    fn forget_expired_versions(&mut self) -> bool {
+        let (tables, before) = (self.input.tables(), self.roll_up_versions.len());
+        self.roll_up_versions
+            .retain(|&version| tables.iter().any(|it| self.input.lookup_version(&it.name, Some(version)).is_some()));
+        self.roll_up_versions.len() < before
     }
 
     fn kept_roll_up_versions(&self) -> BTreeSet<Position> {

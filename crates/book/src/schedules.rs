@@ -70,6 +70,7 @@ impl State {
             }
         };
         self.plans_changed_at = self.position;
+        self.review_roll_ups();
         self.revisions.raise(subject, self.position);
         self.record(by, what);
         changed(true)

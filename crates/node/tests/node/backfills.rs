@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xorcast_catalog::Command;
+use xorcast_catalog::{Command, input};
 use xorcast_node::api::{Backfill, DismissRefusals};
 
 use crate::output;
@@ -46,7 +46,8 @@ async fn a_backfill_says_which_windows_have_expired() {
     let site = Site::small().await;
     site.deliver(0..5, -2).await;
     site.schedule(-2).await;
-    site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(20), by: Default::default() }).await;
+    site.propose(input::Command::SetRetention { table: "t".into(), retention_s: Some(20), by: Default::default() })
+        .await;
     sleep(Duration::from_secs(40)).await;
     site.deliver(0..4, -1).await;
     site.ingest(1, -2, "straggler").await;
@@ -89,7 +90,8 @@ async fn a_window_that_is_filled_again_keeps_the_query_of_its_backfill() {
         site.nodes[0].backfill("test", Backfill { name: "s".into(), from, to }).await.unwrap();
         site.job(index, ".2", 30).await
     };
-    let keep_for = |retention_s| Command::SetRetention { table: "t".into(), retention_s, by: Default::default() };
+    let keep_for =
+        |retention_s| input::Command::SetRetention { table: "t".into(), retention_s, by: Default::default() };
     site.deliver(0..5, -4).await;
     site.schedule(-4).await;
     site.job(-4, "", 30).await;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xorcast_catalog::{Command, Intake};
+use xorcast_catalog::{Intake, input};
 use xorcast_model::NodeId;
 use xorcast_node::api::JobState;
 
@@ -65,7 +65,7 @@ async fn a_correction_gives_a_provisional_result_and_its_receipt_a_final_one() {
 
     let (node, file) = (NodeId(2), "correction".into());
     let intake = Intake::Withdraw { node, window: window(-1), file, by: Default::default() };
-    site.propose(Command::Intake { table: "t".into(), intake }).await;
+    site.propose(input::Command::Intake { table: "t".into(), intake }).await;
     let last = site.job(-1, ".4", 1).await;
     assert_eq!(site.nodes[1].result("s", None, false).await.unwrap().job.job_id, last.job_id);
     site.assert_output(&last, 0..5).await;
@@ -165,8 +165,13 @@ async fn a_withdrawal_runs_an_old_window_at_once_though_as_many_rows_have_come()
     site.schedule(-3).await;
     let first = site.job(-3, "", 10).await;
     ingest(&site.nodes[2], window(-3), "mended", &[(7, 1); 20]).await.unwrap();
-    let intake = Intake::Withdraw { node: NodeId(2), window: window(-3), file: "a".into(), by: Default::default() };
-    site.propose(Command::Intake { table: "t".into(), intake }).await;
+    let intake = Intake::Withdraw {
+        whom: input::Whom::Box(NodeId(2)),
+        window: window(-3),
+        file: "a".into(),
+        by: Default::default(),
+    };
+    site.propose(input::Command::Intake { table: "t".into(), intake }).await;
     assert!(site.nodes[1].result("s", Some(window(-3)), true).await.unwrap().job.provisional);
     assert!(site.nodes[1].result("s", Some(window(-3)), false).await.is_err());
     assert!(!site.job(-3, ".2", 2).await.withdrawn_input);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xorcast_catalog::Command;
+use xorcast_catalog::input;
 use xorcast_model::{Grid, NodeId};
 use xorcast_node::api::{SetRetention, Submit};
 use xorcast_node::{ErrorKind, Node};
@@ -18,7 +18,8 @@ async fn input_does_not_expire_while_its_window_waits_for_its_turn() {
     }
     site.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::from_millis(300)));
     site.schedule(-6).await;
-    site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(1), by: Default::default() }).await;
+    site.propose(input::Command::SetRetention { table: "t".into(), retention_s: Some(1), by: Default::default() })
+        .await;
     let oldest = site.job(-6, "", 300).await;
     assert!(oldest.submitted_unix_ms > CLOSE_UNIX_MS - LEAD_MS + 10_000, "it waited through two rounds of expiry");
     site.assert_output(&oldest, 0..5).await;
@@ -37,7 +38,8 @@ async fn input_does_not_expire_while_its_final_result_waits_for_a_segment() {
     (10..15).for_each(|node| site.network.cut(NodeId(node)));
     sleep(Duration::from_secs(5)).await;
     site.schedule(-1).await;
-    site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(1), by: Default::default() }).await;
+    site.propose(input::Command::SetRetention { table: "t".into(), retention_s: Some(1), by: Default::default() })
+        .await;
     sleep(Duration::from_secs(30)).await;
     (10..15).for_each(|node| site.network.heal(NodeId(node)));
     site.assert_output(&site.job(-1, ".2", 30).await, 0..15).await;
@@ -51,7 +53,8 @@ async fn input_expires_but_results_stay_and_a_straggler_cannot_replace_them() {
     let job = site.job(-1, "", 30).await;
     let retention = |retention_s| site.nodes[0].set_retention("test", SetRetention { table: "t".into(), retention_s });
     assert_eq!(retention(60).await.unwrap_err().kind, ErrorKind::Invalid);
-    site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(60), by: Default::default() }).await;
+    site.propose(input::Command::SetRetention { table: "t".into(), retention_s: Some(60), by: Default::default() })
+        .await;
     let packs = || site.nodes.iter().map(|node| node.vault.packs().len()).sum::<usize>();
     sleep(Duration::from_secs(50)).await;
     assert!(site.nodes[0].windows("t", 10).await.unwrap()[0].input.files == 5 && packs() > 20);
@@ -87,7 +90,8 @@ async fn a_leader_with_a_wild_clock_neither_expires_input_nor_runs_early() {
 #[tokio::test(start_paused = true)]
 async fn a_window_waits_past_its_retention_for_a_source_that_owes_it() {
     let site = Site::small().await;
-    site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(10), by: Default::default() }).await;
+    site.propose(input::Command::SetRetention { table: "t".into(), retention_s: Some(10), by: Default::default() })
+        .await;
     site.deliver(0..4, -1).await;
     site.schedule(-1).await;
     assert!(site.job(-1, "", 10).await.provisional);

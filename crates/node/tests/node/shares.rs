@@ -9,8 +9,12 @@ use crate::ingest;
 use crate::site::*;
 
 async fn give_up(site: &Site, index: i64) {
-    let request =
-        DeclareLost { table: "t".into(), node: "n004".into(), source: None, window: Some(window(index).to_string()) };
+    let request = DeclareLost {
+        table: "t".into(),
+        node: Some("n004".into()),
+        source: None,
+        window: Some(window(index).to_string()),
+    };
     site.nodes[0].declare_lost("test", request).await.unwrap();
 }
 
@@ -100,7 +104,13 @@ async fn a_job_by_hand_has_no_share_once_a_box_was_given_up_or_a_file_withdrawn(
         site.nodes[0].missing(&site.ended(&index.to_string(), 30).await.job_id).await.unwrap().missing_share
     };
     assert_eq!([share(-2).await, share(-1).await], [None, Some(0.0)]);
-    let request = Withdraw { table: "t".into(), node: "n001".into(), window: window(-1).to_string(), file: "a".into() };
+    let request = Withdraw {
+        source: None,
+        table: "t".into(),
+        node: Some("n001".into()),
+        window: window(-1).to_string(),
+        file: "a".into(),
+    };
     site.nodes[0].withdraw("test", request).await.unwrap();
     assert_eq!(share(-1).await, None);
 }
@@ -111,7 +121,7 @@ async fn a_box_is_not_judged_by_results_from_before_it_was_a_source() {
     site.deliver(0..5, -2).await;
     site.schedule(-2).await;
     site.job(-2, "", 30).await;
-    let request = StartFeeding { table: "t".into(), node: "n004".into(), source: Some("north".into()) };
+    let request = StartFeeding { table: "t".into(), node: Some("n004".into()), source: Some("north".into()) };
     site.nodes[0].start_feeding("test", request).await.unwrap();
     site.deliver(0..5, -1).await;
     site.until_after_close(-1_000).await;
