@@ -24,6 +24,8 @@ pub struct CellOutline {
     pub kept: Vec<Mask>,
     pub manifest: Digest,
     pub input_bytes: u64,
+    /// See [`crate::JobSpec::shunned`].
+    pub is_shunned: bool,
 }
 
 /// How a cell's chunks are dealt into batches.
@@ -50,7 +52,9 @@ impl CellOutline {
         members_of(members).map(|member| self.node(member)).collect()
     }
 
+    /// Nobody is chosen from a cell that is shunned.
     pub fn members_where(&self, is_chosen: impl Fn(NodeId) -> bool) -> Mask {
+        let is_chosen = |node| !self.is_shunned && is_chosen(node);
         (0..).zip(&self.cell.members).filter(|&(_, &node)| is_chosen(node)).fold(0, |mask, (i, _)| mask | 1 << i)
     }
 }
@@ -196,6 +200,7 @@ mod tests {
     fn all_members_share_a_large_input_that_each_of_them_holds_whole() {
         let cell = Cell { members: (0..8).map(NodeId).collect(), design: Design::Subsets { r: 8 } };
         let outline = CellOutline {
+            is_shunned: false,
             cell: cell.clone(),
             dealing: Dealing::Sliced,
             kept: vec![0xff, 0x7f],

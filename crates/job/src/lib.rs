@@ -30,12 +30,12 @@ mod results;
 mod slots;
 mod worker;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tokio::sync::watch;
 use xorcast_model::engine::{Engine, Query, Resources};
-use xorcast_model::{Cpu, Digest, Object, OutputPart, Shuffle};
+use xorcast_model::{Cpu, Digest, Object, OutputPart, SegmentId, Shuffle};
 use xorcast_net::Link;
 use xorcast_vault::Vault;
 
@@ -68,6 +68,8 @@ pub struct JobSpec {
     pub series: Option<Series>,
     /// Of the result that this job revises. Its output may have parts in common with that one.
     pub earlier_output: Vec<OutputPart>,
+    /// Their boxes get no work, as if they were down. Others rebuild their input from shards.
+    pub shunned: BTreeSet<SegmentId>,
 }
 
 /// Rounds and jobs of one query over an input that grows. Each does only what the input has gained since the last.

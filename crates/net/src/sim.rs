@@ -55,6 +55,24 @@ impl Cable {
     }
 }
 
+/// One that carries less than its segment, both ways together.
+struct Uplink {
+    bits_per_second: u64,
+    free_at: Time,
+}
+
+impl Uplink {
+    const QUEUE_TIME: Duration = Duration::from_millis(200);
+
+    fn admit(&mut self, at: Time, datagram: &[u8]) -> Option<Time> {
+        let bits = 8 * (datagram.len() + IP_AND_UDP_BYTES) as u64;
+        (self.free_at <= at + Self::QUEUE_TIME).then(|| {
+            self.free_at = self.free_at.max(at) + Duration::from_micros(bits * 1_000_000 / self.bits_per_second);
+            self.free_at
+        })
+    }
+}
+
 fn happens(random: &mut SmallRng, share: f64) -> bool {
     share > 0.0 && random.random_bool(share)
 }
@@ -82,6 +100,9 @@ struct State {
     far_delay: Duration,
     far_cable: Cable,
     cables: BTreeMap<NodeId, Cable>,
+    /// The share that is lost on the way from one segment to another.
+    route_losses: BTreeMap<(SegmentId, SegmentId), f64>,
+    uplinks: BTreeMap<SegmentId, Uplink>,
     channels: BTreeMap<SegmentId, Channel>,
     ports: BTreeMap<NodeId, Port>,
     /// By the millisecond in which they are due, since tokio's timers are no finer.
@@ -122,6 +143,8 @@ impl Network {
             far_delay: Duration::ZERO,
             far_cable: Cable::default(),
             cables: BTreeMap::new(),
+            route_losses: BTreeMap::new(),
+            uplinks: BTreeMap::new(),
             channels,
             ports: BTreeMap::new(),
             hops: BTreeMap::new(),
@@ -233,6 +256,27 @@ impl Network {
         self.0.lock().far_cable = cable;
     }
 
+    /// One way. With a loss of 1 there is no route.
+    pub fn set_route_loss(&self, from: SegmentId, to: SegmentId, loss: f64) {
+        self.0.lock().route_losses.insert((from, to), loss);
+    }
+
+    /// On every route to and from the segment.
+    pub fn set_uplink_loss(&self, segment: SegmentId, loss: f64) {
+        for other in self.grid().segments() {
+            self.set_route_loss(segment, other, loss);
+            self.set_route_loss(other, segment, loss);
+        }
+    }
+
+    /// Limits what passes between the segment and all others, which its boxes are not told.
+    pub fn set_uplink_rate(&self, segment: SegmentId, bits_per_second: Option<u64>) {
+        let uplinks = &mut self.0.lock().uplinks;
+        uplinks.remove(&segment);
+        uplinks
+            .extend(bits_per_second.map(|bits_per_second| (segment, Uplink { bits_per_second, free_at: Time::ZERO })));
+    }
+
     /// Between the box and its segment.
     pub fn set_cable_of(&self, node: NodeId, cable: Cable) {
         self.0.lock().cables.insert(node, cable);
@@ -310,6 +354,17 @@ impl State {
         self.channels.get_mut(&self.topology.grid.segment_of(node)?)?.admit(self.started.elapsed(), datagram)
     }
 
+    /// When a frame that leaves its segment at `at` has passed both uplinks, if it does.
+    fn pass_route(&mut self, at: Time, from: SegmentId, to: SegmentId, datagram: &[u8]) -> Option<Time> {
+        if happens(&mut self.random, self.route_losses.get(&(from, to)).copied().unwrap_or(0.0)) {
+            return None;
+        }
+        [from, to].iter().try_fold(at, |at, end| match self.uplinks.get_mut(end) {
+            Some(uplink) => uplink.admit(at, datagram),
+            None => Some(at),
+        })
+    }
+
     fn cable_drops(&mut self, node: NodeId, datagram: &[u8]) -> bool {
         self.cables.get(&node).is_some_and(|cable| cable.drops(datagram, &mut self.random))
     }
@@ -329,7 +384,10 @@ impl State {
             Some(node) if !joined(self, node) => {}
             Some(node) if topology.grid.segment_of(node) == Some(segment) => self.approach(at, node, &datagram),
             Some(_) if self.far_cable.drops(&datagram, &mut self.random) => {}
-            Some(node) => self.schedule(at + self.far_delay, Hop::Enter(node, datagram)),
+            Some(node) => {
+                let passed = topology.grid.segment_of(node).and_then(|to| self.pass_route(at, segment, to, &datagram));
+                passed.inspect(|&at| self.schedule(at + self.far_delay, Hop::Enter(node, datagram)));
+            }
             None if self.multicast_blocked.contains(&segment) => {}
             None => {
                 let audience =

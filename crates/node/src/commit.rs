@@ -16,6 +16,7 @@ use xorcast_catalog::{Command, Job, Leadership, Refusal, State};
 use xorcast_model::{Digest, JobError, JobStats, Output, wire};
 
 use crate::Node;
+use crate::hindrance::Hindrance;
 use crate::schedule::StoredResults;
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
@@ -91,18 +92,21 @@ async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Resu
         let input = input.map_err(|refusal| JobError::Query(refusal.to_string()))?;
         let scheduled = job.schedule.as_deref().zip(job.windows.last().copied()).filter(|_| job.pin.range.is_none());
         let pinned_results = input.results.clone();
+        let hindrance = Hindrance::watch(node, lead, job, &input);
         let mut spec = node.job_spec(key_of(job), input, scheduled, job.options.shuffle, turn.is_suspended.clone());
+        spec.shunned = hindrance.shunned.clone();
         if let Some((schedule, window)) = job.schedule.as_deref().zip(job.windows.last()).filter(|_| may_reuse_output) {
             let newest = |state: &State| state.revisions(schedule, *window).find_map(|it| it.output().cloned());
             spec.earlier_output = lead.state(newest).map(|output| output.parts).unwrap_or_default();
         }
-        let prepare = async {
+        let work = async {
             node.try_job(job, &spec.query).await?;
-            results.add_to(&mut spec, node, &pinned_results).await
+            results.add_to(&mut spec, node, &pinned_results).await?;
+            node.worker.coordinate(spec).await
         };
-        let mut outcome = match prepare.await {
-            Ok(()) => node.worker.coordinate(spec).await,
-            Err(error) => Err(error),
+        let Some(mut outcome) = hindrance.beside(work).await else {
+            results = StoredResults::default();
+            continue;
         };
         if let Ok((output, _)) = &mut outcome
             && let Err(error) = node.vault.secure_output(output, job.options.s).await

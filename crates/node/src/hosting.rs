@@ -38,6 +38,7 @@ pub(crate) async fn run_schedules(node: Node) {
         link: node.link.clone(),
         worker: node.worker.clone(),
         faults_max: node.policy.faults_max.into(),
+        lookout: node.lookout.clone(),
         host: Arc::new(node.clone()),
     };
     let duties = async |lead: Leadership| {

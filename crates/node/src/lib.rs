@@ -7,6 +7,7 @@ mod commit;
 mod error;
 mod explain;
 mod feeds;
+mod hindrance;
 mod hosting;
 pub mod http;
 mod jobs;

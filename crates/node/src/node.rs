@@ -51,6 +51,7 @@ pub struct Node {
     pub(crate) grid_time: Arc<time::GridTime>,
     pub(crate) known_plan: Arc<placement::KnownPlan>,
     pub(crate) tallies: Arc<schedule::Tallies>,
+    pub(crate) lookout: Arc<xorcast_schedule::Lookout>,
     pub(crate) spool_status: Arc<xorcast_spool::Status>,
     stop: CancellationToken,
 }
@@ -86,6 +87,7 @@ impl Node {
         let (worker, stop) = (Worker::start(env), CancellationToken::new());
         let (grid_time, known_plan, tallies, spool_status) = Default::default();
         let node = Self {
+            lookout: Arc::new(xorcast_schedule::Lookout::new(link.clone(), vault.clone())),
             link,
             vault,
             catalog,

@@ -38,7 +38,16 @@ impl Node {
         let objects =
             |(table, files): (String, Vec<File>)| (table, files.into_iter().flat_map(|file| file.objects).collect());
         let tables = input.files.into_iter().map(objects).collect();
-        JobSpec { key, query: input.query, tables, shuffle, is_suspended, series, earlier_output: Vec::new() }
+        JobSpec {
+            key,
+            query: input.query,
+            tables,
+            shuffle,
+            is_suspended,
+            series,
+            earlier_output: Vec::new(),
+            shunned: BTreeSet::new(),
+        }
     }
 }
 

@@ -39,12 +39,13 @@ impl Queued<'_> {
 }
 
 /// Every unfinished job. Without the time, no window counts as closing. A job that `is_waiting` for boxes between two
-/// tries takes no place, and is not admitted.
+/// tries takes no place, and is not admitted. One that `is_behind` takes none either, and runs while nothing presses.
 pub fn queue<'a>(
     state: &'a State,
     now_unix_ms: Option<i64>,
     age: impl Fn(&Job) -> Duration,
     is_waiting: impl Fn(&Job) -> bool,
+    is_behind: impl Fn(&Job) -> bool,
 ) -> Vec<Queued<'a>> {
     let schedules = state.ranked_schedules();
     let queued = |job: &'a Job| {
@@ -52,15 +53,17 @@ pub fn queue<'a>(
         let place = schedules.iter().position(|it| Some(&it.name) == schedule.as_ref());
         let is_recent =
             |it: &RankedSchedule| state.windows_run(&it.name).take(RECENT_WINDOWS).any(|it| windows.contains(&it));
-        let is_pressing = place.is_some_and(|place| is_recent(&schedules[place]));
+        let is_pressing = !is_behind(job) && place.is_some_and(|place| is_recent(&schedules[place]));
         let (place, is_urgent) = (place.unwrap_or(schedules.len()), state.is_urgent(job));
         Queued { job, place, is_pressing, is_admitted: false, is_urgent, age: age(job) }
     };
-    let (waiting, mut jobs): (Vec<_>, Vec<_>) = state.running_jobs().map(queued).partition(|it| is_waiting(it.job));
+    let (waiting, jobs): (Vec<_>, Vec<_>) = state.running_jobs().map(queued).partition(|it| is_waiting(it.job));
+    let (behind, mut jobs): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|it| is_behind(it.job));
     let is_closing = |it| now_unix_ms.is_some_and(|now| nearness(state, it, now) == Nearness::Closing);
     let closing = schedules.iter().position(is_closing);
     admitted(&jobs, &schedules, closing).into_iter().for_each(|index| jobs[index].is_admitted = true);
-    jobs.extend(waiting);
+    let is_admitted = closing.is_none() && !jobs.iter().any(|it| it.is_pressing);
+    jobs.extend(behind.into_iter().map(|it| Queued { is_admitted, ..it }).chain(waiting));
     jobs
 }
 

@@ -1,14 +1,14 @@
 //! The time around a window's close, which the grid keeps free for the window's last files and its first job.
 
-use xorcast_catalog::{RankedSchedule, Schedule, State};
+use xorcast_catalog::{RankedSchedule, State};
 use xorcast_model::Moment;
+
+use crate::deadline::Deadline;
 
 /// The lull before a close, and the wait for a window without files, are at most this share of a window.
 const DIVISOR: i64 = 15;
 /// A job that started so soon before a close would only be suspended.
 const LULL_MS_MAX: i64 = 30_000;
-/// Or half a window, if that is less.
-const WAIT_MS_MAX: i64 = 30_000;
 /// Time for the boxes to hear of a suspension, and for their queues to drain.
 const NOTICE_MS_MAX: i64 = 200;
 
@@ -18,11 +18,6 @@ pub(crate) enum Nearness {
     Soon,
     /// From just before a close until the window has its job, or its grace is over and it has no files.
     Closing,
-}
-
-/// How long after a close its last files may be waited for, if they are still flowing in.
-pub(crate) fn wait_ms_max(schedule: &Schedule) -> i64 {
-    WAIT_MS_MAX.min(i64::from(schedule.window_s) * 1000 / 2)
 }
 
 pub(crate) fn nearness(
@@ -40,7 +35,7 @@ pub(crate) fn nearness(
     let awaits_job = |window| window >= schedule.from && state.revisions(name, window).next().is_none();
     let has_files = || schedule.tables.iter().any(|it| state.input_change(it, closed..open).is_some());
     let is_expected = since_ms < side_ms.min(schedule.grace_ms.into());
-    let is_waiting = since_ms < wait_ms_max(schedule) && awaits_job(closed) && (is_expected || has_files());
+    let is_waiting = since_ms < Deadline::of(schedule).files_ms() && awaits_job(closed) && (is_expected || has_files());
     if is_waiting || (until_ms <= side_ms.min(NOTICE_MS_MAX) && awaits_job(open)) {
         Nearness::Closing
     } else if until_ms < side_ms.min(LULL_MS_MAX) {

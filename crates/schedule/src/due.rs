@@ -5,16 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_catalog::{
-    Command, File, Gaps, InputChange, Job, JobOptions, JobState, PAGE_ITEMS_MAX, RankedSchedule, ScheduleChange,
-    Shortfall, Source, Stamp, State, Submission, schedule_behind, window_after,
+    Command, Gaps, InputChange, Job, JobOptions, JobState, RankedSchedule, ScheduleChange, Shortfall, Source, Stamp,
+    State, Submission, schedule_behind, window_after,
 };
-use xorcast_model::{Grid, Moment, NodeId, SegmentId, Window};
+use xorcast_model::{Grid, Moment, NodeId, Window};
 
 use crate::RECENT_WINDOWS;
 use crate::airtime;
 use crate::arrivals::{Arrivals, Awaited};
-use crate::close::{Nearness, nearness, wait_ms_max};
+use crate::close::{Nearness, nearness};
+use crate::deadline::Deadline;
 use crate::history::{Ending, History, Query, SCHEDULER};
+use crate::lateness::{Course, Verdicts};
 
 /// A schedule that is slower than its windows skips some, and catches them up when it can.
 const RUNNING_JOBS_MAX: usize = 4;
@@ -45,8 +47,7 @@ pub(crate) struct Outlook<'a> {
     pub down: &'a BTreeSet<NodeId>,
     pub arrivals: &'a Arrivals,
     pub faults_max: usize,
-    /// See [`crate::Host::least_faults_max`].
-    pub least_faults_max: usize,
+    pub verdicts: &'a Verdicts,
     pub now_unix_ms: i64,
 }
 
@@ -68,25 +69,41 @@ enum Reason {
     Corrected,
     /// It will only get another provisional result.
     Refresh,
+    /// Its job reads slow input, and nobody waits for it.
+    Behind,
+}
+
+#[derive(Default)]
+pub(crate) struct Orders {
+    /// The first schedule's come first.
+    pub commands: Vec<Command>,
+    /// The jobs that are [`Course::Behind`], or will be.
+    pub behind: BTreeSet<String>,
 }
 
 impl Outlook<'_> {
-    /// The first schedule's come first.
-    pub fn commands(&self) -> Vec<Command> {
+    pub fn orders(&self) -> Orders {
         if self.state.has_unranked_schedules() {
-            return vec![Command::Schedules(ScheduleChange::Adopt)];
+            return Orders { commands: vec![Command::Schedules(ScheduleChange::Adopt)], ..Orders::default() };
         }
-        let (schedules, cut_off) = (self.state.ranked_schedules(), self.cut_off_segments());
-        let running = self.state.running_jobs().filter(|job| job.schedule.is_some());
-        let useless = running.filter(|job| {
-            self.is_stuck(job, &cut_off) || self.needs_too_many_boxes(job) || self.is_superseded(job, &cut_off)
-        });
-        let cancellations = useless.map(|job| Command::Cancel { job: job.id.clone(), by: self.stamp() });
+        let (schedules, Orders { mut commands, mut behind }) = (self.state.ranked_schedules(), Orders::default());
         let is_near_a_close = schedules.iter().any(|it| nearness(self.state, it, self.now_unix_ms) != Nearness::Far);
-        let submissions = schedules.iter().flat_map(|it| self.submissions(it, is_near_a_close, &cut_off));
-        let submit =
-            |submission| Command::Schedules(ScheduleChange::Submit { submission, seen: self.state.position() });
-        cancellations.chain(submissions.map(submit)).collect()
+        for of in &schedules {
+            let mut courses = Vec::new();
+            for job in self.state.running_jobs().filter(|job| job.schedule.as_ref() == Some(&of.name)) {
+                let course = self.course(of, job);
+                if course == Course::Stuck || self.needs_too_many_boxes(job) || self.is_superseded(of, job) {
+                    commands.push(Command::Cancel { job: job.id.clone(), by: self.stamp() });
+                }
+                behind.extend((course == Course::Behind).then(|| job.id.clone()));
+                courses.push(course);
+            }
+            for (reason, submission) in self.submissions(of, is_near_a_close, &courses, &behind) {
+                behind.extend((reason == Reason::Behind).then(|| submission.id.clone()));
+                commands.push(Command::Schedules(ScheduleChange::Submit { submission, seen: self.state.position() }));
+            }
+        }
+        Orders { commands, behind }
     }
 
     /// The windows that have just closed, and have no job yet.
@@ -96,7 +113,7 @@ impl Outlook<'_> {
             let window = Moment::new(self.now_unix_ms, schedule.window_s).closed;
             let close_unix_ms = window.close_unix_ms(schedule.window_s);
             let grace_end_unix_ms = close_unix_ms + i64::from(schedule.grace_ms);
-            let end_unix_ms = grace_end_unix_ms.max(close_unix_ms + wait_ms_max(&schedule));
+            let end_unix_ms = grace_end_unix_ms.max(close_unix_ms + Deadline::of(&schedule).files_ms());
             let has_job = || self.state.revisions(&name, window).next().is_some();
             if window < schedule.from || self.now_unix_ms >= end_unix_ms || has_job() {
                 return None;
@@ -109,25 +126,30 @@ impl Outlook<'_> {
         self.state.ranked_schedules().into_iter().filter_map(awaited).collect()
     }
 
-    /// The recent windows start as soon as they are due. The older ones run one at a time.
+    /// The recent windows start as soon as they are due. The older ones run one at a time, and so do the jobs that are behind.
     fn submissions(
         &self,
         of: &RankedSchedule,
         is_near_a_close: bool,
-        cut_off: &BTreeSet<SegmentId>,
-    ) -> Vec<Submission> {
-        let running = self.state.running_jobs().filter(|job| job.schedule.as_ref() == Some(&of.name)).count();
+        courses: &[Course],
+        behind: &BTreeSet<String>,
+    ) -> Vec<(Reason, Submission)> {
+        let running = courses.iter().filter(|&&it| it != Course::Behind).count();
         let windows = self.closed_windows(of);
         let (recent, older) = windows.split_at(RECENT_WINDOWS.min(windows.len()));
         let recent: Vec<_> = recent.iter().map(|&window| self.closed_window(of, window, true)).collect();
-        let has_rested = recent.iter().filter_map(|closed| closed.history.jobs.first()).all(|job| self.has_rested(job));
-        let due = recent.iter().filter_map(|closed| self.submission(closed, cut_off));
-        let due = due.filter(|(reason, _)| has_rested || *reason < Reason::Corrected).map(|(_, submission)| submission);
+        let last_jobs = recent.iter().filter_map(|closed| closed.history.jobs.first());
+        let has_rested = last_jobs.filter(|job| !behind.contains(&job.id)).all(|job| self.has_rested(job));
+        let (slow, due): (Vec<_>, Vec<_>) =
+            recent.iter().filter_map(|closed| self.submission(closed)).partition(|(it, _)| *it == Reason::Behind);
+        let due = due.into_iter().filter(|(reason, _)| has_rested || *reason < Reason::Corrected);
         let due: Vec<_> = due.take(RUNNING_JOBS_MAX.saturating_sub(running)).collect();
         if !due.is_empty() || running > 0 {
             return due;
         }
-        Vec::from_iter(self.older_submission(of, older, is_near_a_close, cut_off))
+        let may_fall_behind = courses.is_empty();
+        let recent_behind = slow.into_iter().next().filter(|_| may_fall_behind);
+        Vec::from_iter(recent_behind.or_else(|| self.older_submission(of, older, is_near_a_close, may_fall_behind)))
     }
 
     /// A window that has no result goes first, newest first. Then comes a rerun that gives a final result, and then whatever
@@ -139,18 +161,19 @@ impl Outlook<'_> {
         of: &RankedSchedule,
         windows: &[Window],
         is_near_a_close: bool,
-        cut_off: &BTreeSet<SegmentId>,
-    ) -> Option<Submission> {
+        may_fall_behind: bool,
+    ) -> Option<(Reason, Submission)> {
         let pages = windows.chunks((PAGE_WINDOWS / checking_cost(of)).max(1));
         let page = pages.clone().nth((self.now_unix_ms / PAGE_TURN_MS).unsigned_abs() as usize % pages.len().max(1))?;
         let closed_windows = page.iter().map(|&window| self.closed_window(of, window, false));
-        let due = closed_windows
-            .filter_map(|closed| self.submission(&closed, cut_off).map(|(reason, it)| (reason, it, closed)));
-        let (owed, reruns): (Vec<_>, Vec<_>) = due.partition(|(reason, ..)| *reason == Reason::Owed);
+        let due = closed_windows.filter_map(|closed| self.submission(&closed).map(|(reason, it)| (reason, it, closed)));
+        let (slow, due): (Vec<_>, Vec<_>) = due.partition(|(reason, ..)| *reason == Reason::Behind);
+        let (owed, reruns): (Vec<_>, Vec<_>) = due.into_iter().partition(|(reason, ..)| *reason == Reason::Owed);
         // Windows whose jobs keep failing would take turns in front of all others.
         let is_untried = |history: &History| history.jobs.iter().all(|job| history.ending(job) == Ending::Interrupted);
-        if let Some((_, submission, _)) = owed.iter().find(|(.., it)| !is_near_a_close && is_untried(&it.history)) {
-            return Some(submission.clone());
+        if let Some((reason, submission, _)) = owed.iter().find(|(.., it)| !is_near_a_close && is_untried(&it.history))
+        {
+            return Some((*reason, submission.clone()));
         }
         let handicap_ms = REFRESH_HANDICAP_WINDOWS * i64::from(of.schedule.window_s) * 1000;
         let is_first_final = |(reason, _, closed): &(Reason, Submission, ClosedWindow)| {
@@ -164,11 +187,12 @@ impl Outlook<'_> {
             let began_unix_ms = closed.history.jobs[0].submitted.unix_ms.min(self.now_unix_ms);
             (!is_first_final(it), began_unix_ms + if *reason == Reason::Refresh { handicap_ms } else { 0 })
         });
-        match rerun {
-            Some((Reason::BecameFinal | Reason::Corrected, submission, _)) => Some(submission),
+        let next = match rerun {
+            Some((Reason::BecameFinal | Reason::Corrected, ..)) => rerun,
             _ if is_near_a_close => None,
-            refresh => owed.into_iter().chain(refresh).next().map(|(_, submission, _)| submission),
-        }
+            refresh => owed.into_iter().chain(refresh).chain(slow.into_iter().filter(|_| may_fall_behind)).next(),
+        };
+        next.map(|(reason, submission, _)| (reason, submission))
     }
 
     /// Newest first. A window with no files, receipts or results is not among them.
@@ -181,7 +205,7 @@ impl Outlook<'_> {
         ClosedWindow { of, window, history: History::new(self.state, of, window), is_recent }
     }
 
-    fn submission(&self, closed: &ClosedWindow, cut_off: &BTreeSet<SegmentId>) -> Option<(Reason, Submission)> {
+    fn submission(&self, closed: &ClosedWindow) -> Option<(Reason, Submission)> {
         let ClosedWindow { of: RankedSchedule { name, schedule, .. }, window, ref history, .. } = *closed;
         let (query, windows) = (history.query()?, BTreeSet::from([window]));
         let range = query.range.as_ref();
@@ -193,23 +217,17 @@ impl Outlook<'_> {
             return None;
         }
         let gaps = self.state.gaps_in(&query.tables, &windows, range, true);
-        let reason = self.reason(closed, &query, &gaps, cut_off).filter(|_| !input.is_empty() || gaps.is_empty())?;
-        let files = |table: &str, range: Option<&Range<Window>>| {
-            Vec::from_iter(
-                self.state.windows_read(table, &windows, range).into_iter().flat_map(|it| self.files(table, it)),
-            )
-        };
-        let mut leave_out = BTreeSet::new();
-        if !cut_off.is_empty() {
-            query.tables.iter().for_each(|table| leave_out.extend(self.unreadable(files(table, range), cut_off)));
-        }
-        let has_rows = |(table, change): &(&String, InputChange)| match change.rows {
-            Some(_) if !leave_out.is_empty() => files(table, range.and(Some(&own)))
-                .iter()
-                .any(|file| file.rows > 0 && !leave_out.contains(&file.segment)),
+        let reason = self.reason(closed, &query, &gaps).filter(|_| !input.is_empty() || gaps.is_empty())?;
+        let (result, is_late) = (self.state.result_among(&history.jobs, false), self.is_late(closed.of, window));
+        let obstacles = self.obstacles(&query.tables, window, range);
+        let skips_slow = reason != Reason::Behind && obstacles.may_skip_slow(result, is_late);
+        let leave_out = if skips_slow { obstacles.all() } else { obstacles.unreadable.clone() };
+        let is_behind = !obstacles.slow.is_subset(&leave_out) && (is_late || result.is_some());
+        let has_rows = |(_, change): &(&String, InputChange)| match change.rows {
+            Some(_) if !leave_out.is_empty() => obstacles.leave_rows(&leave_out),
             rows => rows != Some(0),
         };
-        let would_be_a_result = match self.state.result_among(&history.jobs, false) {
+        let would_be_a_result = match result {
             // A rerun must not lack input that the last result had.
             Some(result) => {
                 gaps.expired.is_empty()
@@ -241,7 +259,7 @@ impl Outlook<'_> {
             schedule: Some(name.clone()),
             by: self.stamp(),
         };
-        Some((reason, submission))
+        Some((if is_behind { Reason::Behind } else { reason }, submission))
     }
 
     /// Saves working out the gaps of a job that reads only results, which change only by a commit.
@@ -251,44 +269,46 @@ impl Outlook<'_> {
             && history.jobs.first().is_some_and(|last| last.output().is_some() && !self.has_other_rows(last, *window))
     }
 
-    fn reason(
-        &self,
-        closed: &ClosedWindow,
-        query: &Query,
-        gaps: &Gaps,
-        cut_off: &BTreeSet<SegmentId>,
-    ) -> Option<Reason> {
+    fn reason(&self, closed: &ClosedWindow, query: &Query, gaps: &Gaps) -> Option<Reason> {
         let (schedule, history) = (&closed.of.schedule, &closed.history);
         let Some(last) = history.jobs.first() else {
             let grace_end_unix_ms = closed.window.close_unix_ms(schedule.window_s) + i64::from(schedule.grace_ms);
             let is_flowing = self.arrivals.is_flowing(&closed.of.name, closed.window);
+            let is_late = self.is_late(closed.of, closed.window);
+            let is_given_up =
+                |node| self.arrivals.is_slow(node) || (is_late && self.verdicts.reach.is_on_poor_segment(node));
             let has_files = (self.now_unix_ms >= grace_end_unix_ms && !is_flowing)
-                || self.owing_boxes(closed.window, gaps).into_keys().all(|node| self.arrivals.is_slow(node));
+                || self.owing_boxes(closed.window, gaps).into_keys().all(is_given_up);
             return (has_files && !self.expects_results(closed.window, gaps, grace_end_unix_ms))
                 .then_some(Reason::Owed);
         };
+        // A job that tried in vain to read what the result lacks is no reason to make that result again.
+        let is_partial =
+            !history.is_backfilling() && history.last_committed().is_some_and(|it| !it.pin.gaps.left_out.is_empty());
         match history.ending(last) {
             Ending::Running => return None,
             _ if history.is_backfill_due() => return Some(Reason::Owed),
-            Ending::Interrupted => return Some(Reason::Owed),
-            Ending::Unreadable(unix_ms) => return self.has_passed(unix_ms, RETRY_DELAY_MS).then_some(Reason::Owed),
+            Ending::Unreadable(unix_ms) if !self.has_passed(unix_ms, RETRY_DELAY_MS) => return None,
+            Ending::Interrupted | Ending::Unreadable(_) if !is_partial => return Some(Reason::Owed),
             Ending::GivenUp if last.sql != query.sql && history.last_committed().is_none() => {
                 return Some(Reason::Owed);
             }
-            Ending::GivenUp | Ending::Committed => {}
+            _ => {}
         }
         let last = history.last_try(query)?;
         if self.has_lost_rows(last, closed.window) {
             return Some(Reason::Owed);
         }
         let pinned = &last.pin.gaps;
-        let still_out = pinned.left_out.iter().filter(|&&it| self.is_still_out(it, last, cut_off)).count();
+        let tables = query.tables.iter().filter(|_| !pinned.left_out.is_empty());
+        let obstacles = self.obstacles(tables, closed.window, query.range.as_ref());
+        let still_out = pinned.left_out.intersection(&obstacles.all()).count();
         let (is_back, is_final_now) = (still_out < pinned.left_out.len(), gaps.is_empty() && still_out == 0);
         if is_final_now && last.is_provisional() {
             return Some(Reason::BecameFinal);
         }
         if !(is_back || self.has_other_rows(last, closed.window) || lacks_other_things(pinned, gaps)) {
-            return None;
+            return (!obstacles.slow.is_disjoint(&pinned.left_out)).then_some(Reason::Behind);
         }
         if is_final_now {
             return Some(Reason::Corrected);
@@ -338,7 +358,7 @@ impl Outlook<'_> {
             .filter_map(move |(table, pinned)| Some((self.state.input_change(table, read.clone())?, pinned.rows)))
     }
 
-    fn has_other_rows(&self, job: &Job, window: Window) -> bool {
+    pub fn has_other_rows(&self, job: &Job, window: Window) -> bool {
         // A lost file that is stored again keeps its place, but need not have the same number of rows.
         self.changes(job, window).any(|(now, pinned_rows)| {
             now.at > job.pin.position
@@ -365,17 +385,8 @@ impl Outlook<'_> {
     }
 
     /// A start that lies in the future was noted by a wrong clock, so its delay counts as over.
-    fn has_passed(&self, since_unix_ms: i64, delay_ms: i64) -> bool {
+    pub fn has_passed(&self, since_unix_ms: i64, delay_ms: i64) -> bool {
         self.now_unix_ms.abs_diff(since_unix_ms) >= delay_ms.max(0).unsigned_abs()
-    }
-
-    /// A job that was pinned just before a segment was cut off would wait for it.
-    fn is_stuck(&self, job: &Job, cut_off: &BTreeSet<SegmentId>) -> bool {
-        !cut_off.is_subset(&job.pin.gaps.left_out)
-            && self.state.pinned_input(&job.id).is_ok_and(|input| {
-                let windowed = input.files.into_iter().filter(|(table, _)| !job.pin.versions.contains_key(table));
-                !self.unreadable(windowed.flat_map(|(_, files)| files), cut_off).is_empty()
-            })
     }
 
     /// A job from before s was lowered commits only on its own s + 1 boxes. The next one needs fewer.
@@ -386,7 +397,7 @@ impl Outlook<'_> {
 
     /// Whether a provisional job has most of its work ahead, while its window could have a final result. It is judged by
     /// how long the window before took. Without one, it must first show that it is not quick.
-    fn is_superseded(&self, job: &Job, cut_off: &BTreeSet<SegmentId>) -> bool {
+    fn is_superseded(&self, of: &RankedSchedule, job: &Job) -> bool {
         let (Some(name), Some(&window), true) = (&job.schedule, job.windows.last(), job.is_provisional()) else {
             return false;
         };
@@ -398,64 +409,12 @@ impl Outlook<'_> {
             usual_ms.saturating_sub(elapsed_ms) >= elapsed_ms.max(SUPERSEDED_MS_MIN)
         });
         let tables = job.pin.tables.keys().cloned().collect();
+        // There is no time to begin again, and a segment that seems to be back may be gone in a second.
+        let is_pressed = self.state.is_urgent(job) && self.is_within_reserve(of, window);
         is_early
-            && cut_off.is_empty()
+            && !is_pressed
+            && job.pin.gaps.left_out.is_empty()
             && self.state.gaps_in(&tables, &job.windows, job.pin.range.as_ref(), true).is_empty()
-    }
-
-    /// Those with more boxes down than their files were stored to survive.
-    fn cut_off_segments(&self) -> BTreeSet<SegmentId> {
-        if self.down.len() <= self.least_faults_max {
-            return BTreeSet::new();
-        }
-        let is_cut_off = |&segment: &SegmentId| {
-            let down = self.grid.nodes_on(segment).filter(|node| self.down.contains(node)).count();
-            down > self.least_faults_max || down == self.grid.nodes_on(segment).count()
-        };
-        self.grid.segments().into_iter().filter(is_cut_off).collect()
-    }
-
-    /// A segment with too few boxes, as one that has been drained, has its files kept by others.
-    fn may_be_unreadable(&self, segment: SegmentId, cut_off: &BTreeSet<SegmentId>) -> bool {
-        cut_off.contains(&segment) || (!cut_off.is_empty() && self.grid.nodes_on(segment).count() <= self.faults_max)
-    }
-
-    /// Only a small segment that is in the grid can come back while others stay away.
-    fn is_still_out(&self, segment: SegmentId, job: &Job, cut_off: &BTreeSet<SegmentId>) -> bool {
-        let has_unreadable_file = |table: &String| {
-            let mut windows = self.state.windows_read(table, &job.windows, job.pin.range.as_ref()).into_iter();
-            windows.any(|window| self.unreadable(self.files(table, window), cut_off).contains(&segment))
-        };
-        self.may_be_unreadable(segment, cut_off)
-            && (cut_off.contains(&segment)
-                || self.grid.nodes_on(segment).next().is_none()
-                || job.pin.tables.keys().any(has_unreadable_file))
-    }
-
-    /// The segments that took in a file of which too few keepers are up.
-    fn unreadable(&self, files: impl IntoIterator<Item = File>, cut_off: &BTreeSet<SegmentId>) -> BTreeSet<SegmentId> {
-        // A box that has left the grid is not among those that are down, and stays a keeper while its objects have spares.
-        let is_up = |node| self.grid.segment_of(node).is_some() && !self.down.contains(&node);
-        let is_unreadable = |file: &File| {
-            let mut placements = file.objects.iter().map(|object| &object.placement);
-            placements.any(|it| it.keepers.iter().filter(|it| is_up(it.node)).count() < it.k.into())
-        };
-        files
-            .into_iter()
-            .filter(|it| self.may_be_unreadable(it.segment, cut_off) && is_unreadable(it))
-            .map(|it| it.segment)
-            .collect()
-    }
-
-    fn files(&self, table: &str, window: Window) -> Vec<File> {
-        let mut files = Vec::<File>::new();
-        loop {
-            let after = files.last().map(|file| (file.node, file.name.clone()));
-            match self.state.files(table, window, after, PAGE_ITEMS_MAX) {
-                page if page.is_empty() => return files,
-                page => files.extend(page),
-            }
-        }
     }
 
     fn stamp(&self) -> Stamp {
@@ -465,8 +424,8 @@ impl Outlook<'_> {
 
 /// Whether a job runs for the window, or will once its delays are over and every segment is back.
 pub(crate) fn is_owed_a_job(state: &State, of: &RankedSchedule, window: Window) -> bool {
-    let (grid, down, arrivals) = &Default::default();
-    let in_the_end = Outlook { state, grid, down, arrivals, faults_max: 0, least_faults_max: 0, now_unix_ms: i64::MAX };
+    let (grid, down, arrivals, verdicts) = &Default::default();
+    let in_the_end = Outlook { state, grid, down, arrivals, faults_max: 0, verdicts, now_unix_ms: i64::MAX };
     let closed = in_the_end.closed_window(of, window, false);
     let history = &closed.history;
     let tries = history.jobs.iter().take_while(|job| job.output().is_none()).map(|job| match history.ending(job) {
@@ -474,8 +433,7 @@ pub(crate) fn is_owed_a_job(state: &State, of: &RankedSchedule, window: Window) 
         _ => 0,
     });
     tries.fold(0, i64::saturating_add) < VAIN_TRIES_MS_MAX
-        && (history.jobs.iter().any(|job| job.is_running())
-            || in_the_end.submission(&closed, &BTreeSet::new()).is_some())
+        && (history.jobs.iter().any(|job| job.is_running()) || in_the_end.submission(&closed).is_some())
 }
 
 /// The windows that a job reads.

@@ -1,17 +1,20 @@
 //! Schedules: a named query that runs after every window, and again when the window's input changes.
 //!
-//! `due` decides which jobs the log should get, `admission` which of them may run now, `pace` when an open window
-//! gets a round, and `needs` which old input must stay. All are functions of the log's state and the time. `submitter` and
+//! `due` decides which jobs the log should get, `lateness` what they leave out, `admission` which of them may run now, `pace` when an open
+//! window gets a round, and `needs` which old input must stay. All are functions of the log's state and the time. `submitter` and
 //! `rounds` are the leader's loops around them.
 
 mod admission;
 mod airtime;
 mod arrivals;
 mod close;
+mod deadline;
 mod due;
 mod history;
+mod lateness;
 mod needs;
 mod pace;
+mod reach;
 mod relocation;
 mod rounds;
 mod submitter;
@@ -29,7 +32,9 @@ use xorcast_model::{Digest, Shuffle, Window, wire};
 use xorcast_net::Link;
 
 pub use admission::{Queued, queue};
+pub use deadline::Deadline;
 pub use needs::needed_input;
+pub use reach::{Lookout, Reach};
 
 /// Those that a forecaster reads, and that late rows mostly belong to.
 const RECENT_WINDOWS: usize = 2;
@@ -61,13 +66,14 @@ pub struct Scheduler {
     pub link: Link,
     pub worker: Worker,
     pub faults_max: usize,
+    pub lookout: Arc<Lookout>,
     pub host: Arc<dyn Host>,
 }
 
 impl Scheduler {
     /// Submits jobs and runs rounds. Drop it when the leadership is lost.
     pub async fn run(&self, lead: &Leadership) {
-        tokio::join!(submitter::run(self, lead.clone()), rounds::run(self, lead));
+        tokio::join!(biased; self.lookout.run(lead), submitter::run(self, lead.clone()), rounds::run(self, lead));
     }
 }
 

@@ -8,11 +8,12 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Leadership, PinnedInput, RankedSchedule, State};
 use xorcast_job::Worker;
-use xorcast_model::{Digest, Moment, NodeId, Window, wire};
+use xorcast_model::{Digest, Moment, NodeId, Object, SegmentId, Window, wire};
 use xorcast_net::Link;
 
 use crate::RECENT_WINDOWS;
 use crate::close::{Nearness, nearness};
+use crate::deadline::Deadline;
 use crate::pace::{Outlook, Pace};
 use crate::relocation::{CLOSE_DISTANCE_MS_MIN, better_leader};
 use crate::{Scheduler, series_name};
@@ -69,7 +70,8 @@ async fn run_in_turn(scheduler: &Scheduler, lead: &Leadership, worker: &Worker, 
             if window < schedule.from || !reads_one_window || !pace.is_due(&outlook, now_unix_ms) || must_yield() {
                 continue;
             }
-            let Ok(input) = lead.state(|state| state.input_so_far(schedule, window, now_unix_ms)) else { continue };
+            let Ok(mut input) = lead.state(|state| state.input_so_far(schedule, window, now_unix_ms)) else { continue };
+            let (objects, unfit) = do_without_unfit(scheduler, lead, &mut input);
             let may_move = place == 0 && outlook.close_unix_ms - now_unix_ms > CLOSE_DISTANCE_MS_MIN;
             if may_move
                 && !pace.is_hurried(&outlook, now_unix_ms)
@@ -93,11 +95,39 @@ async fn run_in_turn(scheduler: &Scheduler, lead: &Leadership, worker: &Worker, 
             let has_more = tokio::select! { biased;
                 outcome = worker.round(spec) => outcome.inspect_err(|error| tracing::warn!(name, %error, "a round failed")).ok(),
                 () = pressed => None,
+                () = until_hindered(scheduler, Deadline::of(schedule), &unfit) => None,
             };
             worker.release(key);
+            if has_more.is_none() && !must_yield() {
+                scheduler.lookout.check_packs(&objects).await;
+            }
             tracing::info!(schedule = name, %window, bytes, took = ?began.elapsed(), ?has_more, "round");
             pace.note(&outlook, now_unix_ms, began.elapsed(), has_more);
         }
+    }
+}
+
+/// Gives the objects that are left, and the segments whose files were taken out. Lookup tables are always read whole.
+fn do_without_unfit(
+    scheduler: &Scheduler,
+    lead: &Leadership,
+    input: &mut PinnedInput,
+) -> (Vec<Object>, BTreeSet<SegmentId>) {
+    let has_windows = |name: &str| lead.state(|state| state.table(name).is_some_and(|it| !it.is_lookup));
+    let mut readings = Vec::from_iter(input.files.iter_mut().filter(|(name, _)| has_windows(name)).map(|it| it.1));
+    let reach = scheduler.lookout.reach(scheduler.host.least_faults_max());
+    let unfit = reach.unfit_for_rounds(readings.iter().flat_map(|files| files.iter()));
+    readings.iter_mut().for_each(|files| files.retain(|file| !unfit.contains(&file.segment)));
+    (readings.into_iter().flatten().flat_map(|file| file.objects.clone()).collect(), unfit)
+}
+
+/// Has the routes sounded if a round takes long, and resolves once a further segment is found poor.
+async fn until_hindered(scheduler: &Scheduler, deadline: Deadline, unfit: &BTreeSet<SegmentId>) {
+    sleep(Duration::from_millis(deadline.doubt_ms().unsigned_abs())).await;
+    let doubted_at = Instant::now();
+    while scheduler.lookout.reach(scheduler.host.least_faults_max()).unfit_for_rounds([]).is_subset(unfit) {
+        scheduler.lookout.doubt(doubted_at.elapsed());
+        sleep(LOOK_INTERVAL).await;
     }
 }
 

@@ -11,7 +11,8 @@ use xorcast_catalog::{Applied, Command, Leadership, ScheduleChange};
 
 use crate::Scheduler;
 use crate::arrivals::Arrivals;
-use crate::due::Outlook;
+use crate::due::{Orders, Outlook};
+use crate::lateness::Verdicts;
 
 /// The log changes with every file, and a look at a day's windows takes a millisecond or two.
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(25);
@@ -21,11 +22,12 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) async fn run(scheduler: &Scheduler, mut lead: Leadership) {
-    let (mut refused, mut arrivals) = (BTreeMap::new(), Arrivals::default());
+    let (mut refused, mut arrivals, mut verdicts) = (BTreeMap::new(), Arrivals::default(), Verdicts::default());
     loop {
         let has_schedules = lead.state(|state| !state.schedules().is_empty());
         if has_schedules && let Some(now_unix_ms) = scheduler.host.grid_unix_ms().await {
-            submit_due(scheduler, &lead, &mut refused, &mut arrivals, now_unix_ms).await;
+            verdicts.note(scheduler.lookout.reach(scheduler.host.least_faults_max()), now_unix_ms);
+            submit_due(scheduler, &lead, &mut refused, &mut arrivals, &verdicts, now_unix_ms).await;
         }
         sleep(LOOK_INTERVAL_MIN).await;
         _ = timeout(if has_schedules { LOOK_INTERVAL_MAX } else { IDLE_INTERVAL }, lead.changed()).await;
@@ -36,13 +38,14 @@ fn look<T>(
     scheduler: &Scheduler,
     lead: &Leadership,
     arrivals: &Arrivals,
+    verdicts: &Verdicts,
     now_unix_ms: i64,
     read: impl FnOnce(Outlook) -> T,
 ) -> T {
     let (grid, health, faults_max) =
         (scheduler.link.grid(), scheduler.link.health().borrow().clone(), scheduler.faults_max);
-    let (down, least_faults_max) = (&health.down, scheduler.host.least_faults_max());
-    lead.state(|state| read(Outlook { state, grid: &grid, down, arrivals, faults_max, least_faults_max, now_unix_ms }))
+    let down = &health.down;
+    lead.state(|state| read(Outlook { state, grid: &grid, down, arrivals, faults_max, verdicts, now_unix_ms }))
 }
 
 /// A job that was refused waits in `refused`, by ID, and holds up no other.
@@ -51,12 +54,20 @@ async fn submit_due(
     lead: &Leadership,
     refused: &mut BTreeMap<String, Instant>,
     arrivals: &mut Arrivals,
+    verdicts: &Verdicts,
     now_unix_ms: i64,
 ) {
     refused.retain(|_, at| at.elapsed() < RETRY_DELAY);
-    let awaited = look(scheduler, lead, arrivals, now_unix_ms, |outlook| outlook.awaited());
+    let awaited = look(scheduler, lead, arrivals, verdicts, now_unix_ms, |outlook| outlook.awaited());
     arrivals.note(&awaited, &scheduler.link, scheduler.faults_max, now_unix_ms);
-    let commands = look(scheduler, lead, arrivals, now_unix_ms, |outlook| outlook.commands());
+    let (Orders { commands, behind }, overdue_ms) =
+        look(scheduler, lead, arrivals, verdicts, now_unix_ms, |outlook| (outlook.orders(), outlook.overdue_ms()));
+    scheduler.lookout.note_behind(behind);
+    // A segment that comes and goes has one job after another cancelled, before any is overdue.
+    let cancels = commands.iter().any(|it| matches!(it, Command::Cancel { .. })) && !verdicts.reach.is_clear();
+    if let Some(overdue_ms) = cancels.then_some(0).or(overdue_ms) {
+        scheduler.lookout.doubt(Duration::from_millis(overdue_ms.unsigned_abs()));
+    }
     for command in commands {
         let id = match &command {
             Command::Schedules(ScheduleChange::Submit { submission, .. }) => Some(submission.id.clone()),

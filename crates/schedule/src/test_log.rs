@@ -92,10 +92,9 @@ impl Log {
 
     /// Submits the first job that is due, and gives its ID.
     pub fn start(&mut self, now_unix_ms: i64) -> Option<String> {
-        let (grid, down, arrivals) = &Default::default();
+        let (grid, down, arrivals, verdicts) = &Default::default();
         let commands =
-            Outlook { state: &self.0, grid, down, arrivals, faults_max: 1, least_faults_max: 1, now_unix_ms }
-                .commands();
+            Outlook { state: &self.0, grid, down, arrivals, faults_max: 1, verdicts, now_unix_ms }.orders().commands;
         self.0.apply(commands.into_iter().next()?).unwrap().into_job().map(|job| job.id)
     }
 

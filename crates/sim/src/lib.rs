@@ -13,6 +13,7 @@ mod nemesis;
 mod scenario;
 mod script;
 mod service;
+mod storm;
 mod world;
 
 use std::cell::RefCell;
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 pub use history::{Promise, Violation};
 pub use scenario::{Regime, Scenario};
+pub use storm::scenario as storm_scenario;
 use tokio::runtime::{Builder, RngSeed};
 use world::World;
 
@@ -55,6 +57,12 @@ pub fn run(scenario: &Scenario) -> Outcome {
 /// All the spools of a scenario in service begin to feed a table at once.
 pub fn start_all_spools(scenario: &Scenario, is_table_late: bool) -> Outcome {
     let (outcome, panic) = simulate(scenario, async |world| service::first_start(world, is_table_late).await);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
+/// A schedule runs while whole segments and their routes are struck.
+pub fn run_in_storm(scenario: &Scenario) -> Outcome {
+    let (outcome, panic) = simulate(scenario, storm::run);
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 

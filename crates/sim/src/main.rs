@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
-use xorcast_sim::{Outcome, Scenario, run};
+use xorcast_sim::{Outcome, Scenario, run, run_in_storm, storm_scenario};
 
 /// Simulates clusters under faults, and checks every promise. RAYON_NUM_THREADS limits the cores.
 #[derive(Parser)]
@@ -23,6 +23,9 @@ struct Arguments {
     /// Run clusters in service, with collectors, receipts, a schedule and retention
     #[arg(long)]
     service: bool,
+    /// Run a schedule through storms that strike whole segments, and check its deadline
+    #[arg(long, conflicts_with = "service")]
+    storms: bool,
     /// The time that each fsync takes, or a range to draw it from [default: by the seed]
     #[arg(long, value_name = "MIN[-MAX]", value_delimiter = '-')]
     fsync_ms: Vec<u64>,
@@ -31,9 +34,15 @@ struct Arguments {
     delay_ms: u64,
 }
 
+type Run = fn(&Scenario) -> Outcome;
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let draw = if arguments.service { Scenario::in_service } else { Scenario::from_seed };
+    let (draw, run): (fn(u64) -> Scenario, Run) = match arguments {
+        Arguments { storms: true, .. } => (storm_scenario, run_in_storm),
+        Arguments { service: true, .. } => (Scenario::in_service, run),
+        _ => (Scenario::from_seed, run),
+    };
     let draw = |seed| {
         let (scenario, times) = (draw(seed), || arguments.fsync_ms.iter().copied().map(Duration::from_millis));
         let given = times().min().zip(times().max()).map(|(least, most)| least..=most);
@@ -44,13 +53,13 @@ fn main() -> ExitCode {
         }
     };
     let passed = match arguments.seed {
-        Some(seed) => replay(&draw(seed)),
-        None => sweep(draw, arguments.from, arguments.seeds),
+        Some(seed) => replay(&draw(seed), run),
+        None => sweep(draw, run, arguments.from, arguments.seeds),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(scenario: &Scenario) -> bool {
+fn replay(scenario: &Scenario, run: Run) -> bool {
     let filter = tracing_subscriber::EnvFilter::builder()
         .parse_lossy(format!("xorcast_sim=info,{}", std::env::var("RUST_LOG").unwrap_or_default()));
     tracing_subscriber::fmt()
@@ -65,7 +74,7 @@ fn replay(scenario: &Scenario) -> bool {
     outcome.violation.is_none()
 }
 
-fn sweep(draw: impl Fn(u64) -> Scenario + Sync, from: u64, seeds: u64) -> bool {
+fn sweep(draw: impl Fn(u64) -> Scenario + Sync, run: Run, from: u64, seeds: u64) -> bool {
     let began = Instant::now();
     let run_one = |seed| {
         let scenario = draw(seed);

@@ -176,6 +176,11 @@ impl Vault {
         audit
     }
 
+    /// Whether each keeper has its pack of each object, as far as the keepers say so within a second or so.
+    pub async fn words_of_keepers(&self, objects: &[Object]) -> BTreeMap<(ObjectId, NodeId), bool> {
+        self.ask_keepers(objects, Look::Memory, CONFIRMATION_WAIT).concat().await.into_iter().collect()
+    }
+
     /// Whether every object can be read from keepers that confirm their packs now, and lacks nothing of the margin
     /// that `put` gave it but the boxes that are down. A keeper that is up and does not answer in time counts as lost.
     pub async fn is_confirmed(&self, objects: &[Object], protection: Protection) -> bool {

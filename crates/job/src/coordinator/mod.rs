@@ -171,10 +171,13 @@ impl<'a> Run<'a> {
         }
         let sides = self.sides(&info.sides).await?;
         let mut reused = Vec::new();
-        if let Some(loan) = loan {
+        // The boxes of a shunned cell may own keys.
+        let may_reuse =
+            !inputs.iter().any(|it| outline::is_on(&self.env.link, &it.object.placement.cell, &self.job.shunned));
+        if let Some(loan) = loan.filter(|_| may_reuse) {
             reused = self.borrow(loan, info, &sides).await?;
         }
-        if let Some((series, reuse)) = reuse {
+        if let Some((series, reuse)) = reuse.filter(|_| may_reuse) {
             let zone_rules = self.env.engine.zone_rules();
             let stage = standing::Candidate { series, reuse, info, sides: &sides, inputs: &inputs, zone_rules };
             if self.is_round {
@@ -194,7 +197,14 @@ impl<'a> Run<'a> {
     }
 
     fn work_on<'w>(&'w self, info: &'w StageInfo, sides: &'w [Side]) -> Work<'w> {
-        Work { job: self.job.key, query: &self.job.query, lender: self.lender.as_ref(), info, sides }
+        Work {
+            job: self.job.key,
+            query: &self.job.query,
+            lender: self.lender.as_ref(),
+            info,
+            sides,
+            shunned: &self.job.shunned,
+        }
     }
 
     async fn sides(&mut self, sources: &[Source]) -> Outcome<Vec<Side>> {

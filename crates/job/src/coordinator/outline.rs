@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::CELL_MEMBERS_MAX;
 use xorcast_model::engine::{Lender, Query, STAGE_SEMANTICS, StageInfo};
-use xorcast_model::{Cell, Design, Digest, wire};
+use xorcast_model::{Cell, Design, Digest, SegmentId, wire};
 use xorcast_net::Link;
 
 use crate::Env;
@@ -42,6 +42,12 @@ pub struct Work<'a> {
     pub lender: Option<&'a Lender>,
     pub info: &'a StageInfo,
     pub sides: &'a [Side],
+    pub shunned: &'a BTreeSet<SegmentId>,
+}
+
+pub fn is_on(link: &Link, cell: &Cell, segments: &BTreeSet<SegmentId>) -> bool {
+    let segment = || cell.members.iter().find_map(|&node| link.grid().segment_of(node));
+    !segments.is_empty() && segment().is_some_and(|it| segments.contains(&it))
 }
 
 /// The input as the boxes hold it now. Copies in memory go with a restart, and as their window grows old.
@@ -62,7 +68,12 @@ pub fn outline(
     for entry in inputs {
         by_cell.entry(entry.object.placement.cell.clone()).or_default().push(entry);
     }
-    if !by_cell.keys().flat_map(|cell| &cell.members).any(|&node| link.is_up(node)) {
+    if !by_cell
+        .keys()
+        .filter(|cell| !is_on(link, cell, work.shunned))
+        .flat_map(|cell| &cell.members)
+        .any(|&node| link.is_up(node))
+    {
         by_cell.entry(guest_cell(link)).or_default();
     }
     let manifests: Vec<_> = by_cell.values().map(wire::encode_compressed).collect();
@@ -72,7 +83,14 @@ pub fn outline(
             kept = BTreeSet::from_iter(kept).into_iter().collect();
         }
         let input_bytes = entries.iter().map(|entry| entry.object.bytes).sum();
-        CellOutline { cell, dealing, kept, manifest: Digest::of(manifest), input_bytes }
+        CellOutline {
+            is_shunned: is_on(link, &cell, work.shunned),
+            cell,
+            dealing,
+            kept,
+            manifest: Digest::of(manifest),
+            input_bytes,
+        }
     };
     let cells = by_cell.into_iter().zip(&manifests).map(outline).collect();
     // The stage of the history has these, and this spec goes to every box at the close.

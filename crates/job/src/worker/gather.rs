@@ -199,13 +199,18 @@ impl<'a> Gatherer<'a> {
         let (link, outline, batches) = (&self.stage.env.link, self.stage.outline(cell), self.stage.batches(cell));
         let is_candidate = |node: NodeId| link.is_up(node) && !tried.contains(&node);
         let candidates = outline.members_where(is_candidate);
+        let relays = self.relays(cell, tried);
         let usable =
             Some(candidates & self.wanted.usable[usize::from(cell)]).filter(|&mask| mask != 0).unwrap_or(candidates);
+        let usable = if relays.is_empty() { usable } else { 0 };
         let turn = (!self.wanted.maps_once).then_some(link.id().0.into());
-        let outsiders: Vec<_> =
-            if usable == 0 { link.grid().nodes().filter(|&node| is_candidate(node)).collect() } else { Vec::new() };
+        let is_shunned = |node| self.stage.spec.cells.iter().any(|it| it.is_shunned && it.member(node).is_some());
+        let outsiders = match usable == 0 && relays.is_empty() {
+            true => link.grid().nodes().filter(|&node| is_candidate(node) && !is_shunned(node)).collect(),
+            false => relays,
+        };
 
-        let servers = Servers { usable, avoided: candidates & !usable, turn };
+        let servers = Servers { usable, avoided: if usable == 0 { 0 } else { candidates & !usable }, turn };
         let is_share = wanted.len() == batches.len() && usable != 0;
         let tries_max = if outline.dealing == Dealing::Overheard { OVERHEARERS_TRIED_MAX } else { SERVERS_TRIED_MAX };
         let mut parts = BTreeMap::<_, Vec<_>>::new();
@@ -221,6 +226,17 @@ impl<'a> Gatherer<'a> {
         let selection =
             |part: &Vec<u32>| if is_share { Selection::Share(servers) } else { Selection::List(part.clone()) };
         Ok(parts.into_iter().map(|(server, part)| (server, (part.clone(), selection(&part)))).collect())
+    }
+
+    /// Where there seems to be no route from here to a cell, the coordinator's neighbours fetch and map its batches for us.
+    fn relays(&self, cell: u16, tried: &[NodeId]) -> Vec<NodeId> {
+        let (link, outline) = (&self.stage.env.link, self.stage.outline(cell));
+        let grid = link.grid();
+        let [here, hub, there] =
+            [link.id(), self.wanted.stage.coordinator, outline.node(0)].map(|node| grid.segment_of(node));
+        let has_no_route = outline.members_where(|node| link.is_up(node)) == 0;
+        let hub = hub.filter(|_| has_no_route && !outline.is_shunned && here != there && hub != here && hub != there);
+        hub.into_iter().flat_map(|it| grid.nodes_on(it)).filter(|it| link.is_up(*it) && !tried.contains(it)).collect()
     }
 
     async fn part(

@@ -84,6 +84,7 @@ mod tests {
     fn offers_give_each_length_once_and_add_up_only_if_nothing_is_missing_or_disputed() {
         let cell = Cell { members: (0..6).map(NodeId).collect(), design: Design::Subsets { r: 3 } };
         let batches = Batches::of(&CellOutline {
+            is_shunned: false,
             cell,
             dealing: Dealing::Sliced,
             kept: vec![0b111111],

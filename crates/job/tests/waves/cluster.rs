@@ -133,6 +133,7 @@ impl Cluster {
     pub fn job(&self, verb: &str, shuffle: Shuffle) -> JobSpec {
         let query = Query { sql: format!("{verb} t"), tables: Vec::new(), now_unix_ms: 0, format: OutputFormat::Csv };
         JobSpec {
+            shunned: Default::default(),
             series: None,
             earlier_output: Vec::new(),
             key: Digest::of(verb.as_bytes()),

@@ -9,17 +9,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use futures::future::{join_all, try_join, try_join_all};
+use futures::future::{join_all, join3, try_join};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use xorcast_catalog::{BASELINE_WINDOWS, Baselines, Coverage, Job};
 use xorcast_model::NodeId;
+use xorcast_vault::margin;
 
-use crate::{Error, ErrorKind, Node, Result, api};
+use crate::{Error, Node, Result, api};
 
 const TALLIES_KEPT_MAX: usize = 2 * (BASELINE_WINDOWS + 2);
 const OUTPUT_BYTES_MAX: u64 = 32 << 20;
 const KEYS_MAX: usize = 20_000;
+/// How often the keepers of an output that is slow to come are asked whether they are there.
+const REACH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The count of each key.
 type Tally = BTreeMap<String, u64>;
@@ -62,17 +65,23 @@ impl Node {
         };
         let (alike, others): (Vec<_>, Vec<_>) =
             earlier.iter().partition(|(it, _)| it.sql == job.sql && it.format == job.format);
-        let tallies = try_join_all(alike.iter().map(|(job, _)| self.tally_of(job, coverage)));
-        let (own, tallies) = match try_join(self.tally_of(job, coverage), tallies).await {
-            // The result itself must not be held back, and shares that are unknown mislead nobody.
-            Err(error) if error.kind == ErrorKind::Invalid || !job.is_provisional() => {
-                tracing::warn!(job = ?job.id, %error, "cannot judge the missing shares");
-                return Ok(overall(missing_share));
-            }
-            outcome => outcome?,
+        // The result itself must not be held back, and shares that are unknown mislead nobody.
+        let tally = async |job: &Job| {
+            let tally = tokio::select! { biased;
+                tally = self.tally_of(job, coverage) => tally,
+                () = self.until_out_of_reach(job) => Err(Error::unavailable("its output is out of reach")),
+            };
+            tally.inspect_err(|error| tracing::debug!(job = ?job.id, %error, "cannot count a result's keys")).ok()
+        };
+        let tally_all = |results: &[&'_ Baseline]| {
+            join_all(Vec::from_iter(results.iter().map(|it| it.0.clone()).map(async |it| tally(&it).await)))
         };
         // Other SQL may lack the columns.
-        let other_tallies = join_all(others.iter().map(|(job, _)| self.tally_of(job, coverage))).await;
+        let (own, tallies, other_tallies) = join3(tally(job), tally_all(&alike), tally_all(&others)).await;
+        let has_all = tallies.iter().all(Option::is_some);
+        let Some(own) = own.filter(|_| has_all || job.is_provisional()) else { return Ok(overall(missing_share)) };
+        let (alike, tallies): (Vec<_>, Vec<_>) =
+            alike.into_iter().zip(tallies).filter_map(|(it, tally)| Some((it, tally?))).unzip();
         let other_tallies = Vec::from_iter(other_tallies.into_iter().flatten());
         let is_blind = !others.is_empty() && tallies.is_empty() && other_tallies.is_empty();
         let evidence = if is_blind { Evidence::None } else { Evidence::of(job, &given_up, &alike) };
@@ -80,7 +89,8 @@ impl Node {
         let total = |tally: &Arc<Tally>| tally.values().fold(0, |sum: u64, &count| sum.saturating_add(count));
         let usual_total =
             Usual { alike: tallies.iter().map(total).max(), other: other_tallies.iter().map(total).max() };
-        let missing_share = usual_total.alike.map_or(missing_share, |_| evidence.share(total(&own), usual_total));
+        let missing_share =
+            usual_total.alike.filter(|_| has_all).map_or(missing_share, |_| evidence.share(total(&own), usual_total));
         let keys = BTreeSet::from_iter(tallies.iter().chain(&other_tallies).chain([&own]).flat_map(|it| it.keys()));
         let keys = keys.into_iter().map(|key| {
             let most = |tallies: &[Arc<Tally>]| tallies.iter().filter_map(|it| it.get(key)).max().copied();
@@ -88,6 +98,17 @@ impl Node {
             api::KeyShare { key: key.clone(), missing_share: evidence.share(own.get(key).copied().unwrap_or(0), usual) }
         });
         Ok(api::Missing { missing_share, key_column: Some(coverage.key.clone()), keys: keys.collect() })
+    }
+
+    async fn until_out_of_reach(&self, job: &Job) {
+        let objects = Vec::from_iter(job.output().iter().flat_map(|it| &it.parts).map(|it| it.object.clone()));
+        loop {
+            sleep(REACH_CHECK_INTERVAL).await;
+            let words = self.vault.words_of_keepers(&objects).await;
+            if objects.iter().any(|it| margin(it, |node| words.get(&(it.id, node)) != Some(&true)) < 0) {
+                return;
+            }
+        }
     }
 
     async fn tally_of(&self, job: &Job, coverage: &Coverage) -> Result<Arc<Tally>> {

@@ -285,7 +285,14 @@ impl Run<'_> {
         // The worker's own, as a later job may be urgent whatever this one is.
         let env = worker.env.clone();
         let outline = move || {
-            let work = Work { job: key, query: &query, lender: None, info: &info, sides: &sides };
+            let work = Work {
+                job: key,
+                query: &query,
+                lender: None,
+                info: &info,
+                sides: &sides,
+                shunned: &Default::default(),
+            };
             outline(&env, work, &so_far, Some(spec), Dealing::Whole)
         };
         async move {

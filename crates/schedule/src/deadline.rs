@@ -1,0 +1,54 @@
+//! How the time from a window's close to its deadline is spent.
+//!
+//! ```text
+//! close            doubt               late                    deadline
+//!   |  the whole job  |  routes are sounded  |  a job without what is slow  |
+//! ```
+
+use xorcast_catalog::Schedule;
+
+/// Or half a window, if that is less.
+const DEFAULT_MS: i64 = 60_000;
+/// A job that leaves something out may have to start from nothing. It gets this long, within a third to a half of the time.
+const RESERVE_MS: i64 = 10_000;
+const FILES_WAIT_MS_MAX: i64 = 30_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Deadline {
+    pub ms: i64,
+}
+
+impl Deadline {
+    pub fn of(schedule: &Schedule) -> Self {
+        Self { ms: DEFAULT_MS.min(i64::from(schedule.window_s) * 1000 / 2) }
+    }
+
+    /// How long the last files may be waited for, if they are still flowing in.
+    pub(crate) fn files_ms(self) -> i64 {
+        FILES_WAIT_MS_MAX.min(self.ms / 2)
+    }
+
+    /// From then on, the leader looks for what holds the job up.
+    pub fn doubt_ms(self) -> i64 {
+        self.late_ms() / 2
+    }
+
+    /// From then on, input that is slow to read is left out.
+    pub(crate) fn late_ms(self) -> i64 {
+        self.ms - RESERVE_MS.clamp(self.ms / 3, self.ms / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_whole_job_has_at_least_half_of_the_time_and_all_of_the_wait_for_files() {
+        let times = |ms| (Deadline { ms }.files_ms(), Deadline { ms }.late_ms());
+        assert_eq!(
+            [5_000, 15_000, 60_000, 300_000].map(times),
+            [(2_500, 2_500), (7_500, 7_500), (30_000, 40_000), (30_000, 200_000)]
+        );
+    }
+}

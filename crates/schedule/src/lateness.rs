@@ -1,0 +1,166 @@
+//! The one rule for lateness: by the deadline, commit what can be read, and name the rest.
+//!
+//! Unreadable input is left out at once. Slow input is left out once the window is late. The job that reads it too then
+//! comes *behind* that result, and holds nothing up. This owns no clock and no socket.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use xorcast_catalog::{Job, PAGE_ITEMS_MAX, Position, RankedSchedule, State, window_after};
+use xorcast_model::{Moment, SegmentId, Window};
+
+use crate::deadline::Deadline;
+use crate::due::Outlook;
+use crate::reach::{Access, Reach};
+
+/// Repair moves objects without changing a window's input.
+const VERDICT_AGE_MS_MAX: u64 = 10_000;
+
+/// What one segment took in for a table's window.
+#[derive(Clone, Copy, Default)]
+struct Portion {
+    access: Access,
+    has_rows: bool,
+}
+
+type Portions = BTreeMap<SegmentId, Portion>;
+
+/// A [`Reach`], with what it means for the windows that have been looked at. A window may have 30,000 files.
+#[derive(Default)]
+pub(crate) struct Verdicts {
+    pub reach: Reach,
+    since_unix_ms: i64,
+    known: Mutex<BTreeMap<(String, Window), (Position, Portions)>>,
+}
+
+impl Verdicts {
+    pub fn note(&mut self, reach: Reach, now_unix_ms: i64) {
+        if reach != self.reach || now_unix_ms.abs_diff(self.since_unix_ms) > VERDICT_AGE_MS_MAX {
+            *self = Self { reach, since_unix_ms: now_unix_ms, known: Mutex::default() };
+        }
+    }
+
+    fn portions(&self, state: &State, table: &str, window: Window) -> Portions {
+        let Some(change) = state.input_change(table, window..window_after(window, 1)) else { return Portions::new() };
+        let mut known = self.known.lock();
+        let (as_of, portions) = known.entry((table.to_owned(), window)).or_default();
+        if std::mem::replace(as_of, change.at) != change.at {
+            portions.clear();
+            let mut after = None;
+            while let page @ [.., last] = &state.files(table, window, after, PAGE_ITEMS_MAX)[..] {
+                for file in page {
+                    let portion = portions.entry(file.segment).or_default();
+                    portion.access = portion.access.max(self.reach.access(&file.objects));
+                    portion.has_rows |= file.rows > 0;
+                }
+                after = Some((last.node, last.name.clone()));
+            }
+        }
+        portions.clone()
+    }
+}
+
+/// What is in the way of one job.
+#[derive(Default)]
+pub(crate) struct Obstacles {
+    pub unreadable: BTreeSet<SegmentId>,
+    pub slow: BTreeSet<SegmentId>,
+    /// The segments with rows for the job's own window, and not only for its lookback.
+    with_rows: BTreeSet<SegmentId>,
+}
+
+impl Obstacles {
+    pub fn leave_rows(&self, left_out: &BTreeSet<SegmentId>) -> bool {
+        !self.with_rows.is_subset(left_out)
+    }
+
+    pub fn all(&self) -> BTreeSet<SegmentId> {
+        &self.unreadable | &self.slow
+    }
+
+    /// Whether a job without the slow input would be of use: the window is late, or its result lacks that input too.
+    pub fn may_skip_slow(&self, result: Option<&Job>, is_late: bool) -> bool {
+        result.map_or(is_late && self.leave_rows(&self.all()), |it| self.slow.is_subset(&it.pin.gaps.left_out))
+    }
+}
+
+/// How a running job stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Course {
+    Clear,
+    /// It reads slow input, and nobody waits for it.
+    Behind,
+    /// It must make way for a job that leaves more out.
+    Stuck,
+}
+
+impl Outlook<'_> {
+    pub(crate) fn obstacles<'t>(
+        &self,
+        tables: impl IntoIterator<Item = &'t String>,
+        window: Window,
+        range: Option<&Range<Window>>,
+    ) -> Obstacles {
+        let mut found = Obstacles::default();
+        for table in tables.into_iter().filter(|_| !self.verdicts.reach.is_clear()) {
+            for read in self.state.windows_read(table, &[window].into(), range) {
+                for (segment, portion) in self.verdicts.portions(self.state, table, read) {
+                    found.with_rows.extend((portion.has_rows && read >= window).then_some(segment));
+                    found.slow.extend((portion.access == Access::Slow).then_some(segment));
+                    found.unreadable.extend((portion.access == Access::Unreadable).then_some(segment));
+                }
+            }
+        }
+        Obstacles { slow: &found.slow - &found.unreadable, ..found }
+    }
+
+    pub(crate) fn is_late(&self, of: &RankedSchedule, window: Window) -> bool {
+        self.now_unix_ms >= window.close_unix_ms(of.schedule.window_s) + Deadline::of(&of.schedule).late_ms()
+    }
+
+    /// Whether the window is late, but can still have a result by its deadline.
+    pub(crate) fn is_within_reserve(&self, of: &RankedSchedule, window: Window) -> bool {
+        let deadline_unix_ms = window.close_unix_ms(of.schedule.window_s) + Deadline::of(&of.schedule).ms;
+        self.is_late(of, window) && self.now_unix_ms < deadline_unix_ms
+    }
+
+    pub(crate) fn course(&self, of: &RankedSchedule, job: &Job) -> Course {
+        let Some(&window) = job.windows.last() else { return Course::Clear };
+        let obstacles = self.obstacles(job.pin.tables.keys(), window, job.pin.range.as_ref());
+        if !obstacles.unreadable.is_subset(&job.pin.gaps.left_out) {
+            return Course::Stuck;
+        } else if obstacles.slow.is_subset(&job.pin.gaps.left_out) {
+            return Course::Clear;
+        }
+        let jobs = Vec::from_iter(self.state.revisions(&of.name, window));
+        let (result, is_late) = (self.state.result_among(&jobs, false), self.is_late(of, window));
+        // Rows that sound segments have delivered since the result must not wait for the slow ones either.
+        let has_had_its_time = self.has_passed(job.submitted.unix_ms, Deadline::of(&of.schedule).late_ms());
+        let is_awaited = result.is_none_or(|it| has_had_its_time && self.has_other_rows(it, window));
+        if is_awaited && obstacles.may_skip_slow(result, is_late) {
+            Course::Stuck
+        } else if is_late || result.is_some() {
+            Course::Behind
+        } else {
+            Course::Clear
+        }
+    }
+
+    /// Of the windows without a result and the running jobs that are past the time of doubt, by how much the latest is.
+    pub(crate) fn overdue_ms(&self) -> Option<i64> {
+        let overdue_ms = |RankedSchedule { name, schedule, .. }| {
+            let Moment { closed, open, since_close_ms, .. } = Moment::new(self.now_unix_ms, schedule.window_s);
+            let deadline = Deadline::of(&schedule);
+            let is_awaited = closed >= schedule.from
+                && since_close_ms < deadline.ms
+                && self.state.revisions(&name, closed).all(|job| job.output().is_none())
+                && schedule.tables.iter().any(|it| self.state.input_change(it, closed..open).is_some());
+            let running = self.state.running_jobs().filter(|job| job.schedule.as_ref() == Some(&name));
+            let ages =
+                running.map(|job| self.now_unix_ms - job.submitted.unix_ms).chain(is_awaited.then_some(since_close_ms));
+            ages.map(|age_ms| age_ms - deadline.doubt_ms()).filter(|&it| it >= 0).min()
+        };
+        self.state.ranked_schedules().into_iter().filter_map(overdue_ms).min()
+    }
+}

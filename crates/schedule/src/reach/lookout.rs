@@ -1,0 +1,188 @@
+//! Finds out, for the leader, what holds scheduled work up. It sends nothing until some of that is late or has failed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::Leadership;
+use xorcast_model::{NodeId, Object, SegmentId};
+use xorcast_net::{Lateness, Link};
+use xorcast_vault::{Vault, margin};
+
+use super::{Findings, Reach, sounding};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const SOUNDING_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// A sounding fills a thin uplink for a second.
+const SOUNDING_INTERVAL_MAX: Duration = Duration::from_secs(8);
+/// Once nothing has been late for so long, no segment counts as poor.
+const CALM: Duration = Duration::from_secs(60);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(3);
+/// Each takes half a kilobyte. One that is forgotten costs a job that fails, and finds it again.
+const WITNESSES_MAX: usize = 2_000;
+/// By then its window may have expired.
+const WITNESS_AGE_MAX: Duration = Duration::from_secs(3_600);
+
+pub struct Lookout {
+    link: Link,
+    vault: Vault,
+    findings: watch::Sender<Findings>,
+    /// When work was last seen to be late, and how old a sounding may be for it.
+    doubt: Mutex<Option<(Instant, Duration)>>,
+    /// One unreadable object leaves out its whole segment, so it stands for the others. Oldest first.
+    witnesses: Mutex<VecDeque<(Instant, Object)>>,
+    behind: Mutex<BTreeSet<String>>,
+}
+
+impl Lookout {
+    /// From now on this box answers soundings.
+    pub fn new(link: Link, vault: Vault) -> Self {
+        sounding::serve(&link);
+        let (findings, doubt, witnesses, behind) = Default::default();
+        Self { link, vault, findings, doubt, witnesses, behind }
+    }
+
+    pub fn reach(&self, least_faults_max: usize) -> Reach {
+        let down = self.link.health().borrow().down.clone();
+        Reach::new(self.link.grid(), down, self.findings.borrow().clone(), least_faults_max)
+    }
+
+    /// Resolves once something has been found since this call.
+    pub fn news(&self) -> impl Future<Output = ()> + use<> {
+        let mut findings = self.findings.subscribe();
+        async move { drop(findings.changed().await) }
+    }
+
+    /// Whether the job reads slow input that nobody waits for any more.
+    pub fn is_behind(&self, job_id: &str) -> bool {
+        self.behind.lock().contains(job_id)
+    }
+
+    pub(crate) fn note_behind(&self, job_ids: BTreeSet<String>) {
+        *self.behind.lock() = job_ids;
+    }
+
+    /// Some work should have ended `overdue` ago. The longer that goes on, the rarer the soundings.
+    pub(crate) fn doubt(&self, overdue: Duration) {
+        let mut doubt = self.doubt.lock();
+        *doubt = Some((Instant::now(), doubt.map_or(SOUNDING_INTERVAL_MAX, |(_, age)| age).min(overdue / 2)));
+    }
+
+    /// Asks the keepers whether they still have these, for work that has failed or is late.
+    pub async fn check_packs(&self, objects: &[Object]) {
+        let unreadable = self.unreadable(objects).await;
+        let by_cell = BTreeMap::from_iter(unreadable.into_iter().map(|it| (&it.0.placement.cell, it)));
+        let mut witnesses = self.witnesses.lock();
+        self.update(|findings| {
+            for (object, lacking) in by_cell.into_values() {
+                if findings.unreadable.insert(object.id, lacking).is_none() {
+                    tracing::warn!(object = ?object.id, "too few boxes have some stored input");
+                    witnesses.push_back((Instant::now(), object.clone()));
+                }
+            }
+            let excess = witnesses.len().saturating_sub(WITNESSES_MAX);
+            witnesses.drain(..excess).for_each(|(_, object)| _ = findings.unreadable.remove(&object.id));
+        });
+    }
+
+    /// Each with the keepers that lack it. One that does not answer is held to its last word.
+    async fn unreadable<'a>(&self, objects: &'a [Object]) -> Vec<(&'a Object, BTreeSet<NodeId>)> {
+        let words = self.vault.words_of_keepers(objects).await;
+        let findings = self.findings.borrow();
+        let judge = |object: &'a Object| {
+            let did_lack = |node| findings.unreadable.get(&object.id).is_some_and(|it| it.contains(&node));
+            let lacks = |&node: &NodeId| words.get(&(object.id, node)).map_or_else(|| did_lack(node), |has| !has);
+            let lacking: BTreeSet<_> = object.placement.keepers.iter().map(|it| it.node).filter(lacks).collect();
+            (margin(object, |node| lacking.contains(&node) || !self.link.is_up(node)) < 0).then_some((object, lacking))
+        };
+        objects.iter().filter_map(judge).collect()
+    }
+
+    /// What an earlier term found is forgotten.
+    pub(crate) async fn run(&self, lead: &Leadership) {
+        self.witnesses.lock().clear();
+        self.update(|findings| *findings = Findings::default());
+        tokio::join!(self.watch_routes(lead), self.watch_witnesses());
+    }
+
+    /// A box may come back, or get its old disk again.
+    async fn watch_witnesses(&self) {
+        loop {
+            sleep(RECHECK_INTERVAL).await;
+            let objects = Vec::from_iter(self.witnesses.lock().iter().map(|(_, object)| object.clone()));
+            let mut verdicts = BTreeMap::from_iter(objects.iter().map(|it| (it.id, None)));
+            verdicts.extend(self.unreadable(&objects).await.into_iter().map(|(it, lacking)| (it.id, Some(lacking))));
+            let mut witnesses = self.witnesses.lock();
+            self.update(|Findings { unreadable, .. }| {
+                witnesses.retain(|(since, object)| {
+                    match verdicts.remove(&object.id) {
+                        Some(Some(lacking)) if since.elapsed() < WITNESS_AGE_MAX => {
+                            unreadable.insert(object.id, lacking)
+                        }
+                        Some(_) => unreadable.remove(&object.id),
+                        None => None,
+                    };
+                    unreadable.contains_key(&object.id)
+                });
+            });
+        }
+    }
+
+    async fn watch_routes(&self, lead: &Leadership) {
+        let (mut sounded_at, mut last_poor) = (None::<Instant>, BTreeSet::new());
+        loop {
+            sleep(LOOK_INTERVAL).await;
+            let doubt = self.doubt.lock().filter(|(at, _)| at.elapsed() < CALM);
+            let Some((_, age_max)) = doubt else {
+                last_poor.clear();
+                self.update(|findings| findings.poor.clear());
+                continue;
+            };
+            let (grid, interval) = (self.link.grid(), age_max.max(SOUNDING_INTERVAL_MIN).mul_f64(self.link.slowness()));
+            let is_due = sounded_at.is_none_or(|at| at.elapsed() >= interval) && grid.segments().len() > 1;
+            let Some(own) = grid.segment_of(self.link.id()).filter(|_| is_due) else { continue };
+            sounded_at = Some(Instant::now());
+            let poor = self.poor_segments(own).await;
+            self.doubt.lock().iter_mut().for_each(|(_, age_max)| *age_max = SOUNDING_INTERVAL_MAX);
+            let Some(poor) = poor else { continue };
+            let is_poor = |node| grid.segment_of(node).is_some_and(|it| poor.contains(&it));
+            if poor.contains(&own) {
+                if let Some(successor) = lead.voters().into_iter().find(|&it| !is_poor(it) && self.link.is_up(it)) {
+                    tracing::warn!(%successor, "this segment is badly joined to the others, so it hands over the lead");
+                    lead.hand_over(successor).await;
+                }
+                continue;
+            }
+            if poor != last_poor {
+                tracing::warn!(?poor, "the segments that are badly joined to the others have changed");
+            }
+            // So that outputs and shards go elsewhere.
+            grid.nodes().filter(|&it| is_poor(it)).for_each(|node| self.link.note_late(node, Lateness::Costly));
+            // A sample may pass a lossy route by luck, but hardly twice.
+            self.update(|findings| findings.poor = &poor | &last_poor);
+            last_poor = poor;
+        }
+    }
+
+    /// A segment that is wholly down is not poor. It counts again the moment that it is back.
+    async fn poor_segments(&self, own: SegmentId) -> Option<BTreeSet<SegmentId>> {
+        let grid = self.link.grid();
+        let is_down = |&segment: &SegmentId| !grid.nodes_on(segment).any(|it| self.link.is_up(it));
+        let mut dark = Vec::from_iter(grid.segments().into_iter().filter(is_down));
+        let mut routes = sounding::sound(&self.link, own).await?;
+        tracing::debug!(?routes, "sounded");
+        dark.retain(|it| is_down(it) && !routes.reaches(*it));
+        dark.into_iter().for_each(|it| routes.forget(it));
+        Some(routes.poor_segments(own))
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Findings)) {
+        self.findings.send_if_modified(|findings| {
+            let before = findings.clone();
+            change(findings);
+            *findings != before
+        });
+    }
+}

@@ -1,0 +1,103 @@
+//! Which stored input can be read, and which only slowly.
+//!
+//! Three things count against a keeper: it is down, it has said that it lacks its pack, or its segment is *poor*, which means
+//! badly joined to the others. `lookout` finds those out, `sounding` times the routes for it, and `routes` judges the times.
+//! All of this decides only what a job is asked to read. What its result is called follows from the log.
+
+mod lookout;
+mod routes;
+mod sounding;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use xorcast_catalog::File;
+use xorcast_model::{Grid, NodeId, Object, ObjectId, SegmentId};
+use xorcast_vault::margin;
+
+pub use self::lookout::Lookout;
+
+/// What the leader has found beyond the boxes' health.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Findings {
+    pub poor: BTreeSet<SegmentId>,
+    /// Some objects that could not be read, each with the keepers that have said that they lack it.
+    pub unreadable: BTreeMap<ObjectId, BTreeSet<NodeId>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Access {
+    #[default]
+    Sound,
+    /// It takes boxes of a poor segment.
+    Slow,
+    Unreadable,
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Reach {
+    grid: Arc<Grid>,
+    down: BTreeSet<NodeId>,
+    findings: Findings,
+    has_trouble: bool,
+}
+
+impl Reach {
+    /// `faults_max` is the least that any input was stored to survive.
+    pub(crate) fn new(grid: Arc<Grid>, down: BTreeSet<NodeId>, findings: Findings, faults_max: usize) -> Self {
+        let is_cut_off = |segment| {
+            let away = grid.nodes_on(segment).filter(|node| down.contains(node)).count();
+            away > faults_max || away == grid.nodes_on(segment).count()
+        };
+        let has_cut_off = down.len() > faults_max && grid.segments().into_iter().any(is_cut_off);
+        Self { has_trouble: has_cut_off || findings != Findings::default(), grid, down, findings }
+    }
+
+    /// Nothing is known that would be worth a look at each file. If a job fails all the same, its packs are checked.
+    pub(crate) fn is_clear(&self) -> bool {
+        !self.has_trouble
+    }
+
+    pub fn is_on_poor_segment(&self, node: NodeId) -> bool {
+        self.grid.segment_of(node).is_some_and(|it| self.findings.poor.contains(&it))
+    }
+
+    /// That of the worst of these objects.
+    pub(crate) fn access<'a>(&self, objects: impl IntoIterator<Item = &'a Object>) -> Access {
+        objects.into_iter().map(|object| self.access_to(object)).max().unwrap_or_default()
+    }
+
+    fn access_to(&self, object: &Object) -> Access {
+        let lacking = self.findings.unreadable.get(&object.id);
+        // A box that has left the grid is not among those that are down. Those of a poor segment seem to come and go.
+        let is_lost = |node| {
+            self.grid.segment_of(node).is_none()
+                || (self.down.contains(&node) && !self.is_on_poor_segment(node))
+                || lacking.is_some_and(|it| it.contains(&node))
+        };
+        if margin(object, |node| is_lost(node) || self.is_on_poor_segment(node)) >= 0 {
+            Access::Sound
+        } else if margin(object, is_lost) >= 0 {
+            Access::Slow
+        } else {
+            Access::Unreadable
+        }
+    }
+
+    /// The poor segments that a job over these files can do without, as others have enough shards of theirs.
+    pub fn needless<'a>(&self, files: impl IntoIterator<Item = &'a File>) -> BTreeSet<SegmentId> {
+        let mut needless = self.findings.poor.clone();
+        for file in files {
+            if needless.contains(&file.segment) && self.access(&file.objects) != Access::Sound {
+                needless.remove(&file.segment);
+            }
+        }
+        needless
+    }
+
+    /// The segments whose files a round should leave to the job. It must not make their boxes the owners of any keys.
+    pub(crate) fn unfit_for_rounds<'a>(&self, files: impl IntoIterator<Item = &'a File>) -> BTreeSet<SegmentId> {
+        let hindered = files.into_iter().filter(|it| self.has_trouble && self.access(&it.objects) != Access::Sound);
+        hindered.map(|file| file.segment).chain(self.findings.poor.iter().copied()).collect()
+    }
+}

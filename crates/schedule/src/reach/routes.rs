@@ -1,0 +1,89 @@
+//! Names the poor segments, from the time that a sample took on each route. It owns no clock and no socket.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use xorcast_model::SegmentId;
+
+/// Below this, a busy box would be taken for a poor route.
+const POOR_TIME_MIN: Duration = Duration::from_millis(250);
+/// Times the usual. Where all routes are slow alike, it would not help to do without some.
+const POOR_FACTOR: u32 = 8;
+/// For a sample that did not come back.
+pub const NEVER: Duration = Duration::MAX;
+
+/// Each pair of segments, the lower first.
+#[derive(Debug, Default)]
+pub struct Routes(BTreeMap<[SegmentId; 2], Duration>);
+
+impl Routes {
+    /// A sample goes there and back, so the better of a route's two times counts. The worse may be one box's fault.
+    pub fn note(&mut self, from: SegmentId, to: SegmentId, took: Duration) {
+        let best = self.0.entry([from.min(to), from.max(to)]).or_insert(took);
+        *best = took.min(*best);
+    }
+
+    pub fn reaches(&self, segment: SegmentId) -> bool {
+        self.0.iter().any(|(pair, &took)| pair.contains(&segment) && took != NEVER)
+    }
+
+    pub fn forget(&mut self, segment: SegmentId) {
+        self.0.retain(|pair, _| !pair.contains(&segment));
+    }
+
+    /// A few segments without which all routes are good. Of two that are as much to blame, it is not `own`.
+    pub fn poor_segments(&self, own: SegmentId) -> BTreeSet<SegmentId> {
+        let mut times = Vec::from_iter(self.0.values().copied().filter(|&it| it != NEVER));
+        times.sort_unstable();
+        // One poor segment of three spoils two routes of three.
+        let Some(&usual) = times.get(times.len() / 4) else {
+            return self.0.keys().flatten().copied().filter(|&it| it != own).collect();
+        };
+        let limit = POOR_TIME_MIN.max(usual * POOR_FACTOR);
+        let mut bad = Vec::from_iter(self.0.iter().filter(|(_, took)| **took > limit).map(|(&pair, _)| pair));
+        let mut poor = BTreeSet::new();
+        loop {
+            let mut blame = BTreeMap::<SegmentId, usize>::new();
+            bad.iter().flatten().for_each(|&segment| *blame.entry(segment).or_default() += 1);
+            let Some((worst, _)) = blame.into_iter().max_by_key(|&(it, routes)| (routes, it != own)) else {
+                return poor;
+            };
+            bad.retain(|pair| !pair.contains(&worst));
+            poor.insert(worst);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As segment 0 sees it.
+    fn poor(segments: u16, took_ms: impl Fn(u16, u16) -> Option<u64>) -> Vec<u16> {
+        let mut routes = Routes::default();
+        for (from, to) in (0..segments).flat_map(|a| (0..segments).map(move |b| (a, b))).filter(|(a, b)| a != b) {
+            routes.note(SegmentId(from), SegmentId(to), took_ms(from, to).map_or(NEVER, Duration::from_millis));
+        }
+        routes.poor_segments(SegmentId(0)).into_iter().map(|it| it.0).collect()
+    }
+
+    #[test]
+    fn a_bad_uplink_is_blamed_on_its_segment_even_if_that_is_our_own() {
+        for (segments, bad) in [(3, 0), (3, 2), (12, 0), (12, 5)] {
+            assert_eq!(poor(segments, |a, b| Some(if a == bad || b == bad { 700 } else { 9 })), [bad]);
+        }
+    }
+
+    #[test]
+    fn a_lost_route_costs_one_of_its_ends_and_never_our_own() {
+        assert_eq!(poor(4, |a, b| (a + b != 5).then_some(9)), [3]);
+        assert_eq!(poor(4, |a, b| (a + b != 1).then_some(9)), [1]);
+        assert_eq!(poor(3, |_, _| None), [1, 2]);
+    }
+
+    #[test]
+    fn neither_a_slow_backbone_nor_one_slow_box_makes_a_segment_poor() {
+        assert!(poor(6, |a, _| Some(600 + 50 * u64::from(a))).is_empty());
+        assert!(poor(6, |from, _| (from != 3).then_some(9)).is_empty());
+    }
+}
