@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, JobOptions, Schedule, Submission};
+use xorcast_catalog::{Command, JobOptions, Schedule, ScheduleChange, Submission};
 use xorcast_model::Grid;
 use xorcast_node::api::{JobState, Submit};
 
@@ -31,8 +31,10 @@ async fn a_schedule_runs_with_the_present_s_even_if_a_job_of_it_had_the_old() {
     site.propose(old_job(&format!("s@{}", window(-1)), Some("s"))).await;
     site.schedule(0).await;
     let set = site.nodes[0].catalog.schedules(Instant::now() + Duration::from_secs(30)).await.unwrap().remove("s");
-    let schedule = set.map(|it| Schedule { options: OLD, from: window(-1), ..it });
-    site.propose(Command::SetSchedule { name: "s".into(), schedule, by: Default::default() }).await;
+    let schedule = Schedule { options: OLD, from: window(-1), ..set.unwrap() };
+    let (priority, reach, columns, by) = Default::default();
+    site.propose(Command::Schedules(ScheduleChange::Set { name: "s".into(), schedule, priority, reach, columns, by }))
+        .await;
     site.assert_output(&site.job(-1, ".2", 20).await, 0..3).await;
 }
 

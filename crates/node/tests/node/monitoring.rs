@@ -17,7 +17,7 @@ async fn a_missed_slot_shows_for_the_whole_of_the_next() {
     site.deliver(0..5, 1).await;
     site.until_after_close(1_000_000).await;
     assert_eq!(site.job(1, "", 1).await.state, JobState::Committed);
-    let pages = String::from_iter(site.nodes.iter().map(|node| node.metrics().unwrap()));
+    let pages = futures::future::try_join_all(site.nodes.iter().map(|node| node.metrics())).await.unwrap().concat();
     let overdue = pages.lines().find_map(|line| line.strip_prefix("xorcast_slot_overdue_seconds{schedule=\"s\"} "));
     assert!(overdue.unwrap().parse::<f64>().unwrap() > 900.0);
 }

@@ -9,7 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Applied, Command, Error, File, JobOptions, Refusal, Submission};
+use xorcast_catalog::{
+    Applied, Command, Delivery, Error, File, Intake, JobOptions, Refusal, Route, Source, Submission, input,
+};
 use xorcast_model::{Design, Digest, Grid, NodeId, Object, SegmentId, Window};
 use xorcast_net::Class;
 use xorcast_net::sim::Network;
@@ -79,10 +81,47 @@ impl Cluster {
     }
 
     async fn list(&self, name: &str, object: &Object) -> Result<Applied, Error> {
-        let (node, segment, objects) = (NodeId(0), SegmentId(0), vec![object.clone()]);
-        let file = File { node, segment, name: name.into(), content: object.digest, rows: 1, objects };
-        let command = Command::AddFile { table: "t".into(), window: WINDOW, file, unix_ms: 0 };
-        self.nodes[0].catalog.propose(command, Instant::now() + MINUTE).await
+        self.list_in("t", NodeId(0), name, object).await
+    }
+
+    async fn list_in(&self, table: &str, node: NodeId, name: &str, object: &Object) -> Result<Applied, Error> {
+        let (catalog, content) = (&self.nodes[0].catalog, Digest::of(name.as_bytes()));
+        let file =
+            File { node, segment: SegmentId(0), name: name.into(), content, rows: 1, objects: vec![object.clone()] };
+        let intake = Intake::Deliver(self.push_of(file).await);
+        catalog.propose(input::Command::Intake { table: table.into(), intake }.into(), Instant::now() + MINUTE).await
+    }
+
+    async fn push_of(&self, file: File) -> Delivery {
+        Delivery {
+            source: Source::new(file.node, Source::INGEST),
+            via: file.node,
+            sha256: file.content,
+            blake3: file.content,
+            route: Route::Pushed,
+            arrived_in: WINDOW,
+            parts: vec![(WINDOW, file)],
+            listed_from: None,
+            is_complete: true,
+            flaw: None,
+            set_aside_rows: 0,
+            has_optional_column: false,
+            stored_after: self.position().await,
+            replaces: BTreeSet::new(),
+        }
+    }
+
+    async fn position(&self) -> u64 {
+        self.nodes[0].catalog.position(Instant::now() + MINUTE).await.unwrap()
+    }
+
+    /// The first command dates the input.
+    async fn expire(&self) {
+        for agreed_unix_ms in [1 << 41, 1 << 42] {
+            let (spared, spared_versions) = Default::default();
+            let age = input::Command::Age { agreed_unix_ms, default_retention_s: Some(1), spared, spared_versions };
+            self.nodes[0].catalog.propose(age.into(), Instant::now() + MINUTE).await.unwrap();
+        }
     }
 
     async fn add_file(&self) -> Object {
@@ -92,7 +131,8 @@ impl Cluster {
     }
 
     async fn listed(&self) -> Object {
-        let file = self.nodes[0].catalog.file("t".into(), WINDOW, NodeId(0), "a".into(), Instant::now() + MINUTE);
+        let source = Source::new(NodeId(0), Source::INGEST);
+        let file = self.nodes[0].catalog.file("t".into(), WINDOW, source, "a".into(), Instant::now() + MINUTE);
         file.await.unwrap().unwrap().objects.remove(0)
     }
 
@@ -122,8 +162,8 @@ impl Cluster {
         self.nodes[0].catalog.status().leader.unwrap().0.into()
     }
 
-    fn metric(&self, name: &str) -> String {
-        let page = self.nodes[self.leader()].metrics().unwrap();
+    async fn metric(&self, name: &str) -> String {
+        let page = self.nodes[self.leader()].metrics().await.unwrap();
         page.lines().find_map(|line| line.strip_prefix(&format!("xorcast_{name} "))).unwrap().into()
     }
 
@@ -216,8 +256,7 @@ async fn orphans_go_and_can_never_be_listed_afterwards() {
     assert!(matches!(cluster.list("late", &orphan).await, Err(Error::Refused(Refusal::Swept))));
     assert_eq!(cluster.nodes[9].vault.fetch_all(Class::Repair, &listed).await.unwrap(), chunks());
 
-    let expire = Command::Expire { now_unix_ms: 1 << 40, default_retention_s: 1 };
-    cluster.nodes[0].catalog.propose(expire, Instant::now() + MINUTE).await.unwrap();
+    cluster.expire().await;
     sleep(31 * MINUTE).await;
     assert_eq!(cluster.packs(), 0);
 }
@@ -227,18 +266,14 @@ async fn a_restart_does_not_make_the_log_remember_expired_objects() {
     let mut cluster = Cluster::start().await;
     let listed = cluster.add_file().await;
     sleep(16 * MINUTE).await;
-    let expire = Command::Expire { now_unix_ms: 1 << 40, default_retention_s: 1 };
-    cluster.nodes[0].catalog.propose(expire, Instant::now() + MINUTE).await.unwrap();
+    cluster.expire().await;
     cluster.restart(3).await;
     sleep(31 * MINUTE).await;
     assert_eq!(cluster.packs(), 0);
 
     // The log would refuse a condemned object.
     cluster.nodes[0].create_table("test", "u".into()).await.unwrap();
-    let (node, segment, content) = (NodeId(0), SegmentId(0), listed.digest);
-    let file = File { node, segment, name: "a".into(), content, rows: 1, objects: vec![listed] };
-    let command = Command::AddFile { table: "u".into(), window: WINDOW, file, unix_ms: 0 };
-    assert_eq!(cluster.nodes[0].catalog.propose(command, Instant::now() + MINUTE).await.unwrap(), Applied::Changed);
+    assert!(matches!(cluster.list_in("u", NodeId(0), "a", &listed).await, Ok(Applied::Delivered(it)) if it.is_new));
 }
 
 #[tokio::test(start_paused = true)]
@@ -247,14 +282,11 @@ async fn a_long_job_does_not_keep_expired_input_on_the_disks() {
     cluster.keep_busy().await;
     cluster.nodes[0].create_table("test", "u".into()).await.unwrap();
     let object = cluster.put(Purpose::Input { window: WINDOW }).await;
-    let (node, segment, content) = (NodeId(0), SegmentId(0), object.digest);
-    let file = File { node, segment, name: "a".into(), content, rows: 1, objects: vec![object.clone()] };
-    let add = Command::AddFile { table: "u".into(), window: WINDOW, file, unix_ms: 0 };
-    for command in [add, Command::Expire { now_unix_ms: 1 << 40, default_retention_s: 1 }] {
-        cluster.nodes[0].catalog.propose(command, Instant::now() + MINUTE).await.unwrap();
-        sleep(31 * MINUTE).await;
-    }
-    assert_eq!(cluster.metric("jobs_running"), "1");
+    cluster.list_in("u", NodeId(0), "a", &object).await.unwrap();
+    sleep(31 * MINUTE).await;
+    cluster.expire().await;
+    sleep(31 * MINUTE).await;
+    assert_eq!(cluster.metric("jobs_running").await, "1");
     assert!(!cluster.nodes.iter().any(|node| node.vault.has(object.id)));
 }
 
@@ -307,7 +339,7 @@ async fn what_cannot_be_read_is_named_and_is_lost_only_if_no_silent_box_may_have
     let mut cluster = Cluster::of(2, 5, 1).await;
     let object = cluster.add_file().await;
     sleep(MINUTE).await;
-    assert_eq!(cluster.metric("copies_confirmed"), "1");
+    assert_eq!(cluster.metric("copies_confirmed").await, "1");
     let names = ["file \"a\" of table t, window 1970-01-01T00:00Z, from n000"];
     let remove = async |cluster: &Cluster, node: usize| {
         assert!(cluster.disks[node].corrupt(&format!("packs/{:016x}", object.id.0), None));
@@ -330,7 +362,7 @@ async fn what_cannot_be_read_is_named_and_is_lost_only_if_no_silent_box_may_have
     sleep(MINUTE).await;
     let found = cluster.redundancy().await;
     assert_eq!((found.exposed, found.unreadable, found.lost_names), (1, 0, names.map(String::from).into()));
-    assert_eq!(["copies_confirmed", "objects_lost"].map(|name| cluster.metric(name)), ["0", "1"]);
+    assert_eq!([cluster.metric("copies_confirmed").await, cluster.metric("objects_lost").await], ["0", "1"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -345,7 +377,7 @@ async fn the_last_copies_do_not_wait_for_jobs() {
     cluster.reimage(1).await;
     cluster.reimage(2).await;
     sleep(15 * SECOND).await;
-    assert_eq!(cluster.metric("jobs_running"), "1");
+    assert_eq!(cluster.metric("jobs_running").await, "1");
     assert!(objects.iter().all(|object| [1, 2].iter().all(|&node| cluster.nodes[node].vault.has(object.id))));
 }
 
@@ -398,7 +430,7 @@ async fn input_with_most_of_its_margin_is_reported_at_once_and_rewritten_only_af
     let found = cluster.redundancy().await;
     assert_eq!((found.exposed, found.margin, cluster.listed().await), (1, 3, object));
     sleep(6 * MINUTE).await;
-    assert_eq!(["copies_confirmed", "copies_margin"].map(|name| cluster.metric(name)), ["1", "5"]);
+    assert_eq!([cluster.metric("copies_confirmed").await, cluster.metric("copies_margin").await], ["1", "5"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -465,16 +497,7 @@ async fn a_voter_that_cannot_write_is_not_ready() {
 async fn an_object_that_two_files_share_counts_once() {
     let cluster = Cluster::of(1, 3, 1).await;
     let object = cluster.add_file().await;
-    let shared = File {
-        node: NodeId(1),
-        segment: SegmentId(0),
-        name: "b".into(),
-        content: object.digest,
-        rows: 1,
-        objects: vec![object.clone()],
-    };
-    let command = Command::AddFile { table: "t".into(), window: WINDOW, file: shared, unix_ms: 0 };
-    cluster.nodes[0].catalog.propose(command, Instant::now() + MINUTE).await.unwrap();
+    cluster.list_in("t", NodeId(1), "b", &object).await.unwrap();
     for disk in &cluster.disks {
         let packs = disk.files().into_iter().filter(|file| file.name.starts_with("packs/"));
         packs.for_each(|pack| assert!(disk.corrupt(&pack.name, None)));

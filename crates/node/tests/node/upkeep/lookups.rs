@@ -1,7 +1,7 @@
 //! Every version of a lookup table comes to outlast the loss of its segment.
 
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, File};
+use xorcast_catalog::{File, input};
 use xorcast_model::{Grid, NodeId, Object, SegmentId};
 use xorcast_net::sim::Network;
 use xorcast_vault::{Purpose, margin};
@@ -19,8 +19,13 @@ async fn load_on_one_segment(cluster: &Cluster) -> Object {
     let (node, segment) = (NodeId(0), SegmentId(0));
     let file = File { node, segment, name: "m".into(), content: object.digest, rows: 1, objects: vec![object.clone()] };
     cluster.nodes[0].create_table("test", "m lookup".into()).await.unwrap();
-    let load = Command::LoadLookup { table: "m".into(), files: vec![file], by: Default::default() };
-    cluster.nodes[0].catalog.propose(load, Instant::now() + MINUTE).await.unwrap();
+    let load = input::Command::LoadLookup {
+        table: "m".into(),
+        files: vec![file],
+        seen: cluster.position().await,
+        by: Default::default(),
+    };
+    cluster.nodes[0].catalog.propose(load.into(), Instant::now() + MINUTE).await.unwrap();
     object
 }
 

@@ -67,23 +67,12 @@ async fn objects_that_were_swept_do_not_take_the_place_of_a_file_that_is_only_sh
     let cluster = Cluster::start().await;
     crate::ingest(&cluster.nodes[0], WINDOW, "a", &[(1, 1)]).await.unwrap();
     let node = cluster.nodes[0].clone();
-    let listed =
-        async || node.catalog.file("t".into(), WINDOW, node.link.id(), "a".into(), node.catalog.deadline()).await;
+    let source = || Source::new(node.link.id(), Source::INGEST);
+    let listed = async || node.catalog.file("t".into(), WINDOW, source(), "a".into(), node.catalog.deadline()).await;
     let mut file = listed().await.unwrap().unwrap();
     let kept = file.objects[0].id;
     file.objects[0].id.0 += 1;
-    let delivery = Delivery {
-        source: Source::new(node.link.id(), Source::INGEST),
-        sha256: Digests::of(&b"1,1\n"[..]).unwrap().sha256,
-        blake3: file.content,
-        window_s: 900,
-        arrived_in: WINDOW,
-        parts: vec![(WINDOW, file)],
-        is_complete: true,
-        set_aside_rows: 0,
-        stored_after: node.catalog.position(node.catalog.deadline()).await.unwrap(),
-        replaces: Default::default(),
-    };
+    let delivery = Delivery { sha256: Digests::of(&b"1,1\n"[..]).unwrap().sha256, ..cluster.push_of(file).await };
     for keeper in [1, 2] {
         let pack = cluster.disks[keeper].files().into_iter().find(|it| it.name.contains(&format!("{:016x}", kept.0)));
         cluster.disks[keeper].mount().remove(&pack.unwrap().name).await.unwrap();
