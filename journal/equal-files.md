@@ -1,5 +1,7 @@
 # The same bytes on two boxes
 
+This rule was replaced: see [input as facts](input-as-facts.md).
+
 A file is known by its box, so equal files of two boxes both count. That is right for two collectors whose rows have nothing that tells them
 apart, and wrong for one collector that has turned to another box. The third rules guessed which it was when a box left. The guess dropped an
 honest file, and left copies for good.

@@ -169,12 +169,15 @@ impl TableData {
     fn become_legacy(&mut self, now: Position) {
         self.expire(&self.windows.keys().copied().collect(), FILES_OF_DROPPED_TABLE_MAX, now);
         self.settle(now);
+        let windows = self.expiries.0.keys().filter(|_| !self.losses.is_empty());
+        let digests = windows.map(|&window| ((self.table.created_at, window), (now, self.content(window).digest)));
+        let former_digests = OrdMap::from_iter(digests).union(self.former_digests.clone());
         let Self { table, sources, shelf, expiries, losses, spent, withdrawn, .. } = std::mem::take(self);
         let heard = sources.into_iter().filter(|(_, facts)| facts.standing != Standing::Presumed);
         let sources = heard.filter_map(|(source, facts)| Some((source, facts.successor()?))).collect();
         let emptied = |Expiry { at, forgotten, .. }| Expiry { at, forgotten, known_from: now, ..Expiry::default() };
         let expiries = Expiries(expiries.0.into_iter().map(|(window, expiry)| (window, emptied(expiry))).collect());
         let table = Table { created_at: now, ..table };
-        *self = Self { table, sources, shelf, expiries, losses, spent, withdrawn, ..Self::default() };
+        *self = Self { table, sources, shelf, expiries, losses, spent, withdrawn, former_digests, ..Self::default() };
     }
 }

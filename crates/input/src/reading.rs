@@ -51,16 +51,29 @@ pub struct WindowState {
     pub is_vouched_for: bool,
     /// When a listing last began or ended.
     pub changed_at: Position,
+    /// When rows were last withdrawn, by an operator or because their file was read otherwise.
+    pub withdrawn_at: Position,
 }
 
 type Segments = BTreeSet<SegmentId>;
 
 impl TableData {
-    fn content(&self, window: Window) -> Content {
+    pub fn content(&self, window: Window) -> Content {
         match self.expiries.get(window).filter(|_| self.is_expired(window)) {
             Some(expiry) => expiry.known,
             None => self.windows.get(&window).map(|facts| facts.stored()).unwrap_or_default(),
         }
+    }
+
+    fn withdrawn_at(&self, window: Window) -> Position {
+        let Some(losses) = self.losses.get(&window) else { return 0 };
+        losses.removals.keys().filter_map(|it| it.withdrawn_at).fold(losses.withdrawn_at, Position::max)
+    }
+
+    /// What a window had when an earlier table of this name was dropped, unless rows were withdrawn since.
+    fn former_content(&self, table: TableId, window: Window) -> Option<Content> {
+        let &(dropped_at, digest) = self.former_digests.get(&(table, window))?;
+        (self.withdrawn_at(window) < dropped_at).then_some(Content { digest, ..Content::default() })
     }
 
     fn segments(&self, windows: &BTreeSet<Window>) -> impl Iterator<Item = (&SegmentId, &SegmentPart)> {
@@ -91,6 +104,7 @@ impl Input {
             is_vouched_for: facts.is_some_and(|facts| !facts.vouchers.is_empty())
                 || (owed.peek().is_some() && owed.all(|it| Some(window) < it.excused_before)),
             changed_at,
+            withdrawn_at: data.withdrawn_at(window),
         }
     }
 
@@ -153,12 +167,13 @@ impl Input {
                 (holds, may_hold_unseen) = (true, may_hold_unseen || data.is_expired(window));
             }
         }
+        let former: Content = windows.iter().filter_map(|&window| data.former_content(reading.table, window)).sum();
         let has_same_content = content.digest == reading.read.digest && !may_hold_unseen;
         let later_rows = rows.saturating_add(removed_rows).saturating_sub(reading.rows_known);
         SincePin {
             is_current: has_same_content && is_same_table,
             later_rows: if has_same_content && left_out.is_empty() { 0 } else { later_rows },
-            has_withdrawn_input: holds && !has_same_content,
+            has_withdrawn_input: holds && !has_same_content && former.digest != reading.read.digest,
         }
     }
 

@@ -84,6 +84,9 @@ pub(crate) struct TableData {
     /// The shared files that have live rows: their BLAKE3, whether they are listed by time, and their holder.
     #[cbor(n(12), with = "persistent::set")]
     pub shared: OrdSet<(Digest, bool, Source)>,
+    /// For dropped tables of this name that had withdrawals: when each was dropped, and its windows' digests then.
+    #[cbor(n(13), with = "persistent::map")]
+    pub former_digests: OrdMap<(TableId, Window), (Position, Digest)>,
     /// The windows that the command under way has changed.
 
     #[cbor(skip)]

@@ -101,3 +101,15 @@ fn a_file_that_went_by_its_blake3_counts_once_where_it_now_belongs_and_can_be_na
         assert_eq!((lacks_after(&mut state, spool(1, windows)), rows(&state)), (String::new(), expected.into()));
     }
 }
+
+#[test]
+fn a_job_whose_file_gave_way_to_an_equal_one_stays_good_when_its_table_is_dropped() {
+    let mut state = after(sent(BOX, Source::SPOOL, 1));
+    let job = pin(&mut state, WINDOW);
+    apply(&mut state, sent(OTHER, Source::SPOOL, 1).into_iter().chain([withdraw("1.csv")]));
+    assert_eq!(job.since(&state), CURRENT);
+    remake(&mut state);
+    assert!(!job.since(&state).has_withdrawn_input);
+    apply(&mut state, sent(OTHER, Source::SPOOL, 1).into_iter().chain([withdraw_from(OTHER, "1.csv")]));
+    assert!(job.since(&state).has_withdrawn_input);
+}
