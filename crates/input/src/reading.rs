@@ -168,12 +168,13 @@ impl Input {
             }
         }
         let former: Content = windows.iter().filter_map(|&window| data.former_content(reading.table, window)).sum();
+        let had_same_content = former != Content::default() && former.digest == reading.read.digest;
         let has_same_content = content.digest == reading.read.digest && !may_hold_unseen;
         let later_rows = rows.saturating_add(removed_rows).saturating_sub(reading.rows_known);
         SincePin {
             is_current: has_same_content && is_same_table,
             later_rows: if has_same_content && left_out.is_empty() { 0 } else { later_rows },
-            has_withdrawn_input: holds && !has_same_content && former.digest != reading.read.digest,
+            has_withdrawn_input: may_hold_unseen || (holds && !has_same_content && !had_same_content),
         }
     }
 
