@@ -56,7 +56,10 @@ impl State {
         }
         let may_expire = matches!(command, Command::Age { .. });
         let (applied, touched) = self.input.apply(command, self.position)?;
-        self.note_touched(touched, if deed.is_some() { Review::All } else { Review::Current });
+        let has_withdrawn = touched.iter().any(|(table, windows)| {
+            windows.iter().any(|&it| self.input.window(table, it).withdrawn_at == self.position)
+        });
+        self.note_touched(touched, if deed.is_some() || has_withdrawn { Review::All } else { Review::Current });
         if applied == Applied::Changed {
             let is_redefined = altered.is_some() || dropped.is_some();
             if is_redefined {

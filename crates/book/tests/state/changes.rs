@@ -8,7 +8,7 @@ use xorcast_book::*;
 use xorcast_model::*;
 
 use crate::commands::*;
-use crate::roll_ups::{load, ranked, rolled_up, run, set, withdraw};
+use crate::roll_ups::{load, ranked, remove, rolled_up, run, set, withdraw};
 
 /// Reads to the end, a few entries at a time.
 fn follow(state: &State, name: &str, cursor: &mut Cursor) -> Vec<Change> {
@@ -41,6 +41,16 @@ fn the_feed_tells_of_an_older_windows_revision_and_of_each_result_that_stops_bei
     }
     run(&mut state, "load", nth(0));
     assert_eq!(news(&state), [vec![None], vec![]]);
+}
+
+#[test]
+fn the_feed_tells_when_an_outdated_roll_up_can_no_longer_follow() {
+    let (mut state, mut cursor) = (rolled_up(after([])), Cursor::default());
+    run(&mut state, "load", nth(0));
+    follow(&state, "total", &mut cursor);
+    apply(&mut state, ["total", "sum", "load"].map(remove).into_iter().chain([load(nth(0))]));
+    let told = follow(&state, "total", &mut cursor).into_iter().map(|it| it.standing);
+    assert!(told.eq([Standing::Void, Standing::Outdated].map(Some)));
 }
 
 #[test]

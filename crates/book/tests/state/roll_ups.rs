@@ -349,3 +349,11 @@ fn a_backfill_on_a_table_that_is_made_again_needs_as_many_rows_or_every_receipt(
         );
     }
 }
+
+#[test]
+fn a_provisional_window_that_is_whole_in_a_table_that_was_made_again_is_named() {
+    let mut state = after([push(nth(0), file(0, 1)), load(nth(0))]);
+    let (result, drop) = (run(&mut state, "load", nth(0)), drop_table(&state, TABLE));
+    apply(&mut state, [remove("load"), drop, create(TABLE, false), load(nth(0))].into_iter().chain(vouched(nth(0), 1)));
+    assert!(result.is_provisional() && state.stuck_windows()["load"] == nth(0));
+}

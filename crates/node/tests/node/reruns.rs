@@ -64,7 +64,7 @@ async fn a_correction_gives_a_provisional_result_and_its_receipt_a_final_one() {
     assert!(!site.job(-1, ".3", 1).await.provisional);
 
     let (node, file) = (NodeId(2), "correction".into());
-    let intake = Intake::Withdraw { node, window: window(-1), file, by: Default::default() };
+    let intake = Intake::Withdraw { whom: input::Whom::Box(node), window: window(-1), file, by: Default::default() };
     site.propose(input::Command::Intake { table: "t".into(), intake }).await;
     let last = site.job(-1, ".4", 1).await;
     assert_eq!(site.nodes[1].result("s", None, false).await.unwrap().job.job_id, last.job_id);

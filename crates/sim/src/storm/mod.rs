@@ -106,7 +106,7 @@ async fn collect(world: &World<'_>, oracle: &Oracle<'_>, node: NodeId, window: W
     }
     let now = Some(world.unix_ms());
     let (table, window) = (TABLE.into(), window.to_string());
-    let receipt = api::SendReceipt { table, window, text, written_unix_ms: now, sent_unix_ms: now };
+    let receipt = api::SendReceipt { table, source: None, window, text, written_unix_ms: now, sent_unix_ms: now };
     insist(world, node, async |it| it.push_receipt(receipt.clone()).await).await;
 }
 
