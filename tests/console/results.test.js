@@ -84,6 +84,7 @@ test("a result that holds a withdrawn file is called wrong, also while its rerun
   withdraw("wrong", window, digest);
   await shows(page, "#verdict", /WRONG\s+[^]*a file that has been withdrawn[^]*Its rerun has failed: [^]*division by zero/);
   assert.doesNotMatch(await textOf(page, "#result"), /final|No feeder has fewer/);
+  await shows(page, "#slots", new RegExp(`${window}\\s+WRONG\\s+wrong`));
   const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download" }).click()]);
   assert.match(download.suggestedFilename(), /^WRONG-wrong@/);
   await shows(await open(t, { address: { job: "over-wrong" } }), "#verdict h2", /WRONG$/);
@@ -148,7 +149,43 @@ test("a short result is compared with the last final one, however old, and an ea
   await lists(page, [["mill", "4.8%", "20", "5020"]]);
 
   xorcast(`table declare-lost --table short --node n003 --window ${earlier}`);
+  await resultOnce("short", earlier, (job) => !job.provisional);
   await lists(page, [["mill", "4.8%", "20", "20 (may be short)"]]);
+});
+
+test("a result of which readings were given up says so, and is compared with the last whole one", async (t) => {
+  const [whole, earlier, newest] = [windowBack(4), windowBack(3), windowBack(2)];
+  createTable("lost");
+  await feedWhole("lost", whole);
+  for (const window of [earlier, newest]) {
+    await feed("lost", "n002", window, SMALL);
+    xorcast(`table declare-lost --table lost --all-nodes --window ${window}`);
+  }
+  schedule("lost", whole);
+  await Promise.all([whole, earlier, newest].map((it) => resultOnce("lost", it, (job) => !job.provisional)));
+  const page = await open(t, { address: { schedule: "lost" } });
+  await lists(page, [["mill", "4.8%", "20", "5020"]]);
+  await shows(page, "#verdict", /Readings of n003 were given up/);
+});
+
+test("a result that lacks late rows is marked everywhere, and says why its rerun failed", async (t) => {
+  const [whole, window, next] = [windowBack(4), windowBack(3), windowBack(2)];
+  createTable("late");
+  for (const it of [whole, window, next]) await feedWhole("late", it);
+  schedule("late", whole, "count(*) AS readings, sum(CAST(kw AS SMALLINT)) AS peak_kw");
+  await Promise.all([whole, next].map((it) => resultOnce("late", it)));
+  const { job_id } = await resultOnce("late", window);
+  deliver("n002/late", window, readings(window, [["mill", "40000"]]));
+  const page = await open(t, { address: { job: job_id } });
+  await shows(page, "#verdict h2", /OUTDATED$/);
+  await shows(page, "#job", /1: outdated/);
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download" }).click()]);
+  assert.match(download.suggestedFilename(), /^OUTDATED-late@/);
+
+  // The receipt came first, and may have led to a provisional result.
+  const last = await resultOnce("late", window, (job) => job.later_rows > 0);
+  await shows(await open(t, { address: { job: last.job_id } }), "#verdict", /Its rerun has failed: [^]*40000/);
+  await shows(await open(t, { address: { schedule: "late" } }), "#feeders thead", new RegExp(`Highest at \\S*${whole.slice(11)}`, "i"));
 });
 
 test("a schedule's first result says that there is nothing to compare with", async (t) => {

@@ -28,6 +28,9 @@
  * @property {number} later_rows
  * @property {boolean} withdrawn_input
  * @property {boolean} revised_input
+ * @property {boolean} outdated
+ * @property {string[]} given_up_boxes
+ * @property {number} conflicting_rows
  * @property {number} set_aside_rows
  * @property {string | null} schedule
  * @property {number | null} output_bytes
@@ -38,7 +41,17 @@
  * @property {JobEvent[]} timeline
  */
 /** @typedef {{name: string, window_s: number, key_column: string | null}} Schedule */
-/** @typedef {{job_id: string, state: string, submitted_s: number, ended_s: number | null, reason?: string | null}} Run Timed from the close. */
+/**
+ * @typedef {object} Run Timed from the close.
+ * @property {string} job_id
+ * @property {string} state
+ * @property {number} submitted_s
+ * @property {number | null} ended_s
+ * @property {string | null} [reason]
+ * @property {boolean} [withdrawn_input]
+ * @property {boolean} [outdated]
+ * @property {boolean} [is_whole]
+ */
 /**
  * @typedef {object} Slot
  * @property {string} schedule

@@ -82,7 +82,7 @@ export function feedersOf({ job, sheet, keyColumn, before, missing }, measure) {
     const [cells, share] = [now.get(name), shares.get(name) ?? null];
     const [peak, peakBefore] = [highest(cells), highest(then.get(name))];
     const fall = fallOf(peak, peakBefore);
-    const wasWhole = sharesBefore.size ? sharesBefore.get(name) === 0 : wasAllWhole;
+    const wasWhole = !before?.job.outdated && (sharesBefore.size ? sharesBefore.get(name) === 0 : wasAllWhole);
     const isCompared = share !== 0 || job.provisional || (before?.sheet ? then.has(name) : Boolean(before));
     const feeder = { name, cells, peak, peakBefore, wasWhole, share, isCompared, fall, hasFallen: !share && fall > fallMax };
     return { feeder, doubt: doubtOf(feeder, job.provisional) };
@@ -112,7 +112,7 @@ export function summary(feeders, { job, missing, before }) {
     tally("Cannot be judged", (it) => it.share === null && (job.provisional || keys.length)),
   ].filter(Boolean);
   if (sentences.length) return alarm(sentences.join(" "));
-  if (!keys.length || before === undefined || job.withdrawn_input) return "";
+  if (!keys.length || before === undefined || job.withdrawn_input || job.outdated) return "";
   return note(before ? "No feeder has fewer readings than usual." : "No earlier result of this query was found to compare with.");
 }
 

@@ -3,7 +3,7 @@
 /** @import {Box, Job, Slot, Status} from "./api.js" */
 import { alarm, badge, bar, el, figures, link, note, table, track } from "./dom.js";
 import { duration, legible, names, percent, timeOfDay } from "./format.js";
-import { hasResult, secondsOf, stateOf } from "./state.js";
+import { hasResult, secondsOf, shownRun, stateOf } from "./state.js";
 
 /** What a job without a schedule is held against. */
 const USUAL_SLOT_S = 900;
@@ -76,7 +76,9 @@ export function slots(scheduled, recent) {
   /** @type {Slot[]} */
   const shown = scheduled.length ? scheduled : byHand.filter((slot) => slot.window);
   if (!shown.length) return [note("No window has had a job yet.")];
-  const rows = shown.map(({ schedule, window, state, job_id, elapsed_s, slot_s, runs }) => {
+  const rows = shown.map((slot) => {
+    const { schedule, window, job_id, elapsed_s, slot_s, runs } = slot;
+    const state = stateOf(shownRun(slot) ?? slot);
     const share = elapsed_s / slot_s;
     const text = `${duration(elapsed_s)}, ${share > 1 ? "missed" : percent(share)}`;
     const first = runs.find(hasResult);

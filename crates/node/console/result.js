@@ -8,7 +8,7 @@ import { parseCsv } from "./csv.js";
 import { alarm, draw, el, find, note, table } from "./dom.js";
 import { feedersOf, feederTable, sheetOf, summary } from "./feeders.js";
 import { count, legible, size } from "./format.js";
-import { stateOf } from "./state.js";
+import { shownRun, stateOf } from "./state.js";
 import { baselineOf, earlierResults } from "./subject.js";
 
 const RESULT_BYTES_MAX = 16e6;
@@ -75,7 +75,7 @@ export function forgetResult() {
  * @param {Subject} subject
  */
 async function load(result, subject) {
-  const basis = JSON.stringify(earlierResults(subject).map((slot) => [slot.job_id, slot.state]));
+  const basis = JSON.stringify(earlierResults(subject).map((slot) => shownRun(slot)));
   if (result.judgedBy === basis) return;
   const { job, keyColumn } = result;
   result.isLoading = true;
@@ -187,8 +187,10 @@ async function download() {
   const tell = (/** @type {Node | string} */ text) => shown?.job.job_id === job.job_id && draw(find("#download-state"), [text]);
   tell(`Fetching ${size(job.output_bytes ?? 0)}…`);
   try {
-    const href = URL.createObjectURL(await api.output(job));
-    const caution = stateOf(job) === "final" ? "" : `${stateOf(job).toUpperCase()}-`;
+    const file = await api.output(job);
+    // The page may be some seconds old.
+    const state = stateOf((await api.job(job.job_id)) ?? job);
+    const [href, caution] = [URL.createObjectURL(file), state === "final" ? "" : `${state.toUpperCase()}-`];
     el("a", { href, download: `${caution}${job.job_id}.${job.format}` }).click();
     URL.revokeObjectURL(href);
     tell("");

@@ -23,7 +23,7 @@ export async function windowOf(job, schedule, slots) {
   // A slot does not tell a cancelled run from a failed one, nor why it failed.
   const explained = async (/** @type {Run} */ run) => {
     const failed = run.state === "failed" ? await jobOf(run.job_id) : null;
-    return failed ? runOf(failed) : run;
+    return failed ? runOf(failed) : { ...run, state: stateOf(run) };
   };
   const listed = slot ? await Promise.all(slot.runs.map(explained)) : (await revisions(`${schedule.name}@${window}`, jobOf)).map(runOf);
   const runs = [...listed.filter((run) => run.job_id !== job.job_id), runOf(job)];

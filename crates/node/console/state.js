@@ -1,14 +1,20 @@
 // What a job is called, and its times.
 
-/** @import {Job, Schedule} from "./api.js" */
+/** @import {Job, Run, Schedule, Slot} from "./api.js" */
 
-/** @param {Job} job */
-export function stateOf(job) {
-  if (job.state !== "committed") return job.state;
-  if (job.withdrawn_input) return "wrong";
-  if (job.provisional) return "provisional";
-  return job.revised_input ? "outdated" : "final";
+/**
+ * The one verdict, wherever a job is shown.
+ * @param {{state: string, provisional?: boolean, withdrawn_input?: boolean, outdated?: boolean}} jobOrRun
+ */
+export function stateOf({ state, provisional, withdrawn_input, outdated }) {
+  if (state !== "committed" && !hasResult({ state })) return state;
+  if (withdrawn_input) return "wrong";
+  if (provisional || state === "provisional") return "provisional";
+  return outdated ? "outdated" : "final";
 }
+
+/** @type {(slot: Slot) => Run | undefined} */
+export const shownRun = (slot) => slot.runs.find((run) => run.job_id === slot.job_id);
 
 /** @type {(job: Job) => number} */
 export const secondsOf = (job) => Math.max(0, (job.ended_unix_ms ?? Date.now()) - job.submitted_unix_ms) / 1000;

@@ -3,7 +3,7 @@
 /** @import {Job, Run, Schedule, Slot} from "./api.js" */
 import * as api from "./api.js";
 import { windowOf } from "./runs.js";
-import { closeOf, hasResult } from "./state.js";
+import { closeOf, hasResult, shownRun } from "./state.js";
 
 /**
  * @typedef {object} Subject
@@ -47,7 +47,7 @@ export function earlierResults({ job, slots }) {
 const jobIn = (/** @type {Slot | undefined} */ slot) => (slot?.job_id ? api.job(slot.job_id) : null);
 
 /**
- * The result to compare the job with: the last final one before it, or else any from just before it.
+ * The result to compare the job with: the last whole one before it, else a final one, else any from just before it.
  * @param {Subject} subject
  */
 export async function baselineOf(subject) {
@@ -56,6 +56,7 @@ export async function baselineOf(subject) {
   const earlier = earlierResults(subject);
   const previous = new Date(closeOf(job, schedule) - 2000 * schedule.window_s).toISOString().replace(".000", "");
   const candidates = [
+    () => jobIn(earlier.find((slot) => shownRun(slot)?.is_whole)),
     () => jobIn(earlier.find((slot) => slot.state === "final")),
     () => api.newestFinal(schedule.name),
     () => jobIn(earlier[0]),

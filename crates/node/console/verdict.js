@@ -24,6 +24,8 @@ export function verdict(subject, schedules) {
     job.state === "committed" ? outdated(job, subject) : "",
     job.provisional ? warning(job) : "",
     job.later_rows ? alarm(`It lacks ${counted(job.later_rows, "row")} that arrived after its input was fixed.`) : "",
+    job.given_up_boxes.length ? alarm(`Readings of ${names(job.given_up_boxes)} were given up, so a load may be higher than it looks.`) : "",
+    job.conflicting_rows ? alarm(`It leaves out ${counted(job.conflicting_rows, "row")} with the key and version of another, but other values.`) : "",
     job.set_aside_rows ? alarm(`It lacks ${counted(job.set_aside_rows, "row")} set aside for an implausible time.`) : "",
   ];
 }
@@ -80,10 +82,9 @@ const runsAfter = (job, { runs }) => runs.slice(runs.findIndex((run) => run.job_
  * @param {Subject} subject
  */
 function outdated(job, subject) {
-  if (!job.withdrawn_input && !job.revised_input) return "";
-  const what = job.withdrawn_input
-    ? "Do not use these figures: they hold rows of a file that has been withdrawn."
-    : "A result that it read has been revised since.";
+  if (!job.withdrawn_input && !job.outdated) return "";
+  const change = job.revised_input ? "A result that it read has been revised since." : "Its input has changed since it ran.";
+  const what = job.withdrawn_input ? "Do not use these figures: they hold rows of a file that has been withdrawn." : change;
   const rerun = subject.resultId === job.job_id ? progress(runsAfter(job, subject).at(-1)) : "";
   return el("div", { class: "void", role: "alert" }, el("b", {}, what), " ", rerun);
 }
@@ -112,7 +113,7 @@ function warning(job) {
     ...tables_without_sources.map((table) => `Table ${table} has no source, so no receipt vouches for it`),
     ...left_out_segments.map((segment) => `Segment ${segment} was cut off and left out`),
     ...[...debts].map(([debt, sources]) => {
-      const labels = sources.map(({ node, source }) => (source === "." ? node : `${node}/${source}`));
+      const labels = sources.map(({ node, source }) => (source === "." ? node : source.startsWith("@") ? source : `${node}/${source}`));
       return labels.length === 1 ? `${labels[0]} ${debt}` : `Each of ${labels.length} sources ${debt}: ${labels.join(", ")}`;
     }),
     ...refused_files.map(({ node, name, reason }) => `${node} refused ${name}: ${reason}`),
@@ -122,6 +123,7 @@ function warning(job) {
     "div",
     { class: "warning", role: "alert" },
     el("b", {}, "PROVISIONAL: readings may be missing, so a load may be higher than it looks."),
+    job.outdated ? " When it ran:" : "",
     el("ul", {}, ...lines.map((line) => el("li", {}, line))),
   );
 }

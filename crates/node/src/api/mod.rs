@@ -214,6 +214,8 @@ pub struct Job {
     pub revised_input: bool,
     /// What it read is not what its windows have now.
     pub outdated: bool,
+    /// An operator has given up readings of these boxes, so even a final result may lack some.
+    pub given_up_boxes: Vec<String>,
     /// Rows that differ from the one that counted under their `PRIMARY KEY` and version.
     pub conflicting_rows: u64,
     /// Rows of its files whose time is in no plausible window.

@@ -30,6 +30,10 @@ pub struct Run {
     pub state: SlotState,
     pub submitted_s: f64,
     pub ended_s: Option<f64>,
+    pub withdrawn_input: bool,
+    pub outdated: bool,
+    /// It is final and current, and nothing of its input was given up.
+    pub is_whole: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -74,9 +78,10 @@ pub(super) fn recent(state: &State, now_unix_ms: i64) -> Vec<Slot> {
 fn slot(state: &State, name: &str, schedule: &Schedule, window: Window, now_unix_ms: i64) -> Slot {
     let since_close_s = |unix_ms: i64| unix_ms.saturating_sub(window.close_unix_ms(schedule.window_s)) as f64 / 1e3;
     let run = |job: &Job| {
+        let since_pin = state.since_pin(job);
         let (state, ended_unix_ms) = match &job.state {
             JobState::Running(_) => (SlotState::Running, None),
-            JobState::Committed(it) if job.is_provisional() || state.since_pin(job).is_void => {
+            JobState::Committed(it) if job.is_provisional() || since_pin.is_void => {
                 (SlotState::Provisional, Some(it.unix_ms))
             }
             JobState::Committed(it) => (SlotState::Final, Some(it.unix_ms)),
@@ -84,7 +89,9 @@ fn slot(state: &State, name: &str, schedule: &Schedule, window: Window, now_unix
             JobState::Cancelled(it) => (SlotState::Failed, Some(it.by.unix_ms)),
         };
         let (submitted_s, ended_s) = (since_close_s(job.submitted.unix_ms), ended_unix_ms.map(since_close_s));
-        Run { job_id: job.id.clone(), state, submitted_s, ended_s }
+        let (withdrawn_input, outdated) = (since_pin.has_withdrawn_input, since_pin.is_outdated);
+        let is_whole = state == SlotState::Final && !outdated && job.pin.given_up.is_empty();
+        Run { job_id: job.id.clone(), state, submitted_s, ended_s, withdrawn_input, outdated, is_whole }
     };
     let jobs: Vec<_> = state.revisions(name, window).collect();
     let first_result = jobs.iter().rfind(|job| job.output().is_some());
