@@ -238,7 +238,7 @@ impl Service<'_> {
         let is_whole = |id: &String| {
             let pinned = &self.oracle.borrow().jobs[id];
             let follows = |it: &Backfill| {
-                let is_granted = it.window == window && it.granted.is_some();
+                let is_granted = it.window == window && it.granted.is_some() && !it.may_be_cancelled;
                 !is_granted
                     || it.is_followed_by(&pinned.job)
                     || pinned.job.pin.position > it.asked_at && self.has_failed(it)

@@ -102,6 +102,7 @@ impl Service<'_> {
         let remove = async |node: &Node| node.remove_schedule(WHO, SCHEDULE.into()).await;
         self.request(None, "remove the schedule", remove).await;
         self.world.history.count("operators: schedules removed and set again");
+        self.record.borrow_mut().cancel_backfills(self.oracle.borrow().jobs.values().map(|it| &it.job));
         self.some_time().await;
         self.must("set the schedule again", async || self.set_schedule(SCHEDULE).await).await;
     }
@@ -116,7 +117,8 @@ impl Service<'_> {
         let index = {
             let (state, backfills) = (&self.oracle.borrow().state, &mut self.record.borrow_mut().backfills);
             let lookup_version = state.lookup_versions(LOOKUP).into_keys().next_back().unwrap_or(0);
-            backfills.push(Backfill { window, asked_at: state.position(), lookup_version, granted: None });
+            let asked_at = state.position();
+            backfills.push(Backfill { window, asked_at, lookup_version, granted: None, may_be_cancelled: false });
             backfills.len() - 1
         };
         let next = Window { start_unix_s: window.start_unix_s + i64::from(self.plot.window_s) };

@@ -7,6 +7,8 @@ use xorcast_catalog::{Job, Position};
 use xorcast_model::{Digest, NodeId, Window};
 use xorcast_toy::Row;
 
+use super::plot::SCHEDULE;
+
 /// The times of stray rows lie further than this from the run's, however wild a clock is.
 const PLAUSIBLE_UNIX_S: std::ops::Range<i64> = 1_500_000_000..2_100_000_000;
 
@@ -114,6 +116,8 @@ pub struct Backfill {
     pub lookup_version: Position,
     /// Without an answer, it may take effect at any time.
     pub granted: Option<Instant>,
+    /// Its schedule may have been removed before it ran, which cancels it.
+    pub may_be_cancelled: bool,
 }
 
 impl Backfill {
@@ -161,6 +165,15 @@ impl Record {
     /// Whether a receipt that has been acknowledged names the file, for this window or a later one.
     pub fn is_vouched_for(&self, file: &FileId, window: Window) -> bool {
         self.receipts.iter().any(|it| it.acknowledged.is_some() && it.window >= window && it.files.contains(file))
+    }
+
+    /// Those that have their result by now stay binding.
+    pub fn cancel_backfills<'a>(&mut self, jobs: impl Iterator<Item = &'a Job> + Clone) {
+        let results = jobs.filter(|job| job.schedule.as_deref() == Some(SCHEDULE) && job.output().is_some());
+        for backfill in &mut self.backfills {
+            let has_run = results.clone().any(|job| job.windows.contains(&backfill.window) && backfill.is_followed_by(job));
+            backfill.may_be_cancelled |= !has_run;
+        }
     }
 
     /// Whether the table may have no source left.
