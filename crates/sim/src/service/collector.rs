@@ -5,11 +5,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::Rng;
 use tokio::time::{Instant, sleep, sleep_until};
-use xorcast_model::{Digest, Window};
+use xorcast_model::{Digest, NodeId, Window};
 use xorcast_node::{Node, api};
 use xorcast_toy::{OVERFLOW_KEY, TimedRow};
 
-use super::plot::{Collector, TABLE};
+use super::plot::{Collector, NAMED, TABLE};
 use super::record::{CollectorIndex, Content, File, FileId, Receipt};
 use super::spool::Backup;
 use super::{Service, WHO};
@@ -23,6 +23,21 @@ const ROWS_PER_STRAY: usize = 100;
 impl Service<'_> {
     fn collector(&self, index: CollectorIndex) -> &Collector {
         &self.plot.collectors[index]
+    }
+
+    /// The box that it sends through now.
+    pub(super) fn route(&self, index: CollectorIndex) -> NodeId {
+        let collector = self.collector(index);
+        self.record.borrow().standby.filter(|_| collector.source.node.is_none()).unwrap_or(collector.node)
+    }
+
+    /// The named source cannot know what its last box has taken, and that box may go on delivering.
+    pub(super) async fn fail_over(&self, to: NodeId) {
+        let Some(index) = self.plot.collectors.iter().position(|it| it.source.node.is_none()) else { return };
+        self.note(format_args!("{NAMED} fails over to {to}"));
+        self.world.history.count("collectors: failovers");
+        self.record.borrow_mut().standby = Some(to);
+        self.resend(index, self.world.pick(&[0.0, 1.0])).await;
     }
 
     pub(super) async fn collect(&self, index: CollectorIndex, window: Window) {
@@ -133,7 +148,7 @@ impl Service<'_> {
             self.delay().await;
             match () {
                 () if self.dares(0.02) => world.history.count("collectors: files not sent until the end"),
-                () if collector.pushes() || self.dares(0.02) => self.push(file).await,
+                () if collector.pushes() || self.dares(0.02) => self.push(index, file).await,
                 () if self.dares(0.15) => self.write_in_place(index, file, &name).await,
                 () => self.put(index, file, &name),
             }
@@ -157,17 +172,18 @@ impl Service<'_> {
     /// In a spool, under a name that is new.
     pub(super) async fn send(&self, index: CollectorIndex, file: FileId) {
         match self.collector(index).pushes() {
-            true => self.push(file).await,
+            true => self.push(index, file).await,
             false => self.put(index, file, &format!("again{}.csv", self.world.history.now())),
         }
     }
 
-    /// A pusher uses a neighbour's folder only for a file that it has vouched for, so that it stays a source.
+    /// A pusher uses its box's spool only for a file that it has vouched for, so that it stays a source.
     async fn cross_over(&self, index: CollectorIndex, file: FileId) {
         let is_vouched_for = self.record.borrow().is_vouched_for(&file, Window::EARLIEST);
-        let neighbour = self.plot.collectors.iter().position(|it| it.source.node == file.0 && !it.pushes());
+        let neighbour =
+            self.plot.collectors.iter().position(|it| it.source.node == file.0 && !it.pushes() && !it.has_own_folder());
         match neighbour {
-            _ if !self.collector(index).pushes() => self.push(file).await,
+            _ if !self.collector(index).pushes() => self.push(index, file).await,
             Some(neighbour) if is_vouched_for => self.send(neighbour, file).await,
             _ => return,
         }
@@ -177,12 +193,12 @@ impl Service<'_> {
     fn put(&self, index: CollectorIndex, file: FileId, name: &str) {
         let (collector, file) = (self.collector(index), &self.record.borrow().files[&file]);
         self.note(format_args!("{} spools {} as {name}", collector.source, file.name));
-        self.spool(collector.source.node).put(&collector.folder().join(name), file.content.text.as_bytes());
+        self.spool(self.route(index)).put(&collector.folder().join(name), file.content.text.as_bytes());
     }
 
     /// It may die half way, and leave a fragment.
     async fn write_in_place(&self, index: CollectorIndex, file: FileId, name: &str) {
-        let (world, collector, spool) = (self.world, self.collector(index), self.spool(file.0));
+        let (world, collector, spool) = (self.world, self.collector(index), self.spool(self.route(index)));
         let Some(inode) = spool.open(&collector.folder().join(name)) else { return self.put(index, file, name) };
         let text = self.record.borrow().files[&file].content.text.clone();
         self.note(format_args!("{} writes {} in place as {name}", collector.source, self.name_of(file)));
@@ -201,7 +217,7 @@ impl Service<'_> {
     }
 
     /// A file that an operator has disowned is not pushed again, since that would bring it back.
-    async fn push(&self, id: FileId) {
+    async fn push(&self, index: CollectorIndex, id: FileId) {
         let (delivery, window) = {
             let record = &mut *self.record.borrow_mut();
             let file = record.files.get_mut(&id).filter(|file| !file.is_disowned);
@@ -209,8 +225,9 @@ impl Service<'_> {
             file.was_ever_pushed = true;
             (self.upload(&file.name, &file.content.text), window)
         };
-        let ingest = async |node: &Node| node.ingest(WHO, TABLE, Some(window), vec![delivery.clone()]).await;
-        if self.request(Some(id.0), &format!("push of {}", delivery.name), ingest).await.is_some() {
+        let source = Some(self.collector(index)).filter(|it| it.has_own_folder()).map(|it| it.source.name.as_str());
+        let ingest = async |node: &Node| node.ingest_as(WHO, TABLE, source, Some(window), vec![delivery.clone()]).await;
+        if self.request(Some(self.route(index)), &format!("push of {}", delivery.name), ingest).await.is_some() {
             let (record, now) = (&mut *self.record.borrow_mut(), Instant::now());
             let file = record.files.get_mut(&id).expect("it was written");
             file.pushed.get_or_insert(now);
@@ -251,37 +268,40 @@ impl Service<'_> {
     }
 
     async fn send_receipt(&self, index: usize) {
-        let (collector, window, text) = {
+        let (collector, route, window, text) = {
             let receipt = &self.record.borrow().receipts[index];
-            (self.collector(receipt.author), receipt.window, receipt.text.clone())
+            (self.collector(receipt.author), self.route(receipt.author), receipt.window, receipt.text.clone())
         };
-        let source = &collector.source;
         if !collector.pushes() {
-            return self.spool(source.node).put(&collector.folder().join(format!("{window}.receipt")), text.as_bytes());
+            return self.spool(route).put(&collector.folder().join(format!("{window}.receipt")), text.as_bytes());
         }
         let request = api::SendReceipt { table: TABLE.into(), window: window.to_string(), text, ..Default::default() };
         let send = async |node: &Node| node.push_receipt(request.clone()).await;
-        if self.request(Some(source.node), &format!("receipt for {window}"), send).await.is_some() {
+        if self.request(Some(route), &format!("receipt for {window}"), send).await.is_some() {
             self.record.borrow_mut().acknowledge_receipt(index, false, Instant::now());
         }
     }
 
     /// Replaces a box's spool with nothing, or with a backup of it.
     pub(super) async fn lose_a_spool(&self) {
-        let (world, node) = (self.world, self.world.pick(&Vec::from_iter(&self.plot.collectors)).source.node);
+        let (world, node) = (self.world, self.route(self.any_collector()));
         let backup = if world.chance(0.5) { self.spool(node).back_up() } else { Backup::default() };
         sleep(world.up_to(self.plot.window_length()).max(world.up_to(2 * self.plot.window_length()))).await;
         self.note(format_args!("{node} loses its spool"));
         world.history.count("collectors: spools lost or restored");
         self.spool(node).restore(&backup);
-        self.record.borrow_mut().expected.retain(|&index| self.collector(index).source.node != node);
+        let record = &mut *self.record.borrow_mut();
+        record.expected.retain(|&index| self.collector(index).node != node);
+        // A folder that never became a source may have been an archive.
+        let is_forgotten = |index| self.collector(index).node == node && self.collector(index).has_own_folder();
+        record.known.retain(|index, _| record.established.contains(index) || !is_forgotten(*index));
     }
 
     /// Sends what has not been acknowledged, and that share of the rest. Says whether anything was still owed. Of a
     /// window's receipts, the last is enough.
     pub(super) async fn resend(&self, index: CollectorIndex, share: f64) -> bool {
         let collector = self.collector(index);
-        if self.spool(collector.source.node).is_settling() {
+        if self.spool(self.route(index)).is_settling() {
             return true;
         }
         let (mut files, mut receipts, mut owes) = (Vec::new(), Vec::new(), false);

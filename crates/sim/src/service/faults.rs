@@ -71,7 +71,7 @@ impl Service<'_> {
     pub(super) async fn keep_a_box_off_at_first(&self) {
         let world = self.world;
         if world.scenario.s() > 0 && world.scenario.regime != Regime::Amnesia && world.chance(0.15) {
-            let victim = [world.pick(&Vec::from_iter(&self.plot.collectors)).source.node];
+            let victim = [self.route(self.any_collector())];
             nemesis::inflict(world, Fault::Crash, &victim, false, &Images::new());
             sleep_until(
                 self.plot.close(self.plot.windows[0])

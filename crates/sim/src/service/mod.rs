@@ -103,6 +103,10 @@ impl Service<'_> {
             self.some_time().await;
             self.remove_and_set_again().await;
         };
+        let fail_over = async |_| {
+            self.some_time().await;
+            self.fail_over(world.pick(&Vec::from_iter(world.scenario.grid.nodes()))).await;
+        };
         let the_rest = async {
             self.set_up().await;
             let blows = if world.scenario.regime == Regime::Amnesia { 1 } else { world.pick(&[0, 1, 2, 3, 5]) };
@@ -112,6 +116,7 @@ impl Service<'_> {
                 self.strike_every_round(),
                 join_all(times(1.0).map(lose_a_spool)),
                 join_all(times(8.0).map(meddle)),
+                join_all((0..world.pick(&[0, 1, 1, 3])).map(fail_over)),
                 OptionFuture::from(plot.removes_schedule.then_some(remove_schedule)),
             );
         };
@@ -129,12 +134,10 @@ impl Service<'_> {
             if collector.pushes() || collector.is_installed_late {
                 continue;
             }
-            self.spool(collector.source.node).make_folder(&collector.folder());
+            self.spool(collector.node).make_folder(&collector.folder());
             // A table's folder that has only ever held folders is no source.
             let is_inside = |it: &Collector| {
-                it.source.node == collector.source.node
-                    && it.folder().parent() == Some(&collector.folder())
-                    && !it.pushes()
+                it.node == collector.node && it.folder().parent() == Some(&collector.folder()) && !it.pushes()
             };
             if collector.source.name != Source::SPOOL || !collectors.iter().any(is_inside) {
                 self.record.borrow_mut().expected.push(index);
@@ -155,8 +158,18 @@ impl Service<'_> {
         self.judge(self.audit());
         self.oracle.borrow().expired.iter().for_each(|&window| self.record.borrow_mut().forget_window(window));
 
-        let collectors = self.plot.collectors.iter().enumerate();
-        let living: Vec<_> = collectors.filter(|(_, it)| !dead.contains(&it.source.node)).map(|it| it.0).collect();
+        // The named source, if there is one, is the first.
+        if dead.contains(&self.route(0)) {
+            self.fail_over(world.pick(&Vec::from_iter(world.scenario.grid.nodes().filter(|it| !dead.contains(it)))))
+                .await;
+        }
+        let living = Vec::from_iter((0..self.plot.collectors.len()).filter(|&it| !dead.contains(&self.route(it))));
+        for &index in &living {
+            let collector = &self.plot.collectors[index];
+            if collector.has_own_folder() && collector.outages == *windows {
+                self.must("announce a folder that will get no receipt", async || self.announce(index).await).await;
+            }
+        }
         self.settle(&living, &dead).await;
         if world.chance(0.3) && living.contains(&0) && self.lose_a_copy_of_a_result(windows[0]).await {
             self.correct(0, windows[0]).await;
@@ -216,7 +229,7 @@ impl Service<'_> {
         for (id, file) in self.record.borrow().files.iter().filter(|(_, it)| it.content.rows.contains_key(&window)) {
             match (file.is_wrong(), input.contains_key(id)) {
                 (true, true) => return Some(format!("{} cannot be withdrawn from window {window}", file.name)),
-                (false, false) if !dead.contains(&id.0) => {
+                (false, false) if id.0.is_none_or(|node| !dead.contains(&node)) => {
                     self.world
                         .history
                         .broke(Promise::Durable, format!("{} was sent again, and {window} lacks it", file.name));
@@ -324,6 +337,10 @@ impl Service<'_> {
     async fn some_time(&self) {
         let (first, windows) = (self.plot.opening(self.plot.windows[0]), self.plot.windows.len() as u32);
         sleep_until(first + (self.plot.window_length() * windows).mul_f64(self.world.random(|rng| rng.random()))).await;
+    }
+
+    fn any_collector(&self) -> CollectorIndex {
+        self.world.random(|rng| rng.random_range(0..self.plot.collectors.len()))
     }
 
     fn dares(&self, chance: f64) -> bool {

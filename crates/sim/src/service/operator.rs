@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use rand::Rng;
 use tokio::time::Instant;
 use xorcast_catalog::Source;
@@ -10,8 +10,8 @@ use xorcast_model::{Digest, NodeId, Window};
 use xorcast_node::{Node, api};
 
 use super::oracle::Pinned;
-use super::plot::{LOOKUP, OTHER_SCHEDULE, SCHEDULE, TABLE};
-use super::record::{Backfill, File, FileId};
+use super::plot::{LOOKUP, NAMED, OTHER_SCHEDULE, SCHEDULE, TABLE};
+use super::record::{Backfill, CollectorIndex, File, FileId};
 use super::{Service, WHO};
 use crate::clients::JOB_DEADLINE;
 use crate::script::{PROGRESS_LIMIT, until};
@@ -38,6 +38,9 @@ impl Service<'_> {
         if !until(PROGRESS_LIMIT, is_set_up).await {
             self.world.history.broke(Promise::Progress, "the service could not be set up".into());
         }
+        // Any other folder becomes a source with its first receipt.
+        let folders = (0..self.plot.collectors.len()).filter(|&index| self.plot.collectors[index].has_own_folder());
+        join_all(folders.filter(|_| self.world.chance(0.6)).map(|index| self.announce(index))).await;
     }
 
     /// One thing that an operator or an analyst may do at any time.
@@ -49,14 +52,14 @@ impl Service<'_> {
         } else {
             &self.plot.windows[begun.saturating_sub(2)..begun.max(1)]
         });
-        let collector = self.world.random(|rng| rng.random_range(0..self.plot.collectors.len()));
+        let collector = self.any_collector();
         match self.world.random(|rng| rng.random_range(0..10)) {
             0 | 1 => _ = self.load_lookup().await,
             2 => _ = self.set_schedule(SCHEDULE).await,
             3 => _ = self.submit(window).await,
             4 => {
                 let source = &self.plot.collectors[collector].source;
-                self.declare_lost(source.node, self.world.chance(0.5).then_some(source), window).await;
+                self.declare_lost(source, self.world.chance(0.5), window).await;
             }
             5 => self.mend(window, &[]).await,
             6 => self.backfill(window).await,
@@ -116,7 +119,7 @@ impl Service<'_> {
     async fn backfill(&self, window: Window) {
         let index = {
             let (state, backfills) = (&self.oracle.borrow().state, &mut self.record.borrow_mut().backfills);
-            let lookup_version = state.lookup_versions(LOOKUP).into_keys().next_back().unwrap_or(0);
+            let lookup_version = state.input().lookup_versions(LOOKUP).into_keys().next_back().unwrap_or(0);
             let asked_at = state.position();
             backfills.push(Backfill { window, asked_at, lookup_version, granted: None, may_be_cancelled: false });
             backfills.len() - 1
@@ -142,29 +145,28 @@ impl Service<'_> {
         Some(self.request(None, &format!("submit {} for {window}", request.job_id), submit).await?.job_id)
     }
 
-    async fn declare_lost(&self, node: NodeId, source: Option<&Source>, window: Window) {
+    async fn declare_lost(&self, source: &Source, is_for_its_box: bool, window: Window) {
+        let name = Some(source.name.clone()).filter(|_| !is_for_its_box || source.node.is_none());
         let collectors = self.plot.collectors.iter().enumerate();
         let meant =
-            collectors.filter(|(_, it)| it.source.node == node && source.is_none_or(|source| *source == it.source));
+            collectors.filter(|(_, it)| it.source == *source || name.is_none() && it.source.node == source.node);
         self.record.borrow_mut().excused.extend(meant.map(|(index, _)| (index, window)));
-        let (source, window) = (source.map(|it| it.name.clone()), Some(window.to_string()));
-        let request = api::DeclareLost { table: TABLE.into(), node: node.to_string(), source, window };
-        let declare = async |it: &Node| {
-            let verdict = it.declare_lost(WHO, request.clone()).await;
-            // A collector's folder that has had no receipt yet looks like an archive, and the refusal says what to do.
-            let is_asked_for = |it: &&Source| {
-                let advice = format!("start-feeding --source {}`", it.name);
-                it.node == node && verdict.as_ref().is_err_and(|error| error.to_string().contains(&advice))
-            };
-            let Some(source) = self.plot.collectors.iter().map(|it| &it.source).find(is_asked_for) else {
-                return verdict;
-            };
+        let (node, window) = (source.node.map(|node| node.to_string()), Some(window.to_string()));
+        let request = api::DeclareLost { table: TABLE.into(), node, source: name, window };
+        self.request(None, &format!("{request:?}"), async |it| it.declare_lost(WHO, request.clone()).await).await;
+    }
+
+    pub(super) async fn announce(&self, index: CollectorIndex) -> bool {
+        let Source { node, name } = self.plot.collectors[index].source.clone();
+        let request =
+            api::StartFeeding { table: TABLE.into(), node: node.map(|it| it.to_string()), source: Some(name) };
+        let start = async |it: &Node| it.start_feeding(WHO, request.clone()).await;
+        let is_announced = self.request(None, &format!("{request:?}"), start).await.is_some();
+        if is_announced {
             self.world.history.count("operators: folders announced");
-            let source = Some(source.name.clone());
-            it.start_feeding(WHO, api::StartFeeding { table: TABLE.into(), node: node.to_string(), source }).await?;
-            it.declare_lost(WHO, request.clone()).await
-        };
-        self.request(None, &format!("{request:?}"), declare).await;
+            self.record.borrow_mut().hear_from(index, false, Instant::now());
+        }
+        is_announced
     }
 
     /// With every source retired, nobody vouches for a window that runs again.
@@ -179,7 +181,7 @@ impl Service<'_> {
             self.record.borrow_mut().stopped.push(index);
             self.record.borrow_mut().excused.extend(self.plot.windows.iter().map(|&window| (index, window)));
         }
-        let (node, source) = (source.node.to_string(), Some(source.name.clone()));
+        let (node, source) = (source.node.map(|node| node.to_string()), Some(source.name.clone()));
         let request = api::StopFeeding { table: TABLE.into(), node, source };
         let stop = async |it: &Node| it.stop_feeding(WHO, request.clone()).await;
         self.request(None, &format!("{request:?}"), stop).await;
@@ -193,8 +195,8 @@ impl Service<'_> {
             // A push that is under way may bring it back.
             (file.content.sha256.clone(), file.spooled.is_some() && !file.was_ever_pushed)
         };
-        let request =
-            api::Withdraw { table: TABLE.into(), node: id.0.to_string(), window: window.to_string(), file: digest };
+        let (node, source) = (id.0.map(|node| node.to_string()), id.0.is_none().then(|| NAMED.to_owned()));
+        let request = api::Withdraw { table: TABLE.into(), node, source, window: window.to_string(), file: digest };
         let withdraw = async |node: &Node| node.withdraw(WHO, request.clone()).await;
         if self.request(None, &format!("withdraw {} from {window}", self.name_of(id)), withdraw).await.is_some() {
             self.world.history.count("operators: files withdrawn or struck off");
@@ -222,18 +224,21 @@ impl Service<'_> {
             let lacks_only_names =
                 shortfall.unnamed_files > 0 && !shortfall.lacks_receipt && shortfall.awaited_files == 0;
             if lacks_only_names && self.world.chance(0.2) {
-                self.declare_lost(source.node, Some(source), window).await;
+                self.declare_lost(source, false, window).await;
                 self.judge(self.audit());
             }
         }
-        let is_in_the_way = |id: &FileId| input.contains_key(id) || gaps.missing_boxes.contains(&id.0);
+        let holders = Vec::from_iter(gaps.shortfalls.iter().flat_map(|it| &it.sources).map(|it| it.0.node));
+        let is_in_the_way = |id: &FileId| input.contains_key(id) || holders.contains(&id.0);
         let wrong = self.files_of(window, |id, file| file.is_wrong() && is_in_the_way(id));
         join_all(wrong.into_iter().map(|id| self.withdraw(id, window))).await;
         for (source, shortfall) in gaps.shortfalls.iter().flat_map(|it| &it.sources) {
-            let collector = self.plot.collectors.iter().find(|it| it.source == *source);
-            if dead.contains(&source.node) {
+            let index = self.plot.collectors.iter().position(|it| it.source == *source);
+            if source.node.is_some_and(|node| dead.contains(&node)) {
+                // Nobody can stand in for a folder that may be an archive.
+                OptionFuture::from(index.filter(|_| shortfall.is_undecided).map(|it| self.announce(it))).await;
                 for &window in self.plot.windows.iter().filter(|&&it| it >= window) {
-                    self.declare_lost(source.node, None, window).await;
+                    self.declare_lost(source, true, window).await;
                 }
                 if shortfall.unnamed_files > 0 && !shortfall.lacks_receipt {
                     let unnamed = self.files_of(window, |id, _| {
@@ -243,10 +248,10 @@ impl Service<'_> {
                     });
                     join_all(unnamed.into_iter().map(|id| self.withdraw(id, window))).await;
                 }
-            } else if let Some(collector) = collector {
+            } else if let Some(collector) = index.map(|index| &self.plot.collectors[index]) {
                 // Its files of a later window may correct this one.
                 for &outage in collector.outages.iter().filter(|&&outage| outage >= window) {
-                    self.declare_lost(source.node, Some(source), outage).await;
+                    self.declare_lost(source, false, outage).await;
                 }
             }
         }

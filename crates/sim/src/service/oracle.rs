@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -14,7 +15,7 @@ use xorcast_model::{Digest, NodeId, Window};
 use xorcast_toy::Row;
 
 use super::Service;
-use super::plot::{LOOKUP, TABLE};
+use super::plot::{LOOKUP, NAMED, TABLE};
 use super::record::{Backfill, Content, File, FileId, Receipt, Record};
 use super::spool::Removal;
 use crate::clients::check_copies;
@@ -83,7 +84,7 @@ impl Service<'_> {
         oracle.jobs.values_mut().for_each(|pinned| pinned.input = None);
         self.plot.windows.iter().for_each(|&window| record.forget_window(window));
 
-        (record.known, record.expected, record.first_receipt) = Default::default();
+        (record.known, record.established, record.expected, record.first_receipt) = Default::default();
     }
 
     fn observe(&self, state: &State) -> Check {
@@ -91,7 +92,7 @@ impl Service<'_> {
             return Ok(());
         }
         let earlier = std::mem::replace(&mut self.oracle.borrow_mut().state, state.clone());
-        self.oracle.borrow_mut().had_source = !earlier.feeds(TABLE, self.plot.windows[0]).is_empty();
+        self.oracle.borrow_mut().had_source = has_source(&earlier);
         let now = (earlier.position() > 0).then(Instant::now);
         self.note_removals()?;
         self.plot.windows.iter().try_for_each(|&window| self.check_expiry(state, window, now))?;
@@ -156,11 +157,7 @@ impl Service<'_> {
         let is_stop_since_pin = |it: &AuditEntry| it.position > job.pin.position && it.what.starts_with("stopped ");
         let may_have_had_source =
             self.oracle.borrow().had_source && state.audit(None, usize::MAX).iter().any(is_stop_since_pin);
-        if job.schedule.is_some()
-            && !job.is_provisional()
-            && state.feeds(TABLE, window).is_empty()
-            && !may_have_had_source
-        {
+        if job.schedule.is_some() && !job.is_provisional() && !has_source(state) && !may_have_had_source {
             return Err((Promise::Final, format!("job {id} is final, and its table has no source")));
         }
 
@@ -225,8 +222,8 @@ impl Service<'_> {
 
     /// What a job would read now.
     pub(super) fn present_input(&self, window: Window) -> Check<Input> {
-        let files = self.oracle.borrow().state.files(TABLE, window, None, PAGE_ITEMS_MAX);
-        let has_no_table = self.oracle.borrow().state.table(TABLE).is_none();
+        let files = self.oracle.borrow().state.input().files(TABLE, window, None, PAGE_ITEMS_MAX);
+        let has_no_table = self.oracle.borrow().state.input().table(TABLE).is_none();
         let input = self.check_input(window, &files, &self.present_gaps(window), has_no_table);
         input.map_err(|(promise, what)| (promise, format!("window {window}: {what}")))
     }
@@ -242,7 +239,9 @@ impl Service<'_> {
         Ok(())
     }
 
-    fn is_left_out(&self, node: NodeId, gaps: &Gaps) -> bool {
+    /// A file of the named source may have come through any segment.
+    fn is_left_out(&self, node: Option<NodeId>, gaps: &Gaps) -> bool {
+        let Some(node) = node else { return !gaps.left_out.is_empty() };
         self.world.scenario.grid.segment_of(node).is_some_and(|segment| gaps.left_out.contains(&segment))
     }
 
@@ -256,8 +255,7 @@ impl Service<'_> {
     ) -> Check<Input> {
         let mut input = Input::new();
         for listed in files.iter().filter(|listed| listed.rows > 0) {
-            let id = (listed.node, listed.content);
-            self.learn(id, || self.spool(id.0).bytes_read(id.1).expect("a box lists what it has read"));
+            let id = self.identify(listed);
             let (file, is_spooled) = (&self.record.borrow().files[&id], listed.name.contains('~'));
             let own_rows = file.content.rows.get(&window).cloned().unwrap_or_default();
             let rows = if is_spooled { own_rows } else { file.content.all_rows() };
@@ -320,6 +318,9 @@ impl Service<'_> {
                 let stands_in = file.was_ever_pushed || has_expired || !record.receipts.iter().any(is_its_receipt);
                 at >= window && self.plot.collectors[index].source.node == id.0 && stands_in
             });
+            if !file.content.is_sound() && !file.was_ever_pushed {
+                return Err(format!("it has {}, which is flawed", file.name));
+            }
             if !is_named && !is_excused {
                 return Err(format!("no receipt names {}", file.name));
             }
@@ -381,16 +382,15 @@ impl Service<'_> {
         let is_it = |receipt: &Receipt| {
             let collector = &self.plot.collectors[receipt.author];
             let claimed = collector.folder().join(format!(".taking/{}.receipt", receipt.window));
-            collector.source.node == node && claimed == *path && receipt.text.as_bytes() == bytes
+            collector.source.node.is_none_or(|it| it == node) && claimed == *path && receipt.text.as_bytes() == bytes
         };
         for index in Vec::from_iter((0..record.receipts.len()).filter(|&index| is_it(&record.receipts[index]))) {
             record.acknowledge_receipt(index, true, *at);
         }
     }
 
-    fn note_removed_file(&self, node: NodeId, Removal { bytes, at, lines_set_aside, .. }: Removal) -> Check {
-        let id = (node, Digest::of(&bytes));
-        self.learn(id, || bytes);
+    fn note_removed_file(&self, node: NodeId, Removal { path, bytes, at, lines_set_aside }: Removal) -> Check {
+        let id = self.learn(node, &path, bytes);
         let record = &mut *self.record.borrow_mut();
         let file = record.files.get_mut(&id).expect("it was just learnt");
         // What an earlier try set aside stays there when a later one succeeds.
@@ -398,9 +398,10 @@ impl Service<'_> {
             self.oracle
                 .borrow()
                 .state
+                .input()
                 .files(TABLE, window, None, PAGE_ITEMS_MAX)
                 .iter()
-                .any(|it| (it.node, it.content) == id)
+                .any(|it| it.content == id.1 && id.0.is_none_or(|node| node == it.node))
         };
         let is_all_set_aside = lines_set_aside > 0 && lines_set_aside == file.content.text.lines().count();
         if is_all_set_aside && (file.content.rows.is_empty() || !file.content.rows.keys().all(is_listed)) {
@@ -414,7 +415,7 @@ impl Service<'_> {
         let (oracle, oldest) =
             (self.oracle.borrow(), file.content.rows.keys().next().filter(|it| **it < self.plot.windows[0]));
         let is_lacking = |window: &&Window| {
-            !oracle.state.files(TABLE, **window, None, PAGE_ITEMS_MAX).iter().any(|it| it.content == id.1)
+            !oracle.state.input().files(TABLE, **window, None, PAGE_ITEMS_MAX).iter().any(|it| it.content == id.1)
         };
         match oldest.filter(|_| self.plot.retention_s.is_none() && !file.is_wrong()).filter(is_lacking) {
             Some(window) => Err((Promise::Durable, format!("{} left its spool, and {window} lacks it", file.name))),
@@ -422,15 +423,30 @@ impl Service<'_> {
         }
     }
 
+    fn identify(&self, listed: &xorcast_catalog::File) -> FileId {
+        let ids = [None, Some(listed.node)].map(|holder| (holder, listed.content));
+        let known = ids.into_iter().find(|id| self.record.borrow().files.contains_key(id));
+        known.unwrap_or_else(|| {
+            let (path, bytes) = self.spool(listed.node).read_at(listed.content).expect("a box lists what it has read");
+            self.learn(listed.node, &path, bytes)
+        })
+    }
+
     /// Bytes that no collector finished are a fragment.
-    fn learn(&self, id: FileId, bytes: impl FnOnce() -> Vec<u8>) {
+    fn learn(&self, node: NodeId, path: &Path, bytes: Vec<u8>) -> FileId {
+        let id = (Some(node).filter(|_| path.iter().all(|folder| folder != NAMED)), Digest::of(&bytes));
         self.record.borrow_mut().files.entry(id).or_insert_with(|| {
-            let content = Content::new(String::from_utf8(bytes()).expect("collectors write text"), self.plot.window_s);
+            let content = Content::new(String::from_utf8(bytes).expect("collectors write text"), self.plot.window_s);
             let name = format!("fragment {}", &content.sha256[..16]);
             self.world.history.count("fragments taken");
             File::new(content, None, name)
         });
+        id
     }
+}
+
+fn has_source(state: &State) -> bool {
+    state.feeds(TABLE, Window::EARLIEST).iter().any(|feed| !feed.is_stopped)
 }
 
 fn is_past(at: Option<Instant>) -> bool {

@@ -18,6 +18,8 @@ pub const LOOKUP: &str = "feeders";
 pub const SCHEDULE: &str = "load";
 /// Some runs have this one too. It goes second, in the background.
 pub const OTHER_SCHEDULE: &str = "other";
+/// Some runs have one source of this name, which fails over to other boxes.
+pub const NAMED: &str = "@x";
 /// A run's cost grows with its files.
 const COLLECTORS_MAX: usize = 10;
 
@@ -40,6 +42,8 @@ pub struct Plot {
 #[derive(Clone, Debug)]
 pub struct Collector {
     pub source: Source,
+    /// Where it starts. A named one may move.
+    pub node: NodeId,
     pub files_per_window: u32,
     /// It was down for a part of these windows, or not yet installed, and sends no receipt for them.
     pub outages: Vec<Window>,
@@ -50,6 +54,10 @@ pub struct Collector {
 impl Collector {
     pub fn pushes(&self) -> bool {
         self.source.name == Source::INGEST
+    }
+
+    pub fn has_own_folder(&self) -> bool {
+        !self.source.name.starts_with('.')
     }
 
     pub fn folder(&self) -> PathBuf {
@@ -73,17 +81,18 @@ impl Plot {
         let mixed: &[&[&str]] = &[&[own], &[own], &[own], &[], &[push], &[own, push], &["a", "b"], &[own, "a"]];
         let kinds = [mixed, mixed, mixed, &[&[own]], &[&[push], &[push], &[]]];
         let layouts = world.pick(&kinds);
-        let mut sources = Vec::new();
+        let mut sources = Vec::from_iter(world.chance(0.3).then(|| (world.pick(&boxes), NAMED)));
         for &node in &boxes {
-            sources.extend(world.pick(layouts).iter().map(|name| Source::new(node, name)));
+            sources.extend(world.pick(layouts).iter().map(|&name| (node, name)));
         }
-        sources.extend(sources.is_empty().then(|| Source::new(boxes[0], own)));
-        let collector = |source| {
+        sources.extend(sources.is_empty().then_some((boxes[0], own)));
+        let collector = |(node, name)| {
             let is_installed_late = world.chance(0.03 * mischief);
             let is_out = |window: &Window| is_installed_late && *window == windows[0] || world.chance(0.03 * mischief);
             let outages = windows.iter().copied().filter(is_out).collect();
             Collector {
-                source,
+                source: Source::new(node, name),
+                node,
                 files_per_window: world.random(|rng| rng.random_range(2..=window_s.max(8) / 2)),
                 outages,
                 is_installed_late,

@@ -1,6 +1,6 @@
 //! What collectors wrote, what operators said, and what either was told. Nothing here comes from the cluster's state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::time::Instant;
 use xorcast_catalog::{Job, Position};
@@ -12,8 +12,8 @@ use super::plot::SCHEDULE;
 /// The times of stray rows lie further than this from the run's, however wild a clock is.
 const PLAUSIBLE_UNIX_S: std::ops::Range<i64> = 1_500_000_000..2_100_000_000;
 
-/// A box, and the BLAKE3 of a file's bytes.
-pub type FileId = (NodeId, Digest);
+/// A box, unless the file is the named source's, and the BLAKE3 of its bytes.
+pub type FileId = (Option<NodeId>, Digest);
 /// A place in the plot's collectors.
 pub type CollectorIndex = usize;
 
@@ -132,6 +132,10 @@ pub struct Record {
     pub receipts: Vec<Receipt>,
     /// From when the log must know of each collector.
     pub known: BTreeMap<CollectorIndex, Instant>,
+    /// These have been announced, or something of theirs has been acknowledged.
+    pub established: BTreeSet<CollectorIndex>,
+    /// The box to which the named source has last failed over.
+    pub standby: Option<NodeId>,
     /// Their folders have been there from the start, so they count as soon as any spool does.
     pub expected: Vec<CollectorIndex>,
     /// An operator has tried to declare these lost.
@@ -150,6 +154,7 @@ pub struct Record {
 impl Record {
     /// A file or a receipt of this collector has been acknowledged.
     pub fn hear_from(&mut self, collector: CollectorIndex, is_by_spool: bool, at: Instant) {
+        self.established.insert(collector);
         let expected = if is_by_spool { std::mem::take(&mut self.expected) } else { Vec::new() };
         for collector in expected.into_iter().chain([collector]) {
             self.known.entry(collector).or_insert(at);
@@ -171,7 +176,8 @@ impl Record {
     pub fn cancel_backfills<'a>(&mut self, jobs: impl Iterator<Item = &'a Job> + Clone) {
         let results = jobs.filter(|job| job.schedule.as_deref() == Some(SCHEDULE) && job.output().is_some());
         for backfill in &mut self.backfills {
-            let has_run = results.clone().any(|job| job.windows.contains(&backfill.window) && backfill.is_followed_by(job));
+            let has_run =
+                results.clone().any(|job| job.windows.contains(&backfill.window) && backfill.is_followed_by(job));
             backfill.may_be_cancelled |= !has_run;
         }
     }

@@ -63,7 +63,7 @@ struct FileSystem {
     arrivals: watch::Sender<()>,
     removals: Vec<Removal>,
     /// Whatever the box has read, whole or not, by its BLAKE3.
-    read: BTreeMap<Digest, Vec<u8>>,
+    read: BTreeMap<Digest, (PathBuf, Vec<u8>)>,
     rng: SmallRng,
 }
 
@@ -248,7 +248,7 @@ impl Spool {
         std::mem::take(&mut self.0.lock().removals)
     }
 
-    pub fn bytes_read(&self, blake3: Digest) -> Option<Vec<u8>> {
+    pub fn read_at(&self, blake3: Digest) -> Option<(PathBuf, Vec<u8>)> {
         self.0.lock().read.get(&blake3).cloned()
     }
 }
@@ -309,7 +309,7 @@ impl SpoolDisk for Mount {
     fn open(&self, path: &Path) -> io::Result<Box<dyn Read + Send>> {
         let mut system = self.system()?;
         let bytes = system.file(path)?.bytes.clone();
-        system.read.insert(Digest::of(&bytes), bytes.clone());
+        system.read.insert(Digest::of(&bytes), (path.to_owned(), bytes.clone()));
         Ok(Box::new(Cursor::new(bytes)))
     }
 
