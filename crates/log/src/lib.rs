@@ -40,6 +40,8 @@ mod service;
 mod succession;
 mod supervisor;
 mod term;
+#[cfg(test)]
+mod tests;
 mod version;
 mod voter;
 mod voters;

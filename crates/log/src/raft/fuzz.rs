@@ -44,7 +44,8 @@ pub fn record_seeds() -> [Vec<u8>; 2] {
 
 /// Whatever is taken for a snapshot must give one that comes back the same.
 pub fn load_snapshot(application: &dyn Application, bytes: &[u8]) {
-    if let Ok(replica) = Replica::from_snapshot(application, bytes) {
+    let contents = [Bytes::copy_from_slice(bytes), Replica::wrap_unversioned(bytes)];
+    for replica in contents.iter().filter_map(|content| Replica::from_snapshot(application, content).ok()) {
         let snapshot = replica.to_snapshot();
         assert!(Replica::from_snapshot(application, &snapshot).unwrap().to_snapshot() == snapshot);
     }

@@ -1,7 +1,7 @@
 //! What openraft needs from us: a log, a state machine and a network.
 
 #[cfg(test)]
-mod diary;
+pub mod diary;
 pub mod election;
 pub mod foreign;
 pub mod fuzz;
