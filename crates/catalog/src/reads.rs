@@ -82,8 +82,17 @@ reads! {
 }
 
 impl Read {
-    /// Whether it costs the same however much is stored. No other is answered on the log's thread.
+    /// Whether its cost does not grow with files, windows or jobs. No other is answered on the log's thread.
     pub fn is_one_lookup(&self) -> bool {
-        matches!(self, Self::position {} | Self::table { .. } | Self::setting { .. })
+        matches!(
+            self,
+            Self::position {}
+                | Self::table { .. }
+                | Self::tables {}
+                | Self::setting { .. }
+                | Self::file { .. }
+                | Self::is_named { .. }
+                | Self::any_feeds { .. }
+        )
     }
 }
