@@ -153,7 +153,7 @@ test("neither a rerun of an old window, a query nor a lesser schedule displaces 
   const slot = page.locator("#slots tr", { hasText: WHOLE });
   await slot.getByRole("link", { name: "missed" }).click();
   await page.getByText("It lacks 200 rows that arrived after").waitFor();
-  assert.equal(await textOf(page, "#job h2"), `${replaced} final`);
+  assert.equal(await textOf(page, "#job h2"), `${replaced} OUTDATED`);
   assert.match(await textOf(page, "#job"), /from the close[^]*This run was submitted \d+ min after the close/);
   await page.locator("#job .lane a").last().click();
   await page.getByText("It lacks 1 row set aside").waitFor();
