@@ -26,8 +26,10 @@ async fn start(policy: Policy) -> (Network, Vec<Node>) {
 /// Each box delivers a file, a job groups them, and the leader has time to think. Returns the designs that the files got.
 async fn pass_window(nodes: &[Node], index: i64, name: &str) -> Vec<Design> {
     let window = Window { start_unix_s: index * 900 };
-    let rows: Vec<Row> = (0..300_000u32).map(|i| (i % 1000, u64::from(i))).collect();
+    let mut rows: Vec<Row> = (0..300_000u32).map(|i| (i % 1000, u64::from(i))).collect();
     for node in nodes {
+        // Equal files from two boxes would be in doubt.
+        rows.rotate_left(if name == "late" { 100 } else { 1 });
         ingest(node, window, name, &rows).await.unwrap();
     }
     let files = nodes[0].catalog.files("t".into(), window, None, 100, Instant::now() + WAIT).await.unwrap();
