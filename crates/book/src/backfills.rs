@@ -104,9 +104,7 @@ impl State {
         let result = std::cell::LazyCell::new(|| self.result(&of.name, window));
         of.schedule.tables.iter().filter(|&table| self.input.window_s(table) > 0).any(|table| {
             let read = self.windows_read(table, &[window].into(), of.range(window).as_ref());
-            let is_vouched_for = |&it: &Window| {
-                self.input.wholeness(table, it, true).is_whole() && self.input.given_up(table, it).is_empty()
-            };
+            let is_vouched_for = |&it: &Window| self.input.has_met_receipts(table, it);
             let had_more_in_another = |result: &Job| {
                 let span = result.span().start..window_after(window, of.schedule.window_s.into());
                 let pinned = result.pin.reads.get(table).filter(|it| Some(it.table) != self.input.table_id(table));

@@ -188,6 +188,9 @@ pub struct Pin {
     /// For a job that came without digests: what had happened to its input by then.
     #[n(10)]
     pub carried: Option<SincePin>,
+    /// With a range, the length of the windows of each table of readings. They say what it read when the table is gone.
+    #[cbor(n(11), default)]
+    pub lengths_s: BTreeMap<String, u32>,
 }
 
 /// Outputs are kept for ever and never change, so a job pins only which results it reads.

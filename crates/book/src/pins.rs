@@ -72,7 +72,7 @@ impl State {
                 self.input.definition_at(name, job.pin.position)?.to_owned()
             } else {
                 let reading = job.pin.reads.get(name)?;
-                let windows = self.windows_read(name, &job.windows, job.readings_range());
+                let windows = self.windows_of(job, name);
                 files.insert(name.clone(), self.input.files_read(name, reading, &windows, &job.pin.gaps.left_out)?);
                 self.input.definition_at(name, reading.position)?.to_owned()
             };
@@ -88,7 +88,7 @@ impl State {
             let has_expired =
                 |window: Window| self.input.window(table, window).is_expired && !job.pin.gaps.expired.contains(&window);
             self.input.table_id(table) != Some(reading.table)
-                || self.windows_read(table, &job.windows, job.readings_range()).into_iter().any(has_expired)
+                || self.windows_of(job, table).into_iter().any(has_expired)
         };
         job.pin.reads.iter().any(has_lost)
             || job.pin.versions.iter().any(|(table, &it)| !self.has_lookup_version(table, it))
@@ -192,6 +192,7 @@ impl State {
         pin.set_aside_rows = pin.set_aside_rows.saturating_add(reading.set_aside_rows);
         pin.tables.insert(table.to_owned(), reading.read.totals);
         pin.reads.insert(table.to_owned(), reading);
+        pin.lengths_s.extend(range.is_some().then(|| (table.to_owned(), self.input.window_s(table))));
         Ok(())
     }
 

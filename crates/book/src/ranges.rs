@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use xorcast_model::Window;
 
-use crate::{Gaps, RANGE_WINDOWS_MAX, State, schedule_behind, window_after};
+use crate::{Gaps, Job, RANGE_WINDOWS_MAX, State, schedule_behind, window_after};
 
 pub(crate) const LATEST: Window = Window { start_unix_s: i64::MAX };
 pub(crate) const ALL_TIME: Range<Window> = Window::EARLIEST..LATEST;
@@ -55,6 +55,16 @@ impl State {
         let Some(range) = range else { return windows.clone() };
         let expected = steps(range.clone(), self.input.window_s(table));
         self.input.kept_windows(table, range.clone()).chain(expected).chain(windows.iter().copied()).collect()
+    }
+
+    /// Those that a job read of a table, and that it would read of the one which now has the name.
+    pub(crate) fn windows_of(&self, job: &Job, table: &str) -> BTreeSet<Window> {
+        let mut windows = self.windows_read(table, &job.windows, job.readings_range());
+        let other_length_s = job.pin.lengths_s.get(table).filter(|&&it| it != self.input.window_s(table));
+        if let Some((range, &window_s)) = job.readings_range().zip(other_length_s) {
+            windows.extend(steps(range.clone(), window_s));
+        }
+        windows
     }
 
     /// What a scheduled job over these tables and windows would lack now.

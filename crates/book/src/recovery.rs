@@ -115,7 +115,7 @@ impl State {
         }
         let mut touched = Touched::new();
         for (table, pinned) in job.pin.reads.clone() {
-            let windows = self.windows_read(&table, &job.windows, job.readings_range());
+            let windows = self.windows_of(job, &table);
             let now = self.input.read(&table, &windows, &job.pin.gaps.left_out, self.position).ok();
             let mut pinned = pinned;
             // One that came without an ID and a digest can be compared only by its totals.

@@ -29,7 +29,7 @@ impl State {
     /// the schedule below it has run again.
     pub fn has_other_input(&self, job: &Job) -> bool {
         let has_other_files = |(table, pinned): (&String, &Reading)| {
-            let windows = self.windows_read(table, &job.windows, job.readings_range());
+            let windows = self.windows_of(job, table);
             !self.input.since_pin(table, pinned, &windows, &job.pin.gaps.left_out).is_current
         };
         job.pin.reads.iter().any(has_other_files)
@@ -44,12 +44,16 @@ impl State {
     pub(crate) fn may_have_lost_successor(&self, job: &Job) -> bool {
         job.slot().is_some_and(|(name, window)| {
             self.slot(name, window).is_some_and(|slot| slot.lost_revision > job.revision)
-                && job.pin.reads.keys().any(|table| self.input.is_lost(table, window))
+                && job
+                    .pin
+                    .reads
+                    .keys()
+                    .any(|table| self.windows_of(job, table).range(window..).any(|&it| self.input.is_lost(table, it)))
         })
     }
 
     fn since_reading(&self, job: &Job, table: &str, pinned: &Reading) -> SincePin {
-        let windows = self.windows_read(table, &job.windows, job.readings_range());
+        let windows = self.windows_of(job, table);
         let since = self.input.since_pin(table, pinned, &windows, &job.pin.gaps.left_out);
         let is_outdated = match self.input.table_id(table) == Some(pinned.table) {
             true => !since.is_current,

@@ -357,3 +357,44 @@ fn a_provisional_window_that_is_whole_in_a_table_that_was_made_again_is_named() 
     apply(&mut state, [remove("load"), drop, create(TABLE, false), load(nth(0))].into_iter().chain(vouched(nth(0), 1)));
     assert!(result.is_provisional() && state.stuck_windows()["load"] == nth(0));
 }
+
+fn wide() -> State {
+    let mut state = after([vouched(nth(0), 1), vouched(nth(1), 2)].concat().into_iter().chain([set(
+        "wide",
+        &[TABLE],
+        nth(0),
+        1_800,
+        0,
+    )]));
+    run(&mut state, "wide", nth(0));
+    state
+}
+
+#[test]
+fn a_result_with_a_withdrawn_file_in_its_second_window_stays_void_when_its_table_is_dropped() {
+    let mut state = wide();
+    let drop = drop_table(&state, TABLE);
+    apply(&mut state, [withdraw(nth(1), 2), remove("wide"), drop]);
+    assert_eq!(final_result(&state, "wide", nth(0)), None);
+}
+
+#[test]
+fn a_result_that_may_have_lost_its_successor_waits_for_a_word_on_each_of_its_windows() {
+    let (mut state, started) = (wide(), vec![scheduled_id("wide", nth(0), 99)]);
+    state.apply(Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started })).unwrap();
+    for index in 0..2 {
+        state.apply(intake(Intake::Dismiss { window: nth(index), keep_rows: false, by: Stamp::default() })).unwrap();
+        assert_eq!(final_result(&state, "wide", nth(0)).is_some(), index == 1);
+    }
+}
+
+#[test]
+fn a_withdrawal_from_a_table_that_was_made_again_does_not_bar_the_backfill() {
+    let files = [vouched(nth(0), 1), vouched(nth(0), 2)].concat();
+    let mut state = after(files.iter().cloned().chain([load(nth(0))]));
+    run(&mut state, "load", nth(0));
+    let remade = [remove("load"), drop_table(&state, TABLE), create(TABLE, false), load(nth(0))];
+    apply(&mut state, remade.into_iter().chain(files).chain([withdraw(nth(0), 2)]));
+    assert_eq!(state.stuck_windows()["load"], nth(0));
+    assert_eq!(state.backfill_plan("load", nth(0), nth(1)).unwrap().windows, [nth(0)].into());
+}
