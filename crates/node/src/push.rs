@@ -252,6 +252,7 @@ impl Node {
 impl Listed {
     fn acknowledge(self, name: String, FileNotes { unread_columns, doubtful_titles, .. }: FileNotes) -> Acknowledged {
         let Self { rows, set_aside_rows, delivered: Delivered { is_new, was_reread, twin: same_as, .. } } = self;
+        let set_aside_rows = (set_aside_rows > 0).then_some(set_aside_rows);
         Acknowledged {
             name,
             rows,

@@ -27,8 +27,8 @@ impl Node {
         let table = self.table(&self.try_out(TableStatement::Alter(statement.clone())).await?).await?;
         let (engine, from, text) = (self.engine.clone(), table.definition.clone(), statement.clone());
         let to = self.cpu.brief(move || engine.alter_table(&from, &text)).await?;
-        self.check_schedules_under(&table.name, &to).await?;
         let (traits, by) = (traits_of(&self.table_info(to.clone()).await?), self.stamp(who));
+        self.check_schedules_under(&table.name, &to, traits.has_key && !table.has_key).await?;
         let (name, id, from) = (table.name.clone(), table.created_at, table.definition);
         self.change_table(table.name.clone(), input::Command::AlterTable { name, id, from, to, traits, statement, by })
             .await?;
@@ -53,8 +53,8 @@ impl Node {
         .await
     }
 
-    /// A new column can widen a `SELECT *`, or make a name in a join ambiguous.
-    async fn check_schedules_under(&self, table: &str, definition: &str) -> Result<()> {
+    /// A new column can widen a `SELECT *`, or make a name in a join ambiguous. A new key is meant to change the plan.
+    async fn check_schedules_under(&self, table: &str, definition: &str, gains_key: bool) -> Result<()> {
         for scheduled in self.catalog.scheduled_queries(table.to_owned(), self.deadline()).await? {
             let (name, mut query) = (scheduled.schedule, self.query(&scheduled.sql, scheduled.format).await?);
             self.add_result_tables(&mut query).await?;
@@ -65,7 +65,7 @@ impl Node {
             };
             query.tables.iter_mut().filter(|it| it.name == table).for_each(|it| it.definition = definition.to_owned());
             let problem = match shape(query).await {
-                Ok(after) if after == before => continue,
+                Ok(after) if gains_key || after == before => continue,
                 Ok(_) => "would give other results, unless it named its columns".to_owned(),
                 Err(error) => format!("would fail: {error}"),
             };

@@ -80,6 +80,9 @@ fn parse(text: &str) -> std::result::Result<Alteration, String> {
     let version_column = set.version_column.take().filter(|_| !key.is_empty());
     if settings.len() > usize::from(version_column.is_some()) {
         return Err(expected());
+    } else if !key.is_empty() && !columns.is_empty() {
+        // A key changes every plan, and would hide what the columns do to a schedule's.
+        return Err("add the columns in one statement, and the PRIMARY KEY in another".to_owned());
     }
     let added = columns.iter().map(|column| match field(column)? {
         new if new.is_nullable() => Ok(new),

@@ -14,7 +14,7 @@ use xorcast_model::engine::{self, EngineError, TableInfo};
 use crate::excerpt;
 use crate::key::{self, Key};
 use crate::limits::{CLAUSE_TOKENS_MAX, DEFINITION_BYTES_MAX, TABLE_COLUMNS_MAX};
-use crate::options::{DEFAULT_WINDOW_S, Options};
+use crate::options::{DEFAULT_WINDOW_S, EqualFiles, Options};
 
 #[derive(Clone, Debug)]
 pub struct Table {
@@ -74,6 +74,12 @@ impl Table {
     /// For a table that will only ever have one file, so that no other can have a repeated hour's other pass.
     pub fn of_one_file(&self) -> Self {
         let options = Options { is_only_file: self.options.maps_one_way(), ..self.options.clone() };
+        Self { definition: canonical(&self.name, self.schema.fields(), &options), options, ..self.clone() }
+    }
+
+    /// For a table that is given all its files at once, so that each is meant.
+    pub fn counting_equal_files(&self) -> Self {
+        let options = Options { equal_files: (!self.is_lookup()).then_some(EqualFiles::Count), ..self.options.clone() };
         Self { definition: canonical(&self.name, self.schema.fields(), &options), options, ..self.clone() }
     }
 

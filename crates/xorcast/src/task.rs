@@ -130,7 +130,8 @@ impl Task {
 
     pub async fn create_tables(&self, client: &Client) -> Result<()> {
         for (table, _) in &self.tables {
-            client.post::<Table>("/v1/tables", &CreateTable { statement: table.definition.clone() }).await?;
+            let statement = xorcast_table::Table::parse(&table.definition)?.counting_equal_files().info().definition;
+            client.post::<Table>("/v1/tables", &CreateTable { statement }).await?;
         }
         Ok(())
     }

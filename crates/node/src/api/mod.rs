@@ -106,8 +106,8 @@ pub struct Acknowledged {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubtful_titles: Option<String>,
     /// In a table with a key, the rows that were not stored because their time is in no plausible window.
-    #[serde(default)]
-    pub set_aside_rows: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub set_aside_rows: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]

@@ -58,7 +58,7 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
             if !file.unread_columns.is_empty() {
                 eprintln!("warning: {}: {}", file.name, unread_columns_advice(&file.unread_columns));
             }
-            if let rows @ 1.. = file.set_aside_rows {
+            if let Some(rows) = file.set_aside_rows {
                 eprintln!(
                     "warning: {}: {rows} rows were not stored, as their time is in no plausible window",
                     file.name

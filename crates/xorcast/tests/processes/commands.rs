@@ -49,6 +49,8 @@ fn an_id_names_one_result_for_ever_and_a_refusal_does_not_use_it() {
     site.fails(&format!("{SUBMIT} --job-id j --sql bad.sql --output out.csv"), 3, "taken");
     site.fails(&format!("submit --cluster c {later} --job-id j --sql sum.sql --output out.csv"), 3, "taken");
 
+    site.fails(&format!("{SUBMIT} --job-id k --sql count.sql --output out.csv"), 4, "may be a copy");
+    site.ok(&format!("table dismiss --cluster c --table t --window {WINDOW} --keep-rows"));
     for id in ["..", "a/b?c=d&e#f%20 \"é\"\n", "-x"] {
         let mut submit =
             site.command(&format!("{SUBMIT} {later} --sql count.sql --output n.csv --report n.json --job-id"));

@@ -42,8 +42,10 @@ fn a_result_that_waits_though_no_source_is_behind_is_named_with_its_cause() {
     let spools = Spools::with_long_windows(&[]);
     let (site, file) = (&spools.site, spools.file("a.csv", "a", 0..10));
     spools.push("n000", 0, &[&file], None);
+    spools.operate("stop-feeding --node n000");
+    spools.run(&format!("schedule set --name late --sql job.sql --from {}", spools.window(0)));
     eventually("the doctor misses receipts", || {
-        site.doctor().contains("s: no result is final, since table t has no source")
+        site.doctor().contains("late: no result is final, since table t has no source")
     });
     spools.push("n001", 1, &[], Some(&[]));
     spools.push("n000", 0, &[], Some(&[&file]));

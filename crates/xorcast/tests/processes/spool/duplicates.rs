@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use super::{SCHEMA, Spools, UNNAMED, lacks};
+use super::{Spools, UNNAMED, lacks};
 use crate::harness::eventually;
 
 #[test]
 fn the_same_bytes_count_once_under_any_name_but_once_for_each_source_if_the_table_says_so() {
-    let spools = Spools::with_schema(&SCHEMA.replace("WITH (", "WITH (equal_files = 'count', "), &["n000", "n001"]);
+    let spools = Spools::with_schema(&super::counting_equal_files(), &["n000", "n001"]);
     let file = spools.file("a.csv", "a", 0..10);
     ["a.csv", "a.csv", "again.csv"].iter().for_each(|name| spools.deliver("n000", &file.named(name)));
     spools.vouch("n000", 0, &[&file]);
@@ -111,4 +111,14 @@ fn a_file_with_another_value_in_an_earlier_window_is_no_copy() {
     spools.deliver("n000/east", &with_late_row(9));
     spools.deliver("n000/fixes", &with_late_row(8));
     assert!(!spools.folder("n000/fixes").join("refused").exists());
+}
+
+#[test]
+fn run_counts_equal_files_as_reference_does_and_says_so() {
+    let site = crate::harness::Site::new();
+    site.write("schema.sql", "CREATE TABLE t (v BIGINT)");
+    site.write("job.sql", "SELECT sum(v) AS v FROM t");
+    ["input/a.csv", "input/b.csv"].iter().for_each(|name| site.write(name, "v\n1\n"));
+    site.fails(&format!("run {} --output out.csv --nodes-per-segment 3", crate::harness::TASK), 0, "the same bytes");
+    assert_eq!(site.read("out.csv"), "v\n2\n");
 }

@@ -309,3 +309,7 @@ impl Spools {
 fn lacks(source: &str, name: &str) -> String {
     format!("{source} has not delivered {name:?}")
 }
+
+fn counting_equal_files() -> String {
+    SCHEMA.replace("WITH (", "WITH (equal_files = 'count', ")
+}

@@ -6,7 +6,7 @@ use super::{File, NO_RECEIPT, Spools, UNNAMED, lacks};
 
 #[test]
 fn a_schedule_misses_boxes_that_have_pushed_and_fall_silent() {
-    let spools = Spools::on("--nodes-per-segment 4", &[]);
+    let spools = Spools::stretched(1, &super::counting_equal_files(), "--nodes-per-segment 4", &[]);
     let (boxes, send) = (["n000", "n001", "n002", "n003"], |node: &str, window: i64| {
         let file = spools.file("a.csv", "a", window * 10..window * 10 + 10);
         spools.push(node, window, &[], Some(&[&file]));
