@@ -69,7 +69,6 @@ fn stories() -> [Vec<Command>; 2] {
             replaces: [ObjectId(id)].into_iter().filter(|_| source == "a").collect(),
         }))
     };
-    let spans = vec![Span { seconds: 1..3, silence_s_max: [1, 1] }];
     let output = Output { parts: vec![OutputPart { object: object(5), bytes: 1 }] };
     let commands = [
         create("t", 9),

@@ -142,10 +142,15 @@ structs! {
 
     AppendEntriesRequest<Types>, |it| {
         0 vote: Coded<Vote> = Coded(it.vote),
-        1 previous: Coded<Option<LogId>> = Coded(it.prev_log_id),
+        1 previous: Option<ShortId> = it.prev_log_id.map(|id| ShortId::of(id, &it.vote)),
         2 entries: Coded<Vec<Entry>> = Coded(it.entries.clone()),
-        3 committed: Coded<Option<LogId>> = Coded(it.leader_commit)
-    } => Self { vote: vote.0, prev_log_id: previous.0, entries: entries.0, leader_commit: committed.0 };
+        3 committed: Option<ShortId> = it.leader_commit.map(|id| ShortId::of(id, &it.vote))
+    } => Self {
+        vote: vote.0,
+        prev_log_id: previous.map(|id| id.in_full(&vote.0)),
+        entries: entries.0,
+        leader_commit: committed.map(|id| id.in_full(&vote.0)),
+    };
 
     VoteRequest<Types>, |it| {
         0 vote: Coded<Vote> = Coded(it.vote),
@@ -164,6 +169,25 @@ structs! {
         1 to: NodeId = *it.to_node_id(),
         2 last: Coded<Option<LogId>> = Coded(it.last_log_id().copied())
     } => Self::new(from.0, to, last.0);
+}
+
+/// An entry's name, without its leader if that is the sender. It saves a third of a heartbeat.
+#[derive(Encode, Decode)]
+struct ShortId {
+    #[n(0)]
+    index: u64,
+    #[n(1)]
+    leader: Option<Coded<LeaderId>>,
+}
+
+impl ShortId {
+    fn of(LogId { leader_id, index }: LogId, sender: &Vote) -> Self {
+        Self { index, leader: (leader_id != sender.leader_id).then_some(Coded(leader_id)) }
+    }
+
+    fn in_full(self, sender: &Vote) -> LogId {
+        LogId::new(self.leader.map_or(sender.leader_id, |Coded(leader)| leader), self.index)
+    }
 }
 
 #[derive(Encode, Decode)]
