@@ -66,6 +66,12 @@ pub fn run_in_storm(scenario: &Scenario) -> Outcome {
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 
+/// The table is made so long after the spools have begun to ask for it.
+pub fn make_table_after(scenario: &Scenario, delay: Duration) -> Option<Violation> {
+    let (outcome, panic) = simulate(scenario, async |world| service::make_table_after(world, delay).await);
+    panic.or(outcome.violation)
+}
+
 /// Jobs are timed while many frames are lost, and leaders are struck.
 pub fn run_under_heavy_loss(seed: u64) -> Outcome {
     let (outcome, panic) = simulate(&heavy_loss::scenario(seed), heavy_loss::strike_at_random);

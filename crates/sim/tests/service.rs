@@ -1,9 +1,11 @@
 //! A short sweep of clusters in service. The program runs long ones, with `--service`.
 
+use std::time::Duration;
+
 use rayon::prelude::*;
 use xorcast_model::Grid;
 use xorcast_node::Policy;
-use xorcast_sim::{Scenario, run, start_all_spools};
+use xorcast_sim::{Scenario, make_table_after, run, start_all_spools};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -43,5 +45,16 @@ fn a_seed_replays_exactly() {
         let elsewhere = std::thread::scope(|scope| scope.spawn(|| run(&scenario)).join().unwrap());
         assert!(elsewhere.events.len() > 30);
         assert_eq!(run(&scenario), elsewhere, "seed {seed}");
+    });
+}
+
+/// Some box then reads the log's position just before the table is made, and the table just after.
+#[test]
+fn a_table_may_be_made_at_any_moment_of_the_spools_polling() {
+    let (grid, round_trip_between_segments) = (Grid::uniform(3, 1), Duration::from_millis(100));
+    let (policy, conditions) = (Policy { faults_max: 1, ..Policy::default() }, Default::default());
+    let scenario = Scenario { grid, policy, conditions, round_trip_between_segments, ..Scenario::in_service(0) };
+    (0..16).into_par_iter().map(|step| step * round_trip_between_segments / 2).for_each(|delay| {
+        assert_eq!(make_table_after(&scenario, Duration::from_secs(3) + delay), None, "after {delay:?}");
     });
 }

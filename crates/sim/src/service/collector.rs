@@ -129,8 +129,11 @@ impl Service<'_> {
         );
         let (sha256, strays) = (&content.sha256[..16], content.strays.len());
         self.note(format_args!("{source} writes {name} {sha256}: {counts:?}, {strays} strays {}", damage.trim()));
-        // An empty file may have been seen before, as a fragment.
-        files.entry(id).or_insert(File::new(content, None, name)).author.get_or_insert(index);
+        // An empty file may have been seen before, as a fragment in any folder.
+        let file = files.entry(id).or_insert(File::new(content, None, name));
+        if file.author.is_none() {
+            (file.author, file.spooled) = (Some(index), None);
+        }
         id
     }
 

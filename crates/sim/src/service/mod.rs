@@ -27,7 +27,7 @@ use xorcast_catalog::{JobState, Source};
 use xorcast_model::{Grid, NodeId, Window};
 use xorcast_node::{Delivery, ErrorKind, Node, Policy};
 
-pub use self::first_start::first_start;
+pub use self::first_start::{first_start, make_table_after};
 use self::oracle::{Check, Input, Oracle, Pinned};
 use self::plot::{Collector, Plot};
 pub use self::premises::Premises;

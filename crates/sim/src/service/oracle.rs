@@ -410,7 +410,11 @@ impl Service<'_> {
         if lines_set_aside < file.content.strays.len() || !file.content.is_readable {
             return Err((Promise::Durable, format!("{} left its spool, and rows of it are nowhere", file.name)));
         }
-        file.spooled.get_or_insert(at);
+        // Another folder's empty file is another file.
+        let author = file.author.map(|index| &self.plot.collectors[index]);
+        if author.is_none_or(|it| it.pushes() || path.ancestors().nth(2) == Some(&it.folder())) {
+            file.spooled.get_or_insert(at);
+        }
         // The audit looks only at the plot's windows.
         let (oracle, oldest) =
             (self.oracle.borrow(), file.content.rows.keys().next().filter(|it| **it < self.plot.windows[0]));

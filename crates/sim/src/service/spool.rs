@@ -155,6 +155,12 @@ impl Spool {
         })))
     }
 
+    /// As on NFS: the box cannot tell whether a file is open, or was renamed.
+    pub fn blind(&self) {
+        let mut system = self.0.lock();
+        (system.has_leases, system.has_notices) = (false, false);
+    }
+
     /// For the box, until the next crash.
     pub fn mount(&self) -> Arc<dyn SpoolDisk> {
         let mut system = self.0.lock();
