@@ -124,11 +124,14 @@ impl State {
                 pinned = Reading { table: now.table, read, ..pinned };
                 job.pin.reads.insert(table.clone(), pinned);
             }
-            if !self.input.since_pin(&table, &pinned, &windows, &job.pin.gaps.left_out).is_current {
-                match job.schedule {
-                    Some(_) => touched.extend(self.input.lose(&table, &windows, Some(pinned.position), self.position)),
-                    None => self.input.note_lost_pin(&table, &windows, pinned.position),
-                }
+            let is_current = self.input.since_pin(&table, &pinned, &windows, &job.pin.gaps.left_out).is_current;
+            // Its files may have come again before it did. This log then does not know that it holds them.
+            let has_later_files =
+                || windows.iter().any(|&it| self.input.window(&table, it).changed_at > pinned.position);
+            if job.schedule.is_some() && (!is_current || self.has_lost_revision_after(job)) {
+                touched.extend(self.input.lose(&table, &windows, Some(pinned.position), self.position));
+            } else if !is_current || has_later_files() {
+                self.input.note_lost_pin(&table, &windows, pinned.position);
             }
         }
         touched
@@ -143,19 +146,27 @@ impl State {
         let submission = Submission { id: id.to_owned(), by: recovery_stamp(0), ..Submission::default() };
         let job = Job::new(submission, Pin { position: self.position, ..Pin::default() });
         self.adopt(Job { state: JobState::Failed(Failed { error: JobError::Query(LOST.into()), unix_ms: 0 }), ..job });
-        // A scheduled job is made only for new input.
-        let slot = id.rsplit_once('@').and_then(|(name, rest)| {
-            Some((self.schedules.get(name)?.clone(), rest.split('.').next()?.parse::<Window>().ok()?))
-        });
-        let Some((of, window)) = slot else { return };
-        let slot = self.series_mut(&of.name).slot_mut(window);
-        slot.lost_revision = slot.lost_revision.max(revision_of(id));
-        let (own, mut touched) = (window..window_after(window, of.schedule.window_s.into()), Touched::new());
-        for table in &of.schedule.tables {
-            if self.input.window_s(table) > 0 {
-                let windows = self.windows_read(table, &[window].into(), Some(&own));
-                self.input.lose(table, &windows, None, self.position);
-                touched.insert(table.clone(), windows);
+        if let Some((name, rest)) = id.rsplit_once('@')
+            && let Some(window) = rest.split('.').next().and_then(|it| it.parse().ok())
+            && (self.schedules.contains_key(name) || revision_of(id) > 1)
+        {
+            self.note_lost_revision(name, window, revision_of(id));
+        }
+    }
+
+    /// A scheduled job is made only for new input, so the window has lost some. Its schedule may be lost too.
+    fn note_lost_revision(&mut self, name: &str, window: Window, revision: u32) {
+        let series = self.series_mut(name);
+        let (own, slot) = (window..window_after(window, series.window_s.into()), series.slot_mut(window));
+        slot.lost_revision = slot.lost_revision.max(revision);
+        let mut tables = self.schedules.get(name).map(|it| it.schedule.tables.clone()).unwrap_or_default();
+        tables.extend(self.result(name, window).iter().flat_map(|result| result.pin.reads.keys().cloned()));
+        let mut touched = Touched::new();
+        for table in tables {
+            if self.input.window_s(&table) > 0 {
+                let windows = self.windows_read(&table, &[window].into(), Some(&own));
+                self.input.lose(&table, &windows, None, self.position);
+                touched.insert(table, windows);
             }
         }
         self.note_touched(touched, Review::All);

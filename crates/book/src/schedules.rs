@@ -102,6 +102,11 @@ impl State {
         if *window_s == 0 || reach.step_s == Some(0) {
             return refuse("a window cannot last 0 seconds".into());
         }
+        if let Some(table) =
+            set.schedule.tables.iter().find(|&it| schedule_behind(it).is_none() && self.input.table_id(it).is_none())
+        {
+            return Err(Refusal::NoTable(table.clone()));
+        }
         let is_earlier = |source: &str| self.schedules.get(source).is_some_and(|it| it.rank.made_at < rank.made_at);
         if let Some(later) = reach.results.keys().filter_map(|it| schedule_behind(it)).find(|it| !is_earlier(it)) {
             return refuse(format!(

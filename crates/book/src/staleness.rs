@@ -42,14 +42,20 @@ impl State {
 
     /// Whether a later revision may have committed and been lost, and no operator has called its window whole since.
     pub(crate) fn may_have_lost_successor(&self, job: &Job) -> bool {
-        job.slot().is_some_and(|(name, window)| {
-            self.slot(name, window).is_some_and(|slot| slot.lost_revision > job.revision)
+        job.slot().is_some_and(|(_, window)| {
+            self.has_lost_revision_after(job)
                 && job
                     .pin
                     .reads
                     .keys()
                     .any(|table| self.windows_of(job, table).range(window..).any(|&it| self.input.is_lost(table, it)))
         })
+    }
+
+    pub(crate) fn has_lost_revision_after(&self, job: &Job) -> bool {
+        job.slot()
+            .and_then(|(name, window)| self.slot(name, window))
+            .is_some_and(|slot| slot.lost_revision > job.revision)
     }
 
     fn since_reading(&self, job: &Job, table: &str, pinned: &Reading) -> SincePin {

@@ -172,12 +172,32 @@ fn a_restored_result_is_void_once_its_file_has_come_again_and_been_withdrawn() {
     apply(&mut lost, [vouched(WINDOW, 1), vouched(WINDOW, 2)].concat());
     run(&mut lost, scheduled("s@w"));
     run(&mut lost, submission("bill"));
-    restore(&mut state, lost.jobs(&JobFilter::default(), None, 9));
-    apply(&mut state, [vouched(WINDOW, 1), vouched(WINDOW, 2)].concat());
-    let since = |state: &State| ["s@w", "bill"].map(|id| state.job(id).unwrap().since_pin);
-    assert_eq!(since(&state), [SincePin::default(); 2], "they have these rows");
-    apply(&mut state, [withdraw(2)]);
-    assert!(since(&state).iter().all(|it| it.has_withdrawn_input) && state.results("s", None, true, 1).is_empty());
+    let files = [vouched(WINDOW, 1), vouched(WINDOW, 2)].concat();
+    state.begin_epoch(1);
+    for early in [0, 2, 4] {
+        let mut state = state.clone();
+        apply(&mut state, files[..early].to_vec());
+        restore(&mut state, lost.jobs(&JobFilter::default(), None, 9));
+        apply(&mut state, files[early..].to_vec());
+        let since = |state: &State| ["s@w", "bill"].map(|id| state.job(id).unwrap().since_pin);
+        assert_eq!(since(&state), [SincePin::default(); 2], "they have these rows");
+        apply(&mut state, [withdraw(2)]);
+        assert!(since(&state).iter().all(|it| it.has_withdrawn_input) && state.results("s", None, true, 1).is_empty());
+    }
+}
+
+#[test]
+fn a_lost_successor_withholds_a_result_though_its_schedule_was_lost_too() {
+    let early = after(vouched(WINDOW, 1));
+    let (mut lost, [first, second]) = (early.clone(), [1, 2].map(|it| scheduled_id("s", WINDOW, it)));
+    run(&mut lost, scheduled(&first));
+    let restore = |committed, started| Command::Recovery(RecoveryChange::Restore { committed, started });
+    let (result, id) = (restore(vec![lost.job(&first).unwrap()], vec![]), restore(vec![], vec![second]));
+    for order in [[result.clone(), id.clone()], [id, result]] {
+        let mut state = early.clone();
+        apply(&mut state, order);
+        assert_eq!([true, false].map(|only_final| state.results("s", None, only_final, 1).len()), [0, 1]);
+    }
 }
 
 #[test]

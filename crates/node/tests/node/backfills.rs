@@ -107,5 +107,13 @@ async fn a_window_that_is_filled_again_keeps_the_query_of_its_backfill() {
     site.deliver(0..5, -4).await;
     let request = DismissRefusals { table: "t".into(), window: window(-4).to_string(), keep_rows: false };
     site.nodes[0].dismiss_refusals("test", request).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    let result = site.nodes[0].result("s", Some(window(-4)), true).await.unwrap().job;
+    assert!(result.job_id.ends_with(".2") && !result.outdated, "the same files are no change");
+    site.vouch(0, -4, &[(7, 1)]).await;
+    crate::ingest(&site.nodes[0], window(-4), "late", &[(7, 1)]).await.unwrap();
     assert_eq!(site.job(-4, ".3", 30).await.sql, "group t");
+    sleep(Duration::from_secs(10)).await;
+    let job = site.nodes[0].result("s", Some(window(-4)), false).await.unwrap().job;
+    assert_eq!((&*job.sql, job.input["t"].rows), ("group t", 101));
 }

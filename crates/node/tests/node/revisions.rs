@@ -158,7 +158,7 @@ async fn a_rerun_is_not_charged_for_an_outage() {
     (0..5).for_each(|node| site.network.heal(NodeId(node)));
     sleep(Duration::from_secs(30)).await;
     let held_up = site.job(-5, ".2", 60).await;
-    assert!(held_up.ended_unix_ms.unwrap() - held_up.submitted_unix_ms > 200_000);
+    assert!(held_up.ended_unix_ms.unwrap() - held_up.submitted_unix_ms > 200_000, "{held_up:?}");
     correct(-4).await;
     assert!(!site.job(-4, ".2", 20).await.provisional);
 }
