@@ -86,7 +86,7 @@ impl Writer {
         let new =
             Results::of_chunks(self.scratch, new.into_iter().map(|(frame, _)| frame.compressed.clone()).collect());
         let (mut objects, mut new_places) = (Vec::from_iter(earlier.into_iter().map(|it| it.0)), Vec::new());
-        for OutputPart { object, .. } in new.store(env, Purpose::Output).await? {
+        for OutputPart { object, .. } in new.store(env, Purpose::Result).await? {
             new_places.extend((0..object.chunks).map(|chunk| (objects.len(), chunk)));
             objects.push(object);
         }

@@ -255,7 +255,7 @@ impl Vault {
     ) -> Result<(), VaultError> {
         let objects = wholes(parts.iter().map(|part| &**part));
         let is_enough = |object: &Object, is_unconfirmed: &dyn Fn(NodeId) -> bool| {
-            self.is_protected_on(object, protection, boxes_needed, is_unconfirmed)
+            self.is_in_place(object, protection, boxes_needed, is_unconfirmed)
         };
         let restore = async |(index, lost): (usize, BTreeSet<NodeId>)| {
             lost.iter().for_each(|&node| self.0.link.note_late(node, Lateness::Costly));

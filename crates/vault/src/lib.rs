@@ -16,10 +16,12 @@ mod holds;
 mod keeper;
 mod lean;
 mod listener;
+mod outputs;
 mod pack;
 mod plan;
 mod put;
 mod reader;
+mod relay;
 mod shard;
 mod shelf;
 mod slots;
@@ -71,6 +73,7 @@ const RESTORE: Service = Service(37);
 const ROLL_CALL: Service = Service(38);
 const LACKING_COPIES: Service = Service(39);
 const HELD: Service = Service(40);
+const RELAY: Service = Service(41);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VaultConfig {
@@ -110,8 +113,10 @@ pub enum Purpose {
     Intermediate {
         job: Digest,
     },
-    /// Whole copies on max(2, s + 1) boxes, on two segments if two are alive.
+    /// Whole copies on max(2, s + 1) boxes, of which any one segment leaves more than s/4 to others. Most are on this box's.
     Output,
+    /// The same, for an output that the leader makes. Segments take turns with these, or its own would fill up.
+    Result,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -141,6 +146,7 @@ struct Inner {
     sending_bytes: AtomicU64,
     /// The output that this box put last, and when it began to.
     last_output: Mutex<Option<(ObjectId, Instant)>>,
+    dealt: Mutex<outputs::Dealt>,
     rng: Mutex<SmallRng>,
 }
 
@@ -168,9 +174,11 @@ impl Vault {
             holds,
             sending_bytes,
             last_output: Mutex::default(),
+            dealt: Mutex::default(),
             rng,
         }));
         upkeep::serve(&vault);
+        relay::serve(&vault);
         Ok(vault)
     }
 

@@ -12,12 +12,14 @@ use xorcast_net::{Class, Lateness};
 use crate::keeper::Refusal;
 use crate::lean::Copies;
 use crate::pack::Manifest;
-use crate::plan::{Code, K_MAX, Supply, choose_code, spares_wanted};
+use crate::plan::{Code, K_MAX, Supply, choose_code};
 use crate::spread::Spread;
-use crate::{Freshness, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError, bytes_max};
+use crate::{Freshness, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError, bytes_max, outputs};
 
 /// An output this small goes to a spare box on another segment at once: that costs less than waiting to see.
 const SMALL_OUTPUT_BYTES_MAX: u64 = 256 << 10;
+/// A result would wait for a segment whose share is this much smaller than our own.
+const THIN_SHARE_DIVISOR: u64 = 4;
 
 /// What is to be placed, and how.
 pub struct Content {
@@ -27,6 +29,8 @@ pub struct Content {
     pub topic: Option<Digest>,
     pub copies: Copies,
     pub is_urgent: bool,
+    /// See [`Purpose::Result`].
+    pub takes_turns: bool,
     pub protection: Protection,
     /// At least [`Vault::boxes_needed`].
     pub boxes_needed: usize,
@@ -108,7 +112,7 @@ impl Vault {
         let (job, protection, class) = match purpose {
             Purpose::Input { .. } => (None, Protection::Shards, Class::Ingest),
             Purpose::Intermediate { job } => (Some(job), Protection::Shards, Class::Output),
-            Purpose::Output => (None, Protection::Copies, Class::Output),
+            Purpose::Output | Purpose::Result => (None, Protection::Copies, Class::Output),
         };
         let me = self.0.link.id();
         let segment = self.0.link.grid().segment_of(me).filter(|_| protection == Protection::Shards);
@@ -130,6 +134,7 @@ impl Vault {
             topic,
             copies,
             is_urgent,
+            takes_turns: purpose == Purpose::Result,
             protection,
             boxes_needed,
             k_max,
@@ -137,7 +142,7 @@ impl Vault {
         });
         let began = tokio::time::Instant::now();
         let object = self.place(&content, &cell, first_slot, Failures::new()).await?;
-        if purpose == Purpose::Output {
+        if protection == Protection::Copies {
             *self.0.last_output.lock() = Some((object.id, began));
         }
         Ok((object, content))
@@ -155,7 +160,7 @@ impl Vault {
             let candidates = self.candidates(cell, |node| failures.contains_key(&node));
             let chosen = match content.protection {
                 Protection::Shards => self.choose_for_shards(content, cell, &candidates),
-                Protection::Copies => self.choose_for_copies(content, &candidates).map(|targets| (1, targets)),
+                Protection::Copies => self.choose_for_copies(content, candidates).map(|targets| (1, targets)),
             };
             let Some((k, targets)) = chosen else { return Err(self.too_few_boxes(content.boxes_needed, failures)) };
             let object = Object {
@@ -226,14 +231,23 @@ impl Vault {
         })
     }
 
-    fn choose_for_copies(&self, content: &Content, candidates: &[NodeId]) -> Option<Vec<NodeId>> {
-        let needed = content.boxes_needed;
-        let is_near = self.is_near();
-        let (near, far): (Vec<NodeId>, Vec<NodeId>) = candidates.iter().partition(|&&node| is_near(node));
-        let far_spares = usize::from(content.manifest.bytes() <= SMALL_OUTPUT_BYTES_MAX);
-        let far_count = far.len().min(needed.saturating_sub(near.len()).max(1) + far_spares);
-        let near_count = near.len().min(needed + spares_wanted(needed) + 1 - far_count.min(1));
-        (candidates.len() >= needed).then(|| [&near[..near_count], &far[..far_count]].concat())
+    fn choose_for_copies(&self, content: &Content, mut candidates: Vec<NodeId>) -> Option<Vec<NodeId>> {
+        let (link, grid, copies) = (&self.0.link, self.0.link.grid(), content.boxes_needed);
+        // With one far copy, to send the others away too would double the airtime.
+        if content.takes_turns && outputs::far_copies(copies) > 1 {
+            self.0.dealt.lock().sort(&grid, &mut candidates);
+            let share = |node| grid.segment_of(node).and_then(|it| link.share_bits_per_second(it)).unwrap_or(0);
+            let is_thin = |node| share(node) * THIN_SHARE_DIVISOR < share(link.id());
+            candidates.sort_by_cached_key(|&it| {
+                (link.has_been_late(it, Lateness::Costly) || !link.keeps_pace(it), is_thin(it))
+            });
+        }
+        let is_small = content.manifest.bytes() <= SMALL_OUTPUT_BYTES_MAX;
+        let targets = (candidates.len() >= copies).then(|| outputs::choose(&grid, &candidates, copies, is_small))?;
+        if content.takes_turns {
+            self.0.dealt.lock().note(&targets, content.manifest.bytes());
+        }
+        Some(targets)
     }
 
     fn too_few_boxes(&self, needed: usize, mut failures: Failures) -> VaultError {

@@ -16,7 +16,7 @@ use xorcast_net::Lateness;
 
 use crate::keeper::{KeepChunks, Kept, Refusal, reply};
 use crate::put::{Content, Failures};
-use crate::{KEEP_CHUNKS, KEEP_PACK, Protection, Vault};
+use crate::{KEEP_CHUNKS, KEEP_PACK, Protection, Vault, outputs, relay};
 
 // A busy segment delays all boxes alike, so a box is judged against its peers: each wait counts from the latest
 // answer, and grows with the time that the first answer took.
@@ -45,7 +45,8 @@ pub struct Spread<'a> {
     /// Its keepers are the boxes that have answered.
     object: Object,
     failures: Failures,
-    answers: SelectAll<BoxStream<'static, (NodeId, Kept)>>,
+    /// A relay may bring no word of a box.
+    answers: SelectAll<BoxStream<'static, (NodeId, Option<Kept>)>>,
     pending: BTreeSet<NodeId>,
     /// Pending boxes that are no longer counted on. Their answers are still welcome.
     lagging: BTreeSet<NodeId>,
@@ -240,9 +241,10 @@ impl<'a> Spread<'a> {
         }
     }
 
-    fn record(&mut self, node: NodeId, kept: Kept) {
+    fn record(&mut self, node: NodeId, kept: Option<Kept>) {
         self.pending.remove(&node);
         let was_lagging = self.lagging.remove(&node);
+        let Some(kept) = kept else { return };
         let placement = &mut self.object.placement;
         // A box may have had a pack already, with a shard that another has since been given.
         let is_new = |shard| placement.k == 1 || placement.keepers.iter().all(|keeper| keeper.shard != shard);
@@ -276,7 +278,7 @@ impl<'a> Spread<'a> {
 
     fn is_safe(&self, object: &Object) -> bool {
         let Content { protection, boxes_needed, .. } = **self.content;
-        self.vault.is_protected_on(object, protection, boxes_needed, |node| self.failures.contains_key(&node))
+        self.vault.is_in_place(object, protection, boxes_needed, |node| self.failures.contains_key(&node))
     }
 
     fn unasked(&self) -> Vec<NodeId> {
@@ -292,27 +294,39 @@ impl<'a> Spread<'a> {
         let hoped = self.with(self.pending.difference(&self.lagging));
         let mut unasked = self.unasked();
         let Object { placement, .. } = &hoped;
-        let (lacking, spares) = if self.content.protection == Protection::Copies {
-            let grid = self.vault.0.link.grid();
-            let segments = placement.keepers.iter().map(|keeper| grid.segment_of(keeper.node));
-            let elsewhere =
-                segments.dedup().exactly_one().ok().map(|only| move |&node: &NodeId| grid.segment_of(node) != only);
-            let lacking = self.content.boxes_needed.saturating_sub(placement.keepers.len());
-            if let Some(elsewhere) = elsewhere.filter(|_| lacking == 0) {
-                unasked.retain(elsewhere);
-            }
-            (lacking.max(1), self.top_ups)
-        } else {
-            unasked.truncate((u8::MAX - placement.shards).into());
-            let needed = usize::from(placement.k) + self.content.boxes_needed - 1;
-            (needed.saturating_sub(placement.keepers.len()), self.top_ups + 1)
-        };
-        unasked.truncate(lacking + spares);
+        if self.content.protection == Protection::Copies {
+            let (grid, keepers) = (self.vault.0.link.grid(), placement.keepers.iter().map(|it| it.node).collect_vec());
+            return outputs::top_up(&grid, &keepers, unasked, self.content.boxes_needed, self.top_ups);
+        }
+        unasked.truncate((u8::MAX - placement.shards).into());
+        let lacking =
+            (usize::from(placement.k) + self.content.boxes_needed - 1).saturating_sub(placement.keepers.len());
+        unasked.truncate(lacking + self.top_ups + 1);
         (unasked.len() >= lacking).then_some(unasked)
     }
 
+    /// To the keepers of `object`, which are all on one segment.
+    fn multicast(&mut self, object: Object) {
+        let nodes = object.placement.keepers.iter().map(|keeper| keeper.node).collect_vec();
+        let Some(is_near) = nodes.first().copied().map(self.vault.is_near()) else { return };
+        let (link, cpu, content) = (self.vault.0.link.clone(), self.vault.0.cpu.clone(), self.content.clone());
+        let call = async move {
+            let Content { job, topic, copies, class, .. } = *content;
+            let (manifest, chunks) = (content.manifest.clone(), content.chunks.clone());
+            let request =
+                cpu.brief(move || wire::encode(&KeepChunks { object, job, topic, copies, manifest, chunks })).await;
+            if !is_near {
+                return stream::iter(relay::ask(&link, nodes, class, request).await).boxed();
+            }
+            link.multicall(&nodes, KEEP_CHUNKS, class, request)
+                .map(|(node, kept)| (node, Some(reply(kept).flatten())))
+                .boxed()
+        };
+        self.answers.push(call.flatten_stream().boxed());
+    }
+
     fn send(&mut self, targets: &[NodeId]) {
-        let (link, cpu, content) = (&self.vault.0.link, &self.vault.0.cpu, self.content);
+        let (link, content) = (&self.vault.0.link, self.content);
         let mut asked = self.object.clone();
         let placement = &mut self.object.placement;
         let mut assign = |&node: &NodeId| {
@@ -327,24 +341,21 @@ impl<'a> Spread<'a> {
         if !is_multicast_cheaper(&asked, &heard) {
             direct.append(&mut heard);
         }
+        let mut relayed = BTreeMap::<_, Vec<Keeper>>::new();
+        // A top-up relies on no relay, so it hears of each box that it asks.
         if self.top_ups == 0 {
             let first = if heard.is_empty() { &direct } else { &heard };
             self.unheard = first.iter().map(|keeper| keeper.node).filter(|&node| node != link.id()).collect();
+            let far = direct.iter().filter(|it| content.protection == Protection::Copies && !is_near(it.node));
+            far.for_each(|&it| relayed.entry(link.grid().segment_of(it.node)).or_default().push(it));
+            relayed.retain(|_, keepers| keepers.len() >= relay::BOXES_MIN);
+            direct.retain(|it| !relayed.values().flatten().contains(it));
         }
-        asked.placement.keepers = heard;
+        for keepers in relayed.into_values().chain([heard]) {
+            asked.placement.keepers = keepers;
+            self.multicast(asked.clone());
+        }
         let asked = Arc::new(asked);
-        if !asked.placement.keepers.is_empty() {
-            let nodes: Vec<_> = asked.placement.keepers.iter().map(|keeper| keeper.node).collect();
-            let (link, cpu, content, asked) = (link.clone(), cpu.clone(), content.clone(), asked.clone());
-            let call = async move {
-                let Content { job, topic, copies, class, .. } = *content;
-                let (object, manifest, chunks) = ((*asked).clone(), content.manifest.clone(), content.chunks.clone());
-                let request =
-                    cpu.brief(move || wire::encode(&KeepChunks { object, job, topic, copies, manifest, chunks })).await;
-                link.multicall(&nodes, KEEP_CHUNKS, class, request).map(|(node, kept)| (node, reply(kept).flatten()))
-            };
-            self.answers.push(call.flatten_stream().boxed());
-        }
         for keeper @ Keeper { node, .. } in direct {
             let (vault, content, asked) = (self.vault.0.clone(), content.clone(), asked.clone());
             let call = async move {
@@ -359,7 +370,7 @@ impl<'a> Spread<'a> {
                 let call = vault.link.call(node, KEEP_PACK, class, wire::encode(&pack));
                 (node, reply(call.await).flatten())
             };
-            self.answers.push(stream::once(call).boxed());
+            self.answers.push(stream::once(call).map(|(node, kept)| (node, Some(kept))).boxed());
         }
         self.pending.extend(targets);
         self.progressed = Instant::now();

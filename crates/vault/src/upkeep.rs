@@ -16,7 +16,7 @@ use crate::pack::Manifest;
 use crate::plan::K_MAX;
 use crate::put::{Content, Failures};
 use crate::spread::Spread;
-use crate::{PackInfo, RESTORE, Vault, VaultError, margin};
+use crate::{PackInfo, RESTORE, Vault, VaultError, margin, outputs};
 
 const RESTORE_WAIT_MAX: Duration = Duration::from_secs(150);
 /// A restore moves its object twice, beside three others and whatever else the segment carries.
@@ -73,6 +73,22 @@ impl Vault {
             && !only_segment.is_ok_and(|only| grid.nodes().any(|node| is_elsewhere(node, only)))
     }
 
+    /// `is_protected_on`, and for an output also spread over the segments as far as the boxes that are up allow.
+    pub fn is_in_place(
+        &self,
+        object: &Object,
+        protection: Protection,
+        boxes_needed: usize,
+        is_unusable: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let keepers =
+            || Vec::from_iter(object.placement.keepers.iter().map(|it| it.node).filter(|&it| !is_unusable(it)));
+        let is_usable = |node| self.0.link.is_up(node) && !is_unusable(node);
+        self.is_protected_on(object, protection, boxes_needed, &is_unusable)
+            && (protection == Protection::Shards
+                || outputs::is_spread(&self.0.link.grid(), &keepers(), boxes_needed, is_usable))
+    }
+
     /// Brings an object back to the promise of `put`, without the copies on boxes that are `is_lost`. Such a box is
     /// given a new pack if it is up.
     ///
@@ -103,7 +119,7 @@ impl Vault {
         let is_wanted =
             |&node: &NodeId| protection == Protection::Shards && self.0.link.is_up(node) && !is_keeper(node);
         let members: Vec<_> = cell.members.iter().copied().filter(is_wanted).collect();
-        if members.is_empty() && self.is_protected_on(&left, protection, boxes_needed, |_| false) {
+        if members.is_empty() && self.is_in_place(&left, protection, boxes_needed, |_| false) {
             return Ok(left);
         }
         let content = Arc::new(self.content_to_restore(object, protection, boxes_needed).await?);
@@ -133,6 +149,7 @@ impl Vault {
             topic: None,
             copies: if has_full_pack { Copies::OnFlash } else { Copies::Unwanted },
             is_urgent: false,
+            takes_turns: false,
             protection,
             boxes_needed,
             k_max: K_MAX,

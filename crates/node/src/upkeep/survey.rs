@@ -48,7 +48,7 @@ pub(super) struct Survey<'a> {
     has_box_fallen_silent: bool,
 }
 
-/// An object that lacks a pack, or a lookup's that lacks shards on other segments.
+/// An object that lacks a pack, or a lookup's or an output's that has too few on other segments.
 pub(super) struct Shortfall {
     pub owner: Owner,
     pub object: Object,
@@ -153,8 +153,14 @@ impl<'a> Survey<'a> {
         let is_unconfirmed = |node| is_lost(node, Duration::ZERO);
         let boxes_needed = self.vault.boxes_needed_for(self.s, protection);
         let is_exposed = !self.vault.is_protected_on(&object, protection, boxes_needed, is_unconfirmed);
-        let is_too_near = matches!(owner, Owner::Lookup { .. })
-            && self.vault.lacks_far_shards(&object, |node| is_lost(node, Urgency::Idle.patience()));
+        let is_long_lost = |node| is_lost(node, Urgency::Idle.patience());
+        let is_too_near = match owner {
+            Owner::Lookup { .. } => self.vault.lacks_far_shards(&object, is_long_lost),
+            Owner::Output { .. } => {
+                !is_exposed && !self.vault.is_in_place(&object, protection, boxes_needed, is_long_lost)
+            }
+            _ => false,
+        };
         if !is_exposed && lacking.is_empty() && !is_too_near {
             return None;
         }

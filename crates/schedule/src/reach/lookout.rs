@@ -11,6 +11,7 @@ use xorcast_model::{NodeId, Object, SegmentId};
 use xorcast_net::{Lateness, Link};
 use xorcast_vault::{Vault, margin};
 
+use super::routes::Routes;
 use super::{Findings, Reach, sounding};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -19,6 +20,8 @@ const SOUNDING_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const SOUNDING_INTERVAL_MAX: Duration = Duration::from_secs(8);
 /// Once nothing has been late for so long, no segment counts as poor.
 const CALM: Duration = Duration::from_secs(60);
+/// By then a new leader has seen whether it has inherited late work.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// Each takes half a kilobyte. One that is forgotten costs a job that fails, and finds it again.
 const WITNESSES_MAX: usize = 2_000;
@@ -132,10 +135,12 @@ impl Lookout {
 
     async fn watch_routes(&self, lead: &Leadership) {
         let (mut sounded_at, mut last_poor) = (None::<Instant>, BTreeSet::new());
+        let (elected_at, mut has_seen_calm) = (Instant::now(), false);
         loop {
             sleep(LOOK_INTERVAL).await;
             let doubt = self.doubt.lock().filter(|(at, _)| at.elapsed() < CALM);
             let Some((_, age_max)) = doubt else {
+                has_seen_calm |= elected_at.elapsed() >= SETTLING_TIME;
                 last_poor.clear();
                 self.update(|findings| findings.poor.clear());
                 continue;
@@ -144,12 +149,16 @@ impl Lookout {
             let is_due = sounded_at.is_none_or(|at| at.elapsed() >= interval) && grid.segments().len() > 1;
             let Some(own) = grid.segment_of(self.link.id()).filter(|_| is_due) else { continue };
             sounded_at = Some(Instant::now());
-            let poor = self.poor_segments(own).await;
+            let routes = self.sound(own).await;
             self.doubt.lock().iter_mut().for_each(|(_, age_max)| *age_max = SOUNDING_INTERVAL_MAX);
-            let Some(poor) = poor else { continue };
+            let Some(routes) = routes else { continue };
+            let poor = routes.poor_segments(own);
             let is_poor = |node| grid.segment_of(node).is_some_and(|it| poor.contains(&it));
             if poor.contains(&own) {
-                if let Some(successor) = lead.voters().into_iter().find(|&it| !is_poor(it) && self.link.is_up(it)) {
+                // Where all routes are bad, each leader would blame its own, and none would stay long enough to commit.
+                let would_help = has_seen_calm || routes.work_beyond(own);
+                let fit = lead.voters().into_iter().filter(|&it| would_help && !is_poor(it));
+                if let Some(successor) = fit.max_by_key(|&it| self.link.is_up(it)) {
                     tracing::warn!(%successor, "this segment is badly joined to the others, so it hands over the lead");
                     lead.hand_over(successor).await;
                 }
@@ -167,7 +176,7 @@ impl Lookout {
     }
 
     /// A segment that is wholly down is not poor. It counts again the moment that it is back.
-    async fn poor_segments(&self, own: SegmentId) -> Option<BTreeSet<SegmentId>> {
+    async fn sound(&self, own: SegmentId) -> Option<Routes> {
         let grid = self.link.grid();
         let is_down = |&segment: &SegmentId| !grid.nodes_on(segment).any(|it| self.link.is_up(it));
         let mut dark = Vec::from_iter(grid.segments().into_iter().filter(is_down));
@@ -175,7 +184,7 @@ impl Lookout {
         tracing::debug!(?routes, "sounded");
         dark.retain(|it| is_down(it) && !routes.reaches(*it));
         dark.into_iter().for_each(|it| routes.forget(it));
-        Some(routes.poor_segments(own))
+        Some(routes)
     }
 
     fn update(&self, change: impl FnOnce(&mut Findings)) {

@@ -27,6 +27,11 @@ impl Routes {
         self.0.iter().any(|(pair, &took)| pair.contains(&segment) && took != NEVER)
     }
 
+    /// Whether two segments other than this one are known to reach each other.
+    pub fn work_beyond(&self, own: SegmentId) -> bool {
+        self.0.iter().any(|(pair, &took)| !pair.contains(&own) && took != NEVER)
+    }
+
     pub fn forget(&mut self, segment: SegmentId) {
         self.0.retain(|pair, _| !pair.contains(&segment));
     }
@@ -36,10 +41,7 @@ impl Routes {
         let mut times = Vec::from_iter(self.0.values().copied().filter(|&it| it != NEVER));
         times.sort_unstable();
         // One poor segment of three spoils two routes of three.
-        let Some(&usual) = times.get(times.len() / 4) else {
-            return self.0.keys().flatten().copied().filter(|&it| it != own).collect();
-        };
-        let limit = POOR_TIME_MIN.max(usual * POOR_FACTOR);
+        let limit = POOR_TIME_MIN.max(times.get(times.len() / 4).map_or(Duration::ZERO, |&usual| usual * POOR_FACTOR));
         let mut bad = Vec::from_iter(self.0.iter().filter(|(_, took)| **took > limit).map(|(&pair, _)| pair));
         let mut poor = BTreeSet::new();
         loop {
@@ -78,7 +80,7 @@ mod tests {
     fn a_lost_route_costs_one_of_its_ends_and_never_our_own() {
         assert_eq!(poor(4, |a, b| (a + b != 5).then_some(9)), [3]);
         assert_eq!(poor(4, |a, b| (a + b != 1).then_some(9)), [1]);
-        assert_eq!(poor(3, |_, _| None), [1, 2]);
+        assert_eq!(poor(2, |_, _| None), [1]);
     }
 
     #[test]

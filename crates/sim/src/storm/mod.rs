@@ -72,7 +72,8 @@ pub async fn run(world: &World<'_>) {
         };
         let check = async {
             for &window in &windows {
-                until(world, window.close_unix_ms(WINDOW_S)).await;
+                // By then it is known which boxes the storm spares.
+                until(world, window.close_unix_ms(WINDOW_S) + 200).await;
                 oracle.check_first_result(window, &weather).await;
             }
         };

@@ -48,7 +48,9 @@ impl<'a> Oracle<'a> {
         let (world, close_unix_ms) = (self.world, window.close_unix_ms(WINDOW_S));
         let left = Duration::from_millis((close_unix_ms + DEADLINE_MS - world.unix_ms()).try_into().unwrap_or(0));
         let Ok(job) = timeout(left, self.result(window, weather)).await else {
-            return world.history.broke(Promise::Progress, format!("{window} has no result by its deadline"));
+            let jobs = world.ask(weather.spared_box(), REQUEST_WAIT, async |node| node.jobs(None, 3).await.ok()).await;
+            let jobs = Vec::from_iter(jobs.into_iter().flatten().flatten().map(|it| (it.job_id, it.state)));
+            return world.history.broke(Promise::Progress, format!("{window} has no result by its deadline: {jobs:?}"));
         };
         let took_ms = world.unix_ms() - close_unix_ms;
         world.history.note(format_args!("{} after {took_ms} ms, without {:?}", job.job_id, job.left_out_segments));

@@ -4,6 +4,7 @@ mod cluster;
 mod confirm;
 mod fetch;
 mod lean;
+mod outputs;
 mod put;
 mod survival;
 mod upkeep;

@@ -1,0 +1,92 @@
+//! Which boxes get an output's whole copies. It owns no clock and no socket.
+//!
+//! They must outlast any s boxes, and also any one segment with s/4 more boxes. Each further segment costs airtime, so they go
+//! to as few segments as that allows, which take turns.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use xorcast_model::{Grid, NodeId, SegmentId};
+
+use crate::plan::spares_wanted;
+
+/// What a pack takes of a disk at least.
+const BLOCK_BYTES: u64 = 4 << 10;
+
+/// How many of `copies` must be left after the loss of any one segment.
+pub fn far_copies(copies: usize) -> usize {
+    1 + copies.saturating_sub(1) / 4
+}
+
+fn by_segment(grid: &Grid, boxes: &[NodeId]) -> BTreeMap<Option<SegmentId>, Vec<NodeId>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    boxes.iter().for_each(|&node| groups.entry(grid.segment_of(node)).or_default().push(node));
+    groups
+}
+
+/// The segment with most of the keepers, and how many are on others.
+fn fullest(grid: &Grid, keepers: &[NodeId]) -> (Option<SegmentId>, usize) {
+    let fullest = by_segment(grid, keepers).into_iter().max_by_key(|(_, boxes)| boxes.len());
+    fullest.map_or((None, 0), |(segment, boxes)| (segment, keepers.len() - boxes.len()))
+}
+
+/// Whether the keepers are spread as far as the boxes that are `is_usable` allow.
+pub fn is_spread(grid: &Grid, keepers: &[NodeId], copies: usize, is_usable: impl Fn(NodeId) -> bool) -> bool {
+    let (segment, elsewhere) = fullest(grid, keepers);
+    elsewhere >= far_copies(copies)
+        || !grid.nodes().any(|it| grid.segment_of(it) != segment && !keepers.contains(&it) && is_usable(it))
+}
+
+/// The first of the candidates that make up for what the keepers lack, and spares. `None` if they cannot.
+pub fn top_up(
+    grid: &Grid,
+    keepers: &[NodeId],
+    mut candidates: Vec<NodeId>,
+    copies: usize,
+    spares: usize,
+) -> Option<Vec<NodeId>> {
+    let mut all = keepers.to_vec();
+    let with_spares = |has, needed| if has < needed { needed + spares } else { 0 };
+    let (wanted, wanted_far) = (with_spares(all.len(), copies), with_spares(fullest(grid, &all).1, far_copies(copies)));
+    while !candidates.is_empty() {
+        let (segment, elsewhere) = fullest(grid, &all);
+        let far = candidates.iter().position(|&it| grid.segment_of(it) != segment).filter(|_| elsewhere < wanted_far);
+        let Some(next) = far.or((all.len() < wanted).then_some(0)) else { break };
+        all.push(candidates.remove(next));
+    }
+    (all.len() >= copies && all.len() > keepers.len()).then(|| all.split_off(keepers.len()))
+}
+
+/// The bytes of results that this box has given each other one, since it started.
+#[derive(Default)]
+pub struct Dealt(BTreeMap<NodeId, u64>);
+
+impl Dealt {
+    pub fn note(&mut self, boxes: &[NodeId], bytes: u64) {
+        boxes.iter().for_each(|&node| *self.0.entry(node).or_default() += bytes + BLOCK_BYTES);
+    }
+
+    /// Puts the segments that have had least first, and on each of them the boxes that have.
+    pub fn sort(&self, grid: &Grid, candidates: &mut [NodeId]) {
+        let bytes = |node: &NodeId| self.0.get(node).copied().unwrap_or(0);
+        let mean = |(segment, boxes): (_, Vec<_>)| (segment, boxes.iter().map(bytes).sum::<u64>() / boxes.len() as u64);
+        let means = BTreeMap::from_iter(by_segment(grid, candidates).into_iter().map(mean));
+        candidates.sort_by_cached_key(|node| (means[&grid.segment_of(*node)], bytes(node)));
+    }
+}
+
+/// The boxes to ask first, from the segments in the order of their first candidates. Those of one segment get one
+/// multicast, so spares cost no air there. A lone copy gets one only if it is `is_small`.
+pub fn choose(grid: &Grid, candidates: &[NodeId], copies: usize, is_small: bool) -> Vec<NodeId> {
+    let (groups, far) = (by_segment(grid, candidates), far_copies(copies));
+    let (mut targets, mut counted) = (Vec::new(), 0);
+    for segment in candidates.iter().map(|&node| grid.segment_of(node)).unique() {
+        let boxes = &groups[&segment];
+        let most = copies - far.min(candidates.len() - boxes.len());
+        let needed = most.min(copies - counted).min(boxes.len());
+        let spares = if needed > 1 || counted == 0 { spares_wanted(needed) } else { needed * usize::from(is_small) };
+        targets.extend(boxes.iter().take(needed + spares));
+        counted += needed;
+    }
+    targets
+}
