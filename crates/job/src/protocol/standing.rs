@@ -40,6 +40,7 @@ pub struct Checkpoint {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointLabel {
+    pub bytes: u64,
     /// The series and the stage.
     pub id: (Digest, StageId),
     /// As in its [`StandingSpec`].

@@ -1,4 +1,4 @@
-//! Finds out, for the leader, what holds scheduled work up. It sends nothing until some of that is late or has failed.
+//! Finds out, for the leader, what holds scheduled work up. It sends next to nothing until some of that is late or has failed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -22,6 +22,8 @@ const SOUNDING_INTERVAL_MAX: Duration = Duration::from_secs(8);
 const CALM: Duration = Duration::from_secs(60);
 /// By then a new leader has seen whether it has inherited late work.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+const PING_DELAY_MAX: Duration = Duration::from_millis(150);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// Each takes half a kilobyte. One that is forgotten costs a job that fails, and finds it again.
 const WITNESSES_MAX: usize = 2_000;
@@ -107,7 +109,7 @@ impl Lookout {
     pub(crate) async fn run(&self, lead: &Leadership) {
         self.witnesses.lock().clear();
         self.update(|findings| *findings = Findings::default());
-        tokio::join!(self.watch_routes(lead), self.watch_witnesses());
+        tokio::join!(self.watch_own_uplink(lead), self.watch_routes(lead), self.watch_witnesses());
     }
 
     /// A box may come back, or get its old disk again.
@@ -130,6 +132,22 @@ impl Lookout {
                     unreadable.contains_key(&object.id)
                 });
             });
+        }
+    }
+
+    /// To hand over takes time, so it must not wait until a window is late.
+    async fn watch_own_uplink(&self, lead: &Leadership) {
+        let mut quickest = Duration::MAX;
+        for turn in 0.. {
+            sleep(PING_INTERVAL).await;
+            if lead.state(|state| !state.schedules().is_empty())
+                && let Some(took) = sounding::far_round_trip(&self.link, turn).await
+            {
+                quickest = quickest.min(took);
+                if took.saturating_sub(quickest.saturating_mul(2)) > PING_DELAY_MAX.mul_f64(self.link.slowness()) {
+                    self.doubt(Duration::ZERO);
+                }
+            }
         }
     }
 
@@ -158,7 +176,9 @@ impl Lookout {
                 // Where all routes are bad, each leader would blame its own, and none would stay long enough to commit.
                 let would_help = has_seen_calm || routes.work_beyond(own);
                 let fit = lead.voters().into_iter().filter(|&it| would_help && !is_poor(it));
-                if let Some(successor) = fit.max_by_key(|&it| self.link.is_up(it)) {
+                if let Some(successor) =
+                    fit.min_by_key(|&it| (!self.link.is_up(it), grid.segment_of(it).map(|it| routes.total_time(it))))
+                {
                     tracing::warn!(%successor, "this segment is badly joined to the others, so it hands over the lead");
                     lead.hand_over(successor).await;
                 }

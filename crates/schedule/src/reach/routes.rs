@@ -9,6 +9,7 @@ use xorcast_model::SegmentId;
 const POOR_TIME_MIN: Duration = Duration::from_millis(250);
 /// Times the usual. Where all routes are slow alike, it would not help to do without some.
 const POOR_FACTOR: u32 = 8;
+const COUNTED_TIME_MAX: Duration = Duration::from_secs(10);
 /// For a sample that did not come back.
 pub const NEVER: Duration = Duration::MAX;
 
@@ -32,6 +33,11 @@ impl Routes {
         self.0.iter().any(|(pair, &took)| !pair.contains(&own) && took != NEVER)
     }
 
+    /// Of all routes of the segment. A sample may pass a lossy uplink by luck, but seldom as quickly as a sound one.
+    pub fn total_time(&self, segment: SegmentId) -> Duration {
+        self.0.iter().filter(|(pair, _)| pair.contains(&segment)).map(|(_, &took)| took.min(COUNTED_TIME_MAX)).sum()
+    }
+
     pub fn forget(&mut self, segment: SegmentId) {
         self.0.retain(|pair, _| !pair.contains(&segment));
     }
@@ -47,7 +53,9 @@ impl Routes {
         loop {
             let mut blame = BTreeMap::<SegmentId, usize>::new();
             bad.iter().flatten().for_each(|&segment| *blame.entry(segment).or_default() += 1);
-            let Some((worst, _)) = blame.into_iter().max_by_key(|&(it, routes)| (routes, it != own)) else {
+            let Some((worst, _)) =
+                blame.into_iter().max_by_key(|&(it, routes)| (routes, self.total_time(it), it != own))
+            else {
                 return poor;
             };
             bad.retain(|pair| !pair.contains(&worst));
@@ -77,10 +85,24 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_route_costs_one_of_its_ends_and_never_our_own() {
+    fn a_lost_route_costs_one_of_its_ends() {
         assert_eq!(poor(4, |a, b| (a + b != 5).then_some(9)), [3]);
         assert_eq!(poor(4, |a, b| (a + b != 1).then_some(9)), [1]);
         assert_eq!(poor(2, |_, _| None), [1]);
+    }
+
+    #[test]
+    fn of_the_ends_of_one_bad_route_that_with_the_slower_others_is_blamed() {
+        assert_eq!(
+            poor(4, |a, b| Some(if a + b == 5 {
+                300
+            } else if a == 2 || b == 2 {
+                120
+            } else {
+                9
+            })),
+            [2]
+        );
     }
 
     #[test]

@@ -23,6 +23,7 @@ const ECHO_WAIT_MAX: Duration = Duration::from_millis(800);
 const REPORT_WAIT_MAX: Duration = Duration::from_millis(1_200);
 /// Of one segment. Each may be faulty by itself.
 const BOXES_ASKED_MAX: u32 = 5;
+const PINGS: usize = 3;
 
 pub fn serve(link: &Link) {
     link.serve(ECHO, |_, sample| ready(sample));
@@ -49,6 +50,21 @@ pub async fn sound(link: &Link, own: SegmentId) -> Option<Routes> {
         times.into_iter().filter(|&(to, _)| to != from).for_each(|(to, took)| routes.note(from, to, took));
     }
     is_answered.then_some(routes)
+}
+
+/// The middle one of the round trips to a few boxes of other segments, which change with the `turn`.
+pub async fn far_round_trip(link: &Link, turn: usize) -> Option<Duration> {
+    let grid = link.grid();
+    let far =
+        Vec::from_iter(grid.nodes().filter(|&it| grid.segment_of(it) != grid.segment_of(link.id()) && link.is_up(it)));
+    let (began, wait) = (Instant::now(), ECHO_WAIT_MAX.mul_f64(link.slowness()));
+    let ping = async |index: usize| {
+        let call = link.call(far[(turn + index * far.len() / PINGS) % far.len()], ECHO, Class::Control, Bytes::new());
+        if matches!(timeout(wait, call).await, Ok(Ok(_))) { began.elapsed() } else { NEVER }
+    };
+    let mut times = join_all(Vec::from_iter((0..PINGS.min(far.len())).map(ping))).await;
+    times.sort_unstable();
+    times.get(times.len() / 2).copied()
 }
 
 async fn time_routes_from_here(link: &Link) -> Vec<(SegmentId, Duration)> {

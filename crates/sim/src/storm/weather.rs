@@ -66,7 +66,9 @@ impl<'a> Weather<'a> {
             self.struck
                 .borrow_mut()
                 .extend(other_end.map(|it| (it, Damage::Bystander)).into_iter().chain([(segment, damage)]));
-            if 2 * voters.iter().filter(|&&it| !self.spares(it)).count() >= voters.len() {
+            // An output outlasts only one.
+            let wiped = self.struck.borrow().values().filter(|&&it| it == Damage::Wiped).count();
+            if wiped > 1 || 2 * voters.iter().filter(|&&it| !self.spares(it)).count() >= voters.len() {
                 self.struck.replace(before);
                 continue;
             }

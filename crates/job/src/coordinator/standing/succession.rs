@@ -4,10 +4,13 @@
 //! with the input that they reflect, so an old one is as right as a new one, and only leaves more to do.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::sync::OnceCell;
+use tokio::time::sleep;
 use xorcast_model::{Digest, NodeId, wire};
 use xorcast_net::{Class, Link};
 
@@ -15,6 +18,11 @@ use super::{Standing, StandingId};
 use crate::coordinator::outline::Outlined;
 use crate::protocol::*;
 use crate::worker::{CHECKPOINT_BYTES_MAX, Shared};
+
+// The last coordinator may have gone because its segment is hard to reach, and every job waits for these.
+const ANSWER_WAIT_MAX: Duration = Duration::from_millis(500);
+/// Beyond the checkpoint's airtime.
+const FETCH_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// What earlier coordinators have left. It is asked for once in each term.
 pub type Inheritance = OnceCell<BTreeMap<StandingId, Bequest>>;
@@ -38,7 +46,8 @@ impl Shared {
         let (key, generation) = (standing.key, standing.generation);
         let content = self.env.cpu.brief(move || wire::encode_compressed(&(standing, &*history))).await;
         if content.len() <= CHECKPOINT_BYTES_MAX {
-            let label = CheckpointLabel { id, key, generation, digest: Digest::of(&content) };
+            let label =
+                CheckpointLabel { id, key, generation, digest: Digest::of(&content), bytes: content.len() as u64 };
             self.spawn(multicall(link, &holders, Class::Output, &Checkpoint { label, content }).count());
         }
     }
@@ -62,11 +71,14 @@ impl Shared {
 
     async fn adopt(&self, Bequest { label, holders, .. }: &Bequest) {
         let (link, request) = (&self.env.link, FetchCheckpoint(label.key));
+        let airtime = link.airtime(link.grid().segment_of(link.id()), label.bytes);
+        let mut patience = pin!(sleep(FETCH_WAIT_MAX.mul_f64(link.slowness()) + 4 * airtime));
         for &holder in holders.iter().filter(|&&holder| link.keeps_pace(holder)) {
             let content = tokio::select! { biased;
-                content = call(link, holder, Class::Output, &request) => content.unwrap_or_default(),
-                () = link.straggles(holder) => continue,
-            };
+                           content = call(link, holder, Class::Output, &request) => content.unwrap_or_default(),
+            () = &mut patience => return,
+                           () = link.straggles(holder) => continue,
+                       };
             let digest = label.digest;
             let open = move || (Digest::of(&content) == digest).then(|| wire::decode_compressed(&content).ok())?;
             let opened: Option<(Standing, Outlined)> = self.env.cpu.brief(open).await;
@@ -82,7 +94,9 @@ impl Shared {
 /// The newest checkpoint of each stage. A whole cell has each, so once any is found, the slowest boxes are not waited for.
 async fn ask_for_checkpoints(link: &Link) -> BTreeMap<StandingId, Bequest> {
     let nodes = Vec::from_iter(link.grid().nodes().filter(|&node| link.is_up(node)));
-    let (mut answers, mut newest) = (multicall(link, &nodes, Class::Control, &TakeOver).enumerate(), BTreeMap::new());
+    let answers =
+        multicall(link, &nodes, Class::Control, &TakeOver).take_until(sleep(ANSWER_WAIT_MAX.mul_f64(link.slowness())));
+    let (mut answers, mut newest) = (pin!(answers.enumerate()), BTreeMap::new());
     while let Some((index, (node, labels))) = answers.next().await {
         for label in labels.into_iter().flatten() {
             let bequest = || Bequest { label, holders: Vec::new(), fetched: OnceCell::new() };
