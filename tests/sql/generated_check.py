@@ -3,7 +3,7 @@
 
     generated_check.py target/release/xorcast [FIRST_SEED LAST_SEED]
 
-A seed gives two small tables and one query, whose answer depends on no order of rows.
+A seed gives two small tables and a query from each generator, whose answer depends on no order of rows.
 """
 
 import csv
@@ -18,6 +18,7 @@ from functools import partial
 from pathlib import Path
 
 import duckdb
+from stacks import Stacks
 
 COLUMNS = {
     "k": ("VARCHAR", ["a", "b", "c"]),
@@ -374,10 +375,10 @@ def duckdb_rows(folder: Path, sql: str) -> list[list[str]]:
         )
 
 
-def check(program: str, seed: int) -> tuple[str, str]:
+def check(program: str, generator: type[Generator | Stacks], seed: int) -> tuple[str, str]:
     """The outcome, and what to say of it."""
     rng = random.Random(seed)
-    sql = Generator(rng).query()
+    sql = generator(rng).query()
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         tables = [word for table in "ab" for word in write_table(folder, table, rng)]
@@ -411,19 +412,23 @@ def check(program: str, seed: int) -> tuple[str, str]:
     )
 
 
+def agrees(program: str, generator: type[Generator | Stacks], seeds: range) -> bool:
+    with ProcessPoolExecutor(4) as pool:
+        results = list(pool.map(partial(check, program, generator), seeds, chunksize=10))
+    for seed, (outcome, text) in zip(seeds, results, strict=True):
+        if outcome == "wrong":
+            print(f"{generator.__name__}, seed {seed}: {text}")
+    outcomes = [outcome for outcome, _ in results]
+    print({outcome: outcomes.count(outcome) for outcome in sorted(set(outcomes))})
+    right_min = (1 - REFUSED_SHARE_MAX) * len(seeds)
+    return "wrong" not in outcomes and outcomes.count("right") >= right_min
+
+
 def main() -> None:
     first, last = map(int, sys.argv[2:] or ["0", "999"])
     seeds = range(first, last + 1)
-    with ProcessPoolExecutor(4) as pool:
-        results = list(pool.map(partial(check, sys.argv[1]), seeds, chunksize=10))
-    for seed, (outcome, text) in zip(seeds, results, strict=True):
-        if outcome == "wrong":
-            print(f"seed {seed}: {text}")
-    outcomes = [outcome for outcome, _ in results]
-    print({outcome: outcomes.count(outcome) for outcome in sorted(set(outcomes))})
-    if "wrong" in outcomes or outcomes.count("right") < (1 - REFUSED_SHARE_MAX) * len(
-        seeds
-    ):
+    verdicts = [agrees(sys.argv[1], it, seeds) for it in (Generator, Stacks)]
+    if not all(verdicts):
         sys.exit(1)
 
 

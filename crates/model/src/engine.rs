@@ -128,6 +128,8 @@ pub struct Query {
     pub tables: Vec<QueryTable>,
     /// The value of `now()`: the time of the first submission.
     pub now_unix_ms: i64,
+    /// That of `window_start()` and `window_end()`. Without one they are refused.
+    pub window: Option<crate::OwnWindow>,
     pub format: OutputFormat,
 }
 

@@ -14,6 +14,8 @@ pub struct Window {
 impl Window {
     /// Before any real window.
     pub const EARLIEST: Self = Self { start_unix_s: i64::MIN };
+    /// Files go under it when their rows' times do not matter.
+    pub const UNTIMED: Self = Self { start_unix_s: 0 };
 
     pub fn containing(unix_s: i64, window_s: u32) -> Self {
         Self { start_unix_s: unix_s - unix_s.rem_euclid(window_s.into()) }

@@ -108,7 +108,20 @@ impl Node {
         let unix_ms = self.committed_unix_ms(id).await?.unwrap_or(i64::MAX);
         let (time_zone_rules, release) =
             tokio::try_join!(self.release_at(Of::ZoneRules, unix_ms), self.release_at(Of::Program, unix_ms))?;
-        Ok(api::JobInput { tables: tables.collect(), time_zone_rules, release, now_unix_ms: input.query.now_unix_ms })
+        let mut infos = Vec::new();
+        for table in &input.query.tables {
+            infos.push(self.table_info(table.definition.clone()).await?);
+        }
+        let span = input.query.window.as_ref().and_then(|it| it.span(infos));
+        let (window_start, window_end) = span.map(|it| (it.start.to_string(), it.end.to_string())).unzip();
+        Ok(api::JobInput {
+            tables: tables.collect(),
+            window_start,
+            window_end,
+            time_zone_rules,
+            release,
+            now_unix_ms: input.query.now_unix_ms,
+        })
     }
 
     pub async fn job_input_part(&self, id: &str, table: &str, part: usize) -> Result<Bytes> {

@@ -103,11 +103,14 @@ impl Node {
         job.ok_or_else(|| Refusal::NoJob(id.to_owned()).into())
     }
 
-    /// A query over all tables, whose sizes are left at zero.
+    /// A query over all tables, whose sizes are left at zero. The last quarter hour stands in for its window.
     pub(crate) async fn query(&self, sql: &str, format: OutputFormat) -> Result<Query> {
         let tables = self.catalog.tables(self.deadline()).await?.into_iter();
         let tables = tables.map(|table| QueryTable { name: table.name, definition: table.definition, bytes: 0 });
-        Ok(Query { sql: sql.to_owned(), tables: tables.collect(), now_unix_ms: self.settled_unix_ms().await, format })
+        let now_unix_ms = self.settled_unix_ms().await;
+        let xorcast_model::Moment { closed, open, .. } = xorcast_model::Moment::new(now_unix_ms, 900);
+        let window = Some(xorcast_model::OwnWindow::Between(closed..open));
+        Ok(Query { sql: sql.to_owned(), tables: tables.collect(), now_unix_ms, window, format })
     }
 
     /// Also returns the columns of the tables of results that it reads.

@@ -183,6 +183,8 @@ Ok(Answer { columns, notices, file })
         let all_tables = Vec::from_iter(query.tables.iter().map(|it| &it.name).chain(result_window_s.keys()).cloned());
         let mut results = self.add_result_tables(&mut query).await?;
         let (tables, now_unix_ms) = (query.tables.clone(), query.now_unix_ms);
+        // Its SQL chooses its windows, so it cannot ask for them.
+        query.window = None;
         let outline = self.try_out(Outlining { query, all_tables }).await?;
         results.retain(|table, _| outline.tables.contains(table));
         Ok(Study { outline, tables, now_unix_ms, results, result_window_s })

@@ -67,7 +67,7 @@ impl Types<'_> {
     fn of_value(&self, index: usize, as_text: Option<&str>) -> Type {
         match (self.in_sql(index), as_text.filter(|_| self.given(index).is_none())) {
             (Type::TIMESTAMPTZ, Some(_)) => Type::UNKNOWN,
-            (Type::INTERVAL, Some(text)) if after_day(text.trim()).is_some() => Type::UNKNOWN,
+            (Type::INTERVAL, Some(text)) if may_be_time(text.trim()) => Type::UNKNOWN,
             (kind, _) => kind,
         }
     }
@@ -126,6 +126,15 @@ fn split_offset(text: &str) -> Option<(&str, &str)> {
 /// What follows the date with which a text starts.
 fn after_day(text: &str) -> Option<&str> {
     NaiveDate::parse_and_remainder(text, "%Y-%m-%d").ok().map(|(_, rest)| rest)
+}
+
+/// Whether it starts with a date in any form that the engine reads, and no unit follows.
+fn may_be_time(text: &str) -> bool {
+    let (digits, rest) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+    match digits.len() {
+        8 => !rest.trim_start_matches(['T', 't', ' ']).starts_with(char::is_alphabetic),
+        count => count >= 4 && rest.starts_with(['-', '/']),
+    }
 }
 
 /// Whether some value has no type, and cannot be read without one.
@@ -262,5 +271,13 @@ mod tests {
         let time = Some("2027-01-05 10:00");
         assert_eq!(kind(None, time), Type::UNKNOWN);
         assert_eq!([kind(None, None), kind(Some(Type::TIMESTAMPTZ), time)], [Type::TIMESTAMPTZ; 2]);
+    }
+
+    #[test]
+    fn a_date_in_any_form_is_not_taken_for_an_interval() {
+        let inferred = Inferred::from([(0, Type::INTERVAL)]);
+        let kind = |text| Types { given: &[None], inferred: &inferred }.of_value(0, Some(text));
+        assert_eq!(["2027-01-05", "2027/01/05", "20270105", "20270105T101500"].map(kind), [Type::UNKNOWN; 4]);
+        assert_eq!(["300", "3600 seconds", "20270105 seconds"].map(kind), [Type::INTERVAL; 3]);
     }
 }

@@ -32,6 +32,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         tables,
         sql: std::fs::read_to_string(&args[0])?,
         now_unix_ms: 0,
+        window: None,
         format: OutputFormat::Csv,
         scratch_dir: std::env::temp_dir(),
         memory_bytes_max: std::env::var("MEMORY_MIB").map_or(Ok(8192), |mib| mib.parse())? << 20,

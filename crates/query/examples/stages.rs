@@ -40,7 +40,13 @@ fn main() -> Result<()> {
     println!("{rows} rows, {bytes} bytes");
     for path in &texts[1..] {
         let tables = vec![QueryTable { name: name.clone(), definition: definition.clone(), bytes }];
-        let query = Query { sql: std::fs::read_to_string(path)?, tables, now_unix_ms: 0, format: Default::default() };
+        let query = Query {
+            sql: std::fs::read_to_string(path)?,
+            tables,
+            now_unix_ms: 0,
+            window: None,
+            format: Default::default(),
+        };
         println!("{path}");
         run(&*engine.plan(&query)?, BTreeMap::from([(Source::Table(name.clone()), chunks.clone())]), rows)?;
     }

@@ -42,7 +42,7 @@ impl SqlPlan {
     pub fn new(query: &Query, lookups: Arc<Lookups>) -> Result<Self> {
         let tables: Vec<Table> = query.tables.iter().map(|table| Table::parse(&table.definition)).try_collect()?;
         let sizes = tables.iter().zip(&query.tables).map(|(table, pinned)| (table.name().to_owned(), pinned.bytes));
-        let compiled = sql::compile(&query.sql, &tables, query.now_unix_ms).map_err(invalid)?;
+        let compiled = sql::compile(query, &tables).map_err(invalid)?;
         run::check(&compiled.plan).map_err(invalid)?;
         let columns = compiled.header.iter().zip(compiled.plan.schema().fields());
         let fields = columns.map(|(name, field)| Field::new(name, field.data_type().clone(), true)).collect_vec();
@@ -52,7 +52,7 @@ impl SqlPlan {
             table_bytes: sizes.collect(),
             output: Arc::new(Schema::new(fields)),
             lookups,
-            fingerprint: reuse::of_query(query),
+            fingerprint: reuse::of_query(query, &tables),
             definitions: query.tables.iter().map(|table| (table.name.clone(), table.definition.clone())).collect(),
             lent: None,
         };

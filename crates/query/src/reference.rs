@@ -13,7 +13,7 @@ use xorcast_model::engine::{
     EngineError, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Sink, Source, Stage, StageInfo,
     Step, Token, TokenRange,
 };
-use xorcast_model::{Blob, MemoryBudget, STACK_BYTES, Scratch};
+use xorcast_model::{Blob, MemoryBudget, OwnWindow, STACK_BYTES, Scratch};
 
 use crate::engine;
 use crate::run::{keep_in, weigh_chunks};
@@ -32,6 +32,7 @@ pub struct Reference {
     pub tables: Vec<TableFiles>,
     pub sql: String,
     pub now_unix_ms: i64,
+    pub window: Option<OwnWindow>,
     pub format: OutputFormat,
     /// Where to spill.
     pub scratch_dir: PathBuf,
@@ -64,8 +65,13 @@ pub fn reference(run: &Reference, progress: &(dyn Fn(Progress) + Sync), file: Si
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES).build();
     pool.map_err(|error| EngineError::Local(error.to_string()))?.install(|| {
-        let mut query =
-            Query { sql: run.sql.clone(), tables: Vec::new(), now_unix_ms: run.now_unix_ms, format: run.format };
+        let mut query = Query {
+            sql: run.sql.clone(),
+            tables: Vec::new(),
+            now_unix_ms: run.now_unix_ms,
+            window: run.window.clone(),
+            format: run.format,
+        };
         for table in &run.tables {
             let name = engine().parse_table(&table.definition)?.name;
             query.tables.push(QueryTable { name, definition: table.definition.clone(), bytes: 0 });

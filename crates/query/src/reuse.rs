@@ -5,14 +5,15 @@ use datafusion::logical_expr::{ExprSchemable, Volatility};
 use itertools::Itertools;
 use xorcast_model::engine::{Query, Reuse};
 use xorcast_model::{Digest, wire};
+use xorcast_table::Table;
 
 use crate::cut::{InputSpec, Role, StageSpec, Tokens, looks_up_on_heads};
 use crate::leaf::Leaf;
-use crate::sql::SESSION;
+use crate::sql::{SESSION, is_edge_of_window};
 
 /// `None` if the query may read the job's time. This goes by its words, because planning folds the time into constants
 /// and table functions, where it cannot be seen. A column that is called `now` costs only speed.
-pub fn of_query(query: &Query) -> Option<Digest> {
+pub fn of_query(query: &Query, tables: &[Table]) -> Option<Digest> {
     let sql = query.sql.to_lowercase();
     let reads_time = |word: &str| {
         let function = SESSION.scalar_functions().get(word);
@@ -21,8 +22,11 @@ pub fn of_query(query: &Query) -> Option<Digest> {
             || word.starts_with("localtime")
     };
     let definitions = query.tables.iter().map(|table| &table.definition).collect_vec();
-    let is_timeless = !sql.split(|c: char| !c.is_alphanumeric() && c != '_').any(reads_time);
-    is_timeless.then(|| Digest::of(&wire::encode(&(&query.sql, definitions, query.format))))
+    let words = || sql.split(|c: char| !c.is_alphanumeric() && c != '_');
+    let window = query.window.as_ref().filter(|_| words().any(is_edge_of_window));
+    let window = window.and_then(|it| it.span(tables.iter().map(Table::info)));
+    let is_timeless = !words().any(reads_time);
+    is_timeless.then(|| Digest::of(&wire::encode(&(&query.sql, definitions, window, query.format))))
 }
 
 /// One query may be cut in other ways as its tables grow, and its steps as text tell those apart.

@@ -12,6 +12,7 @@ fn run(select: &str, rows: usize) -> Result<String> {
             "SELECT {select} AS n FROM (SELECT value, repeat('x', 30000 + value // {rows}) AS s FROM range({rows}))"
         ),
         now_unix_ms: 0,
+        window: None,
         format: OutputFormat::Csv,
         scratch_dir: std::env::temp_dir(),
         memory_bytes_max: 256 << 20,

@@ -1,6 +1,7 @@
 //! The recipes in `examples/recipes`, each against values that are worked out in its comments.
 
 use xorcast_model::engine::OutputFormat;
+use xorcast_model::{OwnWindow, Window};
 use xorcast_query::{Reference, TableFiles, reference};
 
 macro_rules! example {
@@ -11,8 +12,12 @@ macro_rules! example {
 
 const DAY: &str = "2027-01-05T";
 
-/// The output's lines. All times are on one day, which `rows` and the result leave out.
 fn run(definition: &str, header: &str, rows: &[&str], sql: &str) -> Vec<String> {
+    run_for(None, definition, header, rows, sql)
+}
+
+/// The output's lines. All times are on one day, which `rows` and the result leave out.
+fn run_for(window: Option<OwnWindow>, definition: &str, header: &str, rows: &[&str], sql: &str) -> Vec<String> {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("rows.csv");
     let lines: String = rows.iter().map(|row| format!("{DAY}{row}\n")).collect();
@@ -21,6 +26,7 @@ fn run(definition: &str, header: &str, rows: &[&str], sql: &str) -> Vec<String> 
         tables: vec![TableFiles { definition: definition.into(), files: vec![path] }],
         sql: sql.into(),
         now_unix_ms: 0,
+        window,
         format: OutputFormat::Csv,
         scratch_dir: dir.path().into(),
         memory_bytes_max: 256 << 20,
@@ -226,4 +232,31 @@ fn an_excursion_lasts_until_the_first_reading_outside_it() {
         "F1,M1,sag,10:00:06Z,,2,220.0",
     ];
     assert_eq!(on_readings(example!("recipes/voltage_excursions"), &rows), expected);
+}
+
+/// The register is read every five minutes from 09:45. Gives each quarter's result from 10:00 on.
+fn register_by_quarter(kwh: [u32; 12], quarters_back: usize) -> Vec<String> {
+    let time = |place: usize| format!("{:02}:{:02}", 9 + (45 + 5 * place) / 60, (45 + 5 * place) % 60);
+    let rows = Vec::from_iter(kwh.iter().enumerate().map(|(place, kwh)| format!("{},M,F1,0,{kwh}", time(place))));
+    let (table, sql) = (example!("recipes/registers_schema"), example!("recipes/register_energy"));
+    let of_quarter = |quarter: usize| {
+        let start: Window = format!("{DAY}{}Z", time(3 * quarter)).parse().unwrap();
+        let read =
+            Vec::from_iter(rows[3 * quarter.saturating_sub(quarters_back)..3 * quarter + 3].iter().map(|it| &**it));
+        run_for(Some(OwnWindow::OfTables(start..=start)), table, "ts,meter_id,feeder_id,rev,kwh", &read, sql).remove(1)
+    };
+    (1..4).map(of_quarter).collect()
+}
+
+#[test]
+fn the_windows_of_a_register_add_up_with_any_lookback() {
+    for quarters_back in 1..4 {
+        let steady = [10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21];
+        assert_eq!(register_by_quarter(steady, quarters_back), ["M,3.000,0"; 3]);
+        // 1.2 MW, which only the meter's usual load allows.
+        assert_eq!(register_by_quarter(steady.map(|it| 100 * it), quarters_back), ["M,300.000,0"; 3]);
+        // Spikes end the first two quarters. The next one takes back 10 kWh, or a reset.
+        let spiky = [10, 11, 12, 13, 14, 25, 16, 17, 900, 19, 20, 21];
+        assert_eq!(register_by_quarter(spiky, quarters_back), ["M,13.000,0", "M,-8.000,1", "M,4.000,-1"]);
+    }
 }

@@ -11,6 +11,7 @@ fn answer(table: &str, cells: &[&str], expr: &str) -> Vec<String> {
         tables: vec![TableFiles { definition: format!("CREATE TABLE t {table}"), files: vec![path] }],
         sql: format!("SELECT {expr} AS x FROM t ORDER BY v"),
         now_unix_ms: 0,
+        window: None,
         format: Default::default(),
         scratch_dir: dir.path().into(),
         memory_bytes_max: 128 << 20,

@@ -1,11 +1,12 @@
 //! A query with its tables and their files: what `run`, `reference`, `demo` and `bench` all start from.
 
 use std::io::Write;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use xorcast_model::engine::{OutputFormat, Query, QueryTable, TableInfo};
-use xorcast_model::{Cpu, Window};
+use xorcast_model::{Cpu, OwnWindow, Window};
 use xorcast_node::api::{CreateTable, Submit, Table};
 use xorcast_query::{Reference, TableFiles};
 
@@ -16,8 +17,8 @@ use crate::host::now_unix_ms;
 use crate::input::{self, InputFile};
 use crate::progress::Step;
 
-/// All rows go under one window whatever their times, so any will do.
-pub const WINDOW: Window = Window { start_unix_s: 0 };
+/// All rows go under one window whatever their times.
+pub const WINDOW: Window = Window::UNTIMED;
 pub const REFERENCE_MEMORY_MIB: usize = 4096;
 
 #[derive(Clone, clap::Args)]
@@ -30,6 +31,12 @@ pub struct TaskArgs {
     pub schema: Vec<PathBuf>,
     #[arg(long, value_name = "FILE")]
     pub sql: PathBuf,
+    /// What window_start() gives, such as 2027-01-05T10:15Z. All the input is read all the same
+    #[arg(long, value_name = "START")]
+    pub window: Option<Window>,
+    /// What window_end() gives [default: one window of the tables later]
+    #[arg(long, value_name = "TIME", requires = "window")]
+    pub window_end: Option<Window>,
 }
 
 impl TaskArgs {
@@ -38,7 +45,15 @@ impl TaskArgs {
         let lookup = Some(("lookup.csv", "lookup.sql")).filter(|(_, schema)| dir.join(schema).exists());
         let tables = [("input", "schema.sql")].into_iter().chain(lookup);
         let (input, schema) = tables.map(|(input, schema)| (dir.join(input), dir.join(schema))).unzip();
-        Self { input, schema, sql: dir.join("job.sql") }
+        Self { input, schema, sql: dir.join("job.sql"), window: None, window_end: None }
+    }
+
+    fn own_window(&self) -> Result<Option<OwnWindow>> {
+        Ok(match (self.window, self.window_end) {
+            (Some(start), Some(end)) if end <= start => return Err(bad_input("--window-end must be after --window")),
+            (Some(start), Some(end)) => Some(OwnWindow::Between(start..end)),
+            (start, _) => start.map(|it| OwnWindow::OfTables(it..=it)),
+        })
     }
 }
 
@@ -48,6 +63,7 @@ pub struct Task {
     pub format: OutputFormat,
     /// What `now()` gives in the reference run.
     pub now_unix_ms: i64,
+    pub window: Option<Range<Window>>,
 }
 
 impl Task {
@@ -76,13 +92,16 @@ impl Task {
             };
             tables.push((table, files));
         }
-        let task = Self { tables, sql: read_text(&args.sql)?, format, now_unix_ms: now_unix_ms() };
+        let window = args.own_window()?.and_then(|it| it.span(tables.iter().map(|(table, _)| table.clone())));
+        let task = Self { tables, sql: read_text(&args.sql)?, format, now_unix_ms: now_unix_ms(), window };
         let tables = task.tables.iter().map(|(table, _)| QueryTable {
             name: table.name.clone(),
             definition: table.definition.clone(),
             bytes: 0,
         });
-        let query = Query { sql: task.sql.clone(), tables: tables.collect(), now_unix_ms: task.now_unix_ms, format };
+        let window = task.window.clone().map(OwnWindow::Between);
+        let query =
+            Query { sql: task.sql.clone(), tables: tables.collect(), now_unix_ms: task.now_unix_ms, window, format };
         engine.plan(&query).map_err(bad_file(&args.sql))?;
         Ok(task)
     }
@@ -112,6 +131,7 @@ impl Task {
             tables: tables.collect(),
             sql: self.sql.clone(),
             now_unix_ms: self.now_unix_ms,
+            window: self.window.clone().map(OwnWindow::Between),
             format: self.format,
             scratch_dir: scratch.path().to_owned(),
             memory_bytes_max: memory_mib.saturating_mul(1 << 20),
@@ -141,10 +161,21 @@ impl Task {
         for (table, files) in &self.tables {
             // One box takes all of a lookup table's files, because together they are one version.
             let dealt = if table.is_lookup { vec![files.clone()] } else { input::deal(files, boxes)? };
+            let window = self.window_of(table)?;
             rows +=
-                client.ingest_dealt(&table.name, WINDOW, &dealt, |done, total| step.show_share(done, total)).await?;
+                client.ingest_dealt(&table.name, window, &dealt, |done, total| step.show_share(done, total)).await?;
         }
         Ok(rows)
+    }
+
+    /// The one that all its files go under.
+    fn window_of(&self, table: &TableInfo) -> Result<Window> {
+        let Some(span) = self.window.as_ref().filter(|_| !table.is_lookup) else { return Ok(WINDOW) };
+        let last = Window::containing(span.end.start_unix_s - 1, table.window_s);
+        if !span.contains(&last) {
+            return Err(bad_input(format!("no window of table {:?} starts from --window to --window-end", table.name)));
+        }
+        Ok(last)
     }
 
     /// Creates the lookup tables, and hands their files to the first box.
@@ -156,8 +187,10 @@ impl Task {
         Ok(())
     }
 
+    /// It reads `window`, unless the task has one of its own.
     pub fn submission(&self, job_id: &str, window: Window, shuffle: xorcast_model::Shuffle) -> Submit {
-        let (sql, windows) = (self.sql.clone(), vec![window.to_string()]);
-        Submit { job_id: job_id.to_owned(), sql, windows, format: self.format, shuffle, ..Submit::default() }
+        let (from, to) = self.window.as_ref().map(|it| (it.start.to_string(), it.end.to_string())).unzip();
+        let (sql, windows) = (self.sql.clone(), Vec::from_iter(from.is_none().then(|| window.to_string())));
+        Submit { job_id: job_id.to_owned(), sql, windows, from, to, format: self.format, shuffle, ..Submit::default() }
     }
 }

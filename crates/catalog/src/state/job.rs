@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{OutputFormat, Query, QueryTable};
-use xorcast_model::{JobError, JobStats, Object, Output, SegmentId, Shuffle, Window};
+use xorcast_model::{JobError, JobStats, Object, Output, OwnWindow, SegmentId, Shuffle, Window};
 
 use super::{File, Gaps, PinnedResult, PinnedResults, Position, SincePin, Stamp, Totals, window_after};
 
@@ -177,7 +177,10 @@ pub struct PinnedInput {
 
 impl PinnedInput {
     pub(super) fn new(job: &Job, tables: Vec<QueryTable>, files: BTreeMap<String, Vec<File>>) -> Self {
-        let query = Query { sql: job.sql.clone(), tables, now_unix_ms: job.submitted.unix_ms, format: job.format };
+        let window = OwnWindow::of_job(&job.windows, job.pin.range.as_ref(), job.schedule.is_some())
+            .filter(|_| !super::queries::is_query_id(&job.id));
+        let query =
+            Query { sql: job.sql.clone(), tables, now_unix_ms: job.submitted.unix_ms, window, format: job.format };
         Self { query, files, results: BTreeMap::new() }
     }
 

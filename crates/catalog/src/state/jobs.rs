@@ -114,8 +114,10 @@ impl State {
             });
             files.insert(name.clone(), own);
         }
+        let window =
+            Some(xorcast_model::OwnWindow::Between(window..super::window_after(window, schedule.window_s.into())));
         Ok(PinnedInput {
-            query: Query { sql: schedule.sql.clone(), tables, now_unix_ms, format: schedule.format },
+            query: Query { sql: schedule.sql.clone(), tables, now_unix_ms, window, format: schedule.format },
             files,
             results: BTreeMap::new(),
         })

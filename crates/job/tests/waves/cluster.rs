@@ -131,7 +131,13 @@ impl Cluster {
     }
 
     pub fn job(&self, verb: &str, shuffle: Shuffle) -> JobSpec {
-        let query = Query { sql: format!("{verb} t"), tables: Vec::new(), now_unix_ms: 0, format: OutputFormat::Csv };
+        let query = Query {
+            sql: format!("{verb} t"),
+            tables: Vec::new(),
+            now_unix_ms: 0,
+            window: None,
+            format: OutputFormat::Csv,
+        };
         JobSpec {
             shunned: Default::default(),
             series: None,

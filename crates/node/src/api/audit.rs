@@ -16,6 +16,9 @@ pub struct AuditEntry {
 pub struct JobInput {
     /// The value of `now()` in the job.
     pub now_unix_ms: i64,
+    /// That of `window_start()`. Null if the job has no window.
+    pub window_start: Option<String>,
+    pub window_end: Option<String>,
     /// The IANA release that the job followed. Null for a job from before 0.4.0.
     pub time_zone_rules: Option<String>,
     /// The release of xorcast that ran the job. Null for 0.4.0 and earlier.

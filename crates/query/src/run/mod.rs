@@ -39,6 +39,7 @@ pub use self::rows_in::RowsInRule;
 pub use self::sides::Sides;
 pub use self::stage::SqlStage;
 use crate::error::failed;
+pub use paced::unpaced;
 
 type Emit<'a> = &'a mut (dyn FnMut(RecordBatch) -> Result<()> + Send);
 

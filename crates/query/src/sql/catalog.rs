@@ -23,12 +23,21 @@ use xorcast_table::Table;
 
 use super::kernel::Kernel;
 use super::planner::Planner;
-use super::{bounds, lists, names, stars, time, unify, using, using_joins};
+use super::{bounds, lists, names, own_window, stars, time, unify, uniqueness, using, using_joins};
 use crate::leaf::{Leaf, Origin};
 
-/// Functions that only the rewriting of the text calls.
-const RESPELLED: [Kernel; 7] =
-    [names::COLUMN, names::NAMED, stars::REPLACES, using::OWN_OR_OUTER, unify::TYPED, lists::ANY, time::ROUND];
+/// Functions that the rewriting of the text calls, or that the planner replaces.
+const RESPELLED: [Kernel; 9] = [
+    names::COLUMN,
+    names::NAMED,
+    stars::REPLACES,
+    using::OWN_OR_OUTER,
+    unify::TYPED,
+    lists::ANY,
+    time::ROUND,
+    own_window::START,
+    own_window::END,
+];
 
 /// It holds no tables and no data, so all jobs share it.
 pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
@@ -48,7 +57,7 @@ pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     let mut state = SessionStateBuilder::new()
         .with_config(config)
         .with_default_features()
-        .with_physical_optimizer_rules(super::resort::physical_rules())
+        .with_physical_optimizer_rules(super::physical::physical_rules())
         .build();
     for function in xorcast_operators::aggregate_functions().into_iter().chain(super::picks::functions()) {
         state.register_udaf(function).expect("a session accepts any function");
@@ -65,7 +74,7 @@ pub struct Catalog<'a> {
     all_nullable: bool,
     used: RefCell<BTreeMap<&'a str, &'a Table>>,
     planners: Vec<Arc<dyn ExprPlanner>>,
-    joins: Arc<dyn RelationPlanner>,
+    relations: [Arc<dyn RelationPlanner>; 2],
 }
 
 impl<'a> Catalog<'a> {
@@ -81,7 +90,7 @@ impl<'a> Catalog<'a> {
             all_nullable,
             used: RefCell::default(),
             planners: [ours].into_iter().chain(SESSION.expr_planners().iter().cloned()).collect(),
-            joins: Arc::new(using_joins::Planner),
+            relations: [Arc::new(uniqueness::Forget), Arc::new(using_joins::Planner)],
         }
     }
 }
@@ -125,7 +134,7 @@ impl ContextProvider for Catalog<'_> {
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
-        std::slice::from_ref(&self.joins)
+        &self.relations
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {

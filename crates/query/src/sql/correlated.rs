@@ -24,8 +24,8 @@ use itertools::Itertools;
 use super::kernel::Kernel;
 use super::repeats::repeatable;
 use super::text::READS_MAX;
-use super::{SESSION, comparisons};
-use crate::rewrite::{aliased, columns, keeping_names, named, project, with_inputs};
+use super::{SESSION, comparisons, uniqueness};
+use crate::rewrite::{aliased, columns, keeping_names, named, project, renamed, with_inputs};
 
 /// Its first argument, unless its second counts several rows.
 const ONLY: Kernel = Kernel {
@@ -186,7 +186,7 @@ fn deciding_values(test: &SetComparison) -> Result<Option<LogicalPlan>> {
 fn hard_subquery<'a>(expr: &'a Expr, outer: &LogicalPlan) -> Option<&'a Subquery> {
     let subquery = match expr {
         // It knows that such a LIMIT changes nothing.
-        Expr::Exists(test) if matches!(&*test.subquery.subquery, LogicalPlan::Limit(Limit { skip: None, input, .. }) if is_plain(input, false)) =>
+        Expr::Exists(test) if matches!(&*test.subquery.subquery, LogicalPlan::Limit(Limit { skip: None, input, .. }) if is_plain(input, false) && has_clear_names(input)) =>
         {
             return None;
         }
@@ -221,11 +221,14 @@ fn in_lateral_join(mut join: Join, names: &mut Names) -> Result<LogicalPlan> {
         (join.filter, join.join_constraint) = (conjunction(keys.chain(join.filter.take())), JoinConstraint::On);
     }
     let subquery = match right {
-        LogicalPlan::Subquery(subquery) if needs_domain(&subquery.subquery, &join.left, false) => subquery,
+        LogicalPlan::Subquery(subquery) if is_bound(&subquery.subquery, &join.left) => subquery,
         _ => return Ok(LogicalPlan::Join(join)),
     };
     let left = repeatable(Arc::unwrap_or_clone(join.left))?;
-    let right = LogicalPlan::Subquery(Domain::new(&left, &subquery.subquery, names)?.plainly_correlated(subquery)?);
+    let right = Domain::new(&left, &subquery.subquery, names)?.plainly_correlated(subquery)?;
+    // DataFusion would take a column in ON for an inner table's that has the same name.
+    let rows = renamed((*right.subquery).clone(), join.right.schema())?;
+    let right = LogicalPlan::Subquery(right.with_plan(Arc::new(rows)));
     let is_named = matches!(*join.right, LogicalPlan::SubqueryAlias(_));
     join.right = Arc::new(if is_named { with_inputs(&join.right, [right])? } else { right });
     join.left = Arc::new(left);
@@ -317,10 +320,40 @@ fn is_plain_value(plan: &LogicalPlan) -> bool {
     }
 }
 
-fn needs_domain(subquery: &LogicalPlan, outer: &LogicalPlan, is_scalar: bool) -> bool {
+/// DataFusion carries the inner columns of correlated tests to the top by their bare names, so nothing on the way may
+/// have one of those. It also mixes up the sides of a join on that way.
+fn has_clear_names(subquery: &LogicalPlan) -> bool {
+    carried_names(subquery).is_some()
+}
+
+fn carried_names(plan: &LogicalPlan) -> Option<Vec<&str>> {
+    if references(plan).is_empty() {
+        return Some(Vec::new());
+    }
+    let mut names = carried_names(plan.inputs().into_iter().exactly_one().ok()?)?;
+    let is_clear = match plan {
+        LogicalPlan::Filter(filter) => {
+            let tests = split_conjunction(&filter.predicate).into_iter().filter(|test| test.contains_outer());
+            names.extend(tests.flat_map(Expr::column_refs).map(|column| column.name()));
+            // It calls a second column `k` "k:1".
+            names.iter().all(|name| !name.contains(':') && plan.schema().fields_with_unqualified_name(name).len() <= 1)
+        }
+        _ => plan
+            .expressions()
+            .iter()
+            .all(|it| matches!(it, Expr::Column(_)) || !names.contains(&&*it.qualified_name().1)),
+    };
+    is_clear.then_some(names)
+}
+
+fn is_bound(subquery: &LogicalPlan, outer: &LogicalPlan) -> bool {
     let references = references(subquery);
-    let is_bound = references.iter().all(|reference| outer.schema().has_column(&column_of(reference)));
-    !references.is_empty() && is_bound && !if is_scalar { is_plain_value(subquery) } else { is_plain(subquery, false) }
+    !references.is_empty() && references.iter().all(|reference| outer.schema().has_column(&column_of(reference)))
+}
+
+fn needs_domain(subquery: &LogicalPlan, outer: &LogicalPlan, is_scalar: bool) -> bool {
+    let is_simple = || if is_scalar { is_plain_value(subquery) } else { is_plain(subquery, false) };
+    is_bound(subquery, outer) && !(is_simple() && has_clear_names(subquery))
 }
 
 struct Domain<'a> {
@@ -353,7 +386,7 @@ impl<'a> Domain<'a> {
     fn join_value(&mut self, outer: LogicalPlan, subquery: &LogicalPlan) -> Result<(LogicalPlan, Expr)> {
         let (plan, value) = (self.push(subquery)?.0, columns(subquery.schema()).remove(0));
         let (value_name, count_name) = (self.names.next(), self.names.next());
-        let (plan, value) = if subquery.max_rows().is_some_and(|rows| rows <= 1) {
+        let (plan, value) = if uniqueness::forget(subquery.clone())?.max_rows().is_some_and(|rows| rows <= 1) {
             (project(plan, [self.keys.clone(), vec![value.alias(&value_name)]].concat())?, named(value_name))
         } else {
             let count = SESSION.aggregate_functions()["count"].call(vec![lit(1_i64)]).alias(&count_name);

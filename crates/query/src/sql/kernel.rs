@@ -4,8 +4,9 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, UInt32Array, new_null_array};
-use arrow::compute::{cast, take};
+use arrow::compute::{cast, cast_with_options, take};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef};
+use datafusion::common::format::DEFAULT_CAST_OPTIONS;
 use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue, exec_datafusion_err, plan_datafusion_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
@@ -54,6 +55,10 @@ impl Kernel {
             _ => exec_datafusion_err!("in {}: {}", self.name, error.message()),
         })
     }
+}
+
+pub fn is_kernel(function: &ScalarUDF) -> bool {
+    function.inner().is::<Function>()
 }
 
 /// Runs a kernel on its constants, with NULL for the rest. So a wrong pattern, unit or zone is refused before the job runs.
@@ -116,7 +121,10 @@ impl Args {
     }
 
     pub fn values<T: ArrowPrimitiveType>(&self, index: usize) -> Result<Values<T::Native>> {
-        Ok(cast(&self.arrays[index], &T::DATA_TYPE)?.as_primitive::<T>().iter().collect())
+        Ok(cast_with_options(&self.arrays[index], &T::DATA_TYPE, &DEFAULT_CAST_OPTIONS)?
+            .as_primitive::<T>()
+            .iter()
+            .collect())
     }
 
     /// The argument must be a VARCHAR.

@@ -20,15 +20,18 @@ mod lists;
 mod misparsed;
 mod names;
 mod nested_cases;
+mod new_rows;
 mod numbers;
+mod opaque;
 mod optimizer;
 mod order;
+mod own_window;
 mod parameters;
+mod physical;
 mod picks;
 mod planner;
 mod repairs;
 mod repeats;
-mod resort;
 mod semantics;
 mod shares;
 mod skipping_nulls;
@@ -41,14 +44,20 @@ mod text;
 mod ties;
 mod time;
 mod unify;
+mod uniqueness;
+mod unordered;
 mod using;
 mod using_joins;
 mod wording;
+
+use std::ops::Range;
 
 use datafusion::common::Result;
 use datafusion::logical_expr::{LogicalPlan, SortExpr};
 use datafusion::sql::planner::{ParserOptions, SqlToRel};
 use datafusion::sql::sqlparser::ast::Statement;
+use xorcast_model::Window;
+use xorcast_model::engine::Query;
 use xorcast_table::Table;
 
 pub use arithmetic::checked;
@@ -58,6 +67,7 @@ pub use functions::canonical_floats;
 pub use guards::can_fail;
 pub use keys::with_copies;
 pub use order::{sort, total_order};
+pub use own_window::is_edge_of_window;
 pub use parameters::{numeric_parameters, parameter_types};
 pub use ties::relies_on_row_order;
 pub use wording::message;
@@ -75,9 +85,10 @@ pub struct Compiled {
     pub lookups: Vec<String>,
 }
 
-pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled> {
+pub fn compile(query: &Query, tables: &[Table]) -> Result<Compiled> {
     let options = SESSION.config_options();
-    let (plan, header, tables) = read(sql, tables, |_| {})?;
+    let window = query.window.as_ref().and_then(|it| it.span(tables.iter().map(Table::info)));
+    let (plan, header, tables) = read(&query.sql, tables, window, |_| {})?;
     let plan = repairs::apply(repeats::in_ctes(&plan)?)?;
     // Rule by rule, as the analyzer's own check would refuse the subqueries that are about to become joins.
     let plan = SESSION.analyzer().rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
@@ -90,7 +101,7 @@ pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled
         time::zones::in_output,
         bounds::on_calls,
     ];
-    let plan = optimizer::optimize(passes.iter().try_fold(plan, |plan, pass| pass(plan))?, now_unix_ms)?;
+    let plan = optimizer::optimize(passes.iter().try_fold(plan, |plan, pass| pass(plan))?, query.now_unix_ms)?;
 
     let (plan, order) = order::of_output(guards::apply(plan)?)?;
     let plan = keys::apply(bounds::on_operators(plan)?, &tables)?;
@@ -102,12 +113,17 @@ pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled
 fn read<'a>(
     sql: &str,
     tables: &'a [Table],
+    window: Option<Range<Window>>,
     prepare: fn(&mut Statement),
 ) -> Result<(LogicalPlan, Vec<String>, Vec<&'a Table>)> {
     let attempt = |has_clash, makes_chains| {
         let mut parsed = text::parse(sql, names::Names::new(has_clash))?;
         prepare(&mut parsed.statement);
-        let catalog = catalog::Catalog::new(tables, parsed.is_recursive, planner::Planner { makes_chains });
+        let catalog = catalog::Catalog::new(
+            tables,
+            parsed.is_recursive,
+            planner::Planner { makes_chains, window: window.clone() },
+        );
         let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&SESSION.config_options().sql_parser))
             .sql_statement_to_plan(parsed.statement)?;
         let tables = catalog.used();

@@ -18,7 +18,9 @@ pub const TRUNCATE: Kernel = Kernel {
     types: |args| (args.len() == 2).then(|| (vec![args[0].clone(), DataType::Int64], args[0].clone())),
     compute: |args| on_integers(args, truncate),
 };
-pub const ROUND: Kernel = Kernel { name: "round_float", compute: round, ..IDENTITY };
+pub const ROUND: Kernel = Kernel { name: "round_float", compute: |args| to_places(args, nearest), ..IDENTITY };
+pub const TRUNCATE_FLOAT: Kernel =
+    Kernel { name: "trunc_float", compute: |args| to_places(args, |scaled, _| scaled.trunc()), ..IDENTITY };
 pub const AS_BIGINT: Kernel = Kernel {
     name: "a start or a length",
     takes: "an integer",
@@ -63,14 +65,18 @@ fn truncate(value: i64, places: i64) -> Option<i64> {
 }
 
 /// Scaling can round a value onto a half that it lies just short of, as it does 2.675.
-fn round(args: &Args) -> Result<ArrayRef> {
+fn nearest(scaled: f64, lost: f64) -> f64 {
+    if scaled.fract().abs() == 0.5 && lost * scaled.signum() < 0.0 { scaled.trunc() } else { scaled.round() }
+}
+
+/// `to_whole` is given the scaled value, and what the scaling lost.
+fn to_places(args: &Args, to_whole: fn(f64, f64) -> f64) -> Result<ArrayRef> {
     let (values, places) = (args.values::<Float64Type>(0)?, args.values::<Int64Type>(1)?);
     let one = |value: f64, places: i64| {
         let unit = libm::pow(10.0, places.unsigned_abs() as f64);
         let scaled = if places < 0 { value / unit } else { value * unit };
         let lost = if places < 0 { -scaled.mul_add(unit, -value) } else { value.mul_add(unit, -scaled) };
-        let whole =
-            if scaled.fract().abs() == 0.5 && lost * value.signum() < 0.0 { scaled.trunc() } else { scaled.round() };
+        let whole = to_whole(scaled, lost);
         match places {
             _ if !value.is_finite() || !scaled.is_finite() || scaled.abs() >= 2_f64.powi(53) => value,
             _ if whole == 0.0 => 0.0,

@@ -17,6 +17,7 @@ use itertools::Itertools;
 use super::SESSION;
 use super::guards::can_fail;
 use super::layers::APART;
+use super::uniqueness::Forget;
 use crate::rewrite::size;
 
 /// The first would round a float sum twice. The second moves a LIMIT to where its rows have no order.
@@ -29,7 +30,7 @@ type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 pub fn optimize(plan: LogicalPlan, now_unix_ms: i64) -> Result<LogicalPlan> {
     let now = DateTime::from_timestamp_millis(now_unix_ms).unwrap_or_default();
     let rules = SESSION.optimizers().iter().filter(|rule| !RULES_LEFT_OUT.contains(&rule.name()));
-    let rules = rules.map(|rule| Arc::new(Restrained(rule.clone())) as Rule).collect();
+    let rules = rules.flat_map(|rule| [Arc::new(Forget) as Rule, Arc::new(Restrained(rule.clone()))]).collect();
     Optimizer::with_rules(rules).optimize(plan, &Context { now, aliases: Arc::default() }, |_, _| {})
 }
 

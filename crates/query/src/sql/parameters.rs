@@ -72,12 +72,13 @@ enum Clues {
 }
 
 pub fn numeric_parameters(sql: &str, tables: &[Table]) -> Result<BTreeSet<String>> {
-    let (plan, ..) = read(sql, tables, without_joined_parameters)?;
+    let (plan, ..) = read(sql, tables, None, without_joined_parameters)?;
     search(&plan, DataType::is_numeric, Clues::OfNumbers)
 }
 
 pub fn parameter_types(sql: &str, tables: &[Table]) -> Result<BTreeMap<String, String>> {
-    let read = read(sql, tables, without_joined_parameters).or_else(|_| read(sql, tables, with_sums_of_times));
+    let read =
+        read(sql, tables, None, without_joined_parameters).or_else(|_| read(sql, tables, None, with_sums_of_times));
     let ((plan, ..), mut types) = (read?, BTreeMap::new());
     for (sql_type, family, clues) in TYPES.into_iter().rev() {
         types.extend(search(&plan, family, clues)?.into_iter().map(|name| (name, sql_type.to_owned())));

@@ -1,14 +1,18 @@
 //! Gives operators and calls DuckDB's types, while the query is read.
 
+use std::ops::Range;
+
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_nested::expr_fn::{array_concat, array_element, array_length};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr};
 use datafusion::logical_expr::{Expr, ExprSchemable, GetFieldAccess, cast, lit};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
+use xorcast_model::Window;
 
+use super::kernel::is_kernel;
 use super::time::{self, DURATION, INTERVAL, TIME, TIMESTAMP, intervals};
-use super::{chains, lists, names, nested_cases, numbers, stars, unify, using};
+use super::{chains, lists, names, nested_cases, numbers, own_window, stars, unify, using};
 
 /// Their arguments are brought to one type.
 pub const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
@@ -30,6 +34,7 @@ const SPELL_ANYTHING: [&str; 10] = [
 #[derive(Debug)]
 pub struct Planner {
     pub makes_chains: bool,
+    pub window: Option<Range<Window>>,
 }
 
 impl ExprPlanner for Planner {
@@ -123,6 +128,9 @@ impl ExprPlanner for Planner {
         let planned = |expr| Ok(PlannerResult::Planned(expr));
         match (call.func.name(), &mut call.args[..]) {
             ("now", _) => return planned(cast(call.func.call(call.args), time::timestamp_in_utc())),
+            (name, args) if own_window::is_edge_of_window(name) => {
+                return planned(own_window::edge(name, args, self.window.as_ref())?);
+            }
             (name, _) if name == names::COLUMN.name => return planned(names::settle(call.args, schema)),
             (name, [Expr::Literal(column, _), own, outer]) if name == using::OWN_OR_OUTER.name => {
                 let is_own = schema.has_column_with_unqualified_name(&column.to_string());
@@ -172,6 +180,15 @@ impl ExprPlanner for Planner {
                 let wanted = if is_span(&time) { INTERVAL } else { time };
                 let texts = call.args.iter_mut().filter(|arg| quoted(arg).is_some());
                 texts.for_each(|text| *text = cast(std::mem::take(text), wanted.clone()));
+            }
+        }
+        // DataFusion would read text with no unit as months. Our cast counts seconds.
+        let types = Vec::from_iter(call.args.iter().map(|arg| arg.get_type(schema).unwrap_or(DataType::Null)));
+        let wanted =
+            if is_kernel(&call.func) { call.func.coerce_types(&types).unwrap_or_default() } else { Vec::new() };
+        for ((arg, own), wanted) in call.args.iter_mut().zip(types).zip(wanted) {
+            if own.is_string() && wanted == INTERVAL {
+                *arg = cast(std::mem::take(arg), INTERVAL);
             }
         }
         // Left to DataFusion, a call by another of its names gets an alias that repeats all its arguments.

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::functions::regex::regexp_like;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Volatility, WindowFunctionDefinition, lit,
+    Aggregate, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Volatility,
+    WindowFunctionDefinition, lit,
 };
 
 use super::arithmetic::checked;
@@ -47,6 +49,7 @@ fn place(expr: &Expr) -> String {
 }
 
 fn rewrite(expr: Expr, schema: &DFSchema, place: &Arc<str>) -> Result<Expr> {
+    use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
     check(&expr)?;
     time::zones::check(&expr, schema)?;
     if nested_cases::is_typed_part(&expr, schema)? {
@@ -62,11 +65,22 @@ fn rewrite(expr: Expr, schema: &DFSchema, place: &Arc<str>) -> Result<Expr> {
         Expr::Cast(_) | Expr::TryCast(_) => as_text::rewrite(&expr, schema)?.unwrap_or(expr),
         Expr::Like(like) => Expr::Like(strings::with_plain_backslashes(like.clone())),
         Expr::ScalarFunction(call) => replacement(call, schema)?.unwrap_or(expr),
+        Expr::BinaryExpr(BinaryExpr { left, .. }) if is_of_grouping_bits(left) => expr,
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseShiftLeft, right }) => {
             numbers::SHIFT_LEFT.call(vec![*left.clone(), *right.clone()])
         }
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseShiftRight, right }) => {
             numbers::SHIFT_RIGHT.call(vec![*left.clone(), *right.clone()])
+        }
+        // The optimizer would write the operator as a LIKE that means something else. It leaves a bounded call alone.
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: op @ (RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch),
+            right,
+        }) => {
+            let flags = matches!(op, RegexIMatch | RegexNotIMatch).then(|| lit("i"));
+            let test = regexp_like().call([*left.clone(), *right.clone()].into_iter().chain(flags).collect());
+            if matches!(op, RegexMatch | RegexIMatch) { test } else { !test }
         }
         Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }) => return Ok(expr),
         _ => expr,
@@ -81,6 +95,12 @@ fn rewrite(expr: Expr, schema: &DFSchema, place: &Arc<str>) -> Result<Expr> {
     let expr = time::end_of_day::rewrite(expr, schema)?;
     let expr = checked(intervals::rewrite(expr, schema)?, schema, place)?;
     Ok(if is_new_float { canonical(expr) } else { expr })
+}
+
+/// `grouping()` picks its bits from up to 64, which have no sign.
+fn is_of_grouping_bits(expr: &Expr) -> bool {
+    matches!(expr, Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseAnd, .. })
+        if left.try_as_col().is_some_and(|column| column.name == Aggregate::INTERNAL_GROUPING_ID))
 }
 
 /// Arrow's cast would, where SQL rounds.
@@ -117,6 +137,9 @@ fn replacement(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>>
         }
         ("round", [value, _]) if value.get_type(schema)?.is_floating() => {
             return Ok(Some(numbers::ROUND.call(args)));
+        }
+        ("trunc", [value, _]) if value.get_type(schema)?.is_floating() => {
+            return Ok(Some(numbers::TRUNCATE_FLOAT.call(args)));
         }
         ("coalesce" | "nvl", [Expr::ScalarFunction(inner), others @ ..])
             if matches!(inner.name(), "coalesce" | "nvl") =>

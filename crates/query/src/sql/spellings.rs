@@ -155,14 +155,6 @@ fn respell_call(call: &mut Function) -> ControlFlow<String, bool> {
                 |pattern: &mut String| pattern.replace("%%", "").to_lowercase().replace(':', "").contains("%z");
             return ControlFlow::Continue(args.iter_mut().skip(1).filter_map(pattern_of).any(has_zone));
         }
-        // DataFusion would read a constant with no unit as months, and every other interval counts seconds.
-        "time_bucket" | "date_bin" | "range" | "generate_series" => {
-            let step = args.get_mut(if matches!(name.as_str(), "time_bucket" | "date_bin") { 0 } else { 2 });
-            if let Some(step) = step.and_then(pattern_of).filter(|it| it.trim().parse::<f64>().is_ok()) {
-                step.push_str(" seconds");
-            }
-            return ControlFlow::Continue(false);
-        }
         "list_sort" | "array_sort" => {
             let defaults = ["ASC", "NULLS LAST"].into_iter().skip(args.len().saturating_sub(1));
             args.extend(defaults.map(|default| argument(text(default))));

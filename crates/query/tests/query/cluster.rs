@@ -73,7 +73,13 @@ impl Tables {
             let bytes = claimed_bytes(name).unwrap_or_else(|| total_bytes(chunks));
             QueryTable { name: name.clone(), definition: definition.clone(), bytes }
         };
-        Query { sql: sql.into(), tables: self.0.iter().map(table).collect(), now_unix_ms: NOW_UNIX_MS, format }
+        Query {
+            sql: sql.into(),
+            tables: self.0.iter().map(table).collect(),
+            now_unix_ms: NOW_UNIX_MS,
+            window: None,
+            format,
+        }
     }
 }
 

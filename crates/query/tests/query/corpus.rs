@@ -85,6 +85,7 @@ fn the_reference_run_agrees_with_duckdb() {
             tables: tables.clone(),
             sql: case.sql.clone(),
             now_unix_ms: NOW_UNIX_MS,
+            window: None,
             format: OutputFormat::Csv,
             scratch_dir: std::env::temp_dir(),
             memory_bytes_max: 512 << 20,

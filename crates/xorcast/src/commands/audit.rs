@@ -62,13 +62,19 @@ pub async fn execute(command: Command) -> Result<()> {
             for note in other_release(&input).into_iter().chain(other_zone_rules(&input)) {
                 eprintln!("note: {note}");
             }
-            let task = task_args(Path::new(""), &input);
+            let (task, is_ours) = (task_args(Path::new(""), &input), other_release(&input).is_none());
             let tables = task.schema.iter().zip(&task.input);
             let tables =
                 tables.map(|(schema, input)| format!(" --schema {} --input {}", schema.display(), input.display()));
             let (tables, now) = (tables.collect::<String>(), time(input.now_unix_ms).format("%FT%T%.3fZ"));
             let ending = if job.format == OutputFormat::Parquet { "parquet" } else { "csv" };
-            print(format_args!("xorcast reference{tables} --sql job.sql --now {now} --output output.{ending}"))
+            // Earlier releases, which may have to check the job, know neither the functions nor the options.
+            let window = input
+                .window_start
+                .zip(input.window_end)
+                .filter(|_| job.sql.to_lowercase().contains("window_") && is_ours);
+            let window = window.map(|(start, end)| format!(" --window {start} --window-end {end}")).unwrap_or_default();
+            print(format_args!("xorcast reference{tables} --sql job.sql --now {now}{window} --output output.{ending}"))
         }
         Command::Verify { cluster, job_id, memory_mib } => {
             let (client, dir) = (cluster.client()?, temporary_folder()?);
@@ -165,7 +171,8 @@ async fn export(client: &Client, id: &str, dir: &Path) -> Result<(Job, JobInput)
 fn task_args(dir: &Path, input: &JobInput) -> TaskArgs {
     let paths =
         |ending| input.tables.iter().map(|it| dir.join("tables").join(format!("{}{ending}", it.name))).collect();
-    TaskArgs { input: paths(""), schema: paths(".sql"), sql: dir.join("job.sql") }
+    let [window, window_end] = [&input.window_start, &input.window_end].map(|it| it.as_ref()?.parse().ok());
+    TaskArgs { input: paths(""), schema: paths(".sql"), sql: dir.join("job.sql"), window, window_end }
 }
 
 #[cfg(test)]
@@ -176,7 +183,14 @@ mod tests {
     fn a_job_of_another_release_is_sent_to_that_release() {
         let advice = |rules: Option<&str>, release: Option<&str>| {
             let (time_zone_rules, release) = (rules.map(Into::into), release.map(Into::into));
-            other_release(&JobInput { now_unix_ms: 0, time_zone_rules, release, tables: Vec::new() })
+            other_release(&JobInput {
+                now_unix_ms: 0,
+                window_start: None,
+                window_end: None,
+                time_zone_rules,
+                release,
+                tables: Vec::new(),
+            })
         };
         assert!(advice(None, None).unwrap().contains("release 0.3.0"));
         assert!(advice(Some("2026f"), None).unwrap().contains("release 0.4.0"));

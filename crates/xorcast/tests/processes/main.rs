@@ -17,6 +17,7 @@ mod keys;
 mod namespace;
 mod one_shot;
 mod openapi;
+mod own_window;
 mod planning;
 mod query_memory;
 mod random;

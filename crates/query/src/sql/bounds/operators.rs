@@ -8,13 +8,12 @@ use arrow::compute::kernels::concat_elements::concat_elements_dyn;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
-use datafusion::functions::regex::regexp_like;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Like, LogicalPlan, Operator, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Like, LogicalPlan, Operator};
 use xorcast_model::engine::check_room;
 
 use super::call::bounded;
-use super::costs::{Cost, JOINS, MATCHES, PAIRS};
+use super::costs::{Cost, JOINS, PAIRS};
 use crate::error::external;
 use crate::rewrite::keeping_names;
 use crate::sizes::longest_bytes;
@@ -56,25 +55,15 @@ pub fn on_operators(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 fn as_call(expr: Expr, schema: &DFSchema) -> Expr {
-    use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch, StringConcat};
     let call = |kernel: Kernel, cost: Cost, args| bounded(Arc::new(kernel.udf()), cost).call(args);
     match expr {
-        Expr::BinaryExpr(BinaryExpr { left, op: StringConcat, right }) => match *left {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => match *left {
             Expr::ScalarFunction(mut chain) if chain.name() == JOIN.name => {
                 chain.args.push(*right);
                 Expr::ScalarFunction(chain)
             }
             left => call(JOIN, JOINS, vec![left, *right]),
         },
-        Expr::BinaryExpr(BinaryExpr {
-            left,
-            op: op @ (RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch),
-            right,
-        }) => {
-            let flags = matches!(op, RegexIMatch | RegexNotIMatch).then(|| lit("i"));
-            let test = bounded(regexp_like(), MATCHES).call([*left, *right].into_iter().chain(flags).collect());
-            if matches!(op, RegexMatch | RegexIMatch) { test } else { !test }
-        }
         Expr::Like(Like { negated, expr, pattern, escape_char: None | Some('\\'), case_insensitive })
             if quoted(&pattern).is_none_or(|text| text.len() > SHORT_PATTERN_BYTES) =>
         {

@@ -53,7 +53,9 @@ impl Checker<'_> {
         });
         let mut tables = self.task.tables.clone();
         tables[0].1 = files.collect();
-        Task { tables, sql: self.task.sql.clone(), ..*self.task }.reference(self.output, REFERENCE_MEMORY_MIB).await?;
+        Task { tables, sql: self.task.sql.clone(), window: None, ..*self.task }
+            .reference(self.output, REFERENCE_MEMORY_MIB)
+            .await?;
         sha256_of(self.output)
     }
 

@@ -1,4 +1,4 @@
-//! Puts back a sort that DataFusion's optimizer lost.
+//! The rules that rework a plan's operators before it runs.
 
 use std::sync::Arc;
 
@@ -12,13 +12,28 @@ use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
 type Rule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 
-/// DataFusion's rules, with ours before the last, which checks the plan.
+/// Those of DataFusion's that a plan needs to run, or to fit in memory. The others answer from statistics, move a
+/// filter away from what guards it, or stop a group or a window early, and several have given wrong rows.
+const RULES_KEPT: [&str; 9] = [
+    "OutputRequirements",
+    "join_selection",
+    "EnsureRequirements",
+    "CombinePartialFinalAggregate",
+    "OptimizeAggregateOrder",
+    "ProjectionPushdown",
+    "LimitPushdown",
+    "EnsureCooperative",
+    "SanityCheckPlan",
+];
+
+/// The last one checks the plan.
 pub fn physical_rules() -> Vec<Rule> {
     let mut rules = PhysicalOptimizer::new().rules;
-    // Filters are where they belong already. Moved again, one could lose what guards it.
-    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
+    rules.retain(|rule| RULES_KEPT.contains(&rule.name()));
     rules.insert(0, Arc::new(crate::run::RowsInRule));
+    rules.insert(1, Arc::new(super::unordered::DistrustOrders));
     rules.insert(rules.len() - 1, Arc::new(Resort));
+    rules.insert(rules.len() - 1, Arc::new(super::new_rows::OnlyNewRows));
     rules
 }
 

@@ -1,0 +1,83 @@
+//! `window_start()` and `window_end()`, wherever SQL runs.
+
+use crate::harness::{Site, WINDOW};
+
+const EDGES: &str =
+    "SELECT strftime(window_start(), '%H:%M') AS a, strftime(window_end(), '%H:%M') AS b, sum(kw) AS kw FROM t";
+const SET: &str = "schedule set --cluster c --sql s.sql --from 2027-01-05T10:00Z";
+
+/// The windows from 09:45 to 10:15 have 1, 2 and 4 kW.
+fn site() -> Site {
+    let site = Site::new();
+    site.write("t.sql", "CREATE TABLE t (ts TIMESTAMP, kw BIGINT)");
+    site.write("s.sql", EDGES);
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3");
+    site.ok("table create --cluster c --schema t.sql");
+    for (time, kw) in [("09:45", 1), ("10:00", 2), ("10:15", 4)] {
+        site.write("t.csv", &format!("ts,kw\n2027-01-05T{time}:01Z,{kw}\n"));
+        site.ok(&format!("ingest --cluster c --node n000 --table t --window 2027-01-05T{time}Z t.csv"));
+    }
+    site
+}
+
+fn row(site: &Site, command: &str) -> String {
+    site.ok(&format!("{command} --output out.csv"));
+    site.read("out.csv").lines().nth(1).unwrap().to_owned()
+}
+
+fn result(site: &Site, name: &str, time: &str) -> String {
+    let window = format!("2027-01-05T{time}Z");
+    let row =
+        row(site, &format!("schedule result --cluster c --name {name} --window {window} --provisional --wait 120"));
+    site.ok(&format!("audit verify --cluster c --job-id {name}@{window}"));
+    row
+}
+
+#[test]
+fn a_scheduled_job_has_its_own_window_whatever_it_reads() {
+    let site = site();
+    for options in ["plain", "back --lookback 1800", "long --every 1800 --lookback 900"] {
+        site.ok(&format!("{SET} --name {options}"));
+    }
+    assert_eq!(result(&site, "plain", "10:00"), "10:00,10:15,2");
+    assert_eq!(result(&site, "plain", "10:15"), "10:15,10:30,4");
+    assert_eq!(result(&site, "back", "10:15"), "10:15,10:30,7");
+    assert_eq!(result(&site, "long", "10:00"), "10:00,10:30,7");
+    let command = site.ok(&format!("audit export --cluster c --job-id back@{WINDOW} --to exported"));
+    assert!(command.contains(&format!("--window {WINDOW} --window-end 2027-01-05T10:30Z")), "{command}");
+
+    site.write("s.sql", &EDGES.replace("FROM t", "FROM results.plain WHERE window_start > window_start()"));
+    site.ok(&format!("{SET} --name rolled --every 1800"));
+    assert_eq!(result(&site, "rolled", "10:00"), "10:00,10:30,4");
+}
+
+#[test]
+fn a_schedule_looks_back_as_far_as_its_sql_asks_and_no_longer_than_that() {
+    let site = site();
+    let lookback_s = |test: &str, options: &str| {
+        site.write("s.sql", &format!("{EDGES} WHERE {test}"));
+        site.ok(&format!("{SET} --name s {options}"));
+        site.ok_json("schedule list --cluster c")[0]["lookback_s"].take()
+    };
+    let from_just_before = "ts >= window_start() - INTERVAL '15 minutes'";
+    assert_eq!(lookback_s(from_just_before, ""), 900);
+    assert_eq!(result(&site, "s", "10:15"), "10:15,10:30,6");
+    assert_eq!(lookback_s("ts >= '2020-01-01'", ""), 0);
+    assert_eq!(lookback_s("ts > window_end() - INTERVAL '31 minutes'", "--lookback 0"), 1800);
+    assert_eq!(lookback_s(from_just_before, "--lookback 3600"), 3600);
+    assert_eq!(lookback_s("true", ""), 3600);
+}
+
+#[test]
+fn other_jobs_have_the_window_that_they_name_or_are_refused() {
+    let site = site();
+    let submit = |options: &str| row(&site, &format!("submit --cluster c --sql s.sql --job-id {options}"));
+    assert_eq!(submit(&format!("one --window {WINDOW}")), "10:15,10:30,4");
+    assert_eq!(submit(&format!("two --from 2027-01-05T09:45Z --to {WINDOW}")), "09:45,10:15,3");
+    site.sql_says(&format!("--window {WINDOW}"), EDGES, 2, "needs a job that is for a window");
+    for program in ["reference", "run"] {
+        let command = format!("{program} --schema t.sql --input t.csv --sql s.sql");
+        site.fails(&format!("{command} --output out.csv"), 2, "needs a job that is for a window");
+        assert_eq!(row(&site, &format!("{command} --window 2027-01-05T10:30Z")), "10:30,10:45,4");
+    }
+}
