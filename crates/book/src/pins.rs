@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xorcast_input::{File, Position, Reading, Totals};
 use xorcast_model::engine::{Query, QueryTable};
-use xorcast_model::{NodeId, Object, Window};
+use xorcast_model::{NodeId, Object, OwnWindow, Window};
 
 use crate::ranges::{Asker, Extent};
 use crate::{
@@ -78,7 +78,10 @@ impl State {
             };
             tables.push(QueryTable { name: name.clone(), definition, bytes: totals.bytes });
         }
-        let query = Query { sql: job.sql.clone(), tables, now_unix_ms: job.submitted.unix_ms, format: job.format };
+        let window = OwnWindow::of_job(&job.windows, job.pin.range.as_ref(), job.schedule.is_some())
+            .filter(|_| !is_query_id(&job.id));
+        let query =
+            Query { sql: job.sql.clone(), window, tables, now_unix_ms: job.submitted.unix_ms, format: job.format };
         Some(PinnedInput { query, files, results })
     }
 
@@ -124,7 +127,8 @@ impl State {
             });
             files.insert(name.clone(), own);
         }
-        let query = Query { sql: schedule.sql.clone(), tables, now_unix_ms, format: schedule.format };
+        let window = Some(OwnWindow::Between(window..window_after(window, schedule.window_s.into())));
+        let query = Query { sql: schedule.sql.clone(), window, tables, now_unix_ms, format: schedule.format };
         Ok(PinnedInput { query, files, results: BTreeMap::new() })
     }
 

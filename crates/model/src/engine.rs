@@ -135,6 +135,9 @@ pub struct Query {
     /// The value of `now()`: the time of the first submission.
     #[n(2)]
     pub now_unix_ms: i64,
+    /// That of `window_start()` and `window_end()`. Without one they are refused.
+    #[n(4)]
+    pub window: Option<crate::OwnWindow>,
     #[n(3)]
     pub format: OutputFormat,
 }

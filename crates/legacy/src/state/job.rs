@@ -177,7 +177,13 @@ pub struct PinnedInput {
 
 impl PinnedInput {
     pub(super) fn new(job: &Job, tables: Vec<QueryTable>, files: BTreeMap<String, Vec<File>>) -> Self {
-        let query = Query { sql: job.sql.clone(), tables, now_unix_ms: job.submitted.unix_ms, format: job.format };
+        let query = Query {
+            sql: job.sql.clone(),
+            tables,
+            window: None,
+            now_unix_ms: job.submitted.unix_ms,
+            format: job.format,
+        };
         Self { query, files, results: BTreeMap::new() }
     }
 

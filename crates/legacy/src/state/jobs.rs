@@ -115,7 +115,7 @@ impl State {
             files.insert(name.clone(), own);
         }
         Ok(PinnedInput {
-            query: Query { sql: schedule.sql.clone(), tables, now_unix_ms, format: schedule.format },
+            query: Query { sql: schedule.sql.clone(), tables, window: None, now_unix_ms, format: schedule.format },
             files,
             results: BTreeMap::new(),
         })

@@ -9,6 +9,7 @@ use xorcast_model::SegmentId;
 const POOR_TIME_MIN: Duration = Duration::from_millis(250);
 /// Times the usual. Where all routes are slow alike, it would not help to do without some.
 const POOR_FACTOR: u32 = 8;
+const COUNTED_TIME_MAX: Duration = Duration::from_secs(10);
 /// For a sample that did not come back.
 pub const NEVER: Duration = Duration::MAX;
 
@@ -27,6 +28,16 @@ impl Routes {
         self.0.iter().any(|(pair, &took)| pair.contains(&segment) && took != NEVER)
     }
 
+    /// Whether two segments other than this one are known to reach each other.
+    pub fn work_beyond(&self, own: SegmentId) -> bool {
+        self.0.iter().any(|(pair, &took)| !pair.contains(&own) && took != NEVER)
+    }
+
+    /// Of all routes of the segment. A sample may pass a lossy uplink by luck, but seldom as quickly as a sound one.
+    pub fn total_time(&self, segment: SegmentId) -> Duration {
+        self.0.iter().filter(|(pair, _)| pair.contains(&segment)).map(|(_, &took)| took.min(COUNTED_TIME_MAX)).sum()
+    }
+
     pub fn forget(&mut self, segment: SegmentId) {
         self.0.retain(|pair, _| !pair.contains(&segment));
     }
@@ -36,16 +47,15 @@ impl Routes {
         let mut times = Vec::from_iter(self.0.values().copied().filter(|&it| it != NEVER));
         times.sort_unstable();
         // One poor segment of three spoils two routes of three.
-        let Some(&usual) = times.get(times.len() / 4) else {
-            return self.0.keys().flatten().copied().filter(|&it| it != own).collect();
-        };
-        let limit = POOR_TIME_MIN.max(usual * POOR_FACTOR);
+        let limit = POOR_TIME_MIN.max(times.get(times.len() / 4).map_or(Duration::ZERO, |&usual| usual * POOR_FACTOR));
         let mut bad = Vec::from_iter(self.0.iter().filter(|(_, took)| **took > limit).map(|(&pair, _)| pair));
         let mut poor = BTreeSet::new();
         loop {
             let mut blame = BTreeMap::<SegmentId, usize>::new();
             bad.iter().flatten().for_each(|&segment| *blame.entry(segment).or_default() += 1);
-            let Some((worst, _)) = blame.into_iter().max_by_key(|&(it, routes)| (routes, it != own)) else {
+            let Some((worst, _)) =
+                blame.into_iter().max_by_key(|&(it, routes)| (routes, self.total_time(it), it != own))
+            else {
                 return poor;
             };
             bad.retain(|pair| !pair.contains(&worst));
@@ -75,10 +85,24 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_route_costs_one_of_its_ends_and_never_our_own() {
+    fn a_lost_route_costs_one_of_its_ends() {
         assert_eq!(poor(4, |a, b| (a + b != 5).then_some(9)), [3]);
         assert_eq!(poor(4, |a, b| (a + b != 1).then_some(9)), [1]);
-        assert_eq!(poor(3, |_, _| None), [1, 2]);
+        assert_eq!(poor(2, |_, _| None), [1]);
+    }
+
+    #[test]
+    fn of_the_ends_of_one_bad_route_that_with_the_slower_others_is_blamed() {
+        assert_eq!(
+            poor(4, |a, b| Some(if a + b == 5 {
+                300
+            } else if a == 2 || b == 2 {
+                120
+            } else {
+                9
+            })),
+            [2]
+        );
     }
 
     #[test]
