@@ -15,7 +15,7 @@ also include the new layout of input. Both programs were lightly optimized and r
 
 | | Postcard, 0.5.0 | CBOR |
 |---|---|---|
-| A heartbeat's request, with the log's identity | 37 bytes | 53 |
+| Idle airtime on the leader's segment, simulated by `examples/log_timings` | 109 kB/s | 120 kB/s |
 | An object on 25 boxes with successive numbers | 163 bytes | 62 |
 | The same, if no two numbers are successive | 163 bytes | 274 |
 | Commands for a day of 400 boxes, 576,000 files | 153 MB | 136 MB |
@@ -29,6 +29,9 @@ also include the new layout of input. Both programs were lightly optimized and r
 
 CBOR takes three bytes for a box's number above 255, where postcard takes two. An object names each box twice, so both lists
 are written as runs. That loses on an inventory that interleaves its segments.
+
+A heartbeat's request first grew from 37 bytes to 53, and the idle airtime to 127 kB/s. It named the leader three times, and now does so once.
+Failover and power cuts take as long as before at 200 Mbit/s.
 
 The last row is what lets the leader answer a read from a copy, on another thread. Those reads use the planner's threads. Heavy
 work would make a client wait behind a reduction, and brief work would make ingest wait behind a long listing.

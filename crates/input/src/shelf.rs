@@ -42,6 +42,9 @@ pub(crate) struct Shelf {
     newest: OrdMap<(Window, Source), BlockId>,
     #[n(4)]
     next_id: BlockId,
+    /// The entries of `objects` that are not the first of their ID.
+    #[cbor(n(5), default)]
+    repeated_objects: usize,
     /// Empty between commands.
 
     #[cbor(skip)]
@@ -124,7 +127,7 @@ impl Shelf {
     }
 
     pub fn object_count(&self) -> usize {
-        self.objects.len()
+        self.objects.len().saturating_sub(self.repeated_objects)
     }
 
     /// Keeps a block unpacked for the rest of the command.
@@ -181,6 +184,10 @@ impl Shelf {
             let Some(old) = indexed else { continue };
             let new = keys_of(&files);
             reindex(&mut self.hints, id, &old.0, &new.0);
+            let is_shared = |&&key: &&[u32; 2]| self.objects.range((key, 0)..=(key, BlockId::MAX)).any(|it| it.1 != id);
+            let [added, removed] =
+                [new.1.difference(&old.1), old.1.difference(&new.1)].map(|it| it.filter(is_shared).count());
+            self.repeated_objects = (self.repeated_objects + added).saturating_sub(removed);
             reindex(&mut self.objects, id, &old.1, &new.1);
             // A compressor leaves room for the worst case, which would stay allocated.
             self.blocks[&id].packed = Bytes::copy_from_slice(&cbor::encode_compressed(&files));
