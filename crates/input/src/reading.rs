@@ -164,7 +164,8 @@ impl Input {
             let forgotten = data.expiries.get(window).and_then(|expiry| expiry.forgotten);
             if forgotten.is_some_and(|(at, through)| pin <= through && at < losses.withdrawn_at) {
                 // A forgotten file that came again and was withdrawn is still in the digest of what the window had.
-                (holds, may_hold_unseen) = (true, may_hold_unseen || data.is_expired(window));
+                let is_short = data.is_expired(window) || content.totals.rows < reading.read.totals.rows;
+                (holds, may_hold_unseen) = (true, may_hold_unseen || is_short);
             }
         }
         let former: Content = windows.iter().filter_map(|&window| data.former_content(reading.table, window)).sum();

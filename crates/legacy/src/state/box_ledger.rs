@@ -40,15 +40,6 @@ impl BoxLedger {
         self.sources.iter().any(|source| source.has_given_up(window))
     }
 
-    /// Whether every source has sent its own receipt for the window, and every file that those name has come or was withdrawn.
-    pub fn has_met_receipts(&self, window: Window) -> bool {
-        let has_come = |&sha256: &Digest| self.content(sha256).is_some_and(|it| it.progress != Progress::Awaited);
-        self.sources().all(|source| {
-            source.shortfall(window).is_none()
-                && source.accounts.get(&window).is_some_and(|it| it.has_receipt && it.struck_off.iter().all(has_come))
-        })
-    }
-
     pub fn windows_awaiting(&self, sha256: Digest) -> Vec<Window> {
         let accounts = self.sources.iter().flat_map(|source| &source.accounts);
         accounts.filter(|(_, account)| account.awaited.contains_key(&sha256)).map(|(&window, _)| window).collect()
@@ -75,12 +66,6 @@ impl BoxLedger {
     /// The name of the source that brought a listed file.
     pub fn source_of(&self, file: &File) -> Option<&str> {
         Some(&self.source(self.listed_as(file)?.1.source).name)
-    }
-
-    /// A file that its source's receipts do not name may be half written, and be withdrawn next.
-    pub fn is_left_unnamed(&self, file: &File) -> bool {
-        self.listed_as(file)
-            .is_some_and(|(_, it)| it.named_through.is_none() && self.source(it.source).receipts.is_some())
     }
 
     pub fn contents(&self) -> impl Iterator<Item = (Digest, Content)> {

@@ -20,12 +20,6 @@ pub(super) struct DepartedCopy {
 }
 
 impl State {
-    /// The boxes that have fed tables and are not in the `grid`, unless the log has just those.
-    pub fn newly_departed(&self, grid: &BTreeSet<NodeId>) -> Option<BTreeSet<NodeId>> {
-        let feeders = self.tables.values().flat_map(|data| data.ledger.boxes().map(|(node, _)| node));
-        Some(feeders.filter(|node| !grid.contains(node)).collect()).filter(|it| *it != self.additions.departed)
-    }
-
     pub(super) fn departed_besides(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         self.additions.departed.iter().copied().filter(move |&other| other != node)
     }

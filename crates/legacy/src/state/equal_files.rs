@@ -67,10 +67,6 @@ impl EqualFiles {
         self.doubts.iter().map(|(&(node, _), doubt)| (node, doubt.source))
     }
 
-    pub(super) fn windows_in_doubt(&self) -> impl Iterator<Item = Window> {
-        self.doubts.values().flat_map(|doubt| doubt.windows.iter().copied())
-    }
-
     /// What an operator must hear of this source's first file that holds the window back.
     pub(super) fn question(&self, node: NodeId, source: SourceIndex, window: Window) -> Option<String> {
         let (key, doubt) = self.of_box(node).find(|(_, it)| it.source == source && it.windows.contains(&window))?;

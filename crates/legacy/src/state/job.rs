@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{OutputFormat, Query, QueryTable};
-use xorcast_model::{JobError, JobStats, Object, Output, SegmentId, Shuffle, Window};
+use xorcast_model::{JobError, JobStats, Output, SegmentId, Shuffle, Window};
 
 use super::{File, Gaps, PinnedResult, PinnedResults, Position, SincePin, Stamp, Totals, window_after};
 
@@ -179,10 +179,6 @@ impl PinnedInput {
     pub(super) fn new(job: &Job, tables: Vec<QueryTable>, files: BTreeMap<String, Vec<File>>) -> Self {
         let query = Query { sql: job.sql.clone(), tables, now_unix_ms: job.submitted.unix_ms, format: job.format };
         Self { query, files, results: BTreeMap::new() }
-    }
-
-    pub fn objects(&self, table: &str) -> impl Iterator<Item = &Object> {
-        self.files.get(table).into_iter().flatten().flat_map(|file| &file.objects)
     }
 }
 

@@ -4,13 +4,13 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use xorcast_model::Window;
-use xorcast_model::engine::{Query, QueryTable};
+use xorcast_model::engine::QueryTable;
 
 use super::queries::readings_range;
 use super::tables::TableData;
 use super::{
     Applied, File, Gaps, Job, JobFilter, JobState, PAGE_ITEMS_MAX, Pin, PinnedInput, Position, RANGE_WINDOWS_MAX,
-    Refusal, Rules, Running, Schedule, State, Submission, Totals, Verdict, check_name, results_definition,
+    Refusal, Rules, Running, State, Submission, Totals, Verdict, check_name, results_definition,
 };
 
 const RUNNING_JOBS_MAX: usize = 10_000;
@@ -86,39 +86,6 @@ impl State {
             files.insert(name.clone(), pinned);
         }
         Ok(PinnedInput { results, ..PinnedInput::new(&job, tables, files) })
-    }
-
-    /// When a window's input or its lookup tables last changed, and the window's bytes.
-    pub fn last_change(&self, tables: &BTreeSet<String>, window: Window) -> (Position, u64) {
-        tables.iter().filter_map(|name| self.tables.get(name)).fold((0, 0), |(changed_at, bytes), data| {
-            let (own, version) = (data.windows.get(&window), data.versions.keys().next_back().copied().unwrap_or(0));
-            (
-                changed_at.max(version).max(own.map_or(0, |it| it.changed_at)),
-                bytes + own.map_or(0, |it| it.totals.bytes),
-            )
-        })
-    }
-
-    /// What the schedule's job for this window would pin now.
-    pub fn input_so_far(&self, schedule: &Schedule, window: Window, now_unix_ms: i64) -> Result<PinnedInput, Refusal> {
-        let (mut tables, mut files) = (Vec::new(), BTreeMap::new());
-        for name in &schedule.tables {
-            let (data, mut own) = (self.tables.get(name).ok_or_else(|| Refusal::NoTable(name.clone()))?, Vec::new());
-            visit_files(data, data.versions.keys().next_back(), &[window].into(), Position::MAX, |file, _| {
-                own.push(file.clone())
-            });
-            tables.push(QueryTable {
-                name: name.clone(),
-                definition: data.table.definition.clone(),
-                bytes: Totals::of(&own).bytes,
-            });
-            files.insert(name.clone(), own);
-        }
-        Ok(PinnedInput {
-            query: Query { sql: schedule.sql.clone(), tables, now_unix_ms, format: schedule.format },
-            files,
-            results: BTreeMap::new(),
-        })
     }
 
     pub(super) fn submit(&mut self, submission: Submission, gaps: Gaps) -> Verdict {

@@ -45,11 +45,6 @@ impl Label {
         let (digits, known) = (text.to_ascii_lowercase(), sha256.to_string());
         digits.len() >= DIGEST_DIGITS_MIN && (known.starts_with(&digits) || digits.starts_with(&known))
     }
-
-    /// For the rows of this file that are set aside.
-    pub fn of_strays(&self) -> Self {
-        Self { name: format!("{}-rows", self.name), digits: self.digits.clone() }
-    }
 }
 
 impl fmt::Display for Label {

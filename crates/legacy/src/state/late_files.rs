@@ -127,15 +127,6 @@ impl LateFiles {
         self.expired_at.get(&part.window).is_none_or(|&at| at < file.listed.added_at)
     }
 
-    /// For each file of the blocks that have changed from `since` on, its listing in its last window.
-    pub fn one_listing_each(&self, since: Position) -> impl Iterator<Item = (Window, File)> {
-        let blocks = self.by_box.values().flatten().filter(move |block| block.changed_at >= since);
-        blocks.flat_map(|block| block.unpack()).filter_map(|file| {
-            let part = file.parts.iter().rfind(|part| self.counts(&file, part))?;
-            Some((part.window, file.listing(part).file))
-        })
-    }
-
     /// Takes out a file's listings in some windows, for a change that concerns them alone.
     pub fn remove(
         &mut self,

@@ -68,15 +68,6 @@ pub struct Feed {
     pub expired: BTreeSet<Window>,
 }
 
-impl Feed {
-    /// A source that was added later has sent nothing for earlier windows, and there is nothing to mend.
-    pub fn is_before_its_time(&self, window: Window, shortfall: &Shortfall) -> bool {
-        shortfall.unnamed_files == 0
-            && shortfall.question().is_none()
-            && self.receipts.is_some_and(|(first, _)| window < first)
-    }
-}
-
 /// A clone shares each box's part until that changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ledger {
@@ -169,15 +160,6 @@ impl Ledger {
         self.boxes.values().flat_map(|it| it.sources()).map(|source| source.excused_before).min()
     }
 
-    /// An operator's word does not count here.
-    pub fn has_every_receipt(&self, window: Window) -> bool {
-        self.boxes.values().flat_map(|it| it.sources()).all(|source| source.has_sent_receipt(window))
-    }
-
-    pub fn has_met_receipts(&self, window: Window) -> bool {
-        self.has_sources() && self.boxes.values().all(|it| it.has_met_receipts(window))
-    }
-
     pub fn has_receipt(&self, window: Window) -> bool {
         self.boxes.values().any(|it| it.has_receipt(window))
     }
@@ -249,16 +231,6 @@ impl State {
             || self.schedules.values().any(|schedule| schedule.tables.contains(table))
     }
 
-    /// The length of the table's windows, once a file or a receipt has come.
-    pub fn window_s(&self, table: &str) -> u32 {
-        self.tables.get(table).map_or(0, |data| data.window_s)
-    }
-
-    /// Every box that the table's ledger has, whether or not it still feeds.
-    pub fn known_feeders(&self, table: &str) -> Vec<NodeId> {
-        self.tables.get(table).into_iter().flat_map(|data| data.ledger.boxes.keys().copied()).collect()
-    }
-
     /// For a table that needs no receipts, only those with files that may be copies.
     pub fn feeds(&self, table: &str, before: Window) -> Vec<Feed> {
         let Some(data) = self.tables.get(table) else { return Vec::new() };
@@ -284,14 +256,5 @@ impl State {
                 Feed { source: Source::new(node, &source.name), receipts: source.receipts, shortfalls, expired }
             })
             .collect()
-    }
-
-    /// Those of `boxes` that have not said whether they have a folder for the table, if any box has one or they are
-    /// counted on meanwhile. Each comes with whether it is.
-    pub fn unheard(&self, table: &str, boxes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
-        let Some(data) = self.tables.get(table) else { return Vec::new() };
-        let unheard = boxes.filter_map(|it| Some((it, data.ledger.of(it).map_or(Some(false), BoxLedger::unheard)?)));
-        let has_spool = data.ledger.has_spool();
-        unheard.filter(|&(_, is_counted)| is_counted || has_spool).collect()
     }
 }

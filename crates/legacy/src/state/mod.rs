@@ -58,7 +58,6 @@ mod withdrawn_input;
 
 use std::collections::{BTreeMap, VecDeque};
 
-pub use baselines::{BASELINE_WINDOWS, Baselines};
 pub use cautions::Caution;
 pub use command::{Applied, Command, Refusal, Stamp};
 pub use delivery::{Delivered, Delivery};
@@ -70,12 +69,11 @@ pub use job::{
 };
 pub use label::Label;
 pub use ledger::{Feed, Rejection, Source};
-pub use mended_copies::{Mending, PossibleCopy};
+pub use mended_copies::Mending;
 pub use objects::Owner;
-pub use queries::{QUERY_ID_PREFIX, Spills, WindowsNeeded, has_no_start, is_query_id};
+pub use queries::{QUERY_ID_PREFIX, Spills, has_no_start, is_query_id};
 pub use ranges::{InputChange, RANGE_WINDOWS_MAX, window_after};
 pub use recovery::*;
-pub use reruns::ScheduledQuery;
 pub use result_tables::{PinnedResult, PinnedResults, ResultGaps, results_definition, schedule_behind};
 pub use retention::Spared;
 pub use rules::Rules;
@@ -132,16 +130,6 @@ pub struct State {
 impl State {
     pub fn position(&self) -> Position {
         self.position
-    }
-
-    pub fn setting(&self, name: &str) -> Option<Setting> {
-        self.settings.get(name).cloned()
-    }
-
-    /// Newest first. Only the latest 20,000 entries are kept.
-    pub fn audit(&self, before: Option<Position>, limit: usize) -> Vec<AuditEntry> {
-        let older = self.audit.iter().rev().skip_while(|entry| before.is_some_and(|before| entry.position >= before));
-        older.take(limit.min(PAGE_ITEMS_MAX)).cloned().collect()
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Applied, Refusal> {

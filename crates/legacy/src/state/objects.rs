@@ -7,7 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Object, ObjectId, Window};
 
-use super::{Applied, File, JobState, Position, Refusal, State, Verdict};
+use super::{Applied, JobState, Position, Refusal, State, Verdict};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Owner {
@@ -68,43 +68,6 @@ impl State {
     /// Those of `ids` that no file or output uses.
     pub fn unlisted(&self, ids: &[ObjectId]) -> Vec<ObjectId> {
         ids.iter().copied().filter(|id| !self.objects.0.contains_key(id)).collect()
-    }
-
-    pub fn object_count(&self) -> usize {
-        self.objects.0.len()
-    }
-
-    /// Outputs, then each table from its newest window back, and its late files. This unpacks every window, so walk a clone of the state.
-    pub fn objects(&self) -> impl Iterator<Item = (Owner, Object)> {
-        self.objects_since(0)
-    }
-
-    /// The same, without the windows that last changed before `since`.
-    pub fn objects_since(&self, since: Position) -> impl Iterator<Item = (Owner, Object)> {
-        let outputs = self.jobs.before(Position::MAX).flat_map(|job| {
-            let parts = job.output().map(|output| output.parts.clone()).unwrap_or_default();
-            let wholes =
-                parts.into_iter().unique_by(|part| part.object.id).map(|part| part.object.whole().into_owned());
-            wholes.map(move |whole| (Owner::Output { job: job.id.clone() }, whole))
-        });
-        let inputs = self.tables.iter().flat_map(move |(table, data)| {
-            let lookups = data.versions.iter().flat_map(move |(&version, loaded)| {
-                let objects = loaded.files.iter().flat_map(|file| file.objects.clone());
-                objects.map(move |object| (Owner::Lookup { table: table.clone(), version }, object))
-            });
-            let changed = data.windows.iter().rev().filter(move |(_, files)| files.opened_at >= since);
-            let windows = changed.flat_map(move |(&window, files)| {
-                files.files().into_owned().into_iter().flat_map(move |((node, name), listed)| {
-                    let owner = Owner::File { table: table.clone(), window, node, name };
-                    listed.file.objects.into_iter().map(move |object| (owner.clone(), object))
-                })
-            });
-            let late = data.late.one_listing_each(since).map(move |(window, File { node, name, mut objects, .. })| {
-                (Owner::File { table: table.clone(), window, node, name }, objects.remove(0))
-            });
-            lookups.chain(windows).chain(late)
-        });
-        outputs.chain(inputs)
     }
 
     pub(super) fn condemn(&mut self, ids: &[ObjectId]) -> Applied {

@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, JobError, NodeId, Window};
@@ -87,10 +86,6 @@ impl State {
 
     pub(super) fn has_lost_input(&self, table: &str, window: Window) -> bool {
         self.recovery.lost_input.get(table).is_some_and(|windows| windows.contains(&window))
-    }
-
-    pub(super) fn lost_input(&self, table: &str, range: Range<Window>) -> impl Iterator<Item = Window> {
-        self.recovery.lost_input.get(table).into_iter().flat_map(move |windows| windows.range(range.clone()).copied())
     }
 
     pub(super) fn accept_lost_input(&mut self, table: &str, window: Window) -> bool {

@@ -5,38 +5,9 @@ use std::collections::BTreeSet;
 
 use xorcast_model::Window;
 
-use super::{Job, RANGE_WINDOWS_MAX, Rules, State};
+use super::{RANGE_WINDOWS_MAX, Rules, State};
 
 impl State {
-    /// Whether one of `tables` was dropped and made again since this result, and has not got its rows back.
-    pub fn lacks_dropped_input(&self, result: &Job, tables: &BTreeSet<String>) -> bool {
-        result.pin.readings().filter(|(name, _)| tables.contains(*name)).any(|(name, pinned)| {
-            let read = || self.windows_read(name, &result.windows, result.pin.range.as_ref());
-            let is_refilled = self.additions.refilled.get(name).is_some_and(|it| it.is_superset(&read()));
-            let span = || self.range_of_rerun(result).unwrap_or(result.span());
-            let rows = || self.input_change(name, span()).and_then(|change| change.rows).unwrap_or(0);
-            self.tables.get(name).is_some_and(|data| data.table.created_at > result.pin.position)
-                && !is_refilled
-                && rows() < pinned.rows
-        })
-    }
-
-    /// Whether a window of this result has expired, and has not got back every source's receipt and as many rows. After a
-    /// withdrawal it should have fewer, and then needs every file that those receipts name.
-    pub fn lacks_expired_input(&self, result: &Job) -> bool {
-        result.pin.readings().any(|(name, pinned)| {
-            let Some(data) = self.tables.get(name) else { return false };
-            let kept = || data.windows.range(result.span());
-            let rows = || kept().fold(0, |rows: u64, (_, files)| rows.saturating_add(files.totals.rows));
-            let refilled = Vec::from_iter(kept().map(|(&window, _)| window).filter(|&it| data.tombstones.has_had(it)));
-            match self.has_withdrawn_input(result) {
-                _ if refilled.is_empty() => false,
-                true => !refilled.into_iter().all(|window| data.ledger.has_met_receipts(window)),
-                false => rows() < pinned.rows || !refilled.into_iter().all(|it| data.ledger.has_every_receipt(it)),
-            }
-        })
-    }
-
     /// Whether a window has expired, has fewer rows than it had then, and only an operator vouches for it.
     pub(super) fn is_short_refill(&self, table: &str, window: Window) -> bool {
         let data = &self.tables[table];

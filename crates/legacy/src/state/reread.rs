@@ -1,17 +1,11 @@
 //! A file that the log has heard of before: a receipt may vouch for it, and it may bring columns that its table has gained.
 
-use xorcast_model::{Digest, NodeId};
+use xorcast_model::NodeId;
 
 use super::content::Content;
 use super::{Delivery, File, Refusal, Rules, Source, State, Verdict, changed};
 
 impl State {
-    /// Whether a receipt from this box has named these bytes.
-    pub fn is_named(&self, table: &str, node: NodeId, sha256: Digest) -> bool {
-        let content = self.tables.get(table).and_then(|data| data.ledger.of(node)?.content(sha256));
-        content.is_some_and(|content| content.named_through.is_some())
-    }
-
     /// The old listings stay for the jobs that pinned them, and later jobs read the new ones.
     pub(super) fn reread(&mut self, table: &str, delivery: Delivery) -> Verdict {
         self.check_delivery(table, &delivery)?;

@@ -1,71 +1,22 @@
 //! What a scheduled window needs if it is to run again, and what must therefore stay.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 use xorcast_model::Window;
-use xorcast_model::engine::OutputFormat;
 
 use super::results::LATEST;
-use super::{Job, Position, RankedSchedule, Refusal, Rules, State, schedule_behind, window_after};
+use super::{Job, Position, Refusal, Rules, State, schedule_behind};
 
 /// Of one table. A roll-up over results can run again for ever, but a version may be as large as a day of readings.
 const ROLL_UP_VERSIONS_MAX: usize = 32;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ScheduledQuery {
-    pub schedule: String,
-    pub sql: String,
-    pub format: OutputFormat,
-    /// If it is no longer the schedule's own, the first window that keeps it.
-    pub kept_from: Option<Window>,
-}
 
 impl State {
     /// Whether the tables and the lookup versions of this job's query are still there.
     pub fn can_run_again(&self, job: &Job) -> bool {
         job.pin.versions.iter().all(|(table, &version)| self.has_lookup_version(table, version))
             && job.pin.readings().all(|(table, _)| self.tables.contains_key(table))
-    }
-
-    /// A job without a range read all its schedule's window, which has several in a table that was made again with shorter ones.
-    pub fn range_of_rerun(&self, job: &Job) -> Option<Range<Window>> {
-        job.pin.range.clone().or_else(|| {
-            let (window, window_s) = (*job.windows.last()?, self.schedules.get(job.schedule.as_ref()?)?.window_s);
-            let has_shorter = job.pin.readings().any(|(table, _)| {
-                self.tables
-                    .get(table)
-                    .is_some_and(|it| it.table.created_at > job.pin.position && (1..window_s).contains(&it.window_s))
-            });
-            has_shorter.then(|| window..window_after(window, window_s.into()))
-        })
-    }
-
-    /// By schedule, the first window whose input has changed, and which only a backfill can run again.
-    pub fn stuck_windows(&self) -> BTreeMap<String, Window> {
-        let is_stuck = |of: &RankedSchedule, window: Window| {
-            self.revisions(&of.name, window).next().is_some_and(|last| {
-                let is_asked_for = self.backfilled_at(&of.name, window) > Some(last.pin.position);
-                let mut changes = last.pin.tables.keys().filter_map(|table| self.input_change(table, last.span()));
-                let could_be_final = || {
-                    let gaps = || self.gaps_in(&of.schedule.tables, &last.windows, of.range(window).as_ref(), true);
-                    last.is_provisional() && gaps().is_empty()
-                };
-                last.output().is_some()
-                    && !is_asked_for
-                    && !self.can_run_again(&last)
-                    && (changes.any(|change| change.at > last.pin.position) || could_be_final())
-                    && !self.cannot_be_backfilled(of, window)
-            })
-        };
-        let first = |of: RankedSchedule| {
-            let window = self.scheduled_windows(&of, LATEST).into_iter().rfind(|&window| is_stuck(&of, window))?;
-            Some((of.name, window))
-        };
-        self.ranked_schedules().into_iter().filter_map(first).collect()
     }
 
     /// A window keeps its query, so a schedule may read more results than its present SQL does.
@@ -123,19 +74,6 @@ impl State {
             self.result_among(&Vec::<Cow<Job>>::from_iter(self.revisions(name, *window)), false).cloned()
         };
         slots.iter().filter_map(result).collect()
-    }
-
-    /// The queries over a table that a schedule has, or that its windows keep. One that was removed may be set again.
-    pub fn scheduled_queries(&self, table: &str) -> Vec<ScheduledQuery> {
-        let own = self.schedules.iter().filter(|(_, it)| it.tables.contains(table));
-        let own = own.map(|(name, it)| (name.clone(), it.sql.clone(), it.format, None));
-        let windows = self.tables.values().flat_map(|data| data.windows.keys().filter(|&&it| !data.tombstones.has(it)));
-        let results = self.results_over(&windows.copied().collect()).into_iter();
-        let kept = results
-            .filter(|job| job.pin.tables.contains_key(table) && self.can_run_again(job))
-            .filter_map(|job| Some((job.schedule?, job.sql, job.format, job.windows.last().copied())));
-        let queries = own.chain(kept).unique_by(|(name, sql, ..)| (name.clone(), sql.clone()));
-        queries.map(|(schedule, sql, format, kept_from)| ScheduledQuery { schedule, sql, format, kept_from }).collect()
     }
 
     /// A window keeps the tables of its result, though its schedule may have moved on to others.

@@ -55,21 +55,9 @@ impl State {
         (!is_taken_back && !self.is_void(job) && !self.may_have_lost_successor(job)).then_some(job)
     }
 
-    /// Whether its schedule has yet to give any result for this job's window or a later one.
-    pub fn is_urgent(&self, job: &Job) -> bool {
-        let (Some(schedule), Some(window)) = (&job.schedule, job.windows.last()) else { return false };
-        let mut as_new = self.jobs.of_schedule(schedule, LATEST).take_while(|it| it.windows.last() >= Some(window));
-        as_new.all(|it| it.output().is_none())
-    }
-
     /// Newest first, and without their statistics.
     pub fn latest_jobs(&self) -> impl Iterator<Item = Cow<'_, Job>> {
         self.jobs.before(Position::MAX)
-    }
-
-    /// The job that ended last. No schedule has a new result until this changes.
-    pub fn last_ended(&self) -> Option<Position> {
-        self.jobs.ended.back().copied()
     }
 }
 

@@ -87,19 +87,6 @@ impl State {
             })
     }
 
-    /// With those that running jobs read, since a job may end before `Command::AgeSparing` is in the log.
-    pub fn overdue_windows(&self, now_unix_ms: i64, default_retention_s: u64) -> Spared {
-        let of_table =
-            |data: &TableData| data.windows_before(data.cutoff_unix_ms(now_unix_ms, default_retention_s)).collect();
-        let overdue = self.tables.iter().map(|(name, data)| (name.clone(), of_table(data)));
-        overdue.filter(|(_, windows): &(_, BTreeSet<_>)| !windows.is_empty()).collect()
-    }
-
-    /// Whether `Command::AgeSparing` would drop anything.
-    pub fn has_overdue_input(&self, now_unix_ms: i64, default_retention_s: u64, spared: &Spared) -> bool {
-        !self.droppable(now_unix_ms, default_retention_s, spared).is_empty()
-    }
-
     pub(super) fn age(&mut self, now_unix_ms: i64, default_retention_s: Option<u64>, spared: &Spared) -> Verdict {
         let did_date = self.has_undated_input();
         self.date_untraced_expiry(now_unix_ms);

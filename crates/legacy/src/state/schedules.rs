@@ -2,22 +2,16 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::Window;
 use xorcast_model::engine::{OutputFormat, RESULTS_PREFIX};
 
-use super::files::WindowFiles;
-use super::ranges::steps;
 use super::{
-    Applied, Command, Job, JobOptions, PAGE_ITEMS_MAX, Position, Refusal, Rules, Stamp, State, Submission, Verdict,
-    changed, check_name, schedule_behind, window_after,
+    Applied, Command, Job, JobOptions, Position, Refusal, Rules, Stamp, State, Submission, Verdict, changed,
+    check_name, schedule_behind, window_after,
 };
-
-/// A backfill looks this far back from its end for windows that have expired.
-const EXPIRED_WINDOWS_SEARCHED_MAX: usize = 100_000;
 
 /// A named query that runs after every window.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,26 +61,6 @@ pub struct Reach {
     pub results: BTreeMap<String, Vec<String>>,
 }
 
-impl RankedSchedule {
-    /// The range that the job of a window reads, unless it reads just that window.
-    pub fn range(&self, window: Window) -> Option<Range<Window>> {
-        let (back_s, on_s) = (i64::from(self.reach.lookback_s), i64::from(self.schedule.window_s));
-        (self.reach != Reach::default()).then(|| window_after(window, -back_s)..window_after(window, on_s))
-    }
-
-    /// The windows whose jobs read this one of a table: its own, and those that look back over it.
-    pub fn jobs_that_read(&self, window: Window) -> Range<Window> {
-        let job_of = |window: Window| Window::containing(window.start_unix_s, self.schedule.window_s);
-        let last = job_of(window_after(window, self.reach.lookback_s.into()));
-        job_of(window)..window_after(last, self.schedule.window_s.into())
-    }
-
-    /// Those that start in a range, up to one more than a job may read.
-    pub fn windows_in(&self, range: Range<Window>) -> impl Iterator<Item = Window> + use<> {
-        steps(range, self.schedule.window_s)
-    }
-}
-
 /// What schedules have gained since [`Schedule`] was first stored. An older snapshot has the default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ScheduleBook {
@@ -114,21 +88,7 @@ pub enum ScheduleChange {
     Submit { submission: Submission, seen: Position },
 }
 
-/// The windows in the range of a backfill.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BackfillPlan {
-    pub windows: BTreeSet<Window>,
-    /// Those of `windows` whose new result would be provisional now.
-    pub provisional: BTreeSet<Window>,
-    /// The newest thousand at most. They cannot run again.
-    pub expired: BTreeSet<Window>,
-}
-
 impl State {
-    pub fn schedules(&self) -> BTreeMap<String, Schedule> {
-        self.schedules.clone()
-    }
-
     /// In the order in which they go.
     pub fn ranked_schedules(&self) -> Vec<RankedSchedule> {
         let ranked = |(name, schedule): (&String, &Schedule)| RankedSchedule {
@@ -146,61 +106,6 @@ impl State {
         self.schedules.keys().any(|name| !self.schedule_book.ranks.contains_key(name))
     }
 
-    /// When a backfill of this window was last asked for.
-    pub fn backfilled_at(&self, schedule: &str, window: Window) -> Option<Position> {
-        self.schedule_book.backfills.get(schedule)?.get(&window).copied()
-    }
-
-    /// The windows with some input for which a schedule may owe a job, newest first. They start before `before`.
-    pub fn scheduled_windows(&self, of: &RankedSchedule, before: Window) -> Vec<Window> {
-        let RankedSchedule { name, schedule, .. } = of;
-        let (mut windows, first) = (BTreeMap::<Window, bool>::new(), self.first_window(name, schedule));
-        for table in BTreeSet::from_iter(self.tables.keys().chain(&schedule.tables).chain(self.results_ever_read(name)))
-        {
-            let is_read = schedule.tables.contains(table);
-            self.begun_windows(of, table, first..before)
-                .for_each(|it| *windows.entry(it).or_default() |= is_read && it >= schedule.from);
-        }
-        // 0.3.0 took files for a window that starts at any time. And a window keeps the tables that its first result read.
-        let is_aligned = |window: Window| window == Window::containing(window.start_unix_s, schedule.window_s);
-        windows.retain(|&window, is_read| {
-            (*is_read && is_aligned(window)) || self.revisions(name, window).next().is_some()
-        });
-        let (backfills, oldest) = (self.schedule_book.backfills.get(name), self.oldest_window(of));
-        windows.extend(backfills.into_iter().flat_map(|it| it.range(oldest..)).map(|(&window, _)| (window, true)));
-        windows.into_keys().rev().collect()
-    }
-
-    /// The schedule's newest thousand windows in a range for which a table has files, receipts or results, or that were given up.
-    fn begun_windows<'a>(
-        &'a self,
-        of: &'a RankedSchedule,
-        table: &'a str,
-        range: Range<Window>,
-    ) -> impl Iterator<Item = Window> {
-        let has_reach = of.reach != Reach::default() || schedule_behind(table).is_some();
-        let results = schedule_behind(table).and_then(|name| self.schedule_book.revised_at.get(name));
-        let last_before = move |end: Window| {
-            let span = range.start..end.max(range.start);
-            let window = match (results, self.tables.get(table)) {
-                (Some(results), _) => *results.range(span).next_back()?.0,
-                (None, data) => {
-                    let is_begun = |(window, files): &(&Window, &WindowFiles)| {
-                        files.changed_at > 0 || data.is_some_and(|data| data.ledger.has_receipt(**window))
-                    };
-                    let begun = data?.windows.range(span.clone()).rfind(is_begun).map(|(&window, _)| window);
-                    begun.max(data?.last_given_up(span))?
-                }
-            };
-            Some(if has_reach { Window::containing(window.start_unix_s, of.schedule.window_s) } else { window })
-        };
-        // The schedule's last window in the range goes on past its end.
-        let last = Window::containing(range.end.start_unix_s.saturating_sub(1), of.schedule.window_s);
-        let end = if has_reach { window_after(last, of.schedule.window_s.into()) } else { range.end };
-        let windows = std::iter::successors(last_before(end), move |&window| last_before(window));
-        windows.take_while(move |&window| window >= range.start).take(PAGE_ITEMS_MAX)
-    }
-
     /// No earlier window of the schedule has input any more.
     fn oldest_window(&self, of: &RankedSchedule) -> Window {
         let oldest = self.tables.values().filter_map(|data| data.windows.keys().next()).min();
@@ -210,42 +115,6 @@ impl State {
 
     pub fn has_lookup_version(&self, table: &str, version: Position) -> bool {
         self.tables.get(table).is_some_and(|data| data.versions.contains_key(&version))
-    }
-
-    /// Of the windows that start from `from` and before `to`. `None` if there is no such schedule.
-    pub fn backfill_plan(&self, name: &str, from: Window, to: Window) -> Option<BackfillPlan> {
-        let of = self.ranked_schedule(name)?;
-        let Schedule { tables, window_s, .. } = &of.schedule;
-        let has_expired = |&window: &Window| self.cannot_be_backfilled(&of, window);
-        let (mut windows, mut end) = (BTreeSet::new(), to);
-        while let page @ [_, ..] = &Vec::from_iter(
-            tables.iter().map(|it| Vec::from_iter(self.begun_windows(&of, it, from..end))).filter(|it| !it.is_empty()),
-        )[..]
-        {
-            windows.extend(page.iter().flatten().copied());
-            end = page.iter().filter_map(|it| it.last().copied()).max()?;
-        }
-        windows.retain(|window| *window == Window::containing(window.start_unix_s, *window_s) && !has_expired(window));
-        let lacks = |&it: &Window| !self.gaps_in(tables, &[it].into(), of.range(it).as_ref(), true).is_empty();
-        let provisional = windows.iter().rev().copied().take(PAGE_ITEMS_MAX).filter(lacks).collect();
-        let before = |window: &Window| Some(Window::containing(window.start_unix_s.checked_sub(1)?, *window_s));
-        let range = std::iter::successors(before(&to), before).take_while(|&window| window >= from);
-        let windows_read = (window_s.saturating_add(of.reach.lookback_s) / of.reach.step_s.unwrap_or(*window_s)).max(1);
-        let searched = range.take(EXPIRED_WINDOWS_SEARCHED_MAX / windows_read as usize);
-        let expired = searched.filter(has_expired).take(PAGE_ITEMS_MAX).collect();
-        Some(BackfillPlan { windows, provisional, expired })
-    }
-
-    pub(super) fn cannot_be_backfilled(&self, of: &RankedSchedule, window: Window) -> bool {
-        let tables = &of.schedule.tables;
-        let mut inputs = tables.iter().filter_map(|table| self.tables.get_key_value(table));
-        inputs.any(|(table, data)| {
-            self.windows_read(table, &[window].into(), of.range(window).as_ref())
-                .iter()
-                .any(|&it| data.tombstones.has(it) || self.has_lost_input(table, it))
-        }) || self
-            .result_among(&Vec::from_iter(self.revisions(&of.name, window)), false)
-            .is_some_and(|result| self.lacks_dropped_input(result, tables))
     }
 
     pub(super) fn lookback_s(&self, name: &str) -> u32 {

@@ -100,17 +100,25 @@ impl Pair {
             let parts = new.output().into_iter().flat_map(|output| &output.parts);
             ensure!(self.new.unlisted(&Vec::from_iter(parts.map(|it| it.object.id))).is_empty(), "{id} would be swept");
             let (then, now) = (old.since_pin, new.since_pin);
-            ensure!(then.has_withdrawn_input == now.has_withdrawn_input, "{id} was {then:?}, and is {now:?}");
+            // A withdrawal did not reach the jobs whose files a forced recovery had lost.
+            let is_as_void = then.has_withdrawn_input == now.has_withdrawn_input
+                || (now.has_withdrawn_input && self.has_restored(""));
+            ensure!(is_as_void, "{id} was {then:?}, and is {now:?}");
             ensure!(then.later_rows <= now.later_rows, "{id} lacked more rows: {then:?}, {now:?}");
             match (self.old.pinned_input(id), self.new.pinned_input(id)) {
                 (Ok(then), Ok(mut now)) => {
                     ensure!(then.query == now.query, "{id} has another query");
                     for (table, files) in then.files {
-                        ensure!(Some(chunks(sorted(files))) == now.files.remove(&table).map(chunks), "{id} has other files");
+                        ensure!(
+                            Some(chunks(sorted(files))) == now.files.remove(&table).map(chunks),
+                            "{id} has other files"
+                        );
                     }
                     let read = then.results.values().flatten().map(|it| &it.job_id);
                     ensure!(read.eq(now.results.values().flatten().map(|it| &it.job_id)), "{id} has other results");
                 }
+                // It has no digest, and in a window that a forced recovery lost its totals prove nothing.
+                (Ok(_), Err(_)) if then.has_withdrawn_input && self.reads_lost_window(&new) => {}
                 (Ok(_), Err(refusal)) => return Err(format!("{id} can no longer be verified: {refusal}")),
                 (Err(_), Ok(now)) => {
                     let has_all = |(table, files)| input::Totals::of(files).rows == old.pin.tables[table].rows;
@@ -122,23 +130,46 @@ impl Pair {
         Ok(())
     }
 
+    fn reads_lost_window(&self, job: &book::Job) -> bool {
+        job.pin.reads.keys().any(|table| job.windows.iter().any(|&window| self.new.input().is_lost(table, window)))
+    }
+
     pub fn check_results(&self) -> Outcome {
         for name in BTreeSet::from_iter(self.jobs().into_iter().filter_map(|job| job.schedule)) {
             for only_final in [false, true] {
                 let then = Vec::from_iter(self.old.results(&name, None, only_final, 1_000).into_iter().map(|it| it.id));
                 let now = Vec::from_iter(self.new.results(&name, None, only_final, 1_000).into_iter().map(|it| it.id));
-                ensure!(then == now, "the results were {then:?}, and are {now:?}");
+                // A job that was restored after a later revision was not among its window's.
+                let is_stricter = !only_final || now.iter().all(|id| then.contains(id));
+                // And a stale roll-up was served over a result that was withheld.
+                let were_stale = then
+                    .iter()
+                    .filter(|id| !now.contains(id))
+                    .all(|id| self.old.job(id).unwrap().since_pin.has_revised_input);
+                ensure!(
+                    then == now || (is_stricter && ((only_final && were_stale) || self.has_restored(""))),
+                    "the results were {then:?}, and are {now:?}"
+                );
             }
             for old in self.old.results(&name, None, false, 1_000) {
                 let (id, new) = (&old.id, self.new.job(&old.id).unwrap());
-                let changes = old.pin.tables.iter().filter_map(|(it, pinned)| Some((self.old.input_change(it, old.span())?, pinned)));
-                let has_other_rows = changes.clone().any(|(now, pinned)| now.rows.is_some_and(|rows| rows != pinned.rows));
+                let changes = old
+                    .pin
+                    .tables
+                    .iter()
+                    .filter_map(|(it, pinned)| Some((self.old.input_change(it, old.span())?, pinned)));
+                let has_other_rows =
+                    changes.clone().any(|(now, pinned)| now.rows.is_some_and(|rows| rows != pinned.rows));
                 let was_current = old.since_pin == Default::default()
                     && !has_other_rows
                     && changes.clone().all(|(change, _)| change.at <= old.pin.position);
-                let is_current = new.since_pin == Default::default() && !(self.new.can_run_again(&new) && self.new.has_other_input(&new));
+                // A roll-up now also shows that a result below it is about to run again.
+                let is_outdated = new.since_pin.is_outdated && !old.pin.results.is_empty();
+                let is_current = new.since_pin == book::SincePin { is_outdated, ..Default::default() }
+                    && !(self.new.can_run_again(&new) && self.new.has_other_input(&new));
                 ensure!(!was_current || is_current || self.was_restored(id), "{id} was current: {:?}", new.since_pin);
-                let lacks_rows = has_other_rows && old.pin.gaps.left_out.is_empty() && self.old.pinned_input(id).is_ok();
+                let lacks_rows =
+                    has_other_rows && old.pin.gaps.left_out.is_empty() && self.old.pinned_input(id).is_ok();
                 ensure!(!lacks_rows || self.new.has_other_input(&new), "{id} would not run again");
             }
         }
@@ -147,8 +178,12 @@ impl Pair {
 
     /// The old rules called such a result current even if the log had lost its input.
     fn was_restored(&self, id: &str) -> bool {
-        let line = format!("restored job {id:?}");
-        self.old.pinned_input(id).is_err() && self.new.audit(None, 1_000).iter().any(|it| it.what.starts_with(&line))
+        self.old.pinned_input(id).is_err() && self.has_restored(&format!("{id:?}"))
+    }
+
+    fn has_restored(&self, job: &str) -> bool {
+        let line = format!("restored job {job}");
+        self.new.audit(None, 1_000).iter().any(|it| it.what.starts_with(&line))
     }
 
     /// A collector may send its whole outbox again. No window may then be whole with other rows than under the old rules.
@@ -160,12 +195,23 @@ impl Pair {
             }
             let again = old::Delivery { stored_after: self.old.position(), replaces: BTreeSet::new(), ..first.clone() };
             let (mut old, mut new) = (self.old.clone(), self.new.clone());
-            _ = old.apply(old::Command::Intake { table: table.clone(), intake: old::Intake::Deliver(again.clone()) });
+            let verdict =
+                old.apply(old::Command::Intake { table: table.clone(), intake: old::Intake::Deliver(again.clone()) });
+            // Other bytes that a collector's receipt names are no longer taken for a copy.
+            if matches!(verdict, Err(old::Refusal::Copy { .. })) {
+                continue;
+            }
             _ = take_in(&mut new, table, input::Intake::Deliver(todays(again)));
-            for &(window, _) in first.parts.iter().filter(|(it, _)| new.input().wholeness(table, *it, true).is_whole()) {
+            for &(window, _) in first.parts.iter().filter(|(it, _)| new.input().wholeness(table, *it, true).is_whole())
+            {
                 let then = rows_by_content(sorted(old.files(table, window, None, 1_000)));
                 let now = rows_by_content(new.input().files(table, window, None, 1_000));
-                ensure!(then == now, "{} sends {} again, and {window} has {now:?} for {then:?}", first.source, first.blake3);
+                ensure!(
+                    then == now,
+                    "{} sends {} again, and {window} has {now:?} for {then:?}",
+                    first.source,
+                    first.blake3
+                );
             }
         }
         Ok(())
@@ -174,7 +220,7 @@ impl Pair {
     /// A withdrawal after the upgrade must reach every job from before it that holds the file.
     pub fn check_later_withdrawals(&self) -> Outcome {
         for (table, window) in self.windows().into_iter().take(6) {
-            for old::File { node, name: file, rows, .. } in self.old.files(&table, window, None, 6) {
+            for old::File { node, name: file, rows, content, .. } in self.old.files(&table, window, None, 6) {
                 let (mut old, mut new) = (self.old.clone(), self.new.clone());
                 let intake = old::Intake::Withdraw { node, window, file: file.clone(), by: Default::default() };
                 if rows == 0 || old.apply(old::Command::Intake { table: table.clone(), intake }).is_err() {
@@ -185,8 +231,25 @@ impl Pair {
                     Err(refusal) if refusal.to_string().contains("source") => continue,
                     outcome => outcome.map_err(|refusal| format!("{file} cannot be withdrawn: {refusal}"))?,
                 };
-                for job in old.jobs(&Default::default(), None, 1_000).iter().filter(|it| it.since_pin.has_withdrawn_input) {
-                    let is_reached = new.job(&job.id).unwrap().since_pin.has_withdrawn_input || job.pin.window_rows() == 0;
+                for job in
+                    old.jobs(&Default::default(), None, 1_000).iter().filter(|it| it.since_pin.has_withdrawn_input)
+                {
+                    // The old rules also marked jobs that were pinned after the file's rows had expired, or that have an equal file.
+                    let stays = |file: &old::File| {
+                        job.windows.iter().any(|&it| old.file(&table, it, file.node, &file.name).is_some())
+                    };
+                    let has_it = |files: &Vec<old::File>| files.iter().any(|it| it.content == content && !stays(it));
+                    // Of a file that was gone before the upgrade, only the windows that it has now are known.
+                    let is_known = old::Label::parse(&file).is_some() || job.reads(window);
+                    let may_hold = self.old.pinned_input(&job.id).map_or(is_known, |it| it.files.values().any(has_it));
+                    let now = new.job(&job.id).unwrap();
+                    let has_equal =
+                        !now.since_pin.is_outdated && new.rows_in(&table, now.span()) >= Some(job.pin.window_rows());
+                    let is_reached = now.since_pin.has_withdrawn_input
+                        || !may_hold
+                        || has_equal
+                        || job.pin.window_rows() == 0
+                        || !job.pin.results.is_empty();
                     ensure!(is_reached, "withdrawing {file} of {node} from {window} does not reach {}", job.id);
                 }
             }

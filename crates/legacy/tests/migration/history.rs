@@ -67,10 +67,18 @@ impl History {
         for (name, table) in [("load", TABLE), ("all", "results.load")] {
             let (tables, (sql, format, options)) = ([table.to_owned()].into(), Default::default());
             let window_s = if table == TABLE { WINDOW_S } else { 2 * WINDOW_S };
-            let schedule = Schedule { sql, tables, format, options, from: nth(0), window_s, grace_ms: 0, coverage: None };
+            let schedule =
+                Schedule { sql, tables, format, options, from: nth(0), window_s, grace_ms: 0, coverage: None };
             let results = (table != TABLE).then(|| (table.to_owned(), Vec::new())).into_iter().collect();
             let (name, reach, columns) = (name.into(), Reach { results, ..Reach::default() }, Vec::new());
-            self.apply(Command::Schedules(ScheduleChange::Set { name, schedule, priority: None, reach, columns, by: by() }));
+            self.apply(Command::Schedules(ScheduleChange::Set {
+                name,
+                schedule,
+                priority: None,
+                reach,
+                columns,
+                by: by(),
+            }));
         }
     }
 
@@ -79,18 +87,27 @@ impl History {
         let cell = Cell { members: Vec::new(), design: Design::Subsets { r: 1 } };
         let placement = Placement { cell, first_slot: 0, k: 1, shards: 1, keepers: Vec::new() };
         // The first two files have the same rows.
-        Object { id: ObjectId(self.next_object), digest: sha256(id.max(1)), chunks: 3, bytes: 30, placement, excerpt: None }
+        Object {
+            id: ObjectId(self.next_object),
+            digest: sha256(id.max(1)),
+            chunks: 3,
+            bytes: 30,
+            placement,
+            excerpt: None,
+        }
     }
 
     fn delivery(&mut self, source: &Source, id: usize) -> Delivery {
         let (blake3, is_late, whole) = (Digest::of(&sha256(id).0), self.random.random(), self.object(id));
-        let (mut name, mut rows, mut windows) = (Label::new(&format!("{id}.csv"), sha256(id)).to_string(), 5, FILES[id]);
+        let (mut name, mut rows, mut windows) =
+            (Label::new(&format!("{id}.csv"), sha256(id)).to_string(), 5, FILES[id]);
         if source.name == Source::INGEST {
             name = format!("{id}{}.csv", ["", "", "-twin"].choose(&mut self.random).unwrap());
             (rows, windows) = (5 * windows.len() as u64, &windows[..1]);
         }
         let parts = Vec::from_iter((0..).zip(windows).map(|(chunk, &index)| {
-            let objects = vec![if is_late && windows.len() > 1 { whole.excerpt(chunk, 1, 10) } else { self.object(id) }];
+            let objects =
+                vec![if is_late && windows.len() > 1 { whole.excerpt(chunk, 1, 10) } else { self.object(id) }];
             let (node, segment) = (source.node, SegmentId(source.node.0));
             self.sent.insert((source.clone(), id, nth(index)));
             (nth(index), File { node, segment, name: name.clone(), content: blake3, rows, objects })
@@ -117,7 +134,10 @@ impl History {
 
     fn run(&mut self, schedule: Option<&str>, window: Window) {
         let name = schedule.unwrap_or("by hand");
-        let id = (1..).map(|revision| format!("{name}@{window}.{revision}")).find(|id| self.state.job(id).is_none()).unwrap();
+        let id = (1..)
+            .map(|revision| format!("{name}@{window}.{revision}"))
+            .find(|id| self.state.job(id).is_none())
+            .unwrap();
         let table = if name == "all" { "results.load" } else { TABLE };
         let submission = Submission {
             id: id.clone(),
@@ -159,16 +179,22 @@ impl History {
             self.apply(Command::Recovery(RecoveryChange::Recall { key: Digest::of(&key), caution }));
         }
         self.apply(Command::Recovery(RecoveryChange::Restore { committed, started }));
-        self.apply(Command::Recovery(RecoveryChange::Open { identity: LogIdentity::default(), epoch: self.commands.len() as u64 }));
+        self.apply(Command::Recovery(RecoveryChange::Open {
+            identity: LogIdentity::default(),
+            epoch: self.commands.len() as u64,
+        }));
     }
 
     fn step(&mut self) {
         let (id, window) = (self.random.random_range(0..FILES.len()), nth(self.random.random_range(0..3)));
         let node = NodeId(self.random.random_range(0..3));
-        let name = [Source::SPOOL, Source::SPOOL, Source::SPOOL, "north", Source::INGEST].choose(&mut self.random).unwrap();
+        let name =
+            [Source::SPOOL, Source::SPOOL, Source::SPOOL, "north", Source::INGEST].choose(&mut self.random).unwrap();
         let source = Source::new(if self.departed.contains(&node) { NodeId(0) } else { node }, name);
-        let (spool, by) = (Source::new(source.node, Source::SPOOL), Stamp { who: String::new(), unix_ms: self.now_unix_ms });
-        let rejection = Rejection { name: format!("{id}.csv"), reason: "line 3".into(), windows: [nth(FILES[id][0])].into() };
+        let (spool, by) =
+            (Source::new(source.node, Source::SPOOL), Stamp { who: String::new(), unix_ms: self.now_unix_ms });
+        let rejection =
+            Rejection { name: format!("{id}.csv"), reason: "line 3".into(), windows: [nth(FILES[id][0])].into() };
         let intake = match self.random.random_range(0..36) {
             0..=8 => Intake::Deliver(self.delivery(&source, id)),
             9 => {
@@ -207,7 +233,8 @@ impl History {
     }
 
     fn change_grid_or_table(&mut self, kind: u32, node: NodeId) {
-        let (Table { name, definition: from, created_at, .. }, by) = (self.state.table(TABLE).unwrap(), Stamp::default());
+        let (Table { name, definition: from, created_at, .. }, by) =
+            (self.state.table(TABLE).unwrap(), Stamp::default());
         if kind == 0 {
             self.departed.insert(node.max(NodeId(1)));
             self.apply(Command::Departed(self.departed.clone()));

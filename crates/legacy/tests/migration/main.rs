@@ -27,7 +27,8 @@ fn assert_none(failures: Vec<String>) {
 
 #[test]
 fn every_stored_log_says_the_same_once_it_is_converted() {
-    let stored: [&[u8]; 2] = [include_bytes!("../fixtures/logs-0.5.0.bin"), include_bytes!("../fixtures/logs-third-rules.bin")];
+    let stored: [&[u8]; 2] =
+        [include_bytes!("../fixtures/logs-0.5.0.bin"), include_bytes!("../fixtures/logs-third-rules.bin")];
     let logs = stored.into_iter().flat_map(|it| wire::decode_compressed::<Vec<(Vec<Command>, Vec<u8>)>>(it).unwrap());
     let of_0_4_0 = wire::decode_compressed(include_bytes!("../fixtures/commands-0.4.0.bin")).unwrap();
     let failures = logs.map(|(commands, _)| commands).chain([of_0_4_0]).enumerate().filter_map(|(log, commands)| {

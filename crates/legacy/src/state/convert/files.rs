@@ -23,6 +23,8 @@ struct BoxFiles<'a> {
     ledger: &'a BoxLedger,
     /// The bytes that several boxes list, and whether the old rules knew them to be equal.
     shared: &'a BTreeMap<Print, bool>,
+    /// The bytes that are known to have rows, and whether any box's were withdrawn.
+    with_rows: &'a BTreeMap<Print, bool>,
     /// The folders that may hold copies of a collector's files.
     archives: BTreeSet<SourceIndex>,
     now: Position,
@@ -37,13 +39,18 @@ impl TableData {
         let listed = self.ledger.listed().map(|(_, key, it)| (it.blake3_start(), key)).sorted_unstable().collect_vec();
         let shared = listed.chunk_by(|a, b| a.0 == b.0).filter(|it| it.len() > 1);
         let shared = BTreeMap::from_iter(shared.map(|holders| (holders[0].0, holders.iter().all_equal())));
+        let contents = self.ledger.boxes().flat_map(|(_, ledger)| ledger.contents()).map(|(_, content)| content);
+        let with_rows =
+            contents.filter(|it| it.progress == Progress::Withdrawn || (it.is_split && !it.has_passed_to_heir()));
+        let with_rows =
+            BTreeMap::from_iter(with_rows.map(|it| (it.blake3_start(), it.progress == Progress::Withdrawn)).sorted());
         let mut parts = PartsByBox::of(self);
         self.ledger.boxes().flat_map(move |(node, ledger)| {
             let folders = ledger.all_sources().map(|(index, _)| index);
             let archives =
                 folders.filter(|&it| ledger.may_be_archive(it) && ledger.has_collector_besides(it)).collect();
-            let files =
-                BoxFiles { data: self, node, ledger, shared: &shared, archives, now }.all(parts.take(node), names);
+            let files = BoxFiles { data: self, node, ledger, shared: &shared, with_rows: &with_rows, archives, now }
+                .all(parts.take(node), names);
             files.into_iter().map(|file| (home(&file), file)).sorted_by_key(|&(home, _)| home)
         })
     }
@@ -91,8 +98,7 @@ impl BoxFiles<'_> {
             sha256,
             blake3: parts.first().map_or(sha256, |part| part.file.content),
             progress: match content.progress {
-                // A pushed file satisfies a receipt only by a listing of its own.
-                Progress::Acknowledged if content.windows.is_empty() && !content.is_split => import::Progress::Awaited,
+                Progress::Acknowledged if self.has_passed_on(content) => import::Progress::Awaited,
                 Progress::Acknowledged => import::Progress::Acknowledged,
                 Progress::Awaited => import::Progress::Awaited,
                 Progress::Withdrawn => import::Progress::Withdrawn,
@@ -111,6 +117,14 @@ impl BoxFiles<'_> {
         parts.iter().for_each(|part| file.add_name(&part.file.name));
         file.add_listings(self.expired_listing(content).into_iter().chain(self.listings(content, parts)));
         file
+    }
+
+    /// Another box has listed it in this one's place. It is then as if it had not come, and unlike a file without rows.
+    fn has_passed_on(&self, content: &Content) -> bool {
+        match self.with_rows.get(&content.blake3_start()) {
+            Some(true) => content.windows.is_empty(),
+            known => content.has_passed_to_heir() && (!content.is_split || known.is_some()),
+        }
     }
 
     fn listings(&self, content: &Content, parts: Vec<Part>) -> Vec<Listing> {

@@ -7,6 +7,7 @@ use xorcast_input::Input;
 use xorcast_model::{Window, wire};
 
 use super::readings::unknown_reading;
+use crate::state::job_book::revision;
 use crate::state::result_tables::digest_of;
 use crate::state::{Job, Pin, PinnedResults, Position, SincePin, State, schedule_behind};
 
@@ -24,6 +25,10 @@ pub fn held_result(content: &[u8]) -> Option<book::Job> {
     let withdrawn = book::SincePin { has_withdrawn_input: true, ..Default::default() };
     job.pin.carried = job.since_pin.has_withdrawn_input.then_some(withdrawn);
     Some(job)
+}
+
+fn revision_in(slots: &Slots, job: &Job) -> u32 {
+    slots.get(&job.pin.position).map_or_else(|| book::revision_of(&job.id), |&(_, revision)| revision)
 }
 
 /// Without anything that only the state can tell.
@@ -78,7 +83,7 @@ impl State {
                 pinned.read = read;
             }
         }
-        job.revision = slots.get(&position).map_or(job.revision, |&(_, revision)| revision);
+        job.revision = revision_in(slots, &old);
         job.pin.given_up = self.additions.given_up.get(&position).cloned().unwrap_or_default();
         job.since_pin.is_void = self.is_void(&old) || self.was_taken_back(&old);
         book::ImportedJob { job, lost_tables }
@@ -88,9 +93,10 @@ impl State {
     fn results_read_by(&self, job: &Job, table: &str, slots: &Slots) -> Option<Vec<(Window, u32)>> {
         let pinned = &job.pin.results[table];
         let confirmed = |positions: &[Position]| {
-            let read = positions.iter().map(|position| slots.get(position).copied()).collect::<Option<_>>()?;
-            let ids = Vec::from_iter(positions.iter().map(|&position| self.jobs.at(position).id.clone()));
-            (digest_of(ids.iter()) == pinned.digest).then_some(read)
+            let jobs: Vec<_> =
+                positions.iter().map(|position| self.jobs.before(position + 1).next()).collect::<Option<_>>()?;
+            let read = jobs.iter().map(|it| Some((*it.windows.last()?, revision_in(slots, it))));
+            read.collect::<Option<_>>().filter(|_| digest_of(jobs.iter().map(|it| &it.id)) == pinned.digest)
         };
         confirmed(&pinned.jobs).or_else(|| {
             let present = self.results_in(schedule_behind(table)?, &job.windows, job.pin.range.as_ref());
@@ -98,13 +104,14 @@ impl State {
         })
     }
 
-    /// Whether it is its window's last final result, and was withheld because a later one read less.
+    /// Whether it is final, and was withheld though no later one is, as when a provisional one had read less.
     fn was_taken_back(&self, job: &Job) -> bool {
         let (Some(schedule), Some(&window)) = (&job.schedule, job.windows.last()) else { return false };
         let jobs = Vec::from_iter(self.revisions(schedule, window));
-        let last_final = jobs.iter().find(|it| it.output().is_some() && !it.is_provisional());
-        last_final.is_some_and(|it| it.id == job.id)
-            && self.result_among(&jobs, true).is_none()
+        let is_final = |it: &Job| it.output().is_some() && !it.is_provisional();
+        is_final(job)
+            && !jobs.iter().any(|it| is_final(it) && revision(&it.id) > revision(&job.id))
+            && self.result_among(&jobs, true).is_none_or(|served| revision(&served.id) < revision(&job.id))
             && !self.may_have_lost_successor(job)
     }
 

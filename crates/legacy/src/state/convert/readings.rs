@@ -31,17 +31,15 @@ impl State {
 
         let has_changed =
             windows.iter().filter_map(|it| data.windows.get(it)).any(|it| it.changed_at >= job.pin.position);
-        let then = match input.read(table, &windows, left_out, self.position) {
-            Ok(now) if !has_changed => now.read,
-            _ => input.files_as_of(table, &windows, job.pin.position, left_out).1,
-        };
+        let now = input.read(table, &windows, left_out, self.position).map(|it| it.read).unwrap_or_default();
+        let then = if has_changed { input.files_as_of(table, &windows, job.pin.position, left_out).1 } else { now };
         let is_lost = windows.iter().any(|&window| self.has_lost_input(table, window));
         let is_all_there = (then.totals.files, then.totals.rows) == (pinned.files, pinned.rows)
             && (!is_lost || then.totals.bytes == pinned.bytes);
         // A window that has expired counts as empty, both in its own digest and in those of the jobs that read it.
-        let has_expired = !is_lost && windows.iter().any(|&window| data.tombstones.has_had(window));
+        let has_expired = windows.iter().any(|&window| data.tombstones.has_had(window));
         // A job that is known to be wrong must be followed by another, even if the same files count again.
-        if (is_all_there || has_expired) && !self.has_withdrawn_input(job) {
+        if (is_all_there || has_expired) && !(self.has_withdrawn_input(job) && then.digest == now.digest) {
             reading.read.digest = then.digest;
         }
         (reading, !is_all_there && !has_expired)
