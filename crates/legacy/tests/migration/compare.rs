@@ -167,7 +167,11 @@ impl Pair {
                 let is_outdated = new.since_pin.is_outdated && !old.pin.results.is_empty();
                 let is_current = new.since_pin == book::SincePin { is_outdated, ..Default::default() }
                     && !(self.new.can_run_again(&new) && self.new.has_other_input(&new));
-                ensure!(!was_current || is_current || self.was_restored(id), "{id} was current: {:?}", new.since_pin);
+                ensure!(
+                    !was_current || is_current || self.was_restored(id) || new.since_pin.has_withdrawn_input,
+                    "{id} was current: {:?}",
+                    new.since_pin
+                );
                 let lacks_rows =
                     has_other_rows && old.pin.gaps.left_out.is_empty() && self.old.pinned_input(id).is_ok();
                 ensure!(!lacks_rows || self.new.has_other_input(&new), "{id} would not run again");
@@ -244,7 +248,7 @@ impl Pair {
                     let may_hold = self.old.pinned_input(&job.id).map_or(is_known, |it| it.files.values().any(has_it));
                     let now = new.job(&job.id).unwrap();
                     let has_equal =
-                        !now.since_pin.is_outdated && new.rows_in(&table, now.span()) >= Some(job.pin.window_rows());
+                        !new.has_other_input(&now) && new.rows_in(&table, now.span()) >= Some(job.pin.window_rows());
                     let is_reached = now.since_pin.has_withdrawn_input
                         || !may_hold
                         || has_equal

@@ -36,7 +36,7 @@ fn every_stored_log_says_the_same_once_it_is_converted() {
         (1..=commands.len()).find_map(|count| {
             _ = replica.apply_once(count as u64, commands[count - 1].clone());
             let outcome = (commands.len() - count).is_multiple_of(step).then(|| check(&replica, &commands[..count]));
-            outcome?.err().map(|error| format!("log {log} after {count} commands: {error}\n{:?}", &commands[..count]))
+            outcome?.err().map(|error| format!("log {log} after {count} commands: {error}"))
         })
     });
     assert_none(failures.collect());

@@ -28,3 +28,4 @@ mod staleness;
 mod standing;
 mod standing_bench;
 mod stored_formats;
+mod upgrade;

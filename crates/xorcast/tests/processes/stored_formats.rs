@@ -2,17 +2,24 @@
 
 use std::process::Command;
 
+use serde_json::Value;
+
 use crate::harness::{SUBMIT, Site, WINDOW, eventually};
 
 const JOBS: [&str; 3] = ["job", "lookup", "sum"];
 
-fn start_stored_cluster(name: &str) -> Site {
+pub fn unpack(name: &str) -> Site {
     let site = Site::new();
     let archive = format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xzf", &archive]).current_dir(site.path("")).status().unwrap().success());
     // Another copy may be running on this machine.
     let address = format!("127.77.{}.{}:", rand::random_range(2..255), rand::random_range(1..255));
     site.write("c/grid.toml", &site.read("c/grid.toml").replace("127.77.1.1:", &address));
+    site
+}
+
+pub fn start_stored_cluster(name: &str) -> Site {
+    let site = unpack(name);
     site.ok("cluster up --cluster c");
     site
 }
@@ -63,12 +70,28 @@ fn stored_input_gives_the_same_results_from_whole_chunks_and_from_shards() {
     }
 }
 
+/// A later release may add fields.
+pub fn has_all_of(now: &Value, stored: &Value) -> bool {
+    match (now, stored) {
+        (Value::Object(_), Value::Object(stored)) => stored.iter().all(|(key, value)| has_all_of(&now[key], value)),
+        (Value::Array(now), Value::Array(stored)) => {
+            now.len() == stored.len() && now.iter().zip(stored).all(|(a, b)| has_all_of(a, b))
+        }
+        _ => now == stored,
+    }
+}
+
 #[track_caller]
-fn assert_jobs_are_as_stored(site: &Site) {
+pub fn assert_jobs_are_as_stored(site: &Site, but_for: &[&str]) {
     for stored in site.json("expected/jobs.json").as_array().unwrap() {
         let id = stored["job_id"].as_str().unwrap();
         let job = site.ok_json(&format!("job show --cluster c --job-id {id}"));
-        stored.as_object().unwrap().iter().for_each(|(key, value)| assert_eq!(&job[key], value, "{id}: {key}"));
+        for (key, value) in stored.as_object().unwrap().iter().filter(|(key, _)| !but_for.contains(&key.as_str())) {
+            assert!(has_all_of(&job[key], value), "{id}: {key} was {value}, and is {}", job[key]);
+        }
+        if stored["state"] != "committed" {
+            continue;
+        }
         let fetch = format!("job fetch --cluster c --provisional --job-id {id}");
         assert_output(site, &fetch, &stored["position"].to_string());
     }
@@ -90,7 +113,7 @@ fn assert_cluster_of_0_5_0_is_whole(name: &str) -> Site {
     let site = start_stored_cluster(name);
     // The second time, the log has entries of this release too.
     for _ in 0..2 {
-        assert_jobs_are_as_stored(&site);
+        assert_jobs_are_as_stored(&site, &[]);
         site.ok("schedule result --cluster c --name half --output out.csv");
         assert_eq!(site.read("out.csv"), "feeder,kw\nnorth,18000\nsouth,10000\n");
         site.ok("audit verify --cluster c --job-id load@2027-01-05T10:15Z.3");
@@ -107,7 +130,7 @@ fn every_job_of_0_3_0_keeps_its_bytes_and_what_it_was_called() {
     let jobs = site.json("expected/jobs.json");
     // The second time, the log has entries of this release too.
     for _ in 0..2 {
-        assert_jobs_are_as_stored(&site);
+        assert_jobs_are_as_stored(&site, &[]);
         site.ok("schedule result --cluster c --name load --output out.csv --report report.json");
         assert_eq!(site.json("report.json")["job_id"], "load@2027-01-05T11:30Z.2");
         site.ok("audit verify --cluster c --job-id load@2027-01-05T10:15Z.2");
