@@ -19,11 +19,11 @@ use super::{Delivery, File, Job, Position, Rules, State, window_after};
 /// Of all tables. Each takes about ten bytes.
 const FILES_MAX: usize = 1 << 18;
 const BATCHES_MAX: usize = 10_000;
-const PRINT_BYTES: usize = 6;
+pub(super) const PRINT_BYTES: usize = 6;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct GoneFiles {
-    batches: VecDeque<Batch>,
+    pub(super) batches: VecDeque<Batch>,
     /// By table and window, the kept files that had been there before, with the pins that had them then.
     repeats: BTreeMap<String, BTreeMap<Window, Repeats>>,
 }
@@ -32,23 +32,23 @@ type Repeats = BTreeMap<Digest, Range<Position>>;
 
 /// Windows that went together, and the files that lost their first listing by that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Batch {
-    table: String,
+pub(super) struct Batch {
+    pub(super) table: String,
     at: Position,
     #[serde(with = "super::window_runs")]
     windows: Vec<Window>,
     /// The last window of any of its files.
     reach: Option<Window>,
     /// The first bytes of each file's digest.
-    prints: Bytes,
-    files: Bytes,
+    pub(super) prints: Bytes,
+    pub(super) files: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
-struct GoneFile {
+pub(super) struct GoneFile {
     added_at: Position,
     is_split: bool,
-    runs: Vec<RangeInclusive<Window>>,
+    pub(super) runs: Vec<RangeInclusive<Window>>,
 }
 
 impl GoneFile {

@@ -168,7 +168,10 @@ impl Pair {
                 let is_current = new.since_pin == book::SincePin { is_outdated, ..Default::default() }
                     && !(self.new.can_run_again(&new) && self.new.has_other_input(&new));
                 ensure!(
-                    !was_current || is_current || self.was_restored(id) || new.since_pin.has_withdrawn_input,
+                    !was_current
+                        || is_current
+                        || self.was_restored(id)
+                        || (!old.pin.results.is_empty() && self.has_restored("")),
                     "{id} was current: {:?}",
                     new.since_pin
                 );
@@ -243,9 +246,8 @@ impl Pair {
                         job.windows.iter().any(|&it| old.file(&table, it, file.node, &file.name).is_some())
                     };
                     let has_it = |files: &Vec<old::File>| files.iter().any(|it| it.content == content && !stays(it));
-                    // Of a file that was gone before the upgrade, only the windows that it has now are known.
-                    let is_known = old::Label::parse(&file).is_some() || job.reads(window);
-                    let may_hold = self.old.pinned_input(&job.id).map_or(is_known, |it| it.files.values().any(has_it));
+
+                    let may_hold = self.old.pinned_input(&job.id).map_or(true, |it| it.files.values().any(has_it));
                     let now = new.job(&job.id).unwrap();
                     let has_equal =
                         !new.has_other_input(&now) && new.rows_in(&table, now.span()) >= Some(job.pin.window_rows());

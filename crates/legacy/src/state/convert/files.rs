@@ -7,6 +7,7 @@ use xorcast_input::Route;
 use xorcast_input::import::{self, Claim, FileFacts, Head, Listing};
 use xorcast_model::{Digest, NodeId, Window};
 
+use super::former::FormerWindows;
 use super::listings::{Part, PartsByBox, Print};
 use super::sources::source_of;
 use crate::state::box_ledger::BoxLedger;
@@ -25,6 +26,7 @@ struct BoxFiles<'a> {
     shared: &'a BTreeMap<Print, bool>,
     /// The bytes that are known to have rows, and whether any box's were withdrawn.
     with_rows: &'a BTreeMap<Print, bool>,
+    former: &'a FormerWindows,
     /// The folders that may hold copies of a collector's files.
     archives: BTreeSet<SourceIndex>,
     now: Position,
@@ -34,6 +36,7 @@ impl TableData {
     pub(super) fn converted_files<'a>(
         &'a self,
         names: &'a FileNames,
+        former: FormerWindows,
         now: Position,
     ) -> impl Iterator<Item = (Window, FileFacts)> {
         let listed = self.ledger.listed().map(|(_, key, it)| (it.blake3_start(), key)).sorted_unstable().collect_vec();
@@ -49,8 +52,17 @@ impl TableData {
             let folders = ledger.all_sources().map(|(index, _)| index);
             let archives =
                 folders.filter(|&it| ledger.may_be_archive(it) && ledger.has_collector_besides(it)).collect();
-            let files = BoxFiles { data: self, node, ledger, shared: &shared, with_rows: &with_rows, archives, now }
-                .all(parts.take(node), names);
+            let files = BoxFiles {
+                data: self,
+                node,
+                ledger,
+                shared: &shared,
+                with_rows: &with_rows,
+                former: &former,
+                archives,
+                now,
+            }
+            .all(parts.take(node), names);
             files.into_iter().map(|file| (home(&file), file)).sorted_by_key(|&(home, _)| home)
         })
     }
@@ -115,7 +127,11 @@ impl BoxFiles<'_> {
             ..FileFacts::default()
         };
         parts.iter().for_each(|part| file.add_name(&part.file.name));
-        file.add_listings(self.expired_listing(content).into_iter().chain(self.listings(content, parts)));
+        // It must fill its expired windows if it comes again, and its withdrawal must reach those of a former copy too.
+        let expired = content.expired.iter().copied().filter(|_| content.is_split).collect();
+        let gone = [(self.data.table.created_at + 1, expired), (0, self.former.of([sha256, file.blake3]))];
+        file.add_listings(gone.map(|(added_at, windows)| self.gone_listing(added_at, windows)));
+        file.add_listings(self.listings(content, parts));
         file
     }
 
@@ -150,14 +166,12 @@ impl BoxFiles<'_> {
         listings.collect()
     }
 
-    /// Of its expired windows it is only known that it had rows there. It must fill them if it comes again.
-    fn expired_listing(&self, content: &Content) -> Option<Listing> {
-        let (node, (segment, name, digest, objects)) = (self.node, Default::default());
-        let empty = File { node, segment, name, content: digest, rows: 0, objects };
-        let parts =
-            Vec::from_iter(content.expired.iter().sorted().dedup().map(|&window| (window, empty.clone().into())));
-        let head = Head { is_by_time: true, added_at: self.data.table.created_at + 1, ..Head::default() };
-        content.is_split.then(|| Listing::new(head, &parts))
+    /// It is only known that the file had rows in these windows.
+    fn gone_listing(&self, added_at: Position, windows: BTreeSet<Window>) -> Listing {
+        let (segment, name, content, rows, objects) = Default::default();
+        let empty = File { node: self.node, segment, name, content, rows, objects };
+        let parts = Vec::from_iter(windows.into_iter().map(|window| (window, empty.clone().into())));
+        Listing::new(Head { is_by_time: true, added_at, ..Head::default() }, &parts)
     }
 
     /// Its rows are kept in a window only if an operator's word has settled every doubt about them there.

@@ -76,6 +76,7 @@ impl State {
         for (table, reading) in &mut job.pin.reads {
             let is_lost;
             (*reading, is_lost) = self.converted_reading(&old, table, input);
+            job.pin.lengths_s.extend(old.pin.range.is_some().then(|| (table.clone(), self.likely_window_s(table))));
             lost_tables.extend(is_lost.then(|| table.clone()));
         }
         for (table, pinned) in &mut job.pin.results {

@@ -5,6 +5,7 @@
 
 mod cautions;
 mod files;
+mod former;
 mod jobs;
 mod listings;
 mod readings;

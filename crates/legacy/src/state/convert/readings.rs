@@ -42,6 +42,6 @@ impl State {
         if (is_all_there || has_expired) && !(self.has_withdrawn_input(job) && then.digest == now.digest) {
             reading.read.digest = then.digest;
         }
-        (reading, !is_all_there && !has_expired)
+        (reading, !is_all_there && (is_lost || !has_expired))
     }
 }

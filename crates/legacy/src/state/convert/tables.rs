@@ -6,6 +6,7 @@ use xorcast_input::import::{Expiry, TableImport, WindowImport};
 use xorcast_input::{self as input, Input};
 use xorcast_model::Window;
 
+use super::former::FormerWindows;
 use super::sources::source_of;
 use crate::state::queries::readings_range;
 use crate::state::ranges::steps;
@@ -47,9 +48,10 @@ impl State {
         for (name, data) in &self.tables {
             let facts =
                 if data.table.is_lookup { TableImport::default() } else { self.remains(name, pinned.get(name)) };
+            let former = FormerWindows::new(&self.additions.gone_files, name, facts.expiries.keys().copied().collect());
             input.import(
                 self.converted_table(data, facts),
-                data.converted_files(&self.additions.other_names, self.position),
+                data.converted_files(&self.additions.other_names, former, self.position),
                 self.position,
             );
         }
@@ -69,6 +71,11 @@ impl State {
 
     pub(super) fn windowed(&self, name: &str) -> Option<&TableData> {
         self.tables.get(name).filter(|data| !data.table.is_lookup)
+    }
+
+    /// That of a dropped table is not known.
+    pub(super) fn likely_window_s(&self, table: &str) -> u32 {
+        self.windowed(table).map_or(DEFAULT_WINDOW_S, |data| data.window_s)
     }
 
     fn converted_table(&self, data: &TableData, remains: TableImport) -> TableImport {
@@ -155,7 +162,7 @@ impl State {
         let mut pins = BTreeMap::<_, BTreeMap<_, _>>::new();
         for job in self.jobs.since(0) {
             for (table, _) in job.pin.readings() {
-                let window_s = self.windowed(table).map_or(DEFAULT_WINDOW_S, |data| data.window_s);
+                let window_s = self.likely_window_s(table);
                 let ranged =
                     readings_range(&job.id, &job.pin.range).into_iter().flat_map(|it| steps(it.clone(), window_s));
                 let own = pins.entry(table.clone()).or_default();
