@@ -33,8 +33,9 @@ impl TableData {
         let defined_at = self.defined_at();
         let (delivered, grown) = self.edit(place, |file, expiries| {
             if file.progress == Progress::Awaited && file.live_parts(expiries).next().is_none() {
-                file.suspicion = suspicion;
+                (file.suspected_at, file.suspicion) = (suspicion.as_ref().map(|_| now), suspicion);
             }
+            let head = Head { suspected_at: file.suspected_at, ..head };
             Arrival { delivery: &delivery, head, defined_at, expiries }.enter(file)
         });
         grown.into_iter().for_each(|window| self.window_mut(window).grew_at = now);

@@ -66,6 +66,9 @@ pub struct FileFacts {
     /// An operator has said that its rows count.
     #[n(18)]
     pub kept: Said,
+    /// When it came, if its bytes had been withdrawn. That goes into its digest, or it would clear the results that hold them.
+    #[n(19)]
+    pub suspected_at: Option<Position>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]

@@ -45,6 +45,9 @@ pub struct Head {
     pub withdrawn_at: Option<Position>,
     #[n(8)]
     pub is_written_off: bool,
+    /// See `FileFacts::suspected_at`.
+    #[n(9)]
+    pub suspected_at: Option<Position>,
 }
 
 /// In order of window.
@@ -76,7 +79,10 @@ impl Part<'_> {
     pub fn content(&self, blake3: Digest) -> Content {
         let bytes = self.slices.iter().fold(0, |sum: u64, it| sum.wrapping_add(it.bytes));
         let numbers = [self.window.start_unix_s as u64, self.rows, self.head.reading.into()].map(u64::to_le_bytes);
-        let hash = xxhash_rust::xxh3::xxh3_128(&[&blake3.0, numbers.as_flattened()].concat());
+        let suspected_at = self.head.suspected_at.map(u64::to_le_bytes);
+        let hash = xxhash_rust::xxh3::xxh3_128(
+            &[&blake3.0, numbers.as_flattened(), suspected_at.as_slice().as_flattened()].concat(),
+        );
         let digest = if self.rows == 0 { Digest::default() } else { Digest(hash.to_le_bytes()) };
         Content { totals: Totals { files: 1, rows: self.rows, bytes }, digest }
     }

@@ -160,7 +160,10 @@ impl Input {
                 removed_rows = removed_rows.saturating_add(removal.rows.saturating_mul(count));
                 holds |= removal.withdrawn_at.is_some() && !left_out.contains(&removal.segment);
             }
-            holds |= losses.withdrawn_at > pin && losses.lost_pins.contains(&pin);
+            // A withdrawal from the job's own history comes with its removals.
+            let is_of_a_later_history =
+                losses.withdrawn_at > pin && crate::was_recovered_between(pin, losses.withdrawn_at);
+            holds |= is_of_a_later_history && losses.lost_pins.contains(&pin);
             let forgotten = data.expiries.get(window).and_then(|expiry| expiry.forgotten);
             if forgotten.is_some_and(|(at, through)| pin <= through && at < losses.withdrawn_at) {
                 // A forgotten file that came again and was withdrawn is still in the digest of what the window had.

@@ -124,6 +124,9 @@ impl TableData {
         let counts =
             if progress == Progress::Acknowledged && route == Route::Pushed { is_listed } else { twins.is_empty() };
         if counts && !self.is_withdrawn(&source, sha256) {
+            if !self.sources.contains_key(&source) {
+                self.hear_from(&source, None, source.name != Source::INGEST);
+            }
             let place = self.find_or_add(&source, sha256, window);
             let windows = self.take_out(place, window, is_meant, at, now);
             self.lose(windows.into_iter().collect());
@@ -211,9 +214,19 @@ impl Input {
                         false => _ = data.withdrawn.entry((file.sha256, file.source.holder())).or_insert(table_id),
                     }
                 }
+                let reached = removals.iter().filter_map(|&(window, removal)| Some((window, removal.withdrawn_at?)));
+                for (window, at) in reached.chain([(window, at)]) {
+                    let losses = data.losses.entry(window).or_default();
+                    losses.withdrawn_at = losses.withdrawn_at.max(at);
+                    data.touched.insert(window);
+                }
                 for (window, removal) in removals {
                     let known = &mut data.losses.entry(window).or_default().removals;
-                    if known.keys().all(|it| it.from != removal.from) {
+                    // One that was only written off has been withdrawn since.
+                    let says_as_much = |it: &Removal| {
+                        it.from == removal.from && it.withdrawn_at.is_some() >= removal.withdrawn_at.is_some()
+                    };
+                    if !known.keys().any(says_as_much) {
                         known.insert(removal, 1);
                         data.touched.insert(window);
                     }

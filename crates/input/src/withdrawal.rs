@@ -109,7 +109,8 @@ impl TableData {
             file.struck_off.insert(window, now);
             if file.live_parts(expiries).next().is_none() {
                 windows.extend(file.claims.iter().map(|claim| claim.window));
-                (file.progress, file.flaw, file.suspicion, file.rejection) = (Progress::Withdrawn, None, None, None);
+                (file.progress, file.flaw, file.rejection) = (Progress::Withdrawn, None, None);
+                (file.suspicion, file.suspected_at) = (None, None);
             }
             windows
         });

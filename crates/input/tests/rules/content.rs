@@ -113,3 +113,15 @@ fn a_job_whose_file_gave_way_to_an_equal_one_stays_good_when_its_table_is_droppe
     apply(&mut state, sent(OTHER, Source::SPOOL, 1).into_iter().chain([withdraw_from(OTHER, "1.csv")]));
     assert!(job.since(&state).has_withdrawn_input);
 }
+
+#[test]
+fn withdrawn_bytes_that_another_spool_brings_do_not_clear_a_job_that_holds_them() {
+    let mut state = after(sent(BOX, Source::SPOOL, 1));
+    let job = pin(&mut state, WINDOW);
+    apply(&mut state, [withdraw("1.csv")].into_iter().chain(sent(OTHER, Source::SPOOL, 1)));
+    assert!(job.since(&state).has_withdrawn_input);
+    let later = pin(&mut state, WINDOW);
+    apply(&mut state, [withdraw_from(OTHER, "1.csv")].into_iter().chain(sent(OTHER, "@x", 1)));
+    apply(&mut state, [expire(1 << 40), expire(1 << 41)]);
+    assert_eq!([job, later].map(|it| it.since(&state).has_withdrawn_input), [true, true]);
+}

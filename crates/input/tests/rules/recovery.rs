@@ -110,3 +110,36 @@ fn each_box_is_counted_on_until_it_has_denied_a_folder_again_though_the_table_kn
         assert_eq!(lacks_after(&mut state, deny.clone()), "");
     }
 }
+
+#[test]
+fn a_withdrawal_reaches_a_restored_job_after_a_second_recovery_too() {
+    let job = pin(&mut after([spool(1, &[WINDOW])]), WINDOW);
+    let mut lost = recovered(&after([]));
+    lose(&mut lost, Some(&job));
+    let mut state = State { position: 2 << POSITION_BITS, ..lost.clone() };
+    lost.apply(receipt(WINDOW, &[1])).unwrap();
+    recall(&mut state, &mut lost, withdraw("1.csv"));
+    assert!(job.since(&state).has_withdrawn_input);
+}
+
+#[test]
+fn a_recalled_withdrawal_reaches_a_job_whose_file_had_been_written_off() {
+    let mut lost = after([add(file(0, 1))]);
+    let job = pin(&mut lost, WINDOW);
+    let (segment, objects) = (file(0, 1).segment, [object(1).id].into());
+    apply(
+        &mut lost,
+        [intake(Intake::WriteOff { segment, windows: [WINDOW].into(), lost: objects, by: Stamp::default() })],
+    );
+    let mut state = recovered(&lost);
+    lost.apply(add(file(0, 1))).unwrap();
+    recall(&mut state, &mut lost, withdraw("1.csv"));
+    assert!(job.since(&state).has_withdrawn_input);
+}
+
+#[test]
+fn a_pusher_that_is_known_only_by_a_recalled_withdrawal_is_owed() {
+    let mut state = recovered(&after([]));
+    recall(&mut state, &mut after([add(file(0, 1))]), withdraw("1.csv"));
+    assert!(lacks_after(&mut state, add(file(0, 1))).contains("has sent no receipt"));
+}
