@@ -9,3 +9,4 @@ mod recovery;
 mod refills;
 mod results;
 mod roll_ups;
+mod tables;
