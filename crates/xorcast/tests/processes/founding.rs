@@ -200,7 +200,8 @@ fn the_holders_of_a_stored_cluster_learn_its_jobs_and_give_them_back() {
     let (jobs, boxes) = (["job", "lookup", "sum"], entries(&site.path("c/data")));
     let is_held = |job: &str| {
         let files = boxes.iter().filter_map(|folder| folder.join("results").read_dir().ok()).flatten().flatten();
-        let name = [&[job.len() as u8], job.as_bytes()].concat();
+        // As CBOR has a short text.
+        let name = [&[0x60 + job.len() as u8], job.as_bytes()].concat();
         files.filter_map(|file| std::fs::read(file.path()).ok()).any(|it| it.windows(name.len()).any(|it| it == name))
     };
     eventually("the holders have the jobs", || jobs.into_iter().all(is_held));
@@ -232,6 +233,7 @@ fn a_spool_that_runs_through_a_forced_recovery_goes_by_what_the_log_then_has() {
 
     grid.recover_from_images();
     eventually("the log has the source again", lists_north);
+    site.ok(&format!("table start-feeding --cluster c --table r --node {node} --source north"));
     site.write("new.csv", &format!("ts,kw,volts\n{},900,230\n", chrono::Utc::now().format("%F %T")));
     std::fs::rename(site.path("new.csv"), site.path(&format!("c/spool/{node}/r/north/new.csv"))).unwrap();
     let rows = || site.sql("--provisional", "SELECT kw, volts FROM r WHERE ts > now() - INTERVAL 1 HOUR");

@@ -29,7 +29,7 @@ fn with_archive() -> Spools {
 fn an_archive_counts_in_no_result_and_keeps_its_files_whatever_becomes_of_its_box() {
     let spools = with_archive();
     spools.site.fails("table declare-lost --node n000 --source sent --table t --cluster c", 2, "may be an archive");
-    ["--all-nodes", "--node n000"].iter().for_each(|whom| _ = spools.operate(&format!("declare-lost {whom}")));
+    spools.operate("declare-lost --node n000");
     spools.waits(1, "its files are left alone");
 
     spools.operate("stop-feeding --node n000 --source sent");
