@@ -60,11 +60,10 @@ impl State {
                 state.input.note_lost_pin(&table, &windows, job.pin.position);
             }
             outdated.extend((job.since_pin != SincePin::default()).then_some((job.pin.position, job.since_pin)));
+            let schedule = job.slot().map(|(name, _)| name.to_owned());
             state.adopt(job);
-        }
-        // A roll-up does not look at the results that have settled, and some of those are about to be outdated.
-        for name in Vec::from_iter(state.series.keys().cloned()) {
-            state.series_mut(&name).settled = Default::default();
+            // Nothing has settled until all is carried over. And a commit costs a step for each settled run.
+            schedule.into_iter().for_each(|name| state.series_mut(&name).settled = Default::default());
         }
         outdated.into_iter().for_each(|(position, known)| state.carry(position, known));
         for (table, at) in import.altered_at {

@@ -247,7 +247,9 @@ impl Pair {
                     };
                     let has_it = |files: &Vec<old::File>| files.iter().any(|it| it.content == content && !stays(it));
 
-                    let may_hold = self.old.pinned_input(&job.id).map_or(true, |it| it.files.values().any(has_it));
+                    let came_after_expiry = !job.pin.gaps.expired.is_empty() && self.was_restored(&job.id);
+                    let may_hold =
+                        self.old.pinned_input(&job.id).map_or(!came_after_expiry, |it| it.files.values().any(has_it));
                     let now = new.job(&job.id).unwrap();
                     let has_equal =
                         !new.has_other_input(&now) && new.rows_in(&table, now.span()) >= Some(job.pin.window_rows());

@@ -37,11 +37,13 @@ impl State {
         let is_all_there = (then.totals.files, then.totals.rows) == (pinned.files, pinned.rows)
             && (!is_lost || then.totals.bytes == pinned.bytes);
         // A window that has expired counts as empty, both in its own digest and in those of the jobs that read it.
-        let has_expired = windows.iter().any(|&window| data.tombstones.has_had(window));
+        // One that was lost too may have had other files, which a final result must not be taken to lack.
+        let has_expired =
+            windows.iter().any(|&window| data.tombstones.has_had(window)) && (!is_lost || job.is_provisional());
         // A job that is known to be wrong must be followed by another, even if the same files count again.
         if (is_all_there || has_expired) && !(self.has_withdrawn_input(job) && then.digest == now.digest) {
             reading.read.digest = then.digest;
         }
-        (reading, !is_all_there && (is_lost || !has_expired))
+        (reading, !is_all_there && !has_expired)
     }
 }
