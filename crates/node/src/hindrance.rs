@@ -64,8 +64,13 @@ impl<'a> Hindrance<'a> {
     }
 
     async fn check_packs(&self) {
-        let files = self.input().await.into_iter().flat_map(|input| input.files.into_values()).flatten();
-        self.node.lookout.check_packs(&Vec::from_iter(files.flat_map(|file| file.objects))).await;
+        let Some(PinnedInput { files, results, .. }) = self.input().await else { return };
+        let objects = self.lead.study(move |state| {
+            let outputs = results.values().flatten().filter_map(|it| state.job(&it.job_id)?.output().cloned());
+            let parts = outputs.flat_map(|it| it.parts).map(|it| it.object);
+            Vec::from_iter(parts.chain(files.into_values().flatten().flat_map(|file| file.objects)))
+        });
+        self.node.lookout.check_packs(&objects.await).await;
     }
 
     /// It is large and seldom needed, so it is read anew each time.

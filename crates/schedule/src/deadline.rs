@@ -29,6 +29,11 @@ impl Deadline {
         FILES_WAIT_MS_MAX.min(self.ms / 2)
     }
 
+    /// How long a roll-up waits for the jobs below it, which have their own late input to leave out.
+    pub(crate) fn results_ms(self) -> i64 {
+        self.ms - self.ms / 6
+    }
+
     /// From then on, the leader looks for what holds the job up.
     pub fn doubt_ms(self) -> i64 {
         self.late_ms() / 2
@@ -38,6 +43,11 @@ impl Deadline {
     pub(crate) fn late_ms(self) -> i64 {
         self.ms - RESERVE_MS.clamp(self.ms / 3, self.ms / 2)
     }
+}
+
+/// A long grace outweighs only the default deadline.
+pub(crate) fn grace_ms(schedule: &Schedule) -> i64 {
+    i64::from(schedule.grace_ms).min(schedule.deadline_ms.map_or(i64::MAX, |_| Deadline::of(schedule).late_ms()))
 }
 
 #[cfg(test)]

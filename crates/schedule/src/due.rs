@@ -15,9 +15,9 @@ use crate::RECENT_WINDOWS;
 use crate::airtime;
 use crate::arrivals::{Arrivals, Awaited};
 use crate::close::{Nearness, nearness};
-use crate::deadline::Deadline;
+use crate::deadline::{Deadline, grace_ms};
 use crate::history::{Ending, History, Query, SCHEDULER};
-use crate::lateness::{Course, Verdicts};
+use crate::lateness::{Course, Verdicts, left_out, without};
 use crate::pages::Pages;
 
 /// A schedule that is slower than its windows skips some, and catches them up when it can.
@@ -107,7 +107,7 @@ impl Outlook<'_> {
             let window_s = i64::from(schedule.window_s);
             let window = Moment::new(self.now_unix_ms, schedule.window_s).closed;
             let close_unix_ms = window.close_unix_ms(schedule.window_s);
-            let grace_end_unix_ms = close_unix_ms + i64::from(schedule.grace_ms);
+            let grace_end_unix_ms = close_unix_ms + grace_ms(&schedule);
             let end_unix_ms = grace_end_unix_ms.max(close_unix_ms + Deadline::of(&schedule).files_ms());
             let has_job = || self.state.revisions(&name, window).next().is_some();
             if window < schedule.from || self.now_unix_ms >= end_unix_ms || has_job() {
@@ -218,15 +218,15 @@ impl Outlook<'_> {
         let leave_out = if skips_slow { obstacles.all() } else { obstacles.unreadable.clone() };
         let is_behind = !obstacles.slow.is_subset(&leave_out) && (is_late || result.is_some());
         let has_rows = |(table, rows): &(&String, u64)| match schedule_behind(table) {
+            _ if !leave_out.is_empty() => obstacles.leave_rows(&leave_out),
             Some(_) => true,
-            None if !leave_out.is_empty() => obstacles.leave_rows(&leave_out),
             None => *rows > 0,
         };
         let would_be_a_result = match result {
             // A rerun must not lack input that the last result had.
             Some(result) => {
                 gaps.expired.is_empty()
-                    && leave_out.is_subset(&result.pin.gaps.left_out)
+                    && leave_out.is_subset(&left_out(result))
                     && (history.is_backfilling() || !self.state.lacks_input_of(result))
             }
             None => (gaps.is_empty() && leave_out.is_empty()) || input.iter().any(has_rows),
@@ -249,31 +249,29 @@ impl Outlook<'_> {
             format,
             options: JobOptions { s: schedule.options.s.min(self.faults_max as u16), ..schedule.options },
             provisional: true,
-            leave_out,
+            leave_out: BTreeSet::new(),
             unreadable_results: BTreeMap::new(),
             schedule: Some(name.clone()),
             engine: STAGE_SEMANTICS,
             by: self.stamp(),
         };
-        Some((if is_behind { Reason::Behind } else { reason }, submission))
+        Some((if is_behind { Reason::Behind } else { reason }, without(submission, leave_out)))
     }
 
     fn reason(&self, closed: &ClosedWindow, query: &Query, gaps: &Gaps) -> Option<Reason> {
         let (schedule, history) = (&closed.of.schedule, &closed.history);
         let Some(last) = history.jobs.first() else {
-            let grace_end_unix_ms = closed.window.close_unix_ms(schedule.window_s) + i64::from(schedule.grace_ms);
+            let grace_end_unix_ms = closed.window.close_unix_ms(schedule.window_s) + grace_ms(schedule);
             let is_flowing = self.arrivals.is_flowing(&closed.of.name, closed.window);
             let is_late = self.is_late(closed.of, closed.window);
             let is_given_up =
                 |node| self.arrivals.is_slow(node) || (is_late && self.verdicts.reach.is_on_poor_segment(node));
             let has_files = (self.now_unix_ms >= grace_end_unix_ms && !is_flowing)
                 || self.owing_boxes(closed.window, gaps).into_keys().all(is_given_up);
-            return (has_files && !self.expects_results(closed.window, gaps, grace_end_unix_ms))
-                .then_some(Reason::Owed);
+            return (has_files && !self.expects_results(closed, gaps, grace_end_unix_ms)).then_some(Reason::Owed);
         };
         // A job that tried in vain to read what the result lacks is no reason to make that result again.
-        let is_partial =
-            !history.is_backfilling() && history.result().is_some_and(|it| !it.pin.gaps.left_out.is_empty());
+        let is_partial = !history.is_backfilling() && history.result().is_some_and(|it| !left_out(it).is_empty());
         match history.ending(last) {
             Ending::Running => return None,
             _ if history.is_backfill_due() => return Some(Reason::Owed),
@@ -288,16 +286,16 @@ impl Outlook<'_> {
         if self.can_shed_withdrawn_rows(last) {
             return Some(Reason::Owed);
         }
-        let pinned = &last.pin.gaps;
-        let tables = query.tables.iter().filter(|_| !pinned.left_out.is_empty());
+        let (pinned, was_out) = (&last.pin.gaps, left_out(last));
+        let tables = query.tables.iter().filter(|_| !was_out.is_empty());
         let obstacles = self.obstacles(tables, closed.window, query.range.as_ref());
-        let still_out = pinned.left_out.intersection(&obstacles.all()).count();
-        let (is_back, is_final_now) = (still_out < pinned.left_out.len(), gaps.is_empty() && still_out == 0);
+        let still_out = was_out.intersection(&obstacles.all()).count();
+        let (is_back, is_final_now) = (still_out < was_out.len(), gaps.is_empty() && still_out == 0);
         if is_final_now && last.is_provisional() {
             return Some(Reason::BecameFinal);
         }
         if !(is_back || self.state.has_other_input(last) || lacks_other_things(pinned, gaps)) {
-            return (!obstacles.slow.is_disjoint(&pinned.left_out)).then_some(Reason::Behind);
+            return (!obstacles.slow.is_disjoint(&was_out)).then_some(Reason::Behind);
         }
         if is_final_now {
             return Some(Reason::Corrected);
@@ -329,12 +327,19 @@ impl Outlook<'_> {
     }
 
     /// Whether another schedule's result that this window needs has a running job, or may yet get one within its own schedule's grace.
-    fn expects_results(&self, window: Window, gaps: &Gaps, grace_end_unix_ms: i64) -> bool {
+    fn expects_results(&self, closed: &ClosedWindow, gaps: &Gaps, grace_end_unix_ms: i64) -> bool {
+        let (window, deadline) = (closed.window, Deadline::of(&closed.of.schedule));
+        let close_unix_ms = window.close_unix_ms(closed.of.schedule.window_s);
+        // One that is being caught up gets as long as it would have had.
+        let is_awaited = |job: &Job| {
+            let since_unix_ms = Some(job.submitted.unix_ms).filter(|&it| it > close_unix_ms + deadline.ms);
+            job.is_running() && !self.has_passed(since_unix_ms.unwrap_or(close_unix_ms), deadline.results_ms())
+        };
         gaps.results.iter().filter_map(|(table, it)| Some((schedule_behind(table)?, it))).any(|(source, it)| {
-            let grace_ms = self.state.schedules().get(source).map_or(0, |it| i64::from(it.grace_ms));
+            let grace_ms = self.state.schedules().get(source).map_or(0, grace_ms);
             it.missing.range(window..).any(|&missing| {
                 self.now_unix_ms < grace_end_unix_ms + grace_ms
-                    || self.state.revisions(source, missing).any(|job| job.is_running())
+                    || self.state.revisions(source, missing).any(|job| is_awaited(&job))
             })
         })
     }
@@ -383,7 +388,7 @@ impl Outlook<'_> {
         let is_pressed = self.state.is_urgent(job) && self.is_within_reserve(of, window);
         is_early
             && !is_pressed
-            && job.pin.gaps.left_out.is_empty()
+            && left_out(job).is_empty()
             && self.state.gaps_in(&tables, &job.windows, job.pin.range.as_ref(), true).is_empty()
     }
 

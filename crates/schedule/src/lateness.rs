@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use xorcast_catalog::{Job, Position, RankedSchedule, State};
+use xorcast_catalog::{Job, Position, RankedSchedule, State, Submission, schedule_behind};
 use xorcast_model::{Moment, SegmentId, Window};
 
 use crate::deadline::Deadline;
@@ -17,21 +17,51 @@ use crate::reach::{Access, Reach};
 /// Repair moves objects without changing a window's input.
 const VERDICT_AGE_MS_MAX: u64 = 10_000;
 
-/// What one segment took in for a table's window.
+/// The unit in which input is left out.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Part {
+    /// All files that it took in.
+    Segment(SegmentId),
+    /// Of a table of results.
+    Result(String, Window),
+}
+
+pub(crate) type Parts = BTreeSet<Part>;
+
+pub(crate) fn left_out(job: &Job) -> Parts {
+    let gaps = &job.pin.gaps;
+    let results =
+        gaps.results.iter().flat_map(|(table, it)| it.unreadable.iter().map(|&it| Part::Result(table.clone(), it)));
+    gaps.left_out.iter().copied().map(Part::Segment).chain(results).collect()
+}
+
+pub(crate) fn without(mut submission: Submission, parts: Parts) -> Submission {
+    for part in parts {
+        match part {
+            Part::Segment(segment) => submission.leave_out.insert(segment),
+            Part::Result(table, window) => submission.unreadable_results.entry(table).or_default().insert(window),
+        };
+    }
+    submission
+}
+
 #[derive(Clone, Copy, Default)]
 struct Portion {
     access: Access,
     has_rows: bool,
 }
 
-type Portions = BTreeMap<SegmentId, Portion>;
+type Portions = BTreeMap<Part, Portion>;
+
+/// A table, a window, and the range that is read for it.
+type Key = (String, Window, Option<[Window; 2]>);
 
 /// A [`Reach`], with what it means for the windows that have been looked at. A window may have 30,000 files.
 #[derive(Default)]
 pub(crate) struct Verdicts {
     pub reach: Reach,
     since_unix_ms: i64,
-    known: Mutex<BTreeMap<(String, Window), (Position, Portions)>>,
+    known: Mutex<BTreeMap<Key, (Position, Portions)>>,
 }
 
 impl Verdicts {
@@ -41,46 +71,64 @@ impl Verdicts {
         }
     }
 
-    fn portions(&self, state: &State, table: &str, window: Window) -> Portions {
-        let changed_at = state.input().window(table, window).changed_at;
-        if changed_at == 0 {
-            return Portions::new();
-        }
-        let mut known = self.known.lock();
-        let (as_of, portions) = known.entry((table.to_owned(), window)).or_default();
-        if std::mem::replace(as_of, changed_at) != changed_at {
-            portions.clear();
+    fn of_files(&self, state: &State, table: &str, window: Window) -> Portions {
+        self.remembered((table.to_owned(), window, None), state.input().window(table, window).changed_at, || {
+            let mut portions = Portions::new();
             for file in state.files_in(table, &[window].into()) {
-                let portion = portions.entry(file.segment).or_default();
+                let portion = portions.entry(Part::Segment(file.segment)).or_default();
                 portion.access = portion.access.max(self.reach.access(&file.objects));
                 portion.has_rows |= file.rows > 0;
             }
+            portions
+        })
+    }
+
+    /// All that the job of a window reads.
+    fn of_results(&self, state: &State, table: &str, window: Window, range: Option<&Range<Window>>) -> Portions {
+        self.remembered(
+            (table.to_owned(), window, range.map(|it| [it.start, it.end])),
+            state.last_ended().unwrap_or(0),
+            || {
+                let portion = |(read, job): (Window, Job)| {
+                    let access = self.reach.access(job.output().iter().flat_map(|it| &it.parts).map(|it| &it.object));
+                    (Part::Result(table.to_owned(), read), Portion { access, has_rows: read >= window })
+                };
+                state.results_read(table, &[window].into(), range).map(portion).collect()
+            },
+        )
+    }
+
+    fn remembered(&self, key: Key, as_of: Position, judge: impl FnOnce() -> Portions) -> Portions {
+        let mut known = self.known.lock();
+        let entry = known.entry(key).or_default();
+        if entry.0 != as_of {
+            *entry = (as_of, judge());
         }
-        portions.clone()
+        entry.1.clone()
     }
 }
 
 /// What is in the way of one job.
 #[derive(Default)]
 pub(crate) struct Obstacles {
-    pub unreadable: BTreeSet<SegmentId>,
-    pub slow: BTreeSet<SegmentId>,
-    /// The segments with rows for the job's own window, and not only for its lookback.
-    with_rows: BTreeSet<SegmentId>,
+    pub unreadable: Parts,
+    pub slow: Parts,
+    /// Those with rows for the job's own window, and not only for its lookback.
+    with_rows: Parts,
 }
 
 impl Obstacles {
-    pub fn leave_rows(&self, left_out: &BTreeSet<SegmentId>) -> bool {
+    pub fn leave_rows(&self, left_out: &Parts) -> bool {
         !self.with_rows.is_subset(left_out)
     }
 
-    pub fn all(&self) -> BTreeSet<SegmentId> {
+    pub fn all(&self) -> Parts {
         &self.unreadable | &self.slow
     }
 
     /// Whether a job without the slow input would be of use: the window is late, or its result lacks that input too.
     pub fn may_skip_slow(&self, result: Option<&Job>, is_late: bool) -> bool {
-        result.map_or(is_late && self.leave_rows(&self.all()), |it| self.slow.is_subset(&it.pin.gaps.left_out))
+        result.map_or(is_late && self.leave_rows(&self.all()), |it| self.slow.is_subset(&left_out(it)))
     }
 }
 
@@ -102,13 +150,20 @@ impl Outlook<'_> {
         range: Option<&Range<Window>>,
     ) -> Obstacles {
         let mut found = Obstacles::default();
+        let mut add = |portions: Portions, is_own: bool| {
+            for (part, Portion { access, has_rows }) in portions {
+                found.with_rows.extend((has_rows && is_own).then(|| part.clone()));
+                found.slow.extend((access == Access::Slow).then(|| part.clone()));
+                found.unreadable.extend((access == Access::Unreadable).then_some(part));
+            }
+        };
         for table in tables.into_iter().filter(|_| !self.verdicts.reach.is_clear()) {
+            if schedule_behind(table).is_some() {
+                add(self.verdicts.of_results(self.state, table, window, range), true);
+                continue;
+            }
             for read in self.state.windows_read(table, &[window].into(), range) {
-                for (segment, portion) in self.verdicts.portions(self.state, table, read) {
-                    found.with_rows.extend((portion.has_rows && read >= window).then_some(segment));
-                    found.slow.extend((portion.access == Access::Slow).then_some(segment));
-                    found.unreadable.extend((portion.access == Access::Unreadable).then_some(segment));
-                }
+                add(self.verdicts.of_files(self.state, table, read), read >= window);
             }
         }
         Obstacles { slow: &found.slow - &found.unreadable, ..found }
@@ -127,9 +182,9 @@ impl Outlook<'_> {
     pub(crate) fn course(&self, of: &RankedSchedule, job: &Job) -> Course {
         let Some(&window) = job.windows.last() else { return Course::Clear };
         let obstacles = self.obstacles(job.pin.tables.keys(), window, job.pin.range.as_ref());
-        if !obstacles.unreadable.is_subset(&job.pin.gaps.left_out) {
+        if !obstacles.unreadable.is_subset(&left_out(job)) {
             return Course::Stuck;
-        } else if obstacles.slow.is_subset(&job.pin.gaps.left_out) {
+        } else if obstacles.slow.is_subset(&left_out(job)) {
             return Course::Clear;
         }
         let result = self.state.result(&of.name, window);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Applied, Command, Leadership, ScheduleChange};
+use xorcast_catalog::{Applied, Command, Leadership, ScheduleChange, State};
 
 use crate::Scheduler;
 use crate::arrivals::Arrivals;
@@ -53,7 +53,9 @@ fn look<T>(
     let (grid, health, faults_max) =
         (scheduler.link.grid(), scheduler.link.health().borrow().clone(), scheduler.faults_max);
     let down = &health.down;
-    lead.state(|state| read(Outlook { state, grid: &grid, down, arrivals, pages, faults_max, verdicts, now_unix_ms }))
+    // A look may walk a window's files, and the log must not wait for that.
+    let state = &lead.state(State::clone);
+    read(Outlook { state, grid: &grid, down, arrivals, pages, faults_max, verdicts, now_unix_ms })
 }
 
 /// A job that was refused waits in `refused`, by ID, and holds up no other.

@@ -200,7 +200,8 @@ impl Node {
         _ = is_suspended.wait_for(|&it| !it).await;
         let largest = request.results.iter().max_by_key(|it| it.output_bytes);
         let mut keepers = largest.map(|it| it.keepers.clone()).unwrap_or_default();
-        let grid = self.link.grid();
+        let (grid, reach) = (self.link.grid(), self.lookout.reach(self.least_faults_max().into()));
+        keepers.retain(|&it| !reach.is_on_poor_segment(it));
         let segments = Vec::from_iter(BTreeSet::from_iter(keepers.iter().map(|&it| grid.segment_of(it))));
         let rotation = turn / segments.len().max(1) % keepers.len().max(1);
         keepers.rotate_left(rotation);

@@ -78,7 +78,10 @@ impl Lookout {
     /// Asks the keepers whether they still have these, for work that has failed or is late.
     pub async fn check_packs(&self, objects: &[Object]) {
         let unreadable = self.unreadable(objects).await;
-        let by_cell = BTreeMap::from_iter(unreadable.into_iter().map(|it| (&it.0.placement.cell, it)));
+        // An output's cell is one box, and it stands for no other output.
+        let stands_for =
+            |it: &Object| (it.placement.cell.clone(), (it.placement.cell.members.len() == 1).then_some(it.id));
+        let by_cell = BTreeMap::from_iter(unreadable.into_iter().map(|it| (stands_for(it.0), it)));
         let mut witnesses = self.witnesses.lock();
         self.update(|findings| {
             for (object, lacking) in by_cell.into_values() {
@@ -92,17 +95,22 @@ impl Lookout {
         });
     }
 
-    /// Each with the keepers that lack it. One that does not answer is held to its last word.
+    /// Those that too few keepers on sound segments confirm, the worst last, each with the keepers that lack it.
+    /// One that does not answer is held to its last word.
     async fn unreadable<'a>(&self, objects: &'a [Object]) -> Vec<(&'a Object, BTreeSet<NodeId>)> {
         let words = self.vault.words_of_keepers(objects).await;
-        let findings = self.findings.borrow();
+        let (findings, grid) = (self.findings.borrow(), self.link.grid());
         let judge = |object: &'a Object| {
             let did_lack = |node| findings.unreadable.get(&object.id).is_some_and(|it| it.contains(&node));
             let lacks = |&node: &NodeId| words.get(&(object.id, node)).map_or_else(|| did_lack(node), |has| !has);
             let lacking: BTreeSet<_> = object.placement.keepers.iter().map(|it| it.node).filter(lacks).collect();
-            (margin(object, |node| lacking.contains(&node) || !self.link.is_up(node)) < 0).then_some((object, lacking))
+            let is_poor = |node| grid.segment_of(node).is_some_and(|it| findings.poor.contains(&it));
+            let margin = margin(object, |node| words.get(&(object.id, node)) != Some(&true) || is_poor(node));
+            (margin < 0).then_some((margin, (object, lacking)))
         };
-        objects.iter().filter_map(judge).collect()
+        let mut found = Vec::from_iter(objects.iter().filter_map(judge));
+        found.sort_by_key(|&(margin, _)| -margin);
+        found.into_iter().map(|(_, it)| it).collect()
     }
 
     /// What an earlier term found is forgotten.

@@ -1,5 +1,6 @@
 //! Names the poor segments, from the time that a sample took on each route. It owns no clock and no socket.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -49,12 +50,15 @@ impl Routes {
         // One poor segment of three spoils two routes of three.
         let limit = POOR_TIME_MIN.max(times.get(times.len() / 4).map_or(Duration::ZERO, |&usual| usual * POOR_FACTOR));
         let mut bad = Vec::from_iter(self.0.iter().filter(|(_, took)| **took > limit).map(|(&pair, _)| pair));
+        // Nothing is heard of the route between two poor segments, so their bad routes alone would not tell them from the others.
+        let good = |segment| self.0.iter().filter(|(pair, took)| pair.contains(&segment) && **took <= limit).count();
         let mut poor = BTreeSet::new();
         loop {
             let mut blame = BTreeMap::<SegmentId, usize>::new();
             bad.iter().flatten().for_each(|&segment| *blame.entry(segment).or_default() += 1);
-            let Some((worst, _)) =
-                blame.into_iter().max_by_key(|&(it, routes)| (routes, self.total_time(it), it != own))
+            let Some((worst, _)) = blame
+                .into_iter()
+                .max_by_key(|&(it, routes)| (Reverse(good(it)), routes, self.total_time(it), it != own))
             else {
                 return poor;
             };
@@ -103,6 +107,15 @@ mod tests {
             })),
             [2]
         );
+    }
+
+    #[test]
+    fn two_segments_that_send_no_report_are_not_outvoted() {
+        let mut routes = Routes::default();
+        for (from, to) in [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3)] {
+            routes.note(SegmentId(from), SegmentId(to), if to == 1 { Duration::from_millis(9) } else { NEVER });
+        }
+        assert_eq!(routes.poor_segments(SegmentId(0)), [2, 3].map(SegmentId).into());
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod grid;
 mod keys;
 mod lone_columns;
 mod losses;
+mod lost_results;
 mod odd_places;
 mod pushed;
 mod refusals;
