@@ -39,7 +39,7 @@ fn may_stand(context: &Context, voter: &Voter) -> bool {
     let votes = voter.metrics(|it| {
         it.membership_config.voter_ids().chain(it.committed_membership_config.voter_ids()).any(|it| it == me)
     });
-    votes && !is_needless && !voter.log.is_stuck() && !voter.log.has_tentative()
+    votes && !context.has_just_resigned() && !is_needless && !voter.log.is_stuck() && !voter.log.has_tentative()
 }
 
 /// Whether this box would help to elect someone.

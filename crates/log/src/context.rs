@@ -24,6 +24,9 @@ use crate::raft::silence::Silence;
 use crate::raft::standing::Standing;
 use crate::{Application, Config, Obstacle, voters};
 
+/// Longer than the most patient voter waits for a leader.
+const ABSTENTION: Duration = Duration::from_secs(6);
+
 pub struct Context {
     pub link: Link,
     pub disk: Arc<dyn Disk>,
@@ -37,6 +40,8 @@ pub struct Context {
     pub(crate) standing: Mutex<Standing>,
     /// Tells `cold_start` that this box would win an election, if it were cleared to stand.
     pub(crate) clearance_wanted: Notify,
+    /// See [`crate::Leadership::resign`].
+    pub(crate) resigned_at: Mutex<Option<Instant>>,
     /// Who is believed to lead now.
     pub(crate) leader: watch::Sender<Option<NodeId>>,
     /// The last leader heard of, even if it has gone.
@@ -68,6 +73,7 @@ impl Context {
             standing: Mutex::new(Standing::new(rng.random())),
             rng: Mutex::new(rng),
             clearance_wanted: Notify::new(),
+            resigned_at: Mutex::new(None),
             leader: watch::Sender::new(None),
             last_leader: watch::Sender::new(None),
             obstacle_found: Mutex::new(None),
@@ -91,6 +97,10 @@ impl Context {
             self.silence.lock().request_began(from, Instant::now());
             Heeding(self)
         })
+    }
+
+    pub(crate) fn has_just_resigned(&self) -> bool {
+        self.resigned_at.lock().is_some_and(|at| at.elapsed() < self.pace.stretch(ABSTENTION))
     }
 
     pub(crate) fn note_canvass(&self, from: NodeId) {

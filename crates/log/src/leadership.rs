@@ -191,6 +191,12 @@ impl Leadership {
         }
     }
 
+    /// For a box that the others can hardly hear. They may miss a hand-over, so it also falls silent, and does not stand for a while.
+    pub async fn resign(&self, successor: NodeId) {
+        self.hand_over(successor).await;
+        *self.context.resigned_at.lock() = Some(Instant::now());
+    }
+
     pub fn applied(&self) -> LogId {
         self.replica.borrow().meta.last_log_id.expect("a leadership begins once its first entry is applied")
     }

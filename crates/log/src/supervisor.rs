@@ -150,7 +150,7 @@ async fn start(context: &Arc<Context>, log: &Log, machine: &Machine) -> io::Resu
     Ok(Arc::new(Voter::new(raft, log.clone(), machine.clone(), peers)))
 }
 
-/// Returns when this box leads without a quorum, since its heartbeats would keep the voters that still hear it from
+/// Returns when this box leads without a quorum or has resigned, since its heartbeats would keep the voters that still hear it from
 /// electing anyone. Fails when Raft has stopped.
 async fn watch_over(context: &Context, voter: &Voter) -> io::Result<()> {
     let mut followed_until = Instant::now();
@@ -159,6 +159,9 @@ async fn watch_over(context: &Context, voter: &Voter) -> io::Result<()> {
         let voters = Vec::from_iter(voter.raft.voter_ids());
         if !voter.leads() || voters == [context.link.id()] {
             followed_until = Instant::now();
+        }
+        if voter.leads() && context.has_just_resigned() {
+            return Ok(());
         }
         let acked = voter.metrics(|it| it.last_quorum_acked.map(|at| at.elapsed()));
         let has_majority = 2 * voters.iter().filter(|&&node| context.link.is_up(node)).count() > voters.len();

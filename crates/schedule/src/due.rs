@@ -87,7 +87,9 @@ impl Outlook<'_> {
             let mut courses = Vec::new();
             for job in self.state.running_jobs().filter(|job| job.schedule.as_ref() == Some(&of.name)) {
                 let course = self.course(of, job);
-                if course == Course::Stuck || self.needs_too_many_boxes(job) || self.is_superseded(of, job) {
+                // With so few boxes in reach, no other job could commit either.
+                let makes_way = course == Course::Stuck && self.boxes_up() > self.faults_max;
+                if makes_way || self.needs_too_many_boxes(job) || self.is_superseded(of, job) {
                     commands.push(Command::Cancel { job: job.id.clone(), by: self.stamp() });
                 }
                 behind.extend((course == Course::Behind).then(|| job.id.clone()));
@@ -366,8 +368,12 @@ impl Outlook<'_> {
 
     /// A job from before s was lowered commits only on its own s + 1 boxes. The next one needs fewer.
     fn needs_too_many_boxes(&self, job: &Job) -> bool {
-        let (s, up) = (usize::from(job.options.s), self.grid.nodes().filter(|node| !self.down.contains(node)).count());
-        s > self.faults_max && up <= s
+        let s = usize::from(job.options.s);
+        s > self.faults_max && self.boxes_up() <= s
+    }
+
+    fn boxes_up(&self) -> usize {
+        self.grid.nodes().filter(|node| !self.down.contains(node)).count()
     }
 
     /// Whether a provisional job has most of its work ahead, while its window could have a final result. It is judged by

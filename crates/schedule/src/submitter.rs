@@ -11,13 +11,14 @@ use xorcast_catalog::{Applied, Command, Leadership, ScheduleChange, State};
 
 use crate::Scheduler;
 use crate::arrivals::Arrivals;
+use crate::close::{Nearness, nearness};
 use crate::due::{Orders, Outlook};
 use crate::lateness::Verdicts;
 use crate::pages::Pages;
 
 /// The log changes with every file, and a look at a day's windows takes a millisecond or two.
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(25);
-/// For a close, the end of a grace, and a change in health.
+/// For the end of a delay, and a change in health. Around a close there is no such pause.
 const LOOK_INTERVAL_MAX: Duration = Duration::from_millis(75);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
@@ -34,12 +35,18 @@ pub(crate) async fn run(scheduler: &Scheduler, mut lead: Leadership) {
     let (mut refused, mut memory) = (BTreeMap::new(), Memory::default());
     loop {
         let has_schedules = lead.state(|state| !state.schedules().is_empty());
+        let mut is_closing = false;
         if has_schedules && let Some(now_unix_ms) = scheduler.host.grid_unix_ms().await {
             memory.verdicts.note(scheduler.lookout.reach(scheduler.host.least_faults_max()), now_unix_ms);
             submit_due(scheduler, &lead, &mut refused, &mut memory, now_unix_ms).await;
+            is_closing = lead.state(|state| {
+                state.ranked_schedules().iter().any(|it| nearness(state, it, now_unix_ms) == Nearness::Closing)
+            });
         }
         sleep(LOOK_INTERVAL_MIN).await;
-        _ = timeout(if has_schedules { LOOK_INTERVAL_MAX } else { IDLE_INTERVAL }, lead.changed()).await;
+        if !is_closing {
+            _ = timeout(if has_schedules { LOOK_INTERVAL_MAX } else { IDLE_INTERVAL }, lead.changed()).await;
+        }
     }
 }
 

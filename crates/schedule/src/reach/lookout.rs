@@ -188,7 +188,7 @@ impl Lookout {
                     fit.min_by_key(|&it| (!self.link.is_up(it), grid.segment_of(it).map(|it| routes.total_time(it))))
                 {
                     tracing::warn!(%successor, "this segment is badly joined to the others, so it hands over the lead");
-                    lead.hand_over(successor).await;
+                    lead.resign(successor).await;
                 }
                 continue;
             }
