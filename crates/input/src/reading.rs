@@ -174,7 +174,9 @@ impl Input {
         let former: Content = windows.iter().filter_map(|&window| data.former_content(reading.table, window)).sum();
         let had_same_content = former != Content::default() && former.digest == reading.read.digest;
         let has_same_content = content.digest == reading.read.digest && !may_hold_unseen;
-        let later_rows = rows.saturating_add(removed_rows).saturating_sub(reading.rows_known);
+        // All that a later table has came after the pin.
+        let later_rows =
+            if is_same_table { rows.saturating_add(removed_rows).saturating_sub(reading.rows_known) } else { rows };
         SincePin {
             is_current: has_same_content && is_same_table,
             later_rows: if has_same_content && left_out.is_empty() { 0 } else { later_rows },
