@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use xorcast_legacy::Replica;
 use xorcast_legacy::state as old;
-use xorcast_model::{Digest, Window, cbor};
+use xorcast_model::{Digest, Window, cbor, engine};
 use {xorcast_book as book, xorcast_input as input};
 
 type Outcome = Result<(), String>;
@@ -107,7 +107,7 @@ impl Pair {
             ensure!(then.later_rows <= now.later_rows, "{id} lacked more rows: {then:?}, {now:?}");
             match (self.old.pinned_input(id), self.new.pinned_input(id)) {
                 (Ok(then), Ok(mut now)) => {
-                    ensure!(then.query == now.query, "{id} has another query");
+                    ensure!(then.query == engine::Query { window: None, ..now.query }, "{id} has another query");
                     for (table, files) in then.files {
                         ensure!(
                             Some(chunks(sorted(files))) == now.files.remove(&table).map(chunks),

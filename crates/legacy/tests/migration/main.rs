@@ -22,7 +22,7 @@ fn check(replica: &Replica, commands: &[Command]) -> Result<(), String> {
 
 #[track_caller]
 fn assert_none(failures: Vec<String>) {
-    assert!(failures.is_empty(), "{} differ:\n{}", failures.len(), failures.join("\n"));
+    assert!(failures.is_empty(), "{} differ:\n{}", failures.len(), failures[..failures.len().min(20)].join("\n"));
 }
 
 #[test]

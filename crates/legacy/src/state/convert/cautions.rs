@@ -6,7 +6,7 @@ use {xorcast_book as book, xorcast_input as input};
 use super::sources::source_of;
 use crate::state::cautions::{WithdrawnFile, Word};
 use crate::state::recovery::recovery_stamp;
-use crate::state::{Caution, Position, Source};
+use crate::state::{Caution, Source};
 
 /// From a file in a box's `cautions` folder, after the entry that it names. There is none if it cannot be read.
 pub fn caution(content: &[u8]) -> Vec<book::Caution> {
@@ -24,8 +24,8 @@ pub fn caution(content: &[u8]) -> Vec<book::Caution> {
                 sha256,
                 twins,
             });
-            // It does not say when, so every job that the log has with the file holds it.
-            let (at, files, removals) = (Position::MAX, files.collect(), Vec::new());
+            // It does not say when. It names the jobs that hold the file instead.
+            let (at, files, removals) = (0, files.collect(), Vec::new());
             (input::Caution::Withdrawn { table, table_id, window, at, files, removals }, void_jobs)
         }
     };

@@ -10,10 +10,10 @@ use crate::state::Source;
 use crate::state::ledger::Ledger;
 use crate::state::standing::Standing;
 
-/// A folder whose name starts with `@` was its box's own. It keeps its debts under a name that no folder can have, since
+/// A folder whose name starts with `@` was its box's own. It keeps its debts under another name, since
 /// one box's receipts must not pass for another's.
 pub fn source_of(node: NodeId, name: &str) -> input::Source {
-    let name = if name.starts_with('@') { format!("old/{name}") } else { name.to_owned() };
+    let name = if name.starts_with('@') { format!("old-{name}") } else { name.to_owned() };
     input::Source { node: Some(node), name }
 }
 
