@@ -84,7 +84,8 @@ impl State {
                 let could_be_final = || result.is_provisional() && self.gaps_of_backfill(of, window).is_empty();
                 let is_void_though_whole =
                     || self.since_pin(&result).is_void && self.gaps_of_backfill(of, window).is_empty();
-                !self.can_run_again(&result)
+                let is_barred = || self.lacks_input_of(&result) && (could_be_final() || is_void_though_whole());
+                (!self.can_run_again(&result) || is_barred())
                     && !is_asked_for()
                     && (self.since_pin(&result).is_outdated || could_be_final())
                     && (!self.cannot_be_backfilled(of, window) || is_void_though_whole())

@@ -117,6 +117,14 @@ impl FileFacts {
         }
     }
 
+    /// Whether no source has brought or named it in this table.
+    pub fn is_blank(&self) -> bool {
+        self.progress == Progress::Awaited
+            && self.names.is_empty()
+            && self.named_through.is_none()
+            && self.listings.iter().all(|it| it.head.added_at < self.table)
+    }
+
     /// A push of a file that a spool accounts for does not make the box a second source.
     pub fn hear_from(&mut self, source: &Source) {
         if source.name != Source::INGEST {

@@ -151,7 +151,8 @@ impl TableData {
         self.mention(window, place.0, false);
         let table = self.table.created_at;
         // In a table that was made again, it is the first to bring these bytes.
-        if let Some(file) = self.shelf.files_mut(place.0).get_mut(place.1).filter(|it| it.table != table)
+        if let Some(file) =
+            self.shelf.files_mut(place.0).get_mut(place.1).filter(|it| it.table != table || it.is_blank())
             && file.source.holder() == source.holder()
         {
             file.source.clone_from(source);

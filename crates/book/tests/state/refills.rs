@@ -59,6 +59,7 @@ fn a_withdrawal_lets_an_expired_window_run_on_fewer_rows_only_if_its_receipts_ar
     let [file, receipt] = vouched(nth(1), 1);
     apply(&mut state, [vouched(nth(1), 3)[1].clone(), receipt, declare_lost(None)]);
     assert!(state.lacks_input_of(&result), "a file that it names was given up");
+    assert_eq!(state.stuck_windows().get("load"), Some(&nth(1)), "its result is void, and only a backfill replaces it");
     state.apply(file).unwrap();
     assert!(!state.lacks_input_of(&result));
 }

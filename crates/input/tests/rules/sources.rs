@@ -192,3 +192,11 @@ fn a_source_that_feeds_again_owes_what_it_did() {
     let mut state = after(two_sources().into_iter().chain([receipt_of_b(&[2]), stop(0)]));
     assert_eq!(lacks_after(&mut state, open(0, &["b"], true)), "n000/b has not delivered \"2.csv\"");
 }
+
+#[test]
+fn a_pusher_is_owed_though_a_spool_brought_its_file_to_an_earlier_table() {
+    let mut state = after([spool(1, &[WINDOW]), stop_feeding(BOX, None)]);
+    remake(&mut state);
+    apply(&mut state, sent(OTHER, Source::SPOOL, 1));
+    assert!(lacks_after(&mut state, add(file(0, 1))).contains("n000/.ingest has sent no receipt"));
+}
