@@ -5,12 +5,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::Rng;
 use tokio::time::{Instant, sleep, sleep_until};
+use xorcast_catalog::Source;
 use xorcast_model::{Digest, NodeId, Window};
 use xorcast_node::{Node, api};
 use xorcast_toy::{OVERFLOW_KEY, TimedRow};
 
 use super::plot::{Collector, NAMED, TABLE};
-use super::record::{CollectorIndex, Content, File, FileId, Receipt};
+use super::record::{CollectorIndex, Content, File, FileId, Receipt, Record};
 use super::spool::Backup;
 use super::{Service, WHO};
 
@@ -37,6 +38,8 @@ impl Service<'_> {
         self.note(format_args!("{NAMED} fails over to {to}"));
         self.world.history.count("collectors: failovers");
         self.record.borrow_mut().standby = Some(to);
+        // The table's folder there may now have only ever held folders.
+        self.stop_expecting(|it| it.node == to && it.source.name == Source::SPOOL);
         self.resend(index, self.world.pick(&[0.0, 1.0])).await;
     }
 
@@ -293,11 +296,17 @@ impl Service<'_> {
         self.note(format_args!("{node} loses its spool"));
         world.history.count("collectors: spools lost or restored");
         self.spool(node).restore(&backup);
-        let record = &mut *self.record.borrow_mut();
-        record.expected.retain(|&index| self.collector(index).node != node);
+        self.record.borrow_mut().expected.retain(|&index| self.collector(index).node != node);
         // A folder that never became a source may have been an archive.
-        let is_forgotten = |index| self.collector(index).node == node && self.collector(index).has_own_folder();
-        record.known.retain(|index, _| record.established.contains(index) || !is_forgotten(*index));
+        self.stop_expecting(|it| it.node == node && it.has_own_folder());
+    }
+
+    /// Those of which the log knows no more than a folder.
+    fn stop_expecting(&self, is_meant: impl Fn(&Collector) -> bool) {
+        let Record { known, expected, established, .. } = &mut *self.record.borrow_mut();
+        let stays = |index: &CollectorIndex| established.contains(index) || !is_meant(self.collector(*index));
+        known.retain(|index, _| stays(index));
+        expected.retain(stays);
     }
 
     /// Sends what has not been acknowledged, and that share of the rest. Says whether anything was still owed. Of a

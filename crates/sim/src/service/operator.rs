@@ -102,6 +102,9 @@ impl Service<'_> {
 
     /// Its old windows must keep their queries, and still get their corrections.
     pub(super) async fn remove_and_set_again(&self) {
+        // This one is mostly cancelled.
+        self.load_lookup().await;
+        self.backfill(self.plot.windows[0]).await;
         let remove = async |node: &Node| node.remove_schedule(WHO, SCHEDULE.into()).await;
         self.request(None, "remove the schedule", remove).await;
         self.world.history.count("operators: schedules removed and set again");

@@ -1,0 +1,54 @@
+//! Plays many histories on all cores.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use itertools::Itertools;
+use rayon::iter::Either;
+use rayon::prelude::*;
+use xorcast_naive::{Counts, Failure, play_seed};
+
+/// Of each kind of failure, so many are shrunk and the shortest are shown.
+const SHRUNK_MAX: usize = 24;
+
+/// Plays seeded histories against the catalog's state and a naive model of it. RAYON_NUM_THREADS limits the cores.
+#[derive(Parser)]
+struct Arguments {
+    /// How many seeds to play
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many failures of each kind to print
+    #[arg(long, default_value_t = 1)]
+    show: usize,
+}
+
+fn main() -> ExitCode {
+    let (Arguments { seeds, from, show }, began) = (Arguments::parse(), Instant::now());
+    let (passed, mut failures): (Vec<Counts>, Vec<Failure>) = (from..from + seeds)
+        .into_par_iter()
+        .partition_map(|seed| play_seed(seed).map_or_else(Either::Right, Either::Left));
+    failures.sort_by_key(|it| (it.kind, it.steps()));
+    for alike in failures.chunk_by(|one, other| one.kind == other.kind) {
+        let shrink = |it: &Failure| play_seed(it.seed).err().map(Failure::shrunk);
+        let shrunk: Vec<_> = alike.par_iter().take(SHRUNK_MAX).filter_map(shrink).collect();
+        shrunk
+            .iter()
+            .sorted_by_key(|it| it.steps())
+            .unique_by(|it| it.shape())
+            .take(show)
+            .for_each(|failure| println!("{failure}"));
+    }
+    let counts = passed.into_iter().flatten().into_grouping_map().sum();
+    counts.iter().sorted().for_each(|(what, count)| println!("{count:9}  {what}"));
+    failures
+        .iter()
+        .map(|it| it.kind)
+        .dedup_with_count()
+        .for_each(|(count, kind)| println!("{count:9}  failed: {kind:?}"));
+    println!("{seeds} histories, {} failed, in {} s", failures.len(), began.elapsed().as_secs());
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,260 @@
+//! Which rows count: files and receipts as they come.
+
+use super::{End, Fact, File, Listing, Model, last};
+use crate::step::*;
+
+impl Model {
+    /// What is pushed to a box is one file with what a folder of that box has.
+    fn identify(&self, source: Source, bytes: Bytes) -> File {
+        let Source::Pusher(node) = source else { return (source, bytes) };
+        let files = [(Source::Spool(node), bytes), (Source::Folder(node), bytes)];
+        files.into_iter().find(|&file| self.is_known(file)).unwrap_or(files[0])
+    }
+
+    /// Also from an earlier table.
+    pub(super) fn is_known(&self, file: File) -> bool {
+        self.facts.iter().any(|it| matches!(it.1, Fact::Came(it, _) | Fact::TakenOut(it, ..) | Fact::Named { file: it, .. } if it == file))
+    }
+
+    pub(super) fn is_claimed(&self, file: File) -> bool {
+        matches!(file.0, Source::Folder(_)) || self.has(Fact::Claimed(file))
+    }
+
+    /// It is the pusher's until a spool brings or names it.
+    pub(super) fn owner(&self, file: File) -> Source {
+        match file.0 {
+            Source::Spool(node) if self.has(Fact::Pushed(file)) && !self.is_claimed(file) => Source::Pusher(node),
+            source => source,
+        }
+    }
+
+    pub(super) fn is_withdrawn(&self, file: File) -> bool {
+        last!(self, Fact::Withdrawn(it, is) if it == file => is) == Some(true)
+    }
+
+    /// From any source of any table, and not brought back.
+    fn were_withdrawn(&self, bytes: Bytes) -> bool {
+        let word = |fact, source| {
+            if let Fact::Withdrawn(file, is) = fact { (file == (source, bytes)).then_some(is) } else { None }
+        };
+        Source::all().any(|source| self.facts.iter().rev().find_map(|it| word(it.1, source)) == Some(true))
+            || self.facts.iter().any(|it| it.1 == Fact::WithdrawnFromALostTable(bytes))
+    }
+
+    pub(super) fn is_acknowledged(&self, file: File) -> bool {
+        last!(self, Fact::Acknowledged(it, is) if it == file => is) == Some(true)
+    }
+
+    pub(super) fn is_pushed_whole(&self, file: File) -> bool {
+        self.all_listings().filter(|it| it.file == file).last().is_some_and(|it| !it.is_by_time)
+            && !self.is_withdrawn(file)
+            && !self.is_acknowledged(file)
+    }
+
+    pub(super) fn is_pushed_by_time(&self, file: File) -> bool {
+        last!(self, Fact::Spooled(it, is) if it == file => is) == Some(false) && !self.is_pushed_whole(file)
+    }
+
+    pub(super) fn is_flawed(&self, file: File) -> bool {
+        last!(self, Fact::Flawed(it, is) if it == file => is) == Some(true)
+    }
+
+    pub(super) fn suspected_at(&self, file: File) -> Option<Time> {
+        self.when(Fact::Suspect(file, true)).filter(|&at| Some(at) > self.when(Fact::Suspect(file, false)))
+    }
+
+    pub(super) fn is_refused(&self, file: File) -> bool {
+        last!(self, Fact::Refused(it, is) if it == file => is) == Some(true)
+    }
+
+    pub(super) fn live_of(&self, file: File) -> impl Iterator<Item = &Listing> + Clone {
+        self.live().filter(move |it| it.file == file)
+    }
+
+    pub(super) fn deliver(&mut self, delivery: Delivery, seen: Time, traits: Traits) -> bool {
+        let Delivery { source, bytes, .. } = delivery;
+        let (file, whole_into) = (self.identify(source, bytes), delivery.whole_into(traits));
+        for windows in delivery.entries(traits) {
+            let has_part = |&it: &Window| whole_into.map_or(bytes.rows_read(it, traits) > 0, |window| window == it);
+            let has_shrunk = |it| self.when(Fact::Thinned(it)).max(self.when(Fact::Emptied(it))) > Some(seen);
+            let is_stale = self.defined_at() > seen || windows.clone().filter(has_part).any(has_shrunk);
+            let is_name_taken = self.live().any(|it| {
+                let is_alike = !it.is_by_time && Some(it.window) == whole_into && it.name == delivery.name();
+                is_alike && it.file.0.home() == source.home() && it.file.1 != bytes
+            });
+            let is_split_otherwise = |it: &Listing| {
+                it.is_by_time
+                    && self.is_read_otherwise(it)
+                    && (Some(it.window), it.rows) != (whole_into, bytes.all_rows())
+            };
+            let needs_split = whole_into.is_some() && self.live_of(file).any(is_split_otherwise);
+            if is_stale || is_name_taken || needs_split || self.is_withdrawn(file) && !delivery.is_pushed() {
+                return false;
+            }
+            if !self.is_acknowledged(file) && !self.is_pushed_whole(file) && self.live_of(file).next().is_none() {
+                self.say(Fact::Suspect(file, !delivery.is_pushed() && self.were_withdrawn(bytes)));
+            }
+            if !matches!(source, Source::Pusher(_)) || !self.is_claimed(file) {
+                self.hear_from(source, Some(delivery.via), delivery.is_pushed());
+            }
+
+            self.say(Fact::Came(file, delivery.name()));
+            self.say(if delivery.is_pushed() { Fact::Pushed(file) } else { Fact::Claimed(file) });
+            if !delivery.is_pushed() || self.live_of(file).next().is_none() {
+                self.say(Fact::Spooled(file, !delivery.is_pushed()));
+            }
+            if self.is_withdrawn(file) {
+                self.bring_back(file);
+            }
+            self.say(Fact::Refused(file, false));
+            if !windows.clone().any(|it| has_part(&it)) {
+                self.say(Fact::Touched(delivery.arrived_in()));
+            }
+            match whole_into {
+                Some(_) if bytes.all_rows() == 0 && self.is_acknowledged(file) => {}
+                Some(window) if !self.live_of(file).any(|it| it.is_by_time) => self.list_whole(file, delivery, window),
+                Some(_) if !self.live_of(file).any(|it| self.is_read_otherwise(it)) => {}
+                _ => self.list_by_time(file, delivery, windows),
+            }
+        }
+        true
+    }
+
+    /// A spool's receipt then waits for the spool's copy again.
+    fn bring_back(&mut self, file: File) {
+        self.say(Fact::Withdrawn(file, false));
+        for window in WINDOWS {
+            if self.lines(window).iter().filter(|line| line.1 == file).map(|line| line.3).min() != Some(true) {
+                self.say(Fact::AwaitedAgain(file, window));
+            }
+        }
+    }
+
+    fn is_read_otherwise(&self, listing: &Listing) -> bool {
+        listing.file.1.has_optional_column && listing.definition != self.definition()
+    }
+
+    fn list(&mut self, file: File, delivery: Delivery, window: Window, rows: u64, is_by_time: bool) {
+        let is_reread = self.listings.iter().any(|it| it.end == Some((self.now, End::Replaced)));
+        let (name, via, definition, from) = (delivery.name(), delivery.via, self.definition(), self.tick());
+        self.listings.push(Listing {
+            file,
+            window,
+            name,
+            rows,
+            via,
+            is_by_time,
+            definition,
+            is_reread,
+            suspected_at: self.suspected_at(file),
+            from,
+            end: None,
+            is_withdrawn: false,
+        });
+        self.say(Fact::Begun(window));
+        if !is_reread && self.excused_through(file) >= Some(window) {
+            self.say(Fact::Excused(file, None));
+        }
+    }
+
+    fn list_whole(&mut self, file: File, delivery: Delivery, window: Window) {
+        let earlier = self.live_of(file).find(|it| (it.window, it.name) == (window, delivery.name())).copied();
+        if earlier.is_none_or(|it| self.is_read_otherwise(&it)) {
+            self.end(End::Replaced, |it| earlier.is_some_and(|earlier| earlier.from == it.from));
+            self.list(file, delivery, window, file.1.all_rows(), false);
+        }
+        self.say(Fact::Acknowledged(file, false));
+        self.judge(file, false);
+    }
+
+    fn list_by_time(&mut self, file: File, delivery: Delivery, windows: std::ops::Range<Window>) {
+        let (traits, is_complete) = (self.traits(), windows.start == 0);
+        let is_flawed = file.1.is_flawed(traits);
+        let pushed = Vec::from_iter(self.live_of(file).filter(|it| !it.is_by_time).copied());
+        match pushed[..] {
+            [only] if windows == WINDOWS && only.rows > 0 && only.rows == file.1.rows_read(only.window, traits) => {
+                self.listings.iter_mut().filter(|it| it.from == only.from).for_each(|it| it.is_by_time = true);
+            }
+            _ => {
+                let emptied = self.end(End::Withdrawn, |it| it.file == file && !it.is_by_time && it.end.is_none());
+                emptied.into_iter().filter(|_| !is_complete).for_each(|window| self.say(Fact::Awaits(file, window)));
+            }
+        }
+        let is_open = !self.is_acknowledged(file)
+            || is_flawed
+            || self.is_flawed(file)
+            || self.live_of(file).next().is_none()
+            || self.live_of(file).any(|it| self.is_read_otherwise(it));
+        let before = (self.now, self.is_flawed(file));
+        for window in windows {
+            let (rows, earlier) = (file.1.rows_read(window, traits), self.live_of(file).find(|it| it.window == window));
+            match earlier.copied() {
+                Some(it) if is_open && it.rows != rows => _ = self.end(End::Withdrawn, |other| other.from == it.from),
+                Some(it) if self.is_read_otherwise(&it) => _ = self.end(End::Replaced, |other| other.from == it.from),
+                Some(_) => continue,
+                None => {}
+            }
+            if rows > 0 {
+                self.list(file, delivery, window, rows, true);
+            }
+        }
+        // A whole push can only read it again.
+        if delivery.whole_into(traits).is_some() {
+            return;
+        }
+        if is_open && (is_complete || before != (self.now, is_flawed)) {
+            self.say(Fact::Acknowledged(file, is_complete));
+        }
+        self.judge(file, is_flawed);
+    }
+
+    pub(super) fn reject(&mut self, source: Source, via: BoxId, bytes: Bytes) {
+        let file = (source, bytes);
+        self.hear_from(source, Some(via), false);
+        if self
+            .when_any(|fact| matches!(fact, Fact::Came(it, _) | Fact::Named { file: it, .. } if it == file))
+            .is_none()
+        {
+            self.say(Fact::Claimed(file));
+        }
+        self.say(Fact::Came(file, bytes.name(false)));
+        if !self.live_of(file).any(|it| it.is_by_time) && !self.is_withdrawn(file) {
+            self.say(Fact::Refused(file, true));
+            bytes.likely_windows().for_each(|it| self.say(Fact::Shown(file, it)));
+        }
+        bytes.likely_windows().for_each(|it| self.say(Fact::Touched(it)));
+        for listed in Vec::from_iter(self.live().filter(|it| it.file.1 == bytes && it.is_by_time).map(|it| it.file)) {
+            self.judge(listed, true);
+        }
+    }
+
+    fn judge(&mut self, file: File, is_flawed: bool) {
+        if is_flawed && !self.is_flawed(file) {
+            self.say(Fact::FoundFlawed(file));
+        }
+        self.say(Fact::Flawed(file, is_flawed));
+    }
+
+    pub(super) fn take_receipt(&mut self, &Receipt { source, window, ref lines, is_pushed, via }: &Receipt) {
+        let is_first = !self.has_receipt(source, window);
+        self.hear_from(source, Some(via), is_pushed);
+        self.say(Fact::Receipt(source, window));
+        self.say(Fact::Begun(window));
+        for &(bytes, name) in lines {
+            let file = self.identify(source, bytes);
+            self.say(Fact::Named { by: source, window, file, name, is_pushed });
+            if !is_pushed {
+                self.say(Fact::Claimed(file));
+            }
+        }
+        for file in self.files_in(window) {
+            if is_first
+                && self.owner(file) == source
+                && self.unnamed(file, window) > 0
+                && self.excused_through(file) >= Some(window)
+            {
+                self.say(Fact::Excused(file, None));
+            }
+        }
+    }
+}

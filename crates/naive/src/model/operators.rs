@@ -1,0 +1,154 @@
+//! What an operator's words do.
+
+use itertools::Itertools;
+
+use super::{End, Fact, File, Listing, Model, Standing, last};
+use crate::step::*;
+
+impl Model {
+    pub(super) fn withdraw(&mut self, whom: Whom, window: Window, target: Target) {
+        let mut found = self.answering_to(target, window);
+        found.retain(|&(file, _)| self.is_of(whom, file));
+        // A name that is asked for again must not take the file that has come in the first one's place.
+        if let Ok(file) = found.iter().map(|it| it.0).all_equal_value()
+            && found.iter().any(|&(_, counts)| counts)
+        {
+            self.take_out(file, window, target);
+        }
+    }
+
+    /// The files that the window lists, awaits or shows as refused, and whether each still counts.
+    fn answering_to(&self, target: Target, window: Window) -> Vec<(File, bool)> {
+        let has_name = |file: File| match target {
+            Target::Digest(bytes) => file.1 == bytes,
+            Target::Name(name) => self.has(Fact::Came(file, name)),
+        };
+        let fits = |it: &&Listing| if it.is_by_time { has_name(it.file) } else { target.fits(it.file.1, it.name) };
+        let listed =
+            self.all_listings().filter(|it| it.window == window && Some(it.from) > self.when(Fact::Emptied(window)));
+        let mut found =
+            Vec::from_iter(listed.filter(fits).map(|it| {
+                (it.file, !it.is_withdrawn || !self.is_withdrawn(it.file) && !self.is_pushed_whole(it.file))
+            }));
+        for (source, file, _, is_pushed) in self.lines(window).into_iter().filter(|line| target.fits(line.1.1, line.2))
+        {
+            if !self.is_pushed_whole(file) || self.awaited(source, window).contains(&(file, is_pushed)) {
+                found.push((file, !self.is_withdrawn(file)));
+            } else if !self.has_come(file, window, is_pushed) {
+                found.push((file, false));
+            }
+        }
+        found.extend(self.shown(window).filter(|&file| has_name(file)).map(|file| (file, !self.is_withdrawn(file))));
+        found
+    }
+
+    /// A box stands also for the files of the named source that came through it.
+    fn is_of(&self, whom: Whom, file: File) -> bool {
+        let mut listings = self.listings.iter().filter(|it| it.file == file).peekable();
+        match whom {
+            Whom::One(source) => source.holder() == file.0,
+            Whom::Box(_) if file.0 != Source::Named => whom.covers(file.0),
+            Whom::Box(node) if listings.peek().is_none() => last!(self, Fact::Through(via) => via) == Some(node),
+            Whom::Box(node) => listings.any(|it| it.via == node),
+        }
+    }
+
+    pub(super) fn take_out(&mut self, file: File, window: Window, target: Target) {
+        let goes =
+            |it: &Listing| it.file == file && (it.is_by_time || it.window == window && target.fits(file.1, it.name));
+        self.end(End::Withdrawn, goes);
+        let names_it =
+            |&it: &Window| self.live_of(file).next().is_none() && self.lines(it).iter().any(|line| line.1 == file);
+        let reached = self.listings.iter().filter(|it| goes(it)).map(|it| it.window).chain(WINDOWS.filter(names_it));
+        let reached = Vec::from_iter(reached.chain([window]));
+        reached.iter().for_each(|&it| self.say(Fact::Thinned(it)));
+        self.say(Fact::TakenOut(file, window, target));
+        self.say(Fact::Touched(window));
+        self.say(Fact::StruckOff(file, window));
+
+        if self.live_of(file).next().is_none() {
+            self.say(Fact::Withdrawn(file, true));
+            self.say(Fact::Acknowledged(file, false));
+            self.say(Fact::Flawed(file, false));
+            // Results may also hold it from before it expired, or from an earlier table.
+            self.listings
+                .iter_mut()
+                .chain(&mut self.given_up)
+                .filter(|it| goes(it) && reached.contains(&it.window))
+                .for_each(|it| it.is_withdrawn = true);
+        }
+    }
+
+    pub(super) fn dismiss(&mut self, window: Window, keep_rows: bool) -> bool {
+        let in_doubt = self.in_doubt(window);
+        if !in_doubt.is_empty() && !keep_rows {
+            return false;
+        }
+        for file in in_doubt {
+            if self.is_flawed(file) {
+                self.say(Fact::StruckOff(file, window));
+            }
+            let mut windows = Vec::from_iter(self.live_of(file).filter(|it| it.is_by_time).map(|it| it.window));
+            windows.extend(WINDOWS.filter(|&it| self.is_flawed(file) && self.in_doubt(it).contains(&file)));
+            windows.into_iter().chain([window]).for_each(|window| self.say(Fact::Kept(file, window)));
+        }
+        let concerned = self.lines(window).into_iter().map(|line| line.1).chain(self.shown(window));
+        Vec::from_iter(concerned.filter(|&file| self.is_refused(file)))
+            .into_iter()
+            .for_each(|file| self.say(Fact::StruckOff(file, window)));
+
+        if self.has_record(window) {
+            self.say(Fact::Dismissed(window));
+        }
+        true
+    }
+
+    fn excuse(&mut self, source: Source, window: Window) {
+        for file in self.files_in(window) {
+            if self.owner(file) == source && !self.has_receipt(source, window) && self.unnamed(file, window) > 0 {
+                self.say(Fact::Excused(file, self.excused_through(file).max(Some(window))));
+            }
+        }
+    }
+
+    fn owing(&self, whom: Whom) -> Vec<Source> {
+        // A box that has never been heard from can only be given up whole.
+        let can_be_meant = |source| matches!(whom, Whom::Box(_)) || self.standing(source) != Standing::Presumed;
+        Source::all().filter(|&source| whom.covers(source) && can_be_meant(source) && self.is_owed(source)).collect()
+    }
+
+    pub(super) fn declare_lost(&mut self, whom: Whom, only: Option<Window>) {
+        for source in self.owing(whom) {
+            let has_untaken_files = self.has_untaken_files(source);
+            for window in WINDOWS.filter(|&it| only.is_none_or(|only| only == it) && !has_untaken_files) {
+                self.excuse(source, window);
+                self.awaited(source, window).into_iter().for_each(|(file, _)| self.say(Fact::StruckOff(file, window)));
+                self.say(Fact::StoodIn(source, only));
+                if only.is_some() {
+                    self.say(Fact::Begun(window));
+                }
+            }
+        }
+    }
+
+    pub(super) fn stop_feeding(&mut self, whom: Whom) {
+        for source in self.owing(whom) {
+            WINDOWS.for_each(|window| self.excuse(source, window));
+            let is_undecided = self.standing(source) == Standing::Undecided;
+            self.say(Fact::Stands(source, if is_undecided { Standing::Archive } else { Standing::Stopped }));
+        }
+        if let Whom::Box(node) = whom {
+            self.deny(node);
+        }
+    }
+
+    pub(super) fn write_off(&mut self, segment: u16, window: Window, seen: Time) {
+        let is_lost =
+            |it: &Listing| it.window == window && segment_of(it.via) == segment && it.rows > 0 && it.from <= seen;
+        for file in Vec::from_iter(self.live().filter(|it| is_lost(it)).map(|it| it.file)) {
+            self.say(Fact::StruckOff(file, window));
+            self.say(Fact::Thinned(window));
+        }
+        self.end(End::WrittenOff, is_lost);
+    }
+}

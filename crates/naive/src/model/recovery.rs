@@ -1,0 +1,70 @@
+//! What outlives a forced recovery: withdrawals, and the sources that no folder can tell of again.
+
+use super::{Fact, Listing, Model, Standing};
+use crate::step::*;
+
+impl Model {
+    /// This is what the log still had, and `lost` what these requests had made of it.
+    pub fn recover<'a>(&mut self, lost: &Self, requests: impl Iterator<Item = &'a Action>, shows_a_table: bool) {
+        let since = std::mem::replace(&mut self.now, lost.now);
+        let facts = Vec::from_iter(lost.facts.iter().filter(|it| it.0 > since).map(|it| it.1));
+        // With no trace of a table, nobody is counted on.
+        if shows_a_table || self.facts.iter().any(|it| it.1 != Fact::Recovered) {
+            self.call_the_roll();
+        }
+        self.say(Fact::Recovered);
+        self.thinned_in_lost_histories.extend(
+            facts.iter().filter_map(|&it| if let Fact::Thinned(window) = it { Some((since, window)) } else { None }),
+        );
+        for action in requests {
+            match *action {
+                Action::StartFeeding(source) => self.announce(source),
+                Action::Receipt(Receipt { source, via, is_pushed, .. }) if is_pushed || source == Source::Named => {
+                    self.hear_from(source, Some(via), false)
+                }
+                _ => {}
+            }
+        }
+        for listing in lost.listings.iter().chain(&lost.given_up) {
+            let was_taken_out = facts.iter().any(|&it| matches!(it, Fact::TakenOut(file, ..) if file == listing.file));
+            let is_withdrawn = listing.is_withdrawn && was_taken_out;
+            self.given_up
+                .extend((listing.from > since || is_withdrawn).then_some(Listing { is_withdrawn, ..*listing }));
+        }
+        for (index, &fact) in facts.iter().enumerate() {
+            let Fact::TakenOut(file, window, target) = fact else { continue };
+            let is_listed = self.live_of(file).any(|it| it.window == window && target.fits(file.1, it.name));
+            let went_whole = facts.contains(&Fact::Withdrawn(file, true));
+            if self.table.is_none() || facts[..index].contains(&Fact::Dropped) {
+                went_whole.then(|| self.say(Fact::WithdrawnFromALostTable(file.1)));
+            } else if is_listed || went_whole && !self.is_pushed_whole(file) {
+                if !self.is_known(file) && facts[..index].contains(&Fact::Claimed(file)) {
+                    self.say(Fact::Claimed(file));
+                }
+                let was_pushed = facts.contains(&Fact::Pushed(file)) && !self.is_claimed(file);
+                let source = match file.0 {
+                    Source::Spool(node) if was_pushed => Source::Pusher(node),
+                    source => source,
+                };
+                if self.standing(source) == Standing::Unknown && !matches!(source, Source::Spool(_)) {
+                    self.hear_from(source, None, source != file.0);
+                    self.say(Fact::HasPushed(source));
+                }
+                self.take_out(file, window, target);
+            }
+        }
+    }
+
+    pub fn has_withdrawn_since(&self, since: Time) -> bool {
+        self.facts.iter().any(|&(at, fact)| at > since && matches!(fact, Fact::TakenOut(..)))
+    }
+
+    pub fn was_thinned_since(&self, window: Window, since: Time) -> bool {
+        self.facts.iter().any(|&(at, fact)| at > since && fact == Fact::Thinned(window))
+            || self.thinned_in_lost_histories.iter().any(|&(began_at, it)| began_at > since && it == window)
+    }
+
+    pub fn was_withdrawn(&self, listing: &Listing) -> bool {
+        self.listings.iter().chain(&self.given_up).any(|it| it.from == listing.from && it.is_withdrawn && it.rows > 0)
+    }
+}

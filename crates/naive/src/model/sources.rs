@@ -1,0 +1,153 @@
+//! Who owes receipts.
+
+use super::{Fact, Model, Standing};
+use crate::step::*;
+
+impl Model {
+    /// Standings outlive a table.
+    pub(super) fn standing(&self, source: Source) -> Standing {
+        let of_it = |&(_, fact): &(Time, Fact)| match fact {
+            Fact::Stands(it, standing) if it == source => Some(standing),
+            _ => None,
+        };
+        self.facts.iter().rev().find_map(of_it).unwrap_or(Standing::Unknown)
+    }
+
+    pub(super) fn is_owed(&self, source: Source) -> bool {
+        match self.standing(source) {
+            Standing::Presumed | Standing::Undecided => true,
+            Standing::Feeding => self.collects(source) || self.has_sent_a_receipt(source) || self.has_pushed(source),
+            Standing::Unknown | Standing::Absent | Standing::Stopped | Standing::Archive => false,
+        }
+    }
+
+    /// Since it last began to feed.
+    fn has_lately(&self, source: Source, fact: Fact) -> bool {
+        let is_no_break =
+            |fact: &Fact| !matches!(*fact, Fact::Stands(it, now) if it == source && now != Standing::Feeding);
+        self.facts.iter().rev().map(|it| it.1).take_while(is_no_break).any(|it| it == fact)
+    }
+
+    fn collects(&self, source: Source) -> bool {
+        self.has_lately(source, Fact::Collects(source))
+    }
+
+    fn has_sent_a_receipt(&self, source: Source) -> bool {
+        self.when_any(|fact| matches!(fact, Fact::Receipt(by, _) if by == source)).is_some()
+    }
+
+    fn has_pushed(&self, source: Source) -> bool {
+        self.when_any(|fact| matches!(fact, Fact::Pushed(file) if self.owner(file) == source)).is_some()
+            || self.has_lately(source, Fact::HasPushed(source))
+    }
+
+    pub(super) fn has_untaken_files(&self, source: Source) -> bool {
+        self.standing(source) == Standing::Undecided && self.folders_of(source).any(|holds| holds == Holds::Files)
+    }
+
+    /// What it holds, on each box that has a folder of it.
+    fn folders_of(&self, source: Source) -> impl Iterator<Item = Holds> {
+        let on = move |node| {
+            self.facts.iter().rev().find_map(|&(_, fact)| match fact {
+                Fact::Holds(it, on, holds) if (it, on) == (source, node) => Some(holds),
+                _ => None,
+            })
+        };
+        BOXES.filter_map(on).flatten()
+    }
+
+    pub(super) fn expects_receipts(&self) -> bool {
+        Source::all()
+            .any(|it| self.collects(it) || self.standing(it) == Standing::Undecided || self.has_sent_a_receipt(it))
+    }
+
+    pub(super) fn hear_from(&mut self, source: Source, via: Option<BoxId>, is_pushed: bool) {
+        via.filter(|_| source == Source::Named).into_iter().for_each(|node| self.say(Fact::Through(node)));
+        self.say(Fact::Stands(source, Standing::Feeding));
+        if !is_pushed {
+            self.say(Fact::Collects(source));
+        }
+        if let Source::Spool(node) = source {
+            self.say(Fact::HeldFiles(node));
+        }
+    }
+
+    pub(super) fn announce(&mut self, source: Source) {
+        self.hear_from(source, None, false);
+    }
+
+    pub(super) fn open_spool(&mut self, node: BoxId, folders: &[(Source, Holds)], holds_files: bool) {
+        for folder in [Source::Folder(node), Source::Named] {
+            let holds = folders.iter().find(|it| it.0 == folder).map(|it| it.1);
+            self.say(Fact::Holds(folder, node, holds));
+            match (holds, self.standing(folder)) {
+                (Some(Holds::Receipt), _) | (Some(_), Standing::Feeding | Standing::Stopped) => self.announce(folder),
+                (Some(_), Standing::Unknown) => self.say(Fact::Stands(folder, Standing::Undecided)),
+                (None, Standing::Undecided) if self.folders_of(folder).next().is_none() => {
+                    self.say(Fact::Stands(folder, Standing::Unknown))
+                }
+                _ => {}
+            }
+        }
+        // The table's own folder is a source, unless it has only ever held folders.
+        let own = Source::Spool(node);
+
+        if folders.iter().any(|it| self.standing(it.0) == Standing::Feeding) {
+            self.say(Fact::HeldFolders(node));
+        }
+        let has_held_files = holds_files || self.has_lately(own, Fact::HeldFiles(node));
+        let has_held_folders = self.has(Fact::HeldFolders(node)) || !folders.is_empty();
+        if has_held_files || !has_held_folders {
+            self.say(Fact::Stands(own, Standing::Feeding));
+            self.say(Fact::Collects(own));
+        } else if self.standing(own) != Standing::Stopped {
+            self.say(Fact::Stands(own, Standing::Absent));
+        }
+        if holds_files {
+            self.say(Fact::HeldFiles(node));
+        }
+        for other in BOXES.map(Source::Spool) {
+            if self.standing(other) == Standing::Unknown {
+                self.say(Fact::Stands(other, Standing::Presumed));
+            }
+        }
+    }
+
+    pub(super) fn deny(&mut self, node: BoxId) {
+        if matches!(self.standing(Source::Spool(node)), Standing::Unknown | Standing::Presumed) {
+            self.say(Fact::Stands(Source::Spool(node), Standing::Absent));
+        }
+    }
+
+    pub(super) fn call_the_roll(&mut self) {
+        for own in BOXES.map(Source::Spool) {
+            if self.standing(own) == Standing::Stopped {
+                self.say(Fact::StoodIn(own, None));
+            }
+            if self.standing(own) != Standing::Feeding {
+                self.say(Fact::Stands(own, Standing::Presumed));
+            }
+        }
+    }
+
+    pub(super) fn create(&mut self, traits: Traits) {
+        self.table = Some(self.tick());
+        self.say(Fact::Defined(traits));
+    }
+
+    /// The next table of this name starts with the sources that are owed. Its spools call the roll anew.
+    pub(super) fn drop_table(&mut self) {
+        for source in Source::all() {
+            match self.standing(source) {
+                Standing::Undecided => {}
+                Standing::Feeding if self.collects(source) || self.has_sent_a_receipt(source) => {
+                    self.say(Fact::Collects(source))
+                }
+                Standing::Feeding if self.is_owed(source) => self.say(Fact::HasPushed(source)),
+                _ => self.say(Fact::Stands(source, Standing::Unknown)),
+            }
+        }
+        self.say(Fact::Dropped);
+        self.table = None;
+    }
+}
