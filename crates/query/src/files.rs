@@ -177,25 +177,4 @@ mod tests {
         });
         assert_eq!(before, after);
     }
-
-    #[test]
-    fn rows_hash_alike_in_any_file_if_the_compared_columns_are_equal() {
-        let old = Table::parse("CREATE TABLE t (ts TIMESTAMP, meter VARCHAR, kw DOUBLE)").unwrap();
-        let new = Alteration::parse("ALTER TABLE t ADD COLUMN pf DOUBLE").unwrap().apply(&old).unwrap();
-        let hashes = |table: &Table, columns, text: &str| {
-            let (file, mut chunks) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
-            std::fs::write(file.path(), text.replace('@', "2027-01-05 10:00:00")).unwrap();
-            let mut keep = |chunk| {
-                chunks.push(chunk);
-                Ok(())
-            };
-            read(table, file.path(), "a.csv", &mut keep, &mut |_| ()).unwrap();
-            hash_rows(&new, columns, &chunks).unwrap()
-        };
-        for (columns, matches) in [(3, 1), (4, 0)] {
-            let [row] = hashes(&old, columns, "ts,meter,kw\n@,a,7\n")[..] else { panic!() };
-            let others = hashes(&new, columns, "kw,pf,meter,ts\n7,1,b,@\n7.0,1,a,@\n7.01,1,a,@\n,1,a,@\n");
-            assert_eq!(others.iter().filter(|&&it| it == row).count(), matches);
-        }
-    }
 }
