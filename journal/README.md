@@ -5,6 +5,19 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 
 [bugs/](bugs) has a file for each bug that was found since 0.4.0: how it showed, its cause, the fix, its test and its cost.
 A file has the name of the tester's script, if there was one, and gives any other names under which the bug was found.
+Files and tests under `crates/catalog` that have `state` in their path are those of release 0.5.0 (d9780e5).
+
+## A catalog of facts
+
+| Entry | Finding |
+|---|---|
+| [Input as facts](input-as-facts.md) | Keep each file's facts once, sum one function of them, and ask where a file may be a copy. It replaces *Equal files* and *Mended copies* |
+| [Staleness](staleness.md) | Comparing what a result read with what there is needs no marks, positions or limit of 1,000 windows. It replaces *Since the pin* |
+| [Primary keys](primary-keys.md) | Only rows can say which are copies. Dropping them above each scan costs the main job nothing, and a plain sum its combining |
+| [Ways in](ways-in.md) | A folder is a source only once someone says so, and a write-off asks the keepers first |
+| [A format that can grow](growing-format.md) | CBOR with numbered fields costs a tenth more idle airtime, and needs no second set of types |
+| [Upgrading the log](upgrading-the-log.md) | Voters stop at different entries, so an ordinary election settles the end, and all convert at one entry |
+| [Converting the old state](migration.md) | Replay under the old rules and copy the facts. What the old state left open becomes a doubt |
 
 ## Mending 0.4.0
 
@@ -51,6 +64,8 @@ A file has the name of the tester's script, if there was one, and gives any othe
 | [Exact sums](exact-sums.md) | Compensated sums pass on ordinary data and still depend on order. Fixed-point limbs do not |
 | [The same bytes](same-bytes.md) | Break ties by the columns that are read, and allow one zero and one NaN |
 | [Times and subqueries](sql-times-and-subqueries.md) | A sweep against DuckDB found silent wrong answers. All times now count microseconds |
+| [DataFusion 56](datafusion-56.md) | Its later fixes and its own tests showed wrong answers that the reference run shares, and our generator had missed |
+| [A job's own window](own-window.md) | With a lookback, SQL must know where its window begins, or a register's windows do not add up |
 | [Time zones](time-zones.md) | The rules are bundled and are part of a stage's key, so boxes that differ cannot share a job |
 | [Queries](queries.md) | A query is a job that is forgotten. Each window notes where its late rows belong, so `WHERE` can choose windows |
 | [Results as tables](results-tables.md) | Parse the outputs for each job that reads them, and store nothing twice |
@@ -61,6 +76,7 @@ A file has the name of the tester's script, if there was one, and gives any othe
 |---|---|
 | [Missing readings](missing-readings.md) | Earlier counts estimate a feeder's missing share to half a point, but no share bounds the error in load. Its marks and gaps gave way to receipts |
 | [Receipts](receipts.md) | No rule on timestamps can tell that a window is whole. The collector's list of digests can |
+| [A collector's silence](collector-silence.md) | An open input is no proof that meters are heard, so a long pause forfeits the receipt |
 | [History in a spool](history-files.md) | A file of old rows is read in passes, beside live files and in bounded memory |
 | [Priorities](priorities.md) | Suspending lower jobs is not enough: what they have begun must run on threads that yield |
 | [The ordinary day](ordinary-day.md) | With a dozen boxes always faulty, the worst windows came from a fixed wait before rebuilding batches |

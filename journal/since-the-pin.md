@@ -1,5 +1,7 @@
 # Knowing which results hold a withdrawn file
 
+[Comparing a result with its input](staleness.md) has since replaced these marks.
+
 From the moment that a file is withdrawn, no result that holds it may pass for final, nor any roll-up over one.
 
 | Option | Why not, or why |
