@@ -13,7 +13,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 |---|---|
 | [Input as facts](input-as-facts.md) | Keep each file's facts once, sum one function of them, and ask where a file may be a copy. It replaces *Equal files* and *Mended copies* |
 | [Staleness](staleness.md) | Comparing what a result read with what there is needs no marks, positions or limit of 1,000 windows. It replaces *Since the pin* |
-| [Primary keys](primary-keys.md) | Only rows can say which are copies. Dropping them above each scan costs the main job nothing, and a plain sum its combining |
+| [Primary keys](primary-keys.md) | Only rows can say which are copies. Dropping them above each scan costs the main job little, and a plain sum its combining |
 | [Ways in](ways-in.md) | A folder is a source only once someone says so, and a write-off asks the keepers first |
 | [A format that can grow](growing-format.md) | CBOR with numbered fields costs a tenth more idle airtime, and needs no second set of types |
 | [Upgrading the log](upgrading-the-log.md) | Voters stop at different entries, so an ordinary election settles the end, and all convert at one entry |
