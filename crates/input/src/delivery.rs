@@ -27,13 +27,16 @@ impl TableData {
         }
         parts.iter().map(|&(window, _)| window).chain([home]).for_each(|it| self.renew(it, route != Route::Pushed));
 
-        let suspicion = self.earlier_withdrawal(&delivery);
+        let suspicion = self.earlier_withdrawal(&delivery, &self.shelf.blocks[&place.0].holder);
         let reading = if delivery.has_optional_column { self.replaced_definitions.len() as u32 } else { 0 };
         let head = Head { is_by_time: route != Route::Pushed, reading, added_at: now, ..Head::default() };
         let defined_at = self.defined_at();
         let (delivered, grown) = self.edit(place, |file, expiries| {
-            if file.progress == Progress::Awaited && file.live_parts(expiries).next().is_none() {
-                (file.suspected_at, file.suspicion) = (suspicion.as_ref().map(|_| now), suspicion);
+            if suspicion.is_some()
+                && file.progress != Progress::Acknowledged
+                && file.live_parts(expiries).next().is_none()
+            {
+                (file.suspected_at, file.suspicion) = (Some(now), suspicion);
             }
             let head = Head { suspected_at: file.suspected_at, ..head };
             Arrival { delivery: &delivery, head, defined_at, expiries }.enter(file)
@@ -100,11 +103,16 @@ impl TableData {
     }
 
     /// A collector that sends its outbox again, through another box or to a new table, also sends what was withdrawn.
-    fn earlier_withdrawal(&self, delivery: &Delivery) -> Option<String> {
+    fn earlier_withdrawal(&self, delivery: &Delivery, holder: &Source) -> Option<String> {
         let withdrawal =
             |digest: Digest| self.withdrawn.range((digest, Source::default())..).next().filter(|it| it.0.0 == digest);
         let ((_, source), &table) = withdrawal(delivery.sha256).or_else(|| withdrawal(delivery.blake3))?;
-        (delivery.route == Route::Spooled).then(|| match table == self.table.created_at {
+        // An operator undoes a withdrawal by pushing the file to the same box.
+        let is_its_own = |digest| self.withdrawn.contains_key(&(digest, holder.clone()));
+        let undoes_it = delivery.route != Route::Spooled
+            && holder.node.is_some()
+            && [delivery.sha256, delivery.blake3].into_iter().any(is_its_own);
+        (!undoes_it).then(|| match table == self.table.created_at {
             true => format!("was withdrawn from {source} before"),
             false => "was withdrawn before the table was made again".to_owned(),
         })

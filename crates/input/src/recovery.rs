@@ -93,7 +93,9 @@ impl TableData {
         let (mut files, mut removals) = (Vec::new(), Vec::new());
         for (_, file) in self.files_of(whom, window) {
             let has_lost_twin = file.route == Route::Pushed
-                && file.parts().any(|part| part.window == window && part.head.withdrawn_at.is_some());
+                && file.parts().any(|part| {
+                    part.window == window && part.head.withdrawn_at.is_some() && !self.expiries.has_taken(&part)
+                });
             if (file.progress == Progress::Withdrawn && file.struck_off.contains_key(&window)) || has_lost_twin {
                 let twins =
                     file.live_parts(&self.expiries).filter(|it| it.window == window).map(|it| it.head.name.clone());

@@ -256,7 +256,7 @@ impl TableData {
     ) -> Result<BTreeSet<String>, Refusal> {
         let folders = BTreeMap::from_iter(folders.iter().map(|(name, folder)| (Source::new(node, name), folder)));
         self.check_sources(folders.keys())?;
-        self.forget_undecided(node, |source| !folders.contains_key(source));
+        self.forget_folders(node, |source| !folders.contains_key(source));
         let mut sources = BTreeSet::new();
         for (source, folder) in &folders {
             let facts = self.source_mut(source);
@@ -274,7 +274,9 @@ impl TableData {
         let own = self.source_mut(&Source::new(node, Source::SPOOL));
         own.has_held_files |= holds_files;
         own.has_held_sources |= !sources.is_empty();
-        if own.has_held_files || (folders.is_empty() && !own.has_held_sources) {
+        // A source that fails over to this box says nothing of the box's own.
+        let goes_on = own.standing == Standing::Feeding && folders.keys().all(|source| source.node.is_none());
+        if goes_on || own.has_held_files || (folders.is_empty() && !own.has_held_sources) {
             (own.standing, own.is_collector) = (Standing::Feeding, true);
         } else if !matches!(own.standing, Standing::Stopped { .. }) {
             own.standing = Standing::ABSENT;
@@ -282,7 +284,10 @@ impl TableData {
         Ok(sources)
     }
 
-    fn forget_undecided(&mut self, node: NodeId, is_gone: impl Fn(&Source) -> bool) {
+    fn forget_folders(&mut self, node: NodeId, is_gone: impl Fn(&Source) -> bool) {
+        let is_spent = |facts: &SourceFacts| facts.standing == Standing::Archive && facts.own_files == 0;
+        let archives = self.sources_of(Some(node)).filter(|(source, facts)| is_spent(facts) && is_gone(source));
+        Vec::from_iter(archives.map(|(source, _)| source.clone())).iter().for_each(|it| _ = self.sources.remove(it));
         let known = self.sources_of(Some(node)).chain(self.sources_of(None));
         let gone = known.filter(|(source, facts)| facts.is_undecided() && is_gone(source));
         for source in Vec::from_iter(gone.map(|(source, _)| source.clone())) {

@@ -7,6 +7,7 @@ use crate::effect::Note;
 use crate::file::{FileFacts, Progress};
 use crate::listing::Part;
 use crate::shelf::Place;
+use crate::shelf::hint_of_bytes;
 use crate::table::TableData;
 use crate::{Label, Position, Refusal, Route, Source, Verdict, Whom, changed, check_name};
 
@@ -115,7 +116,30 @@ impl TableData {
             windows
         });
         self.touched.extend(&windows);
+        self.suspect_equals(place, now);
         windows
+    }
+
+    /// With a key, nobody has been told of a withdrawn file's copies, and they would keep its rows in.
+    fn suspect_equals(&mut self, place: Place, now: Position) {
+        let FileFacts { source, sha256, route, progress, .. } = self.file_at(place);
+        if !self.table.has_key || progress != Progress::Withdrawn {
+            return;
+        }
+        for id in Vec::from_iter(self.shelf.blocks_with(hint_of_bytes(sha256)).map(|(id, _)| id)) {
+            let Some(other) = self.find_in(id, sha256) else { continue };
+            let equal = self.file_at(other);
+            // A whole push and a file that goes by time were in doubt, so the operator has chosen between them.
+            if (equal.route == Route::Pushed) == (route == Route::Pushed)
+                && equal.live_parts(&self.expiries).next().is_some()
+            {
+                self.edit(other, |file, expiries| {
+                    (file.suspected_at, file.suspicion) = (Some(now), Some(format!("was withdrawn from {source}")));
+                    file.change_parts(|part| expiries.is_live(part), |head| head.suspected_at = Some(now));
+                    file.kept.clear();
+                });
+            }
+        }
     }
 }
 

@@ -34,14 +34,31 @@ macro_rules! agree {
 
 impl Play {
     pub fn compare(&mut self) -> Check {
+        self.check_objects()?;
         if self.log.model.table.is_some() {
             WINDOWS.into_iter().try_for_each(|window| self.compare_window(window))?;
+        }
+        if self.log.model.is_left_open {
+            return Ok(());
         }
         self.log.jobs.0.iter().filter(|job| job.is_committed).try_for_each(|job| self.compare_job(job))?;
         for schedule in Schedule::ALL {
             schedule.windows().try_for_each(|window| self.compare_what_is_served(schedule, window))?;
             self.follow(schedule)?;
         }
+        Ok(())
+    }
+
+    /// A sweep may delete no object of a file that counts, and every object of a window that has expired since.
+    fn check_objects(&mut self) -> Check {
+        let Log { state, model, objects, .. } = &mut self.log;
+        for window in WINDOWS {
+            let ids = Vec::from_iter(real::files(state, window).iter().flat_map(|file| &file.objects).map(|it| it.id));
+            ensure!(state.unlisted(&ids).is_empty(), Kind::Objects, "a sweep would delete rows of window {window}");
+            ids.into_iter().for_each(|id| _ = objects.entry(id).or_insert((window, model.now)));
+        }
+        let gone = Vec::from_iter(objects.iter().filter(|(_, it)| model.was_emptied_since(it.0, it.1)).map(|it| *it.0));
+        ensure!(state.unlisted(&gone) == gone, Kind::Objects, "an object outlives its window");
         Ok(())
     }
 
@@ -52,6 +69,9 @@ impl Play {
         if wholeness(true).is_whole() {
             let promise = Promise { told: &self.told, traits: model.traits(), window, input };
             promise.check().map_err(|why| (Kind::Promise, format!("window {window} is whole, but {why}")))?;
+        }
+        if model.is_left_open {
+            return Ok(());
         }
         agree!(Kind::Rows, *input, rows_by_file(model.live().filter(|it| it.window == window)), "window {window}");
         for is_scheduled in [true, false] {

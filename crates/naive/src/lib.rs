@@ -32,6 +32,7 @@ pub enum Kind {
     Promise,
     Answer,
     Rows,
+    Objects,
     Wholeness,
     Pin,
     Rerun,

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use xorcast_book::{self as book, Applied, Caution, Command, RecoveryChange, Refusal, State};
 use xorcast_input::{DEFAULT_RETENTION_S, Stamp};
-use xorcast_model::{Digest, NodeId, Output, cbor};
+use xorcast_model::{Digest, NodeId, ObjectId, Output, cbor};
 
 use crate::compare::Follower;
 use crate::model::Model;
@@ -28,6 +28,8 @@ pub struct Log {
     pub state: State,
     pub model: Model,
     pub jobs: Jobs,
+    /// Where and when each was first seen.
+    pub objects: BTreeMap<ObjectId, (Window, Time)>,
     told: usize,
     cautions: usize,
 }
@@ -202,7 +204,7 @@ impl Play {
         for change in self.handed_in(&lost.state, shuffle) {
             self.apply(Command::Recovery(change)).map_err(|refusal| (Kind::Answer, refusal.to_string()))?;
         }
-        let Log { state, model, jobs, told, cautions } = &mut self.log;
+        let Log { state, model, jobs, told, cautions, .. } = &mut self.log;
         self.told[*told..].iter_mut().for_each(|it| it.was_given_up = true);
         let kept_until = model.now;
         jobs.clone_from(&lost.jobs);
@@ -216,7 +218,7 @@ impl Play {
             Vec::from_iter(WINDOWS.filter(|&it| state.input().is_lost(TABLE, real::window(it)) && !model.is_lost(it)));
         newly.iter().for_each(|&window| model.lose(window));
         self.tell(&Action::Recover { lost_steps, shuffle }, true);
-        self.check_what_was_lost(&lost, kept_until, &newly)
+        if self.log.model.is_left_open { Ok(()) } else { self.check_what_was_lost(&lost, kept_until, &newly) }
     }
 
     fn handed_in(&self, lost: &State, shuffle: u64) -> Vec<RecoveryChange> {

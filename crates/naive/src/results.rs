@@ -185,6 +185,9 @@ impl Jobs {
             Read::Rows { table, without: None, .. }
                 if *table == model.table
                     && !job.was_restored
+                    && read
+                        .iter()
+                        .all(|it| !it.file.1.has_optional_column || model.live().any(|live| live.from == it.from))
                     && !job.windows().iter().any(|&it| model.has_ever_expired(it) || model.had_a_write_off(it)) =>
             {
                 job.holdings(model).iter().filter(|it| it.from > job.pinned_at && is_new(it)).map(|it| it.rows).sum()

@@ -49,9 +49,9 @@ impl Play {
             || windows.iter().any(|&it| model.has_ever_expired(it) || model.had_a_write_off(it));
         let first_stuck = last.schedule.and_then(|it| state.stuck_windows().remove(it.name()));
         let may_be_short = would_lack_rows || !windows.iter().all(|&it| model.has_every_receipt(it));
-        has_gone
-            && (first_stuck.is_some_and(|it| it <= real::window(last.window))
-                || may_be_short && self.standing(last) != Standing::Void)
+        let was_altered = self.told.iter().any(|it| matches!(it.action, Action::Alter(_)));
+        (has_gone || was_altered) && first_stuck.is_some_and(|it| it <= real::window(last.window))
+            || has_gone && may_be_short && self.standing(last) != Standing::Void
     }
 
     /// A window must wait if its restored result read other rows than the log has, and may only if something of it was lost.

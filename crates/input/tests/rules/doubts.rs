@@ -192,3 +192,30 @@ fn a_flawed_file_that_can_be_read_whole_after_all_takes_the_place_of_its_good_ro
     (whole.parts[0].1.rows, whole.parts[0].1.objects) = (7, vec![object(9)]);
     assert_eq!((lacks_after(&mut state, deliver(whole)), rows(&state)), (String::new(), vec![7]));
 }
+
+#[test]
+fn withdrawn_bytes_that_are_pushed_after_a_failover_are_in_doubt() {
+    for source in ["@x", Source::INGEST] {
+        let push = |node, id| {
+            let parts = vec![(WINDOW, File { objects: vec![object(id)], ..file(node, 1) })];
+            deliver(Delivery { route: Route::Pushed, ..delivery(source, parts) })
+        };
+        let mut state = after([push(0, 1), withdraw("1.csv"), push(1, 2)]);
+        assert!(lacks(&state).contains("was withdrawn"), "{source}");
+        state.apply(keep()).unwrap();
+        assert!(by_hand(&state).is_whole());
+    }
+}
+
+#[test]
+fn with_a_key_a_withdrawal_puts_the_equal_files_of_other_sources_in_doubt() {
+    let mut state = after([]);
+    alter_to(&mut state, Traits { has_key: true, ..PLAIN });
+    apply(&mut state, sent(BOX, Source::SPOOL, 1));
+    let job = pin(&mut state, WINDOW);
+    apply(&mut state, sent(OTHER, Source::SPOOL, 1));
+    assert!(lacks_after(&mut state, withdraw("1.csv")).contains("was withdrawn from n000"));
+    assert!(job.since(&state).has_withdrawn_input);
+    assert_eq!(lacks_after(&mut state.clone(), keep()), "");
+    assert_eq!(lacks_after(&mut state, withdraw_from(OTHER, "1.csv")), "");
+}

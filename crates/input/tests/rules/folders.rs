@@ -75,3 +75,19 @@ fn known_issue_a_folder_that_is_made_while_its_box_is_down_is_not_owed() {
     assert_eq!(lacks(&state), "");
     assert!(lacks_after(&mut state, open(0, &["new"], true)).contains("new"));
 }
+
+#[test]
+fn a_source_that_fails_over_to_a_box_does_not_end_that_boxs_own() {
+    let vouched = receipt_via(BOX, "@x", WINDOW, &[]);
+    assert_eq!(lacks(&after([open(0, &["@x"], false), vouched.clone()])), "");
+    assert_eq!(lacks(&after([open(0, &[], false), open(0, &["@x"], false), vouched])), "n000 has sent no receipt");
+}
+
+#[test]
+fn an_archive_is_forgotten_with_its_folder() {
+    let found = open_with(0, &["old"], Folder { has_files: true, has_receipt: false }, true);
+    let mut state = after([found.clone(), receipt(WINDOW, &[]), stop_feeding(BOX, Some("old"))]);
+    assert_eq!(lacks_after(&mut state, found.clone()), "");
+    apply(&mut state, [open(0, &[], true), found]);
+    assert!(!by_hand(&state).is_whole());
+}

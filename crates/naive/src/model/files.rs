@@ -32,13 +32,14 @@ impl Model {
         last!(self, Fact::Withdrawn(it, is) if it == file => is) == Some(true)
     }
 
-    /// From any source of any table, and not brought back.
-    fn were_withdrawn(&self, bytes: Bytes) -> bool {
-        let word = |fact, source| {
-            if let Fact::Withdrawn(file, is) = fact { (file == (source, bytes)).then_some(is) } else { None }
+    /// From any table, and not brought back.
+    fn was_ever_withdrawn(&self, file: File) -> bool {
+        let word = |&(_, fact): &(Time, Fact)| match fact {
+            Fact::Withdrawn(it, is) if it == file => Some(is),
+            Fact::WithdrawnFromALostTable(it) if it == file => Some(true),
+            _ => None,
         };
-        Source::all().any(|source| self.facts.iter().rev().find_map(|it| word(it.1, source)) == Some(true))
-            || self.facts.iter().any(|it| it.1 == Fact::WithdrawnFromALostTable(bytes))
+        self.facts.iter().rev().find_map(word) == Some(true)
     }
 
     pub(super) fn is_acknowledged(&self, file: File) -> bool {
@@ -52,7 +53,7 @@ impl Model {
     }
 
     pub(super) fn is_pushed_by_time(&self, file: File) -> bool {
-        last!(self, Fact::Spooled(it, is) if it == file => is) == Some(false) && !self.is_pushed_whole(file)
+        last!(self, Fact::PushedByTime(it, is) if it == file => is) == Some(true)
     }
 
     pub(super) fn is_flawed(&self, file: File) -> bool {
@@ -60,7 +61,7 @@ impl Model {
     }
 
     pub(super) fn suspected_at(&self, file: File) -> Option<Time> {
-        self.when(Fact::Suspect(file, true)).filter(|&at| Some(at) > self.when(Fact::Suspect(file, false)))
+        self.when(Fact::Suspect(file)).filter(|&at| Some(at) > self.when(Fact::Withdrawn(file, true)))
     }
 
     pub(super) fn is_refused(&self, file: File) -> bool {
@@ -91,8 +92,11 @@ impl Model {
             if is_stale || is_name_taken || needs_split || self.is_withdrawn(file) && !delivery.is_pushed() {
                 return false;
             }
-            if !self.is_acknowledged(file) && !self.is_pushed_whole(file) && self.live_of(file).next().is_none() {
-                self.say(Fact::Suspect(file, !delivery.is_pushed() && self.were_withdrawn(bytes)));
+            let is_new =
+                !self.is_acknowledged(file) && !self.is_pushed_whole(file) && self.live_of(file).next().is_none();
+            let undoes_it = delivery.is_pushed() && source != Source::Named && self.was_ever_withdrawn(file);
+            if is_new && !undoes_it && Source::all().any(|it| self.was_ever_withdrawn((it, bytes))) {
+                self.say(Fact::Suspect(file));
             }
             if !matches!(source, Source::Pusher(_)) || !self.is_claimed(file) {
                 self.hear_from(source, Some(delivery.via), delivery.is_pushed());
@@ -100,14 +104,14 @@ impl Model {
 
             self.say(Fact::Came(file, delivery.name()));
             self.say(if delivery.is_pushed() { Fact::Pushed(file) } else { Fact::Claimed(file) });
-            if !delivery.is_pushed() || self.live_of(file).next().is_none() {
-                self.say(Fact::Spooled(file, !delivery.is_pushed()));
+            if !delivery.is_pushed() || !self.live_of(file).any(|it| it.is_by_time) {
+                self.say(Fact::PushedByTime(file, delivery.is_pushed() && whole_into.is_none()));
             }
             if self.is_withdrawn(file) {
                 self.bring_back(file);
             }
             self.say(Fact::Refused(file, false));
-            if !windows.clone().any(|it| has_part(&it)) {
+            if whole_into.is_some() || !windows.clone().any(|it| has_part(&it)) {
                 self.say(Fact::Touched(delivery.arrived_in()));
             }
             match whole_into {
@@ -181,7 +185,6 @@ impl Model {
             }
         }
         let is_open = !self.is_acknowledged(file)
-            || is_flawed
             || self.is_flawed(file)
             || self.live_of(file).next().is_none()
             || self.live_of(file).any(|it| self.is_read_otherwise(it));

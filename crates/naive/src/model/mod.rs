@@ -45,7 +45,8 @@ enum Fact {
     // Of a file.
     Came(File, Name),
     Pushed(File),
-    Spooled(File, bool),
+    /// By the last delivery that settled its route.
+    PushedByTime(File, bool),
     /// A spool has brought or named it.
     Claimed(File),
     /// With its rows in the windows of their times.
@@ -57,9 +58,9 @@ enum Fact {
     Shown(File, Window),
     Withdrawn(File, bool),
     TakenOut(File, Window, Target),
-    WithdrawnFromALostTable(Bytes),
-    /// Its bytes had been withdrawn when it first came.
-    Suspect(File, bool),
+    WithdrawnFromALostTable(File),
+    /// Its bytes have been withdrawn.
+    Suspect(File),
     /// The window has lost its pushed rows, and the rest of the file is yet to come.
     Awaits(File, Window),
     StruckOff(File, Window),
@@ -128,7 +129,8 @@ pub struct Listing {
 #[derive(Clone, Default)]
 pub struct Model {
     pub now: Time,
-    /// The rules do not say whether a recovery unnames a file that has not come, and whose receipt has expired.
+    /// The rules do not say what a recovery does with a file that only an expired receipt names, nor with a withdrawn
+    /// one that was pushed again, or into several windows.
     pub is_left_open: bool,
     /// When the table was made, if there is one.
     pub table: Option<Time>,

@@ -56,6 +56,7 @@ impl Model {
     pub(super) fn take_out(&mut self, file: File, window: Window, target: Target) {
         let goes =
             |it: &Listing| it.file == file && (it.is_by_time || it.window == window && target.fits(file.1, it.name));
+        let was_pushed_whole = self.is_pushed_whole(file);
         self.end(End::Withdrawn, goes);
         let names_it =
             |&it: &Window| self.live_of(file).next().is_none() && self.lines(it).iter().any(|line| line.1 == file);
@@ -70,6 +71,17 @@ impl Model {
             self.say(Fact::Withdrawn(file, true));
             self.say(Fact::Acknowledged(file, false));
             self.say(Fact::Flawed(file, false));
+            // With a key, nobody has been told of its copies.
+            let copies = self
+                .live()
+                .filter(|it| self.traits().has_key && it.file.1 == file.1 && it.is_by_time != was_pushed_whole);
+            for copy in Vec::from_iter(copies.map(|it| it.file).unique()) {
+                self.say(Fact::Suspect(copy));
+                self.listings
+                    .iter_mut()
+                    .filter(|it| it.file == copy && it.end.is_none())
+                    .for_each(|it| it.suspected_at = Some(self.now));
+            }
             // Results may also hold it from before it expired, or from an earlier table.
             self.listings
                 .iter_mut()
@@ -103,9 +115,10 @@ impl Model {
         true
     }
 
-    fn excuse(&mut self, source: Source, window: Window) {
+    fn excuse(&mut self, whom: Whom, window: Window) {
         for file in self.files_in(window) {
-            if self.owner(file) == source && !self.has_receipt(source, window) && self.unnamed(file, window) > 0 {
+            let source = self.owner(file);
+            if whom.covers(source) && !self.has_receipt(source, window) && self.unnamed(file, window) > 0 {
                 self.say(Fact::Excused(file, self.excused_through(file).max(Some(window))));
             }
         }
@@ -118,10 +131,13 @@ impl Model {
     }
 
     pub(super) fn declare_lost(&mut self, whom: Whom, only: Option<Window>) {
-        for source in self.owing(whom) {
+        let owing = self.owing(whom);
+        if owing.is_empty() || !owing.iter().all(|&it| self.has_untaken_files(it)) {
+            WINDOWS.filter(|&it| only.is_none_or(|only| only == it)).for_each(|window| self.excuse(whom, window));
+        }
+        for source in owing {
             let has_untaken_files = self.has_untaken_files(source);
             for window in WINDOWS.filter(|&it| only.is_none_or(|only| only == it) && !has_untaken_files) {
-                self.excuse(source, window);
                 self.awaited(source, window).into_iter().for_each(|(file, _)| self.say(Fact::StruckOff(file, window)));
                 self.say(Fact::StoodIn(source, only));
                 if only.is_some() {
@@ -132,8 +148,8 @@ impl Model {
     }
 
     pub(super) fn stop_feeding(&mut self, whom: Whom) {
+        WINDOWS.for_each(|window| self.excuse(whom, window));
         for source in self.owing(whom) {
-            WINDOWS.for_each(|window| self.excuse(source, window));
             let is_undecided = self.standing(source) == Standing::Undecided;
             self.say(Fact::Stands(source, if is_undecided { Standing::Archive } else { Standing::Stopped }));
         }

@@ -35,8 +35,11 @@ impl Model {
             let Fact::TakenOut(file, window, target) = fact else { continue };
             let is_listed = self.live_of(file).any(|it| it.window == window && target.fits(file.1, it.name));
             let went_whole = facts.contains(&Fact::Withdrawn(file, true));
+            let was_also_elsewhere =
+                lost.listings.iter().any(|it| it.file == file && !it.is_by_time && it.window != window);
+            self.is_left_open |= was_also_elsewhere || facts.contains(&Fact::Withdrawn(file, false));
             if self.table.is_none() || facts[..index].contains(&Fact::Dropped) {
-                went_whole.then(|| self.say(Fact::WithdrawnFromALostTable(file.1)));
+                went_whole.then(|| self.say(Fact::WithdrawnFromALostTable(file)));
             } else if is_listed || went_whole && !self.is_pushed_whole(file) {
                 if !self.is_known(file) && facts[..index].contains(&Fact::Claimed(file)) {
                     self.say(Fact::Claimed(file));

@@ -83,6 +83,9 @@ impl Model {
             match (holds, self.standing(folder)) {
                 (Some(Holds::Receipt), _) | (Some(_), Standing::Feeding | Standing::Stopped) => self.announce(folder),
                 (Some(_), Standing::Unknown) => self.say(Fact::Stands(folder, Standing::Undecided)),
+                (None, Standing::Archive) if folder != Source::Named => {
+                    self.say(Fact::Stands(folder, Standing::Unknown))
+                }
                 (None, Standing::Undecided) if self.folders_of(folder).next().is_none() => {
                     self.say(Fact::Stands(folder, Standing::Unknown))
                 }
@@ -97,7 +100,8 @@ impl Model {
         }
         let has_held_files = holds_files || self.has_lately(own, Fact::HeldFiles(node));
         let has_held_folders = self.has(Fact::HeldFolders(node)) || !folders.is_empty();
-        if has_held_files || !has_held_folders {
+        let goes_on = self.standing(own) == Standing::Feeding && folders.iter().all(|it| it.0 == Source::Named);
+        if goes_on || has_held_files || !has_held_folders {
             self.say(Fact::Stands(own, Standing::Feeding));
             self.say(Fact::Collects(own));
         } else if self.standing(own) != Standing::Stopped {

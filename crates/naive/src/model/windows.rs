@@ -186,7 +186,8 @@ impl Model {
         // Any new file may be the mended copy of a flawed one.
         let is_wary = self.is_flawed(file) && !self.traits().has_key && self.files_in(window).contains(&file);
         let mut since = self.all_listings().filter(|it| it.window == window && it.from > kept_at && !it.is_reread);
-        Some(kept_at) > self.when(Fact::Emptied(window)).max(self.when(Fact::FoundFlawed(file)))
+        Some(kept_at)
+            > self.when(Fact::Emptied(window)).max(self.when(Fact::FoundFlawed(file))).max(self.suspected_at(file))
             && !since.any(|it| it.file == file || is_wary && it.rows > 0)
     }
 
@@ -213,6 +214,10 @@ impl Model {
 
     pub fn had_a_write_off(&self, window: Window) -> bool {
         self.all_listings().any(|it| it.window == window && matches!(it.end, Some((_, End::WrittenOff))))
+    }
+
+    pub fn was_emptied_since(&self, window: Window, since: Time) -> bool {
+        self.table.is_none_or(|made_at| made_at > since) || self.when(Fact::Emptied(window)) > Some(since)
     }
 
     pub fn has_ever_expired(&self, window: Window) -> bool {
@@ -244,7 +249,10 @@ impl Model {
         self.is_left_open |= !named.difference(&listed).all(is_still_named);
         for file in &named | &listed {
             self.say(Fact::Unnamed(file, Some(window).filter(|_| !self.is_pushed_by_time(file))));
-            self.say(Fact::Excused(file, self.excused_through(file).min(window.checked_sub(1))));
+            self.say(Fact::Excused(
+                file,
+                self.excused_through(file).min(window.checked_sub(1)).filter(|_| !self.is_pushed_by_time(file)),
+            ));
             // Or no operator could stand in for the receipts that named it.
             for later in Vec::from_iter(self.live_of(file).map(|it| it.window).filter(|&it| it > window)) {
                 self.say(Fact::TakenBack(file.0, later));

@@ -38,8 +38,10 @@ impl Service<'_> {
         self.note(format_args!("{NAMED} fails over to {to}"));
         self.world.history.count("collectors: failovers");
         self.record.borrow_mut().standby = Some(to);
-        // The table's folder there may now have only ever held folders.
-        self.stop_expecting(|it| it.node == to && it.source.name == Source::SPOOL);
+        // If that box has yet to tell of the table's folder, it will have only ever held folders.
+        if !self.oracle.borrow().state.input().is_feeding(TABLE, &Source::new(to, Source::SPOOL)) {
+            self.stop_expecting(|it| it.node == to && it.source.name == Source::SPOOL);
+        }
         self.resend(index, self.world.pick(&[0.0, 1.0])).await;
     }
 
