@@ -1,0 +1,57 @@
+# A naive twin of the catalog's rules
+
+The rules for input and results were written anew. The last rules had been mended case by case, and each round of fixes brought
+new bugs, which testers found by hand. The service simulator could not find those: it drops no table, has no equal files and no
+roll-ups, and a seed takes a second.
+
+## Options
+
+| Check | A history takes | Sees | |
+|---|---|---|---|
+| More kinds of step in the service simulator | 1.2 s | Only what breaks a promise in the end | Kept for spools, the network and failover |
+| Invariants of the state alone | Not measured | A wrong final result, but no window that waits for a wrong reason | Kept, as `promise.rs` |
+| A second implementation, compared after every step | 21 ms for 45 steps | Any difference in rows, causes, results or the feed | Chosen |
+
+Times are of lightly optimized builds on a busy machine. The model only appends facts, and answers by reading them all.
+The scheduler is the real one, so a window that never runs again shows too. A history is drawn without a look at the state, so
+shrinking is only leaving steps out. Most failures shrink to under ten steps.
+
+## How independent it is
+
+It was first written from a page of rules and the public types, by another author than the code's. 848 of its first 1,500 histories failed, nearly all
+because that page was silent or short: which files `withdraw` finds, what a stand-in outlives, when a file is open again. For most of those I read the code, judged whether it was
+safe, and changed the model. So in those corners agreement shows only that nothing has changed. `promise.rs` has no such origin, though it gained
+exceptions: an operator's word also covers a receipt that comes later, and a box's pusher along with its spool, and a recovery forgets withdrawals from a table that it loses.
+
+I had guessed a few hundred lines. The model has 1,150, and results take 200 more. Most of the surplus is pushes beside spools, and expiry.
+
+It is not exact everywhere:
+
+- The model is told which windows a recovery holds back, and only bounds that. It is told when a table may not be dropped or altered, and which stale requests are overtaken, but for exact repeats.
+- A result *must* be void if it holds withdrawn rows that no longer count, and *may* be if any of its bytes were ever withdrawn. The real state goes by a window's whole digest, so a
+  result whose file came back is void again after the next late row, until its rerun.
+- `later_rows` has a lower bound. A follower may hear late that a result is good again.
+- A history ends early where a recovery's outcome depends on the order in which boxes hand things in, or on how files share blocks. The program counts those.
+
+## What it found
+
+Reading the rules gave four holes before any history ran: `--keep-rows` kept a copy that came after the operator had looked, a keep covered a flaw found later,
+a key lifted the doubt between a whole push and a copy by time, and a late `declare-lost` landed in a table that had been made again. Histories found these:
+
+| Kind | History |
+|---|---|
+| A withdrawn file was final again | Its bytes came through another spool. They were in doubt, but had the digest that the result had read |
+| | It lay in the second window of a job with `--every`, and the table was dropped |
+| | A second recovery lost the withdrawal, or the file had been written off before it |
+| A withdrawn file stayed final | The job was restored, and was current only by an expired window's digest |
+| A result whose successor was lost was final | Only its first window had been dismissed, or the recovery had lost its schedule |
+| A good file was taken out | A recovery recalled an old withdrawal that a push had undone |
+| A follower kept a void result | It was already outdated when its file was read again, or its source schedule was removed |
+| Never final, and not named | A table was made again, or a window filled again, with one file withdrawn or given up |
+| A good result was void | An equal file had taken over, and the table was dropped |
+| A pusher was not owed | It was known only by a recalled withdrawal, or its bytes by an earlier table |
+
+For the first I meant to ask whether the window has a suspect file. That answer goes when the window expires, so a suspect file got a digest of its own.
+
+It cannot find a rule that is wrong in both. An independent tester (a model) then found three on real processes: a pusher that fails over undid a withdrawal,
+a key hid the copies of a withdrawn file, and a recovery lost a key. The promise check had let any push count as an operator's word.
