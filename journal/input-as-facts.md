@@ -2,7 +2,7 @@
 
 ## The problem
 
-Release 0.5.0 guessed from the order of events which file was a copy, and stored each conclusion as a mark that later events had to mend. Its state had doubled in one round,
+Release 0.5.0 guessed from the order of events which file was a copy, and stored each conclusion as a mark that later events had to mend. Its state had doubled in one release,
 and independent testers (models) found 14 new bugs in the newest fixes. They had three shapes:
 
 | Shape | Example |

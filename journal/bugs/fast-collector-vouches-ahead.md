@@ -13,7 +13,7 @@ it is after the close, while the grid's time is before it. Such a receipt waits 
 A box that first sees a receipt after the close, as after a restart, takes its own clock's lead off that date. `ingest` sends the receipt's date and its own
 time, and the box refuses a receipt that was written early, however late it is sent. A further receipt from 2 s before the close still got through, and gave 8 of 10 rows. So the
 grid's 2 s of doubt now count against a clock that is known to be fast.
-A later tester restarted a box that held such a receipt, and got 12 of 20 rows as final: the hold was only in memory. A mark beside the receipt would miss a spool that
+An independent tester (a model) later restarted a box that held such a receipt, and got 12 of 20 rows as final: the hold was only in memory. A mark beside the receipt would miss a spool that
 is restored without its dates, and one in the log would cost an entry for each window. So the box renames it to `WINDOW.early-8000ms.receipt`. A box that was down
 goes by the file's change time, which a copy cannot keep. A pushed receipt without a date counts as dated at the close, so it is refused while its window is open.
 
