@@ -11,7 +11,7 @@ result had 1 of 900 rows.
 truly had that one file and the collector sends it again after the loss, and that must become final. The manual now asks for the whole receipt again,
 and no longer speaks of a further one for the correction. The example collector always names all files.
 
-**Test.** `known_issue_a_receipt_that_leaves_out_lost_files_makes_a_short_result_final_until_they_come` in
+**Test.** `a_receipt_that_leaves_out_lost_files_makes_a_short_result_final_until_they_come` in
 `crates/xorcast/tests/processes/spool/unknowable.rs` asserts that the short result is
 still final, and that it is put right when the lost file comes.
 

@@ -11,7 +11,7 @@ only 1,000 IDs.
 **Fix.** A witness moves older IDs to files of their own, and hands those in too. **The first case remains.** The log halts when one of the others returns.
 
 **Test.** `an_old_id_is_not_used_again_although_the_voters_and_its_holders_are_all_wiped`, whose forerunner showed the second output, and
-`known_issue_an_id_is_used_again_while_every_box_that_answers_has_an_old_disk`, in `crates/catalog/tests/cluster/identity.rs`.
+`an_id_is_used_again_while_every_box_that_answers_has_an_old_disk`, in `crates/catalog/tests/cluster/identity.rs`.
 
 **Cost.** Two schedules add about 2 MB a year to each box's disk, and nothing to its memory. A forced recovery that gives something up sends that from
 every box: by reckoning, half a minute for each year on the full grid.

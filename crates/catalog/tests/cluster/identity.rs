@@ -347,7 +347,7 @@ async fn an_old_id_is_not_used_again_although_the_voters_and_its_holders_are_all
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_issue_an_id_is_used_again_while_every_box_that_answers_has_an_old_disk() {
+async fn an_id_is_used_again_while_every_box_that_answers_has_an_old_disk() {
     let mut cluster = Cluster::of_eight().await;
     let images = cluster.images();
     cluster.commit("job", "first").await;

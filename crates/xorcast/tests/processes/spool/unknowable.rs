@@ -13,7 +13,7 @@ impl Spools {
 }
 
 #[test]
-fn known_issue_a_receipt_that_leaves_out_lost_files_makes_a_short_result_final_until_they_come() {
+fn a_receipt_that_leaves_out_lost_files_makes_a_short_result_final_until_they_come() {
     let spools = Spools::new(&["n000"]);
     let (lost, correction) = (spools.file("a.csv", "a", 0..10), spools.file("c.csv", "c", [9]));
     spools
