@@ -24,7 +24,11 @@ const WINDOWS_MAX: usize = 3;
 /// By the schedule's name, in which a recipe that reads results finds the one that it builds on.
 fn recipes() -> Vec<(String, String)> {
     let paths = BTreeSet::from_iter(with_extension(&in_repository("examples/recipes"), "sql"));
-    let read = |path| fs::read_to_string(path).unwrap().replace("FROM registers", &format!("FROM {KWH_REGISTERS}"));
+    let read = |path| {
+        let sql = fs::read_to_string(path).unwrap().replace("FROM registers", &format!("FROM {KWH_REGISTERS}"));
+        // The pushed rows keep their own times, so by the job's window a recipe would take none of them.
+        sql.replace("window_start(ts)", "ts")
+    };
     let named = paths.into_iter().map(|path| (path.file_stem().unwrap().to_str().unwrap().to_owned(), read(path)));
     let load = ("load".to_owned(), read(in_repository("examples/feeder_load.sql")));
     [load].into_iter().chain(named.filter(|(_, sql)| !sql.starts_with("CREATE"))).collect()
