@@ -216,8 +216,7 @@ impl State {
     /// Gives what it added to the feed.
     fn review_one(&mut self, name: &str, window: Window) -> Option<Standing> {
         let result = self.result(name, window)?;
-        let standing =
-            if self.may_have_lost_successor(&result) { Standing::Void } else { self.since_pin(&result).into() };
+        let standing = Standing::from(self.since_pin(&result));
         let is_settled = standing == Standing::Current && self.needs_no_other(name, window, &result);
         let (at, job) = (self.position, result.pin.position);
         let series = self.series_mut(name);

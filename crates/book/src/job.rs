@@ -219,7 +219,8 @@ pub struct SincePin {
     /// It is a scheduled roll-up, and a window that it read has a later result, or should have and cannot.
     #[n(3)]
     pub has_revised_input: bool,
-    /// Its output is known to be wrong, and not merely short: it holds a withdrawn file, or cannot follow a revision.
+    /// Its output counts as wrong, and not merely short: it holds a withdrawn file, cannot follow a revision, or may have
+    /// lost its successor in a forced recovery.
     #[n(4)]
     pub is_void: bool,
 }

@@ -8,7 +8,7 @@
 //! | `job`, `gaps`, `schedule`, `command` | Values |
 //! | `shelf`, `series`, `objects`, `requests` | Where jobs, each schedule's windows, outputs and revision numbers are kept |
 //! | `ranges`, `staleness`, `result_tables`, `pins` | What a job reads, and whether that is still so |
-//! | `results`, `baselines`, `reruns`, `backfills` | Which job is a window's result, and whether it can have another |
+//! | `results`, `baselines`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
 //! | `changes` | Follows a change of input to the results that it reaches |
 //! | `jobs`, `queries`, `schedules`, `intake`, `recovery`, `state` | The commands |
 
@@ -37,6 +37,7 @@ mod shelf;
 mod staleness;
 mod state;
 mod stored;
+mod troubles;
 
 pub use backfills::BackfillPlan;
 pub use baselines::{BASELINE_WINDOWS, Baselines};
@@ -54,4 +55,5 @@ pub use result_tables::{results_definition, schedule_behind};
 pub use schedule::*;
 pub use series::Standing;
 pub use state::{AuditEntry, Setting, State};
+pub use troubles::{Trouble, TroubleKind};
 use xorcast_input::{PAGE_ITEMS_MAX, RANGE_WINDOWS_MAX, window_after};

@@ -1,7 +1,7 @@
 //! What a forced recovery takes back into the log.
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{self as input, Reading, Stamp, Touched};
+use xorcast_input::{self as input, Reading, Stamp, Touched, WindowState};
 use xorcast_model::{Digest, JobError, Window};
 
 use crate::changes::Review;
@@ -125,9 +125,9 @@ impl State {
                 job.pin.reads.insert(table.clone(), pinned);
             }
             let is_current = self.input.since_pin(&table, &pinned, &windows, &job.pin.gaps.left_out).is_current;
-            // Its files may have come again before it did. This log then does not know that it holds them.
-            let has_later_files =
-                || windows.iter().any(|&it| self.input.window(&table, it).changed_at > pinned.position);
+            // Its files may have come again before it did, and even expired. This log then does not know that it holds them.
+            let may_be_later = |it: WindowState| it.changed_at > pinned.position || it.is_expired;
+            let has_later_files = || windows.iter().any(|&it| may_be_later(self.input.window(&table, it)));
             if job.schedule.is_some() && (!is_current || self.has_lost_revision_after(job)) {
                 touched.extend(self.input.lose(&table, &windows, Some(pinned.position), self.position));
             } else if !is_current || has_later_files() {
@@ -163,17 +163,19 @@ impl State {
         tables.extend(self.result(name, window).iter().flat_map(|result| result.pin.reads.keys().cloned()));
         let mut touched = Touched::new();
         for table in tables {
+            let windows = self.windows_read(&table, &[window].into(), Some(&own));
             if self.input.window_s(&table) > 0 {
-                let windows = self.windows_read(&table, &[window].into(), Some(&own));
                 self.input.lose(&table, &windows, None, self.position);
-                touched.insert(table, windows);
             }
+            touched.insert(table, windows);
         }
         self.note_touched(touched, Review::All);
     }
 
     fn recall(&mut self, Caution { input, deed, void_jobs }: Caution) {
         let mut touched = input.map(|caution| self.input.recall(caution, self.position)).unwrap_or_default();
+        // It may have given a table its key back.
+        self.plans_changed_at = self.position;
         for id in void_jobs {
             // Its result, if a box has it, takes this place.
             self.retire(&id);

@@ -1,5 +1,6 @@
 //! A window keeps the query of its result. That query runs only on the tables and columns that it was written for.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
@@ -53,15 +54,17 @@ impl State {
 
     /// Whether this result read rows that have since expired or been written off, and have not all come back. A window
     /// that is filled again needs every source's receipt and as many rows. After a withdrawal it should have fewer, and
-    /// then needs every file that those receipts name.
+    /// then needs every file that those receipts name. A write-off is there to let a window become final, so it counts
+    /// only in one that has been.
     pub fn lacks_input_of(&self, result: &Job) -> bool {
+        let was_final = result.slot().and_then(|(name, window)| self.slot(name, window)?.last_final).is_some();
         result.pin.reads.iter().any(|(table, pinned)| {
             let kept = || self.input.kept_windows(table, result.span());
             let has_ever_expired = |it: WindowState| it.is_expired || it.was_refilled;
             let refilled = Vec::from_iter(kept().filter(|&window| has_ever_expired(self.input.window(table, window))));
             let has_fewer = self.rows_in(table, result.span()).unwrap_or(0) < pinned.read.totals.rows;
             if refilled.is_empty()
-                && !(has_fewer && kept().any(|window| !self.input.given_up(table, window).is_empty()))
+                && !(was_final && has_fewer && kept().any(|window| !self.input.given_up(table, window).is_empty()))
             {
                 false
             } else if self.since_pin(result).has_withdrawn_input {
@@ -74,28 +77,28 @@ impl State {
 
     /// By schedule, the first window that is out of date, and which only a backfill can run again.
     pub fn stuck_windows(&self) -> BTreeMap<String, Window> {
-        let is_stuck = |of: &RankedSchedule, window: Window| {
-            self.result(&of.name, window).is_some_and(|result| {
-                let is_asked_for = || {
-                    self.revisions(&of.name, window).next().is_some_and(|last| {
-                        last.is_running() || self.backfilled_at(&of.name, window) > Some(last.pin.position)
-                    })
-                };
-                let could_be_final = || result.is_provisional() && self.gaps_of_backfill(of, window).is_empty();
-                let is_void_though_whole =
-                    || self.since_pin(&result).is_void && self.gaps_of_backfill(of, window).is_empty();
-                let is_barred = || self.lacks_input_of(&result) && (could_be_final() || is_void_though_whole());
-                (!self.can_run_again(&result) || is_barred())
-                    && !is_asked_for()
-                    && (self.since_pin(&result).is_outdated || could_be_final())
-                    && (!self.cannot_be_backfilled(of, window) || is_void_though_whole())
-            })
-        };
         let first = |(name, of): (&String, &RankedSchedule)| {
-            let (window, _) = self.series[name].unsettled_in(ALL_TIME).find(|&(window, _)| is_stuck(of, window))?;
+            let (window, _) =
+                self.series[name].unsettled_in(ALL_TIME).find(|&(window, _)| self.is_stuck(of, window))?;
             Some((name.clone(), window))
         };
         self.schedules.iter().filter_map(first).collect()
+    }
+
+    pub(crate) fn is_stuck(&self, of: &RankedSchedule, window: Window) -> bool {
+        let Some(result) = self.result(&of.name, window) else { return false };
+        let is_asked_for = || {
+            self.revisions(&of.name, window)
+                .next()
+                .is_some_and(|last| last.is_running() || self.backfilled_at(&of.name, window) > Some(last.pin.position))
+        };
+        let since = LazyCell::new(|| self.since_pin(&result));
+        let is_whole = LazyCell::new(|| self.gaps_of_backfill(of, window).is_empty());
+        let is_wanting = || result.is_provisional() || since.is_void || since.later_rows > 0;
+        (!self.can_run_again(&result) || (self.lacks_input_of(&result) && is_wanting() && *is_whole))
+            && !is_asked_for()
+            && (since.is_outdated || (result.is_provisional() && *is_whole))
+            && (!self.cannot_be_backfilled(of, window) || (since.is_void && *is_whole))
     }
 
     /// Each query that the results of a schedule have, as a job, with the first window that `matters` for it.

@@ -11,6 +11,9 @@ use xorcast_model::engine::OutputFormat;
 use crate::ranges::{readers, steps};
 use crate::{JobOptions, window_after};
 
+/// Stands for the schedules in the audit trail. It cancels a job only to run it later.
+pub const SCHEDULER: &str = "(scheduler)";
+
 /// A named query that runs after every window.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Schedule {

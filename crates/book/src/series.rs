@@ -78,6 +78,8 @@ pub(crate) struct Summary {
     pub versions: Vec<Position>,
     #[n(7)]
     pub given_up: Vec<NodeId>,
+    #[n(8)]
+    pub conflicting_rows: Option<u64>,
 }
 
 /// How a result compares with its window's input.
@@ -129,6 +131,7 @@ impl Summary {
             query: Digest::of(&cbor::encode(&(&job.sql, job.format, ids, &job.pin.versions))),
             versions: job.pin.versions.values().copied().collect(),
             given_up: job.pin.given_up.iter().copied().collect(),
+            conflicting_rows: job.committed().map(|it| it.conflicting_rows).filter(|&rows| rows > 0),
         }
     }
 }

@@ -124,6 +124,7 @@ impl<'a> Comparison<'a> {
     pub fn of(&mut self, job: &Job) -> SincePin {
         let (state, mut since, is_scheduled) = (self.state, SincePin::default(), job.schedule.is_some());
         since.add(job.pin.carried.unwrap_or_default());
+        since.add(SincePin { is_void: state.may_have_lost_successor(job), ..SincePin::default() });
         for (table, pinned) in &job.pin.reads {
             since.add(state.since_reading(job, table, pinned));
         }
@@ -148,7 +149,7 @@ impl<'a> Comparison<'a> {
 
     /// Whether a result that lacked nothing may still be served as final.
     pub fn is_final(&mut self, job: &Job) -> bool {
-        !job.is_provisional() && !self.of(job).is_void && !self.state.may_have_lost_successor(job)
+        !job.is_provisional() && !self.of(job).is_void
     }
 
     fn at(&mut self, position: Position) -> SincePin {

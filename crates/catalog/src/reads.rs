@@ -79,6 +79,7 @@ reads! {
     24 fn unlisted(0 ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
     25 fn any_feeds(0 table: String, 1 sources: Vec<Source>) -> bool =
         |state| sources.iter().any(|source| state.input().is_feeding(&table, source));
+    26 fn troubles() -> Vec<Trouble> = |state| state.troubles();
 }
 
 impl Read {

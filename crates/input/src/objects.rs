@@ -47,6 +47,7 @@ impl TableData {
         let blocks =
             self.shelf.blocks.iter().rev().filter(move |(_, block)| block.windows > 0 && block.changed_at >= since);
         let listings = self.files_in(blocks.map(|(&id, _)| id)).flat_map(|(_, file)| file.listings);
+        let listings = listings.filter(|listing| !listing.head.is_written_off);
         lookups.chain(listings.flat_map(move |listing| {
             let mut last_windows = BTreeMap::new();
             listing.parts().for_each(|part| last_windows.extend(part.wholes().map(|object| (object.id, part.window))));
@@ -70,7 +71,7 @@ impl Input {
     }
 
     /// Those of lookup tables, and at least those of the files that have changed from `since` on, newest first. Each is
-    /// whole. This unpacks files, so walk a clone.
+    /// whole, and none was written off. This unpacks files, so walk a clone.
     pub fn objects_since(&self, since: Position) -> impl Iterator<Item = (Owner, Object)> {
         self.tables.values().flat_map(move |data| data.objects_since(since))
     }

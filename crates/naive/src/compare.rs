@@ -179,7 +179,8 @@ impl Play {
         if matches!(job.read, Read::Rows { without: Some(_), .. }) && model.has_ever_expired(job.window) {
             return Ok(());
         }
-        let is_outdated = jobs.is_outdated(model, job) || real.has_withdrawn_input;
+        let is_orphaned = self.rests_on_a_lost_successor(job);
+        let is_outdated = jobs.is_outdated(model, job) || real.has_withdrawn_input || is_orphaned;
         agree!(Kind::Current, real.is_outdated, is_outdated, "whether {id} is outdated");
         // A log that has lost a job's files cannot tell which of them a withdrawal meant.
         let holds = jobs.has_withdrawn_input(model, job);
@@ -201,7 +202,7 @@ impl Play {
         agree!(
             Kind::Withdrawn,
             real.is_void,
-            real.has_withdrawn_input || real.is_void && may_be_left_behind,
+            real.has_withdrawn_input || is_orphaned && job.schedule.is_some() || real.is_void && may_be_left_behind,
             "whether {id} is void"
         );
         let (said, least) = (real.later_rows, jobs.later_rows(model, job));
@@ -211,6 +212,11 @@ impl Play {
             "{id} has {said} later rows, not {least}"
         );
         Ok(())
+    }
+
+    fn rests_on_a_lost_successor(&self, job: &Job) -> bool {
+        self.log.jobs.may_have_lost_a_successor(&self.log.model, job)
+            || matches!(&job.read, Read::Results(results) if results.iter().any(|it| self.rests_on_a_lost_successor(it)))
     }
 
     fn compare_what_is_served(&self, schedule: Schedule, window: Window) -> Check {
@@ -269,9 +275,8 @@ impl Play {
 
     /// `compare_job` has checked what the real state says of it.
     pub fn standing(&self, job: &Job) -> Standing {
-        let Log { state, model, jobs, .. } = &self.log;
-        match state.job(&job.id).map(|it| it.since_pin).unwrap_or_default() {
-            since if since.is_void || jobs.may_have_lost_a_successor(model, job) => Standing::Void,
+        match self.log.state.job(&job.id).map(|it| it.since_pin).unwrap_or_default() {
+            since if since.is_void => Standing::Void,
             since if since.is_outdated => Standing::Outdated,
             _ => Standing::Current,
         }

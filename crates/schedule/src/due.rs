@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_catalog::{
-    Command, Gaps, Job, JobOptions, JobState, RankedSchedule, ScheduleChange, Shortfall, Source, Stamp, State,
-    Submission, schedule_behind, scheduled_id, window_after,
+    Command, Gaps, Job, JobOptions, JobState, RankedSchedule, SCHEDULER, ScheduleChange, Shortfall, Source, Stamp,
+    State, Submission, schedule_behind, scheduled_id, window_after,
 };
 use xorcast_model::engine::STAGE_SEMANTICS;
 use xorcast_model::{Grid, Moment, NodeId, Window};
@@ -16,7 +16,7 @@ use crate::airtime;
 use crate::arrivals::{Arrivals, Awaited};
 use crate::close::{Nearness, nearness};
 use crate::deadline::{Deadline, grace_ms};
-use crate::history::{Ending, History, Query, SCHEDULER};
+use crate::history::{Ending, History, Query};
 use crate::lateness::{Course, Verdicts, left_out, without};
 use crate::pages::Pages;
 

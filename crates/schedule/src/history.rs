@@ -4,14 +4,11 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use xorcast_catalog::{Job, JobState, Position, RankedSchedule, Refusal, State};
+use xorcast_catalog::{Job, JobState, Position, RankedSchedule, Refusal, SCHEDULER, State};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{JobError, Window};
 
 use crate::ResultColumns;
-
-/// Stands for the schedules in the audit trail.
-pub(crate) const SCHEDULER: &str = "(scheduler)";
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Ending {

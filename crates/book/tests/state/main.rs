@@ -10,3 +10,4 @@ mod refills;
 mod results;
 mod roll_ups;
 mod tables;
+mod troubles;

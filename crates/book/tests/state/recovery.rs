@@ -217,3 +217,40 @@ fn roll_ups_stand_as_they_did_in_whatever_order_they_come_back() {
         assert!(state.results("sum", None, false, 1)[0].since_pin.has_revised_input);
     }
 }
+
+#[test]
+fn a_result_that_may_have_lost_its_successor_is_void_to_every_reader_until_its_window_is_called_whole() {
+    let files = [vouched(nth(0), 1), vouched(nth(1), 2)].concat();
+    let mut state = roll_ups::rolled_up(after(files.into_iter().chain([roll_ups::load(nth(0)), roll_ups::sum()])));
+    let started = vec![scheduled_id("load", nth(1), 99)];
+    apply(&mut state, [Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started })]);
+    let are_void = |state: &State| ["load", "sum"].map(|it| state.results(it, None, false, 1)[0].since_pin.is_void);
+    assert_eq!(are_void(&state), [true; 2]);
+    assert_eq!(Vec::from_iter(state.troubles().into_iter().map(|it| it.kind)), [TroubleKind::Expired(nth(1))]);
+    apply(&mut state, [intake(Intake::Dismiss { keep_rows: false, window: nth(1), by: Stamp::default() })]);
+    assert_eq!(are_void(&state), [false; 2]);
+}
+
+#[test]
+fn the_feed_hears_of_a_lost_successor_though_the_table_was_lost_too() {
+    let (mut lost, mut state) = (after(vouched(WINDOW, 1)), State::default());
+    let [first, second] = [1, 2].map(|it| scheduled_id("s", WINDOW, it));
+    run(&mut lost, scheduled(&first));
+    restore(&mut state, lost.job(&first));
+    apply(&mut state, [Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started: vec![second] })]);
+    let feed = state.changes("s", Cursor::default(), 9).unwrap().unwrap();
+    assert_eq!(feed.changes.last().unwrap().standing, Some(Standing::Void));
+}
+
+#[test]
+fn a_restored_result_that_matches_an_expired_window_is_void_once_its_file_is_withdrawn() {
+    let filled = || vouched(WINDOW, 1).into_iter();
+    let mut state = after(filled().chain([expire(1 << 40), expire(1 << 41)]));
+    let mut lost = state.clone();
+    apply(&mut lost, filled());
+    apply(&mut lost, [intake(Intake::Dismiss { keep_rows: false, window: WINDOW, by: Stamp::default() })]);
+    run(&mut lost, scheduled("s@w"));
+    restore(&mut state, lost.job("s@w"));
+    apply(&mut state, [add(file(0, 1)), withdraw(1)]);
+    assert!(state.job("s@w").unwrap().since_pin.is_void);
+}

@@ -198,7 +198,7 @@ impl State {
     }
 
     /// Whether a later revision may have committed and been lost, and no operator has called its window whole since.
-    pub(super) fn may_have_lost_successor(&self, job: &Job) -> bool {
+    pub fn may_have_lost_successor(&self, job: &Job) -> bool {
         let (Some(schedule), Some(&window)) = (&job.schedule, job.windows.last()) else { return false };
         let is_lost = |id: &str| self.jobs.get(id).is_some_and(|it| it.windows.is_empty());
         job.pin.tables.keys().any(|table| self.has_lost_input(table, window)) && {

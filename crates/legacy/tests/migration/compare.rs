@@ -160,7 +160,11 @@ impl Pair {
                     .filter_map(|(it, pinned)| Some((self.old.input_change(it, old.span())?, pinned)));
                 let has_other_rows =
                     changes.clone().any(|(now, pinned)| now.rows.is_some_and(|rows| rows != pinned.rows));
+                // The old rules withheld such a result too, though its job did not say so.
+                let was_withheld = self.old.may_have_lost_successor(&old);
+                ensure!(!was_withheld || new.since_pin.is_void, "{id} was withheld, and is not void");
                 let was_current = old.since_pin == Default::default()
+                    && !was_withheld
                     && !has_other_rows
                     && changes.clone().all(|(change, _)| change.at <= old.pin.position);
                 // A roll-up now also shows that a result below it is about to run again.

@@ -139,6 +139,15 @@ pub struct Schedule {
     pub stuck_window: Option<String>,
 }
 
+/// A window that needs an operator before it has a right and final result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Trouble {
+    pub schedule: String,
+    pub window: String,
+    /// In words, with what to do.
+    pub reason: String,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ScheduleResult {
     #[serde(flatten)]

@@ -10,6 +10,7 @@ use crate::{Error, Result, api};
 
 pub(super) fn add_to(routes: &mut Routes) {
     routes.get("/v1/schedules", Role::Read, schedules, "Lists schedules, in the order in which they go");
+    routes.get("/v1/schedule/troubles", Role::Read, troubles, "Lists the windows of schedules that need an operator");
     routes.get("/v1/result", Role::Read, result, "The job that has a schedule's newest result, or a window's");
     routes.get(
         "/v1/result/output",
@@ -41,6 +42,10 @@ pub(super) fn add_to(routes: &mut Routes) {
 
 async fn schedules(State(api): State<Api>) -> Result<Json<Vec<api::Schedule>>> {
     api.node.schedules().await.map(Json)
+}
+
+async fn troubles(State(api): State<Api>) -> Result<Json<Vec<api::Trouble>>> {
+    api.node.troubles().await.map(Json)
 }
 
 async fn set_schedule(

@@ -6,6 +6,7 @@ mod lookback;
 mod missing;
 mod result_tables;
 mod results;
+mod troubles;
 mod watch;
 
 use std::collections::BTreeSet;

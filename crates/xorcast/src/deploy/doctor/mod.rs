@@ -3,7 +3,6 @@
 mod columns;
 mod copies;
 mod readings;
-mod results;
 mod schedules;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -32,6 +32,7 @@ fn files_that_were_wiped_are_written_off_and_count_if_they_come_again() {
     assert!(spools.site.ok(WRITE_OFF).contains("wrote off 0 files"));
     spools.ends_final(0, "a,10,10\n");
     assert!(spools.run("audit log").contains("wrote off"));
+    eventually("doctor lets the file go", || !spools.site.doctor().contains("is lost"));
 
     spools.deliver_whole("n007", 0, &lost);
     spools.ends_final(0, "a,10,10\nb,7,7\n");

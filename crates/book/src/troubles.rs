@@ -1,0 +1,136 @@
+//! What keeps a schedule's windows from having a right and final result, and will not pass without an operator.
+
+use std::collections::BTreeMap;
+use std::mem::discriminant;
+
+use itertools::Itertools;
+use minicbor::{Decode, Encode};
+use xorcast_input::{Feed, Source};
+use xorcast_model::Window;
+
+use crate::ranges::ALL_TIME;
+use crate::{Gaps, Job, JobState, RankedSchedule, SCHEDULER, State, window_after};
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Trouble {
+    #[n(0)]
+    pub schedule: String,
+    #[n(1)]
+    pub window: Window,
+    #[n(2)]
+    pub kind: TroubleKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum TroubleKind {
+    /// Its last job, which had the SQL of its result.
+    #[n(0)]
+    Failed(#[n(0)] String),
+    /// Its last job, which would have made it final.
+    #[n(1)]
+    Cancelled(#[n(0)] String),
+    #[n(2)]
+    ConflictingRows(#[n(0)] u64),
+    /// A table or lookup version of its query has gone or changed.
+    #[n(3)]
+    QueryIsGone,
+    /// A new result would lack rows that this one has.
+    #[n(4)]
+    InputIsGone,
+    #[n(5)]
+    Sourceless(#[n(0)] String),
+    #[n(6)]
+    Expired(#[n(0)] Window),
+    /// The source owes a window from before its first receipt.
+    #[n(7)]
+    Newcomer(#[n(0)] Source, #[n(1)] Window),
+    /// Its result is void, and a new one would lack something else.
+    #[n(8)]
+    Void(#[n(0)] Box<Gaps>),
+}
+
+type Feeds<'a> = BTreeMap<&'a String, BTreeMap<Source, Feed>>;
+
+impl State {
+    /// For each schedule, the first window with each kind of trouble. A source that is merely behind is in [`Self::feeds`].
+    pub fn troubles(&self) -> Vec<Trouble> {
+        self.schedules.values().flat_map(|of| self.troubles_of(of)).collect()
+    }
+
+    fn troubles_of(&self, of: &RankedSchedule) -> Vec<Trouble> {
+        let series = &self.series[&of.name];
+        let sources =
+            |table| self.feeds(table, Window { start_unix_s: 0 }).into_iter().map(|it| (it.source.clone(), it));
+        let feeds = Feeds::from_iter(series.tables.iter().map(|table| (table, sources(table).collect())));
+        let suspects = series.slots_in(ALL_TIME).filter_map(|(window, slot)| {
+            let result = slot.result.as_ref()?;
+            let is_flawed = result.is_provisional || result.conflicting_rows.is_some();
+            let is_flawed = is_flawed && self.can_be_mended(of, window);
+            (is_flawed || !series.settled.contains(window)).then_some((window, result, is_flawed))
+        });
+        let all = suspects.flat_map(|(window, summary, is_flawed)| {
+            let result = self.jobs.at(summary.position);
+            let conflicts = summary.conflicting_rows.filter(|_| is_flawed).map(TroubleKind::ConflictingRows);
+            let kinds = conflicts.into_iter().chain(self.obstacle(of, window, &result, &feeds));
+            kinds.map(move |kind| Trouble { schedule: of.name.clone(), window, kind })
+        });
+        all.unique_by(|it| discriminant(&it.kind)).collect()
+    }
+
+    /// A result that is only short or doubtful is history once its readings have expired. A void one is not.
+    fn can_be_mended(&self, of: &RankedSchedule, window: Window) -> bool {
+        let own = window..window_after(window, of.schedule.window_s.into());
+        self.series[&of.name].tables.iter().any(|table| {
+            self.input.kept_windows(table, own.clone()).next().is_some() || self.input.is_lost(table, window)
+        })
+    }
+
+    /// Why no final result will take this one's place.
+    fn obstacle(&self, of: &RankedSchedule, window: Window, result: &Job, feeds: &Feeds) -> Option<TroubleKind> {
+        let (last, can_run_again) = (self.revisions(&of.name, window).next()?, self.can_run_again(result));
+        if matches!(last.state, JobState::Failed(_)) && last.sql == result.sql && !self.cannot_be_backfilled(of, window)
+        {
+            return Some(TroubleKind::Failed(last.id.clone()));
+        }
+        if self.is_stuck(of, window) {
+            return Some(if can_run_again { TroubleKind::InputIsGone } else { TroubleKind::QueryIsGone });
+        }
+        let is_void = self.since_pin(result).is_void;
+        if !is_void && !result.is_provisional() {
+            return None;
+        }
+        let tables = result.pin.tables.keys().cloned().collect();
+        let gaps = match can_run_again {
+            true => self.gaps_in(&tables, &result.windows, result.pin.range.as_ref(), true),
+            false => self.gaps_of_backfill(of, window),
+        };
+        if let Some(&expired) = gaps.expired.first() {
+            let is_lost = result.pin.reads.keys().any(|table| self.input.is_lost(table, expired));
+            let is_refilled_in_part = !result.pin.gaps.expired.is_empty() && self.can_be_mended(of, window);
+            (is_void || is_lost || is_refilled_in_part).then_some(TroubleKind::Expired(expired))
+        } else if let Some(table) = gaps.sourceless.first() {
+            Some(TroubleKind::Sourceless(table.clone()))
+        } else if gaps.is_empty() {
+            let was_given_up = matches!(&last.state, JobState::Cancelled(it) if it.by.who != SCHEDULER);
+            was_given_up.then(|| TroubleKind::Cancelled(last.id.clone()))
+        } else {
+            // A roll-up follows the results below it, which have their own troubles.
+            let is_unexplained = is_void && gaps.results.values().all(|it| it.provisional.is_empty());
+            self.newcomer(&gaps, feeds).or_else(|| is_unexplained.then(|| TroubleKind::Void(Box::new(gaps))))
+        }
+    }
+
+    /// Nothing is owed for the time before any source had begun.
+    fn newcomer(&self, gaps: &Gaps, feeds: &Feeds) -> Option<TroubleKind> {
+        gaps.shortfalls.iter().find_map(|it| {
+            let (feeds, window) = (feeds.get(&it.table)?, self.input.window(&it.table, it.window));
+            let (source, _) = it.sources.iter().find(|(source, shortfall)| {
+                feeds.get(source).is_some_and(|feed| feed.is_before_its_time(it.window, shortfall))
+            })?;
+            let had_another =
+                window.is_vouched_for || (window.has_files && !self.input.given_up(&it.table, it.window).is_empty());
+            had_another.then(|| TroubleKind::Newcomer(source.clone(), it.window))
+        })
+    }
+}

@@ -1,0 +1,55 @@
+//! Puts the troubles of schedules into words, with what an operator can do.
+
+use xorcast_catalog::{Trouble, TroubleKind};
+
+use crate::{Node, Result, api};
+
+impl Node {
+    pub async fn troubles(&self) -> Result<Vec<api::Trouble>> {
+        let (troubles, grid) = (self.catalog.troubles(self.deadline()).await?, self.link.grid());
+        let view = |it: Trouble| api::Trouble {
+            reason: grid.with_names(&describe(&it)),
+            window: it.window.to_string(),
+            schedule: it.schedule,
+        };
+        Ok(troubles.into_iter().map(view).collect())
+    }
+}
+
+fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
+    match kind {
+        TroubleKind::Failed(job) => format!(
+            "window {window} keeps SQL that fails, so its result is out of date. `xorcast job show` says why job {job:?} \
+             did. Mend the schedule, and run `schedule backfill` from that window on"
+        ),
+        TroubleKind::Cancelled(job) => {
+            format!("window {window} is not final, since job {job:?} was cancelled. Run `schedule backfill` for it")
+        }
+        TroubleKind::ConflictingRows(rows) => format!(
+            "the result of window {window} met {rows} conflicting rows, which differ under one key and version. Give \
+             corrections a higher version, or withdraw the wrong file"
+        ),
+        TroubleKind::QueryIsGone => format!(
+            "the result of window {window} is out of date, and a table or lookup version of its query has gone or \
+             changed. Run `schedule backfill` from that window on"
+        ),
+        TroubleKind::InputIsGone => format!(
+            "the result of window {window} is out of date, and has rows that have since expired or been written off. \
+             Deliver those again, or run `schedule backfill` for that window to go without them"
+        ),
+        TroubleKind::Sourceless(table) => {
+            format!("no result is final, since table {table} has no source. Have its collectors send receipts")
+        }
+        TroubleKind::Expired(input) => format!(
+            "window {window} is not final, since input of window {input} has expired or was lost. Deliver all of it \
+             again, and run `xorcast table dismiss`"
+        ),
+        TroubleKind::Newcomer(source, input) => format!(
+            "window {window} is not final, since {source} began after window {input}. Excuse it with `xorcast table \
+             declare-lost`"
+        ),
+        TroubleKind::Void(gaps) => {
+            format!("the result of window {window} is void, and no new one can be final: {gaps}")
+        }
+    }
+}
