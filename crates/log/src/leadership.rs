@@ -191,10 +191,14 @@ impl Leadership {
         }
     }
 
-    /// For a box that the others can hardly hear. They may miss a hand-over, so it also falls silent, and does not stand for a while.
+    /// For a box that the others can hardly hear. They may miss a hand-over, so it also falls silent, and no voter
+    /// of its segment stands for a while. They have the longest logs, and would win.
     pub async fn resign(&self, successor: NodeId) {
         self.hand_over(successor).await;
-        *self.context.resigned_at.lock() = Some(Instant::now());
+        let (context, grid) = (&self.context, self.context.link.grid());
+        let shares_uplink = |node: &NodeId| grid.segment_of(*node) == grid.segment_of(context.link.id());
+        let voters = Vec::from_iter(self.voters().into_iter().filter(shares_uplink));
+        context.survey::<()>(&voters, &Request::Abstain).count().await;
     }
 
     pub fn applied(&self) -> LogId {

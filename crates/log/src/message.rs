@@ -145,6 +145,9 @@ pub enum Request {
     /// The same `Bytes`.
     #[n(18)]
     Echo(#[cbor(n(0), with = "foreign")] Bytes),
+    /// `()`. The receiver does not lead or stand for a while.
+    #[n(19)]
+    Abstain,
 }
 
 impl Message for Request {

@@ -61,6 +61,10 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
         }
         Request::Admit { run } => reply(admit(parts, from, run).await),
         Request::Report => reply(parts.report()),
+        Request::Abstain => {
+            *parts.context.resigned_at.lock() = Some(tokio::time::Instant::now());
+            reply(Ok(()))
+        }
         Request::Announce(info) => {
             finder::accept(&parts.context, info);
             reply(Ok(()))

@@ -99,6 +99,7 @@ pub fn outline(
         semantics: STAGE_SEMANTICS,
         zone_rules: env.engine.zone_rules().map(str::to_owned),
         job: work.job,
+        shunned: work.shunned.clone(),
         is_background: env.cpu.is_background(),
         query: if has_history { Query::default() } else { work.query.clone() },
         lender: work.lender.cloned(),

@@ -2,13 +2,15 @@
 
 mod standing;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::Mask;
 use xorcast_model::engine::{EngineError, Lender, Query, Slots, StageInfo, Token, TokenRange};
-use xorcast_model::{Digest, JobError, NodeId, Object, OutputPart, Shuffle, wire};
+use xorcast_model::{Digest, JobError, NodeId, Object, OutputPart, SegmentId, Shuffle, wire};
 use xorcast_net::{CallError, Class, Link, Service};
 use xorcast_vault::VaultError;
 
@@ -160,6 +162,8 @@ pub struct StageSpec {
     pub info: StageInfo,
     pub sides: Vec<Side>,
     pub cells: Vec<CellOutline>,
+    /// See [`crate::JobSpec::shunned`].
+    pub shunned: BTreeSet<SegmentId>,
     pub standing: Option<StandingSpec>,
 }
 

@@ -204,7 +204,7 @@ impl<'a> Gatherer<'a> {
             Some(candidates & self.wanted.usable[usize::from(cell)]).filter(|&mask| mask != 0).unwrap_or(candidates);
         let usable = if relays.is_empty() { usable } else { 0 };
         let turn = (!self.wanted.maps_once).then_some(link.id().0.into());
-        let is_shunned = |node| self.stage.spec.cells.iter().any(|it| it.is_shunned && it.member(node).is_some());
+        let is_shunned = |node| link.grid().segment_of(node).is_some_and(|it| self.stage.spec.shunned.contains(&it));
         let outsiders = match usable == 0 && relays.is_empty() {
             true => link.grid().nodes().filter(|&node| is_candidate(node) && !is_shunned(node)).collect(),
             false => relays,

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xorcast_model::engine::{EngineError, Resources, STAGE_SEMANTICS, Stage, TokenRange};
 use xorcast_model::{Blob, Digest, NodeId, Scratch, wire};
-use xorcast_net::Class;
+use xorcast_net::{Class, Lateness};
 use xorcast_vault::HeldReader;
 
 use super::map::{CellInput, UNITS_MAPPED_AT_ONCE};
@@ -108,6 +108,12 @@ impl StageState {
         if spec.semantics != STAGE_SEMANTICS {
             return Err(Failure::of_box("the box runs a release that would map differently"));
         }
+        // So that fetches and puts go elsewhere.
+        let grid = env.link.grid();
+        spec.shunned
+            .iter()
+            .flat_map(|&it| grid.nodes_on(it))
+            .for_each(|node| env.link.note_late(node, Lateness::Costly));
         let (ours, theirs) = (env.engine.zone_rules(), spec.zone_rules.as_deref());
         if ours != theirs {
             let [ours, theirs] = [ours, theirs].map(|release| release.unwrap_or("none"));

@@ -73,6 +73,25 @@ async fn keepers_that_have_left_the_grid_do_not_hide_that_a_segment_is_lost() {
     assert_eq!((job.state, &job.left_out_segments[..]), (JobState::Committed, &[2][..]));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_lost_route_between_two_segments_leaves_nothing_out() {
+    let site = Site::start(Grid::uniform(4, 5), 2, |_| 0).await;
+    site.deliver(0..20, 0).await;
+    let leader = site.nodes[0].catalog.leader().borrow().unwrap();
+    let [p, q] = [1, 2].map(|step| SegmentId((leader.0 / 5 + step) % 4));
+    [(p, q), (q, p)].into_iter().for_each(|(from, to)| site.network.set_route_loss(from, to, 1.0));
+    // Most rows of the key that all boxes share are on one end, so it is reduced there.
+    let (node, heavy) = (usize::from(p.0) * 5, [(100, 1)].repeat(500));
+    crate::ingest(&site.nodes[node], window(0), "b", &heavy).await.unwrap();
+    site.vouch(node, 0, &heavy).await;
+    site.until_after_close(0).await;
+    site.schedule(0).await;
+    let job = site.job(0, "", 10).await;
+    assert!(!job.provisional, "{job:?}");
+    let all = Vec::from_iter((0..20).flat_map(rows).chain(heavy));
+    assert_eq!(crate::output(&site.nodes[0], &job.job_id, 0).await, xorcast_toy::reference("sort", &all));
+}
+
 /// Has the files of some boxes kept by just two others, which then go down with `more`. Gives the segments that are left out.
 async fn left_out_after_losing(
     site: &Site,

@@ -184,9 +184,9 @@ impl Lookout {
                 // Where all routes are bad, each leader would blame its own, and none would stay long enough to commit.
                 let would_help = has_seen_calm || routes.work_beyond(own);
                 let fit = lead.voters().into_iter().filter(|&it| would_help && !is_poor(it));
-                if let Some(successor) =
-                    fit.min_by_key(|&it| (!self.link.is_up(it), grid.segment_of(it).map(|it| routes.total_time(it))))
-                {
+                if let Some(successor) = fit.min_by_key(|&it| {
+                    (!self.link.is_up(it), grid.segment_of(it).map(|it| routes.total_time(it, &poor)))
+                }) {
                     tracing::warn!(%successor, "this segment is badly joined to the others, so it hands over the lead");
                     lead.resign(successor).await;
                 }

@@ -34,9 +34,11 @@ impl Routes {
         self.0.iter().any(|(pair, &took)| !pair.contains(&own) && took != NEVER)
     }
 
-    /// Of all routes of the segment. A sample may pass a lossy uplink by luck, but seldom as quickly as a sound one.
-    pub fn total_time(&self, segment: SegmentId) -> Duration {
-        self.0.iter().filter(|(pair, _)| pair.contains(&segment)).map(|(_, &took)| took.min(COUNTED_TIME_MAX)).sum()
+    /// Of its routes to those that are not `poor`. A sample may pass a lossy uplink by luck, but seldom as quickly as a sound one.
+    pub fn total_time(&self, segment: SegmentId, poor: &BTreeSet<SegmentId>) -> Duration {
+        let routes =
+            self.0.iter().filter(|(pair, _)| pair.contains(&segment) && !pair.iter().any(|it| poor.contains(it)));
+        routes.map(|(_, &took)| took.min(COUNTED_TIME_MAX)).sum()
     }
 
     pub fn forget(&mut self, segment: SegmentId) {
@@ -58,7 +60,7 @@ impl Routes {
             bad.iter().flatten().for_each(|&segment| *blame.entry(segment).or_default() += 1);
             let Some((worst, _)) = blame
                 .into_iter()
-                .max_by_key(|&(it, routes)| (Reverse(good(it)), routes, self.total_time(it), it != own))
+                .max_by_key(|&(it, routes)| (Reverse(good(it)), routes, self.total_time(it, &poor), it != own))
             else {
                 return poor;
             };
