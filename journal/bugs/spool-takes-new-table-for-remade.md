@@ -5,7 +5,7 @@ that left the run the same up to that point.
 
 **911225 was the spool's.** A box reads the log's position and then the table. If the table is made between the two, its first delivery is refused as stale,
 and the box concluded that the table had been made *again*. It started over, and forgot how long it had watched each file. On a spool without leases or notices a file must
-be still for 90 s. This run had three such waits, and the needless fourth used up the 360 s that are allowed. The result committed at 377.2 s, just after the last request for it had been answered.
+be still for 90 s. This run had three such waits, and the needless fourth used up the 360 s that are allowed. The result committed at 377.2 s, as the limit ran out.
 Without the restart its job started at 287.7 s.
 
 My first guess was that the limit was simply too short for two collectors that take turns. The box's log showed the restart. The box now reads both again
