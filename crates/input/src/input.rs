@@ -151,7 +151,7 @@ impl Input {
 }
 
 impl TableData {
-    fn alter(&mut self, id: TableId, from: String, to: String, traits: Traits, now: Position) -> Verdict {
+    pub fn alter(&mut self, id: TableId, from: String, to: String, traits: Traits, now: Position) -> Verdict {
         let table = &mut self.table;
         if table.created_at != id {
             return Err(Refusal::NoTable(table.name.clone()));

@@ -1,7 +1,7 @@
 //! What a forced recovery must take back, because results would be final and wrong without it.
 //!
 //! Most of an operator's words let a result go. If a recovery loses one, the result waits again. Those that hold a result
-//! back, a withdrawal and a source that was announced, are kept by every box, which hands them in afterwards. A pusher
+//! back, a withdrawal, a key and an announced source, are kept by every box, which hands them in afterwards. A pusher
 //! has no folder by which its box could tell of it again, so that box keeps word of its first receipt.
 
 use std::collections::BTreeSet;
@@ -14,7 +14,9 @@ use crate::file::{FileFacts, Progress};
 use crate::source::Standing;
 use crate::table::TableData;
 use crate::window::Removal;
-use crate::{Command, Input, Intake, Position, Refusal, Route, Source, TableId, Touched, Whom, window_after};
+use crate::{
+    Command, Input, Intake, Position, Refusal, Route, Source, Table, TableId, Touched, Traits, Whom, window_after,
+};
 
 /// Those above count forced recoveries, so that a position of a history that was given up is before all of this one's.
 pub const POSITION_BITS: u32 = 40;
@@ -63,6 +65,14 @@ pub enum Caution {
         files: Vec<WithdrawnFile>,
         #[n(5)]
         removals: Vec<(Window, Removal)>,
+    },
+    /// A table with a key, as it was altered `at` some position. Collectors that rely on the key send rows twice.
+    #[n(3)]
+    Keyed {
+        #[n(0)]
+        table: Table,
+        #[n(1)]
+        at: Position,
     },
 }
 
@@ -176,6 +186,10 @@ impl TableData {
 impl Input {
     /// For a command that has been applied, be it as a repeat.
     pub fn caution_after(&self, command: &Command) -> Option<Caution> {
+        if let Command::AlterTable { name, .. } = command {
+            let data = self.data(name).filter(|data| data.table.has_key)?;
+            return Some(Caution::Keyed { table: data.table.clone(), at: data.defined_at() });
+        }
         let Command::Intake { table, intake } = command else { return None };
         let data = self.data(table)?;
         match intake {
@@ -206,6 +220,17 @@ impl Input {
 
     pub fn recall(&mut self, caution: Caution, now: Position) -> Touched {
         match caution {
+            Caution::Keyed { table: Table { name, created_at, definition, counts_equal_files, .. }, at } => {
+                // The latest alteration holds, in whatever order they are handed in.
+                let data = self.heir_mut(&name);
+                if data.defined_at() < at {
+                    let (from, traits) = (
+                        data.table.definition.clone(),
+                        Traits { has_key: true, counts_equal_files, ..Traits::default() },
+                    );
+                    _ = data.alter(created_at, from, definition, traits, at);
+                }
+            }
             Caution::Feeds { table, source } => self.heir_mut(&table).hear_from(&source, None, true),
             Caution::Pushes { table, source, via } => self.heir_mut(&table).hear_from(&source, Some(via), true),
             Caution::Withdrawn { table, table_id, window, at, files, removals } => {

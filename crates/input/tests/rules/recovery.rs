@@ -143,3 +143,24 @@ fn a_pusher_that_is_known_only_by_a_recalled_withdrawal_is_owed() {
     recall(&mut state, &mut after([add(file(0, 1))]), withdraw("1.csv"));
     assert!(lacks_after(&mut state, add(file(0, 1))).contains("has sent no receipt"));
 }
+
+#[test]
+fn a_key_comes_back_with_the_latest_definition_in_any_order_and_only_to_its_own_table() {
+    let mut lost = after([]);
+    let cautions = ["keyed", "wider"].map(|to| {
+        let Table { name, created_at: id, definition: from, .. } = lost.table(TABLE).unwrap();
+        let (traits, statement, by) = (Traits { has_key: true, ..PLAIN }, String::new(), Stamp::default());
+        let alter = Command::AlterTable { name, id, from, to: to.into(), traits, statement, by };
+        lost.apply(alter.clone()).unwrap();
+        lost.caution_after(&alter).unwrap()
+    });
+    for order in [[0, 1], [1, 0]] {
+        let (mut state, mut remade) = (recovered(&after([])), recovered(&after([])));
+        remake(&mut remade);
+        for (state, index) in [&mut state, &mut remade].into_iter().zip([order; 2]) {
+            let now = state.advance();
+            index.into_iter().for_each(|it| _ = state.input.recall(cautions[it].clone(), now));
+        }
+        assert_eq!((state.table(TABLE), remade.table(TABLE).unwrap().has_key), (lost.table(TABLE), false));
+    }
+}

@@ -8,6 +8,9 @@ impl Model {
     pub fn recover<'a>(&mut self, lost: &Self, requests: impl Iterator<Item = &'a Action>, shows_a_table: bool) {
         let since = std::mem::replace(&mut self.now, lost.now);
         let facts = Vec::from_iter(lost.facts.iter().filter(|it| it.0 > since).map(|it| it.1));
+        let of_this_table = lost.facts.iter().filter(|it| it.0 > since).take_while(|it| it.1 != Fact::Dropped);
+        let keyed = of_this_table.filter(|it| matches!(it.1, Fact::Defined(traits) if traits.has_key));
+        self.facts.extend(keyed.filter(|_| self.table.is_some()));
         // With no trace of a table, nobody is counted on.
         if shows_a_table || self.facts.iter().any(|it| it.1 != Fact::Recovered) {
             self.call_the_roll();
