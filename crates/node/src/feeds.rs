@@ -24,7 +24,7 @@ pub(crate) fn parse_window(text: &str) -> Result<Window> {
 
 /// A source that no folder can be named after would be owed for ever.
 pub(crate) fn check_source_name(name: &str) -> Result<&str> {
-    match name == "@" || name.contains('/') {
+    match name.split('/').any(|part| ["", "@", ".."].contains(&part)) {
         true => Err(Error::invalid(format!("{name:?} is no name for a source. Give one such as `north` or `@north`"))),
         false => Ok(name),
     }

@@ -8,7 +8,7 @@
 //! A claim keeps a collector that reuses a name from replacing a file between its reading and its removal. Neither a
 //! claim nor a removal is synced: a file that comes back after a crash is recognised by its content, which is.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::path::PathBuf;
@@ -79,14 +79,16 @@ impl Folder {
 
     /// Takes the entries only of the folders that are `sources`. Any other is listed unless its contents are `known`.
     pub fn scan(&self, sources: &BTreeSet<String>, known: &BTreeMap<String, Contents>) -> io::Result<Scan> {
-        let mut scan = Scan::default();
-        for entry in self.list()? {
+        let (mut scan, mut listed) = (Scan::default(), VecDeque::from(self.list()?));
+        while let Some(entry) = listed.pop_front() {
+            let is_nested = entry.folder.source != self.source;
             if entry.is_claimed || !matches!(entry.status.kind, FileKind::Folder | FileKind::LinkToFolder) {
-                scan.holds_files |= entry.status.kind != FileKind::Folder;
+                scan.holds_files |= !is_nested && entry.status.kind != FileKind::Folder;
                 scan.entries.push(entry);
                 continue;
             }
-            let source = entry.name.to_string_lossy().into_owned();
+            let name = entry.name.to_string_lossy();
+            let source = if is_nested { format!("{}/{name}", entry.folder.source) } else { name.into_owned() };
             let inner = Self { disk: self.disk.clone(), path: entry.path(), source: source.clone() };
             let contents = if entry.status.kind == FileKind::LinkToFolder {
                 scan.links.push(source.clone());
@@ -94,7 +96,7 @@ impl Folder {
             } else if sources.contains(&source) {
                 inner.list().map_or(UNKNOWN, |entries| {
                     let contents = contents_of(entries.iter().map(|entry| &entry.name));
-                    scan.entries.extend(entries);
+                    listed.extend(entries);
                     contents
                 })
             } else if let Some(&contents) = known.get(&source) {
@@ -103,7 +105,8 @@ impl Folder {
                 let names = self.disk.list(&inner.path).inspect(|names| scan.names_left_alone += names.len());
                 names.map_or(UNKNOWN, |names| contents_of(names.iter()))
             };
-            scan.folders.insert(source, contents);
+            // A collector may archive its receipts too, so only an operator makes a source of a folder inside its own.
+            scan.folders.insert(source, Contents { has_receipt: contents.has_receipt && !is_nested, ..contents });
         }
         scan.entries.retain(|entry| entry.status.kind != FileKind::Folder && !is_draft(&entry.name));
         Ok(scan)

@@ -1,4 +1,4 @@
-//! What an `ALTER TABLE` statement means. A table can gain columns at its end, and a key.
+//! What an `ALTER TABLE` statement means. A table can gain columns at its end, a key, and a rule for equal files.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use sqlparser::ast::{AlterTableOperation, Statement};
 use xorcast_model::engine::{EngineError, Result};
 
 use crate::definition::{canonical, field, identifier, match_key, statements};
-use crate::options::Options;
+use crate::options::{EqualFiles, Options};
 use crate::{Table, key};
 
 pub struct Alteration {
@@ -16,6 +16,7 @@ pub struct Alteration {
     added: Vec<Field>,
     key: Vec<String>,
     version_column: Option<String>,
+    equal_files: Option<EqualFiles>,
 }
 
 impl Alteration {
@@ -46,6 +47,7 @@ impl Alteration {
         } else if !self.key.is_empty() && (&self.key, &self.version_column) != (&options.key, &options.version_column) {
             return Err(EngineError::Invalid("the table has another PRIMARY KEY or version_column".into()));
         }
+        options.equal_files = self.equal_files.or(options.equal_files);
         Table::parse(&canonical(table.name(), &fields, &options))
     }
 }
@@ -61,8 +63,8 @@ impl Table {
 
 fn parse(text: &str) -> std::result::Result<Alteration, String> {
     let expected = || {
-        "expected ALTER TABLE name ADD COLUMN name TYPE, or ADD PRIMARY KEY (columns) [, SET (version_column = 'name')]: \
-         nothing else about a table can change"
+        "expected ALTER TABLE name ADD COLUMN name TYPE, ADD PRIMARY KEY (columns) [, SET (version_column = 'name')], \
+         or SET (equal_files = 'count'): nothing else about a table can change"
             .to_owned()
     };
     let Ok(Statement::AlterTable(alter)) = statements(text)?.into_iter().exactly_one() else { return Err(expected()) };
@@ -78,7 +80,7 @@ fn parse(text: &str) -> std::result::Result<Alteration, String> {
     }
     let (key, mut set) = (key::declared(&columns, &constraints)?, Options::parse(&settings)?);
     let version_column = set.version_column.take().filter(|_| !key.is_empty());
-    if settings.len() > usize::from(version_column.is_some()) {
+    if settings.len() > usize::from(version_column.is_some()) + usize::from(set.equal_files.is_some()) {
         return Err(expected());
     } else if !key.is_empty() && !columns.is_empty() {
         // A key changes every plan, and would hide what the columns do to a schedule's.
@@ -88,5 +90,11 @@ fn parse(text: &str) -> std::result::Result<Alteration, String> {
         new if new.is_nullable() => Ok(new),
         new => Err(format!("column {:?} cannot be NOT NULL, since earlier rows lack it", new.name())),
     });
-    Ok(Alteration { table: identifier(name), added: added.try_collect()?, key, version_column })
+    Ok(Alteration {
+        table: identifier(name),
+        added: added.try_collect()?,
+        key,
+        version_column,
+        equal_files: set.equal_files,
+    })
 }

@@ -31,7 +31,7 @@ pub enum Command {
     Alter {
         #[command(flatten)]
         cluster: ClusterArg,
-        /// ALTER TABLE t ADD COLUMN name TYPE, or ADD PRIMARY KEY (columns)
+        /// ALTER TABLE t ADD COLUMN name TYPE, ADD PRIMARY KEY (columns), or SET (equal_files = 'count')
         #[arg(long, value_name = "STATEMENT")]
         sql: String,
     },
@@ -239,8 +239,7 @@ pub async fn execute(command: Command) -> Result<()> {
             Ok(())
         }
         Command::Dismiss { table: TableArg { cluster, table }, window, keep_rows } => {
-            let request = DismissRefusals { table, window: window.to_string(), keep_rows };
-            Ok(cluster.client()?.post("/v1/table/dismiss", &request).await?)
+            dismiss(&cluster.client()?, DismissRefusals { table, window: window.to_string(), keep_rows }).await
         }
         Command::WriteOff { cluster, segment, table, window, accept_loss } => {
             let request =
@@ -291,5 +290,19 @@ async fn write_off(client: &Client, table: Option<String>, request: WriteOff) ->
         "{out_of_reach} files cannot be read now, and were kept, since boxes that are down may have them. If those disks \
          are gone for good, add --accept-loss"
     );
+    Ok(())
+}
+
+/// Names every file that it keeps, since the operator may have known of only one.
+async fn dismiss(client: &Client, request: DismissRefusals) -> anyhow::Result<()> {
+    let query = [("table", request.table.clone())];
+    let feeds: Vec<Feed> = if request.keep_rows { client.get("/v1/feeds", &query).await? } else { Vec::new() };
+    let () = client.post("/v1/table/dismiss", &request).await?;
+    for feed in &feeds {
+        let source = feed.label();
+        for file in feed.gaps.iter().filter(|gap| gap.from == request.window).flat_map(|gap| &gap.files_in_doubt) {
+            eprintln!("xorcast: kept the rows of {:?} ({:.16}) from {source}", file.name, file.sha256);
+        }
+    }
     Ok(())
 }

@@ -68,3 +68,18 @@ fn a_new_collectors_files_are_taken_once_it_has_a_receipt_or_is_announced() {
     spools.operate(&format!("declare-lost --node n000 --window {}", spools.window(0)));
     spools.ends_final(0, "a,10,10\nb,5,5\nc,5,5\n");
 }
+
+#[test]
+fn a_folder_inside_a_sources_holds_results_back_and_is_taken_only_once_it_is_announced() {
+    let spools = Spools::new(&["n000/north"]);
+    let inner = spools.file("b.csv", "b", 5..10);
+    fs::create_dir(spools.folder("n000/north/sub")).unwrap();
+    spools.drop_in("n000/north/sub", &inner);
+    spools.deliver_whole("n000/north", 0, &spools.file("a.csv", "a", 0..10));
+    spools.waits(0, &format!("n000/north/sub {NO_RECEIPT}"));
+    assert!(spools.waiting("n000/north/sub").contains(&inner.name));
+
+    spools.operate("start-feeding --node n000 --source north/sub");
+    spools.vouch("n000/north/sub", 0, &[&inner]);
+    spools.ends_final(0, "a,10,10\nb,5,5\n");
+}

@@ -86,8 +86,15 @@ fn equal_files_of_two_sources_wait_until_an_operator_keeps_both() {
     ["\"a.csv\"", "table withdraw", "--keep-rows"].iter().for_each(|words| spools.site.fails(&dismiss, 2, words));
     spools.operate("declare-lost --all-nodes");
     spools.waits(0, "n000/a has the same bytes");
-    spools.site.ok(&format!("{dismiss} --keep-rows"));
+    let said = crate::harness::expect(spools.site.spawn(&format!("{dismiss} --keep-rows")), 0).stderr;
+    assert_eq!(String::from_utf8_lossy(&said).matches("kept the rows of \"a.csv\"").count(), 2);
     spools.ends_final(0, "a,20,20\n");
+
+    ["n000/a", "n000/b"].iter().for_each(|source| spools.deliver_whole(source, 1, &spools.file("b.csv", "a", 10..20)));
+    spools.waits(1, "n000/a has the same bytes");
+    let mut alter = spools.site.command("table alter --cluster c --sql");
+    crate::harness::expect(alter.arg("ALTER TABLE t SET (equal_files = 'count')").spawn().unwrap(), 0);
+    spools.ends_final(1, "a,20,20\n");
 }
 
 #[test]

@@ -59,8 +59,7 @@ fn an_operator_names_such_a_source_without_a_box_and_a_word_about_its_box_leaves
 
     spools.operate("stop-feeding --source @south");
     spools.wait_for_sources(&["n000", "@north"]);
-    for (source, reason) in [("north", "name a node"), ("@", "no name for a source"), ("@a/b", "no name for a source")]
-    {
+    for (source, reason) in [("north", "name a node"), ("@", "no name for a source"), ("@a/", "no name for a source")] {
         spools.site.fails(&format!("table start-feeding --cluster c --table t --source {source}"), 2, reason);
     }
 }
