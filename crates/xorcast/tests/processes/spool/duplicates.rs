@@ -89,7 +89,11 @@ fn equal_files_of_two_sources_wait_until_an_operator_keeps_both() {
     let said = crate::harness::expect(spools.site.spawn(&format!("{dismiss} --keep-rows")), 0).stderr;
     assert_eq!(String::from_utf8_lossy(&said).matches("kept the rows of \"a.csv\"").count(), 2);
     spools.ends_final(0, "a,20,20\n");
+}
 
+#[test]
+fn equal_files_that_wait_count_once_the_table_is_altered_to_say_so() {
+    let spools = Spools::new(&["n000/a", "n000/b"]);
     ["n000/a", "n000/b"].iter().for_each(|source| spools.deliver_whole(source, 1, &spools.file("b.csv", "a", 10..20)));
     spools.waits(1, "n000/a has the same bytes");
     let mut alter = spools.site.command("table alter --cluster c --sql");
