@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks a grid on real UDP against an interface made anew, a lossy cable and a narrow tunnel.
+"""Checks a grid on real UDP against an interface made anew, poor switches, a lossy cable and a narrow tunnel.
 
 Needs root, iproute2 and nftables. It prints one line for each, and exits with 1 if any fails.
 """
@@ -30,10 +30,10 @@ def eventually(holds: Callable[[], bool]) -> bool:
     return True
 
 
-def drop(segments: Segments, place: int | str, hook: str, which: str) -> None:
+def drop(segments: Segments, place: int | str, hook: str, which: str, protocol: str = "udp") -> None:
     segments.run(place, "nft add table ip cable")
     segments.run(place, f"nft add chain ip cable {hook} {{ type filter hook {hook} priority 0 ; }}")
-    segments.run(place, f"nft add rule ip cable {hook} meta l4proto udp {which} drop")
+    segments.run(place, f"nft add rule ip cable {hook} meta l4proto {protocol} {which} drop")
 
 
 def rejoins_multicast(grid: Grid) -> bool:
@@ -43,6 +43,25 @@ def rejoins_multicast(grid: Grid) -> bool:
     # Long enough for the others to notice a box that multicast does not reach.
     time.sleep(5)
     return eventually(lambda: "ok    multicast" in grid.xorcast("doctor", check=False))
+
+
+def reminds_a_switch(grid: Grid) -> bool:
+    """The switch starts to snoop with no members, as after a restart, and its queries reach no box."""
+    segments = grid.segments
+    for box in range(segments.boxes_each):
+        drop(segments, box, "input", "", "igmp")
+        segments.run("fabric", f"bridge link set dev port{box} mcast_flood off")
+    segments.run("fabric", "ip link set seg0 type bridge mcast_query_response_interval 100")
+    segments.run("fabric", "ip link set seg0 type bridge mcast_snooping 1 mcast_querier 1")
+    is_mended = eventually(
+        lambda: segments.run("fabric", "bridge mdb show dev seg0").count(b"grp 239.") == segments.boxes_each
+        and "ok    multicast" in grid.xorcast("doctor", check=False)
+    )
+    segments.run("fabric", "ip link set seg0 type bridge mcast_snooping 0")
+    for box in range(segments.boxes_each):
+        segments.run(box, "nft delete table ip cable")
+        segments.run("fabric", f"bridge link set dev port{box} mcast_flood on")
+    return is_mended
 
 
 def names_a_lossy_box(grid: Grid) -> bool:
@@ -85,7 +104,7 @@ def main() -> None:
         grid = Grid(args.program.resolve(), segments, Path(cleanup.enter_context(tempfile.TemporaryDirectory())))
         grid.start(200, 2, cleanup)
         verdicts = []
-        for check in [rejoins_multicast, names_a_lossy_box, passes_a_tunnel]:
+        for check in [rejoins_multicast, reminds_a_switch, names_a_lossy_box, passes_a_tunnel]:
             began = time.monotonic()
             verdicts.append(check(grid))
             seconds = round(time.monotonic() - began, 1)

@@ -119,6 +119,9 @@ impl Shared {
                 }
 
                 alarm.as_mut().reset(self.started + output.deadline);
+                if output.is_deaf {
+                    driver.rejoin();
+                }
                 driver.send(output.datagrams).await;
                 output.events.into_iter().for_each(|event| self.dispatch(event));
                 tokio::task::coop::consume_budget().await;

@@ -23,6 +23,9 @@ pub trait Driver {
     /// Takes what has arrived, if anything. It waits only while a simulated box is paused.
     async fn receive(&mut self, datagrams: &mut Vec<Bytes>);
     async fn send(&mut self, datagrams: Vec<Datagram>);
+
+    /// Joins the multicast group again, if the medium has one.
+    fn rejoin(&mut self) {}
 }
 
 /// Where the boxes are, which may change while the driver runs.

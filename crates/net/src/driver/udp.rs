@@ -36,7 +36,8 @@ pub struct Udp {
     me: NodeId,
     unicast: UdpSocket,
     multicast: UdpSocket,
-    /// When we last heard the group, or tried to join it.
+    heard_group_at: Instant,
+    /// When we last tried to.
     joined_at: Instant,
     /// Sends what `unicast` has no room for, from any port.
     spare: Option<net::UdpSocket>,
@@ -57,6 +58,7 @@ impl Udp {
         let (unicast, multicast) = (unicast.map_err(explain)?, join(own.id, *address.ip(), group).map_err(explain)?);
         Ok(Self {
             me: own.id,
+            heard_group_at: Instant::now(),
             joined_at: Instant::now(),
             unicast,
             multicast,
@@ -70,8 +72,10 @@ impl Udp {
     }
 
     /// The kernel ties both ways of multicast to an interface, and does not follow our address to a new one.
-    fn rejoin(&mut self) -> io::Result<()> {
+    fn leave_and_join(&mut self) -> io::Result<()> {
         SockRef::from(&self.unicast).set_multicast_if_v4(&self.own_ip)?;
+        // The kernel sends an IGMP report only for an interface that is no member. One that was deleted has left already.
+        _ = self.multicast.leave_multicast_v4(*self.group.ip(), self.own_ip);
         (self.multicast, self.spare) = (join(self.me, self.own_ip, self.group)?, None);
         Ok(())
     }
@@ -164,12 +168,20 @@ impl Driver for Udp {
         let before = datagrams.len();
         drain(&self.multicast, &mut self.slots, datagrams);
         if datagrams.len() > before {
-            self.joined_at = Instant::now();
-        } else if self.joined_at.elapsed() > REJOIN_AFTER {
-            self.joined_at = Instant::now();
-            _ = self.rejoin().inspect_err(|error| tracing::debug!(%error, "the multicast group cannot be joined"));
+            self.heard_group_at = Instant::now();
+        } else if self.heard_group_at.elapsed() > REJOIN_AFTER {
+            self.rejoin();
         }
         datagrams.append(&mut unicast);
+    }
+
+    fn rejoin(&mut self) {
+        if self.joined_at.elapsed() > REJOIN_AFTER {
+            self.joined_at = Instant::now();
+            _ = self
+                .leave_and_join()
+                .inspect_err(|error| tracing::debug!(%error, "the multicast group cannot be joined"));
+        }
     }
 
     async fn send(&mut self, datagrams: Vec<Datagram>) {

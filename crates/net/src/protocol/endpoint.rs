@@ -40,6 +40,8 @@ pub struct Output {
     pub datagrams: Vec<Datagram>,
     pub events: Vec<Event>,
     pub deadline: Time,
+    /// Multicast does not reach this box. Its socket cannot tell, since that hears what the box itself sends.
+    pub is_deaf: bool,
 }
 
 pub struct Endpoint {
@@ -240,7 +242,12 @@ impl Endpoint {
         let timers = [sending.next_timer(), self.caller.next_timer(), courier.next_probe_at(), courier.next_copy_at()];
         let alarm = courier.clock.set_alarm(timers.into_iter().flatten().fold(health.next_timer(), Time::min));
         let deadline = self.calendar.next_timer().map_or(alarm, |slot_at| slot_at.min(alarm));
-        Output { datagrams: std::mem::take(&mut courier.outbox), events: std::mem::take(events), deadline }
+        Output {
+            datagrams: std::mem::take(&mut courier.outbox),
+            events: std::mem::take(events),
+            deadline,
+            is_deaf: health.is_deaf(courier.me),
+        }
     }
 
     fn handle_timers(&mut self) {
