@@ -64,6 +64,21 @@ def reminds_a_switch(grid: Grid) -> bool:
     return is_mended
 
 
+def avoids_storm_control(grid: Grid) -> bool:
+    schema, rows = grid.work / "storm.sql", grid.work / "storm.csv"
+    schema.write_text("CREATE TABLE storm (kw BIGINT)")
+    rows.write_text("kw\n" + "".join(f"{pow(3, i, 2**61 - 1)}\n" for i in range(25 * ROWS)))
+    grid.xorcast("table", "create", "--schema", schema)
+    grid.segments.run("fabric", "nft add table bridge switch")
+    grid.segments.run("fabric", "nft add chain bridge switch ports { type filter hook prerouting priority 0 ; }")
+    rule = "iifname port1 ip daddr 224.0.0.0/4 meta l4proto udp limit rate over 200 kbytes/second drop"
+    grid.segments.run("fabric", f"nft add rule bridge switch ports {rule}")
+    grid.xorcast("ingest", "--node", "n001", "--table", "storm", "--window", WINDOW, rows, check=False)
+    is_named = eventually(lambda: "a switch limits it on segment 0" in grid.xorcast("doctor", check=False))
+    grid.segments.run("fabric", "nft delete table bridge switch")
+    return is_named and eventually(lambda: "ok    multicast" in grid.xorcast("doctor", check=False))
+
+
 def names_a_lossy_box(grid: Grid) -> bool:
     for hook in ["input", "output"]:
         drop(grid.segments, 2, hook, "numgen random mod 100 < 30")
@@ -104,7 +119,7 @@ def main() -> None:
         grid = Grid(args.program.resolve(), segments, Path(cleanup.enter_context(tempfile.TemporaryDirectory())))
         grid.start(200, 2, cleanup)
         verdicts = []
-        for check in [rejoins_multicast, reminds_a_switch, names_a_lossy_box, passes_a_tunnel]:
+        for check in [rejoins_multicast, reminds_a_switch, avoids_storm_control, names_a_lossy_box, passes_a_tunnel]:
             began = time.monotonic()
             verdicts.append(check(grid))
             seconds = round(time.monotonic() - began, 1)

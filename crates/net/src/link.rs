@@ -248,9 +248,14 @@ impl Link {
         self.shared().endpoint.lock().incarnation_of(node)
     }
 
-    /// Some boxes of our segment hear unicast but not multicast, and get a copy of their own of each frame.
+    /// Some boxes of our segment get a copy of their own of each frame, since multicast is limited or does not reach them.
     pub fn multicast_is_failing(&self) -> bool {
         self.shared().endpoint.lock().multicast_is_failing()
+    }
+
+    /// A switch of our segment lets only a little multicast through, so all its boxes send unicast.
+    pub fn multicast_is_limited(&self) -> bool {
+        self.shared().endpoint.lock().multicast_is_limited()
     }
 
     /// The boxes of the whole grid that are up, but have lately missed a fifth or more of their roll calls.

@@ -15,7 +15,7 @@ use xorcast_model::NodeId;
 
 use crate::driver::Driver;
 use crate::inbox::{IDLE_ROOM_FRAMES, Inbox};
-use crate::protocol::{Endpoint, Event, Identity, RequestId, Ticket, Topology};
+use crate::protocol::{Endpoint, Event, Header, Identity, RequestId, Ticket, Topology};
 use crate::{CallError, ConfigError, Health, KeyRing, MESSAGE_BYTES_MAX, Service};
 
 /// How many datagrams are opened before the driver is read again.
@@ -94,7 +94,7 @@ impl Shared {
     pub async fn pump(self: Arc<Self>, mut driver: impl Driver) {
         let _on_exit = ShutDownOnDrop(self.clone());
         let cycle = async {
-            let (mut arrived, mut inbox) = (Vec::new(), Inbox::default());
+            let (mut arrived, mut inbox, mut is_swamped) = (Vec::new(), Inbox::default(), false);
 
             let mut alarm = std::pin::pin!(sleep_until(self.started));
             loop {
@@ -105,11 +105,16 @@ impl Shared {
                 }
                 driver.receive(&mut arrived).await;
                 let now = self.started.elapsed();
+                // It holds until the frames that came with the flood have been opened.
+                is_swamped = is_swamped && !inbox.is_empty() || may_have_filled_multicast_socket(&arrived);
                 arrived.drain(..).for_each(|datagram| inbox.push(now, datagram));
                 arrived.shrink_to(IDLE_ROOM_FRAMES);
                 let output = {
                     let mut endpoint = self.endpoint.lock();
                     endpoint.advance(now);
+                    if is_swamped {
+                        endpoint.note_swamped();
+                    }
                     let batch = std::iter::from_fn(|| inbox.pop(now)).take(BATCH_FRAMES_MAX);
                     batch.for_each(|datagram| endpoint.handle_datagram(&datagram));
                     endpoint.poll()
@@ -173,6 +178,12 @@ impl Shared {
         };
         self.runtime.spawn(task).abort_handle()
     }
+}
+
+fn may_have_filled_multicast_socket(arrived: &[Bytes]) -> bool {
+    /// Linux's default buffer holds more full frames than this.
+    const FRAMES_MIN: usize = 80;
+    arrived.iter().filter(|datagram| Header::is_multicast(datagram)).nth(FRAMES_MIN).is_some()
 }
 
 pub struct ShutDownOnDrop(pub Arc<Shared>);

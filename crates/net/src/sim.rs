@@ -55,6 +55,13 @@ impl Cable {
     }
 }
 
+/// Storm control: in each interval, a switch passes only so many multicast frames from each box.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct MulticastLimit {
+    pub frames: u32,
+    pub interval: Duration,
+}
+
 /// One that carries less than its segment, both ways together.
 struct Uplink {
     bits_per_second: u64,
@@ -113,6 +120,10 @@ struct State {
     side: BTreeSet<NodeId>,
     side_is_heard: bool,
     multicast_blocked: BTreeSet<SegmentId>,
+    multicast_limit: Option<MulticastLimit>,
+    /// The number of the limit's interval in which each box last sent, and how many frames.
+    multicast_sent: BTreeMap<NodeId, (u128, u32)>,
+    multicast_buffer_frames: Option<usize>,
     /// Stands in for the wall clock in incarnations.
     boots: u64,
     recording: Option<Vec<(NodeId, Bytes)>>,
@@ -154,6 +165,9 @@ impl Network {
             side: BTreeSet::new(),
             side_is_heard: false,
             multicast_blocked: BTreeSet::new(),
+            multicast_limit: None,
+            multicast_sent: BTreeMap::new(),
+            multicast_buffer_frames: None,
             boots: 1 << 30,
             recording: None,
         }));
@@ -287,6 +301,15 @@ impl Network {
         _ = if blocked { segments.insert(segment) } else { segments.remove(&segment) };
     }
 
+    pub fn set_multicast_limit(&self, limit: Option<MulticastLimit>) {
+        self.0.lock().multicast_limit = limit;
+    }
+
+    /// A box for which this many multicast frames wait drops further ones, as when that socket is full.
+    pub fn set_multicast_buffer_frames(&self, frames: usize) {
+        self.0.lock().multicast_buffer_frames = Some(frames);
+    }
+
     pub fn traffic(&self, segment: SegmentId) -> SegmentTraffic {
         self.0.lock().channels.get(&segment).map_or_else(SegmentTraffic::default, |channel| channel.traffic)
     }
@@ -369,6 +392,14 @@ impl State {
         self.cables.get(&node).is_some_and(|cable| cable.drops(datagram, &mut self.random))
     }
 
+    fn exceeds_multicast_limit(&mut self, from: NodeId, at: Time) -> bool {
+        let Some(limit) = self.multicast_limit else { return false };
+        let (interval, sent) =
+            (at.as_nanos() / limit.interval.as_nanos(), self.multicast_sent.entry(from).or_default());
+        *sent = (interval, if sent.0 == interval { sent.1 + 1 } else { 1 });
+        sent.1 > limit.frames
+    }
+
     fn send(&mut self, from: NodeId, Datagram { to, bytes, .. }: Datagram) {
         if self.muted.contains(&from) || self.cable_drops(from, &bytes) {
             return;
@@ -388,7 +419,7 @@ impl State {
                 let passed = topology.grid.segment_of(node).and_then(|to| self.pass_route(at, segment, to, &datagram));
                 passed.inspect(|&at| self.schedule(at + self.far_delay, Hop::Enter(node, datagram)));
             }
-            None if self.multicast_blocked.contains(&segment) => {}
+            None if self.multicast_blocked.contains(&segment) || self.exceeds_multicast_limit(from, at) => {}
             None => {
                 let audience =
                     Header::read(&datagram).and_then(|(header, _)| header.audience).unwrap_or(Audience::EVERYONE);
@@ -428,7 +459,9 @@ impl State {
         if port.inbox.is_empty() && !port.paused {
             port.wake.notify_one();
         }
-        if port.inbox.len() < INBOX_FRAMES_MAX {
+        let is_full = |frames| port.inbox.iter().filter(|it| Header::is_multicast(it)).count() >= frames;
+        let overflows = self.multicast_buffer_frames.is_some_and(is_full) && Header::is_multicast(&datagram);
+        if port.inbox.len() < INBOX_FRAMES_MAX && !overflows {
             port.inbox.push(datagram);
         }
     }

@@ -262,6 +262,12 @@ impl Calendar {
                 && at - self.news_at < self.paced(NEWS_AGE_MAX)
     }
 
+    /// Several claims in a row have asked for news in vain.
+    pub fn is_unheard(&self) -> bool {
+        let is_long_ago = |since: Micros| self.claimed_at - since.max(self.news_at) > self.paced(2 * NEWS_AGE_MAX);
+        self.boxes > 1 && self.backlog_since.is_some_and(is_long_ago)
+    }
+
     pub fn opens_at(&self) -> Option<Time> {
         let slot = self.slot.as_ref()?;
         let turn_at = if self.has_news(slot.claimed_at) { slot.turn_at } else { slot.blind_turn_at };

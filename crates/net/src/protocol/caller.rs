@@ -62,13 +62,15 @@ impl Caller {
 
     fn place(&mut self, deadline: Time, order: Order, context: &mut Context) {
         let Context { courier, health, .. } = context;
-        let listens = |&node: &NodeId| courier.is_local(node) && !health.is_down(node) && !health.is_deaf(node);
+        let listens = |&node: &NodeId| courier.is_local(node) && !health.is_down(node) && !health.needs_unicast(node);
         let (mut group, mut singles): (Vec<_>, Vec<_>) = order.peers.iter().copied().partition(listens);
         if group.len() > 1 {
             group.iter().for_each(|&node| courier.introduce(node));
             singles.extend(group.extract_if(.., |node| courier.incarnation_of(*node).is_none()));
             if courier.now() < deadline
-                && singles.iter().any(|&node| courier.is_local(node) && !health.is_down(node) && !health.is_deaf(node))
+                && singles
+                    .iter()
+                    .any(|&node| courier.is_local(node) && !health.is_down(node) && !health.needs_unicast(node))
             {
                 self.greet_at.get_or_insert(courier.now() + GREETING_INTERVAL);
                 return self.greeting.push((deadline, order));

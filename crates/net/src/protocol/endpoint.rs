@@ -20,11 +20,13 @@ use super::frame::{Claim, FULL_FRAME_BYTES, Fragment, Frame};
 use super::header::{FRAMING_BYTES, Header};
 use super::health::Watch;
 use super::incoming::opening_limit;
+use super::limit::Limit;
 use super::paths::Paths;
 use super::pieces::{PIECE_BYTES_MAX, Pieces};
-use super::schedule::Work;
+use super::schedule::{Lane, Work};
 use super::sprays::{Spray, Sprays};
 use super::topology::Topology;
+use super::trial::{Trial, Witness};
 use crate::{CallError, ConfigError, Counters, Incarnation, KeyRing, Service};
 
 /// What one message may send before the next has its turn.
@@ -51,6 +53,8 @@ pub struct Endpoint {
     callee: Callee,
     sprays: Sprays,
     pieces: Pieces,
+    limit: Limit,
+    witness: Witness,
     sweep_at: Time,
     plain: Vec<u8>,
 }
@@ -61,8 +65,8 @@ impl Endpoint {
         let calendar = Calendar::new(courier.me);
         let (sending, receiving, schedule, events) = Default::default();
         let context = Context { health: Watch::new(&courier), courier, sending, receiving, schedule, events };
-        let (caller, callee, sprays, pieces, sweep_at, plain) = Default::default();
-        let mut endpoint = Self { context, calendar, caller, callee, sprays, pieces, sweep_at, plain };
+        let (caller, callee, sprays, pieces, limit, witness, sweep_at, plain) = Default::default();
+        let mut endpoint = Self { context, calendar, caller, callee, sprays, pieces, limit, witness, sweep_at, plain };
         endpoint.configure_calendar();
         Ok(endpoint)
     }
@@ -89,7 +93,16 @@ impl Endpoint {
     }
 
     pub fn multicast_is_failing(&self) -> bool {
-        !self.context.health.deaf().is_empty()
+        !self.context.health.deaf().is_empty() || self.multicast_is_limited()
+    }
+
+    pub fn multicast_is_limited(&self) -> bool {
+        self.context.health.is_limited
+    }
+
+    /// So much multicast has come at once that its socket may have been full.
+    pub fn note_swamped(&mut self) {
+        self.witness.swamped_at = Some(self.context.courier.now());
     }
 
     pub fn lossy(&self) -> &BTreeSet<NodeId> {
@@ -178,7 +191,8 @@ impl Endpoint {
                 if status.message.is_reply() {
                     self.callee.keep(from, call, now);
                 }
-                if !context.sending.handle_status(from, &status, courier) && !status.message.is_reply() {
+                if !context.sending.handle_status(from, &status, courier, &context.health) && !status.message.is_reply()
+                {
                     courier.send(from, arrival.class, &Frame::Close(call));
                 }
             }
@@ -187,7 +201,11 @@ impl Endpoint {
             Frame::Gone(call) => self.caller.finish(call, from, Err(CallError::Unreachable), context),
             Frame::Hello(_) | Frame::Welcome(_) | Frame::Probe(_) | Frame::Probed(_) => {}
             // Two segments may share a wire and a multicast address by mistake.
-            Frame::Claim(_) | Frame::Roll(_) if !courier.is_local(from) => {}
+            Frame::Claim(_) | Frame::Roll(_) | Frame::Limited(_) if !courier.is_local(from) => {}
+            Frame::Limited(is_limited) => self.limit.handle_warning(from, is_limited, courier),
+            Frame::Sample(trial) => self.witness.count(trial, arrival, now),
+            Frame::AskTally(trial) => self.witness.answer(from, trial, courier),
+            Frame::Tally(tally) => self.limit.trial.iter_mut().for_each(|trial| trial.handle_tally(from, tally)),
             Frame::Claim(claim) => self.handle_claim(from, claim),
             Frame::Roll(roll) => context.health.handle_roll(roll, arrival, courier),
             Frame::Pulse(pulse) => context.health.handle_pulse(from, pulse, courier),
@@ -239,7 +257,9 @@ impl Endpoint {
         self.transmit();
         let Context { courier, health, sending, events, .. } = &mut self.context;
         courier.send_due_copies();
-        let timers = [sending.next_timer(), self.caller.next_timer(), courier.next_probe_at(), courier.next_copy_at()];
+        let ask_at = self.limit.trial.as_ref().and_then(Trial::next_timer);
+        let timers =
+            [sending.next_timer(), self.caller.next_timer(), courier.next_probe_at(), courier.next_copy_at(), ask_at];
         let alarm = courier.clock.set_alarm(timers.into_iter().flatten().fold(health.next_timer(), Time::min));
         let deadline = self.calendar.next_timer().map_or(alarm, |slot_at| slot_at.min(alarm));
         Output {
@@ -274,6 +294,8 @@ impl Endpoint {
             }
         }
         context.courier.send_probes();
+        let is_suspected = std::mem::take(&mut context.sending.has_lost_much_multicast) || self.calendar.is_unheard();
+        self.limit.advance(is_suspected, &mut context.courier, &mut context.health, &mut context.schedule);
         // The health service wakes us often enough for this.
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP_INTERVAL;
@@ -326,6 +348,14 @@ impl Endpoint {
             Work::Send(key) => sending.take_turn(key, cost_bytes_max, courier),
             Work::Credit(key) => receiving.take_turn(key, bytes as usize, courier, schedule),
             Work::Spray(ticket) => self.sprays.take_turn(ticket, cost_bytes_max, &mut self.context),
+            Work::Trial => {
+                if let Some(trial) = &mut self.limit.trial {
+                    trial.take_turn(cost_bytes_max, courier);
+                    if trial.backlog_bytes() > 0 {
+                        schedule.push(Lane::Bulk, Work::Trial);
+                    }
+                }
+            }
         }
         self.context.schedule.charge(self.context.courier.cost_bytes - cost_bytes);
     }
@@ -342,8 +372,9 @@ impl Endpoint {
 
     /// Stops counting at `bytes_max`.
     fn demand(&self, bytes_max: usize, with_bulk: bool) -> Demand {
-        let Context { health, sending, receiving, schedule, .. } = &self.context;
-        let mut demand = Demand { claim_bytes: CLAIM_BYTES * (1 + health.deaf().len()), ..Demand::default() };
+        let Context { courier, health, sending, receiving, schedule, .. } = &self.context;
+        let mut demand =
+            Demand { claim_bytes: CLAIM_BYTES * (1 + health.unreached(courier).len()), ..Demand::default() };
         for (is_control, work) in schedule.iter() {
             if demand.bytes >= bytes_max || !is_control && !with_bulk {
                 break;
@@ -352,6 +383,7 @@ impl Endpoint {
                 Work::Send(key) => sending.backlog_bytes(key),
                 Work::Credit(key) => receiving.backlog_bytes(key),
                 Work::Spray(ticket) => self.sprays.backlog_bytes(ticket, bytes_max),
+                Work::Trial => self.limit.trial.as_ref().map_or(0, Trial::backlog_bytes),
             };
             // Work that has been cancelled still needs a turn, to leave the schedule.
             demand.bytes = (demand.bytes + bytes.max(1)).min(bytes_max);

@@ -74,6 +74,12 @@ pub enum Frame {
     /// Its payload pads the datagram to this length.
     Probe(u16),
     Probed(u16),
+    /// A padded frame of the trial with this number.
+    Sample(u32),
+    AskTally(u32),
+    Tally(Tally),
+    /// Whether a switch limits the sender's multicast. It is repeated while that lasts.
+    Limited(bool),
 }
 
 impl Frame {
@@ -167,6 +173,16 @@ pub struct Pulse {
     pub deaf: bool,
     /// And not a copy of the roll call by unicast.
     pub answers_multicast: bool,
+}
+
+/// How many samples of a trial have reached a witness.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    pub trial: u32,
+    pub multicast: u8,
+    pub unicast: u8,
+    /// It may itself have dropped multicast, for which it has a socket apart.
+    pub was_swamped: bool,
 }
 
 /// A monitor's account of its own segment, for the other monitors.

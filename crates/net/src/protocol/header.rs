@@ -102,6 +102,10 @@ impl Header {
         out.put_u8(VERSION << 1 | u8::from(introduction.acquainted));
     }
 
+    pub fn is_multicast(datagram: &[u8]) -> bool {
+        Self::read(datagram).is_some_and(|(header, _)| header.audience.is_some())
+    }
+
     /// Returns the header and its length.
     pub fn read(mut bytes: &[u8]) -> Option<(Self, usize)> {
         let first = *bytes.first()?;

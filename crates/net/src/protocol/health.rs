@@ -68,6 +68,8 @@ pub struct Watch {
     unicast_only_since: Option<Time>,
     /// We have stepped down once, to see whether the packets that seemed lost everywhere were lost on our own cable.
     has_resigned: bool,
+    /// A switch limits multicast on our segment (see `limit`).
+    pub is_limited: bool,
 }
 
 impl Watch {
@@ -78,7 +80,15 @@ impl Watch {
             other_monitors: Runs::default(),
             take_over_at: takeover_time(&findings, None, courier),
         };
-        Self { role, findings, down: BTreeSet::new(), stale: false, unicast_only_since: None, has_resigned: false }
+        Self {
+            role,
+            findings,
+            down: BTreeSet::new(),
+            stale: false,
+            unicast_only_since: None,
+            has_resigned: false,
+            is_limited: false,
+        }
     }
 
     pub fn is_down(&self, node: NodeId) -> bool {
@@ -93,6 +103,10 @@ impl Watch {
         &self.findings.deaf
     }
 
+    pub fn needs_unicast(&self, node: NodeId) -> bool {
+        self.is_limited || self.is_deaf(node)
+    }
+
     pub fn is_lossy(&self, node: NodeId) -> bool {
         self.findings.lossy.contains(&node)
     }
@@ -103,11 +117,21 @@ impl Watch {
 
     /// Sends to all boxes of the segment: by multicast, and by unicast to those that it does not reach.
     pub fn broadcast(&self, frame: &Frame, courier: &mut Courier) {
-        courier.multicast(Audience::EVERYONE, Class::Control, frame, [&[], &[]]);
-        for &node in &self.findings.deaf {
+        if !self.is_limited {
+            courier.multicast(Audience::EVERYONE, Class::Control, frame, [&[], &[]]);
+        }
+        for node in self.unreached(courier) {
             if node != courier.me {
                 courier.send(node, Class::Control, frame);
             }
+        }
+    }
+
+    /// The boxes that get a copy of their own of each broadcast.
+    pub fn unreached(&self, courier: &Courier) -> Vec<NodeId> {
+        match self.is_limited {
+            true => courier.own_segment().members.iter().copied().filter(|&node| !self.is_down(node)).collect(),
+            false => self.findings.deaf.iter().copied().collect(),
         }
     }
 

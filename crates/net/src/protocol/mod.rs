@@ -7,6 +7,7 @@
 //! - `outgoing`, `incoming`, `parity`, `stall`, `sending`, `receiving`: reliable messages to one box or many
 //! - `caller`, `callee`, `sprays`: calls and sprays
 //! - `health`, `monitor`, `gossip`, `loss`: who is up, and who loses packets
+//! - `limit`, `trial`: switches that limit multicast
 //! - `endpoint`: all of it, for one box
 
 mod calendar;
@@ -22,6 +23,7 @@ mod gossip;
 mod header;
 mod health;
 mod incoming;
+mod limit;
 mod loss;
 mod monitor;
 mod outgoing;
@@ -38,6 +40,7 @@ mod sprays;
 mod stall;
 mod stretch;
 mod topology;
+mod trial;
 mod urgent;
 
 pub use callee::RequestId;

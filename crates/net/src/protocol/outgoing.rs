@@ -20,6 +20,8 @@ use crate::Class;
 
 /// In place of a frame counter, for a fragment that waits to be sent.
 const QUEUED: u64 = u64::MAX;
+/// Fewer may be most of a short message by chance.
+const HEAVY_LOSS_FRAGMENTS_MIN: usize = 16;
 
 /// Kept in two parts, so that the body is never copied.
 #[derive(Clone, Default)]
@@ -196,8 +198,9 @@ impl Outgoing {
     }
 
     /// Takes the status of one receiver of many. Where there is too little parity, it resends for all to hear.
-    pub fn repair_by_parity(&mut self, status: &Status) {
-        let fragments = fragments_in(self.len);
+    /// Returns whether most of some block was lost, though some of the message has arrived.
+    pub fn repair_by_parity(&mut self, status: &Status) -> bool {
+        let (fragments, mut is_loss_heavy) = (fragments_in(self.len), false);
         let mut needs = BTreeMap::<usize, usize>::new();
         status.wanted.iter().for_each(|index| *needs.entry(usize::from(index) / BLOCK_FRAGMENTS).or_default() += 1);
         for (block, need) in needs {
@@ -206,6 +209,7 @@ impl Outgoing {
             {
                 break;
             }
+            is_loss_heavy |= need > HEAVY_LOSS_FRAGMENTS_MIN.max(range.len() / 2);
             let sent = self.parity_stamps.get(&block).map_or(&[][..], Vec::as_slice);
             let under_way = sent.iter().filter(|&&stamp| !was_overtaken(stamp, status.seen)).count();
             // Parity is lost at the same rate as data was.
@@ -220,6 +224,7 @@ impl Outgoing {
                 self.queue_parity(block, extra.min(left));
             }
         }
+        is_loss_heavy && status.wanted.iter().count() < self.stamps.len()
     }
 
     fn queue_parity(&mut self, block: usize, count: usize) {

@@ -12,6 +12,7 @@ pub enum Work {
     /// Lets a box of another segment send more to us.
     Credit(IncomingKey),
     Spray(Ticket),
+    Trial,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

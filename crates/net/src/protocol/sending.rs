@@ -162,6 +162,8 @@ pub struct Sending {
     ready: Vec<(Lane, OutgoingKey)>,
     /// The usual time from a bulk request for another segment to the first sign of its reply.
     far_bulk_wait: Duration,
+    /// Since this was last cleared, some receiver has lacked most of a stretch of multicast.
+    pub has_lost_much_multicast: bool,
 }
 
 impl Sending {
@@ -295,7 +297,7 @@ impl Sending {
     }
 
     /// Returns false if the box is no receiver of this message.
-    pub fn handle_status(&mut self, from: NodeId, status: &Status, courier: &mut Courier) -> bool {
+    pub fn handle_status(&mut self, from: NodeId, status: &Status, courier: &mut Courier, health: &Watch) -> bool {
         let (now, far_bulk_wait) = (courier.now(), self.far_bulk_wait);
         let Some((key, transfer)) = self.find(status.message, from) else { return false };
         if transfer.legs[&from].delivered {
@@ -305,17 +307,18 @@ impl Sending {
         if let Some(losses) = transfer.outgoing.losses(status) {
             transfer.note_losses(from, losses, courier);
         }
+        let mut is_loss_heavy = false;
         if key.1.is_some() {
             transfer.outgoing.repair_by_resending(status);
-        } else if !transfer.legs[&from].stall.multicast_fails() {
-            transfer.outgoing.repair_by_parity(status);
+        } else if !transfer.legs[&from].stall.multicast_fails() && !health.is_limited {
+            is_loss_heavy = transfer.outgoing.repair_by_parity(status);
         } else {
             let legs = transfer.legs.remove_entry(&from).into_iter().collect();
             let fork =
                 Transfer { outgoing: transfer.outgoing.fork(), legs, scheduled: false, timer: None, ..*transfer };
             self.transfers.insert((key.0, Some(from)), fork);
             self.settle(key);
-            return self.handle_status(from, status, courier);
+            return self.handle_status(from, status, courier, health);
         }
         let wait = match transfer.outgoing.backlog_bytes() {
             _ if transfer.legs[&from].stall.is_hopeless(now) => Duration::ZERO,
@@ -324,6 +327,7 @@ impl Sending {
             _ => KEEPALIVE_INTERVAL,
         };
         transfer.legs.entry(from).and_modify(|leg| (leg.poll_at, leg.unanswered) = (now + wait, None));
+        self.has_lost_much_multicast |= is_loss_heavy;
         self.settle(key);
         true
     }

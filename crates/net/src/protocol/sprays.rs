@@ -66,7 +66,7 @@ impl Sprays {
             spray.boxes.iter().enumerate().fold(0u64, |mask, (bit, &node)| mask | u64::from(test(node)) << bit)
         };
         let others = mask_of(&|node| node != courier.me && courier.is_local(node));
-        let deaf = others & mask_of(&|node| health.is_deaf(node));
+        let deaf = others & mask_of(&|node| health.needs_unicast(node));
         let nodes = |mask: u64| {
             spray.boxes.iter().enumerate().filter(move |(bit, _)| mask >> bit & 1 == 1).map(|(_, &node)| node)
         };

@@ -6,6 +6,7 @@ mod chaos;
 mod drivers;
 mod flow;
 mod health;
+mod limits;
 mod multicast;
 mod overload;
 mod security;

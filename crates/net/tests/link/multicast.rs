@@ -7,7 +7,7 @@ use xorcast_net::{CallError, Class, SPRAY_BYTES_MAX};
 use super::*;
 
 /// Multicalls from box 0, checks every reply, and returns the airtime for each byte.
-async fn cost_of_multicall(rig: &Rig, peers: &[NodeId], len: usize) -> f64 {
+pub async fn cost_of_multicall(rig: &Rig, peers: &[NodeId], len: usize) -> f64 {
     let (before, request) = (rig.airtime(), noise(len));
     let mut replies: Vec<_> = rig.links[0].multicall(peers, DIGEST, Class::Ingest, request.clone()).collect().await;
     replies.sort_by_key(|(node, _)| *node);
@@ -62,7 +62,7 @@ async fn dead_and_paused_receivers_hold_up_no_one() {
     assert_eq!(replies.collect::<Vec<_>>().await, [(NodeId(1), Err(CallError::Unreachable))]);
 }
 
-fn collect_sprays(rig: &Rig) -> Arc<Mutex<Vec<(NodeId, Bytes)>>> {
+pub fn collect_sprays(rig: &Rig) -> Arc<Mutex<Vec<(NodeId, Bytes)>>> {
     let heard = Arc::new(Mutex::new(Vec::new()));
     for link in &rig.links {
         let (heard, me) = (heard.clone(), link.id());

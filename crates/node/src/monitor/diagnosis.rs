@@ -23,8 +23,11 @@ pub struct Diagnosis {
     pub lacks_boxes_for_its_s: bool,
     /// The boxes that it does not hear from.
     pub down: Vec<String>,
-    /// Some boxes of its segment hear unicast but not multicast.
+    /// Some boxes of its segment are sent unicast in place of multicast.
     pub multicast_is_failing: bool,
+    /// The reason is that a switch lets only a little multicast through.
+    #[serde(default)]
+    pub multicast_is_limited: bool,
     /// It has lately missed a fifth or more of its roll calls.
     pub loses_packets: bool,
     /// The MTU of the way to some boxes, where that is below 1,500.
@@ -57,6 +60,7 @@ impl Node {
             log_obstacle: self.log_obstacle(),
             down: grid.nodes().filter(|&node| !self.link.is_up(node)).map(|node| grid.name(node)).collect(),
             multicast_is_failing: self.link.multicast_is_failing(),
+            multicast_is_limited: self.link.multicast_is_limited(),
             loses_packets: self.link.lossy().contains(&self.link.id()),
             narrow_paths: self.link.narrow_paths().iter().map(|path| (grid.name(path.to), path.mtu)).collect(),
             disk_is_failing: log.disk_is_failing || self.vault.disk_is_failing(),

@@ -195,7 +195,16 @@ impl Survey {
         let failing = self.answers.iter().filter(|it| it.diagnosis.multicast_is_failing).map(|it| it.segment);
         let advice = "so coding saves nothing there. Let the group's UDP port through, and give switches that snoop IGMP a querier";
         let segments: BTreeSet<_> = failing.collect();
-        segments.iter().map(|segment| format!("it does not reach every box of segment {segment}, {advice}")).collect()
+        let is_limited =
+            |segment| self.answers.iter().any(|it| it.segment == segment && it.diagnosis.multicast_is_limited);
+        let finding = |segment| match is_limited(segment) {
+            true => format!(
+                "a switch limits it on segment {segment}, so the boxes send unicast and coding saves nothing there. \
+                 Lift storm control for multicast on their ports. They notice in about a minute"
+            ),
+            false => format!("it does not reach every box of segment {segment}, {advice}"),
+        };
+        segments.into_iter().map(finding).collect()
     }
 
     fn packets(&self) -> Vec<String> {
@@ -289,12 +298,15 @@ mod tests {
     fn each_ailment_is_named_once_under_its_own_check() {
         assert!(healthy().findings().iter().all(|(_, findings)| findings.is_empty()));
         type Ailment = (&'static str, &'static str, fn(&mut Answer));
-        let ailments: [Ailment; 14] = [
+        let ailments: [Ailment; 15] = [
             ("copies", "b: its s needs more", |it| it.diagnosis.lacks_boxes_for_its_s = true),
             ("spools", "b: folder \"t\": no", |it| it.diagnosis.spool_errors = [("t".into(), "no".into())].into()),
             ("reachability", "b: cannot hear most", |it| it.diagnosis.down = vec!["a".into(), "c".into()]),
             ("reachability", "c: running, but not heard", |it| it.diagnosis.down = vec!["c".into(), "dead".into()]),
             ("multicast", "it does not reach every box of segment 3", |it| it.diagnosis.multicast_is_failing = true),
+            ("multicast", "a switch limits it on segment 3", |it| {
+                (it.diagnosis.multicast_is_failing, it.diagnosis.multicast_is_limited) = (true, true);
+            }),
             ("packets", "b: many packets get lost", |it| it.diagnosis.loses_packets = true),
             ("packets", "b>c: packets over 1400", |it| it.diagnosis.narrow_paths = [("c".into(), 1400)].into()),
             ("clocks", "b: +4 s", |it| it.ahead_ms = (4000, 9000)),
