@@ -19,6 +19,8 @@ const BOXES_MAX: usize = 4000;
 /// The emulator of segment `i` listens on this port plus `i`.
 const FIRST_EMULATOR_PORT: u16 = 7400;
 const MILLISECONDS_MAX: i64 = 2_000;
+/// Calls and elections give up after about a second, and some take two round trips.
+const ROUND_TRIP_MS_MAX: i64 = 500;
 const API_PORT: u16 = 7300;
 
 #[derive(Clone, Debug, Default, Args)]
@@ -36,8 +38,8 @@ pub struct GridArgs {
     /// The share of frames that each receiver loses, independently [default: 0]
     #[arg(long, value_name = "FRACTION", allow_negative_numbers = true)]
     pub loss: Option<f64>,
-    /// The round trip between segments [default: 0]
-    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=MILLISECONDS_MAX))]
+    /// The round trip between segments, up to 500 [default: 0]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=ROUND_TRIP_MS_MAX))]
     pub delay_ms: Option<u16>,
     /// The time that each fsync takes, or a range to draw it from [default: the disk's own]
     #[arg(long, value_name = "MIN[-MAX]", value_parser = parse_fsync_ms)]

@@ -250,6 +250,7 @@ fn a_disk_that_cannot_be_written_is_no_reason_to_stay_down() {
 fn a_local_cluster_computes_with_delay_and_slow_syncs() {
     let site = Site::with_readings(2, 3, 20_000);
     site.fails("cluster up --cluster c --fsync-ms 100-10", 2, "such as 300");
+    site.fails("cluster up --cluster c --delay-ms 1100", 2, "0..=500");
     site.ok("cluster up --cluster c --segments 2 --nodes-per-segment 3 --delay-ms 30 --fsync-ms 10-100");
     let config = site.read("c/grid.toml").parse::<toml::Table>().unwrap();
     assert_eq!(config["node"]["fsync_ms"].to_string(), "[10, 100]");
