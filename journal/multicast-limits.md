@@ -42,6 +42,8 @@ What failed on the way, with the first row's time:
 - An unclear trial was followed by a rest. Repeating it at once gave 2.5 s.
 - Only lost fragments started a trial. But a sender whose claims are lost slows to an equal part of the air, and
   asks what is missing only at the end. Unanswered claims now start one too, which gave 1.7 s.
+- A message that turned to unicast while repairs waited never sent those fragments. On real UDP two ingests of four
+  failed so, after 10 s. The simulated cases had missed it, and a test now tries twenty lengths under three limits.
 - The finding first travelled in roll calls. It is now a frame apart, so a healthy grid sends what it always did. With
   that one more byte in each roll call and answer, the test of 25 boxes on a wire of half their share saw 2,979 drops,
   where it allows 100. The cause was not traced. Slowing down for a thin wire seems to hang on timing.

@@ -73,7 +73,7 @@ def avoids_storm_control(grid: Grid) -> bool:
     grid.segments.run("fabric", "nft add chain bridge switch ports { type filter hook prerouting priority 0 ; }")
     rule = "iifname port1 ip daddr 224.0.0.0/4 meta l4proto udp limit rate over 200 kbytes/second drop"
     grid.segments.run("fabric", f"nft add rule bridge switch ports {rule}")
-    grid.xorcast("ingest", "--node", "n001", "--table", "storm", "--window", WINDOW, rows, check=False)
+    grid.xorcast("ingest", "--node", "n001", "--table", "storm", "--window", WINDOW, rows)
     is_named = eventually(lambda: "a switch limits it on segment 0" in grid.xorcast("doctor", check=False))
     grid.segments.run("fabric", "nft delete table bridge switch")
     return is_named and eventually(lambda: "ok    multicast" in grid.xorcast("doctor", check=False))

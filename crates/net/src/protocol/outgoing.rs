@@ -103,7 +103,9 @@ impl Outgoing {
 
     /// The same message, for a receiver that multicast has not served.
     pub fn fork(&self) -> Self {
-        Self { stamps: self.stamps.clone(), ..Self::new(self.id, self.class, self.message.clone(), self.limit) }
+        // The repairs that wait stay behind, so their fragments must count as sent.
+        let stamps = self.stamps.iter().map(|&stamp| if stamp == QUEUED { self.last_stamp } else { stamp }).collect();
+        Self { stamps, ..Self::new(self.id, self.class, self.message.clone(), self.limit) }
     }
 
     /// Frees the message, which everyone has.

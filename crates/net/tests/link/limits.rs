@@ -49,6 +49,16 @@ async fn unicast_takes_over_from_limited_multicast_until_the_limit_is_lifted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_message_ends_by_unicast_however_far_its_repair_had_come() {
+    for (len, frames) in (1..=20).flat_map(|step| [1, 16, 128].map(|frames| (step * step * 10_000, frames))) {
+        let rig = Rig::new(1, 6).await;
+        rig.network.set_multicast_limit(Some(MulticastLimit { frames, interval: frames * Duration::from_millis(8) }));
+        let (_, ms) = timed(cost_of_multicall(&rig, &nodes(0..6), len)).await;
+        assert!(ms < 2000, "{len} bytes took {ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_limit_is_found_while_all_boxes_send() {
     let rig = Rig::new(1, 12).await;
     rig.network.set_multicast_limit(Some(MulticastLimit { frames: 13, interval: Duration::from_millis(100) }));
