@@ -97,6 +97,9 @@ def passes_a_tunnel(grid: Grid) -> bool:
     rows.write_text(text)
     sql.write_text("SELECT id, kw FROM t ORDER BY id")
     grid.xorcast("table", "create", "--schema", schema)
+    # A wire carries single frames. A veth would hand the router a whole batch as one long packet.
+    for box in grid.segments.boxes():
+        grid.segments.run(box, "ip link set eth0 gso_max_segs 1")
     drop(grid.segments, "fabric", "forward", "ip saddr 10.200.0.0/24 ip daddr 10.200.1.0/24 ip length > 1400")
     drop(grid.segments, "fabric", "forward", "ip saddr 10.200.1.0/24 ip daddr 10.200.0.0/24 ip length > 1400")
     grid.xorcast("ingest", "--node", "n000", "--table", "t", "--window", WINDOW, rows)
