@@ -15,6 +15,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Staleness](staleness.md) | Comparing what a result read with what there is needs no marks, positions or limit of 1,000 windows. It replaces *Since the pin* |
 | [Primary keys](primary-keys.md) | Only rows can say which are copies. Dropping them above each scan costs the main job little, and a plain sum its combining |
 | [Ways in](ways-in.md) | A folder is a source only once someone says so, and a write-off asks the keepers first |
+| [A naive twin](naive-model.md) | A second implementation, compared after every step, found wrong final results. It cannot find a rule that is wrong in both |
 | [A format that can grow](growing-format.md) | CBOR with numbered fields costs a tenth more idle airtime, and needs no second set of types |
 | [Upgrading the log](upgrading-the-log.md) | Voters stop at different entries, so an ordinary election settles the end, and all convert at one entry |
 | [Converting the old state](migration.md) | Replay under the old rules and copy the facts. What the old state left open becomes a doubt |
@@ -79,6 +80,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [A collector's silence](collector-silence.md) | An open input is no proof that meters are heard, so a long pause forfeits the receipt |
 | [History in a spool](history-files.md) | A file of old rows is read in passes, beside live files and in bounded memory |
 | [Priorities](priorities.md) | Suspending lower jobs is not enough: what they have begun must run on threads that yield |
+| [Deadlines](deadlines.md) | A segment that is up and of no use did more harm than a dead one. Timing every route finds it, and the hard case has the leader on it |
 | [The ordinary day](ordinary-day.md) | With a dozen boxes always faulty, the worst windows came from a fixed wait before rebuilding batches |
 | [The console](console.md) | Show the newest window, and order short feeders by their fall in load as well as their share |
 
@@ -88,6 +90,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 |---|---|
 | [Erasure shards](erasure-shards.md) | Every box works out its shard from the one broadcast, so surviving any 12 losses needs no more airtime |
 | [Flash](flash.md) | Keeping the r copies in memory halves the writes, and is safe once they spill and are not dropped. Old windows pay for it |
+| [Spreading outputs](spreading-outputs.md) | Two segments in turn keep each result, so the fullest box has 1.11 times the mean |
 | [Confirmed copies](confirmed-copies.md) | A listed copy is not a copy. Generations make it cheap to ask the boxes |
 | [The replicated log](replicated-log.md) | A box cannot detect an old disk, so every restarted voter catches up before it votes |
 | [The log's identity](log-identity.md) | If only voters know what was committed, old disks can give an ID two outputs. So every box is a witness |

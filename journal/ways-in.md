@@ -44,4 +44,4 @@ A box that is down may still have its packs, and would sweep them on its return.
 ## What `doctor` misses
 
 It went by the sources that are behind. Three causes have no such source: a table without sources, expired input, and a source that began after the
-window. It now takes those from each window's last result, among the newest 300 jobs.
+window. Taking those from the newest 300 jobs still missed older windows, so one function of the state now looks at every window (`book/src/troubles.rs`).

@@ -10,7 +10,7 @@
 until the box is up: no other box can see it.
 
 **Test.** `crates/catalog/tests/state/sources.rs`: `a_source_that_an_operator_has_announced_is_owed_though_its_box_once_had_no_folder`.
-What is left is `known_issue_a_folder_that_is_made_while_its_box_is_down_is_not_owed`, beside it.
+What is left is `a_folder_that_is_made_while_its_box_is_down_is_not_owed`, beside it.
 
 **Cost.** One more step.
 

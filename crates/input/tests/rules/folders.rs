@@ -70,7 +70,7 @@ fn a_stopped_source_is_among_the_feeds_while_its_file_holds_a_window_back() {
 }
 
 #[test]
-fn known_issue_a_folder_that_is_made_while_its_box_is_down_is_not_owed() {
+fn a_folder_that_is_made_while_its_box_is_down_is_not_owed() {
     let mut state = after([open(0, &[], true), spool(1, &[WINDOW]), receipt(WINDOW, &[1])]);
     assert_eq!(lacks(&state), "");
     assert!(lacks_after(&mut state, open(0, &["new"], true)).contains("new"));
