@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
-use xorcast_input::{Position, WindowState};
+use xorcast_input::{Position, Reading, WindowState};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{Digest, Window};
 
@@ -72,6 +72,18 @@ impl State {
             } else {
                 has_fewer || !refilled.into_iter().all(|window| self.input.has_every_receipt(table, window))
             }
+        })
+    }
+
+    /// Whether rows that its windows had at its pin have been written off since.
+    pub fn has_written_off_input(&self, job: &Job) -> bool {
+        job.pin.reads.iter().any(|(table, pinned)| {
+            let (windows, left_out) = (self.windows_of(job, table), &job.pin.gaps.left_out);
+            let since = self.input.since_pin(table, pinned, &windows, left_out);
+            let has_fewer = |now: Reading| now.rows_known < pinned.rows_known.saturating_add(since.later_rows);
+            !since.is_current
+                && !since.has_withdrawn_input
+                && self.input.read(table, &windows, left_out, self.position).is_ok_and(has_fewer)
         })
     }
 

@@ -182,7 +182,7 @@ impl Outlook<'_> {
     pub(crate) fn course(&self, of: &RankedSchedule, job: &Job) -> Course {
         let Some(&window) = job.windows.last() else { return Course::Clear };
         let obstacles = self.obstacles(job.pin.tables.keys(), window, job.pin.range.as_ref());
-        if !obstacles.unreadable.is_subset(&left_out(job)) {
+        if !obstacles.unreadable.is_subset(&left_out(job)) || self.state.has_written_off_input(job) {
             return Course::Stuck;
         } else if obstacles.slow.is_subset(&left_out(job)) {
             return Course::Clear;

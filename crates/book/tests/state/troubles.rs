@@ -95,3 +95,15 @@ fn a_final_result_outlasts_a_write_off_and_is_named_once_it_lacks_later_rows() {
     apply(&mut state, vouched(nth(1), 3));
     assert_eq!(troubles(&state), [(nth(1), TroubleKind::InputIsGone)]);
 }
+
+#[test]
+fn a_running_job_is_known_to_have_written_off_input_whatever_has_come_since() {
+    let mut state = with_two_files();
+    submit(&mut state);
+    for (command, expected) in
+        [(add(file(0, 3)), false), (write_off(3), false), (add(file(0, 4)), false), (write_off(2), true)]
+    {
+        apply(&mut state, [command]);
+        assert_eq!(state.has_written_off_input(&state.job("j").unwrap()), expected);
+    }
+}

@@ -19,12 +19,16 @@ fn with_a_segment_down() -> (Spools, File) {
     (spools, lost)
 }
 
-#[test]
-fn files_that_were_wiped_are_written_off_and_count_if_they_come_again() {
-    let (spools, lost) = with_a_segment_down();
+fn wipe_and_restart(spools: &Spools) {
     LOST.split(' ').for_each(|node| fs::remove_dir_all(spools.site.path(&format!("c/data/{node}/packs"))).unwrap());
     spools.fault(&format!("restart {LOST}"));
     eventually("doctor advises it", || spools.site.doctor().contains("table write-off"));
+}
+
+#[test]
+fn files_that_were_wiped_are_written_off_and_count_if_they_come_again() {
+    let (spools, lost) = with_a_segment_down();
+    wipe_and_restart(&spools);
     assert_eq!(spools.new_finals(0), [""; 0]);
 
     assert!(spools.site.ok(&format!("{WRITE_OFF} --window {}", spools.window(1))).contains("wrote off 0 files"));
@@ -44,5 +48,21 @@ fn files_on_boxes_that_are_down_are_written_off_only_on_a_further_word() {
     spools.site.fails(WRITE_OFF, 4, "add --accept-loss");
     assert!(spools.operate("windows").contains("2 files  17 rows"));
     assert!(spools.site.ok(&format!("{WRITE_OFF} --accept-loss")).contains("wrote off 1 files"));
+    spools.ends_final(0, "a,10,10\n");
+}
+
+#[test]
+fn a_window_whose_provisional_result_has_the_lost_files_becomes_final() {
+    let spools = Spools::on("--segments 3 --nodes-per-segment 3 -s 1", &["n000", "n007"]);
+    spools.deliver("n007", &spools.file("b.csv", "b", 0..7));
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
+    let ask =
+        format!("schedule result --cluster c --name s --window {} --provisional --output p.csv", spools.window(0));
+    eventually("a result has both files", || {
+        spools.site.command(&ask).output().unwrap().status.success() && spools.site.read("p.csv").lines().count() == 3
+    });
+    spools.fault(&format!("kill {LOST}"));
+    wipe_and_restart(&spools);
+    spools.site.ok(WRITE_OFF);
     spools.ends_final(0, "a,10,10\n");
 }
