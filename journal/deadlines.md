@@ -29,6 +29,7 @@ A lost route is relayed by the leader's neighbours, with the code that rebuilds 
 | The first version, with a hand-over for a leader on a poor segment | 16 of 130 |
 | A limit on a new leader's wait for checkpoints, and pings that find a bad uplink before the close | 7 of 200 |
 | A leader that falls silent, blame by good routes, and packs checked without poor segments | 1 of 200 |
+| Workers that know of poor segments, and a whole segment that stays out of the election | 0 of 200 |
 
 - **Most failures had the leader on the struck segment.** At first it found all others poor. Then its hand-over got lost, its few heartbeats taught the voters patience,
   and with the longest log it or a neighbour won the election again. Its successor waited without end for checkpoints on the bad segment.
@@ -42,4 +43,5 @@ A lost route is relayed by the leader's neighbours, with the code that rebuilds 
 - Where all routes are bad alike, nothing is left out. A leader gives up the lead only if the trouble began in its term, or two other segments are known to reach each other.
 - A commit needs witnesses on most boxes that seem up. With half of all boxes behind lossy uplinks, that can outlast the deadline.
 - A revision may not leave out more than the window's result did. If a poor segment's first file comes after that result, later rows of sound segments wait for the whole job.
+- Input is left out by segment, so one unreadable file takes the segment's readable ones with it. A file that is sent again through another segment does count.
 - A segment that is always far thinner than the rest counts as poor whenever a job is late for any cause.

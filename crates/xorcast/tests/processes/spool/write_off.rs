@@ -43,6 +43,32 @@ fn files_that_were_wiped_are_written_off_and_count_if_they_come_again() {
 }
 
 #[test]
+fn a_file_that_is_sent_again_is_not_left_out_with_its_first_segment() {
+    let spools = Spools::on("--segments 3 --nodes-per-segment 3 -s 1", &["n007/@x", "n008"]);
+    let until_up = |count| {
+        eventually("the faults are noticed", || {
+            let status = spools.site.ok_json("status --cluster c --json");
+            status["boxes"].as_array().unwrap().iter().filter(|it| it["is_up"] == true).count() == count
+        })
+    };
+    // With its neighbours down, the box has other segments keep this one.
+    spools.fault("kill n006 n008");
+    let resent = spools.file("x.csv", "x", 0..4);
+    spools.deliver("n007/@x", &resent);
+    spools.fault("restart n006 n008");
+    until_up(9);
+    spools.deliver("n008", &spools.file("b.csv", "b", 0..7));
+    spools.fault(&format!("kill {LOST}"));
+    until_up(6);
+    fs::create_dir_all(spools.folder("n000/@x")).unwrap();
+    spools.deliver("n000/@x", &resent);
+    spools.run(&format!("schedule set --name later --sql job.sql --from {}", spools.window(0)));
+    let command = "schedule result --cluster c --name later --provisional --output out.csv";
+    eventually("there is a result", || spools.site.command(command).output().unwrap().status.success());
+    assert_eq!(spools.rows(), "x,4,4\n");
+}
+
+#[test]
 fn files_on_boxes_that_are_down_are_written_off_only_on_a_further_word() {
     let (spools, _) = with_a_segment_down();
     spools.site.fails(WRITE_OFF, 4, "add --accept-loss");
