@@ -15,6 +15,8 @@ use crate::{Node, Result, api};
 
 /// A request begins no further window after this, so that it is answered before its client gives up.
 const WORKING_TIME: Duration = Duration::from_secs(5);
+/// A box that has just come back is not heard by all others at once.
+const NEWS_WAIT: Duration = Duration::from_secs(2);
 
 impl Node {
     pub async fn write_off(&self, who: &str, request: api::WriteOff) -> Result<api::WrittenOff> {
@@ -27,6 +29,10 @@ impl Node {
         let (only, mut answer) = (only?, api::WrittenOff::default());
         let mut before = only.map(|it| input::window_after(it, 1)).or(before?);
         let request = api::WriteOff { table: table.name, ..request };
+        let (grid, heard_by) = (self.link.grid(), Instant::now() + NEWS_WAIT);
+        while Instant::now() < heard_by && !grid.nodes().all(|node| self.link.is_up(node)) {
+            tokio::time::sleep(NEWS_WAIT / 40).await;
+        }
         while let Some(summary) = self.catalog.windows(request.table.clone(), before, 1, self.deadline()).await?.pop()
             && only.is_none_or(|it| it == summary.window)
         {
