@@ -103,6 +103,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [The transfer protocol](transfer-protocol.md) | One datagram protocol with no handshake. XOR parity beat Reed-Solomon once CPU was counted |
 | [Flow control](flow-control.md) | A calendar that every box copies fills a segment, and depends on no one box |
 | [Poor links](poor-links.md) | The link can adapt to thin, long, narrow and lossy paths with nothing to set |
+| [Limits on multicast](multicast-limits.md) | Roll calls pass a switch's storm control, so only a trial of multicast against unicast shows it |
 | [Credentials](credentials.md) | A signed roster, sealed to each box, gets new keys to all but the stolen one |
 
 ## One box, and one machine
