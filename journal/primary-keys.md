@@ -40,3 +40,9 @@ All three forms of the main job gave the same bytes. The second pass of the firs
 
 The sum shows the price: it no longer combines in the map, so it also shuffles every row. A large lookup table can no longer be joined in the map either.
 That join could move below the step if the lookup's key were known to be unique. It has not been tried.
+
+## A key that comes later
+
+A pushed file of a table without a key goes whole into one window. We first let such rows stay when the table gained a key. An independent tester (a model) then corrected
+four of them. The corrections went into the window of their time, and a final roll-up had 18 rows for 14. Moving the rows would mean reading and storing those files again,
+so the key is refused until such windows have expired.

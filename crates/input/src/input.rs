@@ -43,7 +43,9 @@ impl Input {
         match command {
             Command::CreateTable { name, definition, traits, .. } => self.create(name, definition, traits, now),
             Command::AlterTable { name, id, from, to, traits, .. } => {
-                self.data_mut(&name)?.alter(id, from, to, traits, now)
+                let data = self.data_mut(&name)?;
+                data.check_may_gain_key(traits)?;
+                data.alter(id, from, to, traits, now)
             }
             Command::DropTable { name, id, .. } => changed(self.drop_table(name, id, now).is_some()),
             Command::SetRetention { table, retention_s, .. } => {
@@ -151,6 +153,15 @@ impl Input {
 }
 
 impl TableData {
+    fn check_may_gain_key(&self, traits: Traits) -> Result<(), Refusal> {
+        let spilling = self.spills.keys().rfind(|&window| self.windows.contains_key(window));
+        let Some(window) = spilling.filter(|_| traits.has_key && !self.table.has_key) else { return Ok(()) };
+        Err(Refusal::Invalid(format!(
+            "window {window} may have pushed rows of other windows, and their copies would count in both. Push each \
+             window's rows by themselves or use a spool, and add the key once that window has expired"
+        )))
+    }
+
     pub fn alter(&mut self, id: TableId, from: String, to: String, traits: Traits, now: Position) -> Verdict {
         let table = &mut self.table;
         if table.created_at != id {

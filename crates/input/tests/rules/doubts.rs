@@ -219,3 +219,17 @@ fn with_a_key_a_withdrawal_puts_the_equal_files_of_other_sources_in_doubt() {
     assert_eq!(lacks_after(&mut state.clone(), keep()), "");
     assert_eq!(lacks_after(&mut state, withdraw_from(OTHER, "1.csv")), "");
 }
+
+#[test]
+fn a_table_gains_no_key_while_a_window_has_rows_of_other_times() {
+    let (window, mut spills) = (WINDOW, Spills::default());
+    spills.add(NEXT);
+    let mut state = after([Command::NoteSpills { table: TABLE.into(), window, spills }, add(file(0, 1))]);
+    let Table { name, created_at: id, definition: from, .. } = state.table(TABLE).unwrap();
+    let (traits, statement, by) = (Traits { has_key: true, ..PLAIN }, String::new(), Stamp::default());
+    let alter = Command::AlterTable { name, id, from, to: "keyed".into(), traits, statement, by };
+    assert!(state.apply(alter.clone()).unwrap_err().to_string().contains("rows of other windows"));
+
+    apply(&mut state, [age(1_000_000, None, Spared::new()), age(9_000_000, Some(1), Spared::new())]);
+    state.apply(alter).unwrap();
+}
