@@ -55,3 +55,14 @@ For the first I meant to ask whether the window has a suspect file. That answer 
 
 It cannot find a rule that is wrong in both. An independent tester (a model) then found three on real processes: a pusher that fails over undid a withdrawal,
 a key hid the copies of a withdrawn file, and a recovery lost a key. The promise check had let any push count as an operator's word.
+
+## Runs
+
+| Run | Result |
+|---|---|
+| The first 100,000 histories: 4.5 million steps, 123,000 final jobs and 26,000 recoveries, in 524 s on 4 threads | 27 failed, none in the promise check. They showed three bugs in the state, and the rest were the model's or now end early. All 27 pass since |
+| The ten `naive-*` bugs, 1,000 histories each | All were caught, by 5 to 939 histories. The comparison mostly trips before the promise check can |
+| 1,500 service seeds with failover, cut short by a time limit | Three failed. Two were the oracle's: each folder now has its own empty file. In the third, a failover put a folder beside a collector that had delivered nothing yet, which then stopped being a source. A folder with `@` no longer does that |
+| 400 service seeds after that | All passed |
+| The 16 `service-*` bugs that moved or are new | 11 were caught at once. These build, but were not caught in the 11 s at most that each had: `silent-box-not-counted`, `no-tombstone`, `push-stands-in`, `receipt-excused`, `history-cut-short` |
+| A planted bug that tied a named source to its box | Dropped. The simulator's collectors use the same function, so they no longer failed over |
