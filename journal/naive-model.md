@@ -66,3 +66,4 @@ a key hid the copies of a withdrawn file, and a recovery lost a key. The promise
 | 400 service seeds after that | All passed |
 | The 16 `service-*` bugs that moved or are new | 11 were caught at once. These build, but were not caught in the 11 s at most that each had: `silent-box-not-counted`, `no-tombstone`, `push-stands-in`, `receipt-excused`, `history-cut-short` |
 | A planted bug that tied a named source to its box | Dropped. The simulator's collectors use the same function, so they no longer failed over |
+| 100,000 histories again, at 4d8c844 | 17415 and 61562 fail, and 178 end early. Both differ on whether a restored result is outdated, after a recovery that lost two `ALTER`s of a keyed table. Probably the recalled definition gets another number than it had. Not mended |
