@@ -81,5 +81,6 @@ fn a_folder_inside_a_sources_holds_results_back_and_is_taken_only_once_it_is_ann
 
     spools.operate("start-feeding --node n000 --source north/sub");
     spools.vouch("n000/north/sub", 0, &[&inner]);
+    spools.wait_until_taken("n000/north/sub", &inner.name);
     spools.ends_final(0, "a,10,10\nb,5,5\n");
 }

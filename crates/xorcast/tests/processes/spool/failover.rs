@@ -43,7 +43,10 @@ fn a_pusher_with_a_name_may_send_each_file_through_any_box() {
 
 #[test]
 fn an_operator_names_such_a_source_without_a_box_and_a_word_about_its_box_leaves_it_owing() {
-    let spools = Spools::new(&["n000", "n000/@north"]);
+    let spools = Spools::new(&["n000"]);
+    std::fs::create_dir(spools.folder("n000/@north")).unwrap();
+    spools.operate("start-feeding --source @north");
+    spools.wait_for_sources(&["n000", "@north"]);
     let (window, good) = (spools.window(0), spools.file("good.csv", "b", 0..10));
     spools.operate("start-feeding --source @south");
     spools.deliver("n000/@north", &spools.file("half.csv", "b", 0..4));
