@@ -202,7 +202,9 @@ impl Identity {
             deprecated,
             reason = "ring has no post-quantum key exchange, but the link and the client use it already"
         )]
-        let builder = ServerConfig::builder().with_no_client_auth();
+        let builder =
+            ServerConfig::builder_with_provider(tokio_rustls::rustls::crypto::ring::default_provider().into());
+        let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
         Ok(Arc::new(builder.with_single_cert(chain, key)?).into())
     }
 }

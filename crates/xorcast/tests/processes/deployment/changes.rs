@@ -231,8 +231,9 @@ impl Grid {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_file(self.site.path(authority)).unwrap()).unwrap();
         let name = format!("{}.{index}", self.network).try_into().unwrap();
-        #[allow(deprecated, reason = "the program has only one provider")]
-        let verifier = WebPkiServerVerifier::builder(roots.into()).build().unwrap();
+        #[allow(deprecated, reason = "it is the provider that the program uses")]
+        let provider = tokio_rustls::rustls::crypto::ring::default_provider().into();
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build().unwrap();
         verifier.verify_server_cert(&shown.into(), &[], &name, &[], UnixTime::now()).is_ok()
     }
 }
