@@ -25,6 +25,7 @@ mod batches;
 mod census;
 mod coordinator;
 mod output;
+mod passing;
 mod protocol;
 mod results;
 mod slots;
@@ -40,6 +41,7 @@ use xorcast_net::Link;
 use xorcast_vault::Vault;
 
 pub use coordinator::Phase;
+pub use passing::{lapses_at_unix_s, passing_key};
 pub use worker::Worker;
 
 /// What a box lends to jobs.

@@ -62,6 +62,15 @@ impl Writer {
         self.cut(1).map(|()| self)
     }
 
+    pub fn text_bytes(&self) -> u64 {
+        self.frames.iter().map(|frame| frame.text_bytes).sum()
+    }
+
+    /// It may block.
+    pub fn into_frames(self) -> std::io::Result<Vec<bytes::Bytes>> {
+        self.frames.iter().map(|frame| frame.compressed.read_all()).collect()
+    }
+
     /// Cuts frames while so many bytes are left.
     fn cut(&mut self, left_bytes_min: usize) -> Result<(), EngineError> {
         let ([least, usual, most], mut start) = (self.frame_bytes, 0);

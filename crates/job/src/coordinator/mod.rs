@@ -5,6 +5,7 @@ mod deal;
 mod ledger;
 mod outline;
 mod prepare;
+mod preview;
 mod registry;
 mod stage;
 mod standing;
@@ -22,6 +23,7 @@ use xorcast_model::{Blob, JobError, JobStats, Object, Output, OutputPart, Scratc
 use xorcast_vault::Purpose;
 
 use self::outline::{Outlined, Work};
+pub use self::preview::preview;
 pub use self::registry::{Phase, Registry};
 pub use self::standing::Standings;
 use self::suspension::{Headway, Setbacks, Yielding};
@@ -61,6 +63,7 @@ struct Run<'a> {
     ended: DropGuard,
     /// The plan starts from its map.
     lender: Option<Lender>,
+    preview: Option<preview::Preview>,
 }
 
 pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<(Output, JobStats)> {
@@ -98,6 +101,7 @@ impl<'a> Run<'a> {
             has_more: false,
             ended: CancellationToken::new().drop_guard(),
             lender: None,
+            preview: None,
         }
     }
 
@@ -317,7 +321,13 @@ impl<'a> Run<'a> {
         let (file, earlier) =
             tokio::join!(biased; self.env.cpu.heavy(write), output::stored(self.env, &self.job.earlier_output));
         self.until_resumed().await;
-        let (parts, reused_bytes) = file?.store(self.env, earlier).await?;
+        let file = file?;
+        if let Some(preview) = &mut self.preview {
+            preview.check_size(file.text_bytes())?;
+            preview.frames = self.env.cpu.brief(move || file.into_frames()).await?;
+            return Ok(Vec::new());
+        }
+        let (parts, reused_bytes) = file.store(self.env, earlier).await?;
         self.timeline.add_bytes("output_reused", reused_bytes);
         Ok(parts)
     }
@@ -330,7 +340,7 @@ impl<'a> Run<'a> {
         self.timeline.enter(Phase::Output);
         let mut header = Results::new(self.scratch.clone());
         header.push_output(&plan.output_header())?;
-        let mut parts = header.store(self.env, Purpose::Output).await?;
+        let mut parts = header.store(self.env, crate::passing::output_purpose(self.job.key)).await?;
         for output in outputs {
             let ledger::Kept::Stored(stored) = output else { unreachable!("tasks store the output that they write") };
             parts.extend(stored.parts);

@@ -152,6 +152,13 @@ impl Worker {
         coordinator::round(&self.0, &env, job).await.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
     }
 
+    /// Runs a job whose output nobody will commit, and gives that as zstd frames. Its key is a [`crate::passing_key`].
+    pub async fn preview(&self, job: JobSpec, bytes_max: u64) -> Result<Vec<Bytes>, JobError> {
+        let env = Env { cpu: self.1.clone(), ..self.0.env.clone() };
+        let frames = coordinator::preview(&self.0, &env, job, bytes_max).await;
+        frames.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
+    }
+
     /// Whether a box could keep this much of what it hears, until a round or job takes it.
     pub fn can_overhear(&self, bytes: u64) -> bool {
         bytes <= overheard_bytes_max(self.0.env.resources.scratch.budget().limit_bytes()) as u64
@@ -189,7 +196,7 @@ impl Worker {
     /// Those of which this box keeps something that no lease ends.
     pub fn jobs_kept(&self) -> BTreeSet<Digest> {
         let stored = self.0.env.vault.packs().into_iter().filter_map(|pack| pack.job);
-        stored.chain(self.0.suspensions.jobs()).collect()
+        stored.filter(|&job| crate::lapses_at_unix_s(job).is_none()).chain(self.0.suspensions.jobs()).collect()
     }
 
     /// For a job that has ended without this box hearing of it.

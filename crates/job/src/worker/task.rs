@@ -257,8 +257,11 @@ pub async fn hand_in(stage: &StageState, results: Results) -> Outcome<TaskOutput
 }
 
 async fn store_parts(stage: &StageState, results: Results) -> Outcome<StoredParts> {
-    let purpose =
-        if stage.spec.info.writes_output { Purpose::Output } else { Purpose::Intermediate { job: stage.spec.job } };
+    let purpose = if stage.spec.info.writes_output {
+        crate::passing::output_purpose(stage.spec.job)
+    } else {
+        Purpose::Intermediate { job: stage.spec.job }
+    };
     Ok(StoredParts { conflicting_rows: results.conflicting_rows, parts: results.store(&stage.env, purpose).await? })
 }
 
