@@ -197,6 +197,7 @@ impl Node {
             has_optional_column: notes.has_optional_column,
             stored_after: file.position,
             replaces: BTreeSet::new(),
+            word: None,
         };
         Ok(Listed { rows, set_aside_rows: 0, delivered: ingester.list(&file.table.name, delivery).await? })
     }
@@ -217,7 +218,9 @@ impl Node {
         };
         let (mut files, notes): (Vec<File>, Vec<FileNotes>) =
             stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
-        self.restore_lookup(&table.name, &mut files).await?;
+        let current = self.catalog.lookup_versions(table.name.clone(), self.deadline()).await?.pop_last();
+        let replaced_rows = current.as_ref().map(|(_, loaded)| loaded.files.iter().map(|file| file.rows).sum());
+        self.restore_lookup(&table.name, current, &mut files).await?;
         let (seen, now) = self.table_now(table).await?;
         if now != *table {
             return Err(table_has_changed());
@@ -226,15 +229,20 @@ impl Node {
         let acknowledge = |(index, file): (usize, &File)| {
             let twin = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
             let delivered = Delivered { is_new, twin, ..Delivered::default() };
-            Listed { rows: file.rows, set_aside_rows: 0, delivered }
-                .acknowledge(file.name.clone(), notes[index].clone())
+            let listed = Listed { rows: file.rows, set_aside_rows: 0, delivered };
+            let replaced_rows = replaced_rows.filter(|_| is_new && index == 0);
+            Acknowledged { replaced_rows, ..listed.acknowledge(file.name.clone(), notes[index].clone()) }
         };
         Ok(files.iter().enumerate().map(acknowledge).collect())
     }
 
     /// If the current version has these files' bytes and its keepers have lost it, their objects take its place.
-    async fn restore_lookup(&self, table: &str, files: &mut [File]) -> Result<()> {
-        let current = self.catalog.lookup_versions(table.to_owned(), self.deadline()).await?.pop_last();
+    async fn restore_lookup(
+        &self,
+        table: &str,
+        current: Option<(Position, input::LookupVersion)>,
+        files: &mut [File],
+    ) -> Result<()> {
         let Some((version, loaded)) = current.filter(|(_, loaded)| loaded.has_contents_of(files)) else {
             return Ok(());
         };
@@ -261,6 +269,7 @@ impl Listed {
             unread_columns,
             doubtful_titles,
             set_aside_rows,
+            replaced_rows: None,
         }
     }
 }

@@ -108,6 +108,9 @@ pub struct Acknowledged {
     /// In a table with a key, the rows that were not stored because their time is in no plausible window.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub set_aside_rows: Option<u64>,
+    /// For a lookup table that had a version: the rows that this load has taken the place of. Only its first file says so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_rows: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]

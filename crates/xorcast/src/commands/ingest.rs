@@ -51,7 +51,10 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
     if !files.is_empty() {
         let (table, source, window) = (args.table.clone(), args.source.clone(), args.window.map(|it| it.to_string()));
         let request = Ingest { table, source, window, ..Default::default() };
-        for file in client.ingest(&args.node, request, &files).await? {
+        let acknowledged = client.ingest(&args.node, request, &files).await?;
+        let rows: u64 = acknowledged.iter().map(|file| file.rows).sum();
+        let replaced_rows = acknowledged.first().and_then(|file| file.replaced_rows);
+        for file in acknowledged {
             let verdict = if file.is_new { "acknowledged" } else { "acknowledged before" };
             let twin = file.same_as.map(|name| format!(". It has the same bytes as {name}, and both count"));
             print(format_args!("{}: {} rows {verdict}{}", file.name, file.rows, twin.unwrap_or_default()))?;
@@ -67,6 +70,9 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
             if let Some(warning) = file.doubtful_titles {
                 eprintln!("warning: {}: {warning}", file.name);
             }
+        }
+        if let Some(replaced) = replaced_rows {
+            print(format_args!("this load replaces all {replaced} rows of {}, which now has {rows}", args.table))?;
         }
     }
     if let Some((text, window)) = receipt.zip(args.window) {
