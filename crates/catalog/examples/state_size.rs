@@ -36,6 +36,7 @@ fn main() {
                 set_aside_rows: 0,
                 stored_after: state.position(),
                 replaces: Default::default(),
+                word: None,
             });
             let receipt = (minute % 15 == 14).then(|| {
                 let files = (minute - 14..=minute).map(|it| (sha256(it), format!("{it}.csv"))).collect();

@@ -67,6 +67,7 @@ fn stories() -> [Vec<Command>; 2] {
             set_aside_rows: 1,
             stored_after: 99,
             replaces: [ObjectId(id)].into_iter().filter(|_| source == "a").collect(),
+            word: None,
         }))
     };
     let output = Output { parts: vec![OutputPart { object: object(5), bytes: 1 }] };

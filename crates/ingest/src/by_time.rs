@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use futures::channel::mpsc;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use xorcast_catalog::input::Word;
 use xorcast_catalog::{Delivered, Delivery, File, Position, Refusal, Route, Source};
 use xorcast_model::engine::{EngineError, FileNotes, TableInfo, Timed};
 use xorcast_model::{Blob, Moment, Object, Window};
@@ -54,6 +55,8 @@ impl Tally {
 pub struct Pass {
     pub tally: Tally,
     pub outcome: std::result::Result<(), EngineError>,
+    /// A stream's, to be listed with the rows.
+    pub word: Option<Word>,
     wanted: RangeInclusive<Window>,
     objects: Vec<(Window, Object)>,
 }
@@ -86,7 +89,7 @@ impl TimedFile<'_> {
     /// Lists what the first pass has stored, and then stores and lists any earlier windows, newest first.
     pub async fn list(&self, listed_name: &str, digests: Digests, notes: &FileNotes, first: Pass) -> Result<Delivered> {
         let (node, segment) = (self.ingester.link.id(), self.ingester.segment()?);
-        let (Digests { sha256, blake3 }, Pass { mut wanted, tally, mut objects, .. }) = (digests, first);
+        let (Digests { sha256, blake3 }, Pass { mut wanted, tally, mut objects, word, .. }) = (digests, first);
         let flaw = tally.flaw().map(|flaw| format!("{}: {flaw}", self.name));
         let (mut unlisted, mut files) = (tally.rows, BTreeMap::new());
         let (mut stored_after, mut listed_from, mut all) = (self.position, None, Delivered::default());
@@ -128,10 +131,12 @@ impl TimedFile<'_> {
                 has_optional_column: notes.has_optional_column,
                 stored_after,
                 replaces: BTreeSet::new(),
+                word: word.clone(),
             };
             let delivered = self.ingester.list(&self.table.name, delivery).await?;
             all.is_new |= delivered.is_new;
             all.was_reread |= delivered.was_reread;
+            all.lagging = delivered.lagging;
             if is_complete {
                 return Ok(all);
             }
@@ -202,7 +207,7 @@ impl TimedFile<'_> {
             let mut packers = Vec::from_iter(packers.into_values());
             let mut entries = packers.rchunks_mut(PARTS_PER_ENTRY_MAX);
             let outcome = outcome.and_then(|()| entries.try_for_each(|packers| late_rows::flush(packers, first_live)));
-            Pass { wanted, tally, outcome, objects: Vec::new() }
+            Pass { wanted, tally, outcome, word: None, objects: Vec::new() }
         };
         self.ingester.cpu.heavy(read).await
     }

@@ -174,6 +174,7 @@ impl Command {
     pub fn is_idempotent(&self) -> bool {
         let Self::Intake { intake, .. } = self else { return false };
         matches!(intake, Intake::Deliver(_) | Intake::Receipt { .. } | Intake::Reject { .. } | Intake::RollCall { .. })
+            || matches!(intake, Intake::Stream { .. })
     }
 }
 

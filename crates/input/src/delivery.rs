@@ -31,7 +31,7 @@ impl TableData {
         let reading = if delivery.has_optional_column { self.replaced_definitions.len() as u32 } else { 0 };
         let head = Head { is_by_time: route != Route::Pushed, reading, added_at: now, ..Head::default() };
         let defined_at = self.defined_at();
-        let (delivered, grown) = self.edit(place, |file, expiries| {
+        let (mut delivered, grown) = self.edit(place, |file, expiries| {
             if suspicion.is_some()
                 && file.progress != Progress::Acknowledged
                 && file.live_parts(expiries).next().is_none()
@@ -44,6 +44,12 @@ impl TableData {
         grown.into_iter().for_each(|window| self.window_mut(window).grew_at = now);
         if parts.iter().any(|(_, file)| file.rows > 0) {
             self.look_for_equals(place, [sha256, blake3]);
+        }
+        if let Some(word) = &delivery.word {
+            self.edit(place, |file, _| file.named_through = file.named_through.max(Some(home)));
+            if delivery.is_complete {
+                delivered.lagging = self.hear_word(source, delivery.via, word.clone(), now);
+            }
         }
         Ok(delivered)
     }

@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 use xorcast_model::{Digest, NodeId, Object, ObjectId, SegmentId, Window};
 
 use crate::table::TableData;
-use crate::{Applied, File, Position, Source, Stamp, Verdict, Whom, changed};
+use crate::{Applied, File, Position, Source, Stamp, Verdict, Whom, Word, changed};
 
 /// Every `sha256` is the first half of one. `via` is the box that a source's word came through.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -126,6 +126,26 @@ pub enum Intake {
         #[n(3)]
         by: Stamp,
     },
+    /// A box's word on a stream, with no rows. It goes by the definition at `seen`.
+    #[n(20)]
+    Stream {
+        #[n(0)]
+        source: Source,
+        #[n(1)]
+        via: NodeId,
+        #[n(2)]
+        word: Word,
+        #[n(3)]
+        seen: Position,
+    },
+    /// Stands in for every receipt and file that is still owed for the windows that start `before` a time.
+    #[n(21)]
+    GiveUp {
+        #[n(0)]
+        before: Window,
+        #[n(1)]
+        by: Stamp,
+    },
 }
 
 /// A folder inside a table's folder.
@@ -191,6 +211,9 @@ pub struct Delivery {
     /// Objects of an earlier delivery that their keepers do not confirm. The new ones take their place.
     #[n(13)]
     pub replaces: BTreeSet<ObjectId>,
+    /// For a stream's file. The box made it, so it is whole, and no receipt need name it.
+    #[n(14)]
+    pub word: Option<Word>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -205,6 +228,9 @@ pub struct Delivered {
     /// Another pushed file of the window that has the same bytes. Both count.
     #[n(3)]
     pub twin: Option<String>,
+    /// For a stream: the boxes that may hold its rows, and do not seem to know how far it has come.
+    #[n(4)]
+    pub lagging: Vec<NodeId>,
 }
 
 /// A file that a box could not read.
@@ -237,6 +263,9 @@ impl Intake {
                 let (whom, when) =
                     (in_full(whom), window.map_or(format!("before {before}"), |it| format!("window {it}")));
                 (by, format!("declared lost the readings that {whom} left out of table {table:?}, {when}"))
+            }
+            Self::GiveUp { before, by } => {
+                (by, format!("declared lost the readings that table {table:?} still lacked, before {before}"))
             }
             Self::StartFeeding { source, by } => (by, format!("had {source} start feeding table {table:?}")),
             Self::StopFeeding { whom, by } => (by, format!("stopped {} feeding table {table:?}", in_full(whom))),
@@ -279,6 +308,13 @@ impl TableData {
                 self.hear_from(&source, None, true);
                 changed(true)
             }
+            Intake::Stream { source, via, word, seen } => {
+                crate::recovery::check_seen(seen, self.defined_at(), now)?;
+                self.check_sources([&source])?;
+                let lagging = self.hear_word(&source, via, word, now);
+                Ok(Applied::Delivered(Delivered { lagging, ..Delivered::default() }))
+            }
+            Intake::GiveUp { before, .. } => self.give_up(before, now),
             Intake::StopFeeding { whom, by } => self.stop_feeding(&whom, by.unix_ms),
             Intake::WriteOff { segment, windows, lost, .. } => self.write_off(segment, &windows, &lost, now),
         }

@@ -11,7 +11,10 @@ use crate::shelf::Place;
 use crate::source::{SourceFacts, Standing};
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{PAGE_ITEMS_MAX, Position, Refusal, Route, Source, Verdict, Whom, changed};
+use crate::{Input, PAGE_ITEMS_MAX, Position, Refusal, Route, Source, Verdict, Whom, changed, window_after};
+
+/// Each window is given up in its turn, so older ones are left only after the grid was down.
+const OVERDUE_WINDOWS_MAX: usize = 8;
 
 impl TableData {
     /// The files that have such a note in some of these windows, each with those.
@@ -110,6 +113,24 @@ impl TableData {
         changed(true)
     }
 
+    /// Those that a standing `declare-lost` would help, in the newest kept windows that start `before` a time.
+    fn overdue(&self, before: Window) -> BTreeSet<Whom> {
+        let last = window_after(before, -i64::from(self.table.window_s));
+        let kept = self.windows.range(..last).rev().take(OVERDUE_WINDOWS_MAX).map(|(&window, _)| window);
+        let shortfalls = kept.chain([last]).flat_map(|window| self.wholeness(window, false).shortfalls);
+        let owing = shortfalls.filter(|(_, it)| !it.is_undecided && (it.lacks_receipt || it.awaited_files > 0));
+        let whom = |source: Source| match source.node {
+            Some(node) if self.sources[&source].standing == Standing::Presumed => Whom::Box(node),
+            _ => Whom::Source(source),
+        };
+        owing.map(|(source, _)| whom(source)).collect()
+    }
+
+    pub fn give_up(&mut self, before: Window, now: Position) -> Verdict {
+        let overdue = self.overdue(before);
+        changed(overdue.iter().filter(|whom| self.declare_lost(whom, None, before, now).is_ok()).count() > 0)
+    }
+
     pub fn stop_feeding(&mut self, whom: &Whom, unix_ms: i64) -> Verdict {
         let chosen = self.chosen(whom)?;
         let begun = Window { start_unix_s: unix_ms / 1000 + 1 };
@@ -117,12 +138,14 @@ impl TableData {
         for (source, _) in &chosen {
             let facts = self.source_mut(source);
             facts.standing = if facts.is_undecided() { Standing::Archive } else { Standing::Stopped { owed_before } };
-            (facts.is_collector, facts.has_held_files, facts.resumed_with) = (false, false, None);
+            (facts.is_collector, facts.has_held_files, facts.resumed_with, facts.stream) = (false, false, None, None);
         }
+        let mut was_holder = false;
         if let Whom::Box(node) = whom {
             self.deny(*node);
+            was_holder = self.change_streams(|stream| stream.drop_holder(*node, unix_ms));
         }
-        changed(self.excuse_files(whom, ..) || !chosen.is_empty())
+        changed(self.excuse_files(whom, ..) || was_holder || !chosen.is_empty())
     }
 
     pub fn dismiss(&mut self, window: Window, keep_rows: bool, now: Position) -> Verdict {
@@ -182,5 +205,12 @@ impl TableData {
             });
         }
         changed(did_change)
+    }
+}
+
+impl Input {
+    /// Whether giving up the windows that start `before` a time would change anything.
+    pub fn is_overdue(&self, table: &str, before: Window) -> bool {
+        self.data(table).is_some_and(|data| !data.overdue(before).is_empty())
     }
 }

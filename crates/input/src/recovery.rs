@@ -15,7 +15,7 @@ use crate::source::Standing;
 use crate::table::TableData;
 use crate::window::Removal;
 use crate::{
-    Command, Input, Intake, Position, Refusal, Route, Source, Table, TableId, Touched, Traits, Whom, window_after,
+    Command, Hold, Input, Intake, Position, Refusal, Route, Source, Table, TableId, Touched, Traits, Whom, window_after,
 };
 
 /// Those above count forced recoveries, so that a position of a history that was given up is before all of this one's.
@@ -171,6 +171,10 @@ impl TableData {
 
     /// A box tells of its own folders, and one that is down cannot tell again. So each is counted on until it has.
     fn call_the_roll(&mut self, grid: &BTreeSet<NodeId>) {
+        self.change_streams(|stream| {
+            stream.forget_spans();
+            true
+        });
         for &node in grid {
             let facts = self.source_mut(&Source::new(node, Source::SPOOL));
             if let Standing::Stopped { owed_before } = facts.standing {
@@ -195,6 +199,11 @@ impl Input {
         match intake {
             Intake::StartFeeding { source, .. } => {
                 Some(Caution::Feeds { table: table.clone(), source: source.clone() })
+            }
+            // A box says this before its first answer.
+            Intake::Stream { source, via, word, .. } if !matches!(word.hold, Hold::Nothing { .. }) => {
+                let is_new = data.sources.get(source)?.resumed_with.is_none() && word.through_unix_ms == i64::MIN;
+                is_new.then(|| Caution::Pushes { table: table.clone(), source: source.clone(), via: *via })
             }
             Intake::Withdraw { whom, window, .. } => Some(data.withdrawals(whom, *window)),
             Intake::Receipt { source, via, window, is_pushed, .. } if *is_pushed || source.node.is_none() => {

@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Window};
 
-use crate::Source;
+use crate::{Source, Unvouched};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Wholeness {
@@ -51,6 +51,9 @@ pub struct Shortfall {
     pub unnamed_files: u32,
     #[n(6)]
     pub doubts: Vec<Doubt>,
+    /// Why no box has written the receipt, if the source is a stream.
+    #[n(7)]
+    pub unvouched: Option<Unvouched>,
 }
 
 /// A file whose rows count only in provisional results, until it is withdrawn or kept.
@@ -108,6 +111,8 @@ impl fmt::Display for Shortfall {
                  or `table stop-feeding` if it is an archive"
                     .to_owned(),
             );
+        } else if let Some(why) = self.unvouched {
+            said.push(why.to_string());
         } else if self.lacks_receipt {
             said.push("has sent no receipt".to_owned());
         } else {

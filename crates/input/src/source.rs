@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
 
 use crate::table::TableData;
-use crate::{Folder, Input, Refusal, check_name};
+use crate::{Folder, Input, Refusal, Stream, check_name};
 
 const FOLDERS_PER_BOX_MAX: usize = 256;
 const NAMED_SOURCES_MAX: usize = 16_384;
@@ -66,7 +66,7 @@ impl fmt::Display for Source {
 }
 
 /// The sources that an operator means.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
 #[cbor(flat)]
 pub enum Whom {
     /// All that belong to it.
@@ -152,6 +152,9 @@ pub struct SourceFacts {
     pub has_held_files: bool,
     #[n(8)]
     pub has_held_sources: bool,
+    /// It writes its rows straight to boxes.
+    #[n(9)]
+    pub stream: Option<Box<Stream>>,
 }
 
 impl SourceFacts {
@@ -182,6 +185,7 @@ impl SourceFacts {
             receipts: None,
             resumed_with: None,
             excused_before: None,
+            stream: None,
             ..self.clone()
         })
     }

@@ -8,7 +8,7 @@ use crate::effect::Note;
 use crate::source::{SourceFacts, Standing};
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{Cause, Doubt, Input, Label, RefusedFile, Shortfall, Source, Wholeness};
+use crate::{Cause, Doubt, Input, Label, RefusedFile, Shortfall, Source, Unvouched, Wholeness};
 
 const AWAITED_NAMES_MAX: usize = 3;
 const DOUBTS_PER_SOURCE_MAX: usize = 16;
@@ -35,6 +35,7 @@ impl TableData {
                 if (facts.is_owed() && voucher.is_none()) || facts.has_untaken_files() {
                     let shortfall = shortfalls.entry(source.clone()).or_default();
                     (shortfall.lacks_receipt, shortfall.is_undecided) = (true, facts.is_undecided());
+                    shortfall.unvouched = facts.stream.as_ref().and_then(|it| it.obstacle(window, self.table.window_s));
                 }
             }
             for (source, note, count) in self.notes(window) {
@@ -57,7 +58,12 @@ impl TableData {
                 }
             }
         }
-        shortfalls.iter_mut().for_each(|(source, shortfall)| shortfall.via = self.box_of(source));
+        for (source, shortfall) in &mut shortfalls {
+            shortfall.via = match shortfall.unvouched {
+                Some(Unvouched::HeldBy(node)) => Some(node),
+                _ => self.box_of(source),
+            };
+        }
         Wholeness {
             is_expired: self.is_expired(window) || self.is_lost(window),
             is_sourceless: is_scheduled && !self.sources.values().any(SourceFacts::is_owed),

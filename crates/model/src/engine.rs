@@ -22,7 +22,8 @@ use minicbor::{Decode, Encode};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Digest, Scratch, Window};
+use crate::writes::{Refusals, Write, Written};
+use crate::{Blob, Digest, IntakeRules, Scratch, Window};
 
 /// Raise this with any change to SQL's results, plans, tokens, placement designs, the XOR schedule or the choice of a
 /// batch's server. Boxes that differ in it take no part in each other's stages, because rows could be lost or doubled
@@ -180,6 +181,7 @@ pub struct TableInfo {
     pub has_key: bool,
     /// Declared `WITH (equal_files = 'count')`.
     pub counts_equal_files: bool,
+    pub intake: IntakeRules,
 }
 
 /// What a statement would read and give, as far as can be told without running it.
@@ -317,6 +319,21 @@ pub trait Engine: Send + Sync {
         _sink: TimedSink<'_>,
     ) -> Result<()> {
         Err(EngineError::Invalid(format!("{name}: this engine's rows have no time")))
+    }
+
+    /// The measurements in a body of line protocol, each with its lines as they would be refused if it had no table.
+    fn measurements(&self, _body: &[u8]) -> BTreeMap<String, Refusals> {
+        BTreeMap::new()
+    }
+
+    /// Fails only if no row can be told from the others.
+    fn read_write(&self, _definition: &str, _write: &Write) -> Result<Written> {
+        Err(EngineError::Invalid("this engine takes no writes".into()))
+    }
+
+    /// Makes a file for `read_by_window` of [`Written::rows`], which may have been read by earlier definitions.
+    fn join_writes(&self, _definition: &str, _rows: &[Bytes], _file: Sink<'_>) -> Result<()> {
+        Err(EngineError::Invalid("this engine takes no writes".into()))
     }
 
     /// Whether [`ResultFile::lone_empty_cell`] matters to this result.

@@ -17,6 +17,7 @@ mod scratch;
 pub mod vital;
 mod window;
 pub mod wire;
+pub mod writes;
 
 pub use budget::{Cache, MemoryBudget, Reservation};
 pub use cpu::{Cpu, STACK_BYTES};
@@ -29,3 +30,4 @@ pub use outcome::{JobError, JobStats, Output, OutputPart, Shuffle, TimelineEvent
 pub use own_window::OwnWindow;
 pub use scratch::{Blob, Scratch};
 pub use window::{Moment, Window};
+pub use writes::{IntakeRules, Patience};

@@ -45,6 +45,11 @@ impl Scratch {
         self.with_budget(self.0.budget.clone())
     }
 
+    /// It is emptied when the box starts.
+    pub fn folder(&self) -> &std::path::Path {
+        &self.0.dir
+    }
+
     pub fn with_budget(&self, budget: MemoryBudget) -> Self {
         Self::within(budget, self.0.dir.clone(), self.0.reserve.clone())
     }

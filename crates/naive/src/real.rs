@@ -236,6 +236,7 @@ impl Sender<'_> {
                 has_optional_column: bytes.has_optional_column,
                 stored_after: self.seen.position(),
                 replaces: BTreeSet::new(),
+                word: None,
             }
         })
     }

@@ -73,6 +73,7 @@ impl Log {
             set_aside_rows: 0,
             stored_after: Position::MAX,
             replaces: Default::default(),
+            word: None,
         };
         self.apply(input::Command::Intake { table: table.into(), intake: Intake::Deliver(delivery) });
     }

@@ -140,6 +140,7 @@ impl Engine for Toy {
             window_s,
             has_key: false,
             counts_equal_files: false,
+            intake: Default::default(),
         })
     }
 

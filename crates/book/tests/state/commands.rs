@@ -41,6 +41,7 @@ pub fn delivery(source: &str, parts: Vec<(Window, File)>) -> Delivery {
         set_aside_rows: 0,
         stored_after: Position::MAX,
         replaces: Default::default(),
+        word: None,
     }
 }
 

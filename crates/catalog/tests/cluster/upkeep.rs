@@ -27,6 +27,7 @@ fn add_file(node: NodeId, minute: i64) -> Command {
         has_optional_column: false,
         stored_after: 1,
         replaces: BTreeSet::new(),
+        word: None,
     };
     input::Command::Intake { table: "first".into(), intake: Intake::Deliver(delivery) }.into()
 }

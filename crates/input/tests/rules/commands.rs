@@ -95,6 +95,7 @@ pub fn delivery(source: &str, parts: Vec<(Window, File)>) -> Delivery {
         has_optional_column: false,
         stored_after: Position::MAX,
         replaces: Default::default(),
+        word: None,
     }
 }
 

@@ -12,4 +12,5 @@ mod receipts;
 mod recovery;
 mod repeats;
 mod sources;
+mod streams;
 mod withdrawals;

@@ -292,5 +292,6 @@ fn todays(old: old::Delivery) -> input::Delivery {
         has_optional_column: false,
         stored_after: old.stored_after,
         replaces: old.replaces,
+        word: None,
     }
 }

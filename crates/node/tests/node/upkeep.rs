@@ -108,6 +108,7 @@ impl Cluster {
             has_optional_column: false,
             stored_after: self.position().await,
             replaces: BTreeSet::new(),
+            word: None,
         }
     }
 

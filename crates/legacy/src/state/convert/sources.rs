@@ -32,6 +32,7 @@ impl Ledger {
             };
             let is_feeding = standing == import::Standing::Feeding;
             let facts = SourceFacts {
+                stream: None,
                 standing,
                 is_collector: is_feeding && (source.is_spool() || source.is_announced()),
                 via: Some(node),

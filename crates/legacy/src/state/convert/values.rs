@@ -75,8 +75,16 @@ fn shortfall((Source { node, name }, old): (Source, Shortfall)) -> (input::Sourc
     let Shortfall { lacks_receipt, awaited_files, mut awaited_names, unnamed_files } = old;
     awaited_names.truncate(awaited_files as usize);
     let (via, is_undecided) = (Some(node), false);
-    let new =
-        input::Shortfall { via, lacks_receipt, is_undecided, awaited_files, awaited_names, unnamed_files, doubts };
+    let new = input::Shortfall {
+        via,
+        lacks_receipt,
+        is_undecided,
+        awaited_files,
+        awaited_names,
+        unnamed_files,
+        doubts,
+        unvouched: None,
+    };
     (source_of(node, &name), new)
 }
 

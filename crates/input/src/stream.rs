@@ -1,0 +1,261 @@
+//! Receipts for a source that writes its rows straight to boxes, and sends none.
+//!
+//! The boxes only report: which times the listed rows cover, and how far each has listed what it was sent. A window gets
+//! its receipt once the rows cover it without a gap, up to its close and the lateness, and every box that may hold rows has
+//! listed that far. A report rides on the listing of its rows, so it is never ahead of them, and never lost without them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use xorcast_model::{NodeId, Patience, Window};
+
+use crate::table::TableData;
+use crate::{Input, Position, Source, Spans, window_after};
+
+/// A box that answers only listed writes holds nothing that was promised. Its writes under way are waited for this long.
+const WRITES_WAIT_MS: i64 = 10_000;
+/// A box that is written to lists what it has every minute.
+const LAG_MS_MAX: i64 = 120_000;
+/// The next word goes on from there.
+const RECEIPTS_PER_WORD_MAX: usize = 1_000;
+
+/// What a box says of a source that writes through it.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Word {
+    /// The table's.
+    #[n(0)]
+    pub patience: Patience,
+    #[n(1)]
+    pub hold: Hold,
+    /// Drawn for the box's disk. Another shows that the rows which it held are gone.
+    #[n(2)]
+    pub journal: u64,
+    /// The times of the rows that are listed with this.
+    #[n(3)]
+    pub spans: Spans,
+    /// The source's rows and the grid's clock had both reached this, and all that the box had been sent by then is listed.
+    #[n(4)]
+    pub through_unix_ms: i64,
+    #[n(5)]
+    pub has_lost_rows: bool,
+    #[n(6)]
+    pub now_unix_ms: i64,
+}
+
+/// What a box may have of a source from now on, that the log has not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Hold {
+    /// Writes that it has not answered.
+    #[n(0)]
+    Writes,
+    /// Rows that it has answered for.
+    #[n(1)]
+    Rows,
+    /// It says so again before it answers another write. This is void if it has said anything since `seen`.
+    #[n(2)]
+    Nothing {
+        #[n(0)]
+        seen: Position,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Stream {
+    #[n(0)]
+    patience: Patience,
+    #[n(1)]
+    pub holders: BTreeMap<NodeId, Holder>,
+    /// The furthest that any box has listed.
+    #[n(2)]
+    pub passed_unix_ms: Option<i64>,
+    #[n(3)]
+    spans: Spans,
+    /// The earliest time that was ever covered.
+    #[n(4)]
+    began_unix_ms: Option<i64>,
+    /// The windows that have had their receipts. None gets a second, as it may have expired since.
+    #[n(5)]
+    vouched: Spans,
+    /// Earlier windows are left to an operator.
+    #[n(6)]
+    trusted_from_unix_ms: Option<i64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Holder {
+    #[n(0)]
+    pub has_rows: bool,
+    #[n(1)]
+    pub through_unix_ms: i64,
+    #[n(2)]
+    journal: u64,
+    #[n(3)]
+    heard_at: Position,
+}
+
+/// Why a stream's window has no receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
+pub enum Unvouched {
+    #[n(0)]
+    Undeclared,
+    #[n(1)]
+    Untrusted,
+    #[n(2)]
+    NotPassed,
+    #[n(3)]
+    HeldBy(#[n(0)] NodeId),
+    #[n(4)]
+    Gap,
+}
+
+impl fmt::Display for Unvouched {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Undeclared => f.write_str("is a stream, which gets receipts only if its table has lateness_seconds"),
+            Self::Untrusted => f.write_str("may have lost rows with a box that held them"),
+            Self::NotPassed => f.write_str("has not written past the close by lateness_seconds"),
+            Self::HeldBy(node) => write!(f, "wrote through {node}, which may still hold rows"),
+            Self::Gap => f.write_str("has a gap in its rows that is longer than silence_seconds"),
+        }
+    }
+}
+
+impl Stream {
+    fn hear(&mut self, via: NodeId, word: Word, now: Position) {
+        let Word { patience, hold, journal, spans, through_unix_ms, has_lost_rows, now_unix_ms } = word;
+        let known = self.holders.remove(&via);
+        if has_lost_rows || known.as_ref().is_some_and(|it| it.has_rows && it.journal != journal) {
+            self.distrust_before(now_unix_ms);
+        }
+        let stays = match hold {
+            Hold::Nothing { seen } => known.filter(|it| it.heard_at > seen),
+            _ => Some(Holder {
+                has_rows: hold == Hold::Rows || known.as_ref().is_some_and(|it| it.has_rows),
+                through_unix_ms: known.map_or(through_unix_ms, |it| it.through_unix_ms.max(through_unix_ms)),
+                journal,
+                heard_at: now,
+            }),
+        };
+        self.holders.extend(stays.map(|holder| (via, holder)));
+        self.patience = patience;
+        self.passed_unix_ms = self.passed_unix_ms.max(Some(through_unix_ms));
+        self.began_unix_ms = self.began_unix_ms.into_iter().chain(spans.iter().next().map(|it| it.0)).min();
+        self.spans.join(&spans, patience.silence_ms());
+    }
+
+    fn distrust_before(&mut self, unix_ms: i64) {
+        self.trusted_from_unix_ms = self.trusted_from_unix_ms.max(Some(unix_ms));
+    }
+
+    /// Rows may have gone with the history that was given up, and left a gap that is too short to show.
+    pub(crate) fn forget_spans(&mut self) {
+        self.spans = Spans::default();
+    }
+
+    /// An operator has given up a box.
+    pub(crate) fn drop_holder(&mut self, node: NodeId, unix_ms: i64) -> bool {
+        let holder = self.holders.remove(&node);
+        if holder.as_ref().is_some_and(|it| it.has_rows) {
+            self.distrust_before(unix_ms);
+        }
+        holder.is_some()
+    }
+
+    /// The boxes whose word a window lacks, if the source's rows must have reached this time for it.
+    fn awaited(&self, due_unix_ms: i64) -> impl Iterator<Item = NodeId> + use<'_> {
+        let has_waited = self.passed_unix_ms >= Some(due_unix_ms.saturating_add(WRITES_WAIT_MS));
+        let lags = move |it: &Holder| it.through_unix_ms < due_unix_ms && (it.has_rows || !has_waited);
+        self.holders.iter().filter(move |(_, holder)| lags(holder)).map(|(&node, _)| node)
+    }
+
+    /// Those that a window waits for, and those that the source seems to have left.
+    pub fn lagging(&self, window_s: u32) -> Vec<NodeId> {
+        let passed_unix_ms = self.passed_unix_ms.unwrap_or(i64::MIN);
+        let due_unix_ms = self.patience.last_due_unix_ms(passed_unix_ms, window_s).unwrap_or(i64::MIN);
+        let least_unix_ms = due_unix_ms.max(passed_unix_ms.saturating_sub(LAG_MS_MAX));
+        self.holders.iter().filter(|(_, it)| it.through_unix_ms < least_unix_ms).map(|(&node, _)| node).collect()
+    }
+
+    pub(crate) fn obstacle(&self, window: Window, window_s: u32) -> Option<Unvouched> {
+        let Some(due_unix_ms) = self.patience.due_unix_ms(window, window_s) else { return Some(Unvouched::Undeclared) };
+        let start_unix_ms = window.start_unix_s.saturating_mul(1000);
+        // No earlier row shows that the source was heard before its first.
+        let lead_ms = |first| if Some(first) == self.began_unix_ms { self.patience.silence_ms() } else { 0 };
+        let covers = |(first, _): (i64, i64)| first.saturating_sub(lead_ms(first)) <= start_unix_ms;
+        if Some(start_unix_ms) < self.trusted_from_unix_ms {
+            Some(Unvouched::Untrusted)
+        } else if self.passed_unix_ms < Some(due_unix_ms) {
+            Some(Unvouched::NotPassed)
+        } else if let Some(node) = self.awaited(due_unix_ms).next() {
+            Some(Unvouched::HeldBy(node))
+        } else {
+            (!self.spans.containing(due_unix_ms).is_some_and(covers)).then_some(Unvouched::Gap)
+        }
+    }
+
+    /// The windows that get their receipts now, oldest first.
+    fn vouch(&mut self, window_s: u32) -> Vec<Window> {
+        let (Some(_), Some(passed_unix_ms)) = (self.patience.lateness_s, self.passed_unix_ms) else {
+            return Vec::new();
+        };
+        let (mut due, step_s) = (Vec::new(), i64::from(window_s));
+        for (first, last) in self.spans.clone().iter() {
+            let first = first.max(self.trusted_from_unix_ms.unwrap_or(first));
+            let mut window = Window::containing(first.div_euclid(1000), window_s);
+            while window.close_unix_ms(window_s) <= last.min(passed_unix_ms) && due.len() < RECEIPTS_PER_WORD_MAX {
+                let span = (window.start_unix_s * 1000, window.close_unix_ms(window_s) - 1);
+                if let Some((_, end)) = self.vouched.containing(span.0) {
+                    window = Window::containing(end.div_euclid(1000), window_s);
+                } else {
+                    match self.obstacle(window, window_s) {
+                        Some(Unvouched::Gap | Unvouched::Untrusted) => {}
+                        Some(_) => break,
+                        None => {
+                            self.vouched.add(span, 1).into_iter().for_each(|(_, end)| self.distrust_before(end));
+                            // A box that was waited for in vain is not waited for again.
+                            self.holders.retain(|_, it| it.through_unix_ms > span.1);
+                            due.push(window);
+                        }
+                    }
+                }
+                window = window_after(window, step_s);
+            }
+        }
+        due
+    }
+}
+
+impl TableData {
+    /// Gives the boxes that lag.
+    pub fn hear_word(&mut self, source: &Source, via: NodeId, word: Word, now: Position) -> Vec<NodeId> {
+        if !matches!(word.hold, Hold::Nothing { .. }) {
+            self.hear_from(source, Some(via), true);
+            self.source_mut(source).stream.get_or_insert_default();
+        }
+        let window_s = self.table.window_s;
+        let Some(stream) = self.sources.get_mut(source).and_then(|facts| facts.stream.as_mut()) else {
+            return Vec::new();
+        };
+        stream.hear(via, word, now);
+        let (due, lagging) = (stream.vouch(window_s), stream.lagging(window_s));
+        due.into_iter().for_each(|window| self.add_receipt(source, window, Vec::new(), false, now));
+        lagging
+    }
+
+    /// Gives whether any of them changed.
+    pub fn change_streams(&mut self, change: impl Fn(&mut Stream) -> bool) -> bool {
+        let streams = self.sources_of(None).filter(|(_, facts)| facts.stream.is_some());
+        let sources = Vec::from_iter(streams.map(|(source, _)| source.clone()));
+        sources.iter().filter(|source| self.source_mut(source).stream.as_deref_mut().is_some_and(&change)).count() > 0
+    }
+}
+
+impl Input {
+    pub fn stream(&self, table: &str, source: &Source) -> Option<Stream> {
+        self.data(table)?.sources.get(source)?.stream.as_deref().cloned()
+    }
+}

@@ -1,0 +1,112 @@
+//! Receipts that the log writes for a stream.
+
+use xorcast_input::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+
+const SOURCE: &str = "@north";
+const PATIENCE: Patience = Patience { lateness_s: Some(30), silence_s: 60 };
+/// [`WINDOW`] starts at 900 s.
+const DUE_S: i64 = 1_830;
+
+fn word(hold: Hold, first_s: i64, last_s: i64) -> Word {
+    let (mut spans, unix_ms) = (Spans::default(), last_s * 1000);
+    spans.add((first_s * 1000, unix_ms), 0);
+    Word {
+        patience: PATIENCE,
+        hold,
+        journal: 1,
+        spans,
+        through_unix_ms: unix_ms,
+        has_lost_rows: false,
+        now_unix_ms: unix_ms,
+    }
+}
+
+fn rows(via: NodeId, id: u64, word: Word) -> Command {
+    deliver(Delivery { word: Some(word), ..spooled_on(via, SOURCE, id, &[WINDOW]) })
+}
+
+fn say(via: NodeId, word: Word) -> Command {
+    let word = Word { spans: Spans::default(), ..word };
+    intake(Intake::Stream { source: Source::named(SOURCE), via, word, seen: Position::MAX })
+}
+
+fn obstacle(state: &State, window: Window) -> Option<Unvouched> {
+    let wholeness = state.wholeness(TABLE, window, true);
+    let why = wholeness.shortfalls.first().and_then(|(_, it)| it.unvouched);
+    assert_eq!(wholeness.is_whole(), why.is_none(), "{wholeness:?}");
+    why
+}
+
+#[test]
+fn a_window_is_whole_once_the_rows_have_passed_its_close_by_the_lateness() {
+    let mut state = after([rows(BOX, 1, word(Hold::Rows, 900, DUE_S - 1))]);
+    assert_eq!(obstacle(&state, WINDOW), Some(Unvouched::NotPassed));
+    apply(&mut state, [rows(BOX, 2, word(Hold::Rows, DUE_S, DUE_S))]);
+    assert_eq!([WINDOW, NEXT].map(|it| obstacle(&state, it)), [None, Some(Unvouched::NotPassed)]);
+}
+
+#[test]
+fn no_window_is_whole_without_a_declared_lateness() {
+    let patience = Patience { lateness_s: None, ..PATIENCE };
+    let state = after([rows(BOX, 1, Word { patience, ..word(Hold::Rows, 0, 9_000) })]);
+    assert_eq!(obstacle(&state, WINDOW), Some(Unvouched::Undeclared));
+}
+
+#[test]
+fn a_gap_holds_a_window_back_until_some_box_fills_it() {
+    let mut state = after([rows(BOX, 1, word(Hold::Rows, 0, 1_000)), rows(BOX, 2, word(Hold::Rows, 1_061, 2_730))]);
+    assert_eq!([WINDOW, NEXT].map(|it| obstacle(&state, it)), [Some(Unvouched::Gap), None]);
+    apply(&mut state, [rows(OTHER, 3, Word { through_unix_ms: 2_730_000, ..word(Hold::Rows, 1_030, 1_030) })]);
+    assert_eq!(obstacle(&state, WINDOW), None);
+}
+
+#[test]
+fn a_box_that_may_hold_rows_is_waited_for_however_short_the_gap() {
+    let mut state = after([rows(BOX, 1, word(Hold::Rows, 900, 1_000)), rows(OTHER, 2, word(Hold::Rows, 1_001, 9_000))]);
+    assert_eq!(obstacle(&state, WINDOW), Some(Unvouched::HeldBy(BOX)));
+    apply(&mut state, [say(BOX, word(Hold::Nothing { seen: 1 }, 0, 0))]);
+    assert_eq!(obstacle(&state, WINDOW), Some(Unvouched::HeldBy(BOX)), "that word was overtaken");
+    let seen = state.position;
+    apply(&mut state, [say(BOX, word(Hold::Nothing { seen }, 0, 0))]);
+    assert_eq!(obstacle(&state, WINDOW), None);
+}
+
+#[test]
+fn a_box_that_has_answered_for_nothing_is_waited_for_briefly_and_once() {
+    let mut state =
+        after([rows(BOX, 1, word(Hold::Writes, 900, 1_000)), rows(OTHER, 2, word(Hold::Writes, 1_001, DUE_S))]);
+    assert_eq!(obstacle(&state, WINDOW), Some(Unvouched::HeldBy(BOX)));
+    apply(&mut state, [rows(OTHER, 3, word(Hold::Writes, DUE_S, DUE_S + 10))]);
+    assert_eq!(obstacle(&state, WINDOW), None);
+    apply(&mut state, [rows(OTHER, 4, word(Hold::Writes, DUE_S, DUE_S + 900))]);
+    assert_eq!(obstacle(&state, NEXT), None);
+}
+
+#[test]
+fn a_box_that_has_lost_its_disk_vouches_only_for_later_windows() {
+    let wiped = |first_s, last_s| Word { journal: 2, ..word(Hold::Rows, first_s, last_s) };
+    let before = rows(BOX, 1, word(Hold::Rows, 900, 1_000));
+    let state = after([before, say(BOX, wiped(1_001, 1_001)), rows(BOX, 2, wiped(1_001, 2_730))]);
+    assert_eq!([WINDOW, NEXT].map(|it| obstacle(&state, it)), [Some(Unvouched::Untrusted), None]);
+}
+
+#[test]
+fn an_operator_can_give_up_a_box_that_held_rows() {
+    let mut state = after([rows(BOX, 1, word(Hold::Rows, 900, 1_000))]);
+    let stop = Intake::StopFeeding { whom: Whom::Box(BOX), by: Stamp { unix_ms: 1_100_000, ..Stamp::default() } };
+    apply(&mut state, [intake(stop), rows(OTHER, 2, word(Hold::Rows, 1_001, 2_730))]);
+    assert_eq!([WINDOW, NEXT].map(|it| obstacle(&state, it)), [Some(Unvouched::Untrusted), None]);
+}
+
+#[test]
+fn giving_up_stands_in_for_whatever_is_owed_and_says_so() {
+    let mut state = after([rows(BOX, 1, word(Hold::Rows, 900, 1_000)), receipt_via(OTHER, "@south", WINDOW, &[7])]);
+    assert!(state.is_overdue(TABLE, NEXT));
+    apply(&mut state, [intake(Intake::GiveUp { before: NEXT, by: Stamp::default() })]);
+    assert!(state.wholeness(TABLE, WINDOW, true).is_whole() && !state.is_overdue(TABLE, NEXT));
+    assert_eq!(state.given_up(TABLE, WINDOW), [BOX, OTHER].into());
+    assert!(!state.wholeness(TABLE, NEXT, true).is_whole());
+}

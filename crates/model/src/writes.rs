@@ -1,0 +1,118 @@
+//! Rows that a sender writes straight to a box, and what a table declares about rows that are late or bad.
+
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+use crate::Window;
+
+/// How long a stream's rows are waited for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Patience {
+    /// Without it no box vouches for a stream.
+    #[n(0)]
+    pub lateness_s: Option<u32>,
+    /// A longer gap between a source's rows may hide an outage.
+    #[n(1)]
+    pub silence_s: u32,
+}
+
+impl Patience {
+    pub fn silence_ms(self) -> i64 {
+        i64::from(self.silence_s) * 1000
+    }
+
+    /// The time that a source's rows and the grid's clock must both reach, before a box vouches for the window.
+    pub fn due_unix_ms(self, window: Window, window_s: u32) -> Option<i64> {
+        Some(window.close_unix_ms(window_s).saturating_add(i64::from(self.lateness_s?) * 1000))
+    }
+
+    /// The latest such time that `unix_ms` has reached.
+    pub fn last_due_unix_ms(self, unix_ms: i64, window_s: u32) -> Option<i64> {
+        let since_ms =
+            unix_ms.saturating_sub(i64::from(self.lateness_s?) * 1000).rem_euclid(i64::from(window_s) * 1000);
+        Some(unix_ms.saturating_sub(since_ms))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IntakeRules {
+    pub patience: Patience,
+    /// Sources that still owe a window so long after its close are given up.
+    pub give_up_after_s: Option<u32>,
+    /// Of a million rows in a file, so many may have a value that cannot be read.
+    pub bad_rows_ppm: u32,
+}
+
+impl IntakeRules {
+    pub fn allows(self, bad_rows: u64, all_rows: u64) -> bool {
+        u128::from(bad_rows) * 1_000_000 <= u128::from(all_rows) * u128::from(self.bad_rows_ppm)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WriteFormat {
+    /// CSV or Parquet, read as a file would be.
+    File,
+    /// A JSON object on each line.
+    Json,
+    /// InfluxDB's line protocol. Only the lines of this measurement are read.
+    Lines { measurement: String, tick_ns: i64 },
+}
+
+pub struct Write {
+    pub format: WriteFormat,
+    pub body: Bytes,
+    /// Rows of other windows are left out.
+    pub plausible: RangeInclusive<Window>,
+    /// Where a file may be made for a moment.
+    pub folder: PathBuf,
+}
+
+/// What a write holds for one table.
+#[derive(Clone, Debug, Default)]
+pub struct Written {
+    /// Opaque, and readable by every later release.
+    pub rows: Bytes,
+    /// One for each of those rows.
+    pub sightings: Vec<Sighting>,
+    /// Rows that cannot be read.
+    pub bad: Refusals,
+    /// Rows whose time is in no plausible window.
+    pub strays: Refusals,
+    pub unread_columns: Vec<String>,
+}
+
+/// A meter was heard at some time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sighting {
+    /// A hash of the row's key, less its time.
+    pub meter: u64,
+    /// For a row that ends an interval, the interval's last moment.
+    pub unix_ms: i64,
+}
+
+/// Rows that were left out.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Refusals {
+    pub rows: u64,
+    /// What is wrong with the first few, each with its line.
+    pub reasons: Vec<String>,
+}
+
+impl Refusals {
+    const REASONS_MAX: usize = 10;
+
+    pub fn add(&mut self, reason: impl FnOnce() -> String) {
+        self.rows += 1;
+        self.reasons.extend((self.reasons.len() < Self::REASONS_MAX).then(reason));
+    }
+
+    pub fn join(&mut self, other: Self) {
+        self.rows += other.rows;
+        self.reasons.extend(other.reasons);
+        self.reasons.truncate(Self::REASONS_MAX);
+    }
+}
