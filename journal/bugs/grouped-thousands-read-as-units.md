@@ -17,8 +17,7 @@ first had a file of `950.000`, `12.000` and `0` between semicolons, which is now
 **Cost.** A file with semicolons, tabs or bars, whose only points are those of `1.000` to `999.000`, needs `decimal_mark`.
 
 **Tried.** No rule can close the rest. `A,12.000` is what this program writes for 12 in a `DECIMAL(9, 3)`, and what a German sheet that is saved with
-commas writes for 12000. The first is an ordinary file. So that stays open, as
-`known_issue_nothing_but_round_german_thousands_between_commas_reads_as_units`.
+commas writes for 12000. So [both are refused](two-meanings.md) until the table declares.
 
 **Second reading.** A second reader (a model) found that change of the test justified. Its old file may as well be German for 950,000 and 12,000, so it asked for
 this bug. The same values still read between commas, and the new test asks for the refusal between semicolons.

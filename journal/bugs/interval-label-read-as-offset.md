@@ -14,5 +14,4 @@ with different starts. A pattern with `%z` says that they are offsets.
 **Cost.** Nothing measurable.
 
 **Tried.** Refusing a file of one such time, if it would be an interval of a usual length. That refused three files a day of a collector in New York,
-whose `04:45-05:00` has the same bytes. So that stays open, as `known_issue_the_one_interval_of_a_file_is_taken_for_an_offset`. Most other files of a
-source that writes labels are refused.
+whose `04:45-05:00` has the same bytes. In the end [both are refused](two-meanings.md) until the table declares.

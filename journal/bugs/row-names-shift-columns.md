@@ -18,5 +18,4 @@ but text, or would make text of a time or a fraction.
 almost never fits both ways.
 
 **Tried.** No rule can close the rest. `meter,kw` above `north,1001,` is what a logger writes for 1001 kW, and what R writes for a row named `north`
-with the meter 1001 and no reading. One of the two must lose, and the logger's is an ordinary file. So that stays open, as
-`known_issue_row_names_shift_the_columns_of_a_file_that_reads_better_with_them`.
+with the meter 1001 and no reading. So [both are refused](two-meanings.md) until the table declares.

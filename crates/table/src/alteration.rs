@@ -1,22 +1,26 @@
-//! What an `ALTER TABLE` statement means. A table can gain columns at its end, a key, and a rule for equal files.
+//! What an `ALTER TABLE` statement means. A table can gain columns at its end, a key, and some options that it lacked.
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
 use itertools::Itertools;
-use sqlparser::ast::{AlterTableOperation, Statement};
+use sqlparser::ast::{AlterTableOperation, SqlOption, Statement};
 use xorcast_model::engine::{EngineError, Result};
 
 use crate::definition::{canonical, field, identifier, match_key, statements};
-use crate::options::{EqualFiles, Options};
+use crate::options::Options;
 use crate::{Table, key};
+
+/// Each settles what is refused or held in doubt without it.
+const LATER_OPTIONS: [&str; 5] =
+    ["equal_files", "decimal_mark", "thousands_mark", "timestamp_format", "trailing_delimiter"];
 
 pub struct Alteration {
     pub table: String,
     added: Vec<Field>,
     key: Vec<String>,
     version_column: Option<String>,
-    equal_files: Option<EqualFiles>,
+    set: Options,
 }
 
 impl Alteration {
@@ -47,8 +51,19 @@ impl Alteration {
         } else if !self.key.is_empty() && (&self.key, &self.version_column) != (&options.key, &options.version_column) {
             return Err(EngineError::Invalid("the table has another PRIMARY KEY or version_column".into()));
         }
-        options.equal_files = self.equal_files.or(options.equal_files);
+        declare("equal_files", &mut options.equal_files, &self.set.equal_files)?;
+        declare("decimal_mark", &mut options.decimal_mark, &self.set.decimal_mark)?;
+        declare("thousands_mark", &mut options.thousands_mark, &self.set.thousands_mark)?;
+        declare("timestamp_format", &mut options.timestamp_format, &self.set.timestamp_format)?;
+        options.has_trailing_delimiter |= self.set.has_trailing_delimiter;
         Table::parse(&canonical(table.name(), &fields, &options))
+    }
+}
+
+fn declare<T: Clone + PartialEq>(name: &str, own: &mut Option<T>, new: &Option<T>) -> Result<()> {
+    match new.as_ref().is_none_or(|new| own.get_or_insert_with(|| new.clone()) == new) {
+        true => Ok(()),
+        false => Err(EngineError::Invalid(format!("the table has another {name}"))),
     }
 }
 
@@ -63,9 +78,11 @@ impl Table {
 
 fn parse(text: &str) -> std::result::Result<Alteration, String> {
     let expected = || {
-        "expected ALTER TABLE name ADD COLUMN name TYPE, ADD PRIMARY KEY (columns) [, SET (version_column = 'name')], \
-         or SET (equal_files = 'count'): nothing else about a table can change"
-            .to_owned()
+        format!(
+            "expected ALTER TABLE name ADD COLUMN name TYPE, ADD PRIMARY KEY (columns) [, SET (version_column = 'name')], \
+             or SET (option = 'value') for {}: nothing else about a table can change",
+            LATER_OPTIONS.join(", ")
+        )
     };
     let Ok(Statement::AlterTable(alter)) = statements(text)?.into_iter().exactly_one() else { return Err(expected()) };
     let name = alter.name.0.iter().exactly_one().ok().and_then(|part| part.as_ident()).ok_or_else(expected)?;
@@ -80,7 +97,10 @@ fn parse(text: &str) -> std::result::Result<Alteration, String> {
     }
     let (key, mut set) = (key::declared(&columns, &constraints)?, Options::parse(&settings)?);
     let version_column = set.version_column.take().filter(|_| !key.is_empty());
-    if settings.len() > usize::from(version_column.is_some()) + usize::from(set.equal_files.is_some()) {
+    let may_come_later = |it: &&SqlOption| {
+        matches!(it, SqlOption::KeyValue { key, .. } if LATER_OPTIONS.contains(&&*key.value.to_ascii_lowercase()))
+    };
+    if settings.len() > usize::from(version_column.is_some()) + settings.iter().filter(may_come_later).count() {
         return Err(expected());
     } else if !key.is_empty() && !columns.is_empty() {
         // A key changes every plan, and would hide what the columns do to a schedule's.
@@ -95,6 +115,6 @@ fn parse(text: &str) -> std::result::Result<Alteration, String> {
         added: added.try_collect()?,
         key,
         version_column,
-        equal_files: set.equal_files,
+        set,
     })
 }

@@ -50,6 +50,8 @@ pub(crate) struct Options {
     pub comments: Vec<String>,
     /// How the first line below the rows begins.
     pub footers: Vec<String>,
+    /// Rows that have one cell more than the header end in a delimiter, and do not begin with a name.
+    pub has_trailing_delimiter: bool,
     pub requires_line_end: bool,
     pub trusts_last_line: bool,
     pub is_lookup: bool,
@@ -132,7 +134,7 @@ impl Choice for Headless {
     const WORDS: &[(&str, Self)] = &[("none", Self::Absent), ("ignored", Self::Ignored)];
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct TimeFormat {
     pub text: String,
     pub items: Vec<Item<'static>>,
@@ -226,6 +228,7 @@ impl Options {
             "header" => self.header = Choice::parse(value)?,
             "comment" => self.comments.push(words()?),
             "footer" => self.footers.push(words()?),
+            "trailing_delimiter" => self.has_trailing_delimiter = flag()?,
             "trust_last_line" => self.trusts_last_line = flag()?,
             "decimal_mark" => self.decimal_mark = Some(one_of(".,")?),
             "thousands_mark" => self.thousands_mark = Some(one_of(",. '")?),
@@ -246,8 +249,8 @@ impl Options {
                 return Err("unknown; the options are null, timestamp_format, date_format, time_format, time_zone, \
                             repeated_hour, single_pass, only_file, skipped_hour, series, sub_microsecond, \
                             timestamp_columns, interval_end_seconds, decimal_mark, thousands_mark, delimiter, encoding, \
-                            header, comment, footer, require_line_end, trust_last_line, optional, lookup, time_column, \
-                            window_seconds, version_column and equal_files"
+                            header, comment, footer, trailing_delimiter, require_line_end, trust_last_line, optional, \
+                            lookup, time_column, window_seconds, version_column and equal_files"
                     .into());
             }
         }
@@ -280,6 +283,7 @@ impl Options {
             ("trust_last_line", self.trusts_last_line.then(|| "true".into())),
             ("version_column", self.version_column.clone()),
             ("equal_files", Choice::word(self.equal_files)),
+            ("trailing_delimiter", self.has_trailing_delimiter.then(|| "true".into())),
         ];
         let lists = [
             ("series", &self.series),

@@ -57,3 +57,14 @@ fn a_file_with_an_empty_key_is_refused() {
     let error = table.read(file.path(), "a.csv").unwrap().find_map(Result::err).unwrap().to_string();
     assert!(error.contains("line 3") && error.contains("\"meter\""), "{error}");
 }
+
+#[test]
+fn a_table_can_still_declare_what_settles_a_file_with_two_meanings() {
+    let alter = |table: &Table, set: &str| Alteration::parse(&format!("ALTER TABLE t SET ({set})"))?.apply(table);
+    let create = "CREATE TABLE t (ts TIMESTAMP, kwh BIGINT)";
+    let set = "decimal_mark = ',', thousands_mark = '.', trailing_delimiter = true, timestamp_format = '%F %R%z'";
+    let altered = alter(&Table::parse(create).unwrap(), set).unwrap();
+    assert_eq!(altered.info(), Table::parse(&format!("{create} WITH ({set})")).unwrap().info());
+    assert_eq!(alter(&altered, set).unwrap().info(), altered.info());
+    assert!(alter(&altered, "timestamp_format = '%s'").unwrap_err().to_string().contains("another timestamp_format"));
+}

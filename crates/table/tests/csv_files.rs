@@ -39,7 +39,6 @@ fn other_spellings_give_the_same_rows() {
         "meter_id, kw\n A , 1.5\n \"Café\", \n",
         "\"Load, north\nMeridian,\n\nmeter_id,kw\n\nA,1.5\n,\n  \nCafé,\n,,,\n",
         "meter_id,kw,\nA,1.5\nCafé,\n",
-        "meter_id,kw\nA,1.5,\nCafé,,\n",
         "meter_id,kw\nA,1.5\n\u{feff}meter_id,kw\nCafé,\n",
     ] {
         assert_eq!(read(TABLE, text).as_deref(), Ok(ROWS), "{text:?}");
@@ -309,9 +308,12 @@ fn row_names_without_a_heading_do_not_shift_the_columns() {
 }
 
 #[test]
-fn unix_times_are_no_row_names() {
-    let table = "(ts TIMESTAMP, kw DOUBLE, kvar DOUBLE) WITH (timestamp_format = '%s')";
-    assert_eq!(read(table, "ts,kw,kvar\n1799143200,17.2,5.5,\n").as_deref(), Ok("2027-01-05T10:00:00Z,17.2,5.5\n"));
+fn unix_times_are_no_row_names_if_they_repeat_or_the_table_says_so() {
+    let table = |more| format!("(ts TIMESTAMP, kw DOUBLE, kvar DOUBLE) WITH (timestamp_format = '%s'{more})");
+    let (text, row) = ("ts,kw,kvar\n1799143200,17.2,5.5,\n", "2027-01-05T10:00:00Z,17.2,5.5\n");
+    assert_eq!(read(&table(", trailing_delimiter = true"), text).as_deref(), Ok(row));
+    assert_eq!(read(&table(""), format!("{text}1799143200,17.2,5.5,\n")), Ok(row.repeat(2)));
+    assert_refused(&table(""), text, "declare trailing_delimiter = true");
 }
 
 #[test]
@@ -330,21 +332,30 @@ fn row_names_that_are_words_without_quotes_do_not_shift_the_columns() {
 #[test]
 fn rows_may_end_in_a_delimiter_if_their_values_show_where_they_belong() {
     for (table, header, rows) in [
-        ("(meter VARCHAR, kw DOUBLE, kvar DOUBLE)", "meter,kw,kvar", "A,1.5,0.3\nB,2.0,0.1\n"),
-        ("(meter VARCHAR, feeder VARCHAR, kva INT)", "meter,feeder,kva", "M1,F1,400\nM2,F1,\n"),
         ("(meter VARCHAR, day DATE, kwh INT)", "meter,day,kwh", "A,2027-01-05,7\n"),
-        ("(meter VARCHAR, since DATE, until DATE)", "meter,since,until", "A,2027-01-05,2027-01-06\n"),
-        ("(since DATE, until DATE)", "since,until", "2027-01-05,2027-01-06\n"),
+        ("(day DATE, meter VARCHAR, kwh INT)", "day,meter,kwh", "2027-01-05,A,7\n"),
+        ("(meter VARCHAR, kw DOUBLE)", "meter,kw", "A,1.5\nA,2.0\n"),
         ("(feeder VARCHAR, meter VARCHAR)", "feeder,meter", "F1,M1\nF1,M2\n"),
     ] {
         assert_eq!(read(table, format!("{header}\n{}", rows.replace('\n', ",\n"))).as_deref(), Ok(rows));
     }
 }
 
-/// R writes these bytes for a row named `north`, with the meter 1001 and no reading.
+/// R writes the first for a row named `north`, with the meter 1001 and no reading.
 #[test]
-fn known_issue_row_names_shift_the_columns_of_a_file_that_reads_better_with_them() {
-    assert_eq!(read(TABLE, "meter_id,kw\nnorth,1001,\n").as_deref(), Ok("north,1001.000\n"));
+fn rows_that_fit_with_row_names_and_without_are_refused_until_the_table_says_which() {
+    for (table, header, rows) in [
+        ("(meter VARCHAR, kw INT)", "meter,kw", "north,1001\n"),
+        ("(meter VARCHAR, kw DOUBLE, kvar DOUBLE)", "meter,kw,kvar", "A,1.5,0.3\nB,2.0,0.1\n"),
+        ("(meter VARCHAR, feeder VARCHAR, kva INT)", "meter,feeder,kva", "M1,F1,\nM2,F1,\n"),
+        ("(meter VARCHAR, since DATE, until DATE)", "meter,since,until", "A,2027-01-05,2027-01-06\n"),
+        ("(since DATE, until DATE)", "since,until", "2027-01-05,2027-01-06\n"),
+        ("(meter VARCHAR, kw DOUBLE)", "meter,kw", "A,1.5\nCafé,\n"),
+    ] {
+        let text = format!("{header}\n{}", rows.replace('\n', ",\n"));
+        assert_refused(table, &text, "declare trailing_delimiter = true");
+        assert_eq!(read(&format!("{table} WITH (trailing_delimiter = true)"), text).as_deref(), Ok(rows));
+    }
 }
 
 #[test]

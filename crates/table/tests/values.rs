@@ -312,7 +312,7 @@ fn a_point_that_may_group_thousands_is_not_read_as_a_fraction_of_zero() {
     let with = |options| read(&format!("{table} WITH ({options})"), mixed);
     assert_eq!(with("decimal_mark = ',', thousands_mark = '.'").as_deref(), Ok("A,950\nB,12000\n"));
     assert_eq!(with("decimal_mark = '.'").as_deref(), Ok("A,950\nB,12\n"));
-    assert_eq!(read(table, "meter,kwh\nA,950.000\nB,12.000\nC,0\n").as_deref(), Ok("A,950\nB,12\nC,0\n"));
+    assert_eq!(read(table, "meter,kwh\nA,950.000\nB,12.000\nC,0.000\n").as_deref(), Ok("A,950\nB,12\nC,0\n"));
     assert_refused(table, mixed.replace(';', ","), "may be thousands");
     assert_refused("(meter VARCHAR, kwh DECIMAL(12, 0))", mixed.replace(';', ","), "may be thousands");
 }
@@ -334,11 +334,14 @@ fn round_thousands_alone_are_read_as_units_only_if_the_file_shows_its_decimal_ma
     assert_eq!(read(&marked, "meter;kwh\nA;3\nB;-999.000\n").as_deref(), Ok("A,3\nB,\n"));
 }
 
-/// These are also the bytes of 3 and 12 with three places, as this program writes them.
+/// These are also the bytes of 3 and 12 with three places.
 #[test]
-fn known_issue_nothing_but_round_german_thousands_between_commas_reads_as_units() {
-    let table = "(meter VARCHAR, kwh BIGINT)";
-    assert_eq!(read(table, "meter,kwh\nA,3.000\nB,12.000\n").as_deref(), Ok("A,3\nB,12\n"));
+fn commas_between_cells_do_not_say_what_a_point_means() {
+    let (table, text) = ("(meter VARCHAR, kwh BIGINT)", "meter,kwh\nA,3.000\nB,12.000\n");
+    assert_refused(table, text, "\"3.000\" may be thousands; declare decimal_mark");
+    let with = |options| read(&format!("{table} WITH ({options})"), text);
+    assert_eq!(with("decimal_mark = '.'").as_deref(), Ok("A,3\nB,12\n"));
+    assert_eq!(with("decimal_mark = ',', thousands_mark = '.'").as_deref(), Ok("A,3000\nB,12000\n"));
 }
 
 #[test]
@@ -352,10 +355,9 @@ fn the_label_of_an_interval_is_not_taken_for_an_offset() {
     for (gap, times) in [
         ("T", &["04:00-05:00"][..]),
         (" ", &["04:00:00-05:00"]),
-        (" ", &["04:45-05:00"; 2]),
         (" ", &["04:00-05:00", "04:15-05:00", "04:30-05:00", "04:45-05:00", "05:00-05:00"]),
         (" ", &["04:00-05:00", "04:30-05:00"]),
-        (" ", &["10:00-03:30"]),
+        (" ", &["10:00-03:30", "10:15-03:30"]),
     ] {
         read(whole, format!("ts\n{}", file(gap, times))).unwrap();
     }
@@ -386,8 +388,16 @@ fn a_number_that_marks_missing_readings_is_no_time_of_day() {
     check("TIME", "null = '0:00'", &[("00:00:00", "")]);
 }
 
-/// These are also the bytes of 04:00 in New York.
+/// These are also the bytes of times in New York, Chicago and Los Angeles.
 #[test]
-fn known_issue_the_one_interval_of_a_file_is_taken_for_an_offset() {
-    assert_eq!(read("(ts TIMESTAMP)", "ts\n2027-01-05 04:00-05:00\n").as_deref(), Ok("2027-01-05T09:00:00Z\n"));
+fn labels_that_could_be_offsets_are_refused_until_the_file_or_the_table_says_which() {
+    let (whole, parts) = ("(ts TIMESTAMP)", "(ts TIMESTAMP) WITH (timestamp_columns = ('day', 'time'))");
+    for labels in [&["04:00-05:00"][..], &["04:45-05:00"; 2], &["22:00-06:00"], &["00:00-06:00", "06:00-08:00"]] {
+        let file = |gap: &str| String::from_iter(labels.iter().map(|it| format!("2027-01-05{gap}{it}\n")));
+        assert_refused(whole, format!("ts\n{}", file(" ")), "may name an interval");
+        assert_refused(parts, format!("day,time\n{}", file(",")), "declare a timestamp_format with %z");
+    }
+    // The whole file counts, however it falls into blocks.
+    let long = format!("ts\n{}2027-01-05 04:01-05:00\n", "2027-01-05 04:00-05:00\n".repeat(99_999));
+    assert!(read(whole, long).unwrap().ends_with("2027-01-05T09:01:00Z\n"));
 }

@@ -7,6 +7,7 @@ use itertools::Itertools;
 
 use super::column::{BadCell, Cells, Column, Converted, Quoting};
 use super::interval_end::IntervalEnd;
+use super::interval_labels::Labels;
 use super::local_time::LocalTimes;
 use super::markers::Markers;
 use super::number::Numbers;
@@ -21,6 +22,7 @@ pub struct Assembler {
     /// What each column is converted to, and its null markers.
     columns: Vec<(Field, Markers)>,
     takes_null: Vec<bool>,
+    labels: Vec<Labels>,
     local_times: Option<LocalTimes>,
     interval_end: Option<IntervalEnd>,
 }
@@ -43,6 +45,7 @@ impl Assembler {
         Self {
             columns: columns.collect(),
             takes_null: schema.fields().iter().map(|field| table.takes_null(field)).collect(),
+            labels: vec![Labels::default(); schema.fields().len()],
             local_times: LocalTimes::new(table),
             interval_end: IntervalEnd::new(table),
             schema,
@@ -61,7 +64,8 @@ impl Assembler {
         self.local_times.as_mut()?.spring_ends.as_mut()
     }
 
-    pub fn assemble(&mut self, columns: Vec<Converted>) -> Result<RecordBatch, BadValue> {
+    pub fn assemble(&mut self, mut columns: Vec<Converted>) -> Result<RecordBatch, BadValue> {
+        self.labels.iter_mut().zip(&mut columns).for_each(|(all, column)| all.add(std::mem::take(&mut column.labels)));
         let was_local = self.interval_end.as_ref().map(|it| columns[it.column].is_local.clone());
         let (mut arrays, dropped) = match &mut self.local_times {
             Some(local_times) => local_times.settle(columns)?,
@@ -89,7 +93,8 @@ impl Assembler {
 
     /// After the last batch.
     pub fn finish(&self) -> Result<(), Fault> {
-        let unsettled = self.local_times.as_ref().and_then(LocalTimes::unsettled);
+        let labelled = self.labels.iter().enumerate().find_map(|(column, it)| Some((column, it.problem()?)));
+        let unsettled = labelled.or_else(|| self.local_times.as_ref()?.unsettled());
         unsettled.map_or(Ok(()), |(column, problem)| Err(Fault::at(self.column_name(column), problem)))
     }
 }
@@ -114,5 +119,5 @@ pub fn constant(
     let one = Column { cells, field, options, numbers: Numbers::PLAIN, markers }.convert();
     let one = one.map_err(|bad| BadCell { problem: format!("in its folder's name, {}", bad.problem), ..bad })?;
     let array = take(&one.array, &UInt32Array::from(vec![0; row_count]), None).expect("the one row is there");
-    Ok(Converted { array, is_local: one.is_local.repeat(row_count) })
+    Ok(Converted { array, is_local: one.is_local.repeat(row_count), labels: one.labels })
 }

@@ -13,7 +13,7 @@ use fearless_simd::{Level, dispatch};
 use rustc_hash::FxBuildHasher;
 
 use super::advice::{MISSING, NOT_UTF8, ZERO_BYTE, explain};
-use super::interval_labels;
+use super::interval_labels::Labels;
 use super::markers::Markers;
 use super::number::{Numbers, Shape};
 use super::rows::{self, Span};
@@ -78,11 +78,12 @@ pub struct Converted {
     pub array: ArrayRef,
     /// Which timestamps are still local times. It is empty unless the table has a zone.
     pub is_local: Vec<bool>,
+    pub labels: Labels,
 }
 
 impl From<ArrayRef> for Converted {
     fn from(array: ArrayRef) -> Self {
-        Self { array, is_local: Vec::new() }
+        Self { array, is_local: Vec::new(), labels: Labels::default() }
     }
 }
 
@@ -94,6 +95,7 @@ impl Converted {
         Self {
             array: Arc::new(array.with_data_type(field.data_type().clone())),
             is_local: is_local.unwrap_or_default(),
+            labels: Labels::default(),
         }
     }
 }
@@ -109,11 +111,15 @@ pub struct Column<'a> {
 
 impl<'a> Column<'a> {
     pub fn convert(&self) -> Result<Converted, BadCell> {
+        match self.field.data_type() {
+            DataType::Timestamp(..) => Ok(Converted { labels: self.labels(self.cells)?, ..self.by_type()? }),
+            _ => self.by_type(),
+        }
+    }
+
+    fn by_type(&self) -> Result<Converted, BadCell> {
         let Self { field, options, numbers, .. } = *self;
         let mut times = Times::new(options);
-        if matches!(field.data_type(), DataType::Timestamp(..)) {
-            self.check_labels(self.cells)?;
-        }
         let array = match *field.data_type() {
             DataType::Int8 => self.integers::<Int8Type>(i8::MAX.into(), |it| it as i8),
             DataType::Int16 => self.integers::<Int16Type>(i16::MAX.into(), |it| it as i16),
@@ -146,7 +152,7 @@ impl<'a> Column<'a> {
     /// Takes these cells for the dates of timestamps, and `times_of_day` for the rest.
     pub fn convert_with_times(&self, times_of_day: Cells<'a>) -> Result<Converted, BadCell> {
         let Self { field, options, .. } = *self;
-        self.check_labels(times_of_day)?;
+        let labels = self.labels(times_of_day)?;
         let times = Times::new(options);
         let mut day_of = remembered(|cell| times.date_with_offset(cell));
         let (mut readings, mut null_rows) = (Vec::new(), Vec::new());
@@ -177,13 +183,13 @@ impl<'a> Column<'a> {
             let reading = reading.unwrap_or_default().checked();
             readings.push(reading.map_err(|misfit| bad(misfit, &joined(), field.data_type()))?);
         }
-        Ok(Converted::timestamps(&readings, self.nulls(&null_rows)?, field, options))
+        Ok(Converted { labels, ..Converted::timestamps(&readings, self.nulls(&null_rows)?, field, options) })
     }
 
     /// A pattern that has an offset says that the file's times do.
-    fn check_labels(&self, cells: Cells<'_>) -> Result<(), BadCell> {
+    fn labels(&self, cells: Cells<'_>) -> Result<Labels, BadCell> {
         let mut patterns = self.options.timestamp_format.iter().chain(&self.options.time_format);
-        if patterns.any(|it| it.text.contains('z')) { Ok(()) } else { interval_labels::check(cells) }
+        if patterns.any(|it| it.text.contains('z')) { Ok(Labels::default()) } else { Labels::of(cells) }
     }
 
     /// ISO times in a table without a zone.

@@ -34,8 +34,8 @@ pub struct CsvFile {
     pub assembler: Assembler,
     neighbours: Neighbours,
     cells: Vec<Span>,
-    /// The delimiter, or a number in any column, speaks against points that group thousands.
-    is_point_likely: bool,
+    /// A number in some column has a point that cannot group thousands.
+    has_shown_point: bool,
     pub is_compressed: bool,
     /// What is wrong with the last row so far, should its part end with it.
     odd_ending: Option<ends::OddEnding>,
@@ -62,7 +62,7 @@ impl CsvFile {
         let has_header = header.headless != Some(Headless::Absent);
         let sieve = Sieve::new(&table.options, if has_header { header.span.of(&text.bytes) } else { &[] });
         let (options, assembler) = (Options { encoding, ..table.options.clone() }, Assembler::new(table));
-        let (neighbours, cells, is_point_likely, odd_ending, open_last_line, doubtful_titles) = Default::default();
+        let (neighbours, cells, has_shown_point, odd_ending, open_last_line, doubtful_titles) = Default::default();
         let mut file = Self {
             text,
             options,
@@ -71,7 +71,7 @@ impl CsvFile {
             assembler,
             neighbours,
             cells,
-            is_point_likely,
+            has_shown_point,
             is_compressed,
             odd_ending,
             open_last_line,

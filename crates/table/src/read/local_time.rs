@@ -131,7 +131,7 @@ impl LocalTimes {
     pub fn settle(&mut self, columns: Vec<Converted>) -> Result<(Vec<ArrayRef>, Vec<usize>), BadValue> {
         let arrays = columns.iter().map(|column| column.array.clone()).collect_vec();
         let (mut settled, mut dropped) = (arrays.clone(), Vec::new());
-        for (column, Converted { array, is_local }) in columns.iter().enumerate() {
+        for (column, Converted { array, is_local, .. }) in columns.iter().enumerate() {
             let Some(clocks) = array.as_primitive_opt::<TimestampMicrosecondType>() else { continue };
             let mut instants = clocks.values().to_vec();
             for row in (0..is_local.len()).filter(|&row| is_local[row] && clocks.is_valid(row)) {

@@ -184,7 +184,7 @@ impl Target<'_> {
         let nulls = NullBuffer::union(array.nulls(), unmarked.map(NullBuffer::from_iter).as_ref());
         let is_local = if self.options.time_zone.is_some() { vec![!is_utc; clocks.len()] } else { Vec::new() };
         let array = TimestampMicrosecondArray::new(clocks.into(), nulls).with_data_type(self.field.data_type().clone());
-        Ok(Converted { array: Arc::new(array), is_local })
+        Ok(Converted { array: Arc::new(array), is_local, labels: Default::default() })
     }
 
     /// Reads the values' text as CSV cells, so that both formats accept and refuse the same.

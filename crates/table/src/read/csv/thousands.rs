@@ -1,5 +1,5 @@
 //! In a column of whole numbers, `12.000` is 12 to a program that writes three places, and 12000 to a German one. The first
-//! would not write `950` in the same column. The second would not write `0.000`, and seldom puts commas between cells.
+//! would not write `950` in the same column. The second would not write `0.000` or `0.5`.
 
 use arrow::datatypes::DataType;
 use itertools::Itertools;
@@ -40,8 +40,7 @@ impl CsvFile {
         if self.options.decimal_mark.is_some() || !self.assembler.columns().any(|it| is_whole(it.0.data_type())) {
             return Ok(());
         }
-        self.is_point_likely = self.is_point_likely
-            || self.header.delimiter == b','
+        self.has_shown_point = self.has_shown_point
             || (text.contains(&b'.') && self.cells.iter().any(|cell| is_fraction(content(cell.of(text)))));
         if memchr::memmem::find(text, b".000").is_none() {
             return Ok(());
@@ -51,7 +50,7 @@ impl CsvFile {
             let cells = || self.column(&self.cells, position).iter().map(content);
             let is_value = |cell| !markers.has(cell, Numbers::PLAIN, &self.options);
             if let Some((row, cell)) = cells().find_position(|it| is_doubtful(field.data_type(), it) && is_value(*it))
-                && (!self.is_point_likely || cells().any(|it| is_first_group(it) && is_value(it)))
+                && (!self.has_shown_point || cells().any(|it| is_first_group(it) && is_value(it)))
             {
                 let problem = format!("{} {PROBLEM}", excerpt(cell));
                 return Err(BadValue { column, cell: BadCell { row, problem } });
