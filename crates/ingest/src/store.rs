@@ -1,5 +1,6 @@
 //! Parses a file into chunks, and stores them as objects while the parsing goes on.
 
+use std::io::ErrorKind::{IsADirectory, NotFound, PermissionDenied};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -50,7 +51,10 @@ impl Ingester {
             return Ok(Digests { sha256: content, blake3: content });
         }
         let hash = self.cpu.heavy(move || Digests::of(std::fs::File::open(path)?));
-        hash.await.map_err(|error| Error::invalid(format!("{name}: {error}")))
+        hash.await.map_err(|error| match error.kind() {
+            NotFound | IsADirectory | PermissionDenied => Error::invalid(format!("{name}: {error}")),
+            _ => Error::unavailable(format!("{name}: {error}")),
+        })
     }
 
     /// Stores a whole file under one window. It counts only once it is listed.

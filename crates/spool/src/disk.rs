@@ -6,6 +6,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -17,6 +18,7 @@ use crate::renames::Renames;
 /// NFS, CIFS and SMB2, as `statfs` names them. They refuse a lease whenever the server has delegated none, so their answer
 /// says nothing of writers.
 const NETWORK_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+const READ_ERRORS_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileKind {
@@ -44,6 +46,10 @@ pub trait SpoolDisk: Send + Sync {
     fn list(&self, folder: &Path) -> io::Result<Vec<OsString>>;
     /// Does not follow a link.
     fn status(&self, path: &Path) -> io::Result<FileStatus>;
+    /// `None` if the file system does not keep it.
+    fn made_at(&self, _path: &Path) -> Option<SystemTime> {
+        None
+    }
     /// `None` if the system will not say.
     fn is_open_for_writing(&self, path: &Path) -> Option<bool>;
     /// Whether it was seen to come by a rename, and has not been written to since. Only known in a listed folder.
@@ -98,6 +104,10 @@ impl SpoolDisk for RealDisk {
             modified_ns: nanoseconds(metadata.mtime(), metadata.mtime_nsec()),
             changed_ns: nanoseconds(metadata.ctime(), metadata.ctime_nsec()),
         })
+    }
+
+    fn made_at(&self, path: &Path) -> Option<SystemTime> {
+        fs::metadata(path).and_then(|it| it.created()).ok()
     }
 
     /// Linux refuses a read lease on a file that any process may write to. Asking takes the file's owner or `CAP_LEASE`.
@@ -161,7 +171,9 @@ fn with_folder(path: &Path) -> io::Result<PathBuf> {
     }
 }
 
-/// Whether the box is at fault, and only for now. Any other error would come again, and hold up the folder for ever.
-pub(crate) fn is_passing(error: &io::Error) -> bool {
+/// Whether the box is at fault, and only for now. Any other error would come again, and hold up the folder for ever. So
+/// would a bad sector, which is what a read error means once the file has been `failing_for` long.
+pub(crate) fn is_passing(error: &io::Error, failing_for: Duration) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM | libc::EAGAIN | libc::ETIMEDOUT))
+        || (error.raw_os_error() == Some(libc::EIO) && failing_for < READ_ERRORS_PATIENCE)
 }

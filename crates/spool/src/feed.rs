@@ -62,7 +62,13 @@ struct Feed {
     queue: Queue,
     /// Files are known by the paths that they have once claimed.
     takes: JoinSet<(PathBuf, Result<Taken>)>,
-    failed: BTreeMap<PathBuf, (Instant, Error)>,
+    failed: BTreeMap<PathBuf, Failure>,
+}
+
+struct Failure {
+    first_at: Instant,
+    last_at: Instant,
+    error: Error,
 }
 
 impl Feed {
@@ -130,7 +136,7 @@ impl Feed {
             .link
             .iter()
             .map(|name| Error::invalid(format!("source {name:?} is a symbolic link, which is not followed. {advice}")));
-        let failed = self.failed.values().map(|(_, error)| error.clone());
+        let failed = self.failed.values().map(|it| it.error.clone());
         link.chain(failed).chain(self.fast_clocks.warning().map(Error::invalid)).next()
     }
 
@@ -180,7 +186,7 @@ impl Feed {
         let now = Instant::now();
         while let Some((entry, kind)) = self.queue.pop() {
             let path = entry.claimed_path();
-            let has_just_failed = self.failed.get(&path).is_some_and(|(at, _)| now < *at + RETRY_DELAY_MIN);
+            let has_just_failed = self.failed.get(&path).is_some_and(|it| now < it.last_at + RETRY_DELAY_MIN);
             if !has_just_failed && let Some(take) = self.take(entry, kind, now_unix_s, now) {
                 self.queue.begin(path.clone(), kind);
                 self.takes.spawn(take.map(|outcome| (path, outcome)));
@@ -202,7 +208,8 @@ impl Feed {
             Verdict::Whole => None,
         };
         let (ingester, table, position) = (self.ingester.clone(), self.table.clone(), self.position);
-        let mut taker = Taker { ingester, table, position, entry, now_unix_s };
+        let failing_for = self.failed.get(&entry.claimed_path()).map_or(Duration::ZERO, |it| it.last_at - it.first_at);
+        let mut taker = Taker { ingester, table, position, entry, now_unix_s, failing_for };
         let Kind::File(lane) = kind else { return self.take_receipt(taker, now) };
         let take = async move {
             if let Some(named) = named
@@ -244,7 +251,8 @@ impl Feed {
 
     async fn finish(&mut self, path: PathBuf, outcome: Result<Taken>) -> Result<()> {
         self.queue.end(&path);
-        self.failed.remove(&path);
+        let last_at = Instant::now();
+        let first_at = self.failed.remove(&path).map_or(last_at, |it| it.first_at);
         match outcome {
             Ok(Taken::Done) => {}
             Ok(Taken::Listed(notes)) => {
@@ -254,7 +262,7 @@ impl Feed {
             Err(error @ Error::Refused(Refusal::NoTable(_))) => return Err(error),
             // Something has been dropped since `position`. The file is stored anew at the next look.
             Err(Error::Refused(Refusal::Swept)) => self.catch_up().await?,
-            Err(error) => _ = self.failed.insert(path, (Instant::now(), error)),
+            Err(error) => _ = self.failed.insert(path, Failure { first_at, last_at, error }),
         }
         Ok(())
     }

@@ -27,6 +27,8 @@ pub(crate) struct Taker {
     pub position: Position,
     pub entry: Entry,
     pub now_unix_s: i64,
+    /// For how long every try has failed.
+    pub failing_for: std::time::Duration,
 }
 
 impl Taker {
@@ -66,7 +68,7 @@ impl Taker {
         let (stored, synced) = futures::join!(file.store(lane, self.digests()), sync);
         let Some((pass, digests)) = stored? else { return Ok(Taken::IsHistory) };
         match (&pass.outcome, digests) {
-            (_, Err(error)) if is_passing(&error) => Err(error.into()),
+            (_, Err(error)) if is_passing(&error, self.failing_for) => Err(error.into()),
             (_, Err(error)) => self.refuse(None, format!("{}: {error}", self.name()), BTreeSet::new()).await,
             (Err(error @ EngineError::Local(_)), _) => Err(Error::unavailable(error)),
             (Err(error), Ok(it)) => {

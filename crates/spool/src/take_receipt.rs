@@ -93,7 +93,7 @@ impl Taker {
         let mut bytes = Vec::new();
         let file = self.entry.folder.disk.open(&self.entry.path());
         let read = file.and_then(|file| file.take(RECEIPT_BYTES_MAX).read_to_end(&mut bytes));
-        read.map_err(|error| if is_passing(&error) { error.into() } else { Error::invalid(error) })?;
+        read.map_err(|error| if is_passing(&error, self.failing_for) { error.into() } else { Error::invalid(error) })?;
         Ok((window, Receipt::parse(&String::from_utf8_lossy(&bytes))?))
     }
 

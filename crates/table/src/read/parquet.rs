@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::fs::File;
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -201,6 +202,11 @@ pub fn guarded<T, E: Display>(part: &str, decode: impl FnOnce() -> Result<T, E>)
         Ok(Err(error)) => error.to_string(),
         Err(_) => String::new(),
     };
+    let code = cause.strip_suffix(')').and_then(|it| it.rsplit_once("(os error ")?.1.parse().ok());
+    // A damaged offset makes the system refuse a seek as invalid.
+    if let Some(error) = code.map(io::Error::from_raw_os_error).filter(|it| it.kind() != io::ErrorKind::InvalidInput) {
+        return Err(error.into());
+    }
     Err(match cause.to_lowercase() {
         cause if cause.contains("checksum") => Fault::whole("it is damaged: a page fails its checksum"),
         cause if cause.contains(LARGE_PAGE) => {
@@ -212,4 +218,17 @@ pub fn guarded<T, E: Display>(part: &str, decode: impl FnOnce() -> Result<T, E>)
         }
         _ => Fault::damaged(format!("{part} cannot be read")),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_that_the_disk_fails_is_not_blamed_on_the_file() {
+        // Its first page is never mapped, so a read gives EIO.
+        let failing = File::open("/proc/self/mem").unwrap();
+        let outcome = guarded("a page", || parquet::file::reader::ChunkReader::get_bytes(&failing, 0, 8));
+        assert!(matches!(outcome, Err(Fault::Disk(_))));
+    }
 }
