@@ -28,7 +28,8 @@ impl TableData {
         parts.iter().map(|&(window, _)| window).chain([home]).for_each(|it| self.renew(it, route != Route::Pushed));
 
         let suspicion = self.earlier_withdrawal(&delivery, &self.shelf.blocks[&place.0].holder);
-        let reading = if delivery.has_optional_column { self.replaced_definitions.len() as u32 } else { 0 };
+        let may_differ = delivery.has_optional_column && !self.replaced_definitions.is_empty();
+        let reading = if may_differ { Head::reading_by(&self.table.definition) } else { 0 };
         let head = Head { is_by_time: route != Route::Pushed, reading, added_at: now, ..Head::default() };
         let defined_at = self.defined_at();
         let (mut delivered, grown) = self.edit(place, |file, expiries| {

@@ -8,7 +8,7 @@ use xorcast_model::Window;
 use crate::listing::Listing;
 use crate::shelf::{BlockId, Place};
 use crate::table::TableData;
-use crate::window::Voucher;
+use crate::window::{Expiry, Voucher};
 use crate::{Input, Position};
 
 pub const DEFAULT_RETENTION_S: u64 = 24 * 3600;
@@ -31,9 +31,14 @@ impl TableData {
     pub fn is_expired(&self, window: Window) -> bool {
         let is_refilled = || {
             let facts = self.windows.get(&window).filter(|facts| facts.is_called_refilled)?;
-            let has_rows_back = match self.expiries.get(window).and_then(|expiry| expiry.rows) {
-                Some(rows) => facts.stored().totals.rows >= rows,
-                None => facts.has_voucher(Voucher::Operator),
+            let (stored, is_vouched_for) = (facts.stored(), facts.has_voucher(Voucher::Operator));
+            let has_rows_back = match self.expiries.get(window) {
+                // With a key, a count proves nothing, since it has a row as often as it came. The same files do.
+                Some(&Expiry { rows: Some(rows), known, .. }) => {
+                    stored.totals.rows >= rows
+                        && (!self.table.has_key || stored.digest == known.digest || is_vouched_for)
+                }
+                _ => is_vouched_for,
             };
             Some(has_rows_back || facts.has_voucher(Voucher::Receipt))
         };

@@ -25,6 +25,9 @@ pub enum Intake {
         holds_files: bool,
         #[n(3)]
         grid: Vec<RangeInclusive<NodeId>>,
+        /// The table's folder was not made together with a folder inside it.
+        #[n(4)]
+        has_stood_alone: bool,
     },
     /// Of the boxes that have not been heard from, those `without` a folder are no source, and the rest are.
     #[n(1)]
@@ -281,8 +284,8 @@ impl Intake {
 impl TableData {
     pub fn take_in(&mut self, intake: Intake, now: Position) -> Verdict {
         match intake {
-            Intake::OpenSpool { node, folders, holds_files, grid } => {
-                let sources = self.open_spool(node, &folders, holds_files)?;
+            Intake::OpenSpool { node, folders, holds_files, grid, has_stood_alone } => {
+                let sources = self.open_spool(node, &folders, holds_files, has_stood_alone)?;
                 grid.iter().flat_map(|ids| ids.start().0..=ids.end().0).for_each(|id| self.presume(NodeId(id)));
                 Ok(Applied::Sources(sources))
             }

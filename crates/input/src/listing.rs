@@ -32,7 +32,7 @@ pub struct Head {
     /// Otherwise it was pushed into one window.
     #[n(3)]
     pub is_by_time: bool,
-    /// How often the table had been altered, if the file has a column that it may not always have had.
+    /// Names the definition that it was read by, if it has a column that the table may not always have had.
     #[n(4)]
     pub reading: u32,
     #[n(5)]
@@ -73,6 +73,13 @@ pub struct Part<'a> {
     pub head: &'a Head,
     objects: &'a [Object],
     slices: &'a [Slice],
+}
+
+impl Head {
+    /// By its text. A count of alterations would name another definition after a forced recovery.
+    pub fn reading_by(altered_definition: &str) -> u32 {
+        (xxhash_rust::xxh3::xxh3_64(altered_definition.as_bytes()) as u32).max(1)
+    }
 }
 
 impl Part<'_> {

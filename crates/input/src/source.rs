@@ -257,6 +257,7 @@ impl TableData {
         node: NodeId,
         folders: &BTreeMap<String, Folder>,
         holds_files: bool,
+        has_stood_alone: bool,
     ) -> Result<BTreeSet<String>, Refusal> {
         let folders = BTreeMap::from_iter(folders.iter().map(|(name, folder)| (Source::new(node, name), folder)));
         self.check_sources(folders.keys())?;
@@ -278,8 +279,9 @@ impl TableData {
         let own = self.source_mut(&Source::new(node, Source::SPOOL));
         own.has_held_files |= holds_files;
         own.has_held_sources |= !sources.is_empty();
-        // A source that fails over to this box says nothing of the box's own.
-        let goes_on = own.standing == Standing::Feeding && folders.keys().all(|source| source.node.is_none());
+        // A source that fails over to this box says nothing of the box's own, even if it comes before the box's first word.
+        let has_fed = own.standing == Standing::Feeding || (own.standing == Standing::Presumed && has_stood_alone);
+        let goes_on = has_fed && folders.keys().all(|source| source.node.is_none());
         if goes_on || own.has_held_files || (folders.is_empty() && !own.has_held_sources) {
             (own.standing, own.is_collector) = (Standing::Feeding, true);
         } else if !matches!(own.standing, Standing::Stopped { .. }) {

@@ -236,7 +236,8 @@ impl Author {
             }
         }
         let holds_files = self.sources.contains(&Source::Spool(node)) && self.chance(0.7);
-        self.add(Action::OpenSpool { node, folders, holds_files });
+        let has_stood_alone = self.sources.contains(&Source::Spool(node));
+        self.add(Action::OpenSpool { node, folders, holds_files, has_stood_alone });
         self.add_untidily(BOXES.filter(|&other| other != node).map(Action::Deny).collect());
     }
 

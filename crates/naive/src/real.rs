@@ -78,7 +78,7 @@ impl Sender<'_> {
 
     fn news(&self, action: &Action) -> Option<Intake> {
         Some(match *action {
-            Action::OpenSpool { node, ref folders, holds_files } => {
+            Action::OpenSpool { node, ref folders, holds_files, has_stood_alone } => {
                 let folder =
                     |holds| input::Folder { has_files: holds == Holds::Files, has_receipt: holds == Holds::Receipt };
                 let folders = folders.iter().map(|&(it, holds)| (source(it).name, folder(holds))).collect();
@@ -86,6 +86,7 @@ impl Sender<'_> {
                     node: NodeId(node),
                     folders,
                     holds_files,
+                    has_stood_alone,
                     grid: vec![NodeId(0)..=NodeId(BOXES.end - 1)],
                 }
             }

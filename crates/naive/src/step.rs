@@ -274,6 +274,7 @@ pub enum Action {
         node: BoxId,
         folders: Vec<(Source, Holds)>,
         holds_files: bool,
+        has_stood_alone: bool,
     },
     /// The box answers the roll call: it has no folder for the table.
     Deny(BoxId),

@@ -13,6 +13,7 @@ use std::ffi::{OsStr, OsString};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) use xorcast_catalog::input::Folder as Contents;
 use xorcast_catalog::{Label, Source};
@@ -24,6 +25,8 @@ use crate::take_receipt::is_receipt;
 const TAKING: &str = ".taking";
 const REFUSED: &str = "refused";
 const DRAFT_ENDINGS: [&str; 6] = [".tmp", ".part", ".partial", ".filepart", ".crdownload", "~"];
+/// The folders of one `mkdir -p` are made within this time.
+const AT_ONCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct Folder {
@@ -112,6 +115,13 @@ impl Folder {
         Ok(scan)
     }
 
+    /// Whether this folder was there before any of those inside it, be it while the box was down or cut off.
+    pub fn has_stood_alone(&self, inner: &[String]) -> bool {
+        let Some(made_at) = self.disk.made_at(&self.path) else { return false };
+        let mut others = inner.iter().filter_map(|name| self.disk.made_at(&self.path.join(name)));
+        others.all(|it| it.duration_since(made_at).unwrap_or_else(|earlier| earlier.duration()) > AT_ONCE)
+    }
+
     /// What is claimed comes first.
     fn list(&self) -> io::Result<Vec<Entry>> {
         let mut entries = Vec::new();
@@ -192,5 +202,22 @@ impl Entry {
             self.folder.disk.remove(&self.path())?;
         }
         self.folder.sync_refused()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RealDisk;
+
+    #[tokio::test]
+    async fn a_folder_has_stood_alone_if_those_inside_it_came_later() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::of_table(Arc::new(RealDisk::open(root.path()).unwrap()), root.path().into());
+        let keeps_births = std::fs::metadata(root.path()).unwrap().created().is_ok();
+        std::thread::sleep(AT_ONCE + AT_ONCE / 10);
+        std::fs::create_dir(root.path().join("@x")).unwrap();
+        assert_eq!(folder.has_stood_alone(&["@x".into()]), keeps_births);
+        assert!(!folder.has_stood_alone(&["@x".into(), ".".into()]));
     }
 }

@@ -46,14 +46,14 @@ impl Sources {
         loop {
             let scan = match self.list(folder.clone()).await {
                 // The log must still learn that this box feeds the table, or results would be final without it.
-                Err(error) if self.told.is_none() => return self.tell(&Scan::default()).await.and(Err(error)),
+                Err(error) if self.told.is_none() => return self.tell(folder, &Scan::default()).await.and(Err(error)),
                 scan => scan?,
             };
             if !self.is_news(&scan) {
                 return Ok(scan);
             }
             let scanned = self.names.clone();
-            self.tell(&scan).await?;
+            self.tell(folder, &scan).await?;
             on_told();
             if self.names == scanned {
                 return Ok(scan);
@@ -77,10 +77,12 @@ impl Sources {
             || announcement.as_ref().is_some_and(|it| it.is_finished())
     }
 
-    async fn tell(&mut self, scan: &Scan) -> Result<()> {
+    async fn tell(&mut self, folder: &Folder, scan: &Scan) -> Result<()> {
         let (node, folders, holds_files) = (self.ingester.link.id(), scan.folders.clone(), scan.holds_files);
         let grid = runs_of(self.ingester.link.grid().nodes().collect());
-        let open = Intake::OpenSpool { node, folders: folders.clone(), holds_files, grid };
+        let (folder, inner) = (folder.clone(), Vec::from_iter(folders.keys().cloned()));
+        let has_stood_alone = self.ingester.cpu.brief(move || folder.has_stood_alone(&inner)).await;
+        let open = Intake::OpenSpool { node, folders: folders.clone(), holds_files, grid, has_stood_alone };
         let Applied::Sources(names) = self.ingester.take_in(&self.table, open).await? else {
             return Err(Error::unavailable("the log did not say which folders are sources"));
         };

@@ -97,9 +97,7 @@ fn parse(text: &str) -> std::result::Result<Alteration, String> {
     }
     let (key, mut set) = (key::declared(&columns, &constraints)?, Options::parse(&settings)?);
     let version_column = set.version_column.take().filter(|_| !key.is_empty());
-    let may_come_later = |it: &&SqlOption| {
-        matches!(it, SqlOption::KeyValue { key, .. } if LATER_OPTIONS.contains(&&*key.value.to_ascii_lowercase()))
-    };
+    let may_come_later = |it: &&SqlOption| matches!(it, SqlOption::KeyValue { key, .. } if LATER_OPTIONS.contains(&&*key.value.to_ascii_lowercase()));
     if settings.len() > usize::from(version_column.is_some()) + settings.iter().filter(may_come_later).count() {
         return Err(expected());
     } else if !key.is_empty() && !columns.is_empty() {
@@ -110,11 +108,5 @@ fn parse(text: &str) -> std::result::Result<Alteration, String> {
         new if new.is_nullable() => Ok(new),
         new => Err(format!("column {:?} cannot be NOT NULL, since earlier rows lack it", new.name())),
     });
-    Ok(Alteration {
-        table: identifier(name),
-        added: added.try_collect()?,
-        key,
-        version_column,
-        set,
-    })
+    Ok(Alteration { table: identifier(name), added: added.try_collect()?, key, version_column, set })
 }

@@ -96,3 +96,17 @@ fn the_state_stops_growing_once_it_remembers_enough_expired_files() {
     let [half, full, later] = [0..7, 7..14, 14..21].map(&mut bytes_after);
     assert!(later.abs_diff(full) < half / 50, "{half}, {full}, {later}");
 }
+
+#[test]
+fn with_a_key_half_the_rows_sent_twice_do_not_pass_for_a_refill() {
+    let mut state = after([]);
+    alter_to(&mut state, Traits { has_key: true, ..PLAIN });
+    apply(&mut state, [add(file(0, 1)), add(file(0, 2)), expire(1 << 40), expire(1 << 41)]);
+    apply(&mut state, [add(file(0, 1)), add(file(1, 1)), dismiss()]);
+    assert!(by_hand(&state).is_expired);
+    for sign in [add(file(0, 2)), give_up(BOX), receipt_via(BOX, Source::INGEST, WINDOW, &[1])] {
+        let mut state = state.clone();
+        state.apply(sign).unwrap();
+        assert!(!by_hand(&state).is_expired);
+    }
+}

@@ -164,3 +164,19 @@ fn a_key_comes_back_with_the_latest_definition_in_any_order_and_only_to_its_own_
         assert_eq!((state.table(TABLE), remade.table(TABLE).unwrap().has_key), (lost.table(TABLE), false));
     }
 }
+
+#[test]
+fn a_file_is_the_same_input_only_under_the_same_definition_however_many_alterations_were_lost() {
+    let (keyed, file) = (Traits { has_key: true, ..PLAIN }, || reread(spooled(Source::SPOOL, 1, &[WINDOW])));
+    let (mut lost, mut jobs) = (after([]), Vec::new());
+    let mut state = recovered(&lost);
+    for _ in 0..2 {
+        alter_to(&mut lost, keyed);
+        lost.apply(file()).unwrap();
+        jobs.push(pin(&mut lost, WINDOW));
+    }
+    let (caution, now) = (Caution::Keyed { table: lost.table(TABLE).unwrap(), at: lost.position }, state.advance());
+    state.input.recall(caution, now);
+    state.apply(file()).unwrap();
+    assert_eq!(Vec::from_iter(jobs.iter().map(|job| job.since(&state).is_current)), [false, true]);
+}

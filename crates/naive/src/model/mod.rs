@@ -116,7 +116,7 @@ pub struct Listing {
     pub rows: u64,
     pub via: BoxId,
     pub is_by_time: bool,
-    pub definition: usize,
+    pub definition: Time,
     /// It took the place of one with the same rows.
     pub is_reread: bool,
     pub suspected_at: Option<Time>,
@@ -163,7 +163,9 @@ impl Model {
             _ if self.table.is_none() => {}
             Action::Alter(alteration) => self.say(Fact::Defined(self.traits().after(alteration))),
             Action::Drop => self.drop_table(),
-            Action::OpenSpool { node, ref folders, holds_files } => self.open_spool(node, folders, holds_files),
+            Action::OpenSpool { node, ref folders, holds_files, has_stood_alone } => {
+                self.open_spool(node, folders, holds_files, has_stood_alone)
+            }
             Action::Deny(node) => self.deny(node),
             Action::Deliver(delivery) => return Some(self.deliver(delivery, seen, traits)),
             Action::Reject { source, via, bytes } => self.reject(source, via, bytes),
@@ -184,8 +186,9 @@ impl Model {
         last!(self, Fact::Defined(traits) => traits).unwrap_or_default()
     }
 
-    fn definition(&self) -> usize {
-        self.facts().filter(|it| matches!(it.1, Fact::Defined(_))).count()
+    /// Each alteration gives a definition that no other has, in any history.
+    fn definition(&self) -> Time {
+        self.facts().filter(|it| matches!(it.1, Fact::Defined(_))).skip(1).last().map_or(0, |(at, _)| at)
     }
 
     fn defined_at(&self) -> Time {

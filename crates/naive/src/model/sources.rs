@@ -76,7 +76,13 @@ impl Model {
         self.hear_from(source, None, false);
     }
 
-    pub(super) fn open_spool(&mut self, node: BoxId, folders: &[(Source, Holds)], holds_files: bool) {
+    pub(super) fn open_spool(
+        &mut self,
+        node: BoxId,
+        folders: &[(Source, Holds)],
+        holds_files: bool,
+        has_stood_alone: bool,
+    ) {
         for folder in [Source::Folder(node), Source::Named] {
             let holds = folders.iter().find(|it| it.0 == folder).map(|it| it.1);
             self.say(Fact::Holds(folder, node, holds));
@@ -100,7 +106,9 @@ impl Model {
         }
         let has_held_files = holds_files || self.has_lately(own, Fact::HeldFiles(node));
         let has_held_folders = self.has(Fact::HeldFolders(node)) || !folders.is_empty();
-        let goes_on = self.standing(own) == Standing::Feeding && folders.iter().all(|it| it.0 == Source::Named);
+        let is_unheard = matches!(self.standing(own), Standing::Unknown | Standing::Presumed);
+        let has_fed = self.standing(own) == Standing::Feeding || is_unheard && has_stood_alone;
+        let goes_on = has_fed && folders.iter().all(|it| it.0 == Source::Named);
         if goes_on || has_held_files || !has_held_folders {
             self.say(Fact::Stands(own, Standing::Feeding));
             self.say(Fact::Collects(own));

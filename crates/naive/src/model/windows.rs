@@ -30,7 +30,7 @@ impl Verdict {
 }
 
 /// Sorted: bytes, their rows in a window, the definition that they were read by if that matters, and when they were suspected.
-pub type Content = Vec<(Bytes, u64, Window, Option<usize>, Option<Time>)>;
+pub type Content = Vec<(Bytes, u64, Window, Option<Time>, Option<Time>)>;
 
 impl Listing {
     pub fn content<'a>(listings: impl Iterator<Item = &'a Self>) -> Content {
@@ -229,7 +229,14 @@ impl Model {
         let rows_at = |at| self.listed_at(window, at).map(|it| it.rows).sum::<u64>();
         let expiries = self.facts().filter(|it| it.1 == Fact::Expired { window, was_whole: true });
         let Some(most_rows) = expiries.map(|(at, _)| rows_at(at)).max() else { return false };
-        let has_a_sign = rows_at(self.now) >= most_rows || Source::all().any(|it| self.has_receipt(it, window));
+        let has_its_files = || {
+            let had = self.held_since(window, self.when(Fact::Expired { window, was_whole: true }));
+            Listing::content(had.iter()) == Listing::content(self.listed_at(window, self.now))
+        };
+        let is_stood_in_for = |it| self.vouches(Fact::StoodIn(it, Some(window)), it, window);
+        let has_no_copies = || !self.traits().has_key || has_its_files() || Source::all().any(is_stood_in_for);
+        let has_a_sign =
+            rows_at(self.now) >= most_rows && has_no_copies() || Source::all().any(|it| self.has_receipt(it, window));
         !(self.when(Fact::Dismissed(window)) > self.when(Fact::Emptied(window)) && has_a_sign)
     }
 
@@ -268,6 +275,10 @@ impl Model {
     /// What the window is known to hold. Expiry takes nothing from that.
     pub fn holdings(&self, window: Window) -> Vec<Listing> {
         let whole_at = self.when(Fact::Expired { window, was_whole: true }).filter(|_| self.is_expired(window));
+        self.held_since(window, whole_at)
+    }
+
+    fn held_since(&self, window: Window, whole_at: Option<Time>) -> Vec<Listing> {
         let counts = |it: &&Listing| match it.end {
             Some((at, end)) => {
                 end == End::Expired && !it.is_withdrawn && whole_at.is_some_and(|whole_at| at > whole_at)

@@ -145,6 +145,9 @@ impl BoxFiles<'_> {
 
     fn listings(&self, content: &Content, parts: Vec<Part>) -> Vec<Listing> {
         let alterations = |at: Position| self.data.replaced_definitions.range(..at).count() as u32;
+        let definition_at = |at: Position| {
+            self.data.replaced_definitions.range(at..).next().map_or(&self.data.table.definition, |(_, text)| text)
+        };
         let first_reading = parts.iter().map(|part| alterations(part.added_at)).min();
         let mut by_head = BTreeMap::<_, BTreeMap<_, _>>::new();
         for Part { window, file, added_at, ended_at, was_succeeded, .. } in parts {
@@ -155,7 +158,11 @@ impl BoxFiles<'_> {
             let head = Head {
                 is_by_time: content.is_split || (ended_at.is_some() && Label::parse(&name).is_some()),
                 // A file that was read again for a new column is other input than it was.
-                reading: Some(alterations(added_at)).filter(|&it| Some(it) > first_reading).unwrap_or(0),
+                reading: if Some(alterations(added_at)) > first_reading {
+                    Head::reading_by(definition_at(added_at))
+                } else {
+                    0
+                },
                 added_at,
                 ended_at,
                 withdrawn_at: ended_at.filter(|_| !was_succeeded),

@@ -1,0 +1,13 @@
+# A failover hid a box's own collector
+
+**Found by.** An independent tester (a model).
+
+**Cause.** A table's folder is a source unless it has only ever held folders. If `@north` came into it before the box had told the log of it, or after a forced recovery had
+lost that word, the log took the box for a standby. Its own collector owed nothing until its next file.
+
+**Fix.** The box also says whether the folder was made more than a second apart from all those inside it. That holds for a time in which the box was down, which a note of its own would not.
+To count every such folder would have made each `@` source's first box wait for an operator.
+
+**Test.** `nor_does_it_if_the_box_had_not_yet_told_of_its_own` in `crates/input/tests/rules/folders.rs`, and one in `crates/spool/src/folder.rs`.
+
+**Cost.** Where the file system keeps no time of birth, only `table start-feeding` protects such a collector.
