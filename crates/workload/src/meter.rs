@@ -39,13 +39,13 @@ impl Meter {
         self.level_w = self.usual_w * log_normal(&mut self.random, 0.6) - self.solar_w;
     }
 
-    /// The next second's watts, vars and decivolts.
-    pub fn read(&mut self) -> [i32; 3] {
-        if self.random.random_bool(1.0 / LEVEL_HOLDS_S) {
+    /// The watts, vars and decivolts so many seconds after the last.
+    pub fn read(&mut self, period_s: usize) -> [i32; 3] {
+        if self.random.random_bool(1.0 - (1.0 - 1.0 / LEVEL_HOLDS_S).powi(period_s as i32)) {
             self.switch_level();
         }
         let (random, level_w) = (&mut self.random, self.level_w);
-        self.level_decivolts += normal(random, 0.7);
+        self.level_decivolts += normal(random, 0.7 * (period_s as f64).sqrt());
         [
             level_w + student_t4(random) * (3.0 + 0.01 * level_w.abs()),
             level_w * self.var_per_w + student_t4(random) * (2.0 + 0.005 * level_w.abs()),

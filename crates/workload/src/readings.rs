@@ -24,9 +24,10 @@ const LOST_SHARE: f64 = 0.01;
 const CORRECTED_SHARE: f64 = 0.005;
 const CORRECTION_DELAY_S: f64 = 120.0;
 const MEAN_DELAY_S: f64 = 1.5;
+const MEAN_DELAY_PERIODS: f64 = 1.0 / 3.0;
 const NULL_SHARE: f64 = 0.001;
 
-/// Meters that report once a second.
+/// Meters that report at a steady rate.
 #[derive(Clone, Debug)]
 pub struct Meters {
     pub segments: usize,
@@ -46,6 +47,8 @@ pub struct Meters {
 pub struct Filing {
     /// Of the 15 minutes that the readings fill.
     pub start_unix_s: i64,
+    /// From one reading of a meter to the next. There are as many times more meters.
+    pub period_s: usize,
     /// Each file has the rows that arrived in this time.
     pub file_s: usize,
     /// This share of each file's rows is from some window of the day before.
@@ -54,7 +57,7 @@ pub struct Filing {
 
 impl Default for Filing {
     fn default() -> Self {
-        Self { start_unix_s: WINDOW_START_UNIX_S, file_s: 60, late_share: 0.0 }
+        Self { start_unix_s: WINDOW_START_UNIX_S, period_s: 1, file_s: 60, late_share: 0.0 }
     }
 }
 
@@ -89,13 +92,14 @@ impl Meters {
 
     fn write_all(&self, has_lookup: bool, filing: Filing, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
         require(WINDOW_S.is_multiple_of(filing.file_s), "a file's seconds must divide 900")?;
+        require(WINDOW_S.is_multiple_of(filing.period_s), "the period must divide 900")?;
         require((0.0..=1.0).contains(&filing.late_share), "the share of late rows must be from 0 to 1")?;
         let box_count = self.segments.saturating_mul(self.nodes_per_segment);
         let boxes = self.boxes.clone().unwrap_or(0..box_count);
-        let meter_count = (self.rows / WINDOW_S as u64).max(1);
+        let meter_count = (self.rows / (WINDOW_S / filing.period_s) as u64).max(1);
         require((1..=BOXES_MAX).contains(&box_count), "a grid has 1 to 65,536 boxes")?;
         require(!boxes.is_empty() && boxes.end <= box_count, "the range of boxes must lie inside the grid")?;
-        require(self.rows > 0 && meter_count <= METER_NUMBERS as u64 / 10, "a window has 1 to 9e10 rows")?;
+        require(self.rows > 0 && meter_count <= METER_NUMBERS as u64 / 10, "a window has 1 to 1e8 meters")?;
         let (definition, job) = match has_lookup {
             true => (
                 BARE_SCHEMA_SQL,
@@ -118,7 +122,7 @@ impl Meters {
 
     fn write_box(
         &self,
-        Filing { start_unix_s, file_s, late_share }: Filing,
+        Filing { start_unix_s, period_s, file_s, late_share }: Filing,
         node: usize,
         sites: &[Site],
         schema: &SchemaRef,
@@ -137,8 +141,11 @@ impl Meters {
         for file in 0..files {
             let mut row_count = 0;
             let seconds = (file * file_s..(file + 1) * file_s).map(|second| {
-                for (site, meter) in meters.iter_mut().enumerate() {
-                    send(meter.read(), site, second, random, &mut arrivals);
+                if second.is_multiple_of(period_s) {
+                    let mean_delay_s = MEAN_DELAY_S.max(period_s as f64 * MEAN_DELAY_PERIODS);
+                    for (site, meter) in meters.iter_mut().enumerate() {
+                        send(meter.read(period_s), site, second, mean_delay_s, random, &mut arrivals);
+                    }
                 }
                 let mut rows = std::mem::take(&mut arrivals[second]);
                 rows.sort_by_key(|row| row.fraction);
@@ -174,12 +181,12 @@ fn parquet(schema: &SchemaRef, batches: impl Iterator<Item = RecordBatch>) -> io
 }
 
 /// Files a reading, and perhaps its correction, under the second when each arrives. All do so within the window.
-fn send(values: [i32; 3], site: usize, second: usize, random: &mut SmallRng, arrivals: &mut [Vec<Arrival>]) {
+fn send(values: [i32; 3], site: usize, second: usize, mean_delay_s: f64, random: &mut SmallRng, arrivals: &mut [Vec<Arrival>]) {
     if random.random_bool(LOST_SHARE) {
         return;
     }
     for revision in 0..1 + u8::from(random.random_bool(CORRECTED_SHARE)) {
-        let delay_s = random.sample::<f64, _>(Exp1) * MEAN_DELAY_S + f64::from(revision) * CORRECTION_DELAY_S;
+        let delay_s = random.sample::<f64, _>(Exp1) * mean_delay_s + f64::from(revision) * CORRECTION_DELAY_S;
         let values = values.map(|value| {
             let change = if revision > 0 { random.random_range(-40..40) } else { 0 };
             (!random.random_bool(NULL_SHARE)).then_some(value + change)

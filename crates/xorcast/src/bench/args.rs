@@ -14,6 +14,7 @@ use crate::generate::{Workload, count};
 const FULL_GRID: &str = "--segments 16 --nodes-per-segment 25";
 const QUARTER_GRID: &str = "--segments 4 --nodes-per-segment 25";
 const STANDING: &str = "--clock standing --faults 12 --repeats 20";
+const THIN_AND_SPARSE: &str = "--mbps 20 --period 60 --file-gap 5 --last-gap 15 --repeats 10";
 const TWELVE_FAULTS: &str = "--faults 12 --repeats 10";
 
 #[derive(Clone, Debug, Parser)]
@@ -36,6 +37,9 @@ pub struct Args {
     /// Rows to make [default: 5.05e6 for each box]
     #[arg(long, value_parser = count)]
     pub rows: Option<u64>,
+    /// Read each meter this often, and have so many times more meters. It must divide 900
+    #[arg(long, value_name = "SECONDS", default_value_t = 1)]
+    pub period: usize,
     /// metro, local or scattered
     #[arg(long, default_value_t)]
     pub shape: Shape,
@@ -202,6 +206,10 @@ pub enum Preset {
     LateRows,
     /// As standing, on 4 x 25 boxes without faults, with nine further schedules. Add --further-schedules 0 to compare
     TenSchedules,
+    /// As standing, on 4 x 25 boxes at 20 Mbit/s, with 1.7 million meters that are read once a minute: 10 windows
+    Fleet,
+    /// As fleet, on 80 x 25 boxes, with 35 million meters and 60 faults. It takes 20 machines or more
+    Large,
 }
 
 impl Preset {
@@ -231,6 +239,8 @@ impl Preset {
                 &[QUARTER_GRID, "--clock standing --repeats 5 --file-seconds 10 --file-gap 1 --last-gap 10"]
             }
             Self::TenSchedules => &[QUARTER_GRID, "--clock standing --repeats 3 --further-schedules 9"],
+            Self::Fleet => &[QUARTER_GRID, STANDING, THIN_AND_SPARSE, "--rows 2.6e7"],
+            Self::Large => &["--segments 80 --nodes-per-segment 25", STANDING, THIN_AND_SPARSE, "--rows 5.2e8 --faults 60"],
             Self::LateRows => &[QUARTER_GRID, "--clock ingest --repeats 1 --late-share 0.01"],
         }
     }
