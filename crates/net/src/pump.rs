@@ -138,6 +138,7 @@ impl Shared {
     fn dispatch(self: &Arc<Self>, event: Event) {
         match event {
             Event::Request { id, service, request } => {
+                tracing::trace!(service = service.0, from = id.from.0, bytes = request.len(), "request");
                 let responder = Responder { shared: self.clone(), id, reply: Err(CallError::NotServed) };
                 let task = self.spawn_handler(id.from, service, request, move |reply| responder.finish(reply));
                 self.running.lock().insert(id, task);

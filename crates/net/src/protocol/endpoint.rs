@@ -73,6 +73,7 @@ impl Endpoint {
 
     pub fn reconfigure(&mut self, topology: Arc<Topology>, keys: &KeyRing) -> Result<(), ConfigError> {
         self.context.courier.reconfigure(topology, keys)?;
+        self.context.health.note_new_grid(&self.context.courier);
         self.configure_calendar();
         self.apply_changes();
         Ok(())

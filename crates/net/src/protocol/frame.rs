@@ -157,13 +157,20 @@ pub struct Spraying {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Roll {
     pub followers: u16,
-    pub down: Runs,
+    pub own: Account,
     /// The boxes of this segment that multicast does not reach.
     pub deaf: Runs,
-    pub lossy: Runs,
-    /// The monitors of other segments, for a successor.
-    pub monitors: Runs,
+    /// Of as many other segments as fit, in turn.
+    pub others: Vec<Account>,
     pub incarnations: Vec<(NodeId, Incarnation)>,
+}
+
+/// The state of the segment that has this monitor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    pub monitor: NodeId,
+    pub down: Runs,
+    pub lossy: Runs,
 }
 
 /// The answer to a roll call.
@@ -188,12 +195,12 @@ pub struct Tally {
 /// A monitor's account of its own segment, for the other monitors.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
-    pub monitor: NodeId,
+    pub account: Account,
     /// The receiver's summaries have stopped coming, and it is to send one at once.
     pub wants_answer: bool,
     pub followers: u16,
-    pub down: Runs,
-    pub lossy: Runs,
+    /// Segments that the sender has just stopped hearing.
+    pub silent: Runs,
     pub incarnations: Vec<(NodeId, Incarnation)>,
 }
 

@@ -7,7 +7,7 @@ use xorcast_model::NodeId;
 use super::courier::Courier;
 use crate::Incarnation;
 
-const TELLINGS: u8 = 3;
+pub const TELLINGS: u8 = 3;
 const ROTATING_ENTRIES: usize = 2;
 /// A box's number and its incarnation, as postcard writes them.
 const ENTRY_BYTES_MAX: usize = 3 + 10;
@@ -27,6 +27,10 @@ impl Gossip {
     /// For a listener that knows nothing yet.
     pub fn tell_once(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         nodes.into_iter().for_each(|node| _ = self.news.entry(node).or_insert(1));
+    }
+
+    pub fn has_news(&self) -> bool {
+        !self.news.is_empty()
     }
 
     pub fn next(&mut self, courier: &Courier, own_segment_only: bool, bytes_max: usize) -> Vec<(NodeId, Incarnation)> {

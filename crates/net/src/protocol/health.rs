@@ -14,7 +14,8 @@ use xorcast_model::NodeId;
 
 use super::clock::Time;
 use super::courier::{Arrival, Courier};
-use super::frame::{Frame, Pulse, Roll, Runs, Summary};
+use super::findings::Findings;
+use super::frame::{Frame, Pulse, Roll, Summary};
 use super::header::Audience;
 use super::monitor::Monitor;
 use crate::{Class, Health};
@@ -28,14 +29,6 @@ const LOYALTY: Duration = Duration::from_millis(300);
 const WITNESS_TIME: Duration = Duration::from_millis(400);
 /// We are deaf when roll calls have come by unicast alone for this long.
 const DEAF_AFTER: Duration = Duration::from_millis(900);
-
-/// What a monitor has found, and its followers are told.
-#[derive(Default)]
-pub struct Findings {
-    pub down: BTreeSet<NodeId>,
-    pub deaf: BTreeSet<NodeId>,
-    pub lossy: BTreeSet<NodeId>,
-}
 
 #[derive(Clone, Copy)]
 pub struct Standing {
@@ -54,7 +47,7 @@ impl Standing {
 }
 
 enum Role {
-    Follower { leader: Option<Standing>, other_monitors: Runs, take_over_at: Time },
+    Follower { leader: Option<Standing>, take_over_at: Time },
     Monitor(Box<Monitor>),
 }
 
@@ -77,7 +70,6 @@ impl Watch {
         let findings = Findings::default();
         let role = Role::Follower {
             leader: None,
-            other_monitors: Runs::default(),
             take_over_at: takeover_time(&findings, None, courier),
         };
         Self {
@@ -148,11 +140,16 @@ impl Watch {
         }
     }
 
+    pub fn note_new_grid(&mut self, courier: &Courier) {
+        self.findings.derive(courier);
+        self.stale = true;
+    }
+
     pub fn handle_roll(&mut self, roll: Roll, arrival: &Arrival, courier: &mut Courier) {
         let now = courier.now();
         let standing = Standing { monitor: arrival.from, followers: roll.followers, heard_at: now };
         // A monitor that can send but not receive finds everyone down, and would never fall silent.
-        let hears_no_one = roll.followers == 0 && roll.down.iter().any(|node| node == courier.me.0);
+        let hears_no_one = roll.followers == 0 && roll.own.down.iter().any(|node| node == courier.me.0);
         let following = match &mut self.role {
             _ if hears_no_one => false,
             // A successor's first roll call is isolated too, so only the present monitor is left for that.
@@ -171,13 +168,11 @@ impl Watch {
         }
         if following {
             roll.incarnations.iter().for_each(|&(node, incarnation)| courier.learn(node, incarnation));
-            let members = |runs: &Runs| runs.iter().map(NodeId).filter(|&node| courier.is_member(node)).collect();
-            self.findings =
-                Findings { down: members(&roll.down), deaf: members(&roll.deaf), lossy: members(&roll.lossy) };
+            self.findings.follow(roll, courier);
             self.has_resigned &= self.findings.lossy.contains(&courier.me);
             self.stale = true;
             let take_over_at = takeover_time(&self.findings, Some(arrival.from), courier);
-            self.role = Role::Follower { leader: Some(standing), other_monitors: roll.monitors, take_over_at };
+            self.role = Role::Follower { leader: Some(standing), take_over_at };
         }
     }
 
@@ -189,9 +184,9 @@ impl Watch {
 
     pub fn handle_summary(&mut self, from: NodeId, summary: Summary, courier: &mut Courier) {
         match &mut self.role {
-            Role::Monitor(monitor) => self.stale |= monitor.handle_summary(&summary, &mut self.findings, courier),
+            Role::Monitor(monitor) => self.stale |= monitor.handle_summary(summary, &mut self.findings, courier),
             // The other segment is looking for our monitor.
-            Role::Follower { leader: Some(leader), .. } if from == summary.monitor => {
+            Role::Follower { leader: Some(leader), .. } if from == summary.account.monitor => {
                 courier.send(leader.monitor, Class::Control, &Frame::Summary(summary));
             }
             Role::Follower { .. } => {}
@@ -209,15 +204,15 @@ impl Watch {
         if courier.now() < self.next_timer() {
             return;
         }
-        if let Role::Follower { other_monitors, .. } = &self.role {
-            self.role = Role::Monitor(Box::new(Monitor::new(other_monitors, &self.findings, courier)));
+        if let Role::Follower { .. } = &self.role {
+            self.role = Role::Monitor(Box::new(Monitor::new(&self.findings, courier)));
         }
         if let Role::Monitor(monitor) = &mut self.role {
             monitor.tick(&mut self.findings, courier);
             self.stale = true;
             if !self.has_resigned && monitor.loses_much(courier) {
                 let take_over_at = courier.now() + 2 * TAKEOVER_AFTER;
-                self.role = Role::Follower { leader: None, other_monitors: monitor.other_monitors(), take_over_at };
+                self.role = Role::Follower { leader: None, take_over_at };
                 self.has_resigned = true;
             }
         }

@@ -6,7 +6,7 @@
 //! - `calendar`, `urgent`, `stretch`, `schedule`: when this box may send, and what it sends first
 //! - `outgoing`, `incoming`, `parity`, `stall`, `sending`, `receiving`: reliable messages to one box or many
 //! - `caller`, `callee`, `sprays`: calls and sprays
-//! - `health`, `monitor`, `gossip`, `loss`: who is up, and who loses packets
+//! - `health`, `monitor`, `summaries`, `findings`, `gossip`, `loss`: who is up, and who loses packets
 //! - `limit`, `trial`: switches that limit multicast
 //! - `endpoint`: all of it, for one box
 
@@ -17,6 +17,7 @@ mod clock;
 mod context;
 mod courier;
 mod endpoint;
+mod findings;
 mod frame;
 pub mod fuzz;
 mod gossip;
@@ -39,6 +40,7 @@ mod session;
 mod sprays;
 mod stall;
 mod stretch;
+mod summaries;
 mod topology;
 mod trial;
 mod urgent;

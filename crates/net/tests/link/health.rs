@@ -180,3 +180,36 @@ async fn a_monitor_that_wakes_does_not_bring_back_the_dead() {
         assert!([1, 2, 3, 5, 9].iter().all(|&watcher| !rig.links[watcher].is_up(NodeId(4))));
     }
 }
+
+/// `XORCAST_GRID=400x25` tries another size, and prints the figures.
+#[tokio::test(start_paused = true)]
+async fn a_grid_of_many_segments_sees_a_storm_whole_and_idles_cheaply() {
+    let size = std::env::var("XORCAST_GRID").unwrap_or("120x6".into());
+    let (segments, boxes): (u16, u16) = size.split_once('x').map(|(a, b)| (a.parse().unwrap(), b.parse().unwrap())).unwrap();
+    let rig = Rig::on(Network::with_rate(Grid::uniform(segments, boxes), 1, 20_000_000));
+    sleep_ms(4000).await;
+    until_down(&rig.links, &[]).await;
+    let before = rig.airtime().total();
+    sleep_ms(2000).await;
+    let idle_share = (rig.airtime().total() - before) as f64 / 5e6;
+
+    // Monitors are among them, and no two are neighbours, so their list is as long as it can be.
+    let step = if boxes < 25 { 2 } else { 6 };
+    let mut down = Vec::from_iter((0..segments * boxes).step_by(step).map(NodeId));
+    down.iter().for_each(|&node| rig.network.detach(node));
+    let scattered_ms = until_down(&rig.links, &down).await;
+
+    let island = nodes(20 * boxes..33 * boxes);
+    rig.network.partition(&island);
+    let dead = down.clone();
+    down.extend(&island);
+    let cut_ms = until_down(&rig.links, &down).await;
+    let mainland = nodes(0..segments * boxes).into_iter().filter(|node| !island.contains(node));
+    let island_ms = cut_ms + until_down(&rig.links, &Vec::from_iter(mainland.chain(dead.clone()))).await;
+
+    sleep_ms(2000).await;
+    rig.network.partition(&[]);
+    let healed_ms = until_down(&rig.links, &dead).await;
+    println!("idle {idle_share}, scattered {scattered_ms}, cut {cut_ms}, island {island_ms}, healed {healed_ms}");
+    assert!(idle_share < 0.02 && scattered_ms < 1500 && cut_ms < 2200 && island_ms < 2200 && healed_ms < 2200);
+}
