@@ -20,7 +20,7 @@ pub fn run(bytes: &[u8]) {
     }
     for flash_copies in [FlashCopies::None, FlashCopies::One, FlashCopies::All] {
         let policy = PackPolicy::new(&VaultConfig { flash_copies, memory_bytes_max: 1 << 20, ..Default::default() });
-        if let Some(kept) = own_pack(bytes, NodeId(1), &Default::default(), &policy) {
+        if let Some((kept, _)) = own_pack(bytes, NodeId(1), &Default::default(), &policy) {
             read_pack(&kept.pack);
         }
     }
@@ -73,7 +73,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let fresh = Copies::Fresh(Freshness { topic: object.digest, open_for: std::time::Duration::from_secs(9) });
     let request = |object: &Object, copies| {
         let (object, manifest, chunks) = (object.clone(), manifest.clone(), chunks.clone());
-        wire::encode(&KeepChunks { object, job: None, topic: None, copies, manifest, chunks }).into()
+        wire::encode(&KeepChunks { object, job: None, topic: None, copies, is_unhurried: false, manifest, chunks }).into()
     };
     let excerpt = object.excerpt(1, 2, 15);
     vec![pack, without_prefix, request(&object, Copies::Unwanted), request(&object, fresh), request(&excerpt, fresh)]

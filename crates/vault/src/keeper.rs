@@ -36,6 +36,8 @@ pub struct KeepChunks {
     pub job: Option<Digest>,
     pub topic: Option<Digest>,
     pub copies: Copies,
+    /// New input that no result waits for.
+    pub is_unhurried: bool,
     pub manifest: Manifest,
     pub chunks: Vec<Bytes>,
 }
@@ -100,12 +102,12 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener) {
         move || parts.clone()
     };
     let parts = with_parts();
-    link.serve(KEEP_CHUNKS, move |_, request| {
+    link.serve(KEEP_CHUNKS, move |origin, request| {
         let ((shelf, cpu), listener) = (parts(), listener.clone());
         async move {
             let policy = shelf.policy.clone();
             let kept: Kept = match cpu.brief(move || own_pack(&request, me, &listener, &policy)).await {
-                Some(pack) => shelf.keep(pack, &cpu).await,
+                Some((pack, is_unhurried)) => shelf.keep(pack, is_unhurried.then_some(origin), &cpu).await,
                 None => Err(Refusal::Malformed),
             };
             wire::encode(&kept)
@@ -114,7 +116,7 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener) {
     let parts = with_parts();
     serve_typed(link, KEEP_PACK, move |pack: KeepPack| {
         let (shelf, cpu) = parts();
-        async move { shelf.keep(pack, &cpu).await }
+        async move { shelf.keep(pack, None, &cpu).await }
     });
     let parts = with_parts();
     serve_typed(link, READ, move |asks: Vec<Ask>| {
@@ -123,11 +125,12 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener) {
     });
 }
 
-pub fn own_pack(request: &[u8], me: NodeId, listener: &Listener, policy: &PackPolicy) -> Option<KeepPack> {
-    let KeepChunks { object, job, topic, copies, manifest, chunks } = wire::decode(request).ok()?;
+/// And whether it is unhurried.
+pub fn own_pack(request: &[u8], me: NodeId, listener: &Listener, policy: &PackPolicy) -> Option<(KeepPack, bool)> {
+    let KeepChunks { object, job, topic, copies, is_unhurried, manifest, chunks } = wire::decode(request).ok()?;
     listener.tell(topic, object.digest, &chunks);
     let &keeper = object.placement.keepers.iter().find(|keeper| keeper.node == me)?;
-    (object.placement.k > 0).then(|| policy.pack(&object, &manifest, &chunks, keeper, job, copies))
+    (object.placement.k > 0).then(|| (policy.pack(&object, &manifest, &chunks, keeper, job, copies), is_unhurried))
 }
 
 /// It blocks.

@@ -1,4 +1,4 @@
-//! The stored format: everything that one box keeps of one object, in one file.
+//! The stored format: everything that one box keeps of one object.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -87,7 +87,21 @@ pub fn build(
 }
 
 pub fn assemble(header: &[u8], body: &[u8]) -> Bytes {
-    [&MAGIC_AND_VERSION, &(header.len() as u32).to_le_bytes(), &checksum(header), header, body].concat().into()
+    framed(MAGIC_AND_VERSION, header, &[body])
+}
+
+/// Packs and bundles begin alike.
+pub fn framed(magic: [u8; 4], header: &[u8], body: &[&[u8]]) -> Bytes {
+    [&[&magic, &(header.len() as u32).to_le_bytes(), &checksum(header), header], body].concat().concat().into()
+}
+
+pub fn header_end(magic: [u8; 4], file: &[u8]) -> Option<usize> {
+    let header_bytes = u32::from_le_bytes(*file.strip_prefix(&magic)?.first_chunk()?) as usize;
+    (header_bytes <= HEADER_BYTES_MAX).then(|| PREFIX_BYTES + header_bytes)
+}
+
+pub fn header_of(magic: [u8; 4], file: &[u8]) -> Option<&[u8]> {
+    file.get(PREFIX_BYTES..header_end(magic, file)?).filter(|header| checksum(header) == file[8..PREFIX_BYTES])
 }
 
 /// A pack's header, checked, and where its pieces lie.
@@ -101,19 +115,17 @@ pub struct Index {
 impl Index {
     /// How much of the pack `parse` needs, from its first `PREFIX_BYTES`.
     pub fn bytes_needed(pack: &[u8]) -> Option<usize> {
-        let header_bytes = u32::from_le_bytes(*pack.strip_prefix(&MAGIC_AND_VERSION)?.first_chunk()?) as usize;
-        (header_bytes <= HEADER_BYTES_MAX).then(|| PREFIX_BYTES + header_bytes)
+        header_end(MAGIC_AND_VERSION, pack)
     }
 
     pub fn parse(pack: &[u8]) -> Option<Self> {
-        let header_end = Self::bytes_needed(pack)?;
-        let encoded = pack.get(PREFIX_BYTES..header_end).filter(|header| checksum(header) == pack[8..PREFIX_BYTES])?;
+        let encoded = header_of(MAGIC_AND_VERSION, pack)?;
         let header: Header = wire::decode(encoded).ok()?;
         let Header { k, manifest, pieces, .. } = &header;
         if *k == 0 || pieces.len() != manifest.0.len() || manifest.bytes() > bytes_max(pieces.len()) as u64 {
             return None;
         }
-        let mut offsets = vec![header_end as u32];
+        let mut offsets = vec![(PREFIX_BYTES + encoded.len()) as u32];
         for (chunk, piece) in manifest.0.iter().zip(pieces) {
             let bytes = shard_bytes(chunk.bytes as usize, if piece.is_whole { 1 } else { *k });
             offsets.push(offsets[offsets.len() - 1] + bytes as u32);

@@ -38,6 +38,13 @@ pub struct Content {
     pub class: Class,
 }
 
+impl Content {
+    /// A window's input at its first placing, while no result waits for it.
+    pub fn is_unhurried(&self) -> bool {
+        self.class == Class::Ingest && !self.is_urgent && !matches!(self.copies, Copies::OnFlash)
+    }
+}
+
 /// What the caller of a put decides.
 struct Terms {
     purpose: Purpose,

@@ -32,6 +32,8 @@ const REPLACE_WAIT_MIN: Duration = Duration::from_secs(2);
 /// The same two while no box has answered, beyond the time that the request may spend queueing. Also before a top-up
 /// while more boxes lag than can be faulty.
 const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(3);
+/// Before such a top-up while this box's own disk lags too. Disks that all stall recover only if they get no more to write.
+const STALLED_DISKS_WAIT: Duration = Duration::from_secs(30);
 /// The most that a slow disk of our own makes any of these.
 const DISK_WAIT_MAX: Duration = Duration::from_secs(5);
 /// For boxes that show signs of life, and without which the object cannot be safe.
@@ -175,7 +177,14 @@ impl<'a> Spread<'a> {
         if self.content.is_urgent && !is_general && self.top_ups == 0 && !self.is_queueing() {
             return self.urgent_patience();
         }
-        let least = if is_general { FIRST_ANSWER_WAIT } else { TOP_UP_WAIT_MIN * (1 << self.top_ups.min(3)) };
+        let least = match is_general {
+            true if self.pending.contains(&self.vault.0.link.id()) => STALLED_DISKS_WAIT,
+            true => FIRST_ANSWER_WAIT * (1 << self.top_ups.min(3)),
+            false => TOP_UP_WAIT_MIN * (1 << self.top_ups.min(3)),
+        };
+        if is_general && self.is_queueing() {
+            return least + self.queueing_time_max();
+        }
         self.patience(least)
     }
 
@@ -312,9 +321,9 @@ impl<'a> Spread<'a> {
         let (link, cpu, content) = (self.vault.0.link.clone(), self.vault.0.cpu.clone(), self.content.clone());
         let call = async move {
             let Content { job, topic, copies, class, .. } = *content;
-            let (manifest, chunks) = (content.manifest.clone(), content.chunks.clone());
+            let (manifest, chunks, is_unhurried) = (content.manifest.clone(), content.chunks.clone(), content.is_unhurried());
             let request =
-                cpu.brief(move || wire::encode(&KeepChunks { object, job, topic, copies, manifest, chunks })).await;
+                cpu.brief(move || wire::encode(&KeepChunks { object, job, topic, copies, is_unhurried, manifest, chunks })).await;
             if !is_near {
                 return stream::iter(relay::ask(&link, nodes, class, request).await).boxed();
             }
@@ -362,10 +371,11 @@ impl<'a> Spread<'a> {
                 let Content { job, copies, class, .. } = *content;
                 let (policy, is_own) = (vault.shelf.policy.clone(), node == vault.link.id());
                 let copies = if is_own { copies } else { copies.in_a_pack() };
+                let origin = content.is_unhurried().then_some(node);
                 let build = move || policy.pack(&asked, &content.manifest, &content.chunks, keeper, job, copies);
                 let pack = vault.cpu.brief(build).await;
                 if is_own {
-                    return (node, vault.shelf.keep(pack, &vault.cpu).await);
+                    return (node, vault.shelf.keep(pack, origin, &vault.cpu).await);
                 }
                 let call = vault.link.call(node, KEEP_PACK, class, wire::encode(&pack));
                 (node, reply(call.await).flatten())

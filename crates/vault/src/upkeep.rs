@@ -224,6 +224,7 @@ impl Vault {
         for id in if orphans.is_empty() { Vec::new() } else { condemn(orphans).await } {
             freed_bytes += self.0.shelf.remove(id).await;
         }
+        self.0.shelf.dissolve_sparse_bundles().await;
         freed_bytes
     }
 }

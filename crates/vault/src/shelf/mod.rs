@@ -1,5 +1,8 @@
 //! The packs on this box's disk.
 
+mod bundle;
+mod sharing;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -8,9 +11,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xorcast_model::{Cpu, Digest, DiskReserve, ObjectId};
+use xorcast_model::{Cpu, Digest, DiskReserve, NodeId, ObjectId};
 use xorcast_store::{Disk, Reader};
 
+use self::bundle::BundleId;
+use self::sharing::{Queue, Shared};
 use crate::VaultConfig;
 use crate::damage::DamageList;
 use crate::keeper::{KeepPack, Refusal};
@@ -51,8 +56,15 @@ impl PackInfo {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Place {
+    Alone,
+    Bundled { bundle: BundleId, offset: u64 },
+}
+
 pub struct Entry {
     pub info: PackInfo,
+    place: Place,
     /// When a sweep first found that nothing refers to the pack.
     pub unreferenced_since: Option<Instant>,
     /// Known once the pack has been written, or its header read, in this run.
@@ -61,14 +73,23 @@ pub struct Entry {
 }
 
 impl Entry {
-    fn new(info: PackInfo) -> Self {
-        Self { info, unreferenced_since: None, shard: None, index: None }
+    fn new(info: PackInfo, place: Place) -> Self {
+        Self { info, place, unreferenced_since: None, shard: None, index: None }
+    }
+
+    /// Its file, and its offset there.
+    fn location(&self) -> (String, u64) {
+        match self.place {
+            Place::Alone => (self.info.name(), 0),
+            Place::Bundled { bundle, offset } => (bundle.name(), offset),
+        }
     }
 }
 
 #[derive(Default)]
 struct State {
     entries: BTreeMap<ObjectId, Entry>,
+    bundles: BTreeMap<BundleId, Shared>,
     /// Packs being written or removed. One change at a time keeps `entries` true to the disk.
     changing: BTreeSet<ObjectId>,
     /// Cached indexes with their weights, the oldest first.
@@ -87,6 +108,7 @@ struct State {
 pub struct Shelf {
     disk: Arc<dyn Disk>,
     state: Mutex<State>,
+    queue: Queue,
     damaged: DamageList,
     pub reserve: Mutex<DiskReserve>,
     pub policy: PackPolicy,
@@ -96,10 +118,23 @@ impl Shelf {
     pub async fn open(disk: Arc<dyn Disk>, config: &VaultConfig) -> io::Result<Self> {
         let files = disk.list(FOLDER).await?;
         let packs = files.iter().filter_map(|file| PackInfo::parse(&file.name, file.bytes));
-        let entries: BTreeMap<_, _> = packs.map(|info| (info.id, Entry::new(info))).collect();
+        let mut entries: BTreeMap<_, _> = packs.map(|info| (info.id, Entry::new(info, Place::Alone))).collect();
+        let mut bundles = BTreeMap::new();
+        for (bundle, bytes) in files.iter().filter_map(|file| Some((BundleId::parse(&file.name)?, file.bytes))) {
+            for (info, offset) in sharing::read_contents(&*disk, bundle).await? {
+                let shared = bundles.entry(bundle).or_insert(Shared { bytes, packs: BTreeSet::new() });
+                // A pack's own file is the later one.
+                entries.entry(info.id).or_insert_with(|| {
+                    shared.packs.insert(info.id);
+                    // So a pack that is cut short fails the check of its length.
+                    let info = PackInfo { bytes: info.bytes.min(bytes.saturating_sub(offset)), ..info };
+                    Entry::new(info, Place::Bundled { bundle, offset })
+                });
+            }
+        }
         let damaged = DamageList::open(disk.clone(), |id| entries.contains_key(id)).await;
-        let state = Mutex::new(State { entries, ..State::default() });
-        Ok(Self { disk, state, damaged, reserve: Mutex::default(), policy: PackPolicy::new(config) })
+        let state = Mutex::new(State { entries, bundles, ..State::default() });
+        Ok(Self { disk, state, queue: Queue::default(), damaged, reserve: Mutex::default(), policy: PackPolicy::new(config) })
     }
 
     pub fn has(&self, id: ObjectId) -> bool {
@@ -132,18 +167,24 @@ impl Shelf {
     /// Counts as damaged every pack whose file something else has removed or cut short.
     pub async fn notice_vanished_packs(&self) -> io::Result<()> {
         // These are taken first, so that a pack that is written meanwhile is not missed in the folder.
-        let mut unseen: BTreeMap<_, _> = {
-            let entries = &self.state.lock().entries;
-            entries.iter().filter(|&(&id, _)| !self.damaged.contains(id)).map(|(&id, entry)| (id, entry.info)).collect()
+        let expected = {
+            let state = self.state.lock();
+            let file_bytes = |entry: &Entry| match entry.place {
+                Place::Alone => entry.info.bytes,
+                Place::Bundled { offset, .. } => offset + entry.info.bytes,
+            };
+            let sound = state.entries.iter().filter(|&(&id, _)| !self.damaged.contains(id));
+            Vec::from_iter(sound.map(|(&id, entry)| (id, entry.place, entry.location().0, file_bytes(entry))))
         };
         let files = self.disk.list(FOLDER).await;
         self.state.lock().is_unlistable = files.is_err();
-        for pack in files?.iter().filter_map(|file| PackInfo::parse(&file.name, file.bytes)) {
-            if unseen.get(&pack.id) == Some(&pack) {
-                unseen.remove(&pack.id);
+        let files = BTreeMap::from_iter(files?.into_iter().map(|file| (file.name, file.bytes)));
+        for (id, place, name, end) in expected {
+            let is_there = files.get(&name).is_some_and(|&bytes| bytes == end || place != Place::Alone && bytes > end);
+            if !is_there && self.with_entry(id, |entry| entry.place) == Some(place) {
+                self.set_damaged(id, true);
             }
         }
-        unseen.into_keys().for_each(|id| self.set_damaged(id, true));
         Ok(())
     }
 
@@ -166,7 +207,9 @@ impl Shelf {
 
     /// Stores a pack durably, and returns its shard's number. An intact pack of the object is never replaced, since
     /// the log may list it: then the number is that pack's.
-    pub async fn keep(self: &Arc<Self>, request: KeepPack, cpu: &Cpu) -> Result<u8, Refusal> {
+    ///
+    /// With its `unhurried_origin`, it is new input that may wait a moment for others to share a file with.
+    pub async fn keep(self: &Arc<Self>, request: KeepPack, unhurried_origin: Option<NodeId>, cpu: &Cpu) -> Result<u8, Refusal> {
         let KeepPack { job, is_lean, pack } = request;
         let index = Index::parse(&pack).filter(|index| index.pack_bytes() == pack.len() as u64);
         let index = index.ok_or(Refusal::Malformed)?;
@@ -181,28 +224,40 @@ impl Shelf {
                 return if is_same { Ok(old.header.shard) } else { Err(Refusal::Malformed) };
             }
             // A damaged pack is written over, under its name.
-            let is_lean = shelf.with_entry(id, |entry| entry.info.is_lean).unwrap_or(is_lean);
-            let info = PackInfo { id, job, is_lean, bytes: pack.len() as u64 };
-            let writing_bytes = {
-                let state = &mut *shelf.state.lock();
-                state.writing_bytes += info.bytes;
-                state.writing_bytes
+            let old = shelf.with_entry(id, |entry| (entry.info.is_lean, entry.place));
+            let info = PackInfo { id, job, is_lean: old.map_or(is_lean, |old| old.0), bytes: pack.len() as u64 };
+            let may_share = old.is_none() && job.is_none() && info.bytes <= sharing::PACK_BYTES_MAX;
+            let place = match unhurried_origin.filter(|_| may_share) {
+                Some(origin) => shelf.write_in_company(origin, info, pack).await?,
+                None => shelf.write(&info.name(), pack).await.map(|()| Place::Alone)?,
             };
-            let written = shelf.write(info, pack, writing_bytes).await;
-            shelf.state.lock().writing_bytes -= info.bytes;
-            written?;
-            shelf.state.lock().entries.insert(id, Entry { shard: Some(shard), ..Entry::new(info) });
+            shelf.state.lock().entries.insert(id, Entry { shard: Some(shard), ..Entry::new(info, place) });
+            if let Some((_, old_place)) = old {
+                shelf.leave(old_place, id).await;
+            }
             shelf.damaged.set(id, false);
             Ok(shard)
         };
         self.change(id, store).await.unwrap_or(Err(Refusal::Silent))
     }
 
-    async fn write(&self, info: PackInfo, pack: Bytes, writing_bytes: u64) -> Result<(), Refusal> {
+    async fn write(&self, name: &str, content: Bytes) -> Result<(), Refusal> {
+        let bytes = content.len() as u64;
+        let writing_bytes = {
+            let state = &mut *self.state.lock();
+            state.writing_bytes += bytes;
+            state.writing_bytes
+        };
+        let written = self.write_within_reserve(name, content, writing_bytes).await;
+        self.state.lock().writing_bytes -= bytes;
+        written
+    }
+
+    async fn write_within_reserve(&self, name: &str, content: Bytes, writing_bytes: u64) -> Result<(), Refusal> {
         let free_bytes = self.disk.free_bytes().await?;
         self.reserve.lock().admit_within(free_bytes, writing_bytes).map_err(|_| Refusal::DiskFull)?;
         let began = Instant::now();
-        let written = self.disk.put(&info.name(), pack).await.map_err(Refusal::from);
+        let written = self.disk.put(name, content).await.map_err(Refusal::from);
         self.state.lock().has_write_failed = written == Err(Refusal::DiskFailed);
         if written.is_ok() && began.elapsed() >= self.slowest_recent_write() {
             self.state.lock().slow_write = Some((Instant::now(), began.elapsed()));
@@ -214,11 +269,12 @@ impl Shelf {
     pub async fn remove(self: &Arc<Self>, id: ObjectId) -> u64 {
         let shelf = self.clone();
         let remove = async move {
-            let Entry { info, .. } = shelf.state.lock().entries.remove(&id)?;
+            let Entry { info, place, .. } = shelf.state.lock().entries.remove(&id)?;
             shelf.policy.memory().remove(id);
-            if let Err(error) = shelf.disk.remove(&info.name()).await {
+            shelf.leave(place, id).await;
+            if place == Place::Alone && let Err(error) = shelf.disk.remove(&info.name()).await {
                 tracing::warn!(pack = info.name(), %error, "cannot remove a pack");
-                shelf.state.lock().entries.insert(id, Entry::new(info));
+                shelf.state.lock().entries.insert(id, Entry::new(info, place));
                 return None;
             }
             shelf.damaged.set(id, false);
@@ -245,11 +301,33 @@ impl Shelf {
 
     /// Reads and checks a whole pack. `None` if it is missing or damaged.
     pub async fn scrub(&self, id: ObjectId, cpu: &Cpu) -> Option<Index> {
-        let name = self.with_entry(id, |entry| entry.info.name())?;
-        let pack = self.disk.read(&name).await.unwrap_or_default();
+        self.with_entry(id, |_| ())?;
+        let pack = self.read(id).await.unwrap_or_default();
         let index = cpu.brief(move || Index::verify(&pack)).await.filter(|index| index.header.id == id);
         self.set_damaged(id, index.is_none());
         index
+    }
+
+    async fn read(&self, id: ObjectId) -> Option<Bytes> {
+        loop {
+            let (place, (name, offset), bytes) = self.with_entry(id, |it| (it.place, it.location(), it.info.bytes))?;
+            let bytes = if place == Place::Alone { usize::MAX } else { bytes as usize };
+            let content = self.disk.read_at(&name, offset, bytes).await.ok();
+            if content.is_some() || self.with_entry(id, |entry| entry.place)? == place {
+                return content;
+            }
+        }
+    }
+
+    /// A part of a pack, which may be leaving its bundle just now. It blocks.
+    fn read_part(&self, id: ObjectId, offset: u64, bytes: usize) -> Option<Bytes> {
+        loop {
+            let (place, (name, start)) = self.with_entry(id, |entry| (entry.place, entry.location()))?;
+            let content = self.disk.read_at_blocking(&name, start + offset, bytes).ok();
+            if content.is_some() || self.with_entry(id, |entry| entry.place)? == place {
+                return content;
+            }
+        }
     }
 
     fn set_damaged(&self, id: ObjectId, is_damaged: bool) {
@@ -262,7 +340,7 @@ impl Shelf {
     /// Reads a pack's header, passing by the cache. It blocks.
     pub fn read_index(&self, id: ObjectId) -> Option<Index> {
         let info = self.with_entry(id, |entry| entry.info)?;
-        let read = |bytes| self.disk.read_at_blocking(&info.name(), 0, bytes).ok();
+        let read = |bytes| self.read_part(id, 0, bytes);
         let index = read(PREFIX_BYTES)
             .and_then(|prefix| Index::parse(&read(Index::bytes_needed(&prefix)?)?))
             .filter(|index| index.header.id == id);
@@ -303,14 +381,15 @@ impl Shelf {
 
     /// It blocks.
     pub fn reader(&self, id: ObjectId) -> Option<Reader> {
-        self.disk.clone().reader(self.with_entry(id, |entry| entry.info)?.name()).ok()
+        let (name, start) = self.with_entry(id, |entry| entry.location())?;
+        let read = self.disk.clone().reader(name).ok()?;
+        Some(Arc::new(move |offset, bytes| read(start + offset, bytes)))
     }
 
     /// The whole chunk or this box's shard of it, checked. It blocks.
     pub fn read_piece(&self, index: &Index, chunk: u32) -> Option<Bytes> {
         let (piece, range) = index.piece(chunk)?;
-        let name = self.with_entry(index.header.id, |entry| entry.info)?.name();
-        let content = self.disk.read_at_blocking(&name, range.start as u64, range.len()).ok();
+        let content = self.read_part(index.header.id, range.start as u64, range.len());
         let content = content.filter(|content| piece.matches(content));
         if content.is_none() {
             self.set_damaged(index.header.id, true);

@@ -124,6 +124,15 @@ async fn a_stall_of_most_disks_adds_no_load() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_stall_of_all_disks_adds_no_load() {
+    let cluster = Cluster::start(2, 25, 12, 3).await;
+    cluster.disks.iter().for_each(|disk| disk.set_sync_latency(Duration::from_secs(15)));
+    let object = cluster.vaults[0].put(chunks(1, 10), INPUT).await.unwrap();
+    assert_eq!(keepers(&object), (0..25).collect());
+    assert_eq!(cluster.airtime(1).ingest, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_box_whose_own_disk_stalls_expects_the_same_of_others() {
     let cluster = Cluster::start(2, 25, 12, 3).await;
     let set_latency = |disks: std::ops::Range<usize>, ms| {
