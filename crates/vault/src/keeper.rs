@@ -14,6 +14,9 @@ use crate::pack::Manifest;
 use crate::shelf::Shelf;
 use crate::{KEEP_CHUNKS, KEEP_PACK, READ};
 
+/// Working out the pack of so small an object takes less time than waking another thread.
+const INLINE_BYTES_MAX: usize = 32 << 10;
+
 /// Why a box is of no use to a put or a fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error, Serialize, Deserialize)]
 pub enum Refusal {
@@ -105,8 +108,9 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener) {
     link.serve(KEEP_CHUNKS, move |origin, request| {
         let ((shelf, cpu), listener) = (parts(), listener.clone());
         async move {
-            let policy = shelf.policy.clone();
-            let kept: Kept = match cpu.brief(move || own_pack(&request, me, &listener, &policy)).await {
+            let (policy, is_small) = (shelf.policy.clone(), request.len() <= INLINE_BYTES_MAX);
+            let build = move || own_pack(&request, me, &listener, &policy);
+            let kept: Kept = match if is_small { build() } else { cpu.brief(build).await } {
                 Some((pack, is_unhurried)) => shelf.keep(pack, is_unhurried.then_some(origin), &cpu).await,
                 None => Err(Refusal::Malformed),
             };

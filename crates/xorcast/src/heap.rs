@@ -18,7 +18,9 @@ const GROWTH_PERCENT: usize = 3;
 const FULL_INTERVAL: Duration = Duration::from_millis(250);
 /// From this share on, it is looked at often.
 const WATCHED_PERCENT: usize = 74;
-const CALM_INTERVAL: Duration = Duration::from_millis(50);
+/// Below it, as often as the fastest growth needs, within these.
+const CALM_INTERVALS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
+const GROWTH_BYTES_PER_S_MAX: f64 = 1.5e9;
 const TIGHT_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Larger blocks go straight back to the system. glibc would raise this to 32 MiB, and keep twice that atop each heap,
@@ -73,7 +75,9 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
                 let mib = [found, trimmed, reclaimed, least, budget.used_bytes()].map(|bytes| bytes >> 20);
                 tracing::info!(?mib, took = ?began.elapsed(), "memory is short: found, trimmed, reclaimed, left, reserved");
             }
-            std::thread::sleep(if found >= watched { TIGHT_INTERVAL } else { CALM_INTERVAL });
+            let calm_for = Duration::from_secs_f64(watched.saturating_sub(found) as f64 / GROWTH_BYTES_PER_S_MAX);
+            let [shortest, longest] = CALM_INTERVALS;
+            std::thread::sleep(if found >= watched { TIGHT_INTERVAL } else { calm_for.clamp(shortest, longest) });
         }
     };
     std::thread::Builder::new().name("trim".into()).spawn(watch).map(drop)

@@ -51,7 +51,23 @@ def parse(name: str, content: bytes) -> Pack:
     return Pack(name, is_whole, content[end:])
 
 
+def parse_file(name: str, content: bytes) -> list[Pack]:
+    """The file's pack, or those of a bundle."""
+    if not name.endswith(".bundle"):
+        return [parse(name, content)]
+    require(content[:4] == b"XCB\x01", f"bundle {name} is not of the documented format")
+    start = 12 + struct.unpack_from("<I", content, 4)[0]
+    header, packs = iter(content[12:start]), []
+    for _ in range(varint(header)):
+        own_name = f"{varint(header):016x}" + (".lean" if next(header) else "")
+        end = start + varint(header)
+        packs.append(parse(own_name, content[start:end]))
+        start = end
+    return packs
+
+
 def pack_names(box: Box) -> set[str]:
+    """Of the files, bundles among them."""
     try:
         return {path.name for path in (box.data_dir / "packs").iterdir()}
     except FileNotFoundError:
@@ -61,7 +77,7 @@ def pack_names(box: Box) -> set[str]:
 def packs_of(box: Box) -> Iterator[Pack]:
     for name in sorted(pack_names(box)):
         with suppress(FileNotFoundError):
-            yield parse(name, (box.data_dir / "packs" / name).read_bytes())
+            yield from parse_file(name, (box.data_dir / "packs" / name).read_bytes())
 
 
 def holders_by_chunk(boxes: Iterable[Box]) -> dict[tuple[str, int], set[str]]:
@@ -103,7 +119,7 @@ class OutputFinder:
             start = self.starts.get((box.name, name))
             if start is None or (start and start in output):
                 with suppress(FileNotFoundError):
-                    text = output_part(parse(name, (box.data_dir / "packs" / name).read_bytes()))
+                    text = output_part(parse_file(name, (box.data_dir / "packs" / name).read_bytes())[0])
                     self.starts[box.name, name] = text[:200]
                     if text and (place := output.find(text)) >= 0:
                         spans.append((place, place + len(text)))

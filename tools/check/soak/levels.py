@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 
-from check.common.packs import output_part, pack_names, parse
+from check.common.packs import output_part, pack_names, parse_file
 from check.common.product import Box, Cluster, Json
 
 SCRAPE_S_MAX = 0.5
@@ -49,7 +49,7 @@ def kept_bytes(box: Box, results: list[Json]) -> float:
 def output_sizes(folder: Path, name: str) -> tuple[int, int]:
     """The bytes of a pack and of the output's text in it, or zeros for any other pack."""
     content = (folder / name).read_bytes()
-    text = output_part(parse(name, content))
+    text = output_part(parse_file(name, content)[0])
     return (len(content), len(text)) if text else (0, 0)
 
 
