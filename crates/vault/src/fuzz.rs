@@ -73,7 +73,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let fresh = Copies::Fresh(Freshness { topic: object.digest, open_for: std::time::Duration::from_secs(9) });
     let request = |object: &Object, copies| {
         let (object, manifest, chunks) = (object.clone(), manifest.clone(), chunks.clone());
-        wire::encode(&KeepChunks { object, job: None, topic: None, copies, is_unhurried: false, manifest, chunks }).into()
+        wire::encode(&KeepChunks { object, job: None, topic: None, copies, is_unhurried: false, manifest, chunks })
+            .into()
     };
     let excerpt = object.excerpt(1, 2, 15);
     vec![pack, without_prefix, request(&object, Copies::Unwanted), request(&object, fresh), request(&excerpt, fresh)]

@@ -321,9 +321,11 @@ impl<'a> Spread<'a> {
         let (link, cpu, content) = (self.vault.0.link.clone(), self.vault.0.cpu.clone(), self.content.clone());
         let call = async move {
             let Content { job, topic, copies, class, .. } = *content;
-            let (manifest, chunks, is_unhurried) = (content.manifest.clone(), content.chunks.clone(), content.is_unhurried());
-            let request =
-                cpu.brief(move || wire::encode(&KeepChunks { object, job, topic, copies, is_unhurried, manifest, chunks })).await;
+            let (manifest, chunks, is_unhurried) =
+                (content.manifest.clone(), content.chunks.clone(), content.is_unhurried());
+            let request = cpu
+                .brief(move || wire::encode(&KeepChunks { object, job, topic, copies, is_unhurried, manifest, chunks }))
+                .await;
             if !is_near {
                 return stream::iter(relay::ask(&link, nodes, class, request).await).boxed();
             }

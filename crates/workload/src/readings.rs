@@ -181,7 +181,14 @@ fn parquet(schema: &SchemaRef, batches: impl Iterator<Item = RecordBatch>) -> io
 }
 
 /// Files a reading, and perhaps its correction, under the second when each arrives. All do so within the window.
-fn send(values: [i32; 3], site: usize, second: usize, mean_delay_s: f64, random: &mut SmallRng, arrivals: &mut [Vec<Arrival>]) {
+fn send(
+    values: [i32; 3],
+    site: usize,
+    second: usize,
+    mean_delay_s: f64,
+    random: &mut SmallRng,
+    arrivals: &mut [Vec<Arrival>],
+) {
     if random.random_bool(LOST_SHARE) {
         return;
     }

@@ -30,7 +30,11 @@ impl Findings {
             let members = courier.own_segment().members.iter();
             Runs::new(members.filter(|node| nodes.contains(node)).map(|node| node.0), bytes_max)
         };
-        Account { monitor: courier.me, down: ours(&self.down, DOWN_BYTES_MAX), lossy: ours(&self.lossy, LIST_BYTES_MAX) }
+        Account {
+            monitor: courier.me,
+            down: ours(&self.down, DOWN_BYTES_MAX),
+            lossy: ours(&self.lossy, LIST_BYTES_MAX),
+        }
     }
 
     /// Takes accounts of other segments in place of their last ones, and returns whether that changes anything.

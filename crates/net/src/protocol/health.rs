@@ -68,10 +68,7 @@ pub struct Watch {
 impl Watch {
     pub fn new(courier: &Courier) -> Self {
         let findings = Findings::default();
-        let role = Role::Follower {
-            leader: None,
-            take_over_at: takeover_time(&findings, None, courier),
-        };
+        let role = Role::Follower { leader: None, take_over_at: takeover_time(&findings, None, courier) };
         Self {
             role,
             findings,

@@ -164,7 +164,11 @@ impl Monitor {
         }
         let chase_at =
             self.attendance.values().filter_map(|attendance| attendance.called_at).min().map(|at| at + ANSWER_TIME);
-        let soon = chase_at.into_iter().chain(self.summaries.is_searching(now).then_some(now)).min().map(|at| at.max(now + CHASE_INTERVAL));
+        let soon = chase_at
+            .into_iter()
+            .chain(self.summaries.is_searching(now).then_some(now))
+            .min()
+            .map(|at| at.max(now + CHASE_INTERVAL));
         self.tick_at = soon.unwrap_or(Time::MAX).min(self.roll_at).min(self.summaries.due_at);
         self.ticked_at = now;
     }
@@ -253,5 +257,4 @@ impl Monitor {
             }
         }
     }
-
 }

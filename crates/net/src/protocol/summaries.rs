@@ -88,7 +88,15 @@ impl Summaries {
     pub fn new(courier: &Courier) -> Self {
         let mut gossip = Gossip::default();
         gossip.tell_once(courier.own_segment().members.iter().copied());
-        Self { others: BTreeMap::new(), gossip, said: None, tellings: 0, turns: 0, has_hope: false, due_at: courier.now() }
+        Self {
+            others: BTreeMap::new(),
+            gossip,
+            said: None,
+            tellings: 0,
+            turns: 0,
+            has_hope: false,
+            due_at: courier.now(),
+        }
     }
 
     pub fn is_monitor(&self, node: NodeId) -> bool {
@@ -137,7 +145,8 @@ impl Summaries {
         summary.incarnations.iter().for_each(|&(node, incarnation)| courier.learn(node, incarnation));
         let has_changed = findings.adopt([summary.account], courier);
         let slack = ROLL_INTERVAL * (Ring::of(courier).stride(Ring::place(segment, courier)) as u32 - 1);
-        let (standing, told_in) = (Standing { heard_at: now + slack, ..standing }, if has_changed { 0 } else { told_in });
+        let (standing, told_in) =
+            (Standing { heard_at: now + slack, ..standing }, if has_changed { 0 } else { told_in });
         self.others.insert(segment, OtherSegment { standing, heard_at: now, searches: 0, told_in });
         has_changed
     }
@@ -156,7 +165,12 @@ impl Summaries {
             self.others.entry(id).or_insert_with(|| {
                 let monitor = findings.account_of(id).map_or(segment.members[0], |account| account.monitor);
                 let heard_at = now.saturating_sub(SEARCH_AFTER);
-                OtherSegment { standing: Standing { monitor, followers: 0, heard_at }, heard_at, searches: 0, told_in: 0 }
+                OtherSegment {
+                    standing: Standing { monitor, followers: 0, heard_at },
+                    heard_at,
+                    searches: 0,
+                    told_in: 0,
+                }
             });
         }
         let is_due = now >= self.due_at;
@@ -170,7 +184,8 @@ impl Summaries {
             if other.silence(now) >= SEGMENT_DOWN_AFTER && findings.give_up(members, other.standing.monitor, courier) {
                 (other.told_in, has_given_up) = (0, true);
             }
-            let has_turn = is_for_all || has_hope && is_silent || (self.turns + place).is_multiple_of(ring.stride(place));
+            let has_turn =
+                is_for_all || has_hope && is_silent || (self.turns + place).is_multiple_of(ring.stride(place));
             if !(is_due && has_turn || other.is_sought(now) && (is_due || is_searching)) {
                 continue;
             }

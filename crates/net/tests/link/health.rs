@@ -185,7 +185,8 @@ async fn a_monitor_that_wakes_does_not_bring_back_the_dead() {
 #[tokio::test(start_paused = true)]
 async fn a_grid_of_many_segments_sees_a_storm_whole_and_idles_cheaply() {
     let size = std::env::var("XORCAST_GRID").unwrap_or("120x6".into());
-    let (segments, boxes): (u16, u16) = size.split_once('x').map(|(a, b)| (a.parse().unwrap(), b.parse().unwrap())).unwrap();
+    let (segments, boxes): (u16, u16) =
+        size.split_once('x').map(|(a, b)| (a.parse().unwrap(), b.parse().unwrap())).unwrap();
     let rig = Rig::on(Network::with_rate(Grid::uniform(segments, boxes), 1, 20_000_000));
     sleep_ms(4000).await;
     until_down(&rig.links, &[]).await;

@@ -65,7 +65,10 @@ mod tests {
         };
         let packs = [pack(1, "one"), pack(2, "second")];
         let bundle = build(&packs);
-        assert_eq!((&bundle[..8], &bundle[12..]), (&b"XCB\x01\x07\0\0\0"[..], &b"\x02\x01\0\x03\x02\x01\x06onesecond"[..]));
+        assert_eq!(
+            (&bundle[..8], &bundle[12..]),
+            (&b"XCB\x01\x07\0\0\0"[..], &b"\x02\x01\0\x03\x02\x01\x06onesecond"[..])
+        );
         assert_eq!(contents(&bundle), Some(vec![(packs[0].0, 19), (packs[1].0, 22)]));
         for bit in 0..19 * 8 {
             let mut damaged = bundle.to_vec();

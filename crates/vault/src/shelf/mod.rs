@@ -134,7 +134,14 @@ impl Shelf {
         }
         let damaged = DamageList::open(disk.clone(), |id| entries.contains_key(id)).await;
         let state = Mutex::new(State { entries, bundles, ..State::default() });
-        Ok(Self { disk, state, queue: Queue::default(), damaged, reserve: Mutex::default(), policy: PackPolicy::new(config) })
+        Ok(Self {
+            disk,
+            state,
+            queue: Queue::default(),
+            damaged,
+            reserve: Mutex::default(),
+            policy: PackPolicy::new(config),
+        })
     }
 
     pub fn has(&self, id: ObjectId) -> bool {
@@ -209,7 +216,12 @@ impl Shelf {
     /// the log may list it: then the number is that pack's.
     ///
     /// With its `unhurried_origin`, it is new input that may wait a moment for others to share a file with.
-    pub async fn keep(self: &Arc<Self>, request: KeepPack, unhurried_origin: Option<NodeId>, cpu: &Cpu) -> Result<u8, Refusal> {
+    pub async fn keep(
+        self: &Arc<Self>,
+        request: KeepPack,
+        unhurried_origin: Option<NodeId>,
+        cpu: &Cpu,
+    ) -> Result<u8, Refusal> {
         let KeepPack { job, is_lean, pack } = request;
         let index = Index::parse(&pack).filter(|index| index.pack_bytes() == pack.len() as u64);
         let index = index.ok_or(Refusal::Malformed)?;
@@ -272,7 +284,9 @@ impl Shelf {
             let Entry { info, place, .. } = shelf.state.lock().entries.remove(&id)?;
             shelf.policy.memory().remove(id);
             shelf.leave(place, id).await;
-            if place == Place::Alone && let Err(error) = shelf.disk.remove(&info.name()).await {
+            if place == Place::Alone
+                && let Err(error) = shelf.disk.remove(&info.name()).await
+            {
                 tracing::warn!(pack = info.name(), %error, "cannot remove a pack");
                 shelf.state.lock().entries.insert(id, Entry::new(info, place));
                 return None;

@@ -119,7 +119,8 @@ impl Shelf {
     /// The pack is no longer read from there. The last one takes the file with it.
     pub(super) async fn leave(&self, place: Place, id: ObjectId) {
         let Place::Bundled { bundle, .. } = place else { return };
-        let is_empty = self.state.lock().bundles.get_mut(&bundle).is_some_and(|it| it.packs.remove(&id) && it.packs.is_empty());
+        let is_empty =
+            self.state.lock().bundles.get_mut(&bundle).is_some_and(|it| it.packs.remove(&id) && it.packs.is_empty());
         if is_empty {
             self.remove_bundle(bundle).await;
         }

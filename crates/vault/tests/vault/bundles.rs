@@ -16,7 +16,10 @@ async fn burst(is_urgent: bool) -> (Cluster, Vec<Object>) {
     let cluster = Cluster::start(1, BOXES as u16, 12, 5).await;
     let fresh = Some(Freshness { topic: Digest::of(b"topic"), open_for: Duration::from_secs(900) });
     let put = async |n: usize| {
-        cluster.vaults[n].put_input(chunks(n as u64, 3), Window { start_unix_s: 0 }, None, fresh, is_urgent).await.unwrap()
+        cluster.vaults[n]
+            .put_input(chunks(n as u64, 3), Window { start_unix_s: 0 }, None, fresh, is_urgent)
+            .await
+            .unwrap()
     };
     let objects = join_all((0..BOXES).map(put)).await;
     (cluster, objects)
@@ -79,7 +82,8 @@ async fn a_few_lasting_packs_do_not_keep_the_space_of_the_others() {
 #[tokio::test(start_paused = true)]
 async fn packs_of_a_bundle_that_is_gone_cut_or_damaged_are_missed_and_restored() {
     let (mut cluster, mut objects) = burst(false).await;
-    let bundle_of = |node: usize| pack_files(&cluster.disks[node]).into_iter().find(|it| it.ends_with(".bundle")).unwrap();
+    let bundle_of =
+        |node: usize| pack_files(&cluster.disks[node]).into_iter().find(|it| it.ends_with(".bundle")).unwrap();
     cluster.disks[1].mount().remove(&bundle_of(1)).await.unwrap();
     let last_byte = cluster.disks[2].mount().read(&bundle_of(2)).await.unwrap().len() as u64 - 1;
     cluster.disks[2].mount().keep_prefix(&bundle_of(2), last_byte).await.unwrap();
@@ -89,7 +93,10 @@ async fn packs_of_a_bundle_that_is_gone_cut_or_damaged_are_missed_and_restored()
     cluster.vaults[0].roll_call(Look::Disk).await;
     let lost = cluster.vaults[0].audit(objects.iter().flat_map(packs_of)).await.lost;
     let lost_on = |node| lost.iter().filter(|it| it.1 == id(node)).count();
-    assert!(lost_on(1) > 1 && lost_on(2) == 1 && lost_on(3) > 1 && lost.len() == (1..4).map(lost_on).sum::<usize>(), "{lost:?}");
+    assert!(
+        lost_on(1) > 1 && lost_on(2) == 1 && lost_on(3) > 1 && lost.len() == (1..4).map(lost_on).sum::<usize>(),
+        "{lost:?}"
+    );
 
     for object in &mut objects {
         let object_id = object.id;

@@ -240,7 +240,9 @@ impl Preset {
             }
             Self::TenSchedules => &[QUARTER_GRID, "--clock standing --repeats 3 --further-schedules 9"],
             Self::Fleet => &[QUARTER_GRID, STANDING, THIN_AND_SPARSE, "--rows 2.6e7"],
-            Self::Large => &["--segments 80 --nodes-per-segment 25", STANDING, THIN_AND_SPARSE, "--rows 5.2e8 --faults 60"],
+            Self::Large => {
+                &["--segments 80 --nodes-per-segment 25", STANDING, THIN_AND_SPARSE, "--rows 5.2e8 --faults 60"]
+            }
             Self::LateRows => &[QUARTER_GRID, "--clock ingest --repeats 1 --late-share 0.01"],
         }
     }

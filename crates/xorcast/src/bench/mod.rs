@@ -138,7 +138,12 @@ async fn prepare(args: &mut Args, folder: &Path, output: &Path) -> Result<(Task,
             seed: args.seed,
             boxes,
             is_compact: args.compact,
-            filing: Filing { start_unix_s, period_s: args.period, file_s: args.file_seconds, late_share: args.late_share },
+            filing: Filing {
+                start_unix_s,
+                period_s: args.period,
+                file_s: args.file_seconds,
+                late_share: args.late_share,
+            },
         }
         .write(folder)
         .await?;
