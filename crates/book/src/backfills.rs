@@ -38,6 +38,7 @@ impl State {
         of: &'a RankedSchedule,
         range: Range<Window>,
     ) -> impl Iterator<Item = Window> {
+        let range = self.kept_from(&of.name).max(range.start)..range.end;
         let last_before = move |end: Window| {
             let known = self.series.get(&of.name).and_then(|series| series.slots_in(range.start..end).next_back());
             known.map(|(window, _)| window).max(self.last_begun(of, range.start.max(of.schedule.from)..end))
@@ -98,11 +99,11 @@ impl State {
         self.gaps_in(&of.schedule.tables, &[window].into(), of.range(window).as_ref(), true)
     }
 
-    /// Its input has expired, or went with a table that was made again. There, a few late rows must not replace a whole
+    /// Its input or its output has expired, or its input went with a table that was made again. There, a few late rows must not replace a whole
     /// result: fewer rows do so only if every source has vouched for them itself.
     pub(crate) fn cannot_be_backfilled(&self, of: &RankedSchedule, window: Window) -> bool {
         let result = std::cell::LazyCell::new(|| self.result(&of.name, window));
-        of.schedule.tables.iter().filter(|&table| self.input.window_s(table) > 0).any(|table| {
+        window < self.kept_from(&of.name) || of.schedule.tables.iter().filter(|&table| self.input.window_s(table) > 0).any(|table| {
             let read = self.windows_read(table, &[window].into(), of.range(window).as_ref());
             let is_vouched_for = |&it: &Window| self.input.has_met_receipts(table, it);
             let had_more_in_another = |result: &Job| {

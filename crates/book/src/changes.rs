@@ -85,11 +85,11 @@ impl State {
         let Some(series) = self.series.get(schedule) else { return Ok(None) };
         let first = usize::try_from(after.entries)
             .ok()
-            .filter(|&it| it <= series.feed.len() && self.cursor(series, it) == after);
+            .filter(|&it| it <= series.feed_entries && self.cursor(series, it) == after);
         let first = first.ok_or_else(|| {
             Refusal::Invalid(format!("cursor {after} is not one of schedule {schedule:?}, or went in a forced recovery: start again without a cursor"))
         })?;
-        let end = series.feed.len().min(first + limit.min(PAGE_ITEMS_MAX));
+        let end = series.feed_entries.min(first + limit.min(PAGE_ITEMS_MAX));
         let change = |Entry { job, standing, .. }| {
             let job = self.jobs.at(job);
             let (window, committed_unix_ms) = (job.slot()?.1, job.committed()?.unix_ms);
@@ -101,17 +101,17 @@ impl State {
                 standing,
             })
         };
-        let changes = (first..end).filter_map(|index| change(series.feed[index])).collect();
+        let changes = series.feed.range(first..end).filter_map(|(_, entry)| change(*entry)).collect();
         Ok(Some(Changes { changes, cursor: self.cursor(series, end) }))
     }
 
     /// Whether the feed no longer ends at this cursor.
     pub fn has_changes(&self, schedule: &str, after: Cursor) -> bool {
-        self.series.get(schedule).map_or(0, |series| series.feed.len() as u64) != after.entries
+        self.series.get(schedule).map_or(0, |series| series.feed_entries as u64) != after.entries
     }
 
     fn cursor(&self, series: &Series, entries: usize) -> Cursor {
-        let Some(last) = entries.checked_sub(1).map(|index| series.feed[index]) else { return Cursor::default() };
+        let Some(last) = entries.checked_sub(1).and_then(|index| series.feed.get(&index).map(|it| *it)) else { return Cursor::default() };
         let job = self.jobs.at(last.job);
         let digest = Digest::of(&cbor::encode(&(last, &job.id, job.submitted.unix_ms)));
         Cursor { entries: entries as u64, check: u128::from_le_bytes(digest.0) as u64 }
@@ -125,7 +125,7 @@ impl State {
             .for_each(|(table, windows)| self.unsettle_readers(table, windows, &mut Vec::new(), &mut reached));
         let mut can_follow = BTreeMap::new();
         for (name, window) in reached.iter().flat_map(|(name, windows)| windows.iter().map(move |&it| (name, it))) {
-            let slot = &self.series[name].slots[&window];
+            let slot = self.series[name].slot(window);
             let mut is_stranded = || {
                 slot.result.as_ref().is_some_and(|result| {
                     !*can_follow
@@ -146,7 +146,7 @@ impl State {
             let slot = series.slot_mut(window);
             slot.told = Standing::Current;
             let entry = slot.result.as_ref().map(|result| Entry { at, job: result.position, standing: None });
-            series.feed.extend(entry);
+            entry.into_iter().for_each(|entry| series.tell(entry));
             self.note_touched([(results_table(name), [window].into())].into(), Review::Current);
         }
         let series = &self.series[name];
@@ -221,7 +221,9 @@ impl State {
         let (at, job) = (self.position, result.pin.position);
         let series = self.series_mut(name);
         let is_news = std::mem::replace(&mut series.slot_mut(window).told, standing) != standing;
-        series.feed.extend(is_news.then_some(Entry { at, job, standing: Some(standing) }));
+        if is_news {
+series.tell(Entry { at, job, standing: Some(standing) });
+}
         if is_settled {
             series.settle(window);
         }
@@ -231,7 +233,7 @@ impl State {
     /// Of a current result, until its input is touched. A provisional one may become final without that, as when a source
     /// is stopped, unless it reads only results or some of its readings have expired.
     fn needs_no_other(&self, name: &str, window: Window, result: &Job) -> bool {
-        let (slot, readings) = (&self.series[name].slots[&window], &result.pin.reads);
+        let (slot, readings) = (self.series[name].slot(window), &result.pin.reads);
         let has_expired = || readings.keys().any(|table| self.input.window(table, result.span().start).is_expired);
         slot.jobs.last().is_some_and(|&(_, last)| last == result.pin.position)
             && slot.backfilled_at < Some(result.pin.position)

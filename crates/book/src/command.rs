@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use xorcast_input::{self as input, Delivered, Position, Stamp};
 use xorcast_model::{Digest, JobError, JobStats, NodeId, Object, ObjectId, Output, Window};
 
-use crate::{Caution, Gaps, Job, Owner, Reach, Schedule, Submission};
+use crate::{Caution, Gaps, Job, Owner, Reach, Schedule, Submission, Volume};
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[cbor(flat)]
@@ -104,6 +104,17 @@ pub enum Command {
         #[n(1)]
         change: Box<Command>,
     },
+    /// Its members are read from it from now on, and what had them before is freed. It gets its ID here.
+    #[n(20)]
+    AddVolume(#[n(0)] Volume),
+    /// Frees the outputs of some earlier windows, if the schedule still has a limit on what it keeps.
+    #[n(21)]
+    ExpireResults {
+        #[n(0)]
+        schedule: String,
+        #[n(1)]
+        before: Window,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -181,6 +192,14 @@ pub enum RecoveryChange {
         #[n(1)]
         grid: BTreeSet<NodeId>,
     },
+    /// With the jobs that were read from it.
+    #[n(3)]
+    RestoreVolume {
+        #[n(0)]
+        volume: Volume,
+        #[n(1)]
+        jobs: Vec<Job>,
+    },
 }
 
 impl From<input::Command> for Command {
@@ -241,6 +260,9 @@ pub enum Applied {
     /// The folders of a spool whose files may be taken.
     #[n(5)]
     Sources(#[n(0)] BTreeSet<String>),
+    /// The ID of a new one.
+    #[n(20)]
+    Volume(#[n(0)] Position),
 }
 
 impl From<input::Applied> for Applied {

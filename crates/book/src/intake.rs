@@ -103,7 +103,7 @@ impl State {
             let kept = series.tables.iter().flat_map(|table| self.input.kept_windows(table, ALL_TIME));
             kept.flat_map(|window| series.slots_in(series.containing(window)..window_after(window, 1)))
         });
-        slots.filter_map(|(_, slot)| slot.result.as_ref()).flat_map(|result| result.versions.iter().copied())
+        slots.filter_map(|(_, slot)| Some(slot.result.as_ref()?.versions.clone())).flatten()
     }
 
     /// Says whether a roll-up had read any.

@@ -138,6 +138,29 @@ pub struct Committed {
     /// Rows that differ under one key and version.
     #[n(3)]
     pub conflicting_rows: u64,
+    /// `output` then has no parts.
+    #[n(4)]
+    pub moved: Option<Moved>,
+}
+
+/// An output that has gone into a volume, or has expired.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Moved {
+    #[n(0)]
+    pub bytes: u64,
+    /// As of when the job was read. `None` once it has expired.
+    #[n(1)]
+    pub place: Option<Place>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Place {
+    #[n(0)]
+    pub volume: Position,
+    #[n(1)]
+    pub member: u32,
+    #[n(2)]
+    pub objects: Vec<Object>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -193,7 +216,7 @@ pub struct Pin {
     pub lengths_s: BTreeMap<String, u32>,
 }
 
-/// Outputs are kept for ever and never change, so a job pins only which results it reads.
+/// Outputs never change, so a job pins only which results it reads.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct PinnedResults {
     /// As in a `CREATE TABLE` statement.
@@ -276,6 +299,17 @@ impl Job {
 
     pub fn output(&self) -> Option<&Output> {
         self.committed().map(|committed| &committed.output)
+    }
+
+    pub fn output_bytes(&self) -> Option<u64> {
+        let Committed { output, moved, .. } = self.committed()?;
+        Some(moved.as_ref().map_or_else(|| output.parts.iter().map(|part| part.bytes).sum(), |it| it.bytes))
+    }
+
+    /// Those from which its output is read: its own, or its volume's.
+    pub fn stored_objects(&self) -> impl Iterator<Item = &Object> {
+        let place = self.committed().and_then(|it| it.moved.as_ref()?.place.as_ref());
+        self.output_objects().chain(place.into_iter().flat_map(|it| &it.objects))
     }
 
     pub(crate) fn output_objects(&self) -> impl Iterator<Item = &Object> {

@@ -45,7 +45,7 @@ impl State {
 
     pub(crate) fn read_job(&self, position: Position) -> Job {
         let job = self.jobs.with_stats(position);
-        Job { since_pin: self.since_pin(&job), ..job }
+        self.with_place(Job { since_pin: self.since_pin(&job), ..job })
     }
 
     pub fn has_job(&self, id: &str) -> bool {
@@ -101,6 +101,7 @@ impl State {
             None => {
                 let pin = self.pin(&submission)?;
                 let job = Job::new(submission, pin);
+                self.check_is_kept(&job)?;
                 Job {
                     revision: job.revision.max(self.last_revision(&job).saturating_add(1)),
                     since_pin: self.since_pin(&job),
@@ -118,10 +119,18 @@ impl State {
     }
 
     fn last_revision(&self, job: &Job) -> u32 {
-        job.slot().and_then(|(name, window)| self.slot(name, window)?.jobs.last()).map_or(0, |&(revision, _)| revision)
+        job.slot().and_then(|(name, window)| Some(self.slot(name, window)?.jobs.last()?.0)).unwrap_or(0)
+    }
+
+    fn check_is_kept(&self, job: &Job) -> Result<(), Refusal> {
+        match job.slot().filter(|&(name, window)| window < self.kept_from(name)) {
+            Some((name, window)) => Err(Refusal::Invalid(format!("schedule {name:?} no longer keeps window {window}"))),
+            None => Ok(()),
+        }
     }
 
     fn check_can_be_tried_again(&self, job: &Job) -> Result<(), Refusal> {
+        self.check_is_kept(job)?;
         if self.has_lost_its_input(job) {
             return Err(Refusal::InputExpired(job.id.clone()));
         }
@@ -167,6 +176,9 @@ impl State {
         if job.output().is_some() {
             self.roll_up_versions.extend(job.pin.versions.values().filter(|_| !job.pin.results.is_empty()));
             self.note_commit(name, window, &job);
+            if window < self.kept_from(name) {
+                self.free_output(name, window, job.revision);
+            }
         }
     }
 }

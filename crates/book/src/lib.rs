@@ -6,14 +6,15 @@
 //! | Modules | Job |
 //! |---|---|
 //! | `job`, `gaps`, `schedule`, `command` | Values |
-//! | `shelf`, `series`, `objects`, `requests` | Where jobs, each schedule's windows, outputs and revision numbers are kept |
-//! | `ranges`, `staleness`, `result_tables`, `pins` | What a job reads, and whether that is still so |
+//! | `packed`, `shelf`, `series`, `volumes`, `objects`, `requests` | Where jobs, each schedule's windows, outputs and revision numbers are kept |
+//! | `ranges`, `staleness`, `result_tables`, `bundles`, `pins` | What a job reads, and whether that is still so |
 //! | `results`, `baselines`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
 //! | `changes` | Follows a change of input to the results that it reaches |
 //! | `jobs`, `queries`, `schedules`, `intake`, `recovery`, `state` | The commands |
 
 mod backfills;
 mod baselines;
+mod bundles;
 mod changes;
 mod command;
 mod gaps;
@@ -22,6 +23,7 @@ mod intake;
 mod job;
 mod jobs;
 mod objects;
+mod packed;
 mod pins;
 mod queries;
 mod ranges;
@@ -38,22 +40,25 @@ mod staleness;
 mod state;
 mod stored;
 mod troubles;
+mod volumes;
 
 pub use backfills::BackfillPlan;
 pub use baselines::{BASELINE_WINDOWS, Baselines};
+pub use bundles::{Bundle, Bundled, Store};
 pub use changes::{Change, Changes, Cursor};
 pub use command::{Applied, Command, RecoveryChange, Refusal, ScheduleChange};
 pub use gaps::{Gaps, ResultGaps, WindowShortfalls};
 pub use import::{Import, ImportedJob};
 pub use job::*;
 pub use objects::Owner;
-pub use pins::{PinnedInput, PinnedResult};
+pub use pins::PinnedInput;
 pub use queries::{QUERY_ID_PREFIX, has_no_start, is_query_id};
-pub use recovery::Caution;
+pub use recovery::{Caution, Holding};
 pub use reruns::ScheduledQuery;
 pub use result_tables::{results_definition, schedule_behind};
 pub use schedule::*;
 pub use series::Standing;
 pub use state::{AuditEntry, Setting, State};
 pub use troubles::{Trouble, TroubleKind};
+pub use volumes::Volume;
 use xorcast_input::{PAGE_ITEMS_MAX, RANGE_WINDOWS_MAX, window_after};

@@ -37,6 +37,11 @@ pub enum Owner {
         #[n(0)]
         job: String,
     },
+    #[n(3)]
+    Volume {
+        #[n(0)]
+        id: Position,
+    },
 }
 
 impl From<input::Owner> for Owner {
@@ -109,18 +114,19 @@ impl State {
         self.outputs.0.len() + self.input.object_count()
     }
 
-    /// Outputs, and then input.
+    /// Outputs, volumes, and then input.
     pub fn objects(&self) -> impl Iterator<Item = (Owner, Object)> {
         self.objects_since(0)
     }
 
     /// The same, without the input that last changed before `since`.
     pub fn objects_since(&self, since: Position) -> impl Iterator<Item = (Owner, Object)> {
-        let outputs = self.latest_jobs().flat_map(|job| {
+        let outputs = self.loose_jobs().flat_map(|job| {
             let wholes = job.output_objects().unique_by(|object| object.id).map(|object| object.whole().into_owned());
             wholes.map(|whole| (Owner::Output { job: job.id.clone() }, whole)).collect_vec()
         });
-        outputs.chain(self.input.objects_since(since).map(|(owner, object)| (owner.into(), object)))
+        let volumes = self.volumes().flat_map(|it| it.objects.into_iter().map(move |object| (Owner::Volume { id: it.id }, object)));
+        outputs.chain(volumes).chain(self.input.objects_since(since).map(|(owner, object)| (owner.into(), object)))
     }
 
     pub(crate) fn condemn(&mut self, ids: &[ObjectId]) -> Applied {
@@ -138,6 +144,7 @@ impl State {
             Owner::File { table, .. } | Owner::Lookup { table, .. } => {
                 Ok(self.input.replace_object(&table, old, new, self.position)?.into())
             }
+            Owner::Volume { id } => changed(self.move_volume(id, old, new).ok_or(Refusal::ObjectMoved)?),
             Owner::Output { job } => changed(self.move_output(&job, old, new).ok_or(Refusal::ObjectMoved)? > 0),
         }
     }

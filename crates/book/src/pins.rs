@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 use xorcast_input::{File, Position, Reading, Totals};
 use xorcast_model::engine::{Query, QueryTable};
-use xorcast_model::{NodeId, Object, OwnWindow, Window};
+use xorcast_model::{Object, OwnWindow, Window};
 
 use crate::ranges::{Asker, Extent};
 use crate::{
-    Gaps, Job, Pin, RANGE_WINDOWS_MAX, Refusal, Schedule, State, Submission, is_query_id, results_definition,
+    Bundle, Gaps, Job, Pin, RANGE_WINDOWS_MAX, Refusal, Schedule, State, Submission, is_query_id, results_definition,
     schedule_behind, window_after,
 };
 
@@ -25,27 +24,7 @@ pub struct PinnedInput {
     pub files: BTreeMap<String, Vec<File>>,
     /// In place of files, for each table of results.
     #[n(2)]
-    pub results: BTreeMap<String, Vec<PinnedResult>>,
-}
-
-/// One of the results that a job reads.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct PinnedResult {
-    #[n(0)]
-    pub job_id: String,
-    #[n(1)]
-    pub window: Window,
-    /// As of the reader's pin.
-    #[n(2)]
-    pub is_provisional: bool,
-    #[n(3)]
-    pub output_bytes: u64,
-    /// The boxes that hold its largest part.
-    #[n(4)]
-    pub keepers: Vec<NodeId>,
-    /// See [`xorcast_model::engine::ResultFile::dropped_columns`].
-    #[n(5)]
-    pub dropped_columns: Vec<usize>,
+    pub results: BTreeMap<String, Vec<Bundle>>,
 }
 
 impl PinnedInput {
@@ -61,11 +40,11 @@ impl State {
         self.input_of(&job).ok_or_else(|| Refusal::InputExpired(id.to_owned()))
     }
 
-    fn input_of(&self, job: &Job) -> Option<PinnedInput> {
+    pub(crate) fn input_of(&self, job: &Job) -> Option<PinnedInput> {
         let (mut tables, mut files, mut results) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for (name, totals) in &job.pin.tables {
             let definition = if let Some(pinned) = job.pin.results.get(name) {
-                results.insert(name.clone(), self.pinned_results(job, name, pinned)?);
+                results.insert(name.clone(), self.pinned_bundles(job, name)?);
                 results_definition(name, &pinned.columns)
             } else if let Some(&version) = job.pin.versions.get(name) {
                 files.insert(name.clone(), self.input.lookup_version(name, Some(version))?.1.files.clone());

@@ -24,7 +24,7 @@ pub fn has_no_start(range: &Range<Window>) -> bool {
 impl State {
     pub fn ended_queries(&self) -> Vec<String> {
         self.jobs
-            .ids_with(QUERY_ID_PREFIX)
+            .open_ids_with(QUERY_ID_PREFIX)
             .filter(|id| is_query_id(id) && !self.is_running(id))
             .map(str::to_owned)
             .collect()

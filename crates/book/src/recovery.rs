@@ -6,7 +6,7 @@ use xorcast_model::{Digest, JobError, Window};
 
 use crate::changes::Review;
 use crate::command::{Verdict, changed};
-use crate::{Command, Failed, Job, JobState, Pin, RecoveryChange, State, Submission, revision_of, window_after};
+use crate::{Command, Failed, Job, JobState, Pin, RecoveryChange, State, Submission, Volume, revision_of, window_after};
 
 const LOST: &str = "a forced recovery lost this job. It may have given an output, so its ID is not used again";
 
@@ -21,6 +21,16 @@ pub struct Caution {
     /// Jobs that are known to hold a withdrawn file, where the input cannot tell.
     #[n(2)]
     pub void_jobs: Vec<String>,
+}
+
+/// What a box keeps beside an output or a volume, so that its jobs outlive the log. They have no statistics.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Holding {
+    #[n(0)]
+    Output(#[n(0)] Box<Job>),
+    #[n(1)]
+    Volume(#[n(0)] Volume, #[n(1)] Vec<Job>),
 }
 
 impl Caution {
@@ -51,16 +61,29 @@ impl State {
         self.recalled.contains_key(&key)
     }
 
-    /// Without their statistics.
-    pub fn committed_jobs(&self) -> impl Iterator<Item = std::borrow::Cow<'_, Job>> {
-        self.latest_jobs().filter(|job| job.output().is_some())
-    }
-
     /// Whether [`RecoveryChange::Restore`] would have anything to do or to record for this job.
     pub fn lacks_result(&self, job: &Job) -> bool {
         let digests =
             |job: &Job| job.output().map(|_| Vec::from_iter(job.output_objects().map(|object| object.digest)));
-        self.jobs.get(&job.id).and_then(|known| digests(&known)) != digests(job)
+        let has_moved = |job: &Job| job.committed().is_some_and(|it| it.moved.is_some());
+        self.jobs.get(&job.id).is_none_or(|known| match has_moved(&known) || has_moved(job) {
+            true => (&known.submitted, known.output_bytes()) != (&job.submitted, job.output_bytes()),
+            false => digests(&known) != digests(job),
+        })
+    }
+
+    /// The same for [`RecoveryChange::RestoreVolume`].
+    pub fn lacks_volume(&self, volume: &Volume, jobs: &[Job]) -> bool {
+        jobs.iter().any(|job| match self.jobs.get(&job.id).filter(|known| known.output().is_some()) {
+            Some(known) => self.member_of(volume, &known, job).is_some(),
+            None => true,
+        })
+    }
+
+    /// Its window and revision, if the log's job is the one that was held, and is to be read from this volume.
+    fn member_of(&self, volume: &Volume, known: &Job, held: &Job) -> Option<(Window, u32)> {
+        let (name, window) = known.slot().filter(|_| !self.lacks_result(held) && known.revision == held.revision)?;
+        self.would_move(name, window, known.revision, volume.id).then_some((window, known.revision))
     }
 
     pub(crate) fn recover(&mut self, change: RecoveryChange) -> Verdict {
@@ -68,6 +91,12 @@ impl State {
             RecoveryChange::Restore { committed, started } => {
                 committed.into_iter().for_each(|job| self.restore(job));
                 started.iter().for_each(|id| self.retire(id));
+            }
+            RecoveryChange::RestoreVolume { volume, jobs } => {
+                jobs.iter().for_each(|job| self.restore(job.clone()));
+                let members = jobs.iter().filter_map(|job| self.member_of(&volume, &*self.jobs.get(&job.id)?, job));
+                let members = members.collect();
+                self.move_into(volume, members);
             }
             RecoveryChange::Recall { key, .. } | RecoveryChange::CallTheRoll { key, .. } if self.has_recalled(key) => {
                 return changed(false);

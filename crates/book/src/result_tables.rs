@@ -9,10 +9,10 @@ use xorcast_model::Window;
 use xorcast_model::engine::RESULTS_PREFIX;
 
 use crate::ranges::{Asker, Extent, all_steps};
-use crate::series::{Slot, Summary};
+use crate::series::{HeldSlot, Summary};
 use crate::staleness::Comparison;
 use crate::{
-    Gaps, Job, Pin, PinnedResult, PinnedResults, RANGE_WINDOWS_MAX, RankedSchedule, ResultGaps, State, Submission,
+    Gaps, Job, Pin, PinnedResults, RANGE_WINDOWS_MAX, RankedSchedule, ResultGaps, State, Submission,
     has_no_start,
 };
 
@@ -30,11 +30,17 @@ pub fn results_definition(table: &str, columns: &[String]) -> String {
 }
 
 /// A window that has a result.
-pub(crate) struct Given<'a> {
+pub(crate) struct Given {
     pub window: Window,
-    pub slot: &'a Slot,
-    pub result: &'a Summary,
+    pub slot: HeldSlot,
     pub is_settled: bool,
+    pub has_expired: bool,
+}
+
+impl Given {
+    pub fn result(&self) -> &Summary {
+        self.slot.result.as_ref().expect("only windows with a result are given")
+    }
 }
 
 impl State {
@@ -46,11 +52,12 @@ impl State {
         range: Option<&Range<Window>>,
     ) -> impl Iterator<Item = (Window, Job)> + use<'a> {
         self.results_in(table, Extent { windows, range })
-            .map(|it| (it.window, self.jobs.at(it.result.position).into_owned()))
+            .filter(|it| !it.has_expired)
+            .map(|it| (it.window, self.with_place(self.jobs.at(it.result().position).into_owned())))
     }
 
     /// Newest first. Without a range, a named window stands for the schedule's window in which it lies.
-    pub(crate) fn results_in<'a>(&'a self, table: &str, extent: Extent) -> impl Iterator<Item = Given<'a>> + use<'a> {
+    pub(crate) fn results_in<'a>(&'a self, table: &str, extent: Extent) -> impl Iterator<Item = Given> + use<'a> {
         let given = schedule_behind(table).and_then(|name| self.series.get(name)).map(|series| {
             let slots = match extent.range {
                 Some(range) => Either::Left(series.slots_in(range.clone())),
@@ -59,8 +66,11 @@ impl State {
                     Either::Right(around.into_iter().filter_map(|window| Some((window, series.slots.get(&window)?))))
                 }
             };
-            slots.rev().filter_map(|(window, slot)| {
-                Some(Given { window, slot, result: slot.result.as_ref()?, is_settled: series.settled.contains(window) })
+            slots.rev().filter(|(_, slot)| slot.result.is_some()).map(|(window, slot)| Given {
+                window,
+                slot,
+                is_settled: series.settled.contains(window),
+                has_expired: Some(window) < series.kept_from,
             })
         });
         given.into_iter().flatten()
@@ -71,20 +81,28 @@ impl State {
             gaps.sourceless.insert(table.to_owned());
             return;
         };
+        // A query without a start asks for what is kept.
+        let kept = extent.range.filter(|it| has_no_start(it)).map(|it| self.kept_from(&of.name).max(it.start)..it.end);
+        let asked_range = extent.range;
+        let extent = Extent { range: kept.as_ref().or(extent.range), ..extent };
         let (mut lacking, mut given, mut comparison) = (ResultGaps::default(), BTreeSet::new(), Comparison::new(self));
-        for Given { window, result, is_settled, .. } in self.results_in(table, extent) {
+        for it in self.results_in(table, extent) {
+            let (window, result, is_settled) = (it.window, it.result(), it.is_settled);
             given.insert(window);
-            if result.is_provisional || !is_settled {
+            if it.has_expired {
+                gaps.expired.extend((gaps.expired.len() < RANGE_WINDOWS_MAX).then_some(window));
+            } else if result.is_provisional || !is_settled {
                 let job = self.jobs.at(result.position);
                 lacking.provisional.extend((!comparison.is_final(&job)).then_some(window));
                 gaps.missing_boxes.extend(&job.pin.gaps.missing_boxes);
             }
         }
         let window_s = of.schedule.window_s;
-        let owed = match extent.range {
+        let owed = match asked_range {
             None => Either::Left(extent.windows.iter().map(|it| Window::containing(it.start_unix_s, window_s))),
             Some(range) => {
-                Either::Right(all_steps(self.first_window_owed(of, extent.windows, range, asker)..range.end, window_s))
+                let first = self.first_window_owed(of, extent.windows, range, asker);
+                Either::Right(all_steps(kept.as_ref().map_or(first, |it| it.start.max(first))..range.end, window_s))
             }
         };
         lacking.missing = owed.filter(|window| !given.contains(window)).take(RANGE_WINDOWS_MAX).collect();
@@ -125,7 +143,8 @@ impl State {
     pub(crate) fn pin_results(&self, pin: &mut Pin, submission: &Submission, table: &str, columns: &[String]) {
         let (mut totals, mut read) = (Totals::default(), Vec::new());
         let extent = Extent { windows: &submission.windows, range: submission.range.as_ref() };
-        for Given { window, result, .. } in self.results_in(table, extent) {
+        for it in self.results_in(table, extent).take_while(|it| !it.has_expired) {
+            let (window, result) = (it.window, it.result());
             if submission.unreadable_results.get(table).is_some_and(|it| it.contains(&window)) {
                 let gaps = pin.gaps.results.entry(table.to_owned()).or_default();
                 gaps.provisional.remove(&window);
@@ -140,44 +159,5 @@ impl State {
         }
         pin.results.insert(table.to_owned(), PinnedResults { columns: columns.to_vec(), read });
         pin.tables.insert(table.to_owned(), totals);
-    }
-
-    /// `None` if one of them went in a forced recovery.
-    pub(crate) fn pinned_results(
-        &self,
-        reader: &Job,
-        table: &str,
-        pinned: &PinnedResults,
-    ) -> Option<Vec<PinnedResult>> {
-        let (source, gaps) = (schedule_behind(table)?, reader.pin.gaps.results.get(table));
-        let dropped_columns = self.dropped_columns(reader, source, &pinned.columns);
-        let earlier =
-            reader.slot().filter(|_| !dropped_columns.is_empty()).and_then(|(name, window)| self.result(name, window));
-        let read_earlier = earlier.as_ref().and_then(|job| job.pin.results.get(table)).map_or(&[][..], |it| &it.read);
-        let result = |&(window, revision): &(Window, u32)| {
-            let job_of = |revision| Some(self.jobs.at(self.slot(source, window)?.position_of(revision)?));
-            let job = job_of(revision)?;
-            let parts = &job.output()?.parts;
-            let largest = parts.iter().max_by_key(|part| part.bytes).into_iter();
-            // The same SQL gives the same columns as the reader's window got the last time.
-            let was_read = read_earlier
-                .iter()
-                .any(|&(it, earlier)| it == window && job_of(earlier).is_some_and(|it| it.sql == job.sql));
-            Some(PinnedResult {
-                job_id: job.id.clone(),
-                window,
-                is_provisional: job.is_provisional() || gaps.is_some_and(|it| it.provisional.contains(&window)),
-                output_bytes: parts.iter().map(|part| part.bytes).sum(),
-                keepers: largest.flat_map(|part| &part.object.placement.keepers).map(|keeper| keeper.node).collect(),
-                dropped_columns: if was_read { Vec::new() } else { dropped_columns.clone() },
-            })
-        };
-        pinned.read.iter().map(result).collect()
-    }
-
-    /// A schedule keeps only the columns on which its readers are planned now, and a window may keep an earlier query.
-    fn dropped_columns(&self, reader: &Job, source: &str, columns: &[String]) -> Vec<usize> {
-        let is_kept = |index: &usize| self.readers(source).any(|(_, kept)| kept.contains(&columns[*index]));
-        (0..columns.len()).filter(|index| reader.is_running() && reader.schedule.is_some() && !is_kept(index)).collect()
     }
 }

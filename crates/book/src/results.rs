@@ -5,15 +5,15 @@ use std::borrow::Cow;
 use xorcast_model::Window;
 
 use crate::ranges::LATEST;
-use crate::series::{Slot, Summary};
+use crate::series::{HeldSlot, Summary};
 use crate::staleness::Comparison;
 use crate::{Job, PAGE_ITEMS_MAX, State, window_after};
 
 impl State {
     /// Newest first, and without their statistics.
     pub fn revisions<'a>(&'a self, schedule: &str, window: Window) -> impl Iterator<Item = Cow<'a, Job>> + use<'a> {
-        let jobs = self.slot(schedule, window).into_iter().flat_map(|slot| &slot.jobs);
-        jobs.rev().map(|&(_, position)| self.jobs.at(position))
+        let jobs = self.slot(schedule, window).into_iter().flat_map(|slot| slot.jobs.clone());
+        jobs.rev().map(|(_, position)| self.jobs.at(position))
     }
 
     /// The windows for which a schedule has had a job, newest first.
@@ -51,13 +51,13 @@ impl State {
     }
 
     /// Newest first.
-    fn slots_before(&self, schedule: &str, end: Window) -> impl DoubleEndedIterator<Item = (Window, &Slot)> {
+    fn slots_before(&self, schedule: &str, end: Window) -> impl DoubleEndedIterator<Item = (Window, HeldSlot)> {
         self.series.get(schedule).into_iter().flat_map(move |series| series.slots_in(Window::EARLIEST..end).rev())
     }
 
     /// After this job of the window has committed. Says whether the window has another result for it.
     pub(crate) fn choose_result(&mut self, schedule: &str, window: Window, job: &Job) -> bool {
-        let slot = &self.series[schedule].slots[&window];
+        let slot = self.series[schedule].slot(window);
         let (mut result, mut last_final, mut first) = (self.result(schedule, window), slot.last_final, job.revision);
         // A forced recovery takes them back in any order.
         if result.as_ref().is_some_and(|it| it.revision >= job.revision) {
@@ -71,7 +71,10 @@ impl State {
                 result = Some(job);
             }
         }
-        let result = result.as_deref().map(Summary::of);
+        // A job that is in a volume no longer says how large it was by itself.
+        let known = slot.result.as_ref().filter(|it| Some(it.position) == result.as_ref().map(|job| job.pin.position));
+        let result = known.cloned().or_else(|| result.as_deref().map(Summary::of));
+        drop(slot);
         let slot = self.series_mut(schedule).slot_mut(window);
         slot.last_final = last_final;
         std::mem::replace(&mut slot.result, result) != slot.result

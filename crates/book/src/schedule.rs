@@ -38,6 +38,9 @@ pub struct Schedule {
     /// How long after a close the window must have a result, if only a provisional one. `None` is the default.
     #[n(8)]
     pub deadline_ms: Option<u32>,
+    /// How long after a window's close its outputs are kept. `None` is for ever.
+    #[n(9)]
+    pub keep_s: Option<u64>,
 }
 
 /// The columns of a schedule's output by which results are compared, to judge what one lacks.

@@ -114,6 +114,7 @@ impl State {
             ));
         }
         self.check_makes_no_circle(name, reach)?;
+        self.check_keeps_enough(set)?;
         let length_s = self.series.get(name).map_or(0, |series| series.window_s);
         for (reader, needed) in self.readers(name) {
             let lost = needed.iter().find(|column| !columns.contains(column)).map(|column| format!("column {column}"));
@@ -125,6 +126,23 @@ impl State {
         let is_other = |it: Window| length_s > 0 || it != Window::containing(it.start_unix_s, *window_s);
         if length_s != *window_s && self.windows_run(name).any(is_other) {
             return refuse(format!("schedule {name:?} has results for windows of another length: use a new name"));
+        }
+        Ok(())
+    }
+
+    /// A result must be kept until the last job that reads it is due.
+    fn check_keeps_enough(&self, set: &RankedSchedule) -> Result<(), Refusal> {
+        let others = || self.schedules.values().filter(|it| it.name != set.name);
+        for (source, reader) in others().flat_map(|other| [(other, set), (set, other)]) {
+            let needed_s = u64::from(reader.schedule.window_s) + u64::from(reader.reach.lookback_s);
+            if reader.reach.results.contains_key(&results_table(&source.name))
+                && source.schedule.keep_s.is_some_and(|keep_s| keep_s < needed_s)
+            {
+                return Err(Refusal::Invalid(format!(
+                    "schedule {:?} reads {needed_s} s of the results of {:?}, which must keep them at least that long",
+                    reader.name, source.name
+                )));
+            }
         }
         Ok(())
     }

@@ -7,8 +7,9 @@ use minicbor::{Decode, Encode};
 use xorcast_input::Position;
 use xorcast_model::{Digest, NodeId, Window, cbor};
 
+use crate::packed::{Held, Packed};
 use crate::ranges::readers;
-use crate::stored::{List, Map, Runs};
+use crate::stored::Runs;
 use crate::{Job, SincePin, State, window_after};
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -22,7 +23,7 @@ pub(crate) struct Series {
     #[n(2)]
     pub lookback_s: u32,
     #[n(3)]
-    pub slots: Map<Window, Slot>,
+    pub slots: Packed<Window, Slot>,
     /// The windows whose result was found to be current and to need no other, and whose input has not been touched since.
     /// This only saves work: every answer is the same without it.
     #[n(4)]
@@ -30,8 +31,14 @@ pub(crate) struct Series {
     /// The unsettled window that was last looked at in its turn.
     #[n(5)]
     pub tidied_to: Option<Window>,
+    /// By their numbers, from 0.
     #[n(6)]
-    pub feed: List<Entry>,
+    pub feed: Packed<usize, Entry>,
+    #[n(7)]
+    pub feed_entries: usize,
+    /// The outputs of earlier windows have expired.
+    #[n(8)]
+    pub kept_from: Option<Window>,
 }
 
 /// One window of a schedule.
@@ -54,7 +61,12 @@ pub(crate) struct Slot {
     /// When its last backfill was asked for.
     #[n(5)]
     pub backfilled_at: Option<Position>,
+    /// The revisions that are in a volume, each with its ID.
+    #[n(6)]
+    pub volumes: Vec<(u32, Position)>,
 }
+
+pub(crate) type HeldSlot = Held<Window, Slot>;
 
 /// What is needed of thousands of results at a time, without unpacking their jobs.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -137,23 +149,37 @@ impl Summary {
 }
 
 impl Slot {
+    pub fn volume_of(&self, revision: u32) -> Option<Position> {
+        self.volumes.iter().find(|(number, _)| *number == revision).map(|&(_, id)| id)
+    }
+
     pub fn position_of(&self, revision: u32) -> Option<Position> {
         self.jobs.iter().rfind(|(number, _)| *number == revision).map(|&(_, position)| position)
     }
 }
 
 impl Series {
-    pub fn slots_in(&self, range: Range<Window>) -> impl DoubleEndedIterator<Item = (Window, &Slot)> {
-        self.slots.range(range.start..range.end.max(range.start)).map(|(&window, slot)| (window, slot))
+    pub fn slots_in(&self, range: Range<Window>) -> impl DoubleEndedIterator<Item = (Window, HeldSlot)> {
+        self.slots.range(range.start..range.end.max(range.start))
     }
 
-    pub fn unsettled_in(&self, range: Range<Window>) -> impl DoubleEndedIterator<Item = (Window, &Slot)> {
-        self.settled.gaps(range).flat_map(|gap| self.slots_in(gap))
+    /// Of a window that has had a job.
+    pub fn slot(&self, window: Window) -> HeldSlot {
+        self.slots.get(&window).expect("its job was listed")
+    }
+
+    pub fn tell(&mut self, entry: Entry) {
+        self.feed.insert(self.feed_entries, entry);
+        self.feed_entries += 1;
+    }
+
+    pub fn unsettled_in(&self, range: Range<Window>) -> impl DoubleEndedIterator<Item = (Window, HeldSlot)> {
+        self.settled.gaps(self.kept_from.unwrap_or(range.start).max(range.start)..range.end).flat_map(|gap| self.slots_in(gap))
     }
 
     pub fn slot_mut(&mut self, window: Window) -> &mut Slot {
         self.settled.remove(window..window_after(window, 1));
-        self.slots.entry(window).or_default()
+        self.slots.get_or_default(window)
     }
 
     /// Up to the next window, so that settled ones join into a run.
@@ -190,7 +216,7 @@ impl Series {
 }
 
 impl State {
-    pub(crate) fn slot(&self, schedule: &str, window: Window) -> Option<&Slot> {
+    pub(crate) fn slot(&self, schedule: &str, window: Window) -> Option<HeldSlot> {
         self.series.get(schedule)?.slots.get(&window)
     }
 

@@ -84,18 +84,18 @@ impl State {
         let results = self.results_in(table, Extent { windows: &job.windows, range: job.pin.range.as_ref() });
         results.filter(move |it| unreadable.is_none_or(|windows| !windows.contains(&it.window))).filter_map(|now| {
             let Ok(index) = pinned.read.binary_search_by(|(window, _)| now.window.cmp(window)) else {
-                return Some(Beside {
-                    position: Some(now.result.position),
-                    unread_rows: Some(now.result.rows),
+                return (!now.has_expired).then(|| Beside {
+                    position: Some(now.result().position),
+                    unread_rows: Some(now.result().rows),
                     is_revised: true,
                 });
             };
             // After a forced recovery, the one that it read may be later than any that the log has.
             let revision = pinned.read[index].1;
-            (revision != now.result.revision || !now.is_settled).then(|| Beside {
+            (revision != now.result().revision || !now.is_settled).then(|| Beside {
                 position: now.slot.position_of(revision),
                 unread_rows: None,
-                is_revised: revision < now.result.revision,
+                is_revised: revision < now.result().revision,
             })
         })
     }

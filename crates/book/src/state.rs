@@ -8,12 +8,13 @@ use xorcast_model::Digest;
 
 use crate::command::{Verdict, check_name};
 use crate::objects::{Condemned, Outputs};
+use crate::packed::Packed;
 use crate::requests::Revisions;
 use crate::reruns::Alteration;
 use crate::series::Series;
 use crate::shelf::Shelf;
 use crate::stored::{List, Map};
-use crate::{Applied, Cancelled, Command, Committed, Failed, JobState, PAGE_ITEMS_MAX, RankedSchedule, Refusal};
+use crate::{Applied, Cancelled, Command, Committed, Failed, JobState, PAGE_ITEMS_MAX, RankedSchedule, Refusal, Volume};
 
 const AUDIT_ENTRIES_MAX: usize = 20_000;
 
@@ -73,6 +74,8 @@ pub struct State {
     pub(crate) recalled: Map<Digest, ()>,
     #[n(13)]
     pub(crate) audit: List<AuditEntry>,
+    #[n(20)]
+    pub(crate) volumes: Packed<Position, Volume>,
 }
 
 impl State {
@@ -109,7 +112,7 @@ impl State {
                 self.end_job(
                     &job,
                     Some(attempt),
-                    JobState::Committed(Committed { output, stats, unix_ms, conflicting_rows }),
+                    JobState::Committed(Committed { output, stats, unix_ms, conflicting_rows, moved: None }),
                 )
             }
             Command::Fail { job, attempt, error, unix_ms } => {
@@ -118,6 +121,8 @@ impl State {
             Command::Cancel { job, by } => self.end_job(&job, None, JobState::Cancelled(Cancelled { by })),
             Command::ForgetQueries { ids } => self.forget_queries(&ids),
             Command::Schedules(change) => self.change_schedules(change),
+            Command::AddVolume(volume) => self.add_volume(volume),
+            Command::ExpireResults { schedule, before } => self.expire_results(&schedule, before),
             Command::ReplaceObject { owner, old, new } => self.replace_object(owner, &old, &new),
             Command::Condemn { ids } => Ok(self.condemn(&ids)),
             Command::SetSetting { name, replaces_version, value, by } => self.set(name, replaces_version, value, by),

@@ -83,6 +83,6 @@ impl Runs {
     }
 
     pub fn gaps(&self, range: Range<Window>) -> std::vec::IntoIter<Range<Window>> {
-        Vec::from_iter(self.0.gaps(&range)).into_iter()
+        if range.is_empty() { Vec::new() } else { Vec::from_iter(self.0.gaps(&range)) }.into_iter()
     }
 }

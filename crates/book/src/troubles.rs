@@ -63,11 +63,11 @@ impl State {
         let sources =
             |table| self.feeds(table, Window { start_unix_s: 0 }).into_iter().map(|it| (it.source.clone(), it));
         let feeds = Feeds::from_iter(series.tables.iter().map(|table| (table, sources(table).collect())));
-        let suspects = series.slots_in(ALL_TIME).filter_map(|(window, slot)| {
+        let suspects = series.slots_in(self.kept_from(&of.name)..ALL_TIME.end).filter_map(|(window, slot)| {
             let result = slot.result.as_ref()?;
             let is_flawed = result.is_provisional || result.conflicting_rows.is_some();
             let is_flawed = is_flawed && self.can_be_mended(of, window);
-            (is_flawed || !series.settled.contains(window)).then_some((window, result, is_flawed))
+            (is_flawed || !series.settled.contains(window)).then(|| (window, result.clone(), is_flawed))
         });
         let all = suspects.flat_map(|(window, summary, is_flawed)| {
             let result = self.jobs.at(summary.position);

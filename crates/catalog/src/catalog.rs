@@ -19,7 +19,7 @@ use crate::application::Hooks;
 use crate::machine::{Machine, Verdict};
 use crate::message::Request;
 use crate::reads::Read;
-use crate::{Applied, Command, Config, Error, Interest, Job, Leadership, Refusal, Result, holders, service};
+use crate::{Applied, Command, Config, Error, Interest, Job, Leadership, Owner, Refusal, Result, holders, service};
 
 const CHANGED_RESULTS_MAX: usize = 1_024;
 
@@ -32,7 +32,7 @@ pub struct Catalog {
 
 pub(crate) struct Shared {
     pub log: ReplicatedLog,
-    pub changed_results: mpsc::Sender<String>,
+    pub changed_results: mpsc::Sender<Owner>,
     /// Of the latest term in which this box served.
     interest: Mutex<Option<(u128, Arc<Interest>)>>,
 }
@@ -46,7 +46,7 @@ impl Shared {
         Leadership { log, changed_results: self.changed_results.clone(), interest }
     }
 
-    async fn tend_holders(self: Arc<Self>, mut changed: mpsc::Receiver<String>) {
+    async fn tend_holders(self: Arc<Self>, mut changed: mpsc::Receiver<Owner>) {
         loop {
             let lead = self.serving(self.log.lead().await);
             tokio::select! { biased;

@@ -28,8 +28,8 @@ pub fn load_files(bytes: &[u8]) {
         disk.put("results/0", record::frame(Bytes::copy_from_slice(bytes))).await?;
         held_results::read(&*disk, "results/0").await
     };
-    if let Ok(Some(job)) = load.now_or_never().expect("the disk has no latency") {
-        let restore = crate::RecoveryChange::Restore { committed: vec![job], started: Vec::new() };
+    if let Ok(Some(crate::Holding::Output(job))) = load.now_or_never().expect("the disk has no latency") {
+        let restore = crate::RecoveryChange::Restore { committed: vec![*job], started: Vec::new() };
         apply([Command::Recovery(restore)].into_iter());
     }
 }

@@ -8,7 +8,7 @@ use xorcast_model::cbor;
 use xorcast_net::Class;
 
 use crate::message::Request;
-use crate::{Job, held_cautions, held_results, is_query_id};
+use crate::{Holding, held_cautions, held_results, is_query_id};
 
 const RESULTS_PER_CALL_MAX: usize = 256;
 const BATCHES_PER_CALL: usize = 8;
@@ -102,11 +102,11 @@ impl HandIn {
         let (mut committed, mut bytes) = (Vec::new(), 0);
         while let Some(name) = names.pop_first() {
             match held_results::read(&*context.disk, &name).await {
-                Ok(Some(job)) if !is_query_id(&job.id) => {
-                    bytes += cbor::encode(&job).len();
-                    committed.push(job);
+                Ok(Some(Holding::Output(job))) if is_query_id(&job.id) => {}
+                Ok(holding) => {
+                    bytes += cbor::encode(&holding).len();
+                    committed.extend(holding);
                 }
-                Ok(_) => {}
                 Err(error) => tracing::warn!(name, %error, "cannot hand in this result"),
             }
             let is_full =
@@ -130,7 +130,7 @@ async fn give_ids(context: &Context, leader: LeaderId, ids: &[String]) -> Result
 async fn restore(
     context: &Context,
     leader: LeaderId,
-    committed: Vec<Job>,
+    committed: Vec<Holding>,
     started: Vec<String>,
 ) -> Result<(), NoAnswer> {
     context.call(leader.node_id, Class::Control, &Request::Restore { committed, started }).await

@@ -1,4 +1,4 @@
-//! The jobs whose outputs this box holds, so that their IDs and results outlive the log. Each is one file.
+//! The jobs whose outputs this box holds, so that their IDs and results outlive the log. Each output or volume is one file.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -7,13 +7,18 @@ use xorcast_log::record::{self, Content};
 use xorcast_model::{Digest, cbor};
 use xorcast_store::Disk;
 
-use crate::Job;
+use crate::{Holding, Job, Volume};
 
 const FOLDER: &str = "results";
+const VOLUME_PREFIX: &str = "results/volume-";
 
 /// It changes when repair moves the output. Earlier releases gave other names, so the leader has their files replaced.
 pub fn name_of(job: &Job) -> String {
     format!("{FOLDER}/{}", Digest::of(&cbor::encode(&(&job.id, job.output()))))
+}
+
+pub fn name_of_volume(volume: &Volume) -> String {
+    format!("{VOLUME_PREFIX}{}", Digest::of(&cbor::encode(&(volume.id, &volume.objects))))
 }
 
 pub fn digest_of(names: &BTreeSet<String>) -> Digest {
@@ -24,8 +29,11 @@ pub async fn names(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
     Ok(disk.list(FOLDER).await?.into_iter().map(|file| file.name).collect())
 }
 
-pub async fn keep(disk: &dyn Disk, job: &Job) -> io::Result<()> {
-    disk.put(&name_of(job), record::frame(cbor::encode(job))).await
+pub async fn keep(disk: &dyn Disk, holding: &Holding) -> io::Result<()> {
+    match holding {
+        Holding::Output(job) => disk.put(&name_of(job), record::frame(cbor::encode(job))).await,
+        Holding::Volume(volume, _) => disk.put(&name_of_volume(volume), record::frame(cbor::encode_compressed(holding))).await,
+    }
 }
 
 pub async fn discard(disk: &dyn Disk, unwanted: &BTreeSet<String>) -> io::Result<()> {
@@ -38,9 +46,10 @@ pub async fn discard(disk: &dyn Disk, unwanted: &BTreeSet<String>) -> io::Result
 }
 
 /// `None` if an earlier release wrote it, and it cannot be read.
-pub async fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Job>> {
+pub async fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Holding>> {
     Ok(match record::read_whole(disk, name).await? {
-        Content::Postcard(content) => xorcast_legacy::held_result(&content),
-        Content::Cbor(content) => Some(cbor::decode(&content)?),
+        Content::Postcard(content) => xorcast_legacy::held_result(&content).map(|job| Holding::Output(job.into())),
+        Content::Cbor(content) if name.starts_with(VOLUME_PREFIX) => Some(cbor::decode_compressed(&content)?),
+        Content::Cbor(content) => Some(Holding::Output(cbor::decode(&content)?)),
     })
 }

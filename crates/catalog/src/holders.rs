@@ -1,18 +1,19 @@
-//! The leader sees to it that each box that holds an output also has its job, and that no other box has.
+//! The leader sees to it that each box that holds an output or a volume also has its jobs, and that no other box has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
+use itertools::Itertools;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use xorcast_log::{Context, NoAnswer};
-use xorcast_model::{JobStats, NodeId, cbor};
+use xorcast_model::{JobStats, NodeId, Object, cbor};
 use xorcast_net::Class;
 
 use crate::message::Request;
-use crate::{Job, JobState, Leadership, State, held_results};
+use crate::{Committed, Holding, JobState, Leadership, Owner, State, held_results};
 
 /// A new leader has more urgent work.
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(3);
@@ -24,15 +25,15 @@ const CALLS_AT_ONCE_MAX: usize = 16;
 const RESULTS_PER_CALL_MAX: usize = 8;
 const NAME_BYTES: usize = 48;
 
-/// The ID of each job that a box should have, by its file's name.
-type Wanted = BTreeMap<String, String>;
+/// What a box should have, by its file's name.
+type Wanted = BTreeMap<String, Owner>;
 type Names = BTreeSet<String>;
 
-/// `changed` names the jobs that are about to commit, or whose outputs have moved.
-pub async fn tend(context: &Context, leadership: &Leadership, changed: &mut mpsc::Receiver<String>) -> ! {
+/// `changed` names the jobs that are about to commit, new volumes, and those of either whose objects have moved.
+pub async fn tend(context: &Context, leadership: &Leadership, changed: &mut mpsc::Receiver<Owner>) -> ! {
     let changed = stream::poll_fn(|waker| changed.poll_recv(waker));
     let tell =
-        changed.for_each_concurrent(CALLS_AT_ONCE_MAX, |id| tell_holders(context, leadership.clone(), id)).boxed();
+        changed.for_each_concurrent(CALLS_AT_ONCE_MAX, |it| tell_holders(context, leadership.clone(), it)).boxed();
     let check = async {
         sleep(FIRST_CHECK_DELAY).await;
         let mut unwanted = BTreeMap::new();
@@ -44,16 +45,19 @@ pub async fn tend(context: &Context, leadership: &Leadership, changed: &mut mpsc
     tokio::join!(biased; tell, check).1
 }
 
-async fn tell_holders(context: &Context, mut leadership: Leadership, id: String) {
+async fn tell_holders(context: &Context, mut leadership: Leadership, owner: Owner) {
     let ended = async {
-        while leadership.state(|state| state.is_running(&id)) {
+        while leadership.state(|state| matches!(&owner, Owner::Output { job } if state.is_running(job))) {
             leadership.changed().await;
         }
     };
     _ = timeout(context.pace.stretch(CALL_TIMEOUT), ended).await;
-    let Some(job) = leadership.state(|state| bare_job(state, &id)) else { return };
-    let holders = Vec::from_iter(holders_of(&job));
-    let request = Request::HoldResults { entry: leadership.applied(), keep: vec![job], discard: Names::new() };
+    let Some(holding) = leadership.study(move |state| holding_of(state, &owner)).await else { return };
+    let holders = match &holding {
+        Holding::Output(job) => holders_of(job.stored_objects()),
+        Holding::Volume(volume, _) => holders_of(&volume.objects),
+    };
+    let request = Request::HoldResults { entry: leadership.applied(), keep: vec![holding], discard: Names::new() };
     context.survey_within::<()>(wait_for(context, cbor::encode(&request).len()), &holders, &request).count().await;
 }
 
@@ -62,46 +66,59 @@ fn wait_for(context: &Context, bytes: usize) -> Duration {
     context.pace.stretch(CALL_TIMEOUT) + context.pace.transfer_time(bytes * CALLS_AT_ONCE_MAX)
 }
 
-fn holders_of(job: &Job) -> BTreeSet<NodeId> {
-    let parts = job.output().into_iter().flat_map(|output| &output.parts);
-    parts.flat_map(|part| &part.object.placement.keepers).map(|keeper| keeper.node).collect()
+fn holders_of<'a>(objects: impl IntoIterator<Item = &'a Object>) -> Vec<NodeId> {
+    objects.into_iter().flat_map(|it| &it.placement.keepers).map(|keeper| keeper.node).sorted().dedup().collect()
 }
 
-/// A committed job without its statistics.
-fn bare_job(state: &State, id: &str) -> Option<Job> {
-    let mut job = state.job(id)?;
-    let JobState::Committed(committed) = &mut job.state else { return None };
-    committed.stats = JobStats::default();
-    Some(job)
+fn holding_of(state: &State, owner: &Owner) -> Option<Holding> {
+    match owner {
+        Owner::Output { job } => {
+            let mut job = state.job(job)?;
+            let JobState::Committed(committed @ Committed { moved: None, .. }) = &mut job.state else { return None };
+            committed.stats = JobStats::default();
+            Some(Holding::Output(job.into()))
+        }
+        &Owner::Volume { id } => {
+            let volume = state.volume(id)?;
+            let jobs = state.jobs_in(&volume).map(|(_, job)| job).collect();
+            Some(Holding::Volume(volume, jobs))
+        }
+        _ => None,
+    }
 }
 
-/// Returns the number of results.
+/// Returns the number of outputs and volumes.
 async fn check_all(context: &Context, leadership: &Leadership, unwanted: &mut BTreeMap<NodeId, Names>) -> u32 {
     let state = leadership.state(State::clone);
     let walk = move || {
-        let (mut wanted, mut results) = (BTreeMap::<NodeId, Wanted>::new(), 0);
-        for job in state.committed_jobs() {
-            let name = held_results::name_of(&job);
-            holders_of(&job)
-                .into_iter()
-                .for_each(|node| _ = wanted.entry(node).or_default().insert(name.clone(), job.id.clone()));
-            results += 1;
+        let outputs = state.loose_jobs().map(|job| {
+            (held_results::name_of(&job), Owner::Output { job: job.id.clone() }, holders_of(job.stored_objects()))
+        });
+        let volumes = state.volumes().map(|volume| {
+            (held_results::name_of_volume(&volume), Owner::Volume { id: volume.id }, holders_of(&volume.objects))
+        });
+        // Each has dozens of holders, so those get only its number.
+        let (mut all, mut numbers) = (Vec::new(), BTreeMap::<NodeId, Vec<u32>>::new());
+        for (name, owner, holders) in outputs.chain(volumes) {
+            holders.into_iter().for_each(|node| numbers.entry(node).or_default().push(all.len() as u32));
+            all.push((name, owner));
         }
-        (wanted, results)
+        (all, numbers)
     };
-    let (mut wanted, results) = context.cpu.heavy(walk).await;
+    let (all, numbers) = context.cpu.heavy(walk).await;
+    let wanted_of = |node| Wanted::from_iter(numbers.get(&node).into_iter().flatten().map(|&it| all[it as usize].clone()));
     let mut earlier = std::mem::take(unwanted);
     for boxes in context.boxes_up().chunks(CALLS_AT_ONCE_MAX) {
         let mut checks = Vec::new();
         for &node in boxes {
             let (wanted, earlier) =
-                (wanted.remove(&node).unwrap_or_default(), earlier.remove(&node).unwrap_or_default());
+                (wanted_of(node), earlier.remove(&node).unwrap_or_default());
             checks.push(check(context, leadership, node, wanted, earlier));
         }
         let found = join_all(checks).await;
         unwanted.extend(boxes.iter().copied().zip(found.into_iter().map(Result::unwrap_or_default)));
     }
-    results
+    all.len() as u32
 }
 
 /// Returns the names that the box should not have. A job may have committed since `wanted` was made, so a name goes
@@ -123,8 +140,9 @@ async fn check(
         context.call_within::<()>(wait_for(context, cbor::encode(&request).len()), node, Class::Repair, &request).await
     };
     for missing in Vec::from_iter(&names - &held).chunks(RESULTS_PER_CALL_MAX) {
-        let jobs = leadership.state(|state| missing.iter().filter_map(|name| bare_job(state, &wanted[name])).collect());
-        send(jobs, Names::new()).await?;
+        let owners = Vec::from_iter(missing.iter().map(|name| wanted[name].clone()));
+        let holdings = leadership.study(move |state| owners.iter().filter_map(|it| holding_of(state, it)).collect());
+        send(holdings.await, Names::new()).await?;
     }
     let unwanted = &held - &names;
     send(Vec::new(), &unwanted & &earlier).await.map(|()| unwanted)

@@ -14,7 +14,7 @@ use crate::{Applied, Command, Interest, Owner, RecoveryChange, Result, State, is
 pub struct Leadership {
     pub(crate) log: xorcast_log::Leadership,
     /// For `holders`, which finds later what does not fit in here.
-    pub(crate) changed_results: mpsc::Sender<String>,
+    pub(crate) changed_results: mpsc::Sender<Owner>,
     pub interest: Arc<Interest>,
 }
 
@@ -48,11 +48,15 @@ impl Leadership {
     pub async fn propose(&self, command: Command) -> Result<Applied> {
         // Beforehand, since whoever runs a job is stopped as soon as it has ended.
         if let Command::Commit { job, .. } = &command {
-            _ = self.changed_results.try_send(job.clone());
+            _ = self.changed_results.try_send(Owner::Output { job: job.clone() });
         }
         let applied = cbor::decode::<Verdict>(&self.log.propose(cbor::encode(&command)).await?)??;
-        if let Command::ReplaceObject { owner: Owner::Output { job }, .. } = command {
-            _ = self.changed_results.try_send(job);
+        match (command, &applied) {
+            (Command::ReplaceObject { owner: owner @ (Owner::Output { .. } | Owner::Volume { .. }), .. }, _) => {
+                _ = self.changed_results.try_send(owner);
+            }
+            (_, &Applied::Volume(id)) => _ = self.changed_results.try_send(Owner::Volume { id }),
+            _ => {}
         }
         Ok(applied)
     }

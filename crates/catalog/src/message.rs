@@ -7,7 +7,7 @@ use xorcast_log::{LogId, Message, foreign};
 use xorcast_model::Digest;
 use xorcast_net::Service;
 
-use crate::Job;
+use crate::Holding;
 use crate::held_cautions::HeldCaution;
 use crate::reads::Read;
 
@@ -32,7 +32,7 @@ pub enum Request {
         #[cbor(n(0), with = "foreign")]
         entry: LogId,
         #[n(1)]
-        keep: Vec<Job>,
+        keep: Vec<Holding>,
         #[n(2)]
         discard: BTreeSet<String>,
     },
@@ -43,7 +43,7 @@ pub enum Request {
     #[n(5)]
     Restore {
         #[n(0)]
-        committed: Vec<Job>,
+        committed: Vec<Holding>,
         #[n(1)]
         started: Vec<String>,
     },

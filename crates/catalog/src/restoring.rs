@@ -6,7 +6,7 @@ use xorcast_model::{Digest, Object, wire};
 use xorcast_net::Link;
 
 use crate::held_cautions::HeldCaution;
-use crate::{Command, Error, Job, Leadership, Owner, RecoveryChange};
+use crate::{Command, Error, Holding, Job, Leadership, Owner, RecoveryChange, Volume};
 
 pub async fn recall(
     leadership: Leadership,
@@ -32,7 +32,14 @@ pub async fn recall(
     Ok(())
 }
 
-pub async fn restore(leadership: Leadership, held: Vec<Job>, mut started: Vec<String>) -> Result<(), NoAnswer> {
+pub async fn restore(leadership: Leadership, holdings: Vec<Holding>, mut started: Vec<String>) -> Result<(), NoAnswer> {
+    let mut held = Vec::new();
+    for holding in holdings {
+        match holding {
+            Holding::Output(job) => held.push(*job),
+            Holding::Volume(volume, jobs) => restore_volume(&leadership, volume, jobs).await?,
+        }
+    }
     let committed = leadership.state(|state| {
         started.retain(|id| state.job(id).is_none());
         Vec::from_iter(held.iter().filter(|job| state.lacks_result(job)).cloned())
@@ -46,12 +53,27 @@ pub async fn restore(leadership: Leadership, held: Vec<Job>, mut started: Vec<St
     Ok(())
 }
 
+async fn restore_volume(leadership: &Leadership, held: Volume, jobs: Vec<Job>) -> Result<(), NoAnswer> {
+    let volume = held.clone();
+    let news = move |state: &crate::State| state.lacks_volume(&volume, &jobs).then_some((volume, jobs));
+    if let Some((volume, jobs)) = leadership.study(news).await {
+        leadership.record(RecoveryChange::RestoreVolume { volume, jobs }).await.map_err(|_| NoAnswer::NotVoting)?;
+    }
+    let listed = leadership.state(|state| state.volume(held.id)).into_iter().flat_map(|it| it.objects);
+    relist(leadership, Owner::Volume { id: held.id }, listed.zip(held.objects).collect()).await
+}
+
 async fn list_keepers(leadership: &Leadership, held: &Job) -> Result<(), NoAnswer> {
     let listed = leadership.state(|state| state.job(&held.id).filter(|_| !state.lacks_result(held)));
     let pairs = listed.iter().flat_map(wholes).zip(wholes(held)).unique_by(|(listed, _)| listed.id);
-    for (old, held_object) in Vec::from_iter(pairs) {
+    relist(leadership, Owner::Output { job: held.id.clone() }, pairs.collect()).await
+}
+
+/// Each pair is an object as it is listed, and as it was held.
+async fn relist(leadership: &Leadership, owner: Owner, pairs: Vec<(Object, Object)>) -> Result<(), NoAnswer> {
+    for (old, held_object) in pairs {
         let Some(new) = with_keepers_of(&old, held_object, &leadership.context.link) else { continue };
-        let owner = Owner::Output { job: held.id.clone() };
+        let owner = owner.clone();
         // A refusal means that repair has just moved it, and so has found it.
         if let Err(Error::Unavailable(_)) = leadership.propose(Command::ReplaceObject { owner, old, new }).await {
             return Err(NoAnswer::NotVoting);
@@ -71,6 +93,7 @@ fn with_keepers_of(listed: &Object, mut held: Object, link: &Link) -> Option<Obj
     if held.id != listed.id {
         return known.iter().all(|keeper| !link.is_up(keeper.node)).then_some(held);
     }
+    held.placement.shards = held.placement.shards.max(listed.placement.shards);
     let (grid, keepers) = (link.grid(), &mut held.placement.keepers);
     keepers.retain(|keeper| grid.members.contains_key(&keeper.node) && known.iter().all(|it| it.node != keeper.node));
     if keepers.is_empty() {

@@ -13,7 +13,7 @@ use crate::catalog::Shared;
 use crate::held_cautions::{self, HeldCaution};
 use crate::message::Request;
 use crate::reads::Read;
-use crate::{Job, Leadership, held_results, restoring};
+use crate::{Holding, Job, Leadership, held_results, restoring};
 
 /// After this long the caller is told that the job is still running, and asks again.
 const WAIT_MAX: Duration = Duration::from_secs(10);
@@ -89,10 +89,10 @@ async fn list_results(shared: &Shared, unless: Digest) -> Answer<Option<BTreeSet
 }
 
 /// The entry goes first, so that a log that contains a witness's entry has all of its results.
-async fn hold_results(shared: &Shared, entry: LogId, keep: Vec<Job>, discard: BTreeSet<String>) -> Answer<()> {
+async fn hold_results(shared: &Shared, entry: LogId, keep: Vec<Holding>, discard: BTreeSet<String>) -> Answer<()> {
     shared.log.witness(entry).await?;
-    for job in &keep {
-        held_results::keep(&*shared.log.context.disk, job).await?;
+    for holding in &keep {
+        held_results::keep(&*shared.log.context.disk, holding).await?;
     }
     Ok(held_results::discard(&*shared.log.context.disk, &discard).await?)
 }

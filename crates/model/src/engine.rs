@@ -236,11 +236,34 @@ pub struct ResultFile {
     pub format: OutputFormat,
     pub window: Window,
     pub is_provisional: bool,
+    /// One for each row, if they are of several results. They count in place of the two above.
+    pub row_notes: Vec<RowNote>,
     /// The table's other columns may be left NULL. `None` asks for all.
     pub wanted_columns: Option<Vec<usize>>,
     /// Columns that the schedule may no longer give. A result that lacks a wanted one is of later SQL, and is refused.
     pub dropped_columns: Vec<usize>,
     pub lone_empty_cell: EmptyCell,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RowNote {
+    pub window: Window,
+    pub is_provisional: bool,
+}
+
+/// All that a query needs of the CSV results that have one header. Columns go by their places in it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WantedCells {
+    pub places: BTreeSet<usize>,
+    /// A row matters only if it has one of these values in each of these places.
+    pub values: BTreeMap<usize, WantedValues>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WantedValues {
+    pub texts: BTreeSet<String>,
+    /// Other texts may then stand for the same values.
+    pub are_integers: bool,
 }
 
 /// What an empty cell means in a CSV output of one column, where NULL and empty text have the same bytes.
@@ -456,6 +479,11 @@ pub trait Plan: Send + Sync {
     /// For each window, whether the output may depend on its result in this table of results.
     fn results_read(&self, _table: &QueryTable, windows: &[Window]) -> Result<Vec<bool>> {
         Ok(vec![true; windows.len()])
+    }
+
+    /// Of the results with this first line.
+    fn cells_read(&self, _table: &QueryTable, header: &[u8]) -> Result<WantedCells> {
+        Ok(WantedCells { places: (0..header.len()).collect(), values: BTreeMap::new() })
     }
 
     /// Like [`Engine::read_result`], but it may leave out rows on which the output does not depend.

@@ -93,6 +93,10 @@ impl Node {
     pub async fn job_input(&self, who: &str, id: &str) -> Result<api::JobInput> {
         let (input, grid) = (self.pinned_input(id).await?, self.link.grid());
         self.propose(Command::Note { what: format!("exported the input of job {id:?}"), by: self.stamp(who) }).await?;
+        let mut ids = std::collections::BTreeMap::new();
+        for (table, bundles) in &input.results {
+            ids.insert(table, self.ids_of(table, xorcast_catalog::Bundle::all_of(bundles)).await?);
+        }
         let tables = input.query.tables.iter().map(|table| {
             let files = input.files.get(&table.name).into_iter().flatten().map(|file| api::InputFile {
                 node: grid.name(file.node),
@@ -101,7 +105,7 @@ impl Node {
                 rows: file.rows,
             });
             let (name, definition) = (table.name.clone(), table.definition.clone());
-            let results = Vec::from_iter(input.results.get(&name).into_iter().flatten().map(|it| it.job_id.clone()));
+            let results = ids.get(&name).cloned().unwrap_or_default();
             let parts = parts(&input, &name).len() + results.len();
             api::InputTable { parts, name, definition, files: files.collect(), results }
         });
@@ -126,11 +130,13 @@ impl Node {
 
     pub async fn job_input_part(&self, id: &str, table: &str, part: usize) -> Result<Bytes> {
         let input = self.pinned_input(id).await?;
-        let definition = input.query.tables.iter().find(|it| it.name == table).map(|it| it.definition.clone());
-        if let Some((definition, result)) = definition.clone().zip(input.results.get(table).and_then(|it| it.get(part)))
+        let own = input.query.tables.iter().find(|it| it.name == table);
+        if let Some((table, bundles)) = own.zip(input.results.get(table))
+            && let Some(rows) = self.export_result(table, bundles, part).await?
         {
-            return self.export_result(definition, result).await;
+            return Ok(rows);
         }
+        let definition = own.map(|it| it.definition.clone());
         let (definition, objects) = definition.zip(parts(&input, table).into_iter().nth(part)).ok_or_else(|| {
             Error::new(ErrorKind::NotFound, format!("table {table:?} has no part {part} in this job"))
         })?;

@@ -65,12 +65,9 @@ impl<'a> Hindrance<'a> {
 
     async fn check_packs(&self) {
         let Some(PinnedInput { files, results, .. }) = self.input().await else { return };
-        let objects = self.lead.study(move |state| {
-            let outputs = results.values().flatten().filter_map(|it| state.job(&it.job_id)?.output().cloned());
-            let parts = outputs.flat_map(|it| it.parts).map(|it| it.object);
-            Vec::from_iter(parts.chain(files.into_values().flatten().flat_map(|file| file.objects)))
-        });
-        self.node.lookout.check_packs(&objects.await).await;
+        let outputs = results.values().flatten().flat_map(|bundle| bundle.objects().cloned());
+        let objects = Vec::from_iter(outputs.chain(files.into_values().flatten().flat_map(|file| file.objects)));
+        self.node.lookout.check_packs(&objects).await;
     }
 
     /// It is large and seldom needed, so it is read anew each time.

@@ -146,9 +146,7 @@ impl Node {
     }
 
     pub(crate) fn view(&self, job: Job) -> api::Job {
-        let parts = job.output().map(|output| &output.parts);
-        let output_bytes = parts.map(|parts| parts.iter().map(|part| part.bytes).sum());
-        let keepers = parts.into_iter().flatten().flat_map(|part| &part.object.placement.keepers);
+        let (output_bytes, keepers) = (job.output_bytes(), job.stored_objects().flat_map(|it| &it.placement.keepers));
         let output_copies = self.names(&keepers.map(|keeper| keeper.node).collect::<BTreeSet<_>>());
         let (provisional, conflicting_rows) =
             (job.is_provisional(), job.committed().map_or(0, |it| it.conflicting_rows));

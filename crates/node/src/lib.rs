@@ -2,6 +2,7 @@
 
 mod abandoned;
 pub mod api;
+mod archive;
 mod audit;
 mod commit;
 mod error;

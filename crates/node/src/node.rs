@@ -47,6 +47,7 @@ pub struct Node {
     pub(crate) clock: Clock,
     pub(crate) copies: Arc<crate::upkeep::Reports>,
     pub(crate) recent_parts: Arc<crate::recent_parts::RecentParts>,
+    pub(crate) volumes: Arc<crate::archive::Cache>,
     pub(crate) ingest_turns: Arc<xorcast_ingest::Turns>,
     pub(crate) grid_time: Arc<time::GridTime>,
     pub(crate) known_plan: Arc<placement::KnownPlan>,
@@ -101,6 +102,7 @@ impl Node {
             clock,
             copies: Arc::default(),
             recent_parts: Arc::default(),
+            volumes: Arc::default(),
             ingest_turns: Arc::default(),
             grid_time,
             known_plan,
@@ -116,6 +118,7 @@ impl Node {
         node.spawn(crate::retention::forget_queries(node.clone()));
         time::serve(&node);
         schedule::serve(&node);
+        crate::archive::start(&node);
         crate::retention::serve(&node, disk.clone());
         node.spawn(hosting::run_schedules(node.clone()));
         node.spawn(placement::run(node.clone()));

@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
+use xorcast_catalog::{Committed, Job, Place};
 use xorcast_model::OutputPart;
 use xorcast_model::engine::OutputFormat;
 
@@ -91,16 +92,24 @@ impl Turns {
 impl Node {
     /// The output from `offset` on.
     pub async fn output(&self, id: &str, offset: u64) -> Result<OutputFile> {
-        let job = self.find_job(id).await?;
-        let output =
-            job.output().ok_or_else(|| Error::new(ErrorKind::NotNow, format!("job {id:?} has not committed")))?;
-        let length: u64 = output.parts.iter().map(|part| part.bytes).sum();
+        self.output_of(&self.find_job(id).await?, offset)
+    }
+
+    pub(crate) fn output_of(&self, job: &Job, offset: u64) -> Result<OutputFile> {
+        let (id, length) = (&job.id, job.output_bytes().unwrap_or(0));
+        let Committed { output, moved, .. } =
+            job.committed().ok_or_else(|| Error::new(ErrorKind::NotNow, format!("job {id:?} has not committed")))?;
+        let expired = || Error::new(ErrorKind::NotFound, format!("the output of job {id:?} has expired, by its schedule's --keep"));
+        let place = moved.as_ref().map(|it| it.place.clone().ok_or_else(expired)).transpose()?;
         let bytes =
             length.checked_sub(offset).ok_or_else(|| Error::invalid(format!("the output has {length} bytes")))?;
         let (node, parts, (sender, mut receiver)) = (self.clone(), Arc::from(&output.parts[..]), mpsc::channel(1));
         let start = async move {
             let sending = AbortOnDropHandle::new(tokio::spawn(async move {
-                let open = |offset| node.inflated(Arc::clone(&parts), offset);
+                let open = |offset| match place.clone() {
+                    Some(place) => node.unpacked(place, offset),
+                    None => node.inflated(Arc::clone(&parts), offset),
+                };
                 node.download_turns.send(held_bytes(&parts, length), offset, open, sender).await
             }));
             let end = async { sending.await.map_err(Error::unavailable)?.map(|()| None) };
@@ -117,7 +126,14 @@ impl Node {
         })
     }
 
-    fn inflated(&self, parts: Arc<[OutputPart]>, offset: u64) -> BoxStream<'static, Result<Bytes>> {
+    fn unpacked(&self, place: Place, offset: u64) -> BoxStream<'static, Result<Bytes>> {
+        let node = self.clone();
+        // It goes on when its reader gives up, as a part's fetch does.
+        let whole = tokio::spawn(async move { node.moved_output(&place).await });
+        stream::once(async move { Ok(whole.await.map_err(Error::unavailable)??.slice(offset as usize..)) }).boxed()
+    }
+
+    pub(crate) fn inflated(&self, parts: Arc<[OutputPart]>, offset: u64) -> BoxStream<'static, Result<Bytes>> {
         let (mut first, mut skip) = (0, offset);
         while let Some(part) = parts.get(first).filter(|part| part.bytes <= skip) {
             (first, skip) = (first + 1, skip - part.bytes);
@@ -154,8 +170,9 @@ fn held_bytes(parts: &[OutputPart], length: u64) -> u32 {
     if length <= 2 * PIECE_BYTES as u64 {
         return 0;
     }
-    let largest = parts.iter().map(|part| part.object.whole().bytes).max().unwrap_or(0);
-    let fetched = largest * parts.len().min(PARTS_AT_ONCE_MAX) as u64;
+    // One that has no parts comes whole from its volume.
+    let largest = parts.iter().map(|part| part.object.whole().bytes).max().unwrap_or(length);
+    let fetched = largest * parts.len().clamp(1, PARTS_AT_ONCE_MAX) as u64;
     (fetched + length.min(2 * INFLATED_BYTES)).min(HELD_BYTES_MAX.into()) as u32
 }
 

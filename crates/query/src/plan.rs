@@ -158,7 +158,11 @@ impl Plan for SqlPlan {
 
     fn results_read(&self, table: &QueryTable, windows: &[Window]) -> Result<Vec<bool>> {
         let (uses, table) = (Uses::of(&self.query.plan, &table.name), Table::parse(&table.definition)?);
-        Ok(windows.iter().map(|&window| uses.may_read(&table, window)).collect())
+        Ok(uses.may_read(&table, windows))
+    }
+
+    fn cells_read(&self, table: &QueryTable, header: &[u8]) -> Result<xorcast_model::engine::WantedCells> {
+        Uses::of(&self.query.plan, &table.name).cells(&Table::parse(&table.definition)?, header)
     }
 
     fn read_result(&self, table: &QueryTable, file: &ResultFile, chunks: Sink<'_>) -> Result<()> {

@@ -1,19 +1,21 @@
 //! Turns a schedule's result into chunks, without the rows that a query's filters are sure to drop.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch, TimestampMicrosecondArray};
 use arrow::compute::{and_kleene, filter_record_batch, or_kleene};
 use arrow::datatypes::Schema;
+use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan, TableScan};
+use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, Operator, TableScan};
 use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
 use xorcast_codec::ChunkWriter;
 use xorcast_model::Window;
-use xorcast_model::engine::{Result, ResultFile, Sink, Source};
-use xorcast_table::{Table, read_result};
+use xorcast_model::engine::{Result, ResultFile, Sink, Source, WantedCells, WantedValues};
+use xorcast_table::{Table, read_result, result_places};
 
 use crate::leaf::{Leaf, Origin, projection};
 use crate::rewrite::only_columns;
@@ -39,6 +41,8 @@ struct Use {
     columns: Vec<usize>,
     /// Those tests of the filter straight above it that cannot fail. Each has the table's columns that it takes.
     tests: Vec<(Vec<usize>, Arc<dyn PhysicalExpr>)>,
+    /// The only values that the filter lets some columns have, as CSV spells them.
+    values: BTreeMap<usize, Vec<String>>,
 }
 
 impl Uses {
@@ -66,15 +70,32 @@ impl Uses {
         self.0.iter().flat_map(|it| it.columns.clone()).collect()
     }
 
-    /// Judges by the tests of `window_start` alone.
-    pub fn may_read(&self, table: &Table, window: Window) -> bool {
-        let row = |columns: &[usize]| {
+    /// For each window. It judges by the tests of `window_start` alone.
+    pub fn may_read(&self, table: &Table, windows: &[Window]) -> Vec<bool> {
+        let rows = |columns: &[usize]| {
             let &[column] = columns else { return None };
             let field = (table.time_column() == Some(column)).then(|| table.schema().field(column).clone())?;
-            let start = TimestampMicrosecondArray::from_value(window.start_unix_s.checked_mul(1_000_000)?, 1);
-            RecordBatch::try_new(Arc::new(Schema::new(vec![field])), vec![Arc::new(start)]).ok()
+            let starts = windows.iter().map(|it| it.start_unix_s.saturating_mul(1_000_000));
+            let starts = TimestampMicrosecondArray::from_iter_values(starts);
+            RecordBatch::try_new(Arc::new(Schema::new(vec![field])), vec![Arc::new(starts)]).ok()
         };
-        self.verdicts(1, row).is_none_or(|verdicts| verdicts.true_count() > 0)
+        match self.verdicts(windows.len(), rows) {
+            Some(verdicts) => verdicts.iter().map(|it| it == Some(true)).collect(),
+            None => vec![true; windows.len()],
+        }
+    }
+
+    pub fn cells(&self, table: &Table, header: &[u8]) -> Result<WantedCells> {
+        let (read, mut wanted) = (self.columns(), WantedCells::default());
+        for (place, column) in result_places(table, header)?.into_iter().enumerate() {
+            let Some(column) = column.filter(|it| read.contains(it)) else { continue };
+            wanted.places.insert(place);
+            let of_uses = self.0.iter().map(|it| it.values.get(&column)).collect::<Option<Vec<_>>>();
+            let are_integers = table.schema().field(column).data_type().is_integer();
+            let texts = of_uses.map(|all| all.into_iter().flatten().cloned().collect());
+            wanted.values.extend(texts.map(|texts| (place, WantedValues { texts, are_integers })));
+        }
+        Ok(wanted)
     }
 
     /// Which rows some use may want. A test is left out if `project` lacks its columns.
@@ -104,7 +125,28 @@ impl Use {
             Some((used.into_iter().map(|at| columns[at]).collect(), test))
         };
         let tests = filter.iter().flat_map(split_conjunction).filter_map(compile).collect();
-        Self { columns, tests }
+        let listed = filter.iter().flat_map(split_conjunction).filter_map(only_values);
+        let values = listed.filter_map(|(it, texts)| Some((columns[schema.maybe_index_of_column(it)?], texts))).collect();
+        Self { columns, tests, values }
+    }
+}
+
+/// If a test holds only where one column of text or integers has one of some constants.
+fn only_values(test: &Expr) -> Option<(&Column, Vec<String>)> {
+    let text = |constant: &Expr| match constant.as_literal().filter(|it| !it.is_null())? {
+        integer if integer.data_type().is_integer() => Some(integer.to_string()),
+        other => other.try_as_str()?.map(str::to_owned),
+    };
+    match test {
+        Expr::InList(it) if !it.negated => Some((it.expr.try_as_col()?, it.list.iter().map(text).collect::<Option<_>>()?)),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
+            [(left, right), (right, left)].into_iter().find_map(|(a, b)| Some((a.try_as_col()?, vec![text(b)?])))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            let ((column, some), (other, more)) = only_values(left).zip(only_values(right))?;
+            (column == other).then(|| (column, [some, more].concat()))
+        }
+        _ => None,
     }
 }
 
@@ -133,6 +175,7 @@ mod tests {
                 format: Default::default(),
                 window,
                 is_provisional: false,
+row_notes: Vec::new(),
                 wanted_columns,
                 dropped_columns: Vec::new(),
                 lone_empty_cell: xorcast_model::engine::EmptyCell::Null,
@@ -145,6 +188,28 @@ mod tests {
         };
         let verdicts = plan.results_read(&table, &windows).unwrap();
         windows.into_iter().zip(verdicts).map(|(window, is_read)| is_read.then(|| count(window))).collect()
+    }
+
+    #[test]
+    fn a_key_is_looked_up_only_if_every_use_names_its_values() {
+        let definition = r#"CREATE TABLE "results.s" (k VARCHAR, n INTEGER, window_start TIMESTAMP NOT NULL)
+            WITH (time_column = 'window_start')"#;
+        let table = QueryTable { name: "results.s".into(), definition: definition.into(), bytes: 0 };
+        for (rest, expected) in [
+            ("WHERE k = 'a' AND n > 1", "2:a"),
+            ("WHERE k IN ('a', 'b', 'c', 'd') AND n IN (7, -8)", "0:-8,7 2:a,b,c,d"),
+            ("WHERE k = 'a' UNION ALL SELECT n FROM results.s WHERE 'b' = k", "2:a,b"),
+            ("WHERE k = 'a' UNION ALL SELECT n FROM results.s", ""),
+            ("WHERE k = 'a' OR n = 1", ""),
+            ("WHERE k NOT IN ('a', 'b', 'c', 'd')", ""),
+            ("WHERE lower(k) = 'a'", ""),
+        ] {
+            let sql = format!("SELECT n FROM results.s {rest}");
+            let plan = crate::engine().plan(&Query { sql, tables: vec![table.clone()], ..Query::default() }).unwrap();
+            let values = plan.cells_read(&table, b"N,gone,k\n").unwrap().values;
+            let found = values.iter().map(|(place, it)| format!("{place}:{}", it.texts.iter().join(","))).join(" ");
+            assert_eq!(found, expected, "{rest}");
+        }
     }
 
     #[test]

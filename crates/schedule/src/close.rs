@@ -1,8 +1,11 @@
 //! The time around a window's close, which the grid keeps free for the window's last files and its first job.
 
+use std::time::Duration;
+
 use xorcast_catalog::{RankedSchedule, State};
 use xorcast_model::Moment;
 
+use crate::RECENT_WINDOWS;
 use crate::deadline::Deadline;
 
 /// The lull before a close, and the wait for a window without files, are at most this share of a window.
@@ -18,6 +21,19 @@ pub(crate) enum Nearness {
     Soon,
     /// From just before a close until the window has its job, or its grace is over and it has no files.
     Closing,
+}
+
+/// Whether background work that takes so long would meet no job of a recent window. Work that is too long for a schedule's
+/// windows starts in their first half.
+pub fn is_quiet_for(state: &State, now_unix_ms: i64, needed: Duration) -> bool {
+    state.ranked_schedules().iter().all(|of| {
+        let recent = Vec::from_iter(state.windows_run(&of.name).take(RECENT_WINDOWS));
+        let is_pressing = |(name, window)| name == of.name && recent.contains(&window);
+        let left_ms = Moment::new(now_unix_ms, of.schedule.window_s).until_close_ms;
+        nearness(state, of, now_unix_ms) == Nearness::Far
+            && left_ms >= (needed.as_millis() as i64).min(i64::from(of.schedule.window_s) * 500)
+            && !state.running_jobs().filter_map(|job| job.slot()).any(is_pressing)
+    })
 }
 
 pub(crate) fn nearness(

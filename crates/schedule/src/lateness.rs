@@ -90,7 +90,7 @@ impl Verdicts {
             state.last_ended().unwrap_or(0),
             || {
                 let portion = |(read, job): (Window, Job)| {
-                    let access = self.reach.access(job.output().iter().flat_map(|it| &it.parts).map(|it| &it.object));
+                    let access = self.reach.access(job.stored_objects());
                     (Part::Result(table.to_owned(), read), Portion { access, has_rows: read >= window })
                 };
                 state.results_read(table, &[window].into(), range).map(portion).collect()

@@ -33,6 +33,7 @@ use xorcast_model::{Digest, Shuffle, Window, wire};
 use xorcast_net::Link;
 
 pub use admission::{Queued, queue};
+pub use close::is_quiet_for;
 pub use deadline::Deadline;
 pub use due::due_commands;
 pub use needs::needed_input;

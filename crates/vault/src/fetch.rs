@@ -1,6 +1,7 @@
 //! Reading chunks from wherever they are: this box, a holder, or any `k` shards.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use xorcast_net::{Class, Lateness};
 use crate::keeper::{Ask, Item, Piece, Refusal};
 use crate::pack::{ChunkInfo, Manifest};
 use crate::plan::{self, Holding};
-use crate::{OBJECT_CHUNKS_MAX, Vault, VaultError, shard};
+use crate::{Contents, OBJECT_CHUNKS_MAX, Vault, VaultError, shard};
 
 /// How long a box may lag, beyond what its peers and the segment's speed explain, before others are asked too.
 const HEDGE_WAIT_MIN: Duration = Duration::from_millis(300);
@@ -70,7 +71,7 @@ struct Fetch<'a> {
     object: &'a Object,
     k: usize,
     searches: BTreeMap<Item, Search>,
-    manifest: Option<Manifest>,
+    manifest: Option<Arc<Manifest>>,
     found: BTreeMap<u32, Bytes>,
     failures: BTreeMap<NodeId, Refusal>,
     hedges: u32,
@@ -103,10 +104,29 @@ impl Vault {
         Ok(indexes.iter().map(|index| found[index].clone()).collect())
     }
 
+    /// `fetch` from a whole object, which spares its manifest if an earlier one has given that.
+    pub async fn fetch_by(
+        &self,
+        class: Class,
+        object: &Object,
+        known: Option<Contents>,
+        indexes: &[u32],
+    ) -> Result<(Vec<Bytes>, Contents), VaultError> {
+        if let Some(&index) = indexes.iter().find(|&&it| it >= object.chunks) {
+            return Err(VaultError::NoSuchChunk { index, chunks: object.chunks });
+        }
+        let mut fetch = Fetch { manifest: known.map(|it| it.0), ..Fetch::of(self, object, indexes) };
+        if fetch.manifest.is_some() {
+            fetch.searches.remove(&Item::Manifest);
+        }
+        let Fetch { found, manifest, .. } = fetch.run(class).await?;
+        Ok((indexes.iter().map(|index| found[index].clone()).collect(), Contents(manifest.expect("it was searched for"))))
+    }
+
     /// Of every chunk of the whole object, checked against its digest.
     pub async fn chunk_digests(&self, object: &Object) -> Result<Vec<Digest>, VaultError> {
         let manifest = Fetch::of(self, &object.whole(), &[]).run(Class::Output).await?.manifest;
-        Ok(manifest.into_iter().flat_map(|manifest| manifest.0).map(|chunk| chunk.digest).collect())
+        Ok(manifest.iter().flat_map(|manifest| &manifest.0).map(|chunk| chunk.digest).collect())
     }
 }
 
@@ -233,7 +253,7 @@ impl<'a> Fetch<'a> {
         if let Some((node, encoded)) = self.searches.get_mut(&Item::Manifest).and_then(|search| search.whole.take()) {
             let manifest =
                 (Digest::of(&encoded) == self.object.digest).then(|| wire::decode::<Manifest>(&encoded).ok());
-            self.manifest = manifest.flatten().filter(|manifest| manifest.0.len() == self.object.chunks as usize);
+            self.manifest = manifest.flatten().filter(|manifest| manifest.0.len() == self.object.chunks as usize).map(Arc::new);
             if self.manifest.is_none() {
                 self.failures.insert(node, Refusal::Missing);
                 return true;

@@ -27,6 +27,7 @@ mod shelf;
 mod slots;
 mod spread;
 mod upkeep;
+mod volumes;
 
 use std::io;
 use std::sync::Arc;
@@ -52,6 +53,7 @@ pub use plan::margin;
 pub use reader::HeldReader;
 pub use shelf::PackInfo;
 pub use upkeep::Protection;
+pub use volumes::Contents;
 
 pub const OBJECT_BYTES_MAX: usize = 16 << 20;
 /// A row is never split, so a chunk that is an object by itself may be larger.

@@ -11,3 +11,4 @@ mod results;
 mod roll_ups;
 mod tables;
 mod troubles;
+mod volumes;

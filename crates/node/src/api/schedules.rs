@@ -31,6 +31,8 @@ pub struct SetSchedule {
     pub every_s: Option<u32>,
     /// How much further back each job reads.
     pub lookback_s: Option<u32>,
+    /// How long after its window's close a result is kept. 0 is for ever, as by default.
+    pub keep_s: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -135,6 +137,9 @@ pub struct Schedule {
     pub count_column: Option<String>,
     pub priority: i32,
     pub lookback_s: u32,
+    /// Null if its results are kept for ever.
+    #[serde(default)]
+    pub keep_s: Option<u64>,
     /// In a listing, the first window whose input has changed, and which only a backfill can run again.
     pub stuck_window: Option<String>,
 }

@@ -70,5 +70,6 @@ fn name(owner: &Owner, grid: &Grid) -> String {
         }
         Owner::Lookup { table, version } => format!("version {version} of lookup table {table}"),
         Owner::Output { job } => format!("the output of job {job:?}"),
+        Owner::Volume { id } => format!("volume {id} of old results"),
     }
 }

@@ -101,7 +101,7 @@ impl Node {
     }
 
     async fn until_out_of_reach(&self, job: &Job) {
-        let objects = Vec::from_iter(job.output().iter().flat_map(|it| &it.parts).map(|it| it.object.clone()));
+        let objects = Vec::from_iter(job.stored_objects().cloned());
         loop {
             sleep(REACH_CHECK_INTERVAL).await;
             let words = self.vault.words_of_keepers(&objects).await;

@@ -4,6 +4,7 @@ mod changes;
 mod empty_cells;
 mod lookback;
 mod missing;
+pub(crate) mod result_rows;
 mod result_tables;
 mod results;
 mod troubles;
@@ -24,6 +25,8 @@ use crate::jobs::DEFAULT_DEADLINE;
 use crate::{Error, ErrorKind, Node, Result, api};
 
 const NAME_BYTES_MAX: usize = 100;
+/// Late rows revise the newest two.
+const KEPT_WINDOWS_MIN: u64 = 2;
 const DEFAULT_GRACE_S: f64 = 3.0;
 
 pub(crate) fn serve(node: &Node) {
@@ -47,6 +50,7 @@ impl Node {
             priority,
             every_s,
             lookback_s,
+            keep_s,
         } = request;
         let is_plain = |c: char| c.is_alphanumeric() || "-_".contains(c);
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
@@ -97,12 +101,17 @@ impl Node {
             Some(_) => Window::containing(window_after(from, i64::from(window_s) - 1).start_unix_s, window_s),
             None => from,
         };
+        let keep_s = keep_s.or(kept.and_then(|it| it.keep_s)).filter(|&it| it > 0);
+        if keep_s.is_some_and(|it| it < KEPT_WINDOWS_MIN * u64::from(window_s)) {
+            let least_s = KEPT_WINDOWS_MIN * u64::from(window_s);
+            return Err(Error::invalid(format!("--keep must be at least {least_s} s, or 0 to keep results for ever")));
+        }
         let options = JobOptions {
             s: self.policy.faults_max.into(),
             deadline_ms: DEFAULT_DEADLINE.as_millis() as u64,
             ..JobOptions::default()
         };
-        let schedule = Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms };
+        let schedule = Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms, keep_s };
         let rank = Rank { priority: priority.or(earlier.map(|it| it.rank.priority)).unwrap_or(0), made_at: 0 };
         let set = RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() };
         let (columns, by) = (plan.result_columns, self.stamp(who));
@@ -223,6 +232,7 @@ fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule, stuck: O
         count_column,
         priority: rank.priority,
         lookback_s: reach.lookback_s,
+        keep_s: schedule.keep_s,
         stuck_window: stuck.map(Window::to_string),
     }
 }

@@ -3,23 +3,25 @@
 //! A box that holds an output does that, and stores the chunks on its own segment, so the output crosses no link.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt, stream};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use xorcast_catalog::{PinnedResult, RankedSchedule, results_definition};
+use xorcast_catalog::{Bundle, RankedSchedule, results_definition};
 use xorcast_ingest::{Filled, PUTS_AT_ONCE_MAX, Packer};
 use xorcast_job::JobSpec;
-use xorcast_model::engine::{EmptyCell, Query, QueryTable, RESULTS_PREFIX, ResultFile};
-use xorcast_model::{Blob, Digest, JobError, Object, Window, wire};
+use xorcast_model::engine::{Query, QueryTable, RESULTS_PREFIX};
+use xorcast_model::{Blob, Digest, JobError, Object, Window, cbor, wire};
 use xorcast_net::Class;
 use xorcast_schedule::ResultColumns;
 use xorcast_vault::{OBJECT_CHUNKS_MAX, Purpose};
 
-use super::empty_cells::EmptyCells;
+use super::result_rows::{Fetched, Reading};
 use crate::services::STORE_RESULTS;
 use crate::{Error, ErrorKind, Node, Result};
 
@@ -32,13 +34,18 @@ const LOOSE_BYTES_MAX: usize = 16 << 10;
 const GATHERED_BYTES_MAX: usize = 256 << 10;
 const FETCHES_AT_ONCE_MAX: usize = 16;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode)]
 struct StoreResults {
+    #[n(0)]
     job: Digest,
+    #[n(1)]
     is_background: bool,
+    #[n(2)]
     query: Query,
+    #[n(3)]
     table: QueryTable,
-    results: Vec<PinnedResult>,
+    #[n(4)]
+    results: Vec<Bundle>,
 }
 
 /// What a group of results has become.
@@ -56,7 +63,7 @@ pub(super) fn serve(node: &Node) {
     node.link.serve(STORE_RESULTS, move |_, request| {
         let node = server.clone();
         async move {
-            let stored = async { node.store_results(wire::decode(&request).map_err(Error::unavailable)?).await };
+            let stored = async { node.store_results(cbor::decode(&request).map_err(Error::unavailable)?).await };
             wire::encode::<Stored>(&stored.await.map_err(job_error))
         }
     });
@@ -71,7 +78,7 @@ impl StoredResults {
         &mut self,
         spec: &mut JobSpec,
         node: &Node,
-        results: &BTreeMap<String, Vec<PinnedResult>>,
+        results: &BTreeMap<String, Vec<Bundle>>,
     ) -> std::result::Result<(), JobError> {
         for (index, table) in spec.query.tables.clone().into_iter().enumerate() {
             let Some(results) = results.get(&table.name) else { continue };
@@ -85,7 +92,7 @@ impl StoredResults {
                     table: table.clone(),
                     results: Vec::new(),
                 };
-                let store = |(turn, group): (usize, &[PinnedResult])| {
+                let store = |(turn, group): (usize, &[Bundle])| {
                     node.have_results_stored(
                         StoreResults { results: group.to_vec(), ..request.clone() },
                         turn,
@@ -112,10 +119,10 @@ fn names_results_of(sql: &str, schedule: &str) -> bool {
     sql.replace('"', "").split(|c| !is_in_name(c)).any(|word| word.strip_prefix(RESULTS_PREFIX) == Some(schedule))
 }
 
-fn groups(results: &[PinnedResult]) -> impl Iterator<Item = &[PinnedResult]> {
+fn groups(results: &[Bundle]) -> impl Iterator<Item = &[Bundle]> {
     let mut bytes = 0;
     results.chunk_by(move |earlier, _| {
-        bytes = Some(bytes + earlier.output_bytes).filter(|&bytes| bytes < GROUP_BYTES).unwrap_or(0);
+        bytes = Some(bytes + earlier.bytes).filter(|&bytes| bytes < GROUP_BYTES).unwrap_or(0);
         bytes > 0
     })
 }
@@ -158,11 +165,9 @@ impl Node {
         Ok(self.plan(query).await?.result_columns())
     }
 
-    async fn results_read(&self, query: &Query, table: &QueryTable, all: &[PinnedResult]) -> Result<Vec<PinnedResult>> {
-        let (plan, table) = (self.plan(query.clone()).await?, table.clone());
-        let windows = Vec::from_iter(all.iter().map(|result| result.window));
-        let verdicts = self.cpu.brief(move || plan.results_read(&table, &windows)).await?;
-        Ok(all.iter().zip(verdicts).filter(|(_, is_read)| *is_read).map(|(result, _)| result.clone()).collect())
+    async fn results_read(&self, query: &Query, table: &QueryTable, all: &[Bundle]) -> Result<Vec<Bundle>> {
+        let (plan, table, all) = (self.plan(query.clone()).await?, table.clone(), all.to_vec());
+        self.cpu.planning(move || Reading::new(table, Some(plan)).narrow(all)).await
     }
 
     async fn gather(
@@ -198,8 +203,8 @@ impl Node {
         mut is_suspended: watch::Receiver<bool>,
     ) -> Stored {
         _ = is_suspended.wait_for(|&it| !it).await;
-        let largest = request.results.iter().max_by_key(|it| it.output_bytes);
-        let mut keepers = largest.map(|it| it.keepers.clone()).unwrap_or_default();
+        let largest = request.results.iter().flat_map(Bundle::objects).max_by_key(|it| it.bytes);
+        let mut keepers = Vec::from_iter(largest.iter().flat_map(|it| &it.placement.keepers).map(|it| it.node));
         let (grid, reach) = (self.link.grid(), self.lookout.reach(self.least_faults_max().into()));
         keepers.retain(|&it| !reach.is_on_poor_segment(it));
         let segments = Vec::from_iter(BTreeSet::from_iter(keepers.iter().map(|&it| grid.segment_of(it))));
@@ -208,7 +213,7 @@ impl Node {
         keepers.sort_by_key(|&it| grid.segment_of(it) != segments[turn % segments.len()]);
         let mut asked = FuturesUnordered::new();
         for keeper in keepers.into_iter().filter(|&it| self.link.keeps_pace(it)) {
-            asked.push(self.link.call(keeper, STORE_RESULTS, Class::Control, wire::encode(&request)));
+            asked.push(self.link.call(keeper, STORE_RESULTS, Class::Control, cbor::encode(&request)));
             // One that straggles may still be the first to answer.
             let reply = tokio::select! { biased;
                 Some(reply) = asked.next() => reply,
@@ -227,15 +232,13 @@ impl Node {
         StoreResults { job, is_background, query, table, results }: StoreResults,
     ) -> Result<Rows> {
         let plan = self.plan(query).await?;
-        let (columns, empty_cells) = (plan.columns_read(&table.name), EmptyCells::default());
-        let fetches: Vec<_> =
-            results.iter().map(|result| self.result_file(result, columns.clone(), &empty_cells)).collect();
-        let files: Vec<_> = stream::iter(fetches).buffered(FETCHES_AT_ONCE_MAX).try_collect().await?;
+        let reading = Arc::new(Reading::new(table, Some(plan.clone())));
+        let fetched = self.fetch_bundles(&reading, results).await?;
         let (sender, filled) = mpsc::unbounded();
         let mut packer = Packer::new(self.scratch.for_job(), Window::EARLIEST, sender);
         let read = move || {
-            files.iter().try_for_each(|file| plan.read_result(&table, file, &mut |chunk| packer.push(chunk)))?;
-            packer.flush().map(|()| packer.total_bytes)
+            fetched.into_iter().try_for_each(|it| reading.read(it, &*plan, &mut |chunk| packer.push(chunk)))?;
+            Ok::<_, Error>(packer.flush().map(|()| packer.total_bytes)?)
         };
         let bytes = if is_background { self.cpu.in_background() } else { self.cpu.clone() }.heavy(read).await?;
         if bytes <= LOOSE_BYTES_MAX {
@@ -252,46 +255,38 @@ impl Node {
         Ok(self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?)
     }
 
-    /// One result, as a file that the reference run takes for its rows.
-    pub(crate) async fn export_result(&self, definition: String, result: &PinnedResult) -> Result<Bytes> {
-        let (engine, file) = (self.engine.clone(), self.result_file(result, None, &EmptyCells::default()).await?);
+    /// One of the results, counted from the newest, as a file that the reference run takes for its rows.
+    pub(crate) async fn export_result(&self, table: &QueryTable, bundles: &[Bundle], nth: usize) -> Result<Option<Bytes>> {
+        let Some((window, _)) = Bundle::all_of(bundles).into_iter().nth_back(nth) else { return Ok(None) };
+        let own = |bundle: &Bundle| {
+            let result = bundle.results.iter().find(|it| it.window == window)?.clone();
+            Some(Bundle { store: bundle.store.clone(), results: vec![result], bytes: bundle.bytes })
+        };
+        let (reading, engine) = (Arc::new(Reading::new(table.clone(), None)), self.engine.clone());
+        let fetched = self.fetch_bundles(&reading, bundles.iter().filter_map(own).collect()).await?;
         let export = move || {
-            let mut chunks = Vec::new();
-            engine.read_result(&definition, &file, &mut |chunk| {
+            let (definition, mut chunks) = (&reading.table.definition, Vec::new());
+            let mut keep = |chunk| {
                 chunks.push(chunk);
                 Ok(())
-            })?;
-            engine.export(&definition, &chunks)
+            };
+            for one in fetched {
+                reading.files(one, &mut |file| engine.read_result(definition, file, &mut keep))?;
+            }
+            Ok(Some(engine.export(definition, &chunks)?))
         };
-        Ok(self.cpu.heavy(export).await?)
+        self.cpu.heavy(export).await
     }
 
-    async fn result_file(
-        &self,
-        result: &PinnedResult,
-        wanted_columns: Option<Vec<usize>>,
-        empty_cells: &EmptyCells,
-    ) -> Result<ResultFile> {
-        let (output, scratch) = (self.output(&result.job_id, 0).await?, self.scratch.for_job());
-        let keep = |piece| {
-            let scratch = scratch.clone();
-            async move { Ok(self.cpu.brief(move || scratch.keep(piece)).await?) }
+    async fn fetch_bundles(&self, reading: &Arc<Reading>, bundles: Vec<Bundle>) -> Result<Vec<Fetched>> {
+        let fetch = |bundle| async move {
+            let mut fetched = Vec::new();
+            for need in self.needs(reading, bundle).await? {
+                fetched.extend(self.fetch_need(reading, need).await?);
+            }
+            Ok(fetched)
         };
-        let pieces = output.pieces.and_then(keep).try_collect().await?;
-        let file = ResultFile {
-            pieces,
-            format: output.format,
-            window: result.window,
-            is_provisional: result.is_provisional,
-            wanted_columns,
-            dropped_columns: result.dropped_columns.clone(),
-            lone_empty_cell: EmptyCell::Either,
-        };
-        let engine = self.engine.clone();
-        match self.cpu.brief(move || engine.has_lone_empty_cell(&file).map(|has_one| (has_one, file))).await? {
-            (true, file) => Ok(ResultFile { lone_empty_cell: empty_cells.of(self, &result.job_id).await?, ..file }),
-            (false, file) => Ok(file),
-        }
+        stream::iter(Vec::from_iter(bundles.into_iter().map(fetch))).buffered(FETCHES_AT_ONCE_MAX).try_concat().await
     }
 }
 

@@ -1,5 +1,6 @@
 //! Whole boxes with the toy engine, without sockets. Their network, disks and clock are simulated.
 
+mod archive;
 mod backfills;
 mod changes;
 mod lowered_s;

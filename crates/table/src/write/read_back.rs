@@ -15,7 +15,7 @@ use arrow::datatypes::{DataType, FieldRef, Schema, TimeUnit};
 use bytes::Bytes;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use xorcast_model::engine::{EmptyCell, EngineError, OutputFormat, Result, ResultFile};
+use xorcast_model::engine::{EmptyCell, EngineError, OutputFormat, Result, ResultFile, RowNote};
 
 use super::csv_records::Records;
 use super::{distinct_names, plain_type, text};
@@ -55,26 +55,34 @@ fn column_type(data_type: &DataType) -> DataType {
 
 /// Columns are found by name. One that the file lacks, because an earlier query wrote it, is NULL.
 pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(RecordBatch) -> Result<()>) -> Result<()> {
-    let unreadable = |problem: &dyn std::fmt::Display| {
-        EngineError::Query(format!("{} cannot be read for window {}: {problem}", table.name(), file.window))
+    let unreadable_at = |row: usize, problem: &dyn std::fmt::Display| {
+        let window = file.row_notes.get(row).map_or(file.window, |it| it.window);
+        EngineError::Query(format!("{} cannot be read for window {window}: {problem}", table.name()))
     };
+    let unreadable = |problem: &dyn std::fmt::Display| unreadable_at(0, problem);
+    let (own, mut first_row) = (RowNote { window: file.window, is_provisional: file.is_provisional }, 0);
     let is_wanted = |column| file.wanted_columns.as_ref().is_none_or(|wanted| wanted.contains(&column));
     let mut emit = |names: &[String], arrays: &[ArrayRef], rows: usize| {
-        let schema = table.schema();
+        let (schema, first) = (table.schema(), first_row);
+        let notes = || (first..first + rows).map(|row| file.row_notes.get(row).unwrap_or(&own));
+        first_row += rows;
         let columns = schema.fields().iter().enumerate().map(|(column, field)| {
             let found = names.iter().position(|name| is_wanted(column) && match_key(name) == match_key(field.name()));
             Ok(match (field.name().as_str(), found) {
                 (WINDOW_START, _) => {
-                    let start_us = file.window.start_unix_s.saturating_mul(SECOND_US);
-                    Arc::new(TimestampMicrosecondArray::from_value(start_us, rows)) as ArrayRef
+                    let starts_us = notes().map(|it| it.window.start_unix_s.saturating_mul(SECOND_US));
+                    Arc::new(TimestampMicrosecondArray::from_iter_values(starts_us)) as ArrayRef
                 }
-                (PROVISIONAL, _) => Arc::new(BooleanArray::from(vec![file.is_provisional; rows])),
+                (PROVISIONAL, _) => Arc::new(BooleanArray::from(notes().map(|it| it.is_provisional).collect_vec())),
                 (name, None) if is_wanted(column) && file.dropped_columns.contains(&column) => {
                     return Err(unreadable(&format!("it has no column {name:?}; backfill the schedule that reads it")));
                 }
                 (_, None) => new_null_array(field.data_type(), rows),
                 (name, Some(index)) => exact_cast(&arrays[index], name, field.data_type())
-                    .map_err(|problem| unreadable(&format!("column {name:?}: {problem}")))?,
+                    .map_err(|problem| {
+                    let fails = |&row: &usize| exact_cast(&arrays[index].slice(row, 1), name, field.data_type()).is_err();
+                    unreadable_at(first + (0..rows).find(fails).unwrap_or(0), &format!("column {name:?}: {problem}"))
+                })?,
             })
         });
         emit(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?).map_err(|it| unreadable(&it))?)
@@ -123,6 +131,14 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
             })
         }
     }
+}
+
+/// For each place in a CSV result's first line, the table's column that it fills.
+pub fn result_places(table: &Table, header: &[u8]) -> Result<Vec<Option<usize>>> {
+    let mut names = Vec::new();
+    Records::new(header).read(|_, name| names.push(name.unwrap_or_default().to_owned()))?;
+    let names = column_names(names.iter().map(String::as_str));
+    Ok(names.iter().map(|name| field_named(table, name).map(|(column, _)| column)).collect())
 }
 
 pub fn has_lone_empty_cell(file: &ResultFile) -> Result<bool> {

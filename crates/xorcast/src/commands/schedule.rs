@@ -47,6 +47,9 @@ pub enum Command {
         /// Have each job read this much further back
         #[arg(long, value_name = "SECONDS")]
         lookback: Option<u32>,
+        /// Delete each result this long after its window's close, for good. 0 keeps them for ever [default: 0]
+        #[arg(long, value_name = "SECONDS")]
+        keep: Option<u64>,
     },
     /// Run past windows again, with the present SQL and lookup tables
     Backfill {
@@ -108,6 +111,7 @@ pub async fn execute(command: Command) -> Result<()> {
             priority,
             every,
             lookback,
+            keep,
         } => {
             let request = SetSchedule {
                 name,
@@ -121,6 +125,7 @@ pub async fn execute(command: Command) -> Result<()> {
                 priority,
                 every_s: every,
                 lookback_s: lookback,
+                keep_s: keep,
             };
             let client = cluster.client()?;
             let earlier: Vec<Schedule> = client.get("/v1/schedules", &()).await?;

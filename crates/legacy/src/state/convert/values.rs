@@ -25,7 +25,7 @@ alike! {
     AuditEntry => book::AuditEntry { position, by, what }
     JobOptions => book::JobOptions { s, shuffle, deadline_ms }
     Running => book::Running { since_unix_ms }
-    Committed => book::Committed { output, stats, unix_ms; conflicting_rows: 0 }
+    Committed => book::Committed { output, stats, unix_ms; conflicting_rows: 0, moved: None }
     Failed => book::Failed { error, unix_ms }
     Cancelled => book::Cancelled { by }
     ResultGaps => book::ResultGaps { provisional, missing; unreadable: Default::default() }
@@ -38,7 +38,7 @@ alike! {
 impl From<Schedule> for book::Schedule {
     fn from(Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage }: Schedule) -> Self {
         let (options, coverage) = (options.into(), coverage.map(Into::into));
-        Self { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms: None }
+        Self { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms: None, keep_s: None }
     }
 }
 

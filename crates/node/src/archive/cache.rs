@@ -1,0 +1,98 @@
+//! What this box has lately read of volumes. They never change, so nothing here can be stale.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use xorcast_archive::Index;
+use xorcast_model::Digest;
+use xorcast_vault::Contents;
+
+const BYTES_MAX: usize = 24 << 20;
+const ENTRY_BYTES: usize = 128;
+
+/// The digest is that of an object, or of a volume's first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Key {
+    Index(Digest),
+    Contents(Digest),
+    Member(Digest, u32),
+}
+
+#[derive(Clone)]
+pub(super) enum Value {
+    Index(Arc<Index>),
+    Contents(Contents),
+    Member(Bytes),
+}
+
+#[derive(Default)]
+pub(crate) struct Cache {
+    entries: Mutex<Entries>,
+    /// To unpack a member takes its whole volume, so a box does one at a time.
+    pub(super) unpacking: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Entries {
+    values: BTreeMap<Key, (Value, Instant)>,
+    by_use: std::collections::BTreeSet<(Instant, Key)>,
+    bytes: usize,
+}
+
+impl Value {
+    fn bytes(&self) -> usize {
+        ENTRY_BYTES
+            + match self {
+                Self::Index(index) => index.bytes_in_memory(),
+                Self::Contents(contents) => contents.bytes_in_memory(),
+                Self::Member(bytes) => bytes.len(),
+            }
+    }
+}
+
+impl Entries {
+    fn take(&mut self, key: Key) -> Option<Value> {
+        let (value, used_at) = self.values.remove(&key)?;
+        self.by_use.remove(&(used_at, key));
+        self.bytes -= value.bytes();
+        Some(value)
+    }
+
+    fn put(&mut self, key: Key, value: Value) {
+        let now = Instant::now();
+        self.bytes += value.bytes();
+        self.by_use.insert((now, key));
+        self.values.insert(key, (value, now));
+    }
+
+    fn drop_while(&mut self, is_due: impl Fn(usize, Instant) -> bool) {
+        while let Some(&(_, key)) = self.by_use.first().filter(|(used_at, _)| is_due(self.bytes, *used_at)) {
+            self.take(key);
+        }
+    }
+}
+
+impl Cache {
+    pub(super) fn get(&self, key: Key) -> Option<Value> {
+        let entries = &mut *self.entries.lock();
+        entries.take(key).inspect(|value| entries.put(key, value.clone()))
+    }
+
+    pub(super) fn put(&self, key: Key, value: Value) {
+        let entries = &mut *self.entries.lock();
+        entries.take(key);
+        if value.bytes() <= BYTES_MAX / 2 {
+            entries.put(key, value);
+            entries.drop_while(|bytes, _| bytes > BYTES_MAX);
+        }
+    }
+
+    /// Or every box that was once asked would keep them for ever.
+    pub(super) fn forget_unused(&self, unused_for: Duration) {
+        self.entries.lock().drop_while(|_, used_at| used_at.elapsed() > unused_for);
+    }
+}
