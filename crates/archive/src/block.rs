@@ -82,7 +82,8 @@ impl Block {
         is_wanted: impl Fn(usize) -> bool,
         decompressor: &mut zstd::bulk::Decompressor,
     ) -> Decoded<Self> {
-        let length = |rest: &mut &[u8]| Ok(u32::from_le_bytes(take(rest, 4)?.try_into().map_err(|_| Damaged)?) as usize);
+        let length =
+            |rest: &mut &[u8]| Ok(u32::from_le_bytes(take(rest, 4)?.try_into().map_err(|_| Damaged)?) as usize);
         let (rows, mut frames) = (length(&mut rest)?, Vec::new());
         ensure(rows <= ROWS_MAX)?;
         while !rest.is_empty() {
@@ -98,12 +99,14 @@ impl Block {
             line: guesses.follow(member as u32, |guess| guess.wrapping_add(miss)) as u32,
         };
         let origins = members.into_iter().zip(misses).map(origin).collect();
-        let column = |(place, frame): (usize, &&[u8])| is_wanted(place).then(|| inflate(frame, decompressor)).transpose();
+        let column =
+            |(place, frame): (usize, &&[u8])| is_wanted(place).then(|| inflate(frame, decompressor)).transpose();
         Ok(Self { origins, columns: columns.iter().enumerate().map(column).try_collect()? })
     }
 
     pub fn cells(&self) -> Decoded<Cells<'_>> {
-        let columns = self.columns.iter().map(|it| it.as_ref().map(|it| column::read(it, self.origins.len())).transpose());
+        let columns =
+            self.columns.iter().map(|it| it.as_ref().map(|it| column::read(it, self.origins.len())).transpose());
         columns.try_collect().map(Cells)
     }
 }

@@ -19,8 +19,7 @@ pub fn write_integers(values: &[i64], out: &mut Vec<u8>) {
     let steps = [first].iter().chain(values).zip(values).map(|(last, it)| it.wrapping_sub(*last)).collect_vec();
     let steps = steps.into_iter().map(|step| ((step << 1) ^ (step >> 63)) as u64).collect_vec();
     let bits = |all: &[u64]| all.iter().map(|it| u64::from(u64::BITS - it.leading_zeros())).sum::<u64>();
-    let (are_steps, base, stored) =
-        if bits(&steps) < bits(&offsets) { (1, first, steps) } else { (0, least, offsets) };
+    let (are_steps, base, stored) = if bits(&steps) < bits(&offsets) { (1, first, steps) } else { (0, least, offsets) };
     let width = (u64::BITS - stored.iter().fold(0, |all, it| all | it).leading_zeros()).div_ceil(8);
     out.extend([are_steps, width as u8].into_iter().chain(base.to_le_bytes()));
     for plane in 0..width {
@@ -57,7 +56,9 @@ fn factor(column_scale: u8, scale: u8) -> i64 {
 /// A common scale, each cell's form, the numbers, the lengths of the texts, and the texts.
 pub fn write(cells: &[Cell], out: &mut Vec<u8>) {
     let numbers = || {
-        cells.iter().filter_map(|cell| if let &Cell::Number { units, scale } = cell { Some((units, scale)) } else { None })
+        cells
+            .iter()
+            .filter_map(|cell| if let &Cell::Number { units, scale } = cell { Some((units, scale)) } else { None })
     };
     let fits = |&common: &u8| numbers().all(|(units, scale)| units.checked_mul(factor(common, scale)).is_some());
     let common = numbers().map(|(_, scale)| scale).max().filter(fits).unwrap_or(0);

@@ -29,14 +29,20 @@ pub fn cells(line: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 /// The cells that stand for any of these texts.
 pub fn spellings<'a>(texts: impl IntoIterator<Item = &'a String>) -> BTreeSet<Vec<u8>> {
-    texts.into_iter().flat_map(|text| [text.clone(), format!("\"{}\"", text.replace('"', "\"\""))]).map(Vec::from).collect()
+    texts
+        .into_iter()
+        .flat_map(|text| [text.clone(), format!("\"{}\"", text.replace('"', "\"\""))])
+        .map(Vec::from)
+        .collect()
 }
 
 /// The header of a CSV output, and the rows that have one of these texts at this place.
 pub fn keep_rows(output: &[u8], place: usize, texts: &BTreeSet<String>) -> Vec<u8> {
     let (wanted, mut lines, mut kept) = (spellings(texts), lines(output), Vec::new());
     let header = lines.next();
-    for line in header.into_iter().chain(lines.filter(|line| cells(line).nth(place).is_none_or(|it| wanted.contains(it)))) {
+    for line in
+        header.into_iter().chain(lines.filter(|line| cells(line).nth(place).is_none_or(|it| wanted.contains(it))))
+    {
         kept.extend_from_slice(line);
         kept.push(b'\n');
     }

@@ -101,7 +101,8 @@ impl Index {
     /// A member, and those nearest to it that are in the same table, as far as they all have so many bytes.
     pub fn with_neighbours(&self, member: u32, bytes_max: u64) -> Vec<u32> {
         let (table, mut bytes) = (self.table_of(member), 0);
-        let alike = (0..self.members.len() as u32).filter(|&it| it == member || (table.is_some() && self.table_of(it) == table));
+        let alike = (0..self.members.len() as u32)
+            .filter(|&it| it == member || (table.is_some() && self.table_of(it) == table));
         let fits = |&it: &u32| {
             bytes += self.bytes_of(it);
             it == member || bytes <= bytes_max
@@ -172,9 +173,14 @@ impl Table {
         let bounds = std::iter::from_fn(|| rest.split_off_first().and_then(|&length| rest.split_off(..length.into())));
         let keys = self.keys(wanted).map(|keys| keys.iter().map(|key| bound(key).to_vec()).collect_vec());
         let may_have = |first: &[u8], last: &[u8]| {
-            keys.as_ref().is_none_or(|keys| keys.get(keys.partition_point(|it| **it < *first)).is_some_and(|it| **it <= *last))
+            keys.as_ref()
+                .is_none_or(|keys| keys.get(keys.partition_point(|it| **it < *first)).is_some_and(|it| **it <= *last))
         };
-        (self.first_chunk..).zip(bounds.tuples()).filter(|&(_, (first, last))| may_have(first, last)).map(|it| it.0).collect()
+        (self.first_chunk..)
+            .zip(bounds.tuples())
+            .filter(|&(_, (first, last))| may_have(first, last))
+            .map(|it| it.0)
+            .collect()
     }
 
     /// The wanted rows of some chunks. Their other cells may be empty.

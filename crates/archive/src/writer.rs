@@ -81,7 +81,8 @@ impl Writer {
 
     fn write(&self) -> Decoded<Vec<Bytes>> {
         let mut compressor = zstd::bulk::Compressor::new(ZSTD_LEVEL).map_err(|_| Damaged)?;
-        let (mut index, mut chunks, mut by_header) = (Index::default(), vec![Bytes::new()], BTreeMap::<_, Vec<_>>::new());
+        let (mut index, mut chunks, mut by_header) =
+            (Index::default(), vec![Bytes::new()], BTreeMap::<_, Vec<_>>::new());
         for (member, Output { bytes, header_bytes, .. }) in self.outputs.iter().enumerate() {
             let first = chunks.len() as u32;
             match *header_bytes {

@@ -21,8 +21,20 @@ fn wanted(place: usize, text: &str, are_integers: bool) -> WantedCells {
 }
 
 fn random_output(rng: &mut SmallRng) -> Vec<u8> {
-    const ODD: [&str; 12] =
-        ["", "\"\"", "-0.0", "007", "1e-07", "nan", "\"a,\"\"b\nc\"", "é", "True", "-9223372036854775808", "1.", "0.10"];
+    const ODD: [&str; 12] = [
+        "",
+        "\"\"",
+        "-0.0",
+        "007",
+        "1e-07",
+        "nan",
+        "\"a,\"\"b\nc\"",
+        "é",
+        "True",
+        "-9223372036854775808",
+        "1.",
+        "0.10",
+    ];
     let mut text = ["at,key,a,b\n", "at,key,a,c\n"].choose(rng).unwrap().to_string();
     for _ in 0..*[0, 1, 30, 4_000].choose(rng).unwrap() {
         let mut cell = |limit: i64| match rng.random_range(0..10) {

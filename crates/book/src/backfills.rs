@@ -103,16 +103,17 @@ impl State {
     /// result: fewer rows do so only if every source has vouched for them itself.
     pub(crate) fn cannot_be_backfilled(&self, of: &RankedSchedule, window: Window) -> bool {
         let result = std::cell::LazyCell::new(|| self.result(&of.name, window));
-        window < self.kept_from(&of.name) || of.schedule.tables.iter().filter(|&table| self.input.window_s(table) > 0).any(|table| {
-            let read = self.windows_read(table, &[window].into(), of.range(window).as_ref());
-            let is_vouched_for = |&it: &Window| self.input.has_met_receipts(table, it);
-            let had_more_in_another = |result: &Job| {
-                let span = result.span().start..window_after(window, of.schedule.window_s.into());
-                let pinned = result.pin.reads.get(table).filter(|it| Some(it.table) != self.input.table_id(table));
-                pinned.is_some_and(|it| it.read.totals.rows > self.rows_in(table, span).unwrap_or(0))
-            };
-            read.iter().any(|&it| self.input.window(table, it).is_expired)
-                || (result.as_deref().is_some_and(had_more_in_another) && !read.iter().all(is_vouched_for))
-        })
+        window < self.kept_from(&of.name)
+            || of.schedule.tables.iter().filter(|&table| self.input.window_s(table) > 0).any(|table| {
+                let read = self.windows_read(table, &[window].into(), of.range(window).as_ref());
+                let is_vouched_for = |&it: &Window| self.input.has_met_receipts(table, it);
+                let had_more_in_another = |result: &Job| {
+                    let span = result.span().start..window_after(window, of.schedule.window_s.into());
+                    let pinned = result.pin.reads.get(table).filter(|it| Some(it.table) != self.input.table_id(table));
+                    pinned.is_some_and(|it| it.read.totals.rows > self.rows_in(table, span).unwrap_or(0))
+                };
+                read.iter().any(|&it| self.input.window(table, it).is_expired)
+                    || (result.as_deref().is_some_and(had_more_in_another) && !read.iter().all(is_vouched_for))
+            })
     }
 }

@@ -99,13 +99,16 @@ impl State {
     /// Those that a job has pinned of one table.
     pub(crate) fn pinned_bundles(&self, reader: &Job, table: &str) -> Option<Vec<Bundle>> {
         let (source, pinned) = (schedule_behind(table)?, reader.pin.results.get(table)?);
-        let (gaps, dropped) = (reader.pin.gaps.results.get(table), self.dropped_columns(reader, source, &pinned.columns));
-        let earlier = reader.slot().filter(|_| !dropped.is_empty()).and_then(|(name, window)| self.result(name, window));
+        let (gaps, dropped) =
+            (reader.pin.gaps.results.get(table), self.dropped_columns(reader, source, &pinned.columns));
+        let earlier =
+            reader.slot().filter(|_| !dropped.is_empty()).and_then(|(name, window)| self.result(name, window));
         let read_earlier = earlier.as_ref().and_then(|job| job.pin.results.get(table)).map_or(&[][..], |it| &it.read);
         let result = |&(window, revision): &(Window, u32)| {
             let sql_of = |revision| Some(self.jobs.at(self.slot(source, window)?.position_of(revision)?).sql.clone());
             // The same SQL gives the same columns as the reader's window got the last time.
-            let was_read = read_earlier.iter().any(|&(it, earlier)| it == window && sql_of(earlier) == sql_of(revision));
+            let was_read =
+                read_earlier.iter().any(|&(it, earlier)| it == window && sql_of(earlier) == sql_of(revision));
             Bundled {
                 window,
                 revision,
@@ -119,9 +122,11 @@ impl State {
     }
 
     fn was_provisional(&self, schedule: &str, window: Window, revision: u32) -> bool {
-        self.slot(schedule, window).is_some_and(|slot| match slot.result.as_ref().filter(|it| it.revision == revision) {
-            Some(result) => result.is_provisional,
-            None => slot.position_of(revision).is_some_and(|it| self.jobs.at(it).is_provisional()),
+        self.slot(schedule, window).is_some_and(|slot| {
+            match slot.result.as_ref().filter(|it| it.revision == revision) {
+                Some(result) => result.is_provisional,
+                None => slot.position_of(revision).is_some_and(|it| self.jobs.at(it).is_provisional()),
+            }
         })
     }
 

@@ -111,7 +111,9 @@ impl State {
     }
 
     fn cursor(&self, series: &Series, entries: usize) -> Cursor {
-        let Some(last) = entries.checked_sub(1).and_then(|index| series.feed.get(&index).map(|it| *it)) else { return Cursor::default() };
+        let Some(last) = entries.checked_sub(1).and_then(|index| series.feed.get(&index).map(|it| *it)) else {
+            return Cursor::default();
+        };
         let job = self.jobs.at(last.job);
         let digest = Digest::of(&cbor::encode(&(last, &job.id, job.submitted.unix_ms)));
         Cursor { entries: entries as u64, check: u128::from_le_bytes(digest.0) as u64 }
@@ -222,8 +224,8 @@ impl State {
         let series = self.series_mut(name);
         let is_news = std::mem::replace(&mut series.slot_mut(window).told, standing) != standing;
         if is_news {
-series.tell(Entry { at, job, standing: Some(standing) });
-}
+            series.tell(Entry { at, job, standing: Some(standing) });
+        }
         if is_settled {
             series.settle(window);
         }

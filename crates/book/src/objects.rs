@@ -125,7 +125,9 @@ impl State {
             let wholes = job.output_objects().unique_by(|object| object.id).map(|object| object.whole().into_owned());
             wholes.map(|whole| (Owner::Output { job: job.id.clone() }, whole)).collect_vec()
         });
-        let volumes = self.volumes().flat_map(|it| it.objects.into_iter().map(move |object| (Owner::Volume { id: it.id }, object)));
+        let volumes = self
+            .volumes()
+            .flat_map(|it| it.objects.into_iter().map(move |object| (Owner::Volume { id: it.id }, object)));
         outputs.chain(volumes).chain(self.input.objects_since(since).map(|(owner, object)| (owner.into(), object)))
     }
 

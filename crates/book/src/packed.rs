@@ -90,8 +90,9 @@ impl<K: Item + Ord, V: Item> Packed<K, V> {
     pub fn range<R: RangeBounds<K> + Clone>(&self, range: R) -> impl DoubleEndedIterator<Item = (K, Held<K, V>)> {
         self.blocks_over(&range).flat_map(move |(_, block)| {
             let (items, range) = (block.items(), range.clone());
-            (0..items.len())
-                .filter_map(move |at| range.contains(&items[at].0).then(|| (items[at].0.clone(), Held(items.clone(), at))))
+            (0..items.len()).filter_map(move |at| {
+                range.contains(&items[at].0).then(|| (items[at].0.clone(), Held(items.clone(), at)))
+            })
         })
     }
 
@@ -144,9 +145,11 @@ impl<K: Item + Ord, V: Item> Packed<K, V> {
 
     /// Those of the block in which the key belongs, which has room for one more.
     fn items_mut(&mut self, key: &K) -> &mut Vec<(K, V)> {
-        let known = self.blocks.get_prev(key).map(|(start, _)| start.clone()).or_else(|| {
-            self.blocks.get_min().map(|(start, _)| start.clone())
-        });
+        let known = self
+            .blocks
+            .get_prev(key)
+            .map(|(start, _)| start.clone())
+            .or_else(|| self.blocks.get_min().map(|(start, _)| start.clone()));
         self.open.retain(|it| Some(it) != known.as_ref());
         let mut items = known.as_ref().and_then(|it| self.blocks.remove(it)).map(|it| it.items()).unwrap_or_default();
         let mut start = known.filter(|it| it <= key).unwrap_or_else(|| key.clone());

@@ -120,7 +120,8 @@ impl State {
     /// The rows that a table has in these windows, or that are behind its results. `None` if it has no file or result.
     pub fn rows_in(&self, table: &str, windows: Range<Window>) -> Option<u64> {
         if let Some(name) = schedule_behind(table) {
-            let results = self.series.get(name)?.slots_in(windows).filter_map(|(_, slot)| Some(slot.result.as_ref()?.rows));
+            let results =
+                self.series.get(name)?.slots_in(windows).filter_map(|(_, slot)| Some(slot.result.as_ref()?.rows));
             return results.reduce(u64::saturating_add);
         }
         let kept = self.input.kept_windows(table, windows).map(|window| self.input.window(table, window));

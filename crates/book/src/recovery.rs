@@ -6,7 +6,9 @@ use xorcast_model::{Digest, JobError, Window};
 
 use crate::changes::Review;
 use crate::command::{Verdict, changed};
-use crate::{Command, Failed, Job, JobState, Pin, RecoveryChange, State, Submission, Volume, revision_of, window_after};
+use crate::{
+    Command, Failed, Job, JobState, Pin, RecoveryChange, State, Submission, Volume, revision_of, window_after,
+};
 
 const LOST: &str = "a forced recovery lost this job. It may have given an output, so its ID is not used again";
 

@@ -12,8 +12,7 @@ use crate::ranges::{Asker, Extent, all_steps};
 use crate::series::{HeldSlot, Summary};
 use crate::staleness::Comparison;
 use crate::{
-    Gaps, Job, Pin, PinnedResults, RANGE_WINDOWS_MAX, RankedSchedule, ResultGaps, State, Submission,
-    has_no_start,
+    Gaps, Job, Pin, PinnedResults, RANGE_WINDOWS_MAX, RankedSchedule, ResultGaps, State, Submission, has_no_start,
 };
 
 /// The schedule whose results this table has, if it is such a table.

@@ -174,7 +174,9 @@ impl Series {
     }
 
     pub fn unsettled_in(&self, range: Range<Window>) -> impl DoubleEndedIterator<Item = (Window, HeldSlot)> {
-        self.settled.gaps(self.kept_from.unwrap_or(range.start).max(range.start)..range.end).flat_map(|gap| self.slots_in(gap))
+        self.settled
+            .gaps(self.kept_from.unwrap_or(range.start).max(range.start)..range.end)
+            .flat_map(|gap| self.slots_in(gap))
     }
 
     pub fn slot_mut(&mut self, window: Window) -> &mut Slot {

@@ -14,7 +14,9 @@ use crate::reruns::Alteration;
 use crate::series::Series;
 use crate::shelf::Shelf;
 use crate::stored::{List, Map};
-use crate::{Applied, Cancelled, Command, Committed, Failed, JobState, PAGE_ITEMS_MAX, RankedSchedule, Refusal, Volume};
+use crate::{
+    Applied, Cancelled, Command, Committed, Failed, JobState, PAGE_ITEMS_MAX, RankedSchedule, Refusal, Volume,
+};
 
 const AUDIT_ENTRIES_MAX: usize = 20_000;
 

@@ -83,7 +83,8 @@ impl State {
             let end = window_after(now, 1 - i64::from(window_s) - keep_s.min(u32::MAX.into()) as i64);
             self.series[name].slots_in(self.kept_from(name)..end).next().map(|_| (name.clone(), end))
         };
-        let limited = self.schedules.iter().filter_map(|(name, it)| Some((name, it.schedule.keep_s?, it.schedule.window_s)));
+        let limited =
+            self.schedules.iter().filter_map(|(name, it)| Some((name, it.schedule.keep_s?, it.schedule.window_s)));
         limited.filter_map(due).collect()
     }
 
@@ -138,7 +139,9 @@ impl State {
 
     /// It stops at a window that is running, and after a thousand.
     pub(crate) fn expire_results(&mut self, name: &str, before: Window) -> Verdict {
-        let Some(of) = self.schedules.get(name).filter(|it| it.schedule.keep_s.is_some()) else { return changed(false) };
+        let Some(of) = self.schedules.get(name).filter(|it| it.schedule.keep_s.is_some()) else {
+            return changed(false);
+        };
         let (series, from) = (self.series[&of.name].clone(), self.kept_from(name));
         let (mut end, mut left) = (from, BTreeSet::new());
         for (window, slot) in series.slots_in(from..before).take(EXPIRING_WINDOWS_MAX) {

@@ -32,7 +32,9 @@ pub async fn names(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
 pub async fn keep(disk: &dyn Disk, holding: &Holding) -> io::Result<()> {
     match holding {
         Holding::Output(job) => disk.put(&name_of(job), record::frame(cbor::encode(job))).await,
-        Holding::Volume(volume, _) => disk.put(&name_of_volume(volume), record::frame(cbor::encode_compressed(holding))).await,
+        Holding::Volume(volume, _) => {
+            disk.put(&name_of_volume(volume), record::frame(cbor::encode_compressed(holding))).await
+        }
     }
 }
 

@@ -106,13 +106,13 @@ async fn check_all(context: &Context, leadership: &Leadership, unwanted: &mut BT
         (all, numbers)
     };
     let (all, numbers) = context.cpu.heavy(walk).await;
-    let wanted_of = |node| Wanted::from_iter(numbers.get(&node).into_iter().flatten().map(|&it| all[it as usize].clone()));
+    let wanted_of =
+        |node| Wanted::from_iter(numbers.get(&node).into_iter().flatten().map(|&it| all[it as usize].clone()));
     let mut earlier = std::mem::take(unwanted);
     for boxes in context.boxes_up().chunks(CALLS_AT_ONCE_MAX) {
         let mut checks = Vec::new();
         for &node in boxes {
-            let (wanted, earlier) =
-                (wanted_of(node), earlier.remove(&node).unwrap_or_default());
+            let (wanted, earlier) = (wanted_of(node), earlier.remove(&node).unwrap_or_default());
             checks.push(check(context, leadership, node, wanted, earlier));
         }
         let found = join_all(checks).await;

@@ -134,7 +134,8 @@ fn stories() -> [Vec<Command>; 2] {
         window_s: 9,
         grace_ms: 1,
         coverage: None,
-        deadline_ms: None, keep_s: None,
+        deadline_ms: None,
+        keep_s: None,
     };
     let commit = |job, object| {
         let output = Output { parts: vec![OutputPart { object, bytes: 1 }] };

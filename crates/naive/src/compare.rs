@@ -105,10 +105,18 @@ impl Play {
             }
             Read::Results(results) => {
                 let ids = pinned.results.iter().flat_map(|(table, bundles)| {
-                    state.job_ids(xorcast_book::schedule_behind(table).unwrap_or_default(), &xorcast_book::Bundle::all_of(bundles))
+                    state.job_ids(
+                        xorcast_book::schedule_behind(table).unwrap_or_default(),
+                        &xorcast_book::Bundle::all_of(bundles),
+                    )
                 });
                 let ids = Vec::from_iter(ids.sorted());
-                agree!(Kind::Pin, ids, Vec::from_iter(results.iter().map(|it| it.id.clone())), "the results that {id} reads");
+                agree!(
+                    Kind::Pin,
+                    ids,
+                    Vec::from_iter(results.iter().map(|it| it.id.clone())),
+                    "the results that {id} reads"
+                );
             }
         }
         let is_provisional = is_provisional || self.reads_a_void_result(&read);

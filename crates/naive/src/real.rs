@@ -205,7 +205,18 @@ impl Sender<'_> {
         };
         let (sql, from, window_s) = (format!("query {}", self.nonce), window(0), of.length() as u32 * WINDOW_S);
         let (format, options, grace_ms, coverage, deadline_ms) = Default::default();
-        let schedule = book::Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms, keep_s: None };
+        let schedule = book::Schedule {
+            sql,
+            tables,
+            format,
+            options,
+            from,
+            window_s,
+            grace_ms,
+            coverage,
+            deadline_ms,
+            keep_s: None,
+        };
         ScheduleChange::Set { name: of.name().into(), schedule, priority: None, reach, columns, by: self.by.clone() }
     }
 

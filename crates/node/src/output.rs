@@ -99,7 +99,9 @@ impl Node {
         let (id, length) = (&job.id, job.output_bytes().unwrap_or(0));
         let Committed { output, moved, .. } =
             job.committed().ok_or_else(|| Error::new(ErrorKind::NotNow, format!("job {id:?} has not committed")))?;
-        let expired = || Error::new(ErrorKind::NotFound, format!("the output of job {id:?} has expired, by its schedule's --keep"));
+        let expired = || {
+            Error::new(ErrorKind::NotFound, format!("the output of job {id:?} has expired, by its schedule's --keep"))
+        };
         let place = moved.as_ref().map(|it| it.place.clone().ok_or_else(expired)).transpose()?;
         let bytes =
             length.checked_sub(offset).ok_or_else(|| Error::invalid(format!("the output has {length} bytes")))?;

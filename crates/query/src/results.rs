@@ -126,7 +126,8 @@ impl Use {
         };
         let tests = filter.iter().flat_map(split_conjunction).filter_map(compile).collect();
         let listed = filter.iter().flat_map(split_conjunction).filter_map(only_values);
-        let values = listed.filter_map(|(it, texts)| Some((columns[schema.maybe_index_of_column(it)?], texts))).collect();
+        let values =
+            listed.filter_map(|(it, texts)| Some((columns[schema.maybe_index_of_column(it)?], texts))).collect();
         Self { columns, tests, values }
     }
 }
@@ -138,7 +139,9 @@ fn only_values(test: &Expr) -> Option<(&Column, Vec<String>)> {
         other => other.try_as_str()?.map(str::to_owned),
     };
     match test {
-        Expr::InList(it) if !it.negated => Some((it.expr.try_as_col()?, it.list.iter().map(text).collect::<Option<_>>()?)),
+        Expr::InList(it) if !it.negated => {
+            Some((it.expr.try_as_col()?, it.list.iter().map(text).collect::<Option<_>>()?))
+        }
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
             [(left, right), (right, left)].into_iter().find_map(|(a, b)| Some((a.try_as_col()?, vec![text(b)?])))
         }
@@ -175,7 +178,7 @@ mod tests {
                 format: Default::default(),
                 window,
                 is_provisional: false,
-row_notes: Vec::new(),
+                row_notes: Vec::new(),
                 wanted_columns,
                 dropped_columns: Vec::new(),
                 lone_empty_cell: xorcast_model::engine::EmptyCell::Null,

@@ -164,8 +164,18 @@ pub fn setting(name: &str, tables: &[&str], from: i64, window_s: u32, lookback_s
     let reach = Reach { lookback_s, step_s: (window_s != 900).then_some(900), results: results.collect() };
     let (sql, (format, options, by)) = (tables.clone().collect(), Default::default());
     let (tables, from) = (tables.collect(), nth(from));
-    let schedule =
-        Schedule { sql, tables, format, options, from, window_s, grace_ms: 0, coverage: None, deadline_ms: None, keep_s: None };
+    let schedule = Schedule {
+        sql,
+        tables,
+        format,
+        options,
+        from,
+        window_s,
+        grace_ms: 0,
+        coverage: None,
+        deadline_ms: None,
+        keep_s: None,
+    };
     let name = name.into();
     Command::Schedules(ScheduleChange::Set { name, schedule, priority: None, reach, columns, by })
 }

@@ -18,7 +18,9 @@ pub use alteration::Alteration;
 pub use definition::{Table, type_name};
 pub use key::Key;
 pub use read::Reader;
-pub use write::{ParquetWriter, csv_header, has_lone_empty_cell, read_result, result_columns, result_places, write_csv_rows};
+pub use write::{
+    ParquetWriter, csv_header, has_lone_empty_cell, read_result, result_columns, result_places, write_csv_rows,
+};
 
 const SECOND_US: i64 = 1_000_000;
 const DAY_US: i64 = 86_400 * SECOND_US;

@@ -120,7 +120,10 @@ impl Vault {
             fetch.searches.remove(&Item::Manifest);
         }
         let Fetch { found, manifest, .. } = fetch.run(class).await?;
-        Ok((indexes.iter().map(|index| found[index].clone()).collect(), Contents(manifest.expect("it was searched for"))))
+        Ok((
+            indexes.iter().map(|index| found[index].clone()).collect(),
+            Contents(manifest.expect("it was searched for")),
+        ))
     }
 
     /// Of every chunk of the whole object, checked against its digest.
@@ -253,7 +256,8 @@ impl<'a> Fetch<'a> {
         if let Some((node, encoded)) = self.searches.get_mut(&Item::Manifest).and_then(|search| search.whole.take()) {
             let manifest =
                 (Digest::of(&encoded) == self.object.digest).then(|| wire::decode::<Manifest>(&encoded).ok());
-            self.manifest = manifest.flatten().filter(|manifest| manifest.0.len() == self.object.chunks as usize).map(Arc::new);
+            self.manifest =
+                manifest.flatten().filter(|manifest| manifest.0.len() == self.object.chunks as usize).map(Arc::new);
             if self.manifest.is_none() {
                 self.failures.insert(node, Refusal::Missing);
                 return true;

@@ -56,7 +56,8 @@ impl Vault {
             k_max,
             class: Class::Repair,
         });
-        let object = self.place(&content, &Cell { members, design: Design::Subsets { r: 1 } }, 0, Failures::new()).await?;
+        let object =
+            self.place(&content, &Cell { members, design: Design::Subsets { r: 1 } }, 0, Failures::new()).await?;
         match self.is_spread_widely(&object, |_| false) {
             true => Ok(object),
             false => Err(self.unavailable("too few boxes on other segments can keep a volume now".into(), [])),
@@ -68,14 +69,16 @@ impl Vault {
         let (grid, s) = (self.0.link.grid(), usize::from(self.0.config.s));
         let keepers = object.placement.keepers.iter().map(|it| it.node).filter(|&it| !is_lost(it)).collect_vec();
         let fullest = grid.nodes().counts_by(|it| grid.segment_of(it)).into_values().max().unwrap_or(0);
-        grid.members.len() - fullest < far_copies(s + 1) || margin(object, &is_lost) >= most_lost(&grid, &keepers, s) as i32
+        grid.members.len() - fullest < far_copies(s + 1)
+            || margin(object, &is_lost) >= most_lost(&grid, &keepers, s) as i32
     }
 }
 
 /// One box of each segment, then a second of each, and so on.
 fn in_turns(grid: &Grid, candidates: impl Iterator<Item = NodeId>) -> impl Iterator<Item = NodeId> {
     let mut taken = std::collections::BTreeMap::<_, usize>::new();
-    let ranked = candidates.map(|node| (*taken.entry(grid.segment_of(node)).and_modify(|it| *it += 1).or_default(), node));
+    let ranked =
+        candidates.map(|node| (*taken.entry(grid.segment_of(node)).and_modify(|it| *it += 1).or_default(), node));
     ranked.sorted_by_key(|&(rank, _)| rank).map(|(_, node)| node)
 }
 

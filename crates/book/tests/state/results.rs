@@ -43,7 +43,8 @@ fn schedule() -> Schedule {
         window_s: 900,
         grace_ms: 0,
         coverage: None,
-        deadline_ms: None, keep_s: None,
+        deadline_ms: None,
+        keep_s: None,
     }
 }
 

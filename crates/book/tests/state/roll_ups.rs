@@ -23,7 +23,8 @@ pub fn set(name: &str, tables: &[&str], from: Window, window_s: u32, lookback_s:
         window_s,
         grace_ms: 0,
         coverage: None,
-        deadline_ms: None, keep_s: None,
+        deadline_ms: None,
+        keep_s: None,
     };
     Command::Schedules(ScheduleChange::Set {
         name: name.into(),

@@ -75,7 +75,8 @@ fn a_revised_or_withdrawn_result_is_not_served_from_its_volume() {
     let reader = Submission { tables, results, windows, range, provisional: true, ..submission("reader") };
     job(&mut state, Command::Submit(reader));
     let bundles = &state.pinned_input("reader").unwrap().results["results.load"];
-    let read = bundles.iter().flat_map(|it| &it.results).map(|it| (it.window, it.revision, it.member, it.is_provisional));
+    let read =
+        bundles.iter().flat_map(|it| &it.results).map(|it| (it.window, it.revision, it.member, it.is_provisional));
     assert!(read.eq([(nth(1), revised.revision, 0, false), (nth(0), 1, 0, true), (nth(2), 1, 2, false)]));
 }
 
@@ -90,7 +91,10 @@ fn the_latest_volume_counts_in_whatever_order_a_recovery_gets_them() {
         let jobs = lost.jobs_in(&volume).map(|(_, job)| job).collect();
         held.push(RecoveryChange::RestoreVolume { volume, jobs });
     }
-    for (mut state, order) in [empty, early].into_iter().flat_map(|it| [[0, 1, 2], [2, 1, 0], [1, 2, 0], [2, 0, 1]].map(|order| (it.clone(), order))) {
+    for (mut state, order) in [empty, early]
+        .into_iter()
+        .flat_map(|it| [[0, 1, 2], [2, 1, 0], [1, 2, 0], [2, 0, 1]].map(|order| (it.clone(), order)))
+    {
         state.begin_epoch(1);
         apply(&mut state, order.map(|index| Command::Recovery(held[index].clone())));
         assert_eq!((listed(&state), read_from(&state, 3)), (vec![201], vec![Some(201); 3]), "{order:?}");

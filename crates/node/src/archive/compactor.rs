@@ -50,12 +50,15 @@ pub(super) async fn run(node: &Node, lead: Leadership) {
         let Some(weight) = orders.iter().map(weight_of).max() else { continue };
         _ = timeout(QUIET_WAIT_MAX, node.until_quiet(&lead, node.own_airtime(weight))).await;
         let writers = node.writers(Digest::of(&wire::encode(&now_unix_ms)));
-        let work = Vec::from_iter(orders.iter().zip(writers).map(|(order, writer)| node.carry_out(&lead, order, writer)));
+        let work =
+            Vec::from_iter(orders.iter().zip(writers).map(|(order, writer)| node.carry_out(&lead, order, writer)));
         for (order, outcome) in orders.iter().zip(join_all(work).await) {
             has_more |= outcome.is_ok();
             if let Err(error) = outcome {
                 tracing::warn!(schedule = order.schedule, %error, "cannot put old results together now");
-                failed.extend(members_of(order).map(|(window, it)| ((order.schedule.clone(), window, it), Instant::now())));
+                failed.extend(
+                    members_of(order).map(|(window, it)| ((order.schedule.clone(), window, it), Instant::now())),
+                );
             }
         }
     }
@@ -121,7 +124,8 @@ impl Node {
                 let job = state.revisions(name, it.window).find(|job| job.revision == it.revision)?;
                 Some((it.window, it.revision, job.output()?.clone()))
             };
-            let with_members = |id| state.volume(id).map(|it| (it.clone(), state.jobs_in(&it).map(|it| it.0).collect()));
+            let with_members =
+                |id| state.volume(id).map(|it| (it.clone(), state.jobs_in(&it).map(|it| it.0).collect()));
             Order {
                 schedule: name.to_owned(),
                 key: schedules.get(name).and_then(|it| Some(it.coverage.as_ref()?.key.clone())),
@@ -133,26 +137,35 @@ impl Node {
             loose.sort_by_key(|it| (it.window, it.revision));
             let own = volumes.iter().filter(|it| it.schedule == name && it.objects.iter().all(is_in_reach));
             let stored = own.filter_map(|it| {
-                let first = it.members.first().filter(|&&first| !has_failed(&name, first)).and(it.members.iter().min())?.0;
+                let first =
+                    it.members.first().filter(|&&first| !has_failed(&name, first)).and(it.members.iter().min())?.0;
                 Some(Stored { id: it.id, first, members: it.members.len(), weight: it.weight })
             });
-            let stock = Stock { loose, volumes: stored.collect(), keep_s: schedules.get(&name).and_then(|it| it.keep_s) };
+            let stock =
+                Stock { loose, volumes: stored.collect(), keep_s: schedules.get(&name).and_then(|it| it.keep_s) };
             tasks(&stock, self.volume_weight_max(), now_unix_ms).into_iter().map(move |task| (name.clone(), task))
         };
-        loose.into_iter().flat_map(of_schedule).take(ORDERS_AT_ONCE_MAX).map(|(name, task)| order(&name, task)).collect()
+        loose
+            .into_iter()
+            .flat_map(of_schedule)
+            .take(ORDERS_AT_ONCE_MAX)
+            .map(|(name, task)| order(&name, task))
+            .collect()
     }
 
     /// Any boxes will do, but best one to a segment, and neither voters nor the leader's neighbours.
     fn writers(&self, seed: Digest) -> Vec<NodeId> {
         let (grid, voters, me) = (self.link.grid(), self.catalog.status().voters, self.link.id());
         let reach = self.lookout.reach(self.least_faults_max().into());
-        let mut boxes = Vec::from_iter(grid.nodes().filter(|&it| self.link.keeps_pace(it) && !reach.is_on_poor_segment(it)));
+        let mut boxes =
+            Vec::from_iter(grid.nodes().filter(|&it| self.link.keeps_pace(it) && !reach.is_on_poor_segment(it)));
         boxes.sort_by_cached_key(|&it| {
             let is_near = grid.segment_of(it) == grid.segment_of(me);
             (it == me, voters.contains(&it), is_near, Digest::of(&wire::encode(&(seed, it))))
         });
         let mut segments = BTreeSet::new();
-        let (firsts, others): (Vec<_>, Vec<_>) = boxes.into_iter().partition(|&it| segments.insert(grid.segment_of(it)));
+        let (firsts, others): (Vec<_>, Vec<_>) =
+            boxes.into_iter().partition(|&it| segments.insert(grid.segment_of(it)));
         firsts.into_iter().chain(others).collect()
     }
 

@@ -62,7 +62,8 @@ impl Node {
     /// The exact bytes of these members.
     pub(crate) async fn unpack(&self, volume: &OpenVolume, members: Vec<u32>, class: Class) -> Result<Vec<Vec<u8>>> {
         let (index, numbers) = (volume.index.clone(), volume.index.chunks_of(&members));
-        let chunks = BTreeMap::from_iter(numbers.iter().copied().zip(self.volume_chunks(volume, &numbers, class).await?));
+        let chunks =
+            BTreeMap::from_iter(numbers.iter().copied().zip(self.volume_chunks(volume, &numbers, class).await?));
         Ok(self.cpu.in_background().heavy(move || index.unpack(&members, &chunks)).await?)
     }
 

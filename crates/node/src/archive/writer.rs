@@ -81,7 +81,8 @@ impl Node {
                 Some(output) => output,
                 None => match volumes.find(|(it, numbers)| writer.has_room_for(numbers.len(), it.weight)) {
                     Some((old, numbers)) => {
-                        let ids = Vec::from_iter(numbers.iter().filter_map(|&it| old.members.get(it as usize).copied()));
+                        let ids =
+                            Vec::from_iter(numbers.iter().filter_map(|&it| old.members.get(it as usize).copied()));
                         let old = self.open_volume(&old.objects, Class::Repair).await?;
                         ids.into_iter().zip(self.unpack(&old, numbers, Class::Repair).await?).collect()
                     }

@@ -111,7 +111,8 @@ impl Node {
             deadline_ms: DEFAULT_DEADLINE.as_millis() as u64,
             ..JobOptions::default()
         };
-        let schedule = Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms, keep_s };
+        let schedule =
+            Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms, keep_s };
         let rank = Rank { priority: priority.or(earlier.map(|it| it.rank.priority)).unwrap_or(0), made_at: 0 };
         let set = RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() };
         let (columns, by) = (plan.result_columns, self.stamp(who));

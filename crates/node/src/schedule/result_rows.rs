@@ -92,13 +92,17 @@ impl Reading {
         let Some(volume) = volume else { return Ok(vec![Need::Output(bundle)]) };
         let mut groups = BTreeMap::<_, Vec<Bundled>>::new();
         for result in bundle.results {
-            groups.entry((volume.index.table_of(result.member), result.dropped_columns.clone())).or_default().push(result);
+            groups
+                .entry((volume.index.table_of(result.member), result.dropped_columns.clone()))
+                .or_default()
+                .push(result);
         }
         let need = |((table, _), results): ((Option<usize>, _), Vec<Bundled>)| {
             let Some((table, rows)) = table.and_then(|it| Some((it, volume.index.tables().get(it)?))) else {
                 return Ok(Need::Members(volume.clone(), results));
             };
-            let (wanted, members) = (self.wanted(&rows.header)?, results.into_iter().map(|it| (it.member, it)).collect());
+            let (wanted, members) =
+                (self.wanted(&rows.header)?, results.into_iter().map(|it| (it.member, it)).collect());
             Ok(Need::Blocks(volume.clone(), Blocks { table, chunks: rows.chunks_with(&wanted), wanted, members }))
         };
         groups.into_iter().map(need).collect()
@@ -118,7 +122,10 @@ impl Reading {
         for chunks in chunks.chunks(BLOCKS_AT_ONCE) {
             let rows = index.tables()[table].select(chunks, &wanted, |it| members.contains_key(&it))?;
             let row_notes = rows.members.iter().map(|it| note_of(&members[it])).collect();
-            read(&ResultFile { row_notes, ..self.file(first, vec![Scratch::unlimited().keep(rows.csv)?], OutputFormat::Csv) })?;
+            read(&ResultFile {
+                row_notes,
+                ..self.file(first, vec![Scratch::unlimited().keep(rows.csv)?], OutputFormat::Csv)
+            })?;
         }
         Ok(())
     }
@@ -211,7 +218,11 @@ impl Node {
     }
 
     /// Newest first.
-    pub(crate) async fn ids_of(&self, table: &str, results: BTreeSet<(xorcast_model::Window, u32)>) -> Result<Vec<String>> {
+    pub(crate) async fn ids_of(
+        &self,
+        table: &str,
+        results: BTreeSet<(xorcast_model::Window, u32)>,
+    ) -> Result<Vec<String>> {
         let schedule = schedule_behind(table).unwrap_or_default().to_owned();
         Ok(self.catalog.job_ids(schedule, results, self.deadline()).await?)
     }

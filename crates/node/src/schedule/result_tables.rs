@@ -256,7 +256,12 @@ impl Node {
     }
 
     /// One of the results, counted from the newest, as a file that the reference run takes for its rows.
-    pub(crate) async fn export_result(&self, table: &QueryTable, bundles: &[Bundle], nth: usize) -> Result<Option<Bytes>> {
+    pub(crate) async fn export_result(
+        &self,
+        table: &QueryTable,
+        bundles: &[Bundle],
+        nth: usize,
+    ) -> Result<Option<Bytes>> {
         let Some((window, _)) = Bundle::all_of(bundles).into_iter().nth_back(nth) else { return Ok(None) };
         let own = |bundle: &Bundle| {
             let result = bundle.results.iter().find(|it| it.window == window)?.clone();

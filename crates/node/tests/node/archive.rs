@@ -73,7 +73,8 @@ impl Years {
         let clock = Arc::new(move || CLOSE_UNIX_MS - LEAD_MS + started.elapsed().as_millis() as i64);
         self.starts += 1;
         parts.log = xorcast_node::LogConfig::new(S.into(), self.starts);
-        let node = Node::start(Parts { disk: self.disks[index].mount(), cpu: cpus[index].clone(), clock, ..parts }).await;
+        let node =
+            Node::start(Parts { disk: self.disks[index].mount(), cpu: cpus[index].clone(), clock, ..parts }).await;
         let writer = self.writer.clone();
         network.intercept(id, |service, handler| {
             let writer = writer.clone();
@@ -130,7 +131,10 @@ impl Years {
     async fn assert_swept(&self) {
         sleep(Duration::from_secs(100)).await;
         let ids = Vec::from_iter(self.site.nodes.iter().flat_map(|node| node.vault.packs()).map(|pack| pack.id));
-        assert_eq!(self.site.nodes[0].catalog.unlisted(ids, Instant::now() + Duration::from_secs(60)).await, Ok(vec![]));
+        assert_eq!(
+            self.site.nodes[0].catalog.unlisted(ids, Instant::now() + Duration::from_secs(60)).await,
+            Ok(vec![])
+        );
     }
 }
 
@@ -172,7 +176,8 @@ async fn a_volume_outlasts_a_segment_and_is_repaired() {
     years.until_moved(&years.site.nodes[0]).await;
     years.assert_swept().await;
     let id = years.outputs.keys().next().unwrap().clone();
-    let job = years.site.nodes[0].catalog.job(id.clone(), Instant::now() + Duration::from_secs(9)).await.unwrap().unwrap();
+    let job =
+        years.site.nodes[0].catalog.job(id.clone(), Instant::now() + Duration::from_secs(9)).await.unwrap().unwrap();
     let object = job.stored_objects().next().unwrap();
     assert!(object.placement.k > 1 && job.output().unwrap().parts.is_empty());
     for segment in 0..3 {

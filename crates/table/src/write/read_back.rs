@@ -78,9 +78,9 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
                     return Err(unreadable(&format!("it has no column {name:?}; backfill the schedule that reads it")));
                 }
                 (_, None) => new_null_array(field.data_type(), rows),
-                (name, Some(index)) => exact_cast(&arrays[index], name, field.data_type())
-                    .map_err(|problem| {
-                    let fails = |&row: &usize| exact_cast(&arrays[index].slice(row, 1), name, field.data_type()).is_err();
+                (name, Some(index)) => exact_cast(&arrays[index], name, field.data_type()).map_err(|problem| {
+                    let fails =
+                        |&row: &usize| exact_cast(&arrays[index].slice(row, 1), name, field.data_type()).is_err();
                     unreadable_at(first + (0..rows).find(fails).unwrap_or(0), &format!("column {name:?}: {problem}"))
                 })?,
             })
