@@ -64,9 +64,10 @@ impl Bundle {
 }
 
 impl State {
-    /// Of some results of a schedule, newest first.
-    pub fn job_ids(&self, schedule: &str, results: &BTreeSet<(Window, u32)>) -> Vec<String> {
-        let position = |&(window, revision): &(Window, u32)| self.slot(schedule, window)?.position_of(revision);
+    /// Of some results in a table, newest first.
+    pub fn job_ids(&self, table: &str, results: &BTreeSet<(Window, u32)>) -> Vec<String> {
+        let position =
+            |&(window, revision): &(Window, u32)| self.slot(schedule_behind(table)?, window)?.position_of(revision);
         results.iter().rev().filter_map(position).map(|it| self.jobs.at(it).id.clone()).collect()
     }
 

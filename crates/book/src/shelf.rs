@@ -107,10 +107,6 @@ impl Shelf {
         self.loose.keys().rev().map(|&position| self.at(position))
     }
 
-    pub fn is_loose(&self, position: Position) -> bool {
-        self.loose.contains_key(&position)
-    }
-
     pub fn last_ended(&self) -> Option<Position> {
         self.ended.back().copied()
     }

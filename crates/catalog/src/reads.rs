@@ -77,8 +77,8 @@ reads! {
     22 fn setting(0 name: String) -> Option<Setting> = |state| state.setting(&name);
     23 fn audit(0 before: Option<Position>, 1 limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);
     24 fn unlisted(0 ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
-    60 fn job_ids(0 schedule: String, 1 results: BTreeSet<(Window, u32)>) -> Vec<String> =
-        |state| state.job_ids(&schedule, &results);
+    60 fn job_ids(0 table: String, 1 results: BTreeSet<(Window, u32)>) -> Vec<String> =
+        |state| state.job_ids(&table, &results);
     25 fn any_feeds(0 table: String, 1 sources: Vec<Source>) -> bool =
         |state| sources.iter().any(|source| state.input().is_feeding(&table, source));
     26 fn troubles() -> Vec<Trouble> = |state| state.troubles();

@@ -104,12 +104,10 @@ impl Play {
                 );
             }
             Read::Results(results) => {
-                let ids = pinned.results.iter().flat_map(|(table, bundles)| {
-                    state.job_ids(
-                        xorcast_book::schedule_behind(table).unwrap_or_default(),
-                        &xorcast_book::Bundle::all_of(bundles),
-                    )
-                });
+                let ids = pinned
+                    .results
+                    .iter()
+                    .flat_map(|(table, bundles)| state.job_ids(table, &xorcast_book::Bundle::all_of(bundles)));
                 let ids = Vec::from_iter(ids.sorted());
                 agree!(
                     Kind::Pin,

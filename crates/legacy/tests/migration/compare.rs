@@ -114,8 +114,14 @@ impl Pair {
                             "{id} has other files"
                         );
                     }
-                    let read = then.results.values().flatten().map(|it| &it.job_id);
-                    ensure!(read.eq(now.results.values().flatten().map(|it| &it.job_id)), "{id} has other results");
+                    let read = then.results.values().flatten().map(|it| it.job_id.clone());
+                    ensure!(
+                        read.eq(now
+                            .results
+                            .iter()
+                            .flat_map(|(table, it)| self.new.job_ids(table, &xorcast_book::Bundle::all_of(it)))),
+                        "{id} has other results"
+                    );
                 }
                 // It has no digest, and in a window that a forced recovery lost its totals prove nothing.
                 (Ok(_), Err(_)) if then.has_withdrawn_input && self.reads_lost_window(&new) => {}

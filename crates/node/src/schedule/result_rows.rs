@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use xorcast_archive::Index;
-use xorcast_catalog::{Bundle, Bundled, Store, schedule_behind};
+use xorcast_catalog::{Bundle, Bundled, Store};
 use xorcast_model::engine::{EmptyCell, OutputFormat, Plan, QueryTable, ResultFile, RowNote, Sink, WantedCells};
 use xorcast_model::{Blob, Scratch};
 use xorcast_net::Class;
@@ -223,7 +223,6 @@ impl Node {
         table: &str,
         results: BTreeSet<(xorcast_model::Window, u32)>,
     ) -> Result<Vec<String>> {
-        let schedule = schedule_behind(table).unwrap_or_default().to_owned();
-        Ok(self.catalog.job_ids(schedule, results, self.deadline()).await?)
+        Ok(self.catalog.job_ids(table.to_owned(), results, self.deadline()).await?)
     }
 }
