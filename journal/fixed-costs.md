@@ -21,3 +21,20 @@ A file that a result waits for does not wait. Only a first placing shares a file
 
 With 100 boxes on one disk that builds kept busy, a window of 2 million rows took 242 s and 140 times its airtime. Each put gave its keepers 3 to 5 s, then asked further boxes, and then began again with a lower k, so each stall brought more writes.
 A put whose own pack is late with most others' now waits 30 s, and the wait doubles otherwise.
+
+## Control traffic beside a burst
+
+Simulated: 25 boxes at 20 Mbit/s each store one file at once, and then ask its keepers again. One run each.
+
+| All files | Floor | Before | Now | Control traffic, before and now |
+|---|---|---|---|---|
+| 0.42 MB | 0.17 s | 0.43 s | 0.28 s | 390 and 87 kB |
+| 1.76 MB | 0.70 s | 0.92 s | 0.89 s | 305 and 224 kB |
+
+The two changes were measured only together.
+
+- The keepers were asked by 24 calls, and now by one multicast.
+- Frames were counted by kind, and a third of the control traffic was missing from the count: it was copies. After a loss a box sends short frames twice for a minute, and a poll that crossed its answer, or a slow answer to a roll call, counted as a loss.
+  So a busy segment doubled its own control traffic. Now only a repair that was needed counts, or a roll call that never came.
+
+At 5 Mbit/s neither helps: 3.85 and 3.89 s, for a floor of 2.8. There the answers of 24 keepers overflow the wire's queue of 50 ms.

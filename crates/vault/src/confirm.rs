@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use futures::stream::FuturesUnordered;
+use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use xorcast_net::{Class, Incarnation, Lateness, Link};
 
 use crate::keeper::{reply, serve_typed};
 use crate::shelf::Shelf;
-use crate::{AUDIT, Protection, ROLL_CALL, Vault, VaultError, margin};
+use crate::{AUDIT, AUDIT_ALL, Protection, ROLL_CALL, Vault, VaultError, margin};
 
 /// Longer than the link takes to see that a paused box is down.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(1);
@@ -36,6 +36,8 @@ pub const ROLL_CALLS_MAX: usize = 32;
 /// How often a wait looks whether its box is down.
 const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
 const AUDIT_CALLS_MAX: usize = 128;
+/// The keepers of so few objects are asked in one multicast.
+const OBJECTS_PER_MULTICAST_MAX: usize = 8;
 const HEADERS_PER_TURN: usize = 16;
 const RESTORES_AT_ONCE: usize = 4;
 
@@ -64,11 +66,19 @@ pub struct Audit {
 /// An object's ID and a shard's number. IDs are random, so bytes are shorter on the wire than a varint.
 type Pack = ([u8; 8], u8);
 
+/// Whether a keeper has each of its packs.
+type Words = Vec<((ObjectId, NodeId), bool)>;
+
 fn id_of(pack: Pack) -> ObjectId {
     ObjectId(u64::from_le_bytes(pack.0))
 }
 
 pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu) {
+    let (me, own, own_cpu) = (link.id(), shelf.clone(), cpu.clone());
+    serve_typed(link, AUDIT_ALL, move |(objects, look): (Vec<(ObjectId, Vec<Keeper>)>, Look)| {
+        let packs = objects.into_iter().flat_map(|(id, keepers)| keepers.into_iter().map(move |it| (id, it)));
+        lacking(own.clone(), own_cpu.clone(), by_keeper(packs).remove(&me).unwrap_or_default(), look)
+    });
     let (own, cpu) = (shelf.clone(), cpu.clone());
     serve_typed(link, AUDIT, move |(packs, look)| lacking(own.clone(), cpu.clone(), packs, look));
     let (shelf, run) = (shelf.clone(), link.incarnation(link.id()));
@@ -293,20 +303,25 @@ impl Vault {
     }
 
     /// For each keeper, whether it has each of its packs. One that is silent for `wait` says nothing.
-    fn ask_keepers(
-        &self,
-        objects: &[Object],
-        look: Look,
-        wait: Duration,
-    ) -> FuturesUnordered<impl Future<Output = Vec<((ObjectId, NodeId), bool)>>> {
+    fn ask_keepers(&self, objects: &[Object], look: Look, wait: Duration) -> BoxStream<'_, Words> {
         let listed = by_keeper(objects.iter().flat_map(packs_of));
         let packs_at_once = listed.values().map(Vec::len).sum();
+        let words = |node, packs: &[Pack], lacking: Option<BTreeSet<Pack>>| {
+            let word = |pack| Some(((id_of(pack), node), !lacking.as_ref()?.contains(&pack)));
+            packs.iter().copied().filter_map(word).collect()
+        };
+        if objects.len() <= OBJECTS_PER_MULTICAST_MAX {
+            let nodes = Vec::from_iter(listed.keys().copied().filter(|&node| self.0.link.is_up(node)));
+            let wait = wait + nodes.iter().map(|&node| self.time_to_ask(node, packs_at_once)).max().unwrap_or_default();
+            let request = wire::encode(&(objects.iter().map(|it| (it.id, &it.placement.keepers)).collect_vec(), look));
+            let answers = self.0.link.multicall(&nodes, AUDIT_ALL, Class::Control, request).take_until(sleep(wait));
+            return answers.map(move |(node, answer)| words(node, &listed[&node], reply(answer).ok())).boxed();
+        }
         let ask = |(node, packs): (NodeId, Vec<Pack>)| async move {
             let wait = wait + self.time_to_ask(node, packs_at_once);
-            let Some(lacking) = self.ask(node, &packs, look, Class::Control, wait).await else { return Vec::new() };
-            packs.into_iter().map(|pack| ((id_of(pack), node), !lacking.contains(&pack))).collect()
+            words(node, &packs, self.ask(node, &packs, look, Class::Control, wait).await)
         };
-        listed.into_iter().map(ask).collect()
+        FuturesUnordered::from_iter(listed.into_iter().map(ask)).boxed()
     }
 
     /// The packs that `node` lacks.

@@ -76,6 +76,7 @@ const ROLL_CALL: Service = Service(38);
 const LACKING_COPIES: Service = Service(39);
 const HELD: Service = Service(40);
 const RELAY: Service = Service(41);
+const AUDIT_ALL: Service = Service(130);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VaultConfig {

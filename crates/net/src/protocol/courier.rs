@@ -65,6 +65,8 @@ pub struct Arrival<'a> {
     pub fresh: bool,
     /// Its sender had heard no box lately, or had given us up.
     pub isolated: bool,
+    /// It makes up for a frame that seemed lost.
+    pub is_repair: bool,
     pub payload: &'a [u8],
 }
 
@@ -238,6 +240,7 @@ impl Courier {
         self.copy_last(class == Class::Control);
     }
 
+    /// Only for a frame that was lost, not late: copies would add to the load that delayed it.
     pub fn note_loss(&mut self) {
         self.lost_at = Some(self.now());
     }
@@ -441,14 +444,14 @@ impl Courier {
             Frame::Hello(number) => self.send(from, Class::Control, &Frame::Welcome(number)),
             Frame::Probe(len) => self.send(from, Class::Control, &Frame::Probed(len)),
             Frame::Probed(len) if fresh => self.paths.note_passed(from, len.into()),
-            Frame::Resent(_) | Frame::Parity(_) => self.note_loss(),
             _ => {}
         }
         if !multicast && !names_us {
             self.greet(from);
             return Err(if tag == 0 { Dropped::NotOurs } else { Dropped::Late });
         }
-        Ok((frame, Arrival { from, class: header.class, counter, multicast, fresh, isolated, payload }))
+        let is_repair = matches!(frame, Frame::Resent(_) | Frame::Parity(_));
+        Ok((frame, Arrival { from, class: header.class, counter, multicast, fresh, isolated, is_repair, payload }))
     }
 
     /// Returns the whole counter, and a new session if the frame is not from the one that we have.

@@ -17,7 +17,7 @@ use super::courier::{Arrival, Courier};
 use super::findings::Findings;
 use super::frame::{Frame, Pulse, Roll, Summary};
 use super::header::Audience;
-use super::monitor::Monitor;
+use super::monitor::{Monitor, ROLL_INTERVAL};
 use crate::{Class, Health};
 
 /// The first in rank takes over after this long without a roll call.
@@ -158,9 +158,9 @@ impl Watch {
         let deaf = self.unicast_only_since.is_some_and(|since| now >= since + DEAF_AFTER);
         let pulse = Pulse { following, deaf, answers_multicast: arrival.multicast };
         courier.send(arrival.from, Class::Control, &Frame::Pulse(pulse));
-        // We are being chased, so the roll call or our answer was most likely lost.
-        let was_following = matches!(self.role, Role::Follower { leader: Some(it), .. } if it.monitor == arrival.from);
-        if was_following && !arrival.multicast {
+        // We are being chased for a roll call that never came.
+        let has_missed = |it: Standing| it.monitor == arrival.from && now >= it.heard_at + ROLL_INTERVAL;
+        if !arrival.multicast && matches!(self.role, Role::Follower { leader: Some(it), .. } if has_missed(it)) {
             courier.note_loss();
         }
         if following {
@@ -173,7 +173,7 @@ impl Watch {
         }
     }
 
-    pub fn handle_pulse(&mut self, from: NodeId, pulse: Pulse, courier: &Courier) {
+    pub fn handle_pulse(&mut self, from: NodeId, pulse: Pulse, courier: &mut Courier) {
         if let Role::Monitor(monitor) = &mut self.role {
             self.stale |= monitor.handle_pulse(from, pulse, &mut self.findings, courier);
         }

@@ -122,15 +122,17 @@ impl Monitor {
         from: NodeId,
         Pulse { following, deaf, answers_multicast }: Pulse,
         findings: &mut Findings,
-        courier: &Courier,
+        courier: &mut Courier,
     ) -> bool {
         if !courier.is_local(from) {
             return false;
         }
-        self.attendance.insert(
-            from,
-            Attendance { called_at: None, chases: 0, followed_at: following.then_some(courier.clock.real) },
-        );
+        let present = Attendance { called_at: None, chases: 0, followed_at: following.then_some(courier.clock.real) };
+        let before = self.attendance.insert(from, present);
+        // A box that is only slow answers the multicast first.
+        if !answers_multicast && before.is_some_and(|it| it.called_at.is_some() && it.followed_at.is_some()) {
+            courier.note_loss();
+        }
         if answers_multicast {
             self.losses.entry(from).or_default().note_answer();
         }
@@ -250,9 +252,6 @@ impl Monitor {
             }
             for _ in 0..if overdue < CHASE_INTERVAL { 1 } else { turns } {
                 attendance.chases += 1;
-                if attendance.followed_at.is_some() {
-                    courier.note_loss();
-                }
                 courier.send(node, Class::Control, &roll);
             }
         }

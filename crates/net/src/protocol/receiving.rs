@@ -90,6 +90,9 @@ impl Receiving {
             courier.counters.damaged += 1;
             return None;
         }
+        if arrival.is_repair {
+            courier.note_loss();
+        }
         if !is_parity && len == size {
             self.remove(key);
             return Some(Bytes::copy_from_slice(arrival.payload));

@@ -120,7 +120,6 @@ impl Transfer {
 
     fn note_losses(&mut self, node: NodeId, losses: Losses, courier: &mut Courier) {
         let Some(leg) = self.legs.get_mut(&node) else { return };
-        courier.note_loss();
         leg.stall.note_losses(losses, courier.now());
         if self.outgoing.len > PIECE_BYTES_MAX && leg.stall.take_path_is_suspect() {
             courier.suspect_path(node);
@@ -305,6 +304,7 @@ impl Sending {
         }
         transfer.legs.entry(from).and_modify(|leg| leg.stall.note_answer());
         if let Some(losses) = transfer.outgoing.losses(status) {
+            courier.note_loss();
             transfer.note_losses(from, losses, courier);
         }
         let mut is_loss_heavy = false;
