@@ -37,6 +37,8 @@ pub type Row = (u32, u64);
 pub const OVERFLOW_KEY: u32 = u32::MAX;
 /// In a file that is split by window, its row makes a chunk that no object can hold.
 pub const HUGE_KEY: u32 = u32::MAX - 1;
+/// Such keys have a time, in their low bits.
+const TIMED_KEYS: std::ops::Range<u32> = 1 << 30..1 << 31;
 const ROW_BYTES: usize = 12;
 const CHUNK_ROWS: usize = 50;
 const DEFAULT_WINDOW_S: u32 = 900;
@@ -80,8 +82,14 @@ fn is_rare(row: &Row) -> bool {
     row.0 == OVERFLOW_KEY || checksum(&[*row]).is_multiple_of(50)
 }
 
+/// The keys of one feeder differ only in their slot, as those of the main job do.
+pub fn timed_key(feeder: u32, minute: u32) -> u32 {
+    TIMED_KEYS.start + feeder * SLOTS as u32 + minute
+}
+
 fn token(key: u32) -> Token {
-    xxh3_64(&key.to_le_bytes()) as Token
+    let slot_bits = if TIMED_KEYS.contains(&key) { SLOTS as u32 - 1 } else { 0 };
+    xxh3_64(&(key & !slot_bits).to_le_bytes()) as Token & !slot_bits | key & slot_bits
 }
 
 fn in_token_order(mut rows: Vec<Row>) -> Vec<Row> {
@@ -302,15 +310,14 @@ impl Stage for ToyPlan {
         slots: Slots,
         out: &mut Vec<u8>,
     ) -> Result<()> {
-        let is_wanted = |token: Token| {
-            slots >> (token as usize % SLOTS) & 1 == 1
-                && ranges
-                    .get(ranges.partition_point(|range| range.last < token))
-                    .is_some_and(|range| range.first <= token)
-        };
-        let all =
-            mapped.iter().flat_map(|&mapped| &(mapped as &dyn Any).downcast_ref::<MappedRows>().expect("our own").rows);
-        let mut rows: Vec<_> = all.filter(|&&(token, _)| is_wanted(token)).map(|&(_, row)| row).collect();
+        let mut rows = Vec::new();
+        for &mapped in mapped {
+            let all = &(mapped as &dyn Any).downcast_ref::<MappedRows>().expect("our own").rows;
+            for range in ranges {
+                let within = all[all.partition_point(|it| it.0 < range.first)..].iter().take_while(|it| it.0 <= range.last);
+                rows.extend(within.filter(|it| slots >> (it.0 as usize % SLOTS) & 1 == 1).map(|it| it.1));
+            }
+        }
         if self.toy.reverses_streams {
             rows.reverse();
         }

@@ -1,0 +1,43 @@
+//! Counts what a standing job's rounds and its close cost, on a simulated grid of any size. There is no log.
+//!
+//!     cargo run --release -p xorcast-job --example scale -- SEGMENTS [BOXES_PER_SEGMENT [ROWS_PER_FILE [FAULTS]]]
+//!
+//! Processors are taken to be infinitely fast, so the times are those of the air and of waiting.
+
+mod grid;
+mod meter;
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use self::grid::Boxes;
+use self::meter::Meter;
+
+/// The first delivery has all minutes before this one, so that the output has its full size after few rounds.
+const FIRST_MINUTE: u32 = 12;
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn main() {
+    let argument = |place, default| std::env::args().nth(place).map_or(default, |it| it.parse().expect("a number"));
+    let (segments, per_segment, rows, faults) = (argument(1, 4), argument(2, 25), argument(3, 1750), argument(4, 0));
+    let mut boxes = Boxes::start(segments as u16, per_segment as u16).await;
+    let meter = Meter::attach(&boxes.network, grid::LEADER);
+    sleep(Duration::from_secs(3)).await;
+    meter.measure("idle second", sleep(Duration::from_secs(1))).await;
+
+    boxes.deliver(0..=FIRST_MINUTE, rows).await;
+    meter.measure("first round", boxes.round()).await;
+    sleep(Duration::from_secs(3)).await;
+    boxes.deliver(FIRST_MINUTE + 1..=FIRST_MINUTE + 1, rows).await;
+    meter.measure("round", boxes.round()).await;
+    meter.measure("12 s after it", sleep(Duration::from_secs(12))).await;
+
+    boxes.deliver(FIRST_MINUTE + 2..=FIRST_MINUTE + 2, rows).await;
+    boxes.strike(faults).await;
+    let (output, stats) = meter.measure("close", boxes.job()).await;
+    meter.measure("2 s after it", sleep(Duration::from_secs(2))).await;
+    let output_bytes: u64 = output.parts.iter().map(|part| part.object.bytes).sum();
+    println!("output {output_bytes} bytes, {:.2?} {:?} {:?}", stats.seconds, stats.counts, stats.bytes);
+    boxes.check(output).await;
+}
