@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use xorcast_coding::{Layout, Mask, Want, members_of};
-use xorcast_model::{Cell, Design, Digest, NodeId, Object};
+use xorcast_model::{Cell, Design, NodeId, Object};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::protocol::{Lengths, SCHEDULED_TASK_BYTES_MAX, TaskOrder};
@@ -22,7 +22,6 @@ pub struct CellOutline {
     pub dealing: Dealing,
     /// The distinct sets of members that kept the cell's objects or, if they are overheard, the set of each object.
     pub kept: Vec<Mask>,
-    pub manifest: Digest,
     pub input_bytes: u64,
     /// See [`crate::JobSpec::shunned`].
     pub is_shunned: bool,
@@ -56,6 +55,39 @@ impl CellOutline {
     pub fn members_where(&self, is_chosen: impl Fn(NodeId) -> bool) -> Mask {
         let is_chosen = |node| !self.is_shunned && is_chosen(node);
         (0..).zip(&self.cell.members).filter(|&(_, &node)| is_chosen(node)).fold(0, |mask, (i, _)| mask | 1 << i)
+    }
+}
+
+/// Every cell gets all outlines. They are nearly alike, so column by column they compress to a few bytes each.
+pub mod in_columns {
+    use itertools::{Itertools, izip};
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    /// Each member is given as its distance from the one before.
+    type Columns = (Vec<Vec<u16>>, Vec<(Design, Dealing, bool)>, Vec<Vec<Mask>>, Vec<u64>);
+
+    pub fn serialize<S: Serializer>(cells: &[CellOutline], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut last = 0;
+        let row = |it: &CellOutline| {
+            let steps = it.cell.members.iter().map(|node| node.0.wrapping_sub(std::mem::replace(&mut last, node.0)));
+            (steps.collect(), (it.cell.design, it.dealing, it.is_shunned), it.kept.clone(), it.input_bytes)
+        };
+        cells.iter().map(row).multiunzip::<Columns>().serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<CellOutline>, D::Error> {
+        let ((steps, kinds, kept, bytes), mut last) = (Columns::deserialize(deserializer)?, 0u16);
+        let outline = |(steps, (design, dealing, is_shunned), kept, input_bytes): (Vec<u16>, _, _, _)| {
+            let member = |step| {
+                last = last.wrapping_add(step);
+                NodeId(last)
+            };
+            let cell = Cell { members: steps.into_iter().map(member).collect(), design };
+            CellOutline { cell, dealing, kept, input_bytes, is_shunned }
+        };
+        Ok(izip!(steps, kinds, kept, bytes).map(outline).collect())
     }
 }
 
@@ -192,7 +224,7 @@ pub fn rendezvous<T>(batch: u32, candidates: impl Iterator<Item = T>, number: im
 
 #[cfg(test)]
 mod tests {
-    use xorcast_model::{Design, Keeper, ObjectId, Placement};
+    use xorcast_model::{Design, Digest, Keeper, ObjectId, Placement};
 
     use super::*;
 
@@ -204,14 +236,13 @@ mod tests {
             cell: cell.clone(),
             dealing: Dealing::Sliced,
             kept: vec![0xff, 0x7f],
-            manifest: Digest::of(b""),
             input_bytes: 1 << 30,
         };
         let keepers = (0..7).map(|shard| Keeper { node: NodeId(shard.into()), shard }).collect();
         let placement = Placement { cell, first_slot: 0, k: 1, shards: 7, keepers };
         let object = Object {
             id: ObjectId(5),
-            digest: outline.manifest,
+            digest: Digest::of(b""),
             chunks: 7000,
             bytes: 1 << 30,
             placement,

@@ -21,6 +21,7 @@
 //! (`worker::gather`). The coordinator takes each bucket from one task only (`coordinator::ledger`). Everything else,
 //! from health to timeouts, decides only how long the job takes.
 
+mod attempts;
 mod batches;
 mod census;
 mod coordinator;

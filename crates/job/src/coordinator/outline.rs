@@ -11,7 +11,7 @@ use xorcast_net::Link;
 
 use crate::Env;
 use crate::batches::{CellOutline, Dealing};
-use crate::protocol::{Entry, Manifest, Side, StageSpec, StandingSpec};
+use crate::protocol::{Entry, Manifest, Side, StageSpec, StandingSpec, manifest_label};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Outlined {
@@ -19,6 +19,7 @@ pub struct Outlined {
     pub standing: Option<StandingSpec>,
     /// A compressed [`StageSpec`].
     pub spec: Bytes,
+    #[serde(with = "crate::batches::in_columns")]
     pub cells: Vec<CellOutline>,
     /// Compressed, one for each cell.
     pub manifests: Vec<Bytes>,
@@ -77,7 +78,10 @@ pub fn outline(
         by_cell.entry(guest_cell(link)).or_default();
     }
     let manifests: Vec<_> = by_cell.values().map(wire::encode_compressed).collect();
-    let outline = |((cell, entries), manifest): ((Cell, Vec<&Entry>), &Bytes)| {
+    let input = Digest::of(&wire::encode(&manifests));
+    let labelled = |(cell, manifest)| Bytes::from([manifest_label(input, cell), manifest].concat());
+    let manifests = (0..).zip(manifests).map(labelled).collect();
+    let outline = |(cell, entries): (Cell, Vec<&Entry>)| {
         let mut kept: Vec<_> = entries.iter().map(|entry| entry.held_mask()).collect();
         if dealing != Dealing::Overheard {
             kept = BTreeSet::from_iter(kept).into_iter().collect();
@@ -88,11 +92,10 @@ pub fn outline(
             cell,
             dealing,
             kept,
-            manifest: Digest::of(manifest),
             input_bytes,
         }
     };
-    let cells = by_cell.into_iter().zip(&manifests).map(outline).collect();
+    let cells = by_cell.into_iter().map(outline).collect();
     // The stage of the history has these, and this spec goes to every box at the close.
     let has_history = standing.as_ref().is_some_and(|it| it.history.is_some()) && work.lender.is_none();
     let spec = StageSpec {
@@ -110,6 +113,7 @@ pub fn outline(
             work.sides.to_vec()
         },
         cells,
+        input,
         standing,
     };
     let encoded = wire::encode_compressed(&spec);

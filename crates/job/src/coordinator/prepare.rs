@@ -33,7 +33,7 @@ pub async fn prepare(
 
 /// Tells the boxes of a stage before any task needs it. One that does not hear asks for it then.
 pub async fn announce(link: Link, outlined: Arc<Outlined>) {
-    _ = prepare(&link, StageRef { key: outlined.key(), coordinator: link.id() }, &outlined, false, &[]).await;
+    _ = prepare(&link, StageRef::new(outlined.key(), link.id()), &outlined, false, &[]).await;
 }
 
 async fn prepare_cell(

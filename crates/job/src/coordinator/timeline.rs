@@ -1,10 +1,10 @@
 //! The figures and the timeline of one attempt.
 
 use tokio::time::Instant;
-use xorcast_model::{Digest, JobStats, NodeId, TimelineEvent};
+use xorcast_model::{Digest, Grid, JobStats, NodeId, TimelineEvent};
 
 use super::registry::{Phase, Registry};
-use crate::protocol::TaskTraffic;
+use crate::protocol::{Mishap, TaskTraffic};
 
 /// The timeline goes into the log with the commit.
 const EVENTS_MAX: usize = 280;
@@ -40,6 +40,19 @@ impl<'a> Timeline<'a> {
         let is_routine = kind.starts_with("wave") && nodes.is_empty();
         if self.stats.timeline.len() < if is_routine { ROUTINE_EVENTS_MAX } else { EVENTS_MAX } {
             self.stats.timeline.push(TimelineEvent { at_s, kind: kind.to_owned(), nodes, detail });
+        }
+    }
+
+    /// `moved` is the count to which stand-ins are added.
+    pub fn note_mishaps(&mut self, grid: &Grid, mishaps: Vec<Mishap>, moved: &str) {
+        for mishap in mishaps {
+            match mishap {
+                Mishap::StandIn { owner, node } => {
+                    self.count(moved, 1);
+                    self.note("straggler", vec![owner], format!("{} stands in", grid.name(node)));
+                }
+                Mishap::Failed { node, reason } => self.note("task_failed", vec![node], reason),
+            }
         }
     }
 

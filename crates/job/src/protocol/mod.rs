@@ -37,7 +37,7 @@ macro_rules! requests {
 }
 
 requests! {
-    26: IntroduceToCell => ();
+    26: UpdateCell => CellUpdated;
     27: Introduce => ();
     28: Checkpoint => ();
     29: TakeOver => Vec<CheckpointLabel>;
@@ -62,6 +62,7 @@ requests! {
     60: EndWave => Drained;
     61: Drain => bool;
     62: Store => StoredParts;
+    110: Vouch => bool;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -161,7 +162,10 @@ pub struct StageSpec {
     pub lender: Option<Lender>,
     pub info: StageInfo,
     pub sides: Vec<Side>,
+    #[serde(with = "crate::batches::in_columns")]
     pub cells: Vec<CellOutline>,
+    /// Of all cells' manifests.
+    pub input: Digest,
     /// See [`crate::JobSpec::shunned`].
     pub shunned: BTreeSet<SegmentId>,
     pub standing: Option<StandingSpec>,
@@ -198,6 +202,11 @@ pub struct Relayed {
 /// A cell's part of a stage's input.
 pub type Manifest = Vec<Entry>;
 
+/// What a compressed [`Manifest`] travels behind.
+pub fn manifest_label(input: Digest, cell: u16) -> Bytes {
+    wire::encode(&(input, cell))
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub input: u16,
@@ -220,7 +229,19 @@ pub struct StageRef {
     pub key: Digest,
     /// Whom to ask about a stage that this box does not know.
     pub coordinator: NodeId,
+    /// The box's delegate is about to introduce the stage, so it should wait for that before it asks.
+    pub is_announced: bool,
 }
+
+impl StageRef {
+    pub fn new(key: Digest, coordinator: NodeId) -> Self {
+        Self { key, coordinator, is_announced: false }
+    }
+}
+
+/// Asks a neighbour whether a stage still runs, so that its coordinator is asked once for the whole segment.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vouch(pub StageRef);
 
 /// Asks a delegate to run [`Prepare`] in its cell.
 #[derive(Debug, Serialize, Deserialize)]
@@ -233,7 +254,7 @@ pub struct Prepare {
     /// A compressed [`StageSpec`]. A large one is left out at first, since the cell may have it from an earlier attempt.
     pub spec: Option<Bytes>,
     pub cell: u16,
-    /// A compressed [`Manifest`].
+    /// A compressed [`Manifest`], behind its label.
     pub manifest: Bytes,
     pub usable: Mask,
     /// Otherwise the member only learns of the stage, and maps what it has never mapped.

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, StageId, TokenRange};
-use xorcast_model::{Digest, NodeId};
+use xorcast_model::{Digest, NodeId, Shuffle};
 
-use super::{StageRef, TaskOutput, TaskTraffic, WaveId, WeighedChunk};
+use super::{Load, StageRef, TaskOutput, TaskTraffic, WaveId, WeighedChunk};
 
 /// Makes a stage part of a standing one. Its streams are then split by slot, and its map output is cached.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,9 +50,9 @@ pub struct CheckpointLabel {
     pub digest: Digest,
 }
 
-/// The caller now coordinates all standing stages, and asks which checkpoints a box has.
+/// This box now coordinates all standing stages, and asks which checkpoints another has.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct TakeOver;
+pub struct TakeOver(pub NodeId);
 
 /// By the key of its standing stage.
 #[derive(Debug, Serialize, Deserialize)]
@@ -88,17 +88,80 @@ pub struct Founded {
     pub output: ShareOutput,
 }
 
-/// Asks a member to multicast [`Introduce`] in its cell. It answers without waiting for the others.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct IntroduceToCell(pub Introduce);
-
 /// Spares a member asking the coordinator for a stage's spec, and for its own cell's manifest.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Introduce {
     pub coordinator: NodeId,
     pub spec: Bytes,
-    pub cell: u16,
-    pub manifest: Bytes,
+    /// Unless the stage has no input in the member's cell.
+    pub manifest: Option<(u16, Bytes)>,
+}
+
+/// Asks a delegate to have each of its cell's shares brought up to date. Several may be asked, and share the work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UpdateCell {
+    pub introduction: Introduce,
+    pub members: Vec<NodeId>,
+    /// Of this delegate's own wave.
+    pub id: WaveId,
+    pub shares: Vec<ShareOrder>,
+    pub terms: Terms,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShareOrder {
+    /// With the attempt, it names the task.
+    pub number: u32,
+    pub owner: NodeId,
+    pub ranges: Vec<TokenRange>,
+    pub follows: Vec<WaveId>,
+    /// Of its rows so far.
+    pub bytes: u64,
+    pub reduce: Reduce,
+}
+
+/// The same for all cells of an increment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    /// A wave in each cell brings the owners their own cell's rows. Without one, they have overheard them or pull them.
+    pub shuffle: Option<Shuffle>,
+    /// The new input, as a share of the history.
+    pub growth: f64,
+    /// These three are as in [`Update`].
+    pub oldest_generation: u32,
+    pub early_slots: Slots,
+    pub maps_once: bool,
+    /// Otherwise a share that its owner cannot do is given up.
+    pub has_stand_ins: bool,
+    /// A stand-in would have all of a share's rows to gather.
+    pub is_patient: bool,
+    /// A stand-in, or an owner that has no part in the wave, would cost seconds of air.
+    pub is_large: bool,
+}
+
+impl Terms {
+    /// Whether slow answers to pings are reason enough to ask another box. That has no part in a wave, and would pull all its rows.
+    pub fn pings(&self) -> bool {
+        !self.is_patient && !self.is_large && self.shuffle.is_none()
+    }
+
+    pub fn new_bytes(&self, share: &ShareOrder) -> u64 {
+        (share.bytes as f64 * self.growth) as u64
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CellUpdated {
+    /// For each share, the box that has done it, unless none could.
+    pub shares: Vec<Option<(NodeId, Updated)>>,
+    pub load: Load,
+    pub mishaps: Vec<Mishap>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Mishap {
+    StandIn { owner: NodeId, node: NodeId },
+    Failed { node: NodeId, reason: String },
 }
 
 /// Asks a box to bring a share of the tokens up to date with a stage of new files.
@@ -124,7 +187,7 @@ pub struct Update {
     pub stragglers: Vec<NodeId>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Reduce {
     /// Each slot that has new rows, and these.
     Touched {
@@ -135,7 +198,7 @@ pub enum Reduce {
     Nothing,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Updated {
     /// The new files have no rows of its tokens in the others.
     pub touched: Slots,
@@ -164,4 +227,11 @@ pub enum ShareOutput {
     TooLarge,
     /// The reduce failed on the input so far.
     Unknown,
+}
+
+impl ShareOutput {
+    pub fn bytes(&self) -> usize {
+        let Self::BySlot(slots) = self else { return 0 };
+        slots.iter().flat_map(|(_, chunks)| chunks).map(|chunk| chunk.content.len()).sum()
+    }
 }

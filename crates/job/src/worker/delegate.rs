@@ -35,14 +35,6 @@ const SENDING: &[Tolerance] = &[
 const WATCH_DELAY: Duration = Duration::from_millis(20);
 const DELIVERY_TIME_MAX: Duration = Duration::from_secs(5);
 
-pub async fn introduce(worker: Arc<Shared>, IntroduceToCell(request): IntroduceToCell) -> Outcome<()> {
-    let (stage, link) = (worker.meet(&request).await?, &worker.env.link);
-    let outline = stage.outline(request.cell);
-    let others = outline.nodes(outline.members_where(|node| node != link.id() && link.is_up(node)));
-    stage.spawn(multicall(link, &others, Class::Control, &request).count());
-    Ok(())
-}
-
 pub async fn prepare_cell(worker: Arc<Shared>, PrepareCell(request): PrepareCell) -> Outcome<Prepared> {
     let stage = worker.prepared_stage(&request)?.ok_or_else(|| Failure::of_box("the stage is not known here"))?;
     let (link, outline) = (&worker.env.link, stage.outline(request.cell));

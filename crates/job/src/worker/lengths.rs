@@ -88,11 +88,10 @@ mod tests {
             cell,
             dealing: Dealing::Sliced,
             kept: vec![0b111111],
-            manifest: Digest::of(b""),
             input_bytes: 0,
         });
         let order = WaveOrder {
-            stage: StageRef { key: Digest::of(b""), coordinator: NodeId(0) },
+            stage: StageRef::new(Digest::of(b""), NodeId(0)),
             id: WaveId { attempt: 0, number: 0 },
             cell: 0,
             shuffle: Shuffle::Coded,

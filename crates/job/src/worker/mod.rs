@@ -2,6 +2,7 @@
 
 mod delegate;
 mod gather;
+mod lease;
 mod lengths;
 mod lookups;
 mod map;
@@ -22,13 +23,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use xorcast_model::{Cpu, Digest, JobError, JobStats, NodeId, Output, wire};
 use xorcast_net::Class;
 use xorcast_vault::Broadcast;
 
+use self::lease::{LEASE, Verdicts};
 use self::stage::{Progress, StageState};
 use self::standing::Caches;
 pub use self::standing::{CHECKPOINT_BYTES_MAX, OVERHEARD_OBJECTS_MAX, overheard_bytes_max};
@@ -39,11 +41,9 @@ use crate::coordinator::{self, Phase, Registry, Standings};
 use crate::protocol::*;
 use crate::{Env, JobSpec};
 
-/// A stage is dropped when its coordinator has not vouched for it this long. Until then, a successor can take over
-/// its finished work.
-const LEASE: Duration = Duration::from_secs(20);
-const LEASE_RENEWAL: Duration = Duration::from_secs(6);
-const SILENCE_BEFORE_EVICTION: Duration = Duration::from_secs(1);
+/// Beyond the airtime of all cells' orders, which have up to so many bytes for each box.
+const INTRODUCTION_WAIT_MAX: Duration = Duration::from_millis(400);
+const ORDER_BYTES_PER_BOX: u64 = 400;
 const REDUCES_AT_ONCE_MAX: usize = 4;
 
 #[derive(Clone)]
@@ -58,6 +58,8 @@ pub(crate) struct Shared {
     suspensions: Suspensions,
     /// Many requests may find a stage unknown at once. One asks for it.
     describing: tokio::sync::Mutex<()>,
+    has_new_stage: Notify,
+    verdicts: Verdicts,
     waves: Waves,
     /// Transmissions leave in wave order, so that the earlier wave can be reduced while the later one is sent.
     sending: tokio::sync::Mutex<()>,
@@ -80,6 +82,8 @@ impl Worker {
             registry: Registry::default(),
             stages: Mutex::default(),
             describing: Default::default(),
+            has_new_stage: Notify::new(),
+            verdicts: Verdicts::default(),
             waves: Waves::default(),
             sending: Default::default(),
             reducing: std::array::from_fn(|_| Arc::new(Semaphore::new(reduces_at_once))),
@@ -95,11 +99,12 @@ impl Worker {
         shared.serve(|worker, _, request| task::store(worker, request));
         shared.serve(|worker, _, request| standing::update::serve(worker, request));
         shared.serve(async |worker: Arc<Shared>, _, checkpoint| worker.keep_checkpoint(checkpoint));
-        shared.serve(async |worker: Arc<Shared>, from, TakeOver| Ok(worker.follow(from)));
+        shared.serve(async |worker: Arc<Shared>, _, TakeOver(coordinator)| Ok(worker.follow(coordinator)));
         shared.serve(async |worker: Arc<Shared>, _, FetchCheckpoint(key)| {
             worker.caches.checkpoints.content(key).ok_or_else(|| Failure::of_box("the box has no checkpoint"))
         });
-        shared.serve(|worker, _, request| delegate::introduce(worker, request));
+        shared.serve(|worker, _, request| standing::cell::serve(worker, request));
+        shared.serve(async |worker: Arc<Shared>, _, Vouch(stage)| Ok(worker.vouch(stage).await));
         shared.serve(async |worker: Arc<Shared>, _, request| worker.meet(&request).await.map(drop));
         shared.serve(lookups::relay);
         shared.serve(|worker, _, request| lookups::receive(worker, request));
@@ -281,6 +286,13 @@ impl Shared {
         if let Some(stage) = self.known_stage(named) {
             return Ok(stage);
         }
+        if named.is_announced {
+            let link = &self.env.link;
+            let orders = link.airtime(link.grid().segment_of(named.coordinator), link.grid().members.len() as u64 * ORDER_BYTES_PER_BOX);
+            if let Ok(stage) = timeout(INTRODUCTION_WAIT_MAX.mul_f64(link.slowness()) + orders, self.until_known(named)).await {
+                return Ok(stage);
+            }
+        }
         let _turn = self.describing.lock().await;
         if let Some(stage) = self.known_stage(named) {
             return Ok(stage);
@@ -289,9 +301,21 @@ impl Shared {
         self.adopt_stage(named.coordinator, &call(&self.env.link, named.coordinator, Class::Plain, &request).await?)
     }
 
+    async fn until_known(&self, named: StageRef) -> Arc<StageState> {
+        loop {
+            let change = self.has_new_stage.notified();
+            match self.known_stage(named) {
+                Some(stage) => return stage,
+                None => change.await,
+            }
+        }
+    }
+
     async fn meet(self: &Arc<Self>, request: &Introduce) -> Outcome<Arc<StageState>> {
         let stage = self.adopt_stage(request.coordinator, &request.spec)?;
-        stage.input(request.cell, Some(request.manifest.clone())).await?;
+        if let Some((cell, manifest)) = &request.manifest {
+            stage.input(*cell, Some(manifest.clone())).await?;
+        }
         Ok(stage)
     }
 
@@ -310,7 +334,7 @@ impl Shared {
     }
 
     fn adopt_stage(self: &Arc<Self>, coordinator: NodeId, spec: &Bytes) -> Outcome<Arc<StageState>> {
-        let named = StageRef { key: Digest::of(spec), coordinator };
+        let named = StageRef::new(Digest::of(spec), coordinator);
         if let Some(stage) = self.known_stage(named) {
             return Ok(stage);
         }
@@ -330,39 +354,11 @@ impl Shared {
         let others: Vec<_> =
             self.stages.lock().values().filter(|it| it.spec.standing.is_none()).map(|it| it.key).collect();
         self.stages.lock().insert(named.key, stage.clone());
+        self.has_new_stage.notify_waiters();
         self.drop_stages(|earlier| stage.supersedes(earlier));
         stage.spawn(self.clone().hold_lease(stage.clone()));
         stage.spawn(self.clone().drop_finished(others, named.coordinator));
         Ok(stage)
-    }
-
-    /// A box that was away when a job ended still has its map output, and the next job would spill beside it.
-    async fn drop_finished(self: Arc<Self>, stages: Vec<Digest>, coordinator: NodeId) {
-        for stage in stages {
-            if check_running(&self.env.link, StageRef { key: stage, coordinator }).await.is_err() {
-                self.drop_stages(|other| other.key == stage && other.lease().1.elapsed() > SILENCE_BEFORE_EVICTION);
-            }
-        }
-    }
-
-    async fn hold_lease(self: Arc<Self>, stage: Arc<StageState>) {
-        let check = |coordinator| check_running(&self.env.link, StageRef { key: stage.key, coordinator });
-        // What woke a suspended stage may have been sent before its suspension.
-        if self.suspensions.jobs().contains(&stage.spec.job) && check(stage.lease().0).await.is_err() {
-            return self.suspend(|woken| woken.key == stage.key);
-        }
-        loop {
-            sleep(LEASE_RENEWAL).await;
-            let (coordinator, renewed_at) = stage.lease();
-            if renewed_at.elapsed() < LEASE_RENEWAL {
-                continue;
-            } else if check(coordinator).await.is_ok() {
-                stage.renew_lease(coordinator);
-            } else if stage.lease().1 + LEASE < Instant::now() {
-                self.drop_stages(|expired| expired.key == stage.key);
-                return;
-            }
-        }
     }
 
     fn drop_stages(&self, is_over: impl Fn(&StageState) -> bool) -> Vec<(Arc<StageState>, Progress)> {

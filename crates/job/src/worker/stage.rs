@@ -44,6 +44,8 @@ pub struct StageState {
     pub endings: Mutex<BTreeMap<WaveId, oneshot::Receiver<Outcome<Drained>>>>,
     /// What waves have brought for the updates that follow them.
     pub deferred: Mutex<BTreeMap<WaveId, (WaveOrder, oneshot::Receiver<Received>)>>,
+    /// So that a second delegate gets the first one's answer.
+    pub updates: Mutex<BTreeMap<(WaveId, Reduce), Arc<OnceCell<Updated>>>>,
     pub caches: Arc<Caches>,
     sides: Sides,
     lease: Mutex<(NodeId, Instant)>,
@@ -147,6 +149,7 @@ impl StageState {
             pulls: PullWindow::new(),
             endings: Mutex::default(),
             deferred: Mutex::default(),
+            updates: Mutex::default(),
             caches,
             lease: Mutex::new((named.coordinator, Instant::now())),
             engine,
@@ -252,12 +255,13 @@ impl StageState {
                 Some(manifest) => manifest,
                 None => call(&self.env.link, self.lease().0, Class::Plain, &request).await?,
             };
-            assert_eq!(Digest::of(&manifest), self.outline(cell).manifest, "the manifest is another stage's");
+            let manifest = manifest.strip_prefix(&*manifest_label(self.spec.input, cell));
+            let manifest = manifest.expect("the manifest is this stage's and this cell's");
             Ok(CellInput::new(
                 &self.env,
                 self.batches(cell),
                 self.outline(cell).dealing,
-                wire::decode_compressed(&manifest)?,
+                wire::decode_compressed(manifest)?,
             ))
         };
         self.cells[usize::from(cell)].1.get_or_try_init(load).await

@@ -61,7 +61,7 @@ pub async fn run(
 ) -> Outcome<Vec<Kept>> {
     let link = &worker.env.link;
     let (outlined, stage) =
-        (worker.registry.publish(outlined.clone()), StageRef { key: outlined.key(), coordinator: link.id() });
+        (worker.registry.publish(outlined.clone()), StageRef::new(outlined.key(), link.id()));
     let mut reports = worker.registry.open_inbox(stage.key);
     timeline.enter(Phase::Map);
     let began = Instant::now();
@@ -215,7 +215,7 @@ impl Peers for Link {
 }
 
 /// Asks each of the members in turn, until one has ended the wave.
-pub(super) async fn end_wave(link: &Link, delegates: Vec<NodeId>, end: &EndWave) -> Drained {
+async fn end_wave(link: &Link, delegates: Vec<NodeId>, end: &EndWave) -> Drained {
     for delegate in delegates.into_iter().filter(|&node| link.is_up(node)) {
         if let Ok(drained) = call(link, delegate, Class::Control, end).await {
             return drained;

@@ -71,13 +71,12 @@ impl Rig {
             cell,
             dealing: Dealing::Whole,
             kept: vec![0xff],
-            manifest: key,
             input_bytes,
             is_shunned: false,
         };
         let range = |first| TokenRange { first, last: if first + 1 == u32::from(BOXES) { u32::MAX } else { first } };
         let buckets = (0..BOXES.into()).map(|first| Bucket::new(range(first), BUCKET_BYTES, 0)).collect();
-        let stage = StageRef { key, coordinator: NodeId(0) };
+        let stage = StageRef::new(key, NodeId(0));
         let settings = Settings {
             stage,
             attempt: 0,

@@ -10,7 +10,6 @@
 //! A one-off job is the case in which there are no shares. Only the job's own input defines its answer: shares are used
 //! only if all of their history is part of it.
 
-mod attempts;
 mod borrow;
 mod increment;
 mod shares;

@@ -1,5 +1,6 @@
 //! What a box keeps for standing jobs from one round to the next. All of it is a cache: losing any costs only time.
 
+pub mod cell;
 mod checkpoints;
 mod maps;
 mod streams;

@@ -30,8 +30,13 @@ struct Part {
 
 pub async fn serve(worker: Arc<Shared>, request: Update) -> Outcome<Updated> {
     let stage = worker.stage(request.stage).await?;
+    let answer = stage.updates.lock().entry((request.id, request.reduce)).or_default().clone();
+    answer.get_or_try_init(|| update_all(&worker, &stage, &request)).await.cloned()
+}
+
+async fn update_all(worker: &Arc<Shared>, stage: &Arc<StageState>, request: &Update) -> Outcome<Updated> {
     let parts = [request.early_slots, !request.early_slots].into_iter().filter(|&slots| slots != 0);
-    let mut parts = try_join_all(parts.map(|slots| update(&worker, &stage, &request, slots))).await?;
+    let mut parts = try_join_all(parts.map(|slots| update(worker, stage, request, slots))).await?;
     let Part { mut rows, mut gathered, mut updated } = parts.pop().expect("every slot is in one");
     if let Some(mut early) = parts.pop() {
         slots::each(request.early_slots).for_each(|slot| rows[slot] = early.rows[slot].take());
@@ -63,7 +68,7 @@ async fn update(worker: &Arc<Shared>, stage: &Arc<StageState>, request: &Update,
         slots::each(wanted).filter(|&slot| rows[slot].is_none()).fold(0, |mask, slot| mask | 1 << slot);
     if lacking != 0 {
         let key = standing.history.ok_or_else(|| Failure::of_box("the stage has no history"))?;
-        let history = worker.stage(StageRef { key, ..request.stage }).await?;
+        let history = worker.stage(StageRef::new(key, request.stage.coordinator)).await?;
         let past = collect_past(&history, request, lacking).await?;
         traffic.rebuilt = task::bytes_of(&past);
         let (mut past, _) = by_slot(stage, past).await?;
@@ -112,7 +117,7 @@ fn wanted_of(stage: &StageState, request: &Update, slots: Slots, bytes: u64) -> 
     let link = &stage.env.link;
     let is_usable = |node| link.keeps_pace(node) && !request.stragglers.contains(&node);
     Ok(Wanted {
-        stage: StageRef { key: stage.key, ..request.stage },
+        stage: StageRef { key: stage.key, is_announced: stage.key == request.stage.key, ..request.stage },
         usable: stage.spec.cells.iter().map(|cell| cell.members_where(is_usable)).collect(),
         own_cell: stage.spec.cells.iter().position(|cell| cell.member(link.id()).is_some()).map(|cell| cell as u16),
         maps_once: request.maps_once,

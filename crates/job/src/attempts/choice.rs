@@ -1,0 +1,266 @@
+//! Which box does each piece of work, and when another is asked as well. It owns no clock and no socket.
+//!
+//! Any attempt's result is right, so the first to come counts. Everything here decides only how long a job takes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use xorcast_model::NodeId;
+
+const ATTEMPTS_MAX: usize = 4;
+/// An attempt is judged against its cell's once this many in four of them have ended.
+const ENDED_QUARTERS_MIN: usize = 3;
+/// Stand-ins for boxes that are up add to a load that may be why those are late. So there is one for this many pieces of
+/// work, and one more for each that is done.
+const WORKS_PER_HEDGE: usize = 4;
+/// So few are always allowed, and are never taken for overload.
+const HEDGES_MIN: usize = 2;
+
+pub struct Assignment {
+    pub owner: NodeId,
+    /// Who could stand in, the owner among them.
+    pub neighbours: Vec<NodeId>,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Attempt {
+    pub work: usize,
+    pub node: NodeId,
+}
+
+/// How much later than its peers an attempt may be.
+#[derive(Clone, Copy)]
+pub struct Tolerance {
+    pub factor: f64,
+    pub grace: Duration,
+}
+
+enum Progress {
+    /// Each attempt that has not failed, since when it runs, and whether it is still counted on.
+    Open {
+        running: Vec<(NodeId, Duration, bool)>,
+        tried: Vec<NodeId>,
+    },
+    /// With the time that it took.
+    Done(Duration),
+    GivenUp,
+}
+
+pub struct Attempts {
+    works: Vec<(Assignment, Progress)>,
+    /// Otherwise work that its owner cannot do is given up.
+    has_stand_ins: bool,
+    tolerance: Tolerance,
+    stragglers: BTreeSet<NodeId>,
+    hedges: usize,
+}
+
+impl Attempts {
+    pub fn new(assignments: Vec<Assignment>, has_stand_ins: bool, tolerance: Tolerance) -> Self {
+        let open = |assigned| (assigned, Progress::Open { running: Vec::new(), tried: Vec::new() });
+        Self {
+            works: assignments.into_iter().map(open).collect(),
+            has_stand_ins,
+            tolerance,
+            stragglers: BTreeSet::new(),
+            hedges: 0,
+        }
+    }
+
+    pub fn is_over(&self) -> bool {
+        !self.works.iter().any(|(_, progress)| matches!(progress, Progress::Open { .. }))
+    }
+
+    pub fn is_open(&self, work: usize) -> bool {
+        matches!(self.works[work].1, Progress::Open { .. })
+    }
+
+    pub fn stragglers(&self) -> &BTreeSet<NodeId> {
+        &self.stragglers
+    }
+
+    /// The attempts to begin now: one for each piece of work on which none is counted any more, as far as the budget allows.
+    pub fn begin(
+        &mut self,
+        now: Duration,
+        is_up: impl Fn(NodeId) -> bool,
+        keeps_pace: impl Fn(NodeId) -> bool,
+    ) -> Vec<Attempt> {
+        let is_unattended =
+            |progress: &Progress| matches!(progress, Progress::Open { running, .. } if running.iter().all(|it| !it.2));
+        let unattended: Vec<_> = (0..self.works.len()).filter(|&work| is_unattended(&self.works[work].1)).collect();
+        if unattended.is_empty() {
+            return Vec::new();
+        }
+        let is_prompt = |node| !self.stragglers.contains(&node) && keeps_pace(node);
+        let (mut loads, mut begun, hedges_max) = (self.loads(), Vec::new(), self.hedges_max(&is_up, is_prompt));
+        for work in unattended {
+            let (assigned, progress) = &mut self.works[work];
+            let Progress::Open { running, tried } = progress else { continue };
+            let is_free = |node: &NodeId| is_up(*node) && !tried.contains(node);
+            let owner = Some(assigned.owner).filter(is_free);
+            let is_hedge = owner.is_some() || running.iter().any(|it| is_up(it.0));
+            let may_stand_in = self.has_stand_ins
+                && tried.iter().filter(|&&node| is_up(node)).count() < ATTEMPTS_MAX
+                && (!is_hedge || self.hedges < hedges_max);
+            let stand_ins = assigned.neighbours.iter().copied().filter(|it| may_stand_in && is_free(it));
+            let idlest = || {
+                let fit = stand_ins.filter(|&node| !is_hedge || is_prompt(node));
+                fit.min_by_key(|&node| (!is_prompt(node), loads.get(&node).copied().unwrap_or(0)))
+            };
+            match owner.filter(|&node| is_prompt(node)).or_else(idlest).or(owner) {
+                Some(node) => {
+                    if node != assigned.owner {
+                        *loads.entry(node).or_default() += assigned.bytes + 1;
+                        self.hedges += usize::from(is_hedge);
+                    }
+                    running.push((node, now, is_prompt(node)));
+                    tried.push(node);
+                    begun.push(Attempt { work, node });
+                }
+                // With nobody else to ask, one that is late is still the quickest way.
+                None if self.has_stand_ins && !running.is_empty() => {}
+                None => *progress = Progress::GivenUp,
+            }
+        }
+        begun
+    }
+
+    /// None while most owners are late: the cause is then one that a stand-in would share.
+    fn hedges_max(&self, is_up: impl Fn(NodeId) -> bool, is_prompt: impl Fn(NodeId) -> bool) -> usize {
+        let done = self.works.iter().filter(|(_, progress)| matches!(progress, Progress::Done(_))).count();
+        let open = self.works.iter().filter(|(_, progress)| matches!(progress, Progress::Open { .. }));
+        let late = open.filter(|(assigned, _)| is_up(assigned.owner) && !is_prompt(assigned.owner)).count();
+        let all = self.works.len();
+        if late > HEDGES_MIN.max(all / 2) { 0 } else { HEDGES_MIN.max(all / WORKS_PER_HEDGE) + done }
+    }
+
+    /// False if the work is no longer waited for.
+    pub fn succeed(&mut self, Attempt { work, node }: Attempt, now: Duration) -> bool {
+        let Progress::Open { running, .. } = &self.works[work].1 else { return false };
+        let began = running.iter().find(|it| it.0 == node).map_or(now, |it| it.1);
+        self.works[work].1 = Progress::Done(now - began);
+        true
+    }
+
+    pub fn fail(&mut self, Attempt { work, node }: Attempt) {
+        if let Progress::Open { running, .. } = &mut self.works[work].1 {
+            running.retain(|it| it.0 != node);
+        }
+    }
+
+    /// No other box would do better.
+    pub fn give_up(&mut self, work: usize) {
+        if self.is_open(work) {
+            self.works[work].1 = Progress::GivenUp;
+        }
+    }
+
+    /// Has others stand in for the box. Its attempts go on, and may still win.
+    pub fn hedge(&mut self, node: NodeId) {
+        for (_, progress) in &mut self.works {
+            if let Progress::Open { running, .. } = progress {
+                running.iter_mut().filter(|it| it.0 == node).for_each(|it| it.2 = false);
+            }
+        }
+        self.stragglers.insert(node);
+    }
+
+    /// Owners that answer, but are far slower for their bytes than most of their cell. A stand-in has more to do than any of those.
+    pub fn late(&self, now: Duration) -> Vec<NodeId> {
+        let mut cells = BTreeMap::<_, (usize, Vec<(Duration, u64)>)>::new();
+        for (assigned, progress) in &self.works {
+            let (all, ended) = cells.entry(assigned.neighbours.first()).or_default();
+            *all += 1;
+            ended.extend(if let Progress::Done(took) = progress { Some((*took, assigned.bytes)) } else { None });
+        }
+        let is_late = |assigned: &Assignment, began: Duration| {
+            let (all, ended) = &cells[&assigned.neighbours.first()];
+            let slowest = ended.iter().map(|it| it.0).max().unwrap_or_default();
+            let size = assigned.bytes as f64 / ended.iter().map(|it| it.1).max().unwrap_or(0).max(1) as f64;
+            let allowed = slowest.mul_f64(self.tolerance.factor * size.clamp(1.0, 1e3)) + self.tolerance.grace;
+            ended.len() * 4 >= all * ENDED_QUARTERS_MIN && now - began > allowed
+        };
+        let late_owner = |(assigned, progress): &(Assignment, Progress)| {
+            let Progress::Open { running, .. } = progress else { return None };
+            running.iter().find(|it| it.0 == assigned.owner && it.2 && is_late(assigned, it.1)).map(|it| it.0)
+        };
+        self.works.iter().filter_map(late_owner).collect()
+    }
+
+    fn loads(&self) -> BTreeMap<NodeId, u64> {
+        let mut loads = BTreeMap::new();
+        for (assigned, progress) in &self.works {
+            if let Progress::Open { running, .. } = progress {
+                let stand_ins = running.iter().map(|it| it.0).filter(|&node| node != assigned.owner);
+                stand_ins
+                    .chain([assigned.owner])
+                    .for_each(|node| *loads.entry(node).or_default() += assigned.bytes + 1);
+            }
+        }
+        loads
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TOLERANCE: Tolerance = Tolerance { factor: 1.5, grace: Duration::from_millis(50) };
+
+    fn ms(ms: u64) -> Duration {
+        Duration::from_millis(ms)
+    }
+
+    fn four_shares(has_stand_ins: bool) -> (Attempts, Vec<Attempt>) {
+        let assigned = |owner| Assignment { owner: NodeId(owner), neighbours: (0..4).map(NodeId).collect(), bytes: 10 };
+        let mut attempts = Attempts::new((0..4).map(assigned).collect(), has_stand_ins, TOLERANCE);
+        let begun = attempts.begin(ms(0), |_| true, |_| true);
+        (attempts, begun)
+    }
+
+    #[test]
+    fn an_owner_that_lags_its_cell_gets_an_idle_stand_in_and_may_still_win() {
+        let (mut attempts, begun) = four_shares(true);
+        assert!(begun[..3].iter().all(|&attempt| attempts.succeed(attempt, ms(100))));
+        assert_eq!((attempts.late(ms(200)), attempts.late(ms(201))), (vec![], vec![NodeId(3)]));
+        attempts.hedge(NodeId(3));
+        let hedge = attempts.begin(ms(201), |_| true, |node| node != NodeId(0));
+        assert_eq!(hedge, [Attempt { work: 3, node: NodeId(1) }]);
+        assert!(attempts.succeed(begun[3], ms(210)) && !attempts.succeed(hedge[0], ms(300)) && attempts.is_over());
+    }
+
+    #[test]
+    fn without_stand_ins_a_failed_share_is_given_up() {
+        let (mut attempts, begun) = four_shares(false);
+        attempts.fail(begun[0]);
+        assert!(attempts.begin(ms(1), |_| true, |_| true).is_empty() && !attempts.is_open(0) && attempts.is_open(1));
+    }
+
+    fn whole_cell() -> Attempts {
+        let assigned = |owner| Assignment { owner: NodeId(owner), neighbours: (0..24).map(NodeId).collect(), bytes: 10 };
+        let mut attempts = Attempts::new((0..24).map(assigned).collect(), true, TOLERANCE);
+        assert_eq!(attempts.begin(ms(0), |_| true, |_| true).len(), 24);
+        attempts
+    }
+
+    #[test]
+    fn late_owners_get_stand_ins_within_a_budget_that_grows_as_work_is_done() {
+        let mut attempts = whole_cell();
+        (0..12).for_each(|node| attempts.hedge(NodeId(node)));
+        assert_eq!(attempts.begin(ms(1), |_| true, |_| true).len(), 6);
+        assert!(attempts.succeed(Attempt { work: 20, node: NodeId(20) }, ms(2)));
+        assert_eq!(attempts.begin(ms(3), |_| true, |_| true).len(), 1);
+    }
+
+    #[test]
+    fn when_most_owners_are_late_only_those_that_are_down_get_a_stand_in() {
+        let mut attempts = whole_cell();
+        (0..24).for_each(|node| attempts.hedge(NodeId(node)));
+        assert_eq!(attempts.begin(ms(1), |_| true, |_| false), []);
+        let begun = attempts.begin(ms(2), |node| node != NodeId(5), |_| false);
+        assert_eq!(Vec::from_iter(begun.iter().map(|it| it.work)), [5]);
+        assert_eq!(attempts.begin(ms(3), |node| node != NodeId(5), |_| false), []);
+    }
+}

@@ -1,0 +1,103 @@
+//! Has several pieces of work done, each by its own box or by a neighbour in its place. It carries out what `choice` decides.
+
+mod choice;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::{AbortHandle, abortable};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, MissedTickBehavior, interval};
+use xorcast_model::{JobError, NodeId};
+use xorcast_net::Link;
+
+use self::choice::Attempts;
+pub use self::choice::{Assignment, Attempt, Tolerance};
+use crate::protocol::{Failure, Mishap, Outcome};
+
+const TICK: Duration = Duration::from_millis(20);
+
+pub struct Race<'a> {
+    pub link: &'a Link,
+    pub assignments: Vec<Assignment>,
+    /// Otherwise work that its owner cannot do is given up.
+    pub has_stand_ins: bool,
+    pub tolerance: Tolerance,
+    /// Slow answers to pings are reason enough to ask another box.
+    pub pings: bool,
+    /// Input that one box could not get, another could not either.
+    pub is_input_alike: bool,
+}
+
+pub struct Finish<T> {
+    /// For each assignment, the box that has done it, unless none could.
+    pub done: Vec<Option<(NodeId, T)>>,
+    pub mishaps: Vec<Mishap>,
+}
+
+enum Event<T> {
+    Ended(Attempt, Outcome<T>),
+    Straggles(NodeId),
+}
+
+impl Race<'_> {
+    /// `start` is also told the stragglers so far. Fails only if the query is at fault.
+    pub async fn run<T, F: Future<Output = Outcome<T>>>(
+        self,
+        mut start: impl FnMut(Attempt, &BTreeSet<NodeId>) -> F,
+    ) -> Outcome<Finish<T>> {
+        let Self { link, assignments, pings, .. } = self;
+        let owners = Vec::from_iter(assignments.iter().map(|it| it.owner));
+        let mut finish = Finish { done: owners.iter().map(|_| None).collect(), mishaps: Vec::new() };
+        let (mut attempts, began) = (Attempts::new(assignments, self.has_stand_ins, self.tolerance), Instant::now());
+        let (mut events, mut handles) = (FuturesUnordered::new(), BTreeMap::<usize, Vec<AbortHandle>>::new());
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let keeps_pace = |node| !pings || link.keeps_pace(node);
+            for attempt @ Attempt { work, node } in attempts.begin(began.elapsed(), |it| link.is_up(it), keeps_pace) {
+                if node != owners[work] {
+                    finish.mishaps.push(Mishap::StandIn { owner: owners[work], node });
+                }
+                let ending = start(attempt, attempts.stragglers()).map(move |it| Event::Ended(attempt, it));
+                let watch = pings.then(|| link.straggles(node).map(move |()| Event::Straggles(node)).right_future());
+                for (event, handle) in [ending.left_future()].into_iter().chain(watch).map(abortable) {
+                    events.push(event);
+                    handles.entry(work).or_default().push(handle);
+                }
+            }
+            if attempts.is_over() {
+                return Ok(finish);
+            }
+            let event = tokio::select! { biased;
+                Some(event) = events.next() => event.ok(),
+                _ = ticks.tick() => {
+                    attempts.late(began.elapsed()).into_iter().for_each(|node| attempts.hedge(node));
+                    None
+                }
+            };
+            match event {
+                Some(Event::Straggles(node)) => attempts.hedge(node),
+                Some(Event::Ended(ended, Ok(done))) if attempts.succeed(ended, began.elapsed()) => {
+                    handles.remove(&ended.work).into_iter().flatten().for_each(|handle| handle.abort());
+                    finish.done[ended.work] = Some((ended.node, done));
+                }
+                Some(Event::Ended(_, Err(failure @ Failure::Job(JobError::Query(_))))) => return Err(failure),
+                Some(Event::Ended(ended, Err(Failure::Job(_)))) if self.is_input_alike => attempts.give_up(ended.work),
+                Some(Event::Ended(ended @ Attempt { work, node }, Err(failure))) if attempts.is_open(work) => {
+                    finish.mishaps.push(Mishap::Failed { node, reason: failure.into_job_error(node).to_string() });
+                    attempts.fail(ended);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Who speaks for these boxes first. The first ones of a segment are the likeliest to be voters, with other work to do.
+pub fn delegation(link: &Link, members: &[NodeId]) -> Assignment {
+    let mut neighbours = Vec::from_iter(members.iter().rev().copied());
+    neighbours.sort_by_cached_key(|&node| (!link.is_up(node), link.is_avoided(node)));
+    Assignment { owner: neighbours[0], neighbours, bytes: 0 }
+}
