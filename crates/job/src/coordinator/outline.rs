@@ -16,6 +16,7 @@ use crate::protocol::{Entry, Manifest, Side, StageSpec, StandingSpec, manifest_l
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Outlined {
     key: Digest,
+    pub job: Digest,
     pub standing: Option<StandingSpec>,
     /// A compressed [`StageSpec`].
     pub spec: Bytes,
@@ -117,7 +118,7 @@ pub fn outline(
         standing,
     };
     let encoded = wire::encode_compressed(&spec);
-    Outlined { key: Digest::of(&encoded), spec: encoded, cells: spec.cells, manifests, standing: spec.standing }
+    Outlined { key: Digest::of(&encoded), job: work.job, spec: encoded, cells: spec.cells, manifests, standing: spec.standing }
 }
 
 /// Boxes that hold nothing but can reduce, for when there is no input or all of its cells are down.

@@ -1,6 +1,6 @@
 //! Where other boxes reach the jobs that this box coordinates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -17,6 +17,8 @@ use super::outline::Outlined;
 use crate::protocol::*;
 
 const REPORTS_QUEUED_MAX: usize = 256;
+/// What older jobs have left on the boxes goes when its lease ends.
+const UNRELEASED_JOBS_MAX: usize = 1024;
 
 /// Map, shuffle and reduce overlap. The phase is the earliest of them that is not over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
@@ -43,15 +45,38 @@ pub struct Registry {
     inboxes: Mutex<BTreeMap<Digest, mpsc::Sender<(NodeId, TaskEnded)>>>,
     phases: Mutex<BTreeMap<Digest, Phase>>,
     attempts: AtomicU64,
+    /// By job, a box of each cell that has had work. The newest is last.
+    touched: Mutex<VecDeque<(Digest, BTreeSet<NodeId>)>>,
 }
 
 impl Registry {
     /// Boxes may ask about the stage until the last clone is dropped.
     pub(super) fn publish(&self, outlined: Arc<Outlined>) -> Arc<Outlined> {
+        self.touch(outlined.job, &outlined);
         let mut stages = self.stages.lock();
         stages.retain(|_, stage| stage.strong_count() > 0);
         let known = stages.entry(outlined.key()).or_insert_with(|| Arc::downgrade(&outlined));
         known.upgrade().unwrap_or(outlined)
+    }
+
+    pub(super) fn touch(&self, job: Digest, Outlined { cells, .. }: &Outlined) {
+        let mut touched = self.touched.lock();
+        let known = touched.iter().position(|it| it.0 == job).and_then(|place| touched.remove(place));
+        let (_, mut nodes) = known.unwrap_or_default();
+        nodes.extend(cells.iter().flat_map(|it| it.cell.members.first()));
+        touched.push_back((job, nodes));
+        if touched.len() > UNRELEASED_JOBS_MAX {
+            touched.pop_front();
+        }
+    }
+
+    pub fn touched(&self, release: &Release) -> BTreeSet<NodeId> {
+        let (mut touched, (Release::Ended(job) | Release::Suspended(job))) = (self.touched.lock(), release);
+        let Some(place) = touched.iter().position(|it| it.0 == *job) else { return BTreeSet::new() };
+        match release {
+            Release::Ended(_) => touched.remove(place).unwrap_or_default().1,
+            Release::Suspended(_) => touched[place].1.clone(),
+        }
     }
 
     pub(super) fn open_inbox(&self, stage: Digest) -> mpsc::Receiver<(NodeId, TaskEnded)> {

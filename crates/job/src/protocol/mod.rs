@@ -144,8 +144,21 @@ pub fn multicall<R: Request>(
     class: Class,
     request: &R,
 ) -> impl Stream<Item = (NodeId, Outcome<R::Reply>)> + Send + Unpin + use<R> {
-    let decode = |reply: Result<Bytes, CallError>| wire::decode(&reply?)?;
-    link.multicall(peers, R::SERVICE, class, wire::encode(request)).map(move |(peer, reply)| (peer, decode(reply)))
+    link.multicall(peers, R::SERVICE, class, wire::encode(request)).map(decode_reply)
+}
+
+/// Through one box of each other segment. The request may be served more than once.
+pub fn multicall_by_segment<R: Request>(
+    link: &Link,
+    peers: &[NodeId],
+    class: Class,
+    request: &R,
+) -> impl Stream<Item = (NodeId, Outcome<R::Reply>)> + Send + Unpin + use<R> {
+    link.multicall(peers, R::SERVICE, class, wire::encode(request)).map(decode_reply)
+}
+
+fn decode_reply<T: DeserializeOwned>((peer, reply): (NodeId, Result<Bytes, CallError>)) -> (NodeId, Outcome<T>) {
+    (peer, reply.map_err(Failure::from).and_then(|reply| wire::decode(&reply)?))
 }
 
 /// All that decides a stage's bytes. Its digest is the stage's key, so two boxes that agree on the key agree on the

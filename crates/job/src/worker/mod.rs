@@ -193,7 +193,7 @@ impl Worker {
         self.0.registry.phase(job)
     }
 
-    /// Tells every box that a job is over. Those that do not hear it find out when their lease ends.
+    /// Tells the boxes that a job is over. Those that do not hear it find out when their lease ends.
     pub fn release(&self, job: Digest) {
         self.0.spawn(self.0.tell_all(Release::Ended(job)));
     }
@@ -236,10 +236,13 @@ impl Shared {
         spawn_until(self.stop.clone(), work);
     }
 
+    /// Tells the segments that the job has had work on.
     pub fn tell_all(&self, release: Release) -> impl Future<Output = ()> + Send + use<> {
-        let link = &self.env.link;
-        let nodes: Vec<_> = link.grid().nodes().filter(|&node| link.is_up(node)).collect();
-        timeout(LEASE, multicall(link, &nodes, Class::Control, &release).count()).map(drop)
+        let (link, grid) = (&self.env.link, self.env.link.grid());
+        let touched = BTreeSet::from_iter(self.registry.touched(&release).into_iter().map(|it| grid.segment_of(it)));
+        let is_told = |&node: &NodeId| node == link.id() || touched.contains(&grid.segment_of(node)) && link.is_up(node);
+        let nodes = Vec::from_iter(grid.nodes().filter(is_told));
+        timeout(LEASE, multicall_by_segment(link, &nodes, Class::Control, &release).count()).map(drop)
     }
 
     /// Only for as long as this box has the stage, or nothing would free it.
@@ -252,7 +255,7 @@ impl Shared {
     }
 
     fn follow(&self, coordinator: NodeId) -> Vec<CheckpointLabel> {
-        self.stages.lock().values().filter(|it| it.is_history()).for_each(|it| it.renew_lease(coordinator));
+        self.stages.lock().values().filter(|it| it.is_history()).for_each(|it| it.follow(coordinator));
         self.caches.checkpoints.labels()
     }
 

@@ -49,6 +49,8 @@ pub struct StageState {
     pub caches: Arc<Caches>,
     sides: Sides,
     lease: Mutex<(NodeId, Instant)>,
+    /// The coordinator from which another has taken over. Its delegates may still be at work.
+    deposed: Mutex<Option<NodeId>>,
     engine: Arc<OnceCell<Arc<dyn Stage>>>,
     cells: Arc<[CellState]>,
     pub mapping: Semaphore,
@@ -152,6 +154,7 @@ impl StageState {
             updates: Mutex::default(),
             caches,
             lease: Mutex::new((named.coordinator, Instant::now())),
+            deposed: Mutex::default(),
             engine,
             cells,
             mapping: Semaphore::new(UNITS_MAPPED_AT_ONCE),
@@ -196,7 +199,16 @@ impl StageState {
     }
 
     pub fn renew_lease(&self, coordinator: NodeId) {
-        *self.lease.lock() = (coordinator, Instant::now());
+        if *self.deposed.lock() != Some(coordinator) {
+            *self.lease.lock() = (coordinator, Instant::now());
+        }
+    }
+
+    pub fn follow(&self, successor: NodeId) {
+        let (before, _) = std::mem::replace(&mut *self.lease.lock(), (successor, Instant::now()));
+        if before != successor {
+            *self.deposed.lock() = Some(before);
+        }
     }
 
     pub fn outline(&self, cell: u16) -> &CellOutline {

@@ -51,6 +51,7 @@ impl Increment<'_> {
     ) -> Outcome<Vec<Option<(NodeId, WaveId, Updated)>>> {
         let link = &self.worker.env.link;
         let _published = self.worker.registry.publish(self.outlined.clone());
+        self.worker.registry.touch(self.outlined.job, self.history);
         let attempt = self.worker.registry.next_attempt(link, self.outlined.key());
         timeline.enter(Phase::Shuffle);
         let (crews, terms, mut numbers) = (self.crews(shares), self.terms(shares), 0..);
