@@ -71,7 +71,7 @@ impl Registry {
     }
 
     pub fn touched(&self, release: &Release) -> BTreeSet<NodeId> {
-        let (mut touched, (Release::Ended(job) | Release::Suspended(job))) = (self.touched.lock(), release);
+        let (mut touched, Release::Ended(job) | Release::Suspended(job)) = (self.touched.lock(), release);
         let Some(place) = touched.iter().position(|it| it.0 == *job) else { return BTreeSet::new() };
         match release {
             Release::Ended(_) => touched.remove(place).unwrap_or_default().1,

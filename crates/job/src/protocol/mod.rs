@@ -1,5 +1,6 @@
 //! The messages of a job. Each request names its service and its reply.
 
+mod imports;
 mod standing;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ use xorcast_model::{Digest, JobError, NodeId, Object, OutputPart, SegmentId, Shu
 use xorcast_net::{CallError, Class, Link, Service};
 use xorcast_vault::VaultError;
 
+pub use self::imports::*;
 pub use self::standing::*;
 use crate::batches::{CellOutline, Servers};
 use crate::census::Census;
@@ -63,6 +65,8 @@ requests! {
     61: Drain => bool;
     62: Store => StoredParts;
     110: Vouch => bool;
+    111: Import => ();
+    112: Imported => ();
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -427,6 +431,8 @@ pub struct Pull {
     pub cell: u16,
     pub selection: Selection,
     pub ranges: Vec<TokenRange>,
+    /// For several tasks at once: how many of the ranges each has. A page then has a list of their streams.
+    pub parts: Vec<u32>,
     /// Only a standing stage heeds this.
     pub slots: Slots,
     /// Of a history, only these are wanted.

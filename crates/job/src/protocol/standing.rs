@@ -58,14 +58,16 @@ pub struct TakeOver(pub NodeId);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FetchCheckpoint(pub Digest);
 
-/// Asks a member for its whole cell's rows of some layers of a history, as far as it has kept what it overheard.
+/// Asks a member for its whole cell's rows, as far as it has kept what it overheard.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PullOverheard {
     pub stage: StageRef,
     pub cell: u16,
     pub ranges: Vec<TokenRange>,
+    /// These two are as in [`super::Pull`].
+    pub parts: Vec<u32>,
+    pub layers: Option<Vec<u32>>,
     pub slots: Slots,
-    pub layers: Vec<u32>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -131,6 +133,8 @@ pub struct Terms {
     pub oldest_generation: u32,
     pub early_slots: Slots,
     pub maps_once: bool,
+    /// The boxes map each file as they hear it.
+    pub is_overhearing: bool,
     /// Otherwise a share that its owner cannot do is given up.
     pub has_stand_ins: bool,
     /// A stand-in would have all of a share's rows to gather.

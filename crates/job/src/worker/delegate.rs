@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all};
+use futures::future::{OptionFuture, join, join_all};
 use futures::{Stream, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -12,7 +12,7 @@ use xorcast_coding::Mask;
 use xorcast_model::{JobError, NodeId};
 use xorcast_net::{Class, Cohort, Link, Tolerance};
 
-use super::Shared;
+use super::{Shared, imports};
 use super::lengths::{self, mask_of};
 use super::stage::StageState;
 use crate::batches::CellOutline;
@@ -83,7 +83,7 @@ pub async fn begin_wave(worker: Arc<Shared>, BeginWave(order): BeginWave) -> Out
     let end = EndWave { stage: order.stage, wave: order.id, cell: order.cell, invited, senders: ready };
     let (ending, (tell_end, ended)) = (stage.clone(), oneshot::channel());
     stage.endings.lock().insert(order.id, ended);
-    stage.spawn(async move { tell_end.send(drain_and_close(&ending, end).await) });
+    stage.spawn(async move { tell_end.send(drain_and_close(&ending, end, import_for(&ending, order, ready)).await) });
 
     let load = load.await.unwrap_or_default();
     Ok(WaveSummary { ready, load, multicast_is_failing: link.multicast_is_failing(), excuse })
@@ -94,14 +94,35 @@ pub async fn end_wave(worker: Arc<Shared>, request: EndWave) -> Outcome<Drained>
     let under_way = stage.endings.lock().remove(&request.wave);
     match under_way {
         Some(ended) => ended.await.map_err(|_| Failure::of_box("the stage is over"))?,
-        None => drain_and_close(&stage, request).await,
+        None => drain_and_close(&stage, request, async {}).await,
     }
 }
 
-async fn drain_and_close(stage: &StageState, request: EndWave) -> Outcome<Drained> {
+async fn import_for(stage: &StageState, order: WaveOrder, ready: Mask) {
+    if !imports::pay_for_wave(stage, &order) || ready == 0 {
+        return;
+    }
+    let (outline, tasks) = (stage.outline(order.cell), order.tasks.iter().filter(|task| ready >> task.member & 1 == 1));
+    let request = Import {
+        stage: order.stage,
+        id: order.id,
+        cells: (0..stage.spec.cells.len() as u16).filter(|&cell| cell != order.cell).collect(),
+        receivers: tasks.clone().map(|task| outline.node(task.member)).collect(),
+        bytes: tasks.clone().map(|task| task.bytes).sum(),
+        tasks: tasks.map(|task| task.ranges.clone()).collect(),
+        maps_once: order.maps_once,
+        was_overheard: false,
+        is_urgent: false,
+    };
+    if !request.tasks.is_empty() {
+        imports::arrange(stage, &outline.nodes(ready), request).await;
+    }
+}
+
+async fn drain_and_close(stage: &StageState, request: EndWave, importing: impl Future<Output = ()>) -> Outcome<Drained> {
     let (link, outline) = (&stage.env.link, stage.outline(request.cell));
     let draining = multicall(link, &outline.nodes(request.senders), Class::Control, &Drain(request.wave));
-    let (has_part, _) = answers_in_time(link, outline, request.senders, draining, SENDING).await?;
+    let (has_part, _) = join(answers_in_time(link, outline, request.senders, draining, SENDING), importing).await.0?;
     let members =
         |answer| has_part.iter().filter(|&(_, &given)| given == answer).fold(0, |mask, (member, _)| mask | 1 << member);
     let (absent, lagging): (Mask, Mask) = (members(false), request.senders & !members(false) & !members(true));

@@ -54,6 +54,8 @@ pub struct Wanted {
     pub own_cell: Option<u16>,
     pub maps_once: bool,
     pub ranges: Vec<TokenRange>,
+    /// As in [`Pull`].
+    pub parts: Vec<u32>,
     pub slots: Slots,
     /// Of a history: for each cell, the only layers that are wanted.
     pub layers: Option<Vec<Vec<u32>>>,
@@ -73,6 +75,7 @@ impl Wanted {
             own_cell,
             maps_once,
             ranges,
+            parts: Vec::new(),
             slots: Slots::MAX,
             layers: None,
             bytes: task.bytes,
@@ -127,10 +130,10 @@ impl<'a> Gatherer<'a> {
 
     /// The cell's rows of those wanted layers that one member has kept as it overheard them, and the other layers. One
     /// pull does what would take a pull from most members, and in this box's own cell it takes no air.
-    pub async fn overheard(&self, cell: u16) -> (Option<Blob>, Vec<u32>) {
+    pub async fn overheard(&self, cell: u16) -> Option<(Blob, Vec<u32>)> {
         let (link, outline) = (&self.stage.env.link, self.stage.outline(cell));
         let Wanted { stage, ref ranges, slots, own_cell, .. } = *self.wanted;
-        let layers = self.layers(cell).cloned().unwrap_or_default();
+        let (layers, parts) = (self.layers(cell).cloned(), self.wanted.parts.clone());
         let mut servers = outline.nodes(self.wanted.usable[usize::from(cell)]);
         let turn = usize::from(link.id().0) % servers.len().max(1);
         servers.rotate_left(turn);
@@ -139,22 +142,22 @@ impl<'a> Gatherer<'a> {
         } else if self.wanted.is_large() {
             servers.clear();
         }
-        let request = PullOverheard { stage, cell, ranges: ranges.clone(), slots, layers };
+        let request = PullOverheard { stage, cell, ranges: ranges.clone(), parts, slots, layers };
         let ask = async |server| {
             let rows = call(link, server, Class::Plain, &request).await?;
             self.note_page();
-            Outcome::Ok((Some(self.keep(cell, 0, rows.stream).await?), rows.lacking_layers))
+            Outcome::Ok((self.keep(cell, 0, rows.stream).await?, rows.lacking_layers))
         };
         let mut asked = FuturesUnordered::new();
         for (tried, server) in servers.into_iter().enumerate().take(OVERHEARERS_TRIED_MAX) {
             asked.push(ask(server));
             tokio::select! { biased;
-                Some(answer) = asked.next() => if let Ok(rows) = answer { return rows },
-                () = link.straggles(server) => {}
+                Some(answer) = asked.next() => if let Ok(rows) = answer { return Some(rows) },
+                () = link.straggles(server), if self.wanted.is_urgent => {}
                 () = self.stall(Instant::now(), PATIENCE * (1 << tried)), if server != link.id() => {}
             }
         }
-        (None, request.layers.clone())
+        None
     }
 
     fn layers(&self, cell: u16) -> Option<&Vec<u32>> {
@@ -338,6 +341,7 @@ impl<'a> Gatherer<'a> {
             cell,
             selection,
             ranges,
+            parts: self.wanted.parts.clone(),
             slots: self.wanted.slots,
             layers: self.layers(cell).cloned(),
             is_large,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -63,6 +64,22 @@ pub struct MapOutput {
 }
 
 impl MapOutput {
+    /// One stream or, with `parts`, a list of them. See [`Pull`].
+    pub fn page(&self, mut ranges: &[TokenRange], parts: &[u32], wanted: Slots) -> Outcome<Vec<u8>> {
+        let stream = |ranges| {
+            let mut out = Vec::new();
+            self.stream(ranges, wanted, &mut out).map(|()| out)
+        };
+        if parts.is_empty() {
+            return Ok(stream(ranges)?);
+        }
+        let mut part = |&count: &u32| {
+            let own = ranges.split_off(..count as usize).ok_or_else(|| Failure::of_box("a task lacks its ranges"))?;
+            Ok(Bytes::from(stream(own)?))
+        };
+        Ok(wire::encode(&parts.iter().map(&mut part).collect::<Outcome<Vec<_>>>()?).into())
+    }
+
     /// Only a standing stage's streams are split, and leave slots out.
     pub fn stream(&self, ranges: &[TokenRange], wanted: Slots, out: &mut Vec<u8>) -> Result<(), EngineError> {
         let units_with =
@@ -113,10 +130,10 @@ impl StageState {
     }
 
     /// The map output of those of these layers of which this box still has every object as it overheard it, and the other layers.
-    pub async fn overheard_layers(&self, cell: u16, layers: &[u32]) -> Outcome<(MapOutput, Vec<u32>)> {
+    pub async fn overheard_layers(&self, cell: u16, layers: Option<Vec<u32>>) -> Outcome<(MapOutput, Vec<u32>)> {
         let (standing, input, stage) = (self.standing()?, self.input(cell, None).await?, self.engine().await?);
         let (mut units, mut lacking) = (Vec::new(), Vec::new());
-        for &layer in layers {
+        for layer in layers.unwrap_or_else(|| input.entries().iter().map(|it| it.layer).unique().collect()) {
             let mapped = |it: &Entry| self.caches.overheard.get((standing.key, it.input, it.object.digest))?.mapped();
             match input.entries().iter().filter(|it| it.layer == layer).map(mapped).collect::<Option<Vec<_>>>() {
                 Some(mappings) => units.extend(mappings),

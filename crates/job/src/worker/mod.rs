@@ -2,6 +2,7 @@
 
 mod delegate;
 mod gather;
+mod imports;
 mod lease;
 mod lengths;
 mod lookups;
@@ -106,6 +107,8 @@ impl Worker {
         shared.serve(|worker, _, request| standing::cell::serve(worker, request));
         shared.serve(async |worker: Arc<Shared>, _, Vouch(stage)| Ok(worker.vouch(stage).await));
         shared.serve(async |worker: Arc<Shared>, _, request| worker.meet(&request).await.map(drop));
+        shared.serve(|worker, _, request| imports::import(worker, request));
+        shared.serve(|worker, _, request| imports::receive(worker, request));
         shared.serve(lookups::relay);
         shared.serve(|worker, _, request| lookups::receive(worker, request));
         shared.serve(|worker, _, order| wave::open(worker, order));

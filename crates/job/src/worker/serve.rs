@@ -89,7 +89,7 @@ async fn count(stage: &StageState, cell: u16, batches: &[u32]) -> Outcome<Census
 }
 
 pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
-    let Pull { cell, ranges, slots, first_unit, first_byte, .. } = request;
+    let Pull { cell, ranges, parts, slots, first_unit, first_byte, .. } = request;
     let stage = worker.stage(request.stage).await?;
     let input = stage.input(cell, None).await?;
     if !request.insists {
@@ -109,8 +109,7 @@ pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
 
     let (output, seal) = (stage.map(input, units).await?, Seal::new(stage.key, cell, &ranges));
     let cut = move || {
-        let mut stream = Vec::new();
-        output.stream(&ranges, slots, &mut stream)?;
+        let mut stream = output.page(&ranges, &parts, slots)?;
         seal.close(first_unit, &mut stream, 0);
         stream.drain(..stream.len().min(first_byte as usize));
         let is_partial = stream.len() > REPLY_BYTES_MAX;
@@ -124,13 +123,12 @@ pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
 }
 
 pub async fn pull_overheard(worker: Arc<Shared>, request: PullOverheard) -> Outcome<OverheardRows> {
-    let PullOverheard { cell, ranges, slots, .. } = request;
+    let PullOverheard { cell, ranges, parts, slots, .. } = request;
     let stage = worker.stage(request.stage).await?;
-    let (output, lacking_layers) = stage.overheard_layers(cell, &request.layers).await?;
+    let (output, lacking_layers) = stage.overheard_layers(cell, request.layers).await?;
     let seal = Seal::new(stage.key, cell, &ranges);
     let cut = move || {
-        let mut stream = Vec::new();
-        output.stream(&ranges, slots, &mut stream)?;
+        let mut stream = output.page(&ranges, &parts, slots)?;
         seal.close(0, &mut stream, 0);
         Ok(OverheardRows { stream: stream.into(), lacking_layers })
     };

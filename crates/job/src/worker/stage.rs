@@ -13,6 +13,7 @@ use xorcast_model::{Blob, Digest, NodeId, Scratch, wire};
 use xorcast_net::{Class, Lateness};
 use xorcast_vault::HeldReader;
 
+use super::imports::Imports;
 use super::map::{CellInput, UNITS_MAPPED_AT_ONCE};
 use super::standing::Caches;
 use super::task::CancelOnDrop;
@@ -46,6 +47,7 @@ pub struct StageState {
     pub deferred: Mutex<BTreeMap<WaveId, (WaveOrder, oneshot::Receiver<Received>)>>,
     /// So that a second delegate gets the first one's answer.
     pub updates: Mutex<BTreeMap<(WaveId, Reduce), Arc<OnceCell<Updated>>>>,
+    pub imports: Imports,
     pub caches: Arc<Caches>,
     sides: Sides,
     lease: Mutex<(NodeId, Instant)>,
@@ -152,6 +154,7 @@ impl StageState {
             endings: Mutex::default(),
             deferred: Mutex::default(),
             updates: Mutex::default(),
+            imports: Imports::default(),
             caches,
             lease: Mutex::new((named.coordinator, Instant::now())),
             deposed: Mutex::default(),

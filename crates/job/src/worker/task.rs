@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_coding::Gap;
 use xorcast_model::Blob;
-use xorcast_model::engine::TokenRange;
+use xorcast_model::engine::{Slots, TokenRange};
 use xorcast_net::Class;
 use xorcast_vault::Purpose;
 
@@ -57,7 +57,9 @@ pub async fn run(
             let received = received.await.map_err(|_| Failure::of_box("the wave was abandoned"))?;
             take_decoded(stage, order, task, received, lacking, traffic).await
         };
-        let streams = collect(stage, &Gatherer::new(stage, &wanted), Some(order.cell), decode, &mut traffic).await?;
+        let streams = collect(stage, &Gatherer::new(stage, &wanted), Some(order.cell), decode, &mut traffic).await;
+        stage.imports.forget(order.id);
+        let streams = streams?;
         if stage.spec.standing.is_some() {
             let founded = update::found(worker, stage, order.id, task, streams).await?;
             return Ok(TaskResult { ranges: task.ranges.clone(), output: TaskOutput::Founded(founded), traffic });
@@ -78,7 +80,7 @@ pub fn bytes_of(blobs: &[Blob]) -> u64 {
     blobs.iter().map(|blob| blob.len() as u64).sum()
 }
 
-/// Gets all of a task's rows. Other cells' are pulled. Of its own cell's, `decode` gives those that a wave has brought,
+/// Gets all of a task's rows. Other cells' are pulled, unless they have been imported. Of its own cell's, `decode` gives those that a wave has brought,
 /// and the batches that must still be pulled.
 pub async fn collect(
     stage: &Arc<StageState>,
@@ -90,7 +92,12 @@ pub async fn collect(
     // Each member starts at another cell, or all would wait for the air of the first.
     let (cells, start) = (stage.spec.cells.len(), usize::from(stage.env.link.id().0));
     let other_cells = (start..start + cells).map(|cell| (cell % cells) as u16).filter(|&cell| Some(cell) != own_cell);
-    let across = try_join_all(other_cells.map(|cell| gatherer.whole_cell(cell)));
+    let across = async {
+        let (imported, other_cells) = take_imported(stage, gatherer.wanted, other_cells.collect()).await?;
+        let mut pulled = try_join_all(other_cells.into_iter().map(|cell| gatherer.whole_cell(cell))).await?;
+        pulled.push(Vec::from_iter(imported));
+        Ok(pulled)
+    };
     let in_cell = async {
         let Some(cell) = own_cell else { return Ok(Vec::new()) };
         if gatherer.wanted.maps_once {
@@ -110,6 +117,20 @@ pub async fn collect(
     traffic.pulled_across = across.iter().map(|blobs| bytes_of(blobs)).sum();
     streams.extend(across.into_iter().flatten());
     Ok(streams)
+}
+
+/// The rows of those of these cells that have been imported, and the other cells.
+async fn take_imported(stage: &Arc<StageState>, wanted: &Wanted, mut cells: Vec<u16>) -> Outcome<(Option<Blob>, Vec<u16>)> {
+    if stage.imports.is_empty() || wanted.slots != Slots::MAX || wanted.layers.is_some() {
+        return Ok((None, cells));
+    }
+    let (shared, ranges) = (stage.clone(), wanted.ranges.clone());
+    let take = move || {
+        let (imported, mut rows) = (shared.imports.streams(shared.key, &ranges)?, Vec::new());
+        cells.retain(|cell| imported.get(cell).inspect(|stream| rows.extend_from_slice(stream)).is_none());
+        Ok(((!rows.is_empty()).then(|| shared.env.resources.scratch.keep(rows)).transpose()?, cells))
+    };
+    stage.env.cpu.brief(take).await
 }
 
 /// Returns the streams of `lacking` that are whole and match their digests, and the batches that are still lacking.

@@ -120,6 +120,7 @@ impl Increment<'_> {
             oldest_generation: self.oldest_generation,
             early_slots: self.early_slots(),
             maps_once: self.maps_once,
+            is_overhearing: self.history.standing.as_ref().is_some_and(|it| !it.topics.is_empty()),
             has_stand_ins: self.has_stand_ins,
             is_patient: self.is_round || self.are_results_large,
             is_large: new_bytes > PINGED_BYTES_MAX * shares.len() as u64,

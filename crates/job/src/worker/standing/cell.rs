@@ -1,10 +1,10 @@
 //! A delegate has its cell's shares take in some new files, and answers for all of them at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join};
 use futures::{FutureExt, StreamExt};
 use xorcast_net::Class;
 
@@ -12,7 +12,7 @@ use crate::attempts::{Assignment, Attempt, Finish, Race, Tolerance};
 use crate::batches::Dealing;
 use crate::protocol::*;
 use crate::worker::stage::StageState;
-use crate::worker::{Shared, delegate};
+use crate::worker::{Shared, delegate, imports};
 
 /// A job's stand-in costs a little air that is idle by then. A round has time, and moving a share for good costs all its rows.
 /// So does a stand-in that must reduce a share whole.
@@ -31,6 +31,10 @@ pub async fn serve(worker: Arc<Shared>, order: UpdateCell) -> Outcome<CellUpdate
     let wave_order = wave_order(&stage, named, &order);
     let in_wave = wave_order.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
     let wave = OptionFuture::from(wave_order.map(|it| exchange(worker.clone(), it))).shared();
+    let import = import_order(&stage, named, &order);
+    // Imports come for all slots at once.
+    let early_slots = if import.is_some() { 0 } else { terms.early_slots };
+    let importing = OptionFuture::from(import.map(|it| imports::arrange(&stage, &order.members, it))).shared();
     let assignment =
         |share: &ShareOrder| Assignment { owner: share.owner, neighbours: order.members.clone(), bytes: share.bytes };
     let race = Race {
@@ -42,7 +46,7 @@ pub async fn serve(worker: Arc<Shared>, order: UpdateCell) -> Outcome<CellUpdate
         is_input_alike: stage.outline(0).dealing == Dealing::Overheard,
     };
     let room = &parking_lot::Mutex::new(RESULT_BYTES_MAX);
-    let update = |Attempt { work, node }, stragglers: &std::collections::BTreeSet<_>| {
+    let update = |Attempt { work, node }, stragglers: &BTreeSet<_>| {
         let share = &shares[work];
         let is_in_wave = node == share.owner && in_wave.iter().any(|task| task.ranges == share.ranges);
         let request = Update {
@@ -53,15 +57,15 @@ pub async fn serve(worker: Arc<Shared>, order: UpdateCell) -> Outcome<CellUpdate
             follows: if node == share.owner { share.follows.clone() } else { Vec::new() },
             oldest_generation: terms.oldest_generation,
             reduce: share.reduce,
-            early_slots: terms.early_slots,
+            early_slots,
             new_bytes: terms.new_bytes(share),
             past_bytes: share.bytes,
             maps_once: terms.maps_once,
             stragglers: stragglers.iter().copied().collect(),
         };
-        let wave = OptionFuture::from(is_in_wave.then(|| wave.clone()));
+        let coming = join(OptionFuture::from(is_in_wave.then(|| wave.clone())), importing.clone());
         async move {
-            wave.await;
+            coming.await;
             let (mut updated, mut room) = (call(link, node, Class::Control, &request).await?, room.lock());
             match room.checked_sub(updated.output.bytes()) {
                 Some(left) => *room = left,
@@ -72,6 +76,23 @@ pub async fn serve(worker: Arc<Shared>, order: UpdateCell) -> Outcome<CellUpdate
     };
     let Finish { done, mishaps } = race.run(update).await?;
     Ok(CellUpdated { shares: done, load: wave.peek().copied().flatten().unwrap_or_default(), mishaps })
+}
+
+fn import_order(stage: &StageState, named: StageRef, order: &UpdateCell) -> Option<Import> {
+    let UpdateCell { shares, terms, introduction, .. } = order;
+    let bytes = shares.iter().map(|share| terms.new_bytes(share)).fold(0, u64::saturating_add);
+    let own_cell = introduction.manifest.as_ref().map(|&(cell, _)| cell);
+    imports::pay(stage, shares.len(), bytes, terms.maps_once).then(|| Import {
+        stage: named,
+        id: order.id,
+        cells: (0..stage.spec.cells.len() as u16).filter(|&cell| Some(cell) != own_cell).collect(),
+        tasks: shares.iter().map(|share| share.ranges.clone()).collect(),
+        receivers: order.members.clone(),
+        bytes,
+        maps_once: terms.maps_once,
+        was_overheard: terms.is_overhearing,
+        is_urgent: terms.pings(),
+    })
 }
 
 /// The wave that brings the owners their own cell's rows.

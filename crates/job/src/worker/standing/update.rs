@@ -122,6 +122,7 @@ fn wanted_of(stage: &StageState, request: &Update, slots: Slots, bytes: u64) -> 
         own_cell: stage.spec.cells.iter().position(|cell| cell.member(link.id()).is_some()).map(|cell| cell as u16),
         maps_once: request.maps_once,
         ranges: request.ranges.clone(),
+        parts: Vec::new(),
         slots,
         layers: None,
         bytes,
@@ -137,12 +138,13 @@ async fn collect_past(history: &Arc<StageState>, request: &Update, slots: Slots)
     if layers.is_empty() {
         return Ok(Vec::new());
     }
-    let mut wanted = Wanted { layers: Some(vec![layers; cells]), ..wanted_of(history, request, slots, bytes)? };
+    let mut wanted = Wanted { layers: Some(vec![layers.clone(); cells]), ..wanted_of(history, request, slots, bytes)? };
     let mut streams = Vec::new();
     if !standing.topics.is_empty() {
         let gatherer = Gatherer::new(history, &wanted);
         let (overheard, lacking): (Vec<_>, Vec<_>) =
-            join_all((0..cells as u16).map(|cell| gatherer.overheard(cell))).await.into_iter().unzip();
+            join_all((0..cells as u16).map(|cell| gatherer.overheard(cell))).await.into_iter().map(Option::unzip).unzip();
+        let lacking = Vec::from_iter(lacking.into_iter().map(|it| it.unwrap_or_else(|| layers.clone())));
         tracing::debug!(lacking = lacking.iter().map(Vec::len).sum::<usize>(), "asked for overheard layers");
         streams.extend(overheard.into_iter().flatten());
         wanted.layers = Some(lacking);

@@ -21,7 +21,7 @@ use self::state::{Input, State, Step};
 use super::lengths::offer;
 use super::stage::StageState;
 use super::streams::Streams;
-use super::{Shared, spawn_until, task};
+use super::{Shared, imports, spawn_until, task};
 use crate::protocol::*;
 
 /// A packet is its wave's tag, its number in the sender's transmission, and the XOR.
@@ -217,8 +217,11 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Offer> {
                 // The coordinator sends the task when the wave is over.
                 return drop(stage.deferred.lock().insert(wave.order.id, (wave.order.clone(), received)));
             }
-            // Its pulls would otherwise take airtime from the wave before.
-            if !wave.order.is_first {
+            if imports::pay_for_wave(&stage, &wave.order) {
+                // The delegate closes the wave only after its imports.
+                wave.until(State::is_over).await;
+            } else if !wave.order.is_first {
+                // Its pulls would otherwise take airtime from the wave before.
                 wave.until(State::has_had_its_turn).await;
             }
             task::run(&worker, &stage, &wave.order, member, received).await;

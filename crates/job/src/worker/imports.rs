@@ -1,0 +1,186 @@
+//! Rows cross once for each pair of cells. A few members pull them for all tasks of their cell, and multicast them there.
+//!
+//! A task takes another cell's rows from one import, whole, or else pulls them itself. So nothing here has to succeed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use xorcast_coding::Layout;
+use xorcast_model::engine::{Slots, TokenRange};
+use xorcast_model::{Blob, Digest, NodeId, wire};
+use xorcast_net::Class;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Shared;
+use super::gather::{Gatherer, Wanted};
+use super::stage::StageState;
+use crate::attempts::{Assignment, Attempt, Race, Tolerance, delegation};
+use crate::batches::{CellOutline, Dealing};
+use crate::protocol::*;
+
+/// Imported rows take their new segment's air twice. That pays where a task's own pulls would be mostly headers: it has less than
+/// this for each box that it would ask, and mostly a tenth of that is on other segments.
+const BYTES_PER_PULL_MAX: u64 = 4 << 10;
+const CELLS_MIN: usize = 3;
+/// Every member may have to hold the rows of all tasks.
+const TASKS_BYTES_MAX: u64 = 32 << 20;
+const CELLS_PER_IMPORTER: usize = 8;
+/// All members must have room for all importers' messages at once.
+const MESSAGE_BYTES_MAX: usize = 2 << 20;
+/// For the members that have lost a frame, once most have all.
+const REPAIR_WAIT_MAX: Duration = Duration::from_millis(30);
+const TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs(1) };
+
+/// What has been multicast in this box's cell.
+#[derive(Default)]
+pub struct Imports(Mutex<Vec<Arc<(Imported, Blob)>>>);
+
+impl Imports {
+    /// The streams for these tokens, by cell. It may block.
+    pub fn streams(&self, stage: Digest, ranges: &[TokenRange]) -> Outcome<BTreeMap<u16, Bytes>> {
+        let (all, name, mut found) = (self.0.lock().clone(), name_of(stage, ranges), BTreeMap::new());
+        for (Imported { cells, tasks, lengths, .. }, streams) in all.iter().map(|it| &**it) {
+            let Some(task) = tasks.iter().position(|it| *it == name) else { continue };
+            let (streams, mut start) = (streams.read_all()?, 0);
+            for (place, &length) in lengths.iter().enumerate() {
+                let span = start..start + length as usize;
+                start = span.end;
+                if place % tasks.len() == task {
+                    found.insert(cells[place / tasks.len()], streams.slice(span));
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    pub fn forget(&self, id: WaveId) {
+        self.0.lock().retain(|it| it.0.id != id);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+}
+
+fn name_of(stage: Digest, ranges: &[TokenRange]) -> [u8; 8] {
+    xxh3_64(&wire::encode(&(stage, ranges))).to_le_bytes()
+}
+
+/// Whether so many tasks of one cell, with so many bytes together, do better with imports than with pulls of their own.
+pub fn pay(stage: &StageState, tasks: usize, bytes: u64, maps_once: bool) -> bool {
+    let servers = |outline: &CellOutline| match outline.dealing {
+        Dealing::Overheard => 1,
+        _ if maps_once => outline.cell.members.len(),
+        _ => outline.cell.members.len().div_ceil(Layout::of(&outline.cell).map_or(1, |it| it.r().into())),
+    };
+    let pulls = (tasks * stage.spec.cells.iter().map(servers).sum::<usize>()) as u64;
+    stage.spec.cells.len() >= CELLS_MIN && tasks > 1 && bytes <= TASKS_BYTES_MAX.min(pulls * BYTES_PER_PULL_MAX)
+}
+
+pub fn pay_for_wave(stage: &StageState, order: &WaveOrder) -> bool {
+    let bytes = order.tasks.iter().map(|task| task.bytes).fold(0, u64::saturating_add);
+    let is_increment = stage.spec.standing.as_ref().is_some_and(|it| it.history.is_some());
+    !is_increment && pay(stage, order.tasks.len(), bytes, order.maps_once)
+}
+
+/// The delegate's part. It deals the request's cells among some members, and returns when they are through.
+pub async fn arrange(stage: &StageState, members: &[NodeId], request: Import) {
+    let link = &stage.env.link;
+    let Assignment { mut neighbours, .. } = delegation(link, members);
+    neighbours.retain(|&node| link.is_up(node));
+    let importers = request.cells.len().div_ceil(CELLS_PER_IMPORTER).min(neighbours.len());
+    let assignment = |&owner: &NodeId| Assignment { owner, neighbours: neighbours.clone(), bytes: 0 };
+    let race = Race {
+        link,
+        assignments: neighbours[..importers].iter().map(assignment).collect(),
+        has_stand_ins: true,
+        tolerance: TOLERANCE,
+        pings: request.is_urgent,
+        is_input_alike: true,
+    };
+    let ask = |Attempt { work, node }, _: &_| {
+        let cells = request.cells.iter().copied().skip(work).step_by(importers).collect();
+        let request = Import { cells, ..request.clone() };
+        async move { call(link, node, Class::Control, &request).await }
+    };
+    drop(race.run(ask).await);
+}
+
+pub async fn import(worker: Arc<Shared>, request: Import) -> Outcome<()> {
+    let (stage, link) = (worker.stage(request.stage).await?, &worker.env.link);
+    let wanted = Wanted {
+        stage: request.stage,
+        usable: stage.spec.cells.iter().map(|cell| cell.members_where(|node| !link.is_avoided(node))).collect(),
+        own_cell: None,
+        maps_once: request.maps_once,
+        ranges: request.tasks.concat(),
+        parts: request.tasks.iter().map(|ranges| ranges.len() as u32).collect(),
+        slots: Slots::MAX,
+        layers: None,
+        bytes: request.bytes / stage.spec.cells.len() as u64,
+        is_urgent: request.is_urgent,
+    };
+    let gatherer = Gatherer::new(&stage, &wanted);
+    let pull = async |&cell: &u16| {
+        let tries_one = request.was_overheard && stage.outline(cell).dealing != Dealing::Overheard;
+        let pages = match if tries_one { gatherer.overheard(cell).await } else { None } {
+            Some((page, lacking_layers)) if lacking_layers.is_empty() => vec![page],
+            _ => gatherer.whole_cell(cell).await.ok()?,
+        };
+        (pages.iter().map(Blob::len).sum::<usize>() <= MESSAGE_BYTES_MAX).then_some((cell, pages))
+    };
+    let mut pulled = Vec::from_iter(join_all(request.cells.iter().map(pull)).await.into_iter().flatten());
+    while !pulled.is_empty() {
+        let mut bytes = 0;
+        let fits = |(_, pages): &&(u16, Vec<Blob>)| {
+            bytes += pages.iter().map(Blob::len).sum::<usize>();
+            bytes <= MESSAGE_BYTES_MAX
+        };
+        let (some, request) = (Vec::from_iter(pulled.drain(..pulled.iter().take_while(fits).count())), request.clone());
+        let receivers = Vec::from_iter(request.receivers.iter().copied().filter(|&node| link.is_up(node)));
+        let message = stage.env.cpu.brief(move || bundle(&request, some)).await?;
+        let mut replies = multicall(link, &receivers, Class::Plain, &message);
+        replies.by_ref().take(receivers.len() / 2 + 1).count().await;
+        drop(timeout(REPAIR_WAIT_MAX, replies.by_ref().count()).await);
+        stage.spawn(replies.count());
+    }
+    Ok(())
+}
+
+/// It may block.
+fn bundle(request: &Import, pulled: Vec<(u16, Vec<Blob>)>) -> Outcome<Imported> {
+    let (mut cells, mut lengths, mut streams) = (Vec::new(), Vec::new(), Vec::new());
+    for (cell, pages) in pulled {
+        let mut by_task = vec![Vec::new(); request.tasks.len()];
+        for page in pages.iter().filter(|page| !page.is_empty()) {
+            let parts: Vec<Bytes> = wire::decode(&page.read_all()?)?;
+            if parts.len() != by_task.len() {
+                return Err(Failure::of_box("a page is for other tasks"));
+            }
+            by_task.iter_mut().zip(parts).for_each(|(stream, part)| stream.extend_from_slice(&part));
+        }
+        cells.push(cell);
+        lengths.extend(by_task.iter().map(|stream| stream.len() as u32));
+        by_task.into_iter().for_each(|stream| streams.extend(stream));
+    }
+    let tasks = request.tasks.iter().map(|ranges| name_of(request.stage.key, ranges)).collect();
+    Ok(Imported { stage: request.stage, id: request.id, cells, tasks, lengths, streams: streams.into() })
+}
+
+pub async fn receive(worker: Arc<Shared>, mut message: Imported) -> Outcome<()> {
+    let stage = worker.stage(message.stage).await?;
+    let bytes: usize = message.lengths.iter().map(|&length| length as usize).sum();
+    if bytes != message.streams.len() || message.lengths.len() != message.cells.len() * message.tasks.len() {
+        return Err(Failure::of_box("imported streams do not have their lengths"));
+    }
+    let (scratch, streams) = (stage.env.resources.scratch.clone(), std::mem::take(&mut message.streams));
+    let streams = stage.env.cpu.brief(move || scratch.keep(streams)).await?;
+    stage.imports.0.lock().push(Arc::new((message, streams)));
+    Ok(())
+}
