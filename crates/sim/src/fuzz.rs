@@ -7,7 +7,6 @@
 mod rounds;
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -76,7 +75,7 @@ struct Splice {
 type Blow = (NodeId, u8, Delay);
 
 struct Meddler {
-    services: Range<u8>,
+    services: Vec<u8>,
     steps: Mutex<VecDeque<Step>>,
     blows: mpsc::UnboundedSender<Blow>,
 }
@@ -87,7 +86,10 @@ pub fn run(subject: Subject, input: &[u8]) -> (usize, usize) {
     let steps = parse(script);
     let (count, garbles) = (steps.len(), steps.iter().any(|step| step.deed.garbles()));
     let owes_promises = !(garbles && subject == Subject::Log);
-    let services = if subject == Subject::Log { 16..32 } else { JOB_SERVICES };
+    let services = match subject {
+        Subject::Log => (16..26).collect(),
+        _ => JOB_SERVICES.chain(26..32).chain([45]).chain(110..120).collect(),
+    };
     let (blows, struck) = mpsc::unbounded();
     let (meddler, mut left) = (Arc::new(Meddler { services, steps: Mutex::new(steps), blows }), count);
     let (outcome, panic) = crate::simulate(&scenario(seed), async |world| {

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::watch;
@@ -177,6 +178,21 @@ impl Cluster {
         while self.boxes[0].worker.phase(Digest::of(verb.as_bytes())) < Some(phase) {
             sleep(Duration::from_millis(1)).await;
         }
+    }
+
+    /// The services of all calls between segments from now on.
+    pub fn calls_across(&self) -> Arc<Mutex<Vec<u8>>> {
+        let (calls, grid) = (Arc::<Mutex<Vec<u8>>>::default(), self.network.grid());
+        for node in grid.nodes() {
+            self.network.intercept(node, |service, handler| {
+                let (calls, grid) = (calls.clone(), grid.clone());
+                Arc::new(move |from, request| {
+                    calls.lock().extend((grid.segment_of(from) != grid.segment_of(node)).then_some(service.0));
+                    handler(from, request)
+                })
+            });
+        }
+        calls
     }
 
     pub fn kill(&self, node: u16) {

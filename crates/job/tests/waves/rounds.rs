@@ -23,6 +23,7 @@ struct Open {
     rng: StdRng,
     always_overhears: bool,
     is_hurried: bool,
+    rows_per_file: usize,
 }
 
 impl Open {
@@ -33,6 +34,7 @@ impl Open {
             rng: StdRng::seed_from_u64(2),
             always_overhears: false,
             is_hurried: false,
+            rows_per_file: ROWS_PER_FILE,
         }
     }
 
@@ -44,7 +46,7 @@ impl Open {
     async fn deliver_keys(&mut self, origins: impl IntoIterator<Item = usize>, keys: &[u32]) {
         for origin in origins {
             let rows: Vec<_> =
-                (0..ROWS_PER_FILE).map(|_| (*keys.choose(&mut self.rng).unwrap(), self.rng.random())).collect();
+                (0..self.rows_per_file).map(|_| (*keys.choose(&mut self.rng).unwrap(), self.rng.random())).collect();
             let (chunks, purpose) = (xorcast_toy::chunks(&rows), Purpose::Input { window: Window { start_unix_s: 0 } });
             let put = self.cluster.boxes[origin].vault.put_by(chunks, purpose, None, Some(Digest::of(b"topic")), false);
             self.cluster.objects.push(put.await.unwrap());
@@ -346,4 +348,57 @@ async fn many_files_that_every_box_would_have_to_decode_are_shuffled_in_their_ce
         let in_cell = counted(&stats, "shuffle_sent") + counted(&stats, "pulled_in_cell");
         assert!(counted(&stats, "reused") > 0 && (in_cell > 0) == is_shuffled, "{deliveries}: {stats:?}");
     }
+}
+
+/// Enough cells, with so few rows for each other, that they import them.
+const WIDE: Setup = Setup { segments: 5, per_segment: 6, s: 2, rows_per_box: 300, keys_per_segment: 60, ..SMALL };
+
+impl Open {
+    async fn wide() -> Self {
+        let mut open = Self { rows_per_file: WIDE.rows_per_box, ..Self::start(WIDE, "group").await };
+        for _ in 0..2 {
+            open.round().await;
+            open.deliver(0..30, 300).await;
+        }
+        open
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_round_and_a_job_call_each_cell_once_and_cells_call_each_other_once() {
+    let mut open = Open::wide().await;
+    let calls = open.cluster.calls_across();
+    open.round().await;
+    open.deliver(0..30, 300).await;
+    open.job().await;
+    let count = |services: &[u8]| calls.lock().iter().filter(|it| services.contains(it)).count();
+    let (cell_updates, share_updates, pulls) = (count(&[26]), count(&[45]), count(&[31, 54]));
+    assert_eq!((cell_updates, share_updates, pulls), (2 * 4, 0, 2 * 5 * 4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn delegates_and_importers_that_die_or_pause_at_the_close_hold_nothing_up() {
+    for delay_ms in [0, 2, 4, 6, 9, 14] {
+        let mut open = Open::wide().await;
+        let (spec, cluster) = (open.spec(), &open.cluster);
+        let strike = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            [11, 10, 29].into_iter().for_each(|node| cluster.kill(node));
+            [5, 17, 16].into_iter().for_each(|node| cluster.network.pause(NodeId(node)));
+        };
+        let (stats, ()) = tokio::join!(cluster.check(0, "group", spec), strike);
+        assert!(stats.seconds["shuffle"] < 1.0 && !stats.seconds.contains_key("map"), "{delay_ms}: {stats:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_is_released_only_on_the_segments_that_had_its_input() {
+    let mut cluster = Cluster::start(WIDE).await;
+    cluster.objects.truncate(WIDE.per_segment.into());
+    cluster.rows.truncate(cluster.objects.len() * WIDE.rows_per_box);
+    cluster.run("group").await;
+    let calls = cluster.calls_across();
+    cluster.boxes[0].worker.release(Digest::of(b"group"));
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!((calls.lock().len(), cluster.boxes[3].worker.stages_kept()), (0, 0));
 }
