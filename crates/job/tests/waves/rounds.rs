@@ -205,9 +205,13 @@ async fn a_box_that_restarts_has_its_rows_rebuilt() {
 
 #[tokio::test(start_paused = true)]
 async fn rounds_that_are_cut_short_or_lose_boxes_and_packets_leave_the_answer_right() {
-    for seed in 0..24 {
-        let mut open = Open::start(SETUP, ["group", "combine", "rekey"][seed as usize % 3]).await;
-        let (mut rng, mut alive) = (StdRng::seed_from_u64(seed), Vec::from_iter(0..16));
+    for seed in 0..33 {
+        let verb = ["group", "combine", "rekey"][seed as usize % 3];
+        let mut open = match seed {
+            ..24 => Open::start(SETUP, verb).await,
+            _ => Open { rows_per_file: 300, ..Open::start(Setup { s: 3, ..WIDE }, verb).await },
+        };
+        let (mut rng, mut alive) = (StdRng::seed_from_u64(seed), Vec::from_iter(0..open.cluster.boxes.len()));
         open.cluster.network.set_conditions(Conditions {
             loss: 0.03,
             duplication: 0.02,
@@ -351,11 +355,11 @@ async fn many_files_that_every_box_would_have_to_decode_are_shuffled_in_their_ce
 }
 
 /// Enough cells, with so few rows for each other, that they import them.
-const WIDE: Setup = Setup { segments: 5, per_segment: 6, s: 2, rows_per_box: 300, keys_per_segment: 60, ..SMALL };
+const WIDE: Setup = Setup { segments: 5, per_segment: 6, s: 2, rows_per_box: 2000, keys_per_segment: 60, ..SMALL };
 
 impl Open {
     async fn wide() -> Self {
-        let mut open = Self { rows_per_file: WIDE.rows_per_box, ..Self::start(WIDE, "group").await };
+        let mut open = Self { rows_per_file: 300, ..Self::start(WIDE, "group").await };
         for _ in 0..2 {
             open.round().await;
             open.deliver(0..30, 300).await;
