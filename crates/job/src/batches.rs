@@ -240,14 +240,8 @@ mod tests {
         };
         let keepers = (0..7).map(|shard| Keeper { node: NodeId(shard.into()), shard }).collect();
         let placement = Placement { cell, first_slot: 0, k: 1, shards: 7, keepers };
-        let object = Object {
-            id: ObjectId(5),
-            digest: Digest::of(b""),
-            chunks: 7000,
-            bytes: 1 << 30,
-            placement,
-            excerpt: None,
-        };
+        let object =
+            Object { id: ObjectId(5), digest: Digest::of(b""), chunks: 7000, bytes: 1 << 30, placement, excerpt: None };
         let (batches, mut chunks) = (Batches::of(&outline), [0; 7]);
         for batch in batches.of_chunks(&object, 0x7f) {
             assert_eq!(batches.holders(batch), 0x7f);

@@ -314,7 +314,8 @@ impl Stage for ToyPlan {
         for &mapped in mapped {
             let all = &(mapped as &dyn Any).downcast_ref::<MappedRows>().expect("our own").rows;
             for range in ranges {
-                let within = all[all.partition_point(|it| it.0 < range.first)..].iter().take_while(|it| it.0 <= range.last);
+                let within =
+                    all[all.partition_point(|it| it.0 < range.first)..].iter().take_while(|it| it.0 <= range.last);
                 rows.extend(within.filter(|it| slots >> (it.0 as usize % SLOTS) & 1 == 1).map(|it| it.1));
             }
         }

@@ -28,7 +28,9 @@ pub struct Meter {
 
 impl Calls {
     fn add(&mut self, service: u8, is_far: bool, is_leaders: bool, calls: u64, bytes: usize) {
-        for (_, sums) in [(is_far, &mut self.across), (is_far && is_leaders, &mut self.of_leader)].iter_mut().filter(|it| it.0) {
+        for (_, sums) in
+            [(is_far, &mut self.across), (is_far && is_leaders, &mut self.of_leader)].iter_mut().filter(|it| it.0)
+        {
             let sum = sums.entry(service).or_default();
             *sum = (sum.0 + calls, sum.1 + bytes);
         }
@@ -42,13 +44,15 @@ impl Meter {
             network.intercept(node, |service, handler| {
                 let (calls, grid) = (calls.clone(), grid.clone());
                 Arc::new(move |from, request| {
-                    let (is_far, is_leaders) = (grid.segment_of(from) != grid.segment_of(node), [from, node].contains(&leader));
+                    let (is_far, is_leaders) =
+                        (grid.segment_of(from) != grid.segment_of(node), [from, node].contains(&leader));
                     calls.lock().add(service.0, is_far, is_leaders, 1, request.len());
                     if from != node {
                         [from, node].into_iter().for_each(|end| *calls.lock().by_box.entry(end).or_default() += 1);
                     }
                     let calls = calls.clone();
-                    let count = move |reply: &bytes::Bytes| calls.lock().add(service.0, is_far, is_leaders, 0, reply.len());
+                    let count =
+                        move |reply: &bytes::Bytes| calls.lock().add(service.0, is_far, is_leaders, 0, reply.len());
                     handler(from, request).inspect(count).boxed()
                 })
             });
@@ -75,7 +79,8 @@ impl Meter {
         println!("| {step} | {seconds:.2} | {leaders_calls} | {leaders_air} | {busiest} | {median} | {most} |");
         if std::env::var_os("SERVICES").is_some() {
             for (name, sums) in [("the leader's", calls.of_leader), ("all", calls.across)] {
-                let mut sums = Vec::from_iter(sums.into_iter().map(|(service, (calls, bytes))| (service, calls, bytes / 1000)));
+                let mut sums =
+                    Vec::from_iter(sums.into_iter().map(|(service, (calls, bytes))| (service, calls, bytes / 1000)));
                 sums.sort_by_key(|&(_, calls, kb)| Reverse(kb as u64 + calls / 5));
                 println!("    {name} (service, calls, kB): {sums:?}");
             }

@@ -239,7 +239,8 @@ mod tests {
     }
 
     fn whole_cell() -> Attempts {
-        let assigned = |owner| Assignment { owner: NodeId(owner), neighbours: (0..24).map(NodeId).collect(), bytes: 10 };
+        let assigned =
+            |owner| Assignment { owner: NodeId(owner), neighbours: (0..24).map(NodeId).collect(), bytes: 10 };
         let mut attempts = Attempts::new((0..24).map(assigned).collect(), true, TOLERANCE);
         assert_eq!(attempts.begin(ms(0), |_| true, |_| true).len(), 24);
         attempts

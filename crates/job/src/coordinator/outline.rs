@@ -88,13 +88,7 @@ pub fn outline(
             kept = BTreeSet::from_iter(kept).into_iter().collect();
         }
         let input_bytes = entries.iter().map(|entry| entry.object.bytes).sum();
-        CellOutline {
-            is_shunned: is_on(link, &cell, work.shunned),
-            cell,
-            dealing,
-            kept,
-            input_bytes,
-        }
+        CellOutline { is_shunned: is_on(link, &cell, work.shunned), cell, dealing, kept, input_bytes }
     };
     let cells = by_cell.into_iter().map(outline).collect();
     // The stage of the history has these, and this spec goes to every box at the close.
@@ -118,7 +112,14 @@ pub fn outline(
         standing,
     };
     let encoded = wire::encode_compressed(&spec);
-    Outlined { key: Digest::of(&encoded), job: work.job, spec: encoded, cells: spec.cells, manifests, standing: spec.standing }
+    Outlined {
+        key: Digest::of(&encoded),
+        job: work.job,
+        spec: encoded,
+        cells: spec.cells,
+        manifests,
+        standing: spec.standing,
+    }
 }
 
 /// Boxes that hold nothing but can reduce, for when there is no input or all of its cells are down.

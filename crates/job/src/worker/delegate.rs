@@ -12,9 +12,9 @@ use xorcast_coding::Mask;
 use xorcast_model::{JobError, NodeId};
 use xorcast_net::{Class, Cohort, Link, Tolerance};
 
-use super::{Shared, imports};
 use super::lengths::{self, mask_of};
 use super::stage::StageState;
+use super::{Shared, imports};
 use crate::batches::CellOutline;
 use crate::census::Tally;
 use crate::protocol::*;
@@ -119,7 +119,11 @@ async fn import_for(stage: &StageState, order: WaveOrder, ready: Mask) {
     }
 }
 
-async fn drain_and_close(stage: &StageState, request: EndWave, importing: impl Future<Output = ()>) -> Outcome<Drained> {
+async fn drain_and_close(
+    stage: &StageState,
+    request: EndWave,
+    importing: impl Future<Output = ()>,
+) -> Outcome<Drained> {
     let (link, outline) = (&stage.env.link, stage.outline(request.cell));
     let draining = multicall(link, &outline.nodes(request.senders), Class::Control, &Drain(request.wave));
     let (has_part, _) = join(answers_in_time(link, outline, request.senders, draining, SENDING), importing).await.0?;

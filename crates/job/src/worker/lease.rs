@@ -37,7 +37,9 @@ impl Shared {
     pub(super) async fn vouch(&self, stage: StageRef) -> bool {
         let verdict = {
             let mut all = self.verdicts.0.lock();
-            all.retain(|_, it| Arc::strong_count(it) > 1 || it.try_lock().is_ok_and(|it| it.as_ref().is_some_and(is_fresh)));
+            all.retain(|_, it| {
+                Arc::strong_count(it) > 1 || it.try_lock().is_ok_and(|it| it.as_ref().is_some_and(is_fresh))
+            });
             all.entry((stage.key, stage.coordinator)).or_default().clone()
         };
         let mut verdict = verdict.lock().await;

@@ -243,7 +243,8 @@ impl Shared {
     pub fn tell_all(&self, release: Release) -> impl Future<Output = ()> + Send + use<> {
         let (link, grid) = (&self.env.link, self.env.link.grid());
         let touched = BTreeSet::from_iter(self.registry.touched(&release).into_iter().map(|it| grid.segment_of(it)));
-        let is_told = |&node: &NodeId| node == link.id() || touched.contains(&grid.segment_of(node)) && link.is_up(node);
+        let is_told =
+            |&node: &NodeId| node == link.id() || touched.contains(&grid.segment_of(node)) && link.is_up(node);
         let nodes = Vec::from_iter(grid.nodes().filter(is_told));
         timeout(LEASE, multicall_by_segment(link, &nodes, Class::Control, &release).count()).map(drop)
     }
@@ -294,8 +295,13 @@ impl Shared {
         }
         if named.is_announced {
             let link = &self.env.link;
-            let orders = link.airtime(link.grid().segment_of(named.coordinator), link.grid().members.len() as u64 * ORDER_BYTES_PER_BOX);
-            if let Ok(stage) = timeout(INTRODUCTION_WAIT_MAX.mul_f64(link.slowness()) + orders, self.until_known(named)).await {
+            let orders = link.airtime(
+                link.grid().segment_of(named.coordinator),
+                link.grid().members.len() as u64 * ORDER_BYTES_PER_BOX,
+            );
+            if let Ok(stage) =
+                timeout(INTRODUCTION_WAIT_MAX.mul_f64(link.slowness()) + orders, self.until_known(named)).await
+            {
                 return Ok(stage);
             }
         }

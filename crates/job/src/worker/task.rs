@@ -120,7 +120,11 @@ pub async fn collect(
 }
 
 /// The rows of those of these cells that have been imported, and the other cells.
-async fn take_imported(stage: &Arc<StageState>, wanted: &Wanted, mut cells: Vec<u16>) -> Outcome<(Option<Blob>, Vec<u16>)> {
+async fn take_imported(
+    stage: &Arc<StageState>,
+    wanted: &Wanted,
+    mut cells: Vec<u16>,
+) -> Outcome<(Option<Blob>, Vec<u16>)> {
     if stage.imports.is_empty() || wanted.slots != Slots::MAX || wanted.layers.is_some() {
         return Ok((None, cells));
     }

@@ -246,7 +246,10 @@ async fn a_new_coordinator_builds_on_the_rounds_of_one_that_is_lost() {
         sleep(Duration::from_secs(pause_s)).await;
         let (stats, round_bytes) = (cluster.check(successor, "group", spec).await, 16 * ROWS_PER_FILE as u64 * 12);
         assert_eq!(counted(&stats, "reused"), 3 * round_bytes, "{stats:#?}");
-        assert!(counted(&stats, "rebuilt") < round_bytes / 2, "only the lost box's rows, for {successor} after {pause_s} s: {stats:#?}");
+        assert!(
+            counted(&stats, "rebuilt") < round_bytes / 2,
+            "only the lost box's rows, for {successor} after {pause_s} s: {stats:#?}"
+        );
     }
 }
 

@@ -60,8 +60,7 @@ pub async fn run(
     timeline: &mut Timeline<'_>,
 ) -> Outcome<Vec<Kept>> {
     let link = &worker.env.link;
-    let (outlined, stage) =
-        (worker.registry.publish(outlined.clone()), StageRef::new(outlined.key(), link.id()));
+    let (outlined, stage) = (worker.registry.publish(outlined.clone()), StageRef::new(outlined.key(), link.id()));
     let mut reports = worker.registry.open_inbox(stage.key);
     timeline.enter(Phase::Map);
     let began = Instant::now();

@@ -67,13 +67,7 @@ impl Rig {
     fn new() -> Self {
         let cell = Cell { members: (0..BOXES).map(NodeId).collect(), design: Design::Subsets { r: 2 } };
         let (key, input_bytes) = (Digest::of(b"stage"), BUCKET_BYTES * u64::from(BOXES));
-        let outline = CellOutline {
-            cell,
-            dealing: Dealing::Whole,
-            kept: vec![0xff],
-            input_bytes,
-            is_shunned: false,
-        };
+        let outline = CellOutline { cell, dealing: Dealing::Whole, kept: vec![0xff], input_bytes, is_shunned: false };
         let range = |first| TokenRange { first, last: if first + 1 == u32::from(BOXES) { u32::MAX } else { first } };
         let buckets = (0..BOXES.into()).map(|first| Bucket::new(range(first), BUCKET_BYTES, 0)).collect();
         let stage = StageRef::new(key, NodeId(0));

@@ -94,8 +94,8 @@ impl Shared {
 /// The newest checkpoint of each stage. A whole cell has each, so once any is found, the slowest boxes are not waited for.
 async fn ask_for_checkpoints(link: &Link) -> BTreeMap<StandingId, Bequest> {
     let nodes = Vec::from_iter(link.grid().nodes().filter(|&node| link.is_up(node)));
-    let answers =
-        multicall_by_segment(link, &nodes, Class::Control, &TakeOver(link.id())).take_until(sleep(ANSWER_WAIT_MAX.mul_f64(link.slowness())));
+    let answers = multicall_by_segment(link, &nodes, Class::Control, &TakeOver(link.id()))
+        .take_until(sleep(ANSWER_WAIT_MAX.mul_f64(link.slowness())));
     let (mut answers, mut newest) = (pin!(answers.enumerate()), BTreeMap::new());
     while let Some((index, (node, labels))) = answers.next().await {
         for label in labels.into_iter().flatten() {

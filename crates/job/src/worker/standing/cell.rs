@@ -105,7 +105,12 @@ fn wave_order(stage: &StageState, named: StageRef, order: &UpdateCell) -> Option
     for share in &order.shares {
         let (bytes, member) = (terms.new_bytes(share), outline.member(share.owner));
         if let Some(member) = member.filter(|&it| invited >> it & 1 == 1 && bytes <= SCHEDULED_TASK_BYTES_MAX) {
-            tasks.entry(member).or_insert(TaskOrder { member, ranges: share.ranges.clone(), bytes, is_scheduled: true });
+            tasks.entry(member).or_insert(TaskOrder {
+                member,
+                ranges: share.ranges.clone(),
+                bytes,
+                is_scheduled: true,
+            });
         }
     }
     let usable = (0..stage.spec.cells.len() as u16).map(|it| if it == cell { invited } else { 0 }).collect();

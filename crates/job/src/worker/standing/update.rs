@@ -142,8 +142,11 @@ async fn collect_past(history: &Arc<StageState>, request: &Update, slots: Slots)
     let mut streams = Vec::new();
     if !standing.topics.is_empty() {
         let gatherer = Gatherer::new(history, &wanted);
-        let (overheard, lacking): (Vec<_>, Vec<_>) =
-            join_all((0..cells as u16).map(|cell| gatherer.overheard(cell))).await.into_iter().map(Option::unzip).unzip();
+        let (overheard, lacking): (Vec<_>, Vec<_>) = join_all((0..cells as u16).map(|cell| gatherer.overheard(cell)))
+            .await
+            .into_iter()
+            .map(Option::unzip)
+            .unzip();
         let lacking = Vec::from_iter(lacking.into_iter().map(|it| it.unwrap_or_else(|| layers.clone())));
         tracing::debug!(lacking = lacking.iter().map(Vec::len).sum::<usize>(), "asked for overheard layers");
         streams.extend(overheard.into_iter().flatten());
