@@ -27,6 +27,17 @@ pub fn cells(line: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+/// The first column of this name in a CSV file.
+pub fn place_of(output: &[u8], name: &String) -> Option<usize> {
+    let named = spellings([name]);
+    cells(lines(output).next()?).position(|it| named.contains(it))
+}
+
+/// Those of one column, below the header.
+pub fn cells_at(output: &[u8], place: usize) -> impl Iterator<Item = &[u8]> {
+    lines(output).skip(1).map(move |line| cells(line).nth(place).unwrap_or_default())
+}
+
 /// The cells that stand for any of these texts.
 pub fn spellings<'a>(texts: impl IntoIterator<Item = &'a String>) -> BTreeSet<Vec<u8>> {
     texts

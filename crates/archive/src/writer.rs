@@ -115,11 +115,10 @@ impl Writer {
         chunks: &mut Vec<Bytes>,
         compressor: &mut zstd::bulk::Compressor,
     ) -> Table {
-        let names = csv::cells(&header[..header.len() - 1]).collect_vec();
-        let named = csv::spellings(&self.key);
+        let width = csv::cells(&header[..header.len() - 1]).count();
         let first_row = members.iter().find_map(|&it| csv::lines(&self.outputs[it].bytes).nth(1));
         let no_time = || csv::cells(first_row?).position(|it| !matches!(Cell::of(it), Cell::Time(_)));
-        let key = names.iter().position(|&it| named.contains(it)).or_else(no_time).unwrap_or(0);
+        let key = self.key.as_ref().and_then(|it| csv::place_of(header, it)).or_else(no_time).unwrap_or(0);
         let rows = self.sorted_rows(members, key);
         let is_integer = |row| matches!(Cell::of(self.key_of(row)), Cell::Empty | Cell::Number { scale: 0, .. });
         let (has_integer_keys, first_chunk) = (rows.iter().all(is_integer), chunks.len() as u32);
@@ -134,7 +133,7 @@ impl Writer {
                 for end in [&rows[at + 1 - lines.len()], row].map(|it| bound(self.key_of(it))) {
                     bounds.extend([end.len() as u8].iter().chain(end));
                 }
-                chunks.push(block::write(&std::mem::take(&mut lines), names.len(), compressor));
+                chunks.push(block::write(&std::mem::take(&mut lines), width, compressor));
                 bytes = 0;
             }
         }

@@ -9,6 +9,9 @@ use xorcast_model::{Object, Output, Window};
 
 use crate::{Job, State, schedule_behind};
 
+/// A result's window and revision.
+pub type Edition = (Window, u32);
+
 /// Results that are stored together.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Bundle {
@@ -49,8 +52,7 @@ pub struct Bundled {
 }
 
 impl Bundle {
-    /// The window and the revision of each result.
-    pub fn all_of(bundles: &[Self]) -> BTreeSet<(Window, u32)> {
+    pub fn all_of(bundles: &[Self]) -> BTreeSet<Edition> {
         bundles.iter().flat_map(|it| &it.results).map(|it| (it.window, it.revision)).collect()
     }
 
@@ -65,7 +67,7 @@ impl Bundle {
 
 impl State {
     /// Of some results in a table, newest first.
-    pub fn job_ids(&self, table: &str, results: &BTreeSet<(Window, u32)>) -> Vec<String> {
+    pub fn job_ids(&self, table: &str, results: &BTreeSet<Edition>) -> Vec<String> {
         let position =
             |&(window, revision): &(Window, u32)| self.slot(schedule_behind(table)?, window)?.position_of(revision);
         results.iter().rev().filter_map(position).map(|it| self.jobs.at(it).id.clone()).collect()

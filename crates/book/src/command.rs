@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use xorcast_input::{self as input, Delivered, Position, Stamp};
 use xorcast_model::{Digest, JobError, JobStats, NodeId, Object, ObjectId, Output, Window};
 
-use crate::{Caution, Gaps, Job, Owner, Reach, Schedule, Submission, Volume};
+use crate::{Caution, Gaps, Job, Owner, Reach, Schedule, Submission, Volume, Yardstick};
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[cbor(flat)]
@@ -29,6 +29,8 @@ pub enum Command {
         stats: JobStats,
         #[n(4)]
         unix_ms: i64,
+        #[n(5)]
+        yardstick: Option<Box<Yardstick>>,
     },
     #[n(3)]
     Fail {

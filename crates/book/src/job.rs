@@ -8,7 +8,7 @@ use xorcast_input::{Position, Reading, Stamp, Totals};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{JobError, JobStats, NodeId, Object, Output, SegmentId, Shuffle, Window};
 
-use crate::{Gaps, is_query_id, window_after};
+use crate::{Gaps, Yardstick, is_query_id, window_after};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Submission {
@@ -141,6 +141,9 @@ pub struct Committed {
     /// `output` then has no parts.
     #[n(4)]
     pub moved: Option<Moved>,
+    /// For a scheduled job, since release 0.6.0.
+    #[n(5)]
+    pub yardstick: Option<Box<Yardstick>>,
 }
 
 /// An output that has gone into a volume, or has expired.

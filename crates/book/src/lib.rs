@@ -7,8 +7,8 @@
 //! |---|---|
 //! | `job`, `gaps`, `schedule`, `command` | Values |
 //! | `packed`, `shelf`, `series`, `volumes`, `objects`, `requests` | Where jobs, each schedule's windows, outputs and revision numbers are kept |
-//! | `ranges`, `staleness`, `result_tables`, `bundles`, `pins` | What a job reads, and whether that is still so |
-//! | `results`, `baselines`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
+//! | `ranges`, `staleness`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
+//! | `results`, `baselines`, `shares`, `yardsticks`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
 //! | `changes` | Follows a change of input to the results that it reaches |
 //! | `jobs`, `queries`, `schedules`, `intake`, `recovery`, `state` | The commands |
 
@@ -18,6 +18,7 @@ mod bundles;
 mod changes;
 mod command;
 mod gaps;
+mod glance;
 mod import;
 mod intake;
 mod job;
@@ -35,19 +36,22 @@ mod results;
 mod schedule;
 mod schedules;
 mod series;
+mod shares;
 mod shelf;
 mod staleness;
 mod state;
 mod stored;
 mod troubles;
 mod volumes;
+mod yardsticks;
 
 pub use backfills::BackfillPlan;
 pub use baselines::{BASELINE_WINDOWS, Baselines};
-pub use bundles::{Bundle, Bundled, Store};
+pub use bundles::{Bundle, Bundled, Edition, Store};
 pub use changes::{Change, Changes, Cursor};
 pub use command::{Applied, Command, RecoveryChange, Refusal, ScheduleChange};
 pub use gaps::{Gaps, ResultGaps, WindowShortfalls};
+pub use glance::Glance;
 pub use import::{Import, ImportedJob};
 pub use job::*;
 pub use objects::Owner;
@@ -58,7 +62,9 @@ pub use reruns::ScheduledQuery;
 pub use result_tables::{results_definition, schedule_behind};
 pub use schedule::*;
 pub use series::Standing;
+pub use shares::{Baseline, COUNTED_BYTES_MAX, Evidence, Usual};
 pub use state::{AuditEntry, Setting, State};
 pub use troubles::{Trouble, TroubleKind};
 pub use volumes::Volume;
+pub use yardsticks::{Yardstick, Yardsticks};
 use xorcast_input::{PAGE_ITEMS_MAX, RANGE_WINDOWS_MAX, window_after};

@@ -6,19 +6,15 @@ use std::ops::Range;
 use itertools::Either;
 use xorcast_input::Totals;
 use xorcast_model::Window;
-use xorcast_model::engine::RESULTS_PREFIX;
+pub use xorcast_model::engine::schedule_behind;
+use xorcast_model::engine::{LATEST_PREFIX, RESULTS_PREFIX};
 
-use crate::ranges::{Asker, Extent, all_steps};
+use crate::ranges::{ALL_TIME, Asker, Extent, all_steps};
 use crate::series::{HeldSlot, Summary};
 use crate::staleness::Comparison;
 use crate::{
     Gaps, Job, Pin, PinnedResults, RANGE_WINDOWS_MAX, RankedSchedule, ResultGaps, State, Submission, has_no_start,
 };
-
-/// The schedule whose results this table has, if it is such a table.
-pub fn schedule_behind(table: &str) -> Option<&str> {
-    table.strip_prefix(RESULTS_PREFIX)
-}
 
 pub(crate) fn results_table(schedule: &str) -> String {
     format!("{RESULTS_PREFIX}{schedule}")
@@ -58,7 +54,9 @@ impl State {
     /// Newest first. Without a range, a named window stands for the schedule's window in which it lies.
     pub(crate) fn results_in<'a>(&'a self, table: &str, extent: Extent) -> impl Iterator<Item = Given> + use<'a> {
         let given = schedule_behind(table).and_then(|name| self.series.get(name)).map(|series| {
+            let newest = || series.slots_in(ALL_TIME).rfind(|(_, slot)| slot.result.is_some()).map(|it| it.0);
             let slots = match extent.range {
+                _ if table.starts_with(LATEST_PREFIX) => Either::Left(series.slots_in(newest().unwrap_or(ALL_TIME.end)..ALL_TIME.end)),
                 Some(range) => Either::Left(series.slots_in(range.clone())),
                 None => {
                     let around = BTreeSet::from_iter(extent.windows.iter().flat_map(|&it| [it, series.containing(it)]));
@@ -97,8 +95,10 @@ impl State {
             }
         }
         let window_s = of.schedule.window_s;
+        let none = BTreeSet::new();
+        let (named, asked_range) = if table.starts_with(LATEST_PREFIX) { (&none, None) } else { (extent.windows, asked_range) };
         let owed = match asked_range {
-            None => Either::Left(extent.windows.iter().map(|it| Window::containing(it.start_unix_s, window_s))),
+            None => Either::Left(named.iter().map(|it| Window::containing(it.start_unix_s, window_s))),
             Some(range) => {
                 let first = self.first_window_owed(of, extent.windows, range, asker);
                 Either::Right(all_steps(kept.as_ref().map_or(first, |it| it.start.max(first))..range.end, window_s))

@@ -109,12 +109,12 @@ impl State {
         match command {
             Command::Input(command) => self.take_in(command),
             Command::Submit(submission) => self.submit(submission),
-            Command::Commit { job, attempt, output, stats, unix_ms } => {
+            Command::Commit { job, attempt, output, stats, unix_ms, yardstick } => {
                 let conflicting_rows = stats.counts.get("conflicting_rows").copied().unwrap_or(0);
                 self.end_job(
                     &job,
                     Some(attempt),
-                    JobState::Committed(Committed { output, stats, unix_ms, conflicting_rows, moved: None }),
+                    JobState::Committed(Committed { output, stats, unix_ms, conflicting_rows, moved: None, yardstick }),
                 )
             }
             Command::Fail { job, attempt, error, unix_ms } => {

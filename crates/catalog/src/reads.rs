@@ -77,6 +77,10 @@ reads! {
     22 fn setting(0 name: String) -> Option<Setting> = |state| state.setting(&name);
     23 fn audit(0 before: Option<Position>, 1 limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);
     24 fn unlisted(0 ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
+    61 fn glance(0 submission: Submission) -> Result<Option<Glance>, Refusal> = |state| state.glance(submission);
+    62 fn yardsticks(0 table: String, 1 results: Vec<(Edition, bool)>) -> Option<Yardsticks> =
+        |state| state.yardsticks(&table, &results);
+    63 fn definitions() -> (Vec<Table>, Vec<RankedSchedule>) = |state| (state.input().tables(), state.ranked_schedules());
     60 fn job_ids(0 table: String, 1 results: BTreeSet<(Window, u32)>) -> Vec<String> =
         |state| state.job_ids(&table, &results);
     25 fn any_feeds(0 table: String, 1 sources: Vec<Source>) -> bool =
@@ -94,6 +98,7 @@ impl Read {
             Self::position {}
                 | Self::table { .. }
                 | Self::tables {}
+                | Self::definitions {}
                 | Self::setting { .. }
                 | Self::file { .. }
                 | Self::is_named { .. }

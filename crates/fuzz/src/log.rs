@@ -106,7 +106,7 @@ fn stories() -> [Vec<Command>; 2] {
         submit(),
         Command::Fail { job: name("j"), attempt: 1, error: JobError::Query(name("")), unix_ms: 0 },
         submit(),
-        Command::Commit { job: name("j"), attempt: 2, output, stats: Default::default(), unix_ms: 0 },
+        Command::Commit { job: name("j"), attempt: 2, output, stats: Default::default(), unix_ms: 0, yardstick: None },
         Command::ReplaceObject { owner: Owner::Output { job: name("j") }, old: object(5), new: object(6) },
         intake(Intake::WriteOff {
             segment: SegmentId(0),
@@ -139,7 +139,7 @@ fn stories() -> [Vec<Command>; 2] {
     };
     let commit = |job, object| {
         let output = Output { parts: vec![OutputPart { object, bytes: 1 }] };
-        Command::Commit { job: name(job), attempt: 1, output, stats: Default::default(), unix_ms: 0 }
+        Command::Commit { job: name(job), attempt: 1, output, stats: Default::default(), unix_ms: 0, yardstick: None }
     };
     let (s, mut spills) = (|| name("s"), Spills::default());
     spills.add(Window { start_unix_s: 9 });

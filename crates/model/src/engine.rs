@@ -230,13 +230,24 @@ pub type TimedSink<'a> = &'a mut (dyn FnMut(Timed) -> Result<()> + Send);
 /// Before a schedule's name, it gives the table of that schedule's results.
 pub const RESULTS_PREFIX: &str = "results.";
 
+/// The same with only its newest result.
+pub const LATEST_PREFIX: &str = "latest.";
+/// The last column of both, unless the results have one of that name.
+pub const SHARE_COLUMN: &str = "missing_share";
+
+/// The schedule whose results this table has, if it is such a table.
+pub fn schedule_behind(table: &str) -> Option<&str> {
+    table.strip_prefix(RESULTS_PREFIX).or_else(|| table.strip_prefix(LATEST_PREFIX))
+}
+
 /// The output of a schedule for one window.
 pub struct ResultFile {
     pub pieces: Vec<Blob>,
     pub format: OutputFormat,
     pub window: Window,
     pub is_provisional: bool,
-    /// One for each row, if they are of several results. They count in place of the two above.
+    pub missing_share: Option<f64>,
+    /// One for each row, or none. They count in place of the three above.
     pub row_notes: Vec<RowNote>,
     /// The table's other columns may be left NULL. `None` asks for all.
     pub wanted_columns: Option<Vec<usize>>,
@@ -249,6 +260,7 @@ pub struct ResultFile {
 pub struct RowNote {
     pub window: Window,
     pub is_provisional: bool,
+    pub missing_share: Option<f64>,
 }
 
 /// All that a query needs of the CSV results that have one header. Columns go by their places in it.
@@ -479,6 +491,11 @@ pub trait Plan: Send + Sync {
     /// For each window, whether the output may depend on its result in this table of results.
     fn results_read(&self, _table: &QueryTable, windows: &[Window]) -> Result<Vec<bool>> {
         Ok(vec![true; windows.len()])
+    }
+
+    /// Whether it reads the [`SHARE_COLUMN`] that a table of results has beside their own.
+    fn reads_shares(&self, _table: &QueryTable) -> bool {
+        false
     }
 
     /// Of the results with this first line.

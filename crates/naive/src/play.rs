@@ -150,7 +150,7 @@ impl Play {
             if self.log.state.is_running(&job.id) {
                 let (output, stats) = (Output { parts: Vec::new() }, Default::default());
                 let commit =
-                    Command::Commit { job: job.id.clone(), attempt: 1, output, stats, unix_ms: self.now_unix_ms };
+                    Command::Commit { job: job.id.clone(), attempt: 1, output, stats, unix_ms: self.now_unix_ms, yardstick: None };
                 job.is_committed = self
                     .log
                     .state

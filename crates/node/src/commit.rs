@@ -9,10 +9,10 @@ use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::try_join;
+use futures::future::try_join3;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, Job, Leadership, Refusal, State};
+use xorcast_catalog::{Command, Job, Leadership, Refusal, State, Yardstick};
 use xorcast_model::{Digest, JobError, JobStats, Output, wire};
 
 use crate::Node;
@@ -41,12 +41,12 @@ pub(crate) struct Turn {
 pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, turn: Turn) {
     loop {
         tracing::info!(job = ?job.id, attempt = job.attempt, "running");
-        let work = try_join(compute(&node, &lead, &job, &turn), have_witnessed(&lead, &job));
+        let work = try_join3(compute(&node, &lead, &job, &turn), have_witnessed(&lead, &job), yardstick(&lead, &job));
         let outcome = AssertUnwindSafe(work).catch_unwind().await;
         let outcome = outcome.unwrap_or_else(|_| Err(JobError::Query("the coordinator met a bug: see its log".into())));
         let (attempt, unix_ms) = (job.attempt, node.best_unix_ms());
         let mut command = match outcome {
-            Ok(((output, stats), ())) => Command::Commit { job: job.id.clone(), attempt, output, stats, unix_ms },
+            Ok(((output, stats), (), yardstick)) => Command::Commit { job: job.id.clone(), attempt, output, stats, unix_ms, yardstick },
             Err(error) => Command::Fail { job: job.id.clone(), attempt, error, unix_ms },
         };
         let refusal = loop {
@@ -68,6 +68,12 @@ pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, turn: Turn) 
         node.worker.release(key_of(&job));
         sleep(RETRY_DELAY_MAX).await;
     }
+}
+
+/// Beside the job too.
+async fn yardstick(lead: &Leadership, job: &Job) -> Result<Option<Box<Yardstick>>, JobError> {
+    let Some(id) = job.schedule.as_ref().map(|_| job.id.clone()) else { return Ok(None) };
+    Ok(lead.study(move |state| state.yardstick(&id).map(Box::new)).await)
 }
 
 /// Beside the job, so that it adds nothing to the time before the commit.

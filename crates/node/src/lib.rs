@@ -25,6 +25,7 @@ mod retention;
 mod runner;
 mod schedule;
 mod services;
+mod small_queries;
 mod stalls;
 mod standing;
 mod status;

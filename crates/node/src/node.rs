@@ -47,6 +47,8 @@ pub struct Node {
     pub(crate) clock: Clock,
     pub(crate) copies: Arc<crate::upkeep::Reports>,
     pub(crate) recent_parts: Arc<crate::recent_parts::RecentParts>,
+    pub(crate) query_room: Arc<crate::small_queries::Room>,
+    pub(crate) result_columns: Arc<schedule::KnownColumns>,
     pub(crate) volumes: Arc<crate::archive::Cache>,
     pub(crate) ingest_turns: Arc<xorcast_ingest::Turns>,
     pub(crate) grid_time: Arc<time::GridTime>,
@@ -84,6 +86,7 @@ impl Node {
         let catalog = Catalog::start(link.clone(), disk.clone(), cpu.clone(), log);
         let scratch = resources.scratch.clone();
         vault.yield_memory_to(&scratch);
+        let query_room = Arc::new(crate::small_queries::Room::new(resources.clone()));
         let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
         let (worker, stop) = (Worker::start(env), CancellationToken::new());
         let (grid_time, known_plan, tallies, spool_status) = Default::default();
@@ -102,6 +105,8 @@ impl Node {
             clock,
             copies: Arc::default(),
             recent_parts: Arc::default(),
+            query_room,
+            result_columns: Arc::default(),
             volumes: Arc::default(),
             ingest_turns: Arc::default(),
             grid_time,

@@ -8,11 +8,11 @@ use ring::rand::{SystemRandom, generate};
 use tokio::sync::oneshot;
 use xorcast_catalog::Error::Refused;
 use xorcast_catalog::{
-    Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, Refusal, Stamp, Submission,
+    Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, RankedSchedule, Refusal, Stamp, Submission,
     window_after,
 };
 use xorcast_ingest::check_start;
-use xorcast_model::engine::{Column, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX, STAGE_SEMANTICS, Scan};
+use xorcast_model::engine::{Column, Outline, OutputFormat, LATEST_PREFIX, Query, QueryTable, RESULTS_PREFIX, STAGE_SEMANTICS, Scan};
 use xorcast_model::{Digest, JobError, NodeId, Window, wire};
 use xorcast_schedule::ResultColumns;
 
@@ -21,6 +21,9 @@ use crate::trial::{Numbering, Outlining, Typing};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
 const WAIT_STEP: Duration = Duration::from_secs(30);
+const PREFIXES: [&str; 2] = [RESULTS_PREFIX, LATEST_PREFIX];
+/// A box plans many small queries at once.
+const PLANNING_HERE_BYTES_MAX: usize = 4 << 20;
 const WINDOWS_NAMED_MAX: usize = 5;
 const ALL_TIME: Range<Window> = Window::EARLIEST..Window { start_unix_s: i64::MAX };
 const NO_TIME: Range<Window> = Window::EARLIEST..Window { start_unix_s: i64::MIN + 1 };
@@ -50,16 +53,23 @@ impl Following {
     }
 }
 
-struct Started {
-    job: Job,
+/// A query whose windows are chosen.
+struct Prepared {
+    submission: Submission,
     columns: Vec<Column>,
+    /// As they were defined then.
+    tables: Vec<QueryTable>,
+    /// The open window of each.
+    open: BTreeMap<String, Window>,
+    /// Those that do not depend on its pin.
     notices: Vec<String>,
-    is_provisional: bool,
+    is_in_doubt: bool,
 }
 
 /// What is known of a statement before its windows are chosen.
 struct Study {
     outline: Outline,
+    planning_bytes: usize,
     /// As they were defined then.
     tables: Vec<QueryTable>,
     now_unix_ms: i64,
@@ -90,24 +100,29 @@ struct Choice {
 impl Node {
     /// Returns as soon as the input is pinned.
     pub async fn start_query(&self, who: &str, request: api::Sql) -> Result<api::StartedQuery> {
-        let Started { job, notices, is_provisional, .. } =
-            self.pin_query(who, self.study(&request.sql, request.format).await?, request, Following::Detached).await?;
-        Ok(api::StartedQuery { job: api::Job { provisional: is_provisional, ..self.view(job) }, notices })
+        let prepared = self.prepare(who, self.study(&request.sql, request.format).await?, request, Following::Detached).await?;
+        let job = self.pin_query(&prepared).await?;
+        let (notices, provisional) = (self.notices(&prepared, &job), job.is_provisional() || prepared.is_in_doubt);
+        Ok(api::StartedQuery { job: api::Job { provisional, ..self.view(job) }, notices })
     }
 
     /// Waits for the output. The query is cancelled if this future is dropped first.
     pub async fn answer(&self, who: &str, request: api::Sql) -> Result<Answer> {
         let study = self.study(&request.sql, request.format).await?;
+        let is_small = study.planning_bytes <= PLANNING_HERE_BYTES_MAX;
+        let prepared = self.prepare(who, study, request, Following::Attached).await?;
+        if is_small && let Some(answer) = self.answer_if_small(&prepared).await? {
+            return Ok(answer);
+        }
         let ((mut reply, replied), node, who) = (oneshot::channel(), self.clone(), who.to_owned());
         self.spawn_for_request(async move {
-            let tables = study.tables.clone();
-            let outcome = match node.pin_query(&who, study, request, Following::Attached).await {
+            let outcome = match node.pin_query(&prepared).await {
                 Err(error) => Err(error),
-                Ok(Started { job, columns, notices, is_provisional }) => {
+                Ok(job) => {
                     let answer = async {
-                        let columns = node.pinned_columns(&job, &tables).await?.unwrap_or(columns);
-                        let file = OutputFile { is_provisional, ..node.output_when_done(&job.id).await? };
-Ok(Answer { columns, notices, file })
+                        let columns = node.pinned_columns(&job, &prepared.tables).await?;
+                        let answer = node.answer_of(&prepared, &job, node.output_when_done(&job.id).await?);
+                        Ok(Answer { columns: columns.unwrap_or(answer.columns), ..answer })
                     };
                     tokio::select! {
                         outcome = answer => outcome,
@@ -118,6 +133,22 @@ Ok(Answer { columns, notices, file })
             _ = reply.send(outcome);
         });
         replied.await.map_err(|_| Error::unavailable("this box is shutting down"))?
+    }
+
+    /// `None` leaves it to a job.
+    async fn answer_if_small(&self, prepared: &Prepared) -> Result<Option<Answer>> {
+        let glance = self.catalog.glance(prepared.submission.clone(), self.deadline()).await?;
+        let glance = glance.map_err(|refusal| self.refusal(prepared, refusal))?;
+        // Only this SQL on these tables has had its trial.
+        let was_studied = |it: &QueryTable| prepared.tables.iter().any(|own| own.definition == it.definition);
+        let Some(glance) = glance.filter(|it| it.input.query.tables.iter().all(was_studied)) else { return Ok(None) };
+        let file = self.answer_here(&glance).await.inspect_err(|error| tracing::debug!(%error, "a query is left to a job"));
+        Ok(file.ok().map(|file| self.answer_of(prepared, &glance.job, file)))
+    }
+
+    fn answer_of(&self, prepared: &Prepared, job: &Job, file: OutputFile) -> Answer {
+        let file = OutputFile { is_provisional: job.is_provisional() || prepared.is_in_doubt, ..file };
+        Answer { columns: prepared.columns.clone(), notices: self.notices(prepared, job), file }
     }
 
     /// The columns that a statement would give.
@@ -136,9 +167,15 @@ Ok(Answer { columns, notices, file })
     }
 
     async fn query_with_results(&self, sql: &str) -> Result<Query> {
-        let mut query = self.query(sql, OutputFormat::Parquet).await?;
-        self.add_result_tables(&mut query).await?;
-        Ok(query)
+        Ok(self.query_over_all(sql, OutputFormat::Parquet).await?.0)
+    }
+
+    /// With the tables of results that it may name, and their columns.
+    async fn query_over_all(&self, sql: &str, format: OutputFormat) -> Result<(Query, ResultColumns, Vec<RankedSchedule>)> {
+        let (tables, schedules) = self.catalog.definitions(self.deadline()).await?;
+        let mut query = self.query_over(tables, sql, format).await?;
+        let results = self.add_tables_of(&schedules, &PREFIXES, &mut query).await?;
+        Ok((query, results, schedules))
     }
 
     /// The job's own columns, if a table may have changed between the study and the pin.
@@ -156,7 +193,7 @@ Ok(Answer { columns, notices, file })
             return Ok(None);
         }
         let query = self.catalog.pinned_input(job.id.clone(), self.deadline()).await??.query;
-        Ok(Some(self.try_out(Outlining { query, all_tables: Vec::new() }).await?.columns))
+        Ok(Some(self.try_out(Outlining { query, all_tables: Vec::new() }).await?.0.columns))
     }
 
     async fn output_when_done(&self, id: &str) -> Result<OutputFile> {
@@ -176,37 +213,62 @@ Ok(Answer { columns, notices, file })
     }
 
     async fn study(&self, sql: &str, format: OutputFormat) -> Result<Study> {
-        let schedules = async { Ok(self.catalog.schedules(self.deadline()).await?) };
-        let (mut query, schedules) = futures::try_join!(self.query(sql, format), schedules)?;
-        let result_window_s: BTreeMap<_, _> =
-            schedules.into_iter().map(|(name, it)| (format!("{RESULTS_PREFIX}{name}"), it.window_s)).collect();
-        let all_tables = Vec::from_iter(query.tables.iter().map(|it| &it.name).chain(result_window_s.keys()).cloned());
-        let mut results = self.add_result_tables(&mut query).await?;
+        let (mut query, mut results, mut schedules) = self.query_over_all(sql, format).await?;
+        schedules.sort_by(|a, b| a.name.cmp(&b.name));
+        let of_prefix = |prefix| schedules.iter().map(move |it| (format!("{prefix}{}", it.name), it.schedule.window_s));
+        let result_tables = Vec::from_iter(PREFIXES.into_iter().flat_map(of_prefix));
+        let stored = query.tables.iter().map(|it| &it.name).filter(|it| !results.contains_key(*it));
+        let all_tables = Vec::from_iter(stored.chain(result_tables.iter().map(|(name, _)| name)).cloned());
         let (tables, now_unix_ms) = (query.tables.clone(), query.now_unix_ms);
         // Its SQL chooses its windows, so it cannot ask for them.
         query.window = None;
-        let outline = self.try_out(Outlining { query, all_tables }).await?;
+        let (outline, planning_bytes) = self.try_out(Outlining { query, all_tables }).await?;
         results.retain(|table, _| outline.tables.contains(table));
-        Ok(Study { outline, tables, now_unix_ms, results, result_window_s })
+        Ok(Study { outline, planning_bytes, tables, now_unix_ms, results, result_window_s: result_tables.into_iter().collect() })
     }
 
-    async fn pin_query(&self, who: &str, study: Study, request: api::Sql, following: Following) -> Result<Started> {
+    async fn pin_query(&self, prepared: &Prepared) -> Result<Job> {
+        match self.catalog.propose(Command::Submit(prepared.submission.clone()), self.deadline()).await {
+            // The same request came through another box first, at another time.
+            Err(Refused(Refusal::JobIdTaken(_))) => self.find_job(&prepared.submission.id).await,
+            Err(Refused(refusal)) => Err(self.refusal(prepared, refusal)),
+            applied => applied?.into_job().ok_or_else(|| Error::unavailable("the log did not return the job")),
+        }
+    }
+
+    fn refusal(&self, prepared: &Prepared, refusal: Refusal) -> Error {
+        let Refusal::Incomplete(gaps) = refusal else { return refusal.into() };
+        let advice = "to accept that, give --provisional, provisional=true, or SET xorcast.provisional = on";
+        let gaps = self.link.grid().with_names(&describe(*gaps, &prepared.open));
+        Error::new(ErrorKind::NotNow, format!("the input is not complete: {gaps}; {advice}"))
+    }
+
+    fn notices(&self, prepared: &Prepared, job: &Job) -> Vec<String> {
+        let gaps = || self.link.grid().with_names(&describe(job.pin.gaps.clone(), &prepared.open));
+        let mut notices = Vec::from_iter(job.is_provisional().then(|| format!("the answer is provisional: {}", gaps())));
+        if job.since_pin.later_rows > 0 && !job.pin.results.is_empty() {
+            notices
+                .push(format!("the results that it reads lack {} rows that came after them", job.since_pin.later_rows));
+        }
+        [notices, prepared.notices.clone()].concat()
+    }
+
+    async fn prepare(&self, who: &str, study: Study, request: api::Sql, following: Following) -> Result<Prepared> {
         let Choice { windows, of_results, passed_over, unvouched, in_doubt } =
             self.choose_windows(&request, &study).await?;
         let open: BTreeMap<_, _> =
             study.outline.scans.iter().map(|it| (it.table.clone(), study.open_window(it.window_s))).collect();
-        let Study { outline: Outline { sql, columns, tables, .. }, now_unix_ms, results, .. } = study;
+        let Study { outline: Outline { sql, columns, tables: names, .. }, tables, now_unix_ms, results, .. } = study;
         // The job's `now()` must be the one that chose its windows.
         let by = Stamp { who: who.to_owned(), unix_ms: now_unix_ms };
-        let id = query_id(who, &request, following)?;
         let (s, deadline_ms) = (self.policy.faults_max.into(), DEFAULT_DEADLINE.as_millis() as u64);
         let submission = Submission {
-            id: id.clone(),
+            id: query_id(who, &request, following)?,
             sql,
             windows,
             range: of_results,
             results,
-            tables: tables.into_iter().collect(),
+            tables: names.into_iter().collect(),
             format: request.format,
             options: JobOptions { s, deadline_ms, ..JobOptions::default() },
             provisional: request.provisional,
@@ -214,24 +276,7 @@ Ok(Answer { columns, notices, file })
             by,
             ..Submission::default()
         };
-        let describe = |gaps| self.link.grid().with_names(&describe(gaps, &open));
-        let job = match self.catalog.propose(Command::Submit(submission), self.deadline()).await {
-            // The same request came through another box first, at another time.
-            Err(Refused(Refusal::JobIdTaken(_))) => self.find_job(&id).await?,
-            Err(Refused(Refusal::Incomplete(gaps))) => {
-                let advice = "to accept that, give --provisional, provisional=true, or SET xorcast.provisional = on";
-                let message = format!("the input is not complete: {}; {advice}", describe(*gaps));
-                return Err(Error::new(ErrorKind::NotNow, message));
-            }
-            applied => applied?.into_job().ok_or_else(|| Error::unavailable("the log did not return the job"))?,
-        };
-        let mut notices = Vec::from_iter(
-            job.is_provisional().then(|| format!("the answer is provisional: {}", describe(job.pin.gaps.clone()))),
-        );
-        if job.since_pin.later_rows > 0 && !job.pin.results.is_empty() {
-            notices
-                .push(format!("the results that it reads lack {} rows that came after them", job.since_pin.later_rows));
-        }
+        let mut notices = Vec::new();
         if !in_doubt.is_empty() {
             notices.push(format!(
                 "the answer is provisional: boxes that are down ({}) may have rows from before the first receipt; give the \
@@ -251,7 +296,7 @@ Ok(Answer { columns, notices, file })
                 named.join(", ")
             ));
         }
-        Ok(Started { is_provisional: job.is_provisional() || !in_doubt.is_empty(), job, columns, notices })
+        Ok(Prepared { submission, columns, tables, open, notices, is_in_doubt: !in_doubt.is_empty() })
     }
 
     async fn choose_windows(&self, request: &api::Sql, study: &Study) -> Result<Choice> {
@@ -263,12 +308,12 @@ Ok(Answer { columns, notices, file })
         }
         let mut choice = Choice::default();
         let (mut result_ranges, mut spilling, mut unguarded) = (Vec::new(), BTreeSet::new(), Vec::new());
-        for scan in &study.outline.scans {
+        for scan in study.outline.scans.iter().filter(|it| !it.table.starts_with(LATEST_PREFIX)) {
             let result_window_s = study.result_window_s.get(&scan.table).copied();
             // A result's time is its window's start.
             let slack_s = if result_window_s.is_some() { 1 } else { scan.window_s };
             let bounded = scan.times_unix_s.as_ref().map(|times| windows_over(times, slack_s));
-            let range = given.clone().or(bounded.clone()).ok_or_else(|| unbounded(scan))?;
+            let range = given.clone().or(bounded.clone()).or(result_window_s.map(|_| ALL_TIME)).ok_or_else(|| unbounded(scan))?;
             let open = study.open_window(result_window_s.unwrap_or(scan.window_s));
             if result_window_s.is_some() {
                 result_ranges.push(range.start..range.end.min(open));

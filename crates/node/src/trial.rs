@@ -115,10 +115,12 @@ pub(crate) struct Outlining {
 
 impl Trial for Outlining {
     const NAME: &str = "outlining";
-    type Finding = Outline;
+    /// With the memory that planning took.
+    type Finding = (Outline, usize);
 
-    fn run(self, engine: &dyn Engine) -> Result<Outline> {
-        Ok(engine.outline(&self.query, &self.all_tables)?)
+    fn run(self, engine: &dyn Engine) -> Result<Self::Finding> {
+        let (outline, peak_bytes) = meter::peak_of(|| engine.outline(&self.query, &self.all_tables));
+        Ok((outline?, peak_bytes))
     }
 }
 

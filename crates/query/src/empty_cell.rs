@@ -5,7 +5,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
-use xorcast_model::engine::{EmptyCell, RESULTS_PREFIX, Source};
+use xorcast_model::engine::{EmptyCell, Source, schedule_behind};
 
 use crate::leaf::{Leaf, Origin};
 
@@ -63,7 +63,7 @@ fn makes_empty_text(plan: &LogicalPlan) -> Result<bool> {
             (LogicalPlan::Filter(_) | LogicalPlan::Sort(_) | LogicalPlan::Join(_), _) => false,
             (_, Some((Leaf { origin: Origin::Stored(Source::Table(name)), .. }, scan))) => {
                 let mut types = scan.projected_schema.fields().iter().map(|field| field.data_type());
-                name.starts_with(RESULTS_PREFIX) && !types.all(is_never_empty)
+                schedule_behind(name).is_some() && !types.all(is_never_empty)
             }
             (_, Some(_)) => true,
             (_, None) => {

@@ -161,6 +161,11 @@ impl Plan for SqlPlan {
         Ok(uses.may_read(&table, windows))
     }
 
+    fn reads_shares(&self, table: &QueryTable) -> bool {
+        let column = Table::parse(&table.definition).ok().and_then(|it| xorcast_table::share_column(&it));
+        column.is_some_and(|it| Uses::of(&self.query.plan, &table.name).columns().contains(&it))
+    }
+
     fn cells_read(&self, table: &QueryTable, header: &[u8]) -> Result<xorcast_model::engine::WantedCells> {
         Uses::of(&self.query.plan, &table.name).cells(&Table::parse(&table.definition)?, header)
     }

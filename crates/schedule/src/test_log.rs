@@ -111,7 +111,7 @@ impl Log {
 
     pub fn commit(&mut self, job: String) {
         let (output, stats) = (Output { parts: Vec::new() }, JobStats::default());
-        self.apply(Command::Commit { job, attempt: 1, output, stats, unix_ms: 0 });
+        self.apply(Command::Commit { job, attempt: 1, output, stats, unix_ms: 0, yardstick: None });
     }
 
     pub fn catch_up(&mut self, now_unix_ms: i64) {

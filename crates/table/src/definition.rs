@@ -103,7 +103,7 @@ fn parse(text: &str) -> Result<Table, String> {
         _ => String::new(),
     };
     let is_plain = |c: char| c.is_alphanumeric() || c == '_';
-    let is_valid = match name.strip_prefix(engine::RESULTS_PREFIX) {
+    let is_valid = match engine::schedule_behind(&name) {
         Some(schedule) => !schedule.is_empty() && schedule.chars().all(|c| is_plain(c) || c == '-'),
         None => (1..=64).contains(&name.len()) && name.chars().all(is_plain),
     };

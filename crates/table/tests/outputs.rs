@@ -25,7 +25,8 @@ fn read_back(rows: &RecordBatch, format: OutputFormat, columns: &str) -> Result<
     let (window, pieces) =
         (Window { start_unix_s: 0 }, vec![Scratch::unlimited().keep(written(rows, format)).unwrap()]);
     let file = ResultFile {
-        row_notes: Vec::new(),
+        missing_share: None,
+row_notes: Vec::new(),
         window,
         is_provisional: false,
         format,

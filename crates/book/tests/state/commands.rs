@@ -94,7 +94,7 @@ pub fn submission(id: &str) -> Submission {
 
 pub fn commit(attempt: u32, id: u64) -> Command {
     let output = Output { parts: vec![OutputPart { object: object(id), bytes: 1 }] };
-    Command::Commit { job: "j".into(), attempt, output, stats: JobStats::default(), unix_ms: 0 }
+    Command::Commit { job: "j".into(), attempt, output, stats: JobStats::default(), unix_ms: 0, yardstick: None }
 }
 
 pub fn cancel() -> Command {

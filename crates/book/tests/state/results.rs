@@ -13,7 +13,7 @@ pub fn scheduled(id: &str) -> Submission {
 pub fn run(state: &mut State, submission: Submission) -> [String; 2] {
     let (job, output, stats) = (submission.id.clone(), Output { parts: Vec::new() }, JobStats::default());
     state.apply(Command::Submit(submission)).unwrap();
-    state.apply(Command::Commit { job, attempt: 1, output, stats, unix_ms: 0 }).unwrap();
+    state.apply(Command::Commit { job, attempt: 1, output, stats, unix_ms: 0, yardstick: None }).unwrap();
     [false, true].map(|only_final| state.results("s", None, only_final, 1).pop().map(|job| job.id).unwrap_or_default())
 }
 

@@ -55,7 +55,7 @@ fn conflicting_rows_are_named_behind_any_number_of_jobs_until_they_expire() {
     submit(&mut state);
     let stats = JobStats { counts: [("conflicting_rows".into(), 3)].into(), ..JobStats::default() };
     let output = Output { parts: Vec::new() };
-    apply(&mut state, [Command::Commit { job: "j".into(), attempt: 1, output, stats, unix_ms: 0 }]);
+    apply(&mut state, [Command::Commit { job: "j".into(), attempt: 1, output, stats, unix_ms: 0, yardstick: None }]);
     for index in 3..400 {
         apply(&mut state, vouched(nth(index), index as u64));
         run(&mut state, "load", nth(index));

@@ -12,14 +12,12 @@ use futures::TryStreamExt;
 use futures::future::{join_all, join3, try_join};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{BASELINE_WINDOWS, Baselines, Coverage, Job};
-use xorcast_model::NodeId;
+use xorcast_catalog::{BASELINE_WINDOWS, Baseline, Baselines, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Usual};
 use xorcast_vault::margin;
 
 use crate::{Error, Node, Result, api};
 
 const TALLIES_KEPT_MAX: usize = 2 * (BASELINE_WINDOWS + 2);
-const OUTPUT_BYTES_MAX: u64 = 32 << 20;
 const KEYS_MAX: usize = 20_000;
 /// How often the keepers of an output that is slow to come are asked whether they are there.
 const REACH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -52,14 +50,10 @@ impl Node {
 
     pub(super) async fn missing_of(&self, job: &Job) -> Result<api::Missing> {
         let overall = |missing_share| api::Missing { missing_share, key_column: None, keys: Vec::new() };
-        let (schedules, Baselines { given_up, earlier }) =
+        let (schedules, baselines) =
             try_join(self.catalog.schedules(self.deadline()), self.catalog.baselines(job.id.clone(), self.deadline()))
                 .await?;
-        let (alike, others): (Vec<_>, Vec<_>) =
-            earlier.iter().partition(|(it, _)| windowed_tables(it).eq(windowed_tables(job)));
-        let most_rows = |results: &[&Baseline]| results.iter().map(|(it, _)| it.pin.window_rows()).max();
-        let usual_rows = Usual { alike: most_rows(&alike), other: most_rows(&others).filter(|_| alike.is_empty()) };
-        let missing_share = Evidence::of(job, &given_up, &alike).share(job.pin.window_rows(), usual_rows);
+        let (missing_share, Baselines { given_up, earlier }) = (baselines.share_of_rows(job), &baselines);
         let Some(coverage) = job.schedule.as_ref().and_then(|name| schedules.get(name)?.coverage.as_ref()) else {
             return Ok(overall(missing_share));
         };
@@ -84,7 +78,7 @@ impl Node {
             alike.into_iter().zip(tallies).filter_map(|(it, tally)| Some((it, tally?))).unzip();
         let other_tallies = Vec::from_iter(other_tallies.into_iter().flatten());
         let is_blind = !others.is_empty() && tallies.is_empty() && other_tallies.is_empty();
-        let evidence = if is_blind { Evidence::None } else { Evidence::of(job, &given_up, &alike) };
+        let evidence = if is_blind { Evidence::None } else { Evidence::of(job, given_up, &alike) };
         // The query counts a corrected reading once, and the input has it twice.
         let total = |tally: &Arc<Tally>| tally.values().fold(0, |sum: u64, &count| sum.saturating_add(count));
         let usual_total =
@@ -118,8 +112,8 @@ impl Node {
             return Ok(kept.tally.clone());
         }
         let file = self.output(&job.id, 0).await?;
-        if file.bytes > OUTPUT_BYTES_MAX {
-            return Err(Error::invalid(format!("the output is over the limit of {} MiB", OUTPUT_BYTES_MAX >> 20)));
+        if file.bytes > COUNTED_BYTES_MAX {
+            return Err(Error::invalid(format!("the output is over the limit of {} MiB", COUNTED_BYTES_MAX >> 20)));
         }
         let (pieces, columns) = (file.pieces.try_collect::<Vec<_>>().await?, coverage.clone());
         let tally = Arc::new(self.cpu.brief(move || tally(&pieces.concat(), &columns)).await?);
@@ -129,86 +123,6 @@ impl Node {
         kept.push_front(KeptTally { job_id, coverage, tally: tally.clone(), used_at: Instant::now() });
         Ok(tally)
     }
-}
-
-fn windowed_tables(job: &Job) -> impl Iterator<Item = &String> {
-    job.pin.tables.keys().filter(|table| !job.pin.versions.contains_key(*table))
-}
-
-/// An earlier result, with the boxes that it may lack though its pin does not say so.
-type Baseline = (Job, BTreeSet<NodeId>);
-
-/// The highest count among the earlier results.
-#[derive(Clone, Copy)]
-struct Usual {
-    alike: Option<u64>,
-    /// Of those that ran another query. A fall from it may be the query's doing, so it only rules out a share of 0.
-    other: Option<u64>,
-}
-
-/// How much the earlier results can tell of this one. They say nothing about a box that they lacked too.
-#[derive(Clone, Copy)]
-enum Evidence {
-    /// Every source has vouched for it, so it lacks nothing that no comparison shows.
-    Vouched,
-    /// Each box that it may lack was whole in one of them.
-    Comparable,
-    /// Some box was whole in none but has delivered files, or all lacked windows. A fall in a count is real, and a level count proves nothing.
-    LowerBound,
-    None,
-}
-
-impl Evidence {
-    fn of(job: &Job, given_up: &BTreeSet<NodeId>, earlier: &[&Baseline]) -> Self {
-        let was_ever_without = |boxes: fn(&Job) -> BTreeSet<NodeId>| {
-            let earlier = Vec::from_iter(earlier.iter().map(|(it, given_up)| &boxes(it) | given_up));
-            (&boxes(job) | given_up).iter().all(|node| earlier.iter().any(|short| !short.contains(node)))
-        };
-        let had_all_windows = !may_lack_windows(job) || earlier.iter().any(|(it, _)| !may_lack_windows(it));
-        if job.since_pin.has_withdrawn_input {
-            Self::None
-        } else if !job.is_provisional() && given_up.is_empty() {
-            Self::Vouched
-        } else if was_ever_without(doubtful_boxes) && had_all_windows && job.pin.gaps.sourceless.is_empty() {
-            Self::Comparable
-        } else if was_ever_without(short_boxes) {
-            Self::LowerBound
-        } else {
-            Self::None
-        }
-    }
-
-    /// To a hundredth of a percent, rounded up.
-    fn share(self, count: u64, Usual { alike, other }: Usual) -> Option<f64> {
-        let usual = alike.filter(|&usual| usual > 0).map(u128::from);
-        let share = usual.map(|usual| (usual.saturating_sub(count.into()) * 10_000).div_ceil(usual) as f64 / 1e4);
-        match self {
-            Self::None => None,
-            Self::Vouched if Some(count) >= other => share.or(Some(0.0)),
-            Self::Comparable if Some(count) >= other => share,
-            _ => share.filter(|&it| it > 0.0),
-        }
-    }
-}
-
-/// A result that it read as provisional may lack windows in its turn.
-fn may_lack_windows(job: &Job) -> bool {
-    !job.pin.gaps.expired.is_empty() || !job.pin.gaps.results.is_empty()
-}
-
-fn doubtful_boxes(job: &Job) -> BTreeSet<NodeId> {
-    &job.pin.gaps.missing_boxes | &short_boxes(job)
-}
-
-/// The boxes whose rows a job is known to lack: not one that has delivered files, and only owes a receipt for them.
-fn short_boxes(job: &Job) -> BTreeSet<NodeId> {
-    let gaps = &job.pin.gaps;
-    let sources = gaps.shortfalls.iter().flat_map(|it| &it.sources);
-    let (delivering, short): (Vec<_>, Vec<_>) =
-        sources.partition(|(_, it)| it.unnamed_files > 0 && it.awaited_files == 0 && gaps.left_out.is_empty());
-    let delivering: BTreeSet<_> = delivering.into_iter().filter_map(|(_, it)| it.via).collect();
-    let short = short.into_iter().filter_map(|(_, it)| it.via).chain(gaps.refused_files.iter().map(|it| it.node));
-    gaps.missing_boxes.difference(&delivering).copied().chain(short).collect()
 }
 
 pub(super) fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally> {
@@ -232,40 +146,4 @@ pub(super) fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally> {
         }
     }
     Ok(tally)
-}
-
-#[cfg(test)]
-mod tests {
-    use xorcast_catalog::{JobState, ResultGaps, Running};
-    use xorcast_model::Window;
-
-    use super::*;
-
-    fn roll_up(lacks_a_window: bool) -> Baseline {
-        let mut job = Job {
-            id: String::new(),
-            sql: String::new(),
-            windows: Default::default(),
-            format: Default::default(),
-            schedule: None,
-            submitted: Default::default(),
-            pin: Default::default(),
-            attempt: 1,
-            revision: 1,
-            engine: 0,
-            options: Default::default(),
-            state: JobState::Running(Running { since_unix_ms: 0 }),
-            since_pin: Default::default(),
-        };
-        let gaps = ResultGaps { missing: [Window::EARLIEST].into(), ..ResultGaps::default() };
-        job.pin.gaps.results.extend(lacks_a_window.then(|| ("results.load".into(), gaps)));
-        (job, BTreeSet::new())
-    }
-
-    #[test]
-    fn a_roll_up_that_lacks_windows_is_judged_only_by_a_whole_one() {
-        let ((job, given_up), usual) = (roll_up(true), Usual { alike: Some(300), other: None });
-        let share = |is_short, count| Evidence::of(&job, &given_up, &[&roll_up(is_short)]).share(count, usual);
-        assert_eq!([share(true, 300), share(true, 150), share(false, 300)], [None, Some(0.5), Some(0.0)]);
-    }
 }

@@ -4,9 +4,12 @@ mod changes;
 mod empty_cells;
 mod lookback;
 mod missing;
+mod result_columns;
+mod result_fetches;
 pub(crate) mod result_rows;
 mod result_tables;
 mod results;
+mod share_column;
 mod troubles;
 mod watch;
 
@@ -20,6 +23,7 @@ use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
 
 pub(crate) use self::missing::Tallies;
+pub(crate) use self::result_columns::KnownColumns;
 pub(crate) use self::result_tables::StoredResults;
 use crate::jobs::DEFAULT_DEADLINE;
 use crate::{Error, ErrorKind, Node, Result, api};

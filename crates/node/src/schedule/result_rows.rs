@@ -1,30 +1,39 @@
-//! Fetches what a query needs of a bundle of results, and turns that into chunks of the table `results.NAME`.
+//! Works out what a query needs of some results, and turns that into chunks of the table `results.NAME`.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use futures::TryStreamExt;
-use xorcast_archive::Index;
-use xorcast_catalog::{Bundle, Bundled, Store};
-use xorcast_model::engine::{EmptyCell, OutputFormat, Plan, QueryTable, ResultFile, RowNote, Sink, WantedCells};
+use xorcast_archive::{Index, header_of, keep_rows, place_of};
+use xorcast_catalog::{Bundle, Bundled, Coverage, Edition, Store};
+use xorcast_model::engine::{
+    self, EmptyCell, OutputFormat, Plan, QueryTable, ResultFile, RowNote, SHARE_COLUMN, Sink, WantedCells, check_may_go_on,
+};
 use xorcast_model::{Blob, Scratch};
-use xorcast_net::Class;
 
 use super::empty_cells::EmptyCells;
+use super::share_column::Shares;
 use crate::archive::OpenVolume;
-use crate::{Node, Result};
+use crate::Result;
 
 /// They give a few megabytes of text.
 const BLOCKS_AT_ONCE: usize = 32;
+/// A longer output is not held in one piece. It has no shares by key.
+const TEXT_BYTES_MAX: usize = xorcast_catalog::COUNTED_BYTES_MAX as usize;
+/// Its manifest, its index and one block, as a rule.
+const VOLUME_BYTES_MIN: u64 = 16 << 10;
 
 /// One query's reading of one table of results.
 pub(crate) struct Reading {
     pub table: QueryTable,
     /// Without one, everything is wanted.
-    pub plan: Option<Arc<dyn Plan>>,
+    plan: Option<Arc<dyn Plan>>,
     columns: Option<Vec<usize>>,
-    empty_cells: EmptyCells,
+    /// If it reads only these two columns, for another's shares.
+    counted: Option<Coverage>,
+    shares: OnceLock<Shares>,
+    pub(super) empty_cells: EmptyCells,
     /// By header.
     wanted: parking_lot::Mutex<BTreeMap<Vec<u8>, Arc<WantedCells>>>,
 }
@@ -38,33 +47,70 @@ pub(crate) enum Need {
 }
 
 pub(crate) struct Blocks<T> {
-    table: usize,
-    wanted: Arc<WantedCells>,
-    chunks: Vec<T>,
+    pub table: usize,
+    pub chunks: Vec<T>,
     /// By their numbers. All have the same dropped columns.
-    members: BTreeMap<u32, Bundled>,
+    pub members: BTreeMap<u32, Bundled>,
 }
 
 pub(crate) enum Fetched {
-    File(ResultFile),
+    File(ResultFile, Bundled),
     Blocks(Arc<Index>, Blocks<Bytes>),
 }
 
+/// Takes a CSV file, and the result that each of its rows is from.
+type TextSink<'a> = &'a mut dyn for<'r> FnMut(Vec<u8>, &dyn Fn(usize) -> &'r Bundled) -> Result<()>;
+
 impl Need {
+    pub fn least_bytes(bundle: &Bundle) -> u64 {
+        match bundle.store {
+            Store::Loose(..) => bundle.objects().map(|it| it.bytes).sum(),
+            Store::Volume(_) => VOLUME_BYTES_MIN,
+        }
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         match self {
-            Self::Output(bundle) => bundle.objects().map(|it| it.bytes).sum(),
-            Self::Members(_, members) if members.is_empty() => 0,
+            Self::Output(bundle) => Self::least_bytes(bundle),
             Self::Members(volume, members) => members.iter().map(|it| volume.index.bytes_of(it.member)).sum(),
             Self::Blocks(volume, blocks) => volume.bytes_of(blocks.chunks.len()),
         }
     }
 }
 
+impl Fetched {
+    /// The header is empty unless they are CSV.
+    pub fn editions_and_header(&self) -> Result<(Vec<Edition>, Vec<u8>)> {
+        let edition = |it: &Bundled| (it.window, it.revision);
+        Ok(match self {
+            Self::File(file, result) => (vec![edition(result)], header_of(&text_of(file)?.unwrap_or_default()).to_vec()),
+            Self::Blocks(index, it) => (it.members.values().map(edition).collect(), index.tables()[it.table].header.clone()),
+        })
+    }
+}
+
+fn text_of(file: &ResultFile) -> Result<Option<Vec<u8>>> {
+    let is_text = file.format == OutputFormat::Csv && file.pieces.iter().map(Blob::len).sum::<usize>() <= TEXT_BYTES_MAX;
+    let pieces = is_text.then(|| file.pieces.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>());
+    Ok(pieces.transpose()?.map(|pieces| pieces.concat()))
+}
+
 impl Reading {
     pub fn new(table: QueryTable, plan: Option<Arc<dyn Plan>>) -> Self {
-        let columns = plan.as_ref().and_then(|plan| plan.columns_read(&table.name));
-        Self { table, plan, columns, empty_cells: EmptyCells::default(), wanted: Default::default() }
+        let (columns, (shares, empty_cells, wanted)) = (plan.as_ref().and_then(|it| it.columns_read(&table.name)), Default::default());
+        Self { table, plan, columns, counted: None, shares, empty_cells, wanted }
+    }
+
+    pub(super) fn for_counts(&self, coverage: Coverage) -> Self {
+        Self { counted: Some(coverage), ..Self::new(self.table.clone(), self.plan.clone()) }
+    }
+
+    pub(super) fn reads_shares(&self) -> bool {
+        self.plan.as_ref().map_or(self.table.definition.contains(SHARE_COLUMN), |plan| plan.reads_shares(&self.table))
+    }
+
+    pub(super) fn set_shares(&self, shares: Shares) {
+        _ = self.shares.set(shares);
     }
 
     /// Leaves out the results that the query rules out by their windows. It blocks.
@@ -77,152 +123,108 @@ impl Reading {
         Ok(bundles)
     }
 
-    fn wanted(&self, header: &[u8]) -> Result<Arc<WantedCells>> {
+    fn wanted(&self, header: &[u8]) -> Result<WantedCells> {
         let known = &mut *self.wanted.lock();
         if !known.contains_key(header) {
             let wanted = self.plan.as_ref().map(|plan| plan.cells_read(&self.table, header)).transpose()?;
             let all = || WantedCells { places: (0..header.len()).collect(), values: BTreeMap::new() };
             known.insert(header.to_vec(), Arc::new(wanted.unwrap_or_else(all)));
         }
-        Ok(known[header].clone())
+        let mut wanted = WantedCells::clone(&known[header]);
+        wanted.places.extend(self.shares.get().into_iter().flat_map(Shares::keys).filter_map(|it| place_of(header, it)));
+        if let Some(Coverage { key, count }) = &self.counted {
+            wanted.places = [key, count].into_iter().filter_map(|it| place_of(header, it)).collect();
+            wanted.values.retain(|&place, _| Some(place) == place_of(header, key));
+        }
+        Ok(wanted)
     }
 
-    /// It blocks.
-    pub fn needs(&self, bundle: Bundle, volume: Option<OpenVolume>) -> Result<Vec<Need>> {
+    pub(super) fn needs(&self, bundle: Bundle, volume: Option<OpenVolume>) -> Result<Vec<Need>> {
         let Some(volume) = volume else { return Ok(vec![Need::Output(bundle)]) };
         let mut groups = BTreeMap::<_, Vec<Bundled>>::new();
         for result in bundle.results {
-            groups
-                .entry((volume.index.table_of(result.member), result.dropped_columns.clone()))
-                .or_default()
-                .push(result);
+            groups.entry((volume.index.table_of(result.member), result.dropped_columns.clone())).or_default().push(result);
         }
         let need = |((table, _), results): ((Option<usize>, _), Vec<Bundled>)| {
             let Some((table, rows)) = table.and_then(|it| Some((it, volume.index.tables().get(it)?))) else {
                 return Ok(Need::Members(volume.clone(), results));
             };
-            let (wanted, members) =
-                (self.wanted(&rows.header)?, results.into_iter().map(|it| (it.member, it)).collect());
-            Ok(Need::Blocks(volume.clone(), Blocks { table, chunks: rows.chunks_with(&wanted), wanted, members }))
+            let (chunks, members) = (rows.chunks_with(&self.wanted(&rows.header)?), results.into_iter().map(|it| (it.member, it)));
+            Ok(Need::Blocks(volume.clone(), Blocks { table, chunks, members: members.collect() }))
         };
         groups.into_iter().map(need).collect()
     }
 
+    /// Gives `take` the wanted rows, a few megabytes at a time. What cannot be read so comes back.
+    pub(super) fn texts(&self, fetched: Fetched, take: TextSink<'_>) -> Result<Option<ResultFile>> {
+        match fetched {
+            Fetched::File(file, result) => {
+                let Some(text) = text_of(&file)?.filter(|_| file.lone_empty_cell == EmptyCell::Either) else { return Ok(Some(file)) };
+                // To pass over a line is far quicker than to parse it.
+                let wanted = self.wanted(header_of(&text))?;
+                let by_text = wanted.values.iter().find(|(_, it)| !it.are_integers && !it.texts.contains(""));
+                take(by_text.map(|(&place, it)| keep_rows(&text, place, &it.texts)).unwrap_or(text), &|_| &result)?;
+            }
+            Fetched::Blocks(index, Blocks { table, chunks, members }) => {
+                let table = &index.tables()[table];
+                let wanted = self.wanted(&table.header)?;
+                for chunks in chunks.chunks(BLOCKS_AT_ONCE) {
+                    let rows = table.select(chunks, &wanted, |it| members.contains_key(&it))?;
+                    take(rows.csv, &|row| &members[&rows.members[row]])?;
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Gives `read` one file after another. It blocks.
-    pub fn files(
-        &self,
-        fetched: Fetched,
-        read: &mut dyn FnMut(&ResultFile) -> xorcast_model::engine::Result<()>,
-    ) -> Result<()> {
-        let (index, Blocks { table, wanted, chunks, members }) = match fetched {
-            Fetched::File(file) => return Ok(read(&self.with_wanted_rows(file)?)?),
-            Fetched::Blocks(index, blocks) => (index, blocks),
+    pub fn files(&self, fetched: Vec<Fetched>, read: &mut dyn FnMut(&ResultFile) -> engine::Result<()>) -> Result<()> {
+        // The rows of a key in a year's results are hundreds of short texts, and each file has a cost of its own.
+        const JOINED_BYTES_MAX: usize = 1 << 20;
+        let mut joined = None::<(Vec<u8>, ResultFile)>;
+        let mut flush = |joined: Option<(Vec<u8>, ResultFile)>| match joined {
+            Some((text, file)) if text.is_empty() => Ok(read(&file)?),
+            Some((text, file)) => Result::Ok(read(&ResultFile { pieces: vec![Scratch::unlimited().keep(text)?], ..file })?),
+            None => Ok(()),
         };
-        let Some(first) = members.values().next() else { return Ok(()) };
-        for chunks in chunks.chunks(BLOCKS_AT_ONCE) {
-            let rows = index.tables()[table].select(chunks, &wanted, |it| members.contains_key(&it))?;
-            let row_notes = rows.members.iter().map(|it| note_of(&members[it])).collect();
-            read(&ResultFile {
-                row_notes,
-                ..self.file(first, vec![Scratch::unlimited().keep(rows.csv)?], OutputFormat::Csv)
+        for one in fetched {
+            let rest = self.texts(one, &mut |text, result_of| {
+                let (header, rows) = (header_of(&text), xorcast_archive::cells_at(&text, 0).count());
+                if rows == 0 {
+                    return Ok(());
+                }
+                let is_other = |(earlier, file): &mut (Vec<u8>, ResultFile)| {
+                    !earlier.starts_with(header) || file.dropped_columns != result_of(0).dropped_columns || earlier.len() > JOINED_BYTES_MAX
+                };
+                flush(joined.take_if(is_other))?;
+                let (all, file) = joined.get_or_insert_with(|| (header.to_vec(), self.file(result_of(0), Vec::new(), OutputFormat::Csv)));
+                let mut shares = self.shares.get().map(|it| it.of_rows(&text, |row| result_of(row).window)).into_iter().flatten();
+                let note = |it: &Bundled| RowNote { window: it.window, is_provisional: it.is_provisional, missing_share: shares.next().flatten() };
+                file.row_notes.extend((0..rows).map(result_of).map(note));
+                all.extend_from_slice(&text[header.len()..]);
+                Ok(())
             })?;
+            let with_share = |file: ResultFile| ResultFile { missing_share: self.shares.get().and_then(|it| it.overall(file.window)), ..file };
+            flush(rest.map(|file| (Vec::new(), with_share(file))))?;
         }
-        Ok(())
+        flush(joined)
     }
 
-    pub fn read(&self, fetched: Fetched, plan: &dyn Plan, chunks: Sink<'_>) -> Result<()> {
-        self.files(fetched, &mut |file| plan.read_result(&self.table, file, chunks))
+    pub fn read(&self, fetched: Vec<Fetched>, plan: &dyn Plan, cancelled: &AtomicBool, chunks: Sink<'_>) -> Result<()> {
+        self.files(fetched, &mut |file| check_may_go_on(cancelled).and_then(|()| plan.read_result(&self.table, file, chunks)))
     }
 
-    /// To pass over a line is far quicker than to parse it. A piece may end anywhere, so this takes short files only.
-    fn with_wanted_rows(&self, file: ResultFile) -> Result<ResultFile> {
-        const BYTES_MAX: usize = 16 << 20;
-        if file.format != OutputFormat::Csv || file.pieces.iter().map(Blob::len).sum::<usize>() > BYTES_MAX {
-            return Ok(file);
-        }
-        let text = file.pieces.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>()?.concat();
-        let wanted = self.wanted(xorcast_archive::header_of(&text))?;
-        let by_text = wanted.values.iter().find(|(_, it)| !it.are_integers && !it.texts.contains(""));
-        let Some((&place, values)) = by_text else { return Ok(file) };
-        let pieces = vec![Scratch::unlimited().keep(xorcast_archive::keep_rows(&text, place, &values.texts))?];
-        Ok(ResultFile { pieces, ..file })
-    }
-
-    fn file(&self, result: &Bundled, pieces: Vec<Blob>, format: OutputFormat) -> ResultFile {
+    pub(super) fn file(&self, result: &Bundled, pieces: Vec<Blob>, format: OutputFormat) -> ResultFile {
         ResultFile {
             pieces,
             format,
             window: result.window,
             is_provisional: result.is_provisional,
+            missing_share: None,
             row_notes: Vec::new(),
             wanted_columns: self.columns.clone(),
             dropped_columns: result.dropped_columns.clone(),
             lone_empty_cell: EmptyCell::Either,
         }
-    }
-}
-
-fn note_of(result: &Bundled) -> RowNote {
-    RowNote { window: result.window, is_provisional: result.is_provisional }
-}
-
-impl Node {
-    pub(crate) async fn needs(&self, reading: &Arc<Reading>, bundle: Bundle) -> Result<Vec<Need>> {
-        let Store::Volume(objects) = &bundle.store else { return reading.needs(bundle, None) };
-        let (volume, reading) = (self.open_volume(objects, Class::Output).await?, reading.clone());
-        self.cpu.planning(move || reading.needs(bundle, Some(volume))).await
-    }
-
-    pub(crate) async fn fetch_need(&self, reading: &Reading, need: Need) -> Result<Vec<Fetched>> {
-        let scratch = self.scratch.for_job();
-        let keep = |piece: Bytes| {
-            let scratch = scratch.clone();
-            async move { Ok(self.cpu.brief(move || scratch.keep(piece)).await?) }
-        };
-        let mut files = Vec::new();
-        match need {
-            Need::Blocks(volume, Blocks { table, wanted, chunks, members }) => {
-                let chunks = self.volume_chunks(&volume, &chunks, Class::Output).await?;
-                return Ok(vec![Fetched::Blocks(volume.index, Blocks { table, wanted, chunks, members })]);
-            }
-            Need::Output(Bundle { store: Store::Loose(output, format), results, .. }) => {
-                let pieces = self.inflated(output.parts.into(), 0).and_then(keep).try_collect().await?;
-                files.push(self.whole_file(reading, &results[0], pieces, format).await?);
-            }
-            Need::Output(_) => unreachable!("a volume is opened"),
-            Need::Members(volume, results) => {
-                for result in results {
-                    let bytes = Bytes::from(self.unpack(&volume, vec![result.member], Class::Output).await?.concat());
-                    let format = if bytes.ends_with(b"\n") { OutputFormat::Csv } else { OutputFormat::Parquet };
-                    files.push(self.whole_file(reading, &result, vec![keep(bytes).await?], format).await?);
-                }
-            }
-        }
-        Ok(files)
-    }
-
-    async fn whole_file(
-        &self,
-        reading: &Reading,
-        result: &Bundled,
-        pieces: Vec<Blob>,
-        format: OutputFormat,
-    ) -> Result<Fetched> {
-        let (engine, file) = (self.engine.clone(), reading.file(result, pieces, format));
-        let (has_one, mut file) = self.cpu.brief(move || (engine.has_lone_empty_cell(&file), file)).await;
-        if has_one? {
-            let ids = self.ids_of(&reading.table.name, BTreeSet::from([(result.window, result.revision)])).await?;
-            file.lone_empty_cell = reading.empty_cells.of(self, &ids.concat()).await?;
-        }
-        Ok(Fetched::File(file))
-    }
-
-    /// Newest first.
-    pub(crate) async fn ids_of(
-        &self,
-        table: &str,
-        results: BTreeSet<(xorcast_model::Window, u32)>,
-    ) -> Result<Vec<String>> {
-        Ok(self.catalog.job_ids(table.to_owned(), results, self.deadline()).await?)
     }
 }

@@ -1,4 +1,4 @@
-//! Lets a query read `results.NAME`: gives it the table's columns, and turns the outputs that it pinned into chunks.
+//! Lets a job read `results.NAME`: turns the outputs that it pinned into chunks.
 //!
 //! A box that holds an output does that, and stores the chunks on its own segment, so the output crosses no link.
 
@@ -12,13 +12,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use xorcast_catalog::{Bundle, RankedSchedule, results_definition};
+use xorcast_catalog::Bundle;
 use xorcast_ingest::{Filled, PUTS_AT_ONCE_MAX, Packer};
 use xorcast_job::JobSpec;
-use xorcast_model::engine::{Query, QueryTable, RESULTS_PREFIX};
+use xorcast_model::engine::{Query, QueryTable};
 use xorcast_model::{Blob, Digest, JobError, Object, Window, cbor, wire};
 use xorcast_net::Class;
-use xorcast_schedule::ResultColumns;
 use xorcast_vault::{OBJECT_CHUNKS_MAX, Purpose};
 
 use super::result_rows::{Fetched, Reading};
@@ -114,11 +113,6 @@ impl StoredResults {
     }
 }
 
-fn names_results_of(sql: &str, schedule: &str) -> bool {
-    let is_in_name = |c: char| c.is_alphanumeric() || "-_.".contains(c);
-    sql.replace('"', "").split(|c| !is_in_name(c)).any(|word| word.strip_prefix(RESULTS_PREFIX) == Some(schedule))
-}
-
 fn groups(results: &[Bundle]) -> impl Iterator<Item = &[Bundle]> {
     let mut bytes = 0;
     results.chunk_by(move |earlier, _| {
@@ -135,36 +129,6 @@ fn job_error(error: Error) -> JobError {
 }
 
 impl Node {
-    /// Adds the tables of results that the SQL may name, and returns their columns. Each takes a plan to work out.
-    pub(crate) async fn add_result_tables(&self, query: &mut Query) -> Result<ResultColumns> {
-        let (sql, mut offered) = (query.sql.to_lowercase(), ResultColumns::new());
-        if !sql.contains(RESULTS_PREFIX.trim_end_matches('.')) {
-            return Ok(offered);
-        }
-        let schedules = self.catalog.ranked_schedules(self.deadline()).await?;
-        for schedule in &schedules {
-            // SQL does not tell names apart by their letter case.
-            let name = schedule.name.to_lowercase();
-            if sql.contains(&name) && schedules.iter().filter(|it| it.name.to_lowercase() == name).count() == 1 {
-                match self.result_columns(schedule, query).await {
-                    Ok(columns) => _ = offered.insert(format!("{RESULTS_PREFIX}{}", schedule.name), columns),
-                    // SQL that an earlier release accepted must not stop the queries that only have its name in a word.
-                    Err(error) if error.kind == ErrorKind::Invalid && !names_results_of(&sql, &name) => {}
-                    Err(error) => return Err(error),
-                }
-            }
-        }
-        query.tables.extend(query_tables(&offered));
-        Ok(offered)
-    }
-
-    /// `tables` has all ordinary tables.
-    async fn result_columns(&self, of: &RankedSchedule, tables: &Query) -> Result<Vec<String>> {
-        let mut query = Query { sql: of.schedule.sql.clone(), format: of.schedule.format, ..tables.clone() };
-        query.tables.extend(query_tables(&of.reach.results));
-        Ok(self.plan(query).await?.result_columns())
-    }
-
     async fn results_read(&self, query: &Query, table: &QueryTable, all: &[Bundle]) -> Result<Vec<Bundle>> {
         let (plan, table, all) = (self.plan(query.clone()).await?, table.clone(), all.to_vec());
         self.cpu.planning(move || Reading::new(table, Some(plan)).narrow(all)).await
@@ -237,7 +201,7 @@ impl Node {
         let (sender, filled) = mpsc::unbounded();
         let mut packer = Packer::new(self.scratch.for_job(), Window::EARLIEST, sender);
         let read = move || {
-            fetched.into_iter().try_for_each(|it| reading.read(it, &*plan, &mut |chunk| packer.push(chunk)))?;
+            reading.read(fetched, &*plan, &false.into(), &mut |chunk| packer.push(chunk))?;
             Ok::<_, Error>(packer.flush().map(|()| packer.total_bytes)?)
         };
         let bytes = if is_background { self.cpu.in_background() } else { self.cpu.clone() }.heavy(read).await?;
@@ -275,42 +239,15 @@ impl Node {
                 chunks.push(chunk);
                 Ok(())
             };
-            for one in fetched {
-                reading.files(one, &mut |file| engine.read_result(definition, file, &mut keep))?;
-            }
+            reading.files(fetched, &mut |file| engine.read_result(definition, file, &mut keep))?;
             Ok(Some(engine.export(definition, &chunks)?))
         };
         self.cpu.heavy(export).await
     }
 
     async fn fetch_bundles(&self, reading: &Arc<Reading>, bundles: Vec<Bundle>) -> Result<Vec<Fetched>> {
-        let fetch = |bundle| async move {
-            let mut fetched = Vec::new();
-            for need in self.needs(reading, bundle).await? {
-                fetched.extend(self.fetch_need(reading, need).await?);
-            }
-            Ok(fetched)
-        };
-        stream::iter(Vec::from_iter(bundles.into_iter().map(fetch))).buffered(FETCHES_AT_ONCE_MAX).try_concat().await
-    }
-}
-
-fn query_tables(columns: &ResultColumns) -> impl Iterator<Item = QueryTable> {
-    columns.iter().map(|(name, columns)| QueryTable {
-        name: name.clone(),
-        definition: results_definition(name, columns),
-        bytes: 0,
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_schedule_is_named_only_by_its_table() {
-        let texts =
-            ["from results.roll, t", "from results.\"roll\"", "from results.roll2", "select roll from results.x"];
-        assert_eq!(texts.map(|sql| names_results_of(sql, "roll")), [true, true, false, false]);
+        self.add_shares(reading, &bundles).await?;
+        let needs = self.all_needs(reading, bundles, FETCHES_AT_ONCE_MAX).await?;
+        self.fetch_needs(reading, needs, FETCHES_AT_ONCE_MAX).await
     }
 }

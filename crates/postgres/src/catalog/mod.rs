@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use sqlparser::ast::Statement;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
-use xorcast_model::engine::{Column, Engine, RESULTS_PREFIX};
+use xorcast_model::engine::{Column, Engine, LATEST_PREFIX, RESULTS_PREFIX};
 use xorcast_node::trial::Trial;
 use xorcast_node::{ErrorKind, Node};
 
@@ -87,9 +87,9 @@ fn whole_statement(parser: &mut Parser) -> Result<Statement, ParserError> {
 async fn tables(node: &Node, with_columns: bool) -> xorcast_node::Result<Vec<Table>> {
     let (stored, schedules) = futures::try_join!(node.tables(), node.schedules())?;
     let stored = stored.into_iter().map(|table| (DEFAULT_SCHEMA, table.name));
-    let results = schedules.into_iter().map(|schedule| (results_schema(), schedule.name));
+    let results = result_schemas().flat_map(|schema| schedules.iter().map(move |it| (schema, it.name.clone())));
     let describe = |(schema, name): (&'static str, String)| async move {
-        let prefix = if schema == DEFAULT_SCHEMA { "" } else { RESULTS_PREFIX };
+        let prefix = if schema == DEFAULT_SCHEMA { String::new() } else { format!("{schema}.") };
         let all = format!("SELECT * FROM {prefix}\"{}\"", name.replace('"', "\"\""));
         let columns = match if with_columns { node.columns_of(&all).await } else { Ok(Vec::new()) } {
             // It has just been dropped, or cannot be told from another name. That must not hide the other tables.
@@ -102,8 +102,8 @@ async fn tables(node: &Node, with_columns: bool) -> xorcast_node::Result<Vec<Tab
     stream::iter(described).buffered(TABLES_AT_ONCE_MAX).try_collect().await
 }
 
-fn results_schema() -> &'static str {
-    RESULTS_PREFIX.trim_end_matches('.')
+fn result_schemas() -> impl Iterator<Item = &'static str> {
+    [RESULTS_PREFIX, LATEST_PREFIX].into_iter().map(|prefix| prefix.trim_end_matches('.'))
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use postgres_types::Type;
 use xorcast_model::Digest;
 use xorcast_model::engine::Column;
 
-use super::{DEFAULT_SCHEMA, Table, results_schema};
+use super::{DEFAULT_SCHEMA, Table, result_schemas};
 use crate::parameters::quoted;
 use crate::rows::type_of;
 
@@ -54,7 +54,7 @@ pub fn lists_columns(relation: &str) -> bool {
 }
 
 pub(super) fn select(relation: &str, tables: &[Table]) -> Option<String> {
-    let schemas = [DEFAULT_SCHEMA, results_schema()].into_iter();
+    let schemas = [DEFAULT_SCHEMA].into_iter().chain(result_schemas());
     let columns = tables.iter().flat_map(|table| (1..).zip(&table.columns).map(move |(at, it)| (table, at, it)));
     let names = |table: &Table| format!("{}, {}", quoted(&table.schema), quoted(&table.name));
     Some(match relation {

@@ -18,7 +18,7 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
-use xorcast_model::engine::{RESULTS_PREFIX, Source};
+use xorcast_model::engine::{Source, schedule_behind};
 use xorcast_table::Table;
 
 use super::kernel::Kernel;
@@ -101,7 +101,7 @@ impl ContextProvider for Catalog<'_> {
         let whole_name = if name.schema() == Some("public") { name.table().into() } else { name.to_vec().join(".") };
         let is_named = |table: &&Table| table.name().to_lowercase() == whole_name;
         let Some(table) = self.tables.iter().find(is_named) else {
-            if whole_name.starts_with(RESULTS_PREFIX) {
+            if schedule_behind(&whole_name).is_some() {
                 return plan_err!("there is no table {name}, since no schedule has that name: see SHOW TABLES");
             }
             let known = self.tables.iter().map(Table::name).join(", ");

@@ -14,7 +14,7 @@ use xorcast_model::engine::EngineError;
 
 pub use self::csv::{csv_header, write_csv_rows};
 pub use self::parquet::ParquetWriter;
-pub use self::read_back::{has_lone_empty_cell, read_result, result_columns, result_places};
+pub use self::read_back::{has_lone_empty_cell, read_result, result_columns, result_places, share_column};
 
 /// One type for all the ways in which Arrow can lay out the same values.
 pub(crate) fn plain_type(data_type: &DataType) -> DataType {

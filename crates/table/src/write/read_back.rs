@@ -7,7 +7,7 @@ use std::io::{BufReader, Read};
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, RecordBatch, StringArray, StringBuilder, TimestampMicrosecondArray,
+    Array, ArrayRef, AsArray, BooleanArray, Float64Array, RecordBatch, StringArray, StringBuilder, TimestampMicrosecondArray,
     new_null_array,
 };
 use arrow::compute::cast_with_options;
@@ -15,7 +15,7 @@ use arrow::datatypes::{DataType, FieldRef, Schema, TimeUnit};
 use bytes::Bytes;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use xorcast_model::engine::{EmptyCell, EngineError, OutputFormat, Result, ResultFile, RowNote};
+use xorcast_model::engine::{EmptyCell, EngineError, OutputFormat, Result, ResultFile, RowNote, SHARE_COLUMN};
 
 use super::csv_records::Records;
 use super::{distinct_names, plain_type, text};
@@ -33,7 +33,15 @@ pub fn result_columns(output: &Schema) -> Vec<String> {
     let names = column_names(output.fields().iter().map(|field| field.name().as_str()));
     let types = output.fields().iter().map(|field| type_name(&column_type(field.data_type())));
     let own = names.iter().zip(types).map(|(name, sql_type)| format!("{} {sql_type}", quoted(name)));
-    own.chain([format!("{WINDOW_START} TIMESTAMP NOT NULL"), format!("{PROVISIONAL} BOOLEAN NOT NULL")]).collect()
+    // Results had that name for themselves before tables of them did.
+    let share = names.iter().all(|name| match_key(name) != SHARE_COLUMN).then(|| format!("{SHARE_COLUMN} DOUBLE"));
+    own.chain([format!("{WINDOW_START} TIMESTAMP NOT NULL"), format!("{PROVISIONAL} BOOLEAN NOT NULL")]).chain(share).collect()
+}
+
+/// Of a table that has [`result_columns`].
+pub fn share_column(table: &Table) -> Option<usize> {
+    let (column, _) = field_named(table, SHARE_COLUMN)?;
+    (column > field_named(table, PROVISIONAL)?.0).then_some(column)
 }
 
 fn column_names<'a>(header: impl Iterator<Item = &'a str>) -> Vec<String> {
@@ -60,7 +68,7 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
         EngineError::Query(format!("{} cannot be read for window {window}: {problem}", table.name()))
     };
     let unreadable = |problem: &dyn std::fmt::Display| unreadable_at(0, problem);
-    let (own, mut first_row) = (RowNote { window: file.window, is_provisional: file.is_provisional }, 0);
+    let (own, mut first_row) = (RowNote { window: file.window, is_provisional: file.is_provisional, missing_share: file.missing_share }, 0);
     let is_wanted = |column| file.wanted_columns.as_ref().is_none_or(|wanted| wanted.contains(&column));
     let mut emit = |names: &[String], arrays: &[ArrayRef], rows: usize| {
         let (schema, first) = (table.schema(), first_row);
@@ -74,6 +82,9 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
                     Arc::new(TimestampMicrosecondArray::from_iter_values(starts_us)) as ArrayRef
                 }
                 (PROVISIONAL, _) => Arc::new(BooleanArray::from(notes().map(|it| it.is_provisional).collect_vec())),
+                (SHARE_COLUMN, _) if share_column(table) == Some(column) => {
+                    Arc::new(Float64Array::from_iter(notes().map(|it| it.missing_share)))
+                }
                 (name, None) if is_wanted(column) && file.dropped_columns.contains(&column) => {
                     return Err(unreadable(&format!("it has no column {name:?}; backfill the schedule that reads it")));
                 }

@@ -25,7 +25,7 @@ alike! {
     AuditEntry => book::AuditEntry { position, by, what }
     JobOptions => book::JobOptions { s, shuffle, deadline_ms }
     Running => book::Running { since_unix_ms }
-    Committed => book::Committed { output, stats, unix_ms; conflicting_rows: 0, moved: None }
+    Committed => book::Committed { output, stats, unix_ms; conflicting_rows: 0, moved: None, yardstick: None }
     Failed => book::Failed { error, unix_ms }
     Cancelled => book::Cancelled { by }
     ResultGaps => book::ResultGaps { provisional, missing; unreadable: Default::default() }

@@ -1,0 +1,45 @@
+//! What a query would pin, for a box that answers it by itself. Nothing is written to the log.
+
+use minicbor::{Decode, Encode};
+use xorcast_input::Totals;
+
+use crate::ranges::ALL_TIME;
+use crate::{Job, PinnedInput, Refusal, State, Submission, schedule_behind};
+
+/// Of readings and lookup tables together. More are better read where they lie.
+const FILES_MAX: u64 = 200;
+const ROWS_MAX: u64 = 250_000;
+const BYTES_MAX: u64 = 2 << 20;
+/// Of outputs and volumes.
+const BUNDLES_MAX: usize = 2_000;
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Glance {
+    /// As `Submit` would give it, but for the list of results.
+    #[n(0)]
+    pub job: Job,
+    #[n(1)]
+    pub input: PinnedInput,
+}
+
+impl State {
+    /// It refuses what `Submit` would. `None` if the input is too large for one box.
+    pub fn glance(&self, submission: Submission) -> Result<Option<Glance>, Refusal> {
+        let mut state = Self { position: self.position + 1, ..self.clone() };
+        let in_full = submission.tables.iter().filter(|it| it.starts_with(xorcast_model::engine::RESULTS_PREFIX));
+        for name in in_full.filter_map(|table| schedule_behind(table)) {
+            state.series_mut(name).slots.unpack(submission.range.clone().unwrap_or(ALL_TIME.end..ALL_TIME.end));
+        }
+        let pin = state.pin(&submission)?;
+        let stored = Vec::from_iter(pin.tables.iter().filter(|(table, _)| !pin.results.contains_key(*table)));
+        let exceeds = |most, of: fn(&Totals) -> u64| stored.iter().map(|(_, it)| of(it)).fold(0, u64::saturating_add) > most;
+        if exceeds(FILES_MAX, |it| it.files) || exceeds(ROWS_MAX, |it| it.rows) || exceeds(BYTES_MAX, |it| it.bytes) {
+            return Ok(None);
+        }
+        let mut job = Job::new(submission, pin);
+        job.since_pin = state.since_pin(&job);
+        let input = state.input_of(&job).filter(|it| it.results.values().map(Vec::len).sum::<usize>() <= BUNDLES_MAX);
+        job.pin.results.values_mut().for_each(|it| it.read = Vec::new());
+        Ok(input.map(|input| Glance { job, input }))
+    }
+}

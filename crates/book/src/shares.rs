@@ -1,0 +1,144 @@
+//! What share of its rows, or of a key's, a result probably lacks. It is judged by the results before it.
+
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+use xorcast_model::NodeId;
+
+use crate::{Baselines, Job};
+
+/// A larger output has no shares by key.
+pub const COUNTED_BYTES_MAX: u64 = 32 << 20;
+
+impl Baselines {
+    /// By the input rows alone.
+    pub fn share_of_rows(&self, job: &Job) -> Option<f64> {
+        let Self { given_up, earlier } = self;
+        let (alike, others): (Vec<_>, Vec<_>) =
+            earlier.iter().partition(|(it, _)| windowed_tables(it).eq(windowed_tables(job)));
+        let most_rows = |results: &[&Baseline]| results.iter().map(|(it, _)| it.pin.window_rows()).max();
+        let usual_rows = Usual { alike: most_rows(&alike), other: most_rows(&others).filter(|_| alike.is_empty()) };
+        Evidence::of(job, given_up, &alike).share(job.pin.window_rows(), usual_rows)
+    }
+}
+
+fn windowed_tables(job: &Job) -> impl Iterator<Item = &String> {
+    job.pin.tables.keys().filter(|table| !job.pin.versions.contains_key(*table))
+}
+
+/// An earlier result, with the boxes that it may lack though its pin does not say so.
+pub type Baseline = (Job, BTreeSet<NodeId>);
+
+/// The highest count among the earlier results.
+#[derive(Clone, Copy)]
+pub struct Usual {
+    pub alike: Option<u64>,
+    /// Of those that ran another query. A fall from it may be the query's doing, so it only rules out a share of 0.
+    pub other: Option<u64>,
+}
+
+/// How much the earlier results can tell of this one. They say nothing about a box that they lacked too.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Evidence {
+    /// Every source has vouched for it, so it lacks nothing that no comparison shows.
+    #[n(0)]
+    Vouched,
+    /// Each box that it may lack was whole in one of them.
+    #[n(1)]
+    Comparable,
+    /// Some box was whole in none but has delivered files, or all lacked windows. A fall in a count is real, and a level count proves nothing.
+    #[n(2)]
+    LowerBound,
+    #[n(3)]
+    None,
+}
+
+impl Evidence {
+    pub fn of(job: &Job, given_up: &BTreeSet<NodeId>, earlier: &[&Baseline]) -> Self {
+        let was_ever_without = |boxes: fn(&Job) -> BTreeSet<NodeId>| {
+            let earlier = Vec::from_iter(earlier.iter().map(|(it, given_up)| &boxes(it) | given_up));
+            (&boxes(job) | given_up).iter().all(|node| earlier.iter().any(|short| !short.contains(node)))
+        };
+        let had_all_windows = !may_lack_windows(job) || earlier.iter().any(|(it, _)| !may_lack_windows(it));
+        if job.since_pin.has_withdrawn_input {
+            Self::None
+        } else if !job.is_provisional() && given_up.is_empty() {
+            Self::Vouched
+        } else if was_ever_without(doubtful_boxes) && had_all_windows && job.pin.gaps.sourceless.is_empty() {
+            Self::Comparable
+        } else if was_ever_without(short_boxes) {
+            Self::LowerBound
+        } else {
+            Self::None
+        }
+    }
+
+    /// To a hundredth of a percent, rounded up.
+    pub fn share(self, count: u64, Usual { alike, other }: Usual) -> Option<f64> {
+        let usual = alike.filter(|&usual| usual > 0).map(u128::from);
+        let share = usual.map(|usual| (usual.saturating_sub(count.into()) * 10_000).div_ceil(usual) as f64 / 1e4);
+        match self {
+            Self::None => None,
+            Self::Vouched if Some(count) >= other => share.or(Some(0.0)),
+            Self::Comparable if Some(count) >= other => share,
+            _ => share.filter(|&it| it > 0.0),
+        }
+    }
+}
+
+/// A result that it read as provisional may lack windows in its turn.
+fn may_lack_windows(job: &Job) -> bool {
+    !job.pin.gaps.expired.is_empty() || !job.pin.gaps.results.is_empty()
+}
+
+fn doubtful_boxes(job: &Job) -> BTreeSet<NodeId> {
+    &job.pin.gaps.missing_boxes | &short_boxes(job)
+}
+
+/// The boxes whose rows a job is known to lack: not one that has delivered files, and only owes a receipt for them.
+fn short_boxes(job: &Job) -> BTreeSet<NodeId> {
+    let gaps = &job.pin.gaps;
+    let sources = gaps.shortfalls.iter().flat_map(|it| &it.sources);
+    let (delivering, short): (Vec<_>, Vec<_>) =
+        sources.partition(|(_, it)| it.unnamed_files > 0 && it.awaited_files == 0 && gaps.left_out.is_empty());
+    let delivering: BTreeSet<_> = delivering.into_iter().filter_map(|(_, it)| it.via).collect();
+    let short = short.into_iter().filter_map(|(_, it)| it.via).chain(gaps.refused_files.iter().map(|it| it.node));
+    gaps.missing_boxes.difference(&delivering).copied().chain(short).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{JobState, ResultGaps, Running};
+    use xorcast_model::Window;
+
+    use super::*;
+
+    fn roll_up(lacks_a_window: bool) -> Baseline {
+        let mut job = Job {
+            id: String::new(),
+            sql: String::new(),
+            windows: Default::default(),
+            format: Default::default(),
+            schedule: None,
+            submitted: Default::default(),
+            pin: Default::default(),
+            attempt: 1,
+            revision: 1,
+            engine: 0,
+            options: Default::default(),
+            state: JobState::Running(Running { since_unix_ms: 0 }),
+            since_pin: Default::default(),
+        };
+        let gaps = ResultGaps { missing: [Window::EARLIEST].into(), ..ResultGaps::default() };
+        job.pin.gaps.results.extend(lacks_a_window.then(|| ("results.load".into(), gaps)));
+        (job, BTreeSet::new())
+    }
+
+    #[test]
+    fn a_roll_up_that_lacks_windows_is_judged_only_by_a_whole_one() {
+        let ((job, given_up), usual) = (roll_up(true), Usual { alike: Some(300), other: None });
+        let share = |is_short, count| Evidence::of(&job, &given_up, &[&roll_up(is_short)]).share(count, usual);
+        assert_eq!([share(true, 300), share(true, 150), share(false, 300)], [None, Some(0.5), Some(0.0)]);
+    }
+}

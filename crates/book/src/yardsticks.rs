@@ -1,0 +1,87 @@
+//! How the column `missing_share` is worked out for a result. That is fixed at its commit, so the column never changes.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use minicbor::{Decode, Encode};
+use xorcast_model::Window;
+use xorcast_model::engine::OutputFormat;
+
+use crate::{Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, State, schedule_behind, window_after};
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Yardstick {
+    /// The same for every row.
+    #[n(0)]
+    Overall(#[n(0)] Option<f64>),
+    /// Earlier results go by the seconds back to their windows, and their revisions, so that most yardsticks are equal.
+    #[n(1)]
+    ByKey {
+        #[n(0)]
+        coverage: Coverage,
+        #[n(1)]
+        evidence: Evidence,
+        /// Those of the same query.
+        #[n(2)]
+        alike: Vec<(i64, u32)>,
+        #[n(3)]
+        others: Vec<(i64, u32)>,
+    },
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Yardsticks {
+    /// In the order of the results, each with the number of them that have it.
+    #[n(0)]
+    pub runs: Vec<(usize, Option<Yardstick>)>,
+    /// The results whose keys must be counted, as far as they are kept.
+    #[n(1)]
+    pub bundles: Vec<Bundle>,
+}
+
+impl Yardstick {
+    pub fn edition(own: Window, (back_s, revision): (i64, u32)) -> Edition {
+        (window_after(own, -back_s), revision)
+    }
+}
+
+impl State {
+    /// For a scheduled job that is about to commit.
+    pub fn yardstick(&self, id: &str) -> Option<Yardstick> {
+        let job = self.job(id)?;
+        let ((name, window), baselines) = (job.slot()?, self.baselines(id));
+        let coverage = self.schedules.get(name).and_then(|it| it.schedule.coverage.clone());
+        let Some(coverage) = coverage.filter(|_| job.format == OutputFormat::Csv) else {
+            return Some(Yardstick::Overall(baselines.share_of_rows(&job)));
+        };
+        let (alike, others): (Vec<_>, Vec<_>) =
+            baselines.earlier.iter().partition(|(it, _)| it.sql == job.sql && it.format == job.format);
+        let relative = |all: &[&Baseline]| {
+            all.iter().filter_map(|(it, _)| Some((window.start_unix_s - it.slot()?.1.start_unix_s, it.revision))).collect()
+        };
+        let evidence = Evidence::of(&job, &baselines.given_up, &alike);
+        Some(Yardstick::ByKey { coverage, evidence, alike: relative(&alike), others: relative(&others) })
+    }
+
+    /// Each result comes with whether its reader has it as provisional. A final one is then void, and its share is unknown.
+    pub fn yardsticks(&self, table: &str, results: &[(Edition, bool)]) -> Option<Yardsticks> {
+        let (name, mut counted) = (schedule_behind(table)?, BTreeSet::new());
+        let of_result = |&(own @ (window, revision), is_provisional): &(Edition, bool)| {
+            let job = self.jobs.at(self.slot(name, window)?.position_of(revision)?);
+            let yardstick = job.committed()?.yardstick.clone().filter(|_| is_provisional == job.is_provisional())?;
+            if let Yardstick::ByKey { alike, others, .. } = &*yardstick {
+                job.output_bytes().filter(|&bytes| bytes <= COUNTED_BYTES_MAX)?;
+                counted.extend(alike.iter().chain(others).map(|&it| Yardstick::edition(window, it)).chain([own]));
+            }
+            Some(*yardstick)
+        };
+        let runs = results.iter().map(of_result).dedup_with_count().collect();
+        // A forced recovery may have lost one.
+        let is_kept = |&(window, revision): &Edition| {
+            window >= self.kept_from(name) && self.slot(name, window).is_some_and(|it| it.position_of(revision).is_some())
+        };
+        let bundled = |(window, revision)| Bundled { window, revision, member: 0, is_provisional: false, dropped_columns: Vec::new() };
+        Some(Yardsticks { runs, bundles: self.bundles(name, counted.into_iter().filter(is_kept).map(bundled))? })
+    }
+}

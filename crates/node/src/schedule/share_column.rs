@@ -1,0 +1,144 @@
+//! The column `missing_share` of a table of results. A result's yardstick was fixed at its commit, and outputs never change,
+//! so a job that reads the column can be reproduced.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use xorcast_archive::{cells_at, place_of};
+use xorcast_catalog::{Bundle, Coverage, Edition, Usual, Yardstick, Yardsticks};
+use xorcast_model::Window;
+
+use super::result_rows::Reading;
+use crate::{Error, Node, Result};
+
+const FETCHES_AT_ONCE_MAX: usize = 64;
+/// Of keys in results, which is about 50 MB.
+const COUNTS_MAX: usize = 2_000_000;
+
+#[derive(Default)]
+pub(super) struct Shares {
+    yardsticks: BTreeMap<Window, (u32, Arc<Yardstick>)>,
+    counts: Vec<(Coverage, Counts)>,
+}
+
+#[derive(Default)]
+struct Counts {
+    /// The results that have the two columns.
+    counted: BTreeSet<Edition>,
+    /// By the key's cell, in order once all are in.
+    by_key: BTreeMap<Vec<u8>, Vec<(Edition, u64)>>,
+    total: usize,
+}
+
+impl Counts {
+    fn add(&mut self, coverage: &Coverage, text: &[u8], edition_of: &dyn Fn(usize) -> Edition) -> Result<()> {
+        let Some((key, count)) = place_of(text, &coverage.key).zip(place_of(text, &coverage.count)) else { return Ok(()) };
+        for (row, (key, count)) in cells_at(text, key).zip(cells_at(text, count)).enumerate() {
+            let count = str::from_utf8(count).ok().and_then(|it| it.parse().ok()).unwrap_or(0);
+            if !self.by_key.contains_key(key) {
+                self.by_key.insert(key.to_vec(), Vec::new());
+                self.total += 4;
+            }
+            let (counts, edition) = (self.by_key.get_mut(key).expect("it was just added"), edition_of(row));
+            // A window's revisions take turns.
+            match counts.iter_mut().rev().take_while(|(it, _)| it.0 == edition.0).find(|(it, _)| *it == edition) {
+                Some((_, sum)) => *sum = sum.saturating_add(count),
+                None => {
+                    counts.push((edition, count));
+                    self.total += 1;
+                }
+            }
+        }
+        match self.total {
+            ..=COUNTS_MAX => Ok(()),
+            _ => Err(Error::invalid("missing_share would need the counts of too many keys: name some, or leave that column out")),
+        }
+    }
+
+    fn of(&self, key: &[u8], edition: Edition) -> Option<u64> {
+        let counts = self.by_key.get(key)?;
+        let own = counts[counts.partition_point(|(it, _)| *it < edition)..].iter().take_while(|(it, _)| *it == edition);
+        own.map(|&(_, count)| count).reduce(u64::saturating_add)
+    }
+}
+
+impl Shares {
+    /// The columns by which its results are judged.
+    pub fn keys(&self) -> impl Iterator<Item = &String> {
+        self.counts.iter().map(|(coverage, _)| &coverage.key)
+    }
+
+    /// That of a result which has no keys.
+    pub fn overall(&self, window: Window) -> Option<f64> {
+        if let Yardstick::Overall(share) = *self.yardsticks.get(&window)?.1 { share } else { None }
+    }
+
+    /// One for each row of a CSV file.
+    pub fn of_rows(&self, text: &[u8], window_of: impl Fn(usize) -> Window) -> Vec<Option<f64>> {
+        let mut shares = Vec::from_iter((0..cells_at(text, 0).count()).map(|row| self.overall(window_of(row))));
+        for (coverage, counts) in &self.counts {
+            let keys = place_of(text, &coverage.key).into_iter().flat_map(|place| cells_at(text, place));
+            for (row, key) in keys.enumerate() {
+                let window = window_of(row);
+                let Some((revision, yardstick)) = self.yardsticks.get(&window) else { continue };
+                let Yardstick::ByKey { coverage: own, evidence, alike, others } = &**yardstick else { continue };
+                let earlier = |all: &[(i64, u32)]| Vec::from_iter(all.iter().map(|&it| Yardstick::edition(window, it)));
+                let (alike, others) = (earlier(alike), earlier(others));
+                let most = |all: &[Edition]| all.iter().filter_map(|&it| counts.of(key, it)).max();
+                let is_known = |it: &Edition| counts.counted.contains(it);
+                let is_blind = alike.is_empty() && !others.is_empty() && !others.iter().any(is_known);
+                if own == coverage && !is_blind && alike.iter().all(is_known) {
+                    let usual = Usual { alike: most(&alike), other: most(&others) };
+                    shares[row] = counts.of(key, (window, *revision)).and_then(|count| evidence.share(count, usual));
+                }
+            }
+        }
+        shares
+    }
+}
+
+impl Node {
+    /// It must come before the rows are read, and does nothing unless the query reads the column.
+    pub(crate) async fn add_shares(&self, reading: &Arc<Reading>, bundles: &[Bundle]) -> Result<()> {
+        if !reading.reads_shares() {
+            return Ok(());
+        }
+        let results = Vec::from_iter(bundles.iter().flat_map(|it| &it.results).map(|it| ((it.window, it.revision), it.is_provisional)));
+        let asked = self.catalog.yardsticks(reading.table.name.clone(), results.clone(), self.deadline());
+        let Yardsticks { runs, bundles } = asked.await?.ok_or_else(|| Error::unavailable("the results have expired"))?;
+        let (mut shares, mut results) = (Shares::default(), results.into_iter());
+        for (count, yardstick) in runs {
+            let (own, yardstick) = (Vec::from_iter(results.by_ref().take(count)), yardstick.map(Arc::new));
+            let Some(yardstick) = yardstick else { continue };
+            shares.yardsticks.extend(own.into_iter().map(|((window, revision), _)| (window, (revision, yardstick.clone()))));
+            if let Yardstick::ByKey { coverage, .. } = &*yardstick
+                && shares.counts.iter().all(|(it, _)| it != coverage)
+            {
+                shares.counts.push((coverage.clone(), self.count_keys(reading, coverage, bundles.clone()).await?));
+            }
+        }
+        reading.set_shares(shares);
+        Ok(())
+    }
+
+    async fn count_keys(&self, reading: &Reading, coverage: &Coverage, bundles: Vec<Bundle>) -> Result<Counts> {
+        let (counting, coverage) = (Arc::new(reading.for_counts(coverage.clone())), coverage.clone());
+        let needs = self.all_needs(&counting, bundles, FETCHES_AT_ONCE_MAX).await?;
+        let fetched = self.fetch_needs(&counting, needs, FETCHES_AT_ONCE_MAX).await?;
+        let count = move || {
+            let mut counts = Counts::default();
+            for one in fetched {
+                let (editions, header) = one.editions_and_header()?;
+                if [&coverage.key, &coverage.count].iter().all(|name| place_of(&header, name).is_some()) {
+                    counts.counted.extend(editions);
+                    counting.texts(one, &mut |text, result_of| {
+                        counts.add(&coverage, &text, &|row| (result_of(row).window, result_of(row).revision))
+                    })?;
+                }
+            }
+            counts.by_key.values_mut().for_each(|it| it.sort_unstable());
+            Ok(counts)
+        };
+        self.cpu.heavy(count).await
+    }
+}

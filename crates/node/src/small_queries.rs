@@ -1,0 +1,175 @@
+//! A small query runs on the box that is asked, and leaves nothing in the log.
+//!
+//! The leader says what a job would pin, and refuses what it would refuse a job. The box fetches just the chunks that the
+//! query needs, and runs the job's own plan. Whatever turns out to be too large, too slow or wrong is left to a job.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{Semaphore, oneshot};
+use xorcast_catalog::{Glance, PinnedInput};
+use xorcast_model::Blob;
+use xorcast_model::engine::{self, EngineError, Plan, Resources, Sink, Source, Step, TokenRange};
+use xorcast_net::Class;
+
+use crate::schedule::result_rows::{Need, Reading};
+use crate::{Error, Node, OutputFile, Result};
+
+/// To fetch for one query, and for all of a box's together.
+const FETCHED_BYTES_MAX: u64 = 16 << 20;
+const AIRTIME_MAX: Duration = Duration::from_secs(1);
+/// A query counts for at least this, which bounds their number.
+const FETCHED_BYTES_MIN: u64 = FETCHED_BYTES_MAX / 64;
+const FETCHES_AT_ONCE_MAX: usize = 128;
+/// Of chunks that it keeps, and of its answer.
+const ROWS_BYTES_MAX: usize = 8 << 20;
+const MAPPED_CHUNKS_MAX: usize = 64;
+const RUN_TIME_MAX: Duration = Duration::from_secs(2);
+
+pub(crate) struct Room {
+    pub resources: Resources,
+    fetched_bytes: Semaphore,
+}
+
+impl Room {
+    pub fn new(resources: Resources) -> Self {
+        Self { resources, fetched_bytes: Semaphore::new(FETCHED_BYTES_MAX as usize) }
+    }
+}
+
+struct CancelOnDrop(Arc<AtomicBool>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+fn too_large() -> Error {
+    Error::unavailable("it is too large for one box")
+}
+
+impl Node {
+    /// After an error, a job may still answer.
+    pub(crate) async fn answer_here(&self, Glance { job, input }: &Glance) -> Result<OutputFile> {
+        let node = Self { cpu: self.cpu.in_background(), ..self.clone() };
+        let pieces = node.run_here(input).await?;
+        Ok(OutputFile {
+            format: job.format,
+            is_provisional: job.is_provisional(),
+            since_pin: job.since_pin,
+            bytes: pieces.iter().map(|it| it.len() as u64).sum(),
+            pieces: stream::iter(pieces).map(|piece| Ok(piece.read_all()?)).boxed(),
+        })
+    }
+
+    async fn run_here(&self, PinnedInput { query, files, results }: &PinnedInput) -> Result<Vec<Blob>> {
+        let mut query = query.clone();
+        // So the plan holds each table whole.
+        query.tables.iter_mut().for_each(|table| table.bytes = 0);
+        let (tables, plan) = (query.tables.clone(), self.plan(query).await?);
+        let segment = self.link.grid().segment_of(self.link.id());
+        let is_small = |bytes| bytes <= FETCHED_BYTES_MAX && self.link.airtime(segment, bytes) <= AIRTIME_MAX;
+        let objects = Vec::from_iter(files.iter().flat_map(|(table, files)| {
+            files.iter().flat_map(|file| &file.objects).map(move |object| (Source::Table(table.clone()), object))
+        }));
+        let (mut bytes, mut readings) = (objects.iter().map(|(_, it)| it.bytes).sum::<u64>(), Vec::new());
+        for (table, bundles) in tables.into_iter().filter_map(|it| results.get(&it.name).map(|all| (it, all.clone()))) {
+            let reading = Arc::new(Reading::new(table, Some(plan.clone())));
+            let own = reading.clone();
+            let bundles = self.cpu.planning(move || own.narrow(bundles)).await?;
+            // To open a volume costs about as much as to read a key of it.
+            if !is_small(bytes + bundles.iter().map(Need::least_bytes).sum::<u64>()) {
+                return Err(too_large());
+            }
+            let needs = self.all_needs(&reading, bundles.clone(), FETCHES_AT_ONCE_MAX).await?;
+            bytes += needs.iter().map(Need::stored_bytes).sum::<u64>();
+            readings.push((reading, bundles, needs));
+        }
+        if !is_small(bytes) {
+            return Err(too_large());
+        }
+
+        let _room = self.query_room.fetched_bytes.acquire_many(bytes.max(FETCHED_BYTES_MIN) as u32).await;
+        let fetch = |(source, object)| async move { Ok::<_, Error>((source, self.vault.fetch_all(Class::Output, object).await?)) };
+        let fetches = stream::iter(Vec::from_iter(objects.into_iter().map(fetch)));
+        let (stored, mut fetched): (Vec<_>, _) = (fetches.buffered(FETCHES_AT_ONCE_MAX).try_collect().await?, Vec::new());
+        for (reading, bundles, needs) in readings {
+            let (rows, ()) = futures::try_join!(
+                self.fetch_needs(&reading, needs, FETCHES_AT_ONCE_MAX),
+                self.add_shares(&reading, &bundles)
+            )?;
+            fetched.push((reading, rows));
+        }
+
+        let (cancel, (started, has_started)) = (CancelOnDrop(Arc::default()), oneshot::channel());
+        let resources = &self.query_room.resources;
+        let resources = Resources { scratch: resources.scratch.for_job(), abandoned: cancel.0.clone(), ..resources.clone() };
+        let run = self.cpu.heavy(move || {
+            _ = started.send(());
+            let (mut sources, mut answer) = (BTreeMap::<Source, Vec<Blob>>::new(), Vec::new());
+            for (source, chunks) in stored {
+                chunks.into_iter().try_for_each(keeper(sources.entry(source).or_default(), &resources))?;
+            }
+            for (reading, rows) in fetched {
+                let mut keep = keeper(sources.entry(Source::Table(reading.table.name.clone())).or_default(), &resources);
+                reading.read(rows, &*plan, &resources.abandoned, &mut keep)?;
+            }
+            run_alone(&*plan, sources, &resources, &mut keeper(&mut answer, &resources))?;
+            Ok(answer)
+        });
+        tokio::select! { biased;
+            answer = run => answer,
+            () = async { _ = has_started.await; tokio::time::sleep(RUN_TIME_MAX).await } => Err(too_large()),
+        }
+    }
+}
+
+fn keeper<'a>(kept: &'a mut Vec<Blob>, resources: &'a Resources) -> impl FnMut(Bytes) -> engine::Result<()> + Send + 'a {
+    let mut bytes = kept.iter().map(Blob::len).sum::<usize>();
+    move |piece| {
+        bytes += piece.len();
+        if bytes > ROWS_BYTES_MAX {
+            return Err(EngineError::Local(too_large().message));
+        }
+        kept.push(resources.scratch.keep(piece)?);
+        Ok(())
+    }
+}
+
+/// A job's stages, each as one task. It gives up once its resources are abandoned.
+pub(crate) fn run_alone(
+    plan: &dyn Plan,
+    mut sources: BTreeMap<Source, Vec<Blob>>,
+    resources: &Resources,
+    file: Sink<'_>,
+) -> engine::Result<()> {
+    let mut finished = Vec::new();
+    loop {
+        let chunks_of = |all: &[Source]| Vec::from_iter(all.iter().map(|it| sources.get(it).cloned().unwrap_or_default()));
+        let info = match plan.next_step(&finished)? {
+            Step::Run(info) => info,
+            Step::Finish(last) => return plan.finish(&finished, &last, chunks_of(&last), resources, &resources.abandoned, file),
+        };
+        let (stage, mut streams) = (plan.stage(&info, chunks_of(&info.sides), resources)?, Vec::new());
+        for (input, chunks) in chunks_of(&info.inputs).into_iter().enumerate() {
+            for batch in chunks.chunks(MAPPED_CHUNKS_MAX) {
+                let (batch, mut stream) = (batch.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>()?, Vec::new());
+                stage.stream(&[&*stage.map(input, &batch)?], &[TokenRange::ALL], &mut stream)?;
+                streams.push(resources.scratch.keep(stream)?);
+            }
+        }
+        if info.writes_output {
+            file(plan.output_header())?;
+            return stage.reduce(&[TokenRange::ALL], streams, &resources.abandoned, file).map(drop);
+        }
+        let mut result = Vec::new();
+        stage.reduce(&[TokenRange::ALL], streams, &resources.abandoned, &mut keeper(&mut result, resources))?;
+        finished.push((info.id, result.iter().map(|it| stage.weigh_result(&it.read_all()?)).sum::<engine::Result<_>>()?));
+        sources.insert(Source::Stage(info.id), result);
+    }
+}
