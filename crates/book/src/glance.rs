@@ -32,7 +32,8 @@ impl State {
         }
         let pin = state.pin(&submission)?;
         let stored = Vec::from_iter(pin.tables.iter().filter(|(table, _)| !pin.results.contains_key(*table)));
-        let exceeds = |most, of: fn(&Totals) -> u64| stored.iter().map(|(_, it)| of(it)).fold(0, u64::saturating_add) > most;
+        let exceeds =
+            |most, of: fn(&Totals) -> u64| stored.iter().map(|(_, it)| of(it)).fold(0, u64::saturating_add) > most;
         if exceeds(FILES_MAX, |it| it.files) || exceeds(ROWS_MAX, |it| it.rows) || exceeds(BYTES_MAX, |it| it.bytes) {
             return Ok(None);
         }

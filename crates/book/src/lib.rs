@@ -66,5 +66,5 @@ pub use shares::{Baseline, COUNTED_BYTES_MAX, Evidence, Usual};
 pub use state::{AuditEntry, Setting, State};
 pub use troubles::{Trouble, TroubleKind};
 pub use volumes::Volume;
-pub use yardsticks::{Yardstick, Yardsticks};
 use xorcast_input::{PAGE_ITEMS_MAX, RANGE_WINDOWS_MAX, window_after};
+pub use yardsticks::{Yardstick, Yardsticks};

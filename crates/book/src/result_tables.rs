@@ -56,7 +56,9 @@ impl State {
         let given = schedule_behind(table).and_then(|name| self.series.get(name)).map(|series| {
             let newest = || series.slots_in(ALL_TIME).rfind(|(_, slot)| slot.result.is_some()).map(|it| it.0);
             let slots = match extent.range {
-                _ if table.starts_with(LATEST_PREFIX) => Either::Left(series.slots_in(newest().unwrap_or(ALL_TIME.end)..ALL_TIME.end)),
+                _ if table.starts_with(LATEST_PREFIX) => {
+                    Either::Left(series.slots_in(newest().unwrap_or(ALL_TIME.end)..ALL_TIME.end))
+                }
                 Some(range) => Either::Left(series.slots_in(range.clone())),
                 None => {
                     let around = BTreeSet::from_iter(extent.windows.iter().flat_map(|&it| [it, series.containing(it)]));
@@ -96,7 +98,8 @@ impl State {
         }
         let window_s = of.schedule.window_s;
         let none = BTreeSet::new();
-        let (named, asked_range) = if table.starts_with(LATEST_PREFIX) { (&none, None) } else { (extent.windows, asked_range) };
+        let (named, asked_range) =
+            if table.starts_with(LATEST_PREFIX) { (&none, None) } else { (extent.windows, asked_range) };
         let owed = match asked_range {
             None => Either::Left(named.iter().map(|it| Window::containing(it.start_unix_s, window_s))),
             Some(range) => {

@@ -7,7 +7,9 @@ use minicbor::{Decode, Encode};
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
 
-use crate::{Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, State, schedule_behind, window_after};
+use crate::{
+    Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, State, schedule_behind, window_after,
+};
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[cbor(flat)]
@@ -58,7 +60,9 @@ impl State {
         let (alike, others): (Vec<_>, Vec<_>) =
             baselines.earlier.iter().partition(|(it, _)| it.sql == job.sql && it.format == job.format);
         let relative = |all: &[&Baseline]| {
-            all.iter().filter_map(|(it, _)| Some((window.start_unix_s - it.slot()?.1.start_unix_s, it.revision))).collect()
+            all.iter()
+                .filter_map(|(it, _)| Some((window.start_unix_s - it.slot()?.1.start_unix_s, it.revision)))
+                .collect()
         };
         let evidence = Evidence::of(&job, &baselines.given_up, &alike);
         Some(Yardstick::ByKey { coverage, evidence, alike: relative(&alike), others: relative(&others) })
@@ -79,9 +83,16 @@ impl State {
         let runs = results.iter().map(of_result).dedup_with_count().collect();
         // A forced recovery may have lost one.
         let is_kept = |&(window, revision): &Edition| {
-            window >= self.kept_from(name) && self.slot(name, window).is_some_and(|it| it.position_of(revision).is_some())
+            window >= self.kept_from(name)
+                && self.slot(name, window).is_some_and(|it| it.position_of(revision).is_some())
         };
-        let bundled = |(window, revision)| Bundled { window, revision, member: 0, is_provisional: false, dropped_columns: Vec::new() };
+        let bundled = |(window, revision)| Bundled {
+            window,
+            revision,
+            member: 0,
+            is_provisional: false,
+            dropped_columns: Vec::new(),
+        };
         Some(Yardsticks { runs, bundles: self.bundles(name, counted.into_iter().filter(is_kept).map(bundled))? })
     }
 }

@@ -149,8 +149,14 @@ impl Play {
         for job in self.log.jobs.0.iter_mut() {
             if self.log.state.is_running(&job.id) {
                 let (output, stats) = (Output { parts: Vec::new() }, Default::default());
-                let commit =
-                    Command::Commit { job: job.id.clone(), attempt: 1, output, stats, unix_ms: self.now_unix_ms, yardstick: None };
+                let commit = Command::Commit {
+                    job: job.id.clone(),
+                    attempt: 1,
+                    output,
+                    stats,
+                    unix_ms: self.now_unix_ms,
+                    yardstick: None,
+                };
                 job.is_committed = self
                     .log
                     .state

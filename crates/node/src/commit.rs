@@ -46,7 +46,9 @@ pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, turn: Turn) 
         let outcome = outcome.unwrap_or_else(|_| Err(JobError::Query("the coordinator met a bug: see its log".into())));
         let (attempt, unix_ms) = (job.attempt, node.best_unix_ms());
         let mut command = match outcome {
-            Ok(((output, stats), (), yardstick)) => Command::Commit { job: job.id.clone(), attempt, output, stats, unix_ms, yardstick },
+            Ok(((output, stats), (), yardstick)) => {
+                Command::Commit { job: job.id.clone(), attempt, output, stats, unix_ms, yardstick }
+            }
             Err(error) => Command::Fail { job: job.id.clone(), attempt, error, unix_ms },
         };
         let refusal = loop {

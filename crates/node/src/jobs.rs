@@ -109,8 +109,14 @@ impl Node {
         self.query_over(self.catalog.tables(self.deadline()).await?, sql, format).await
     }
 
-    pub(crate) async fn query_over(&self, tables: Vec<xorcast_catalog::Table>, sql: &str, format: OutputFormat) -> Result<Query> {
-        let tables = tables.into_iter().map(|table| QueryTable { name: table.name, definition: table.definition, bytes: 0 });
+    pub(crate) async fn query_over(
+        &self,
+        tables: Vec<xorcast_catalog::Table>,
+        sql: &str,
+        format: OutputFormat,
+    ) -> Result<Query> {
+        let tables =
+            tables.into_iter().map(|table| QueryTable { name: table.name, definition: table.definition, bytes: 0 });
         let now_unix_ms = self.settled_unix_ms().await;
         let xorcast_model::Moment { closed, open, .. } = xorcast_model::Moment::new(now_unix_ms, 900);
         let window = Some(xorcast_model::OwnWindow::Between(closed..open));

@@ -8,11 +8,13 @@ use ring::rand::{SystemRandom, generate};
 use tokio::sync::oneshot;
 use xorcast_catalog::Error::Refused;
 use xorcast_catalog::{
-    Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, RankedSchedule, Refusal, Stamp, Submission,
-    window_after,
+    Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, RankedSchedule, Refusal, Stamp,
+    Submission, window_after,
 };
 use xorcast_ingest::check_start;
-use xorcast_model::engine::{Column, Outline, OutputFormat, LATEST_PREFIX, Query, QueryTable, RESULTS_PREFIX, STAGE_SEMANTICS, Scan};
+use xorcast_model::engine::{
+    Column, LATEST_PREFIX, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX, STAGE_SEMANTICS, Scan,
+};
 use xorcast_model::{Digest, JobError, NodeId, Window, wire};
 use xorcast_schedule::ResultColumns;
 
@@ -100,7 +102,8 @@ struct Choice {
 impl Node {
     /// Returns as soon as the input is pinned.
     pub async fn start_query(&self, who: &str, request: api::Sql) -> Result<api::StartedQuery> {
-        let prepared = self.prepare(who, self.study(&request.sql, request.format).await?, request, Following::Detached).await?;
+        let prepared =
+            self.prepare(who, self.study(&request.sql, request.format).await?, request, Following::Detached).await?;
         let job = self.pin_query(&prepared).await?;
         let (notices, provisional) = (self.notices(&prepared, &job), job.is_provisional() || prepared.is_in_doubt);
         Ok(api::StartedQuery { job: api::Job { provisional, ..self.view(job) }, notices })
@@ -142,7 +145,8 @@ impl Node {
         // Only this SQL on these tables has had its trial.
         let was_studied = |it: &QueryTable| prepared.tables.iter().any(|own| own.definition == it.definition);
         let Some(glance) = glance.filter(|it| it.input.query.tables.iter().all(was_studied)) else { return Ok(None) };
-        let file = self.answer_here(&glance).await.inspect_err(|error| tracing::debug!(%error, "a query is left to a job"));
+        let file =
+            self.answer_here(&glance).await.inspect_err(|error| tracing::debug!(%error, "a query is left to a job"));
         Ok(file.ok().map(|file| self.answer_of(prepared, &glance.job, file)))
     }
 
@@ -171,7 +175,11 @@ impl Node {
     }
 
     /// With the tables of results that it may name, and their columns.
-    async fn query_over_all(&self, sql: &str, format: OutputFormat) -> Result<(Query, ResultColumns, Vec<RankedSchedule>)> {
+    async fn query_over_all(
+        &self,
+        sql: &str,
+        format: OutputFormat,
+    ) -> Result<(Query, ResultColumns, Vec<RankedSchedule>)> {
         let (tables, schedules) = self.catalog.definitions(self.deadline()).await?;
         let mut query = self.query_over(tables, sql, format).await?;
         let results = self.add_tables_of(&schedules, &PREFIXES, &mut query).await?;
@@ -224,7 +232,14 @@ impl Node {
         query.window = None;
         let (outline, planning_bytes) = self.try_out(Outlining { query, all_tables }).await?;
         results.retain(|table, _| outline.tables.contains(table));
-        Ok(Study { outline, planning_bytes, tables, now_unix_ms, results, result_window_s: result_tables.into_iter().collect() })
+        Ok(Study {
+            outline,
+            planning_bytes,
+            tables,
+            now_unix_ms,
+            results,
+            result_window_s: result_tables.into_iter().collect(),
+        })
     }
 
     async fn pin_query(&self, prepared: &Prepared) -> Result<Job> {
@@ -245,7 +260,8 @@ impl Node {
 
     fn notices(&self, prepared: &Prepared, job: &Job) -> Vec<String> {
         let gaps = || self.link.grid().with_names(&describe(job.pin.gaps.clone(), &prepared.open));
-        let mut notices = Vec::from_iter(job.is_provisional().then(|| format!("the answer is provisional: {}", gaps())));
+        let mut notices =
+            Vec::from_iter(job.is_provisional().then(|| format!("the answer is provisional: {}", gaps())));
         if job.since_pin.later_rows > 0 && !job.pin.results.is_empty() {
             notices
                 .push(format!("the results that it reads lack {} rows that came after them", job.since_pin.later_rows));
@@ -313,7 +329,11 @@ impl Node {
             // A result's time is its window's start.
             let slack_s = if result_window_s.is_some() { 1 } else { scan.window_s };
             let bounded = scan.times_unix_s.as_ref().map(|times| windows_over(times, slack_s));
-            let range = given.clone().or(bounded.clone()).or(result_window_s.map(|_| ALL_TIME)).ok_or_else(|| unbounded(scan))?;
+            let range = given
+                .clone()
+                .or(bounded.clone())
+                .or(result_window_s.map(|_| ALL_TIME))
+                .ok_or_else(|| unbounded(scan))?;
             let open = study.open_window(result_window_s.unwrap_or(scan.window_s));
             if result_window_s.is_some() {
                 result_ranges.push(range.start..range.end.min(open));

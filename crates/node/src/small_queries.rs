@@ -95,9 +95,12 @@ impl Node {
         }
 
         let _room = self.query_room.fetched_bytes.acquire_many(bytes.max(FETCHED_BYTES_MIN) as u32).await;
-        let fetch = |(source, object)| async move { Ok::<_, Error>((source, self.vault.fetch_all(Class::Output, object).await?)) };
+        let fetch = |(source, object)| async move {
+            Ok::<_, Error>((source, self.vault.fetch_all(Class::Output, object).await?))
+        };
         let fetches = stream::iter(Vec::from_iter(objects.into_iter().map(fetch)));
-        let (stored, mut fetched): (Vec<_>, _) = (fetches.buffered(FETCHES_AT_ONCE_MAX).try_collect().await?, Vec::new());
+        let (stored, mut fetched): (Vec<_>, _) =
+            (fetches.buffered(FETCHES_AT_ONCE_MAX).try_collect().await?, Vec::new());
         for (reading, bundles, needs) in readings {
             let (rows, ()) = futures::try_join!(
                 self.fetch_needs(&reading, needs, FETCHES_AT_ONCE_MAX),
@@ -108,7 +111,8 @@ impl Node {
 
         let (cancel, (started, has_started)) = (CancelOnDrop(Arc::default()), oneshot::channel());
         let resources = &self.query_room.resources;
-        let resources = Resources { scratch: resources.scratch.for_job(), abandoned: cancel.0.clone(), ..resources.clone() };
+        let resources =
+            Resources { scratch: resources.scratch.for_job(), abandoned: cancel.0.clone(), ..resources.clone() };
         let run = self.cpu.heavy(move || {
             _ = started.send(());
             let (mut sources, mut answer) = (BTreeMap::<Source, Vec<Blob>>::new(), Vec::new());
@@ -116,7 +120,8 @@ impl Node {
                 chunks.into_iter().try_for_each(keeper(sources.entry(source).or_default(), &resources))?;
             }
             for (reading, rows) in fetched {
-                let mut keep = keeper(sources.entry(Source::Table(reading.table.name.clone())).or_default(), &resources);
+                let mut keep =
+                    keeper(sources.entry(Source::Table(reading.table.name.clone())).or_default(), &resources);
                 reading.read(rows, &*plan, &resources.abandoned, &mut keep)?;
             }
             run_alone(&*plan, sources, &resources, &mut keeper(&mut answer, &resources))?;
@@ -129,7 +134,10 @@ impl Node {
     }
 }
 
-fn keeper<'a>(kept: &'a mut Vec<Blob>, resources: &'a Resources) -> impl FnMut(Bytes) -> engine::Result<()> + Send + 'a {
+fn keeper<'a>(
+    kept: &'a mut Vec<Blob>,
+    resources: &'a Resources,
+) -> impl FnMut(Bytes) -> engine::Result<()> + Send + 'a {
     let mut bytes = kept.iter().map(Blob::len).sum::<usize>();
     move |piece| {
         bytes += piece.len();
@@ -150,15 +158,19 @@ pub(crate) fn run_alone(
 ) -> engine::Result<()> {
     let mut finished = Vec::new();
     loop {
-        let chunks_of = |all: &[Source]| Vec::from_iter(all.iter().map(|it| sources.get(it).cloned().unwrap_or_default()));
+        let chunks_of =
+            |all: &[Source]| Vec::from_iter(all.iter().map(|it| sources.get(it).cloned().unwrap_or_default()));
         let info = match plan.next_step(&finished)? {
             Step::Run(info) => info,
-            Step::Finish(last) => return plan.finish(&finished, &last, chunks_of(&last), resources, &resources.abandoned, file),
+            Step::Finish(last) => {
+                return plan.finish(&finished, &last, chunks_of(&last), resources, &resources.abandoned, file);
+            }
         };
         let (stage, mut streams) = (plan.stage(&info, chunks_of(&info.sides), resources)?, Vec::new());
         for (input, chunks) in chunks_of(&info.inputs).into_iter().enumerate() {
             for batch in chunks.chunks(MAPPED_CHUNKS_MAX) {
-                let (batch, mut stream) = (batch.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>()?, Vec::new());
+                let (batch, mut stream) =
+                    (batch.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>()?, Vec::new());
                 stage.stream(&[&*stage.map(input, &batch)?], &[TokenRange::ALL], &mut stream)?;
                 streams.push(resources.scratch.keep(stream)?);
             }
@@ -169,7 +181,8 @@ pub(crate) fn run_alone(
         }
         let mut result = Vec::new();
         stage.reduce(&[TokenRange::ALL], streams, &resources.abandoned, &mut keeper(&mut result, resources))?;
-        finished.push((info.id, result.iter().map(|it| stage.weigh_result(&it.read_all()?)).sum::<engine::Result<_>>()?));
+        finished
+            .push((info.id, result.iter().map(|it| stage.weigh_result(&it.read_all()?)).sum::<engine::Result<_>>()?));
         sources.insert(Source::Stage(info.id), result);
     }
 }

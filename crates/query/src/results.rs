@@ -179,7 +179,7 @@ mod tests {
                 window,
                 is_provisional: false,
                 missing_share: None,
-row_notes: Vec::new(),
+                row_notes: Vec::new(),
                 wanted_columns,
                 dropped_columns: Vec::new(),
                 lone_empty_cell: xorcast_model::engine::EmptyCell::Null,

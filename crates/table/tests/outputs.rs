@@ -26,7 +26,7 @@ fn read_back(rows: &RecordBatch, format: OutputFormat, columns: &str) -> Result<
         (Window { start_unix_s: 0 }, vec![Scratch::unlimited().keep(written(rows, format)).unwrap()]);
     let file = ResultFile {
         missing_share: None,
-row_notes: Vec::new(),
+        row_notes: Vec::new(),
         window,
         is_provisional: false,
         format,

@@ -147,7 +147,10 @@ fn an_old_job_keeps_its_result_in_little_room_and_can_still_be_repaired() {
     let mut run = |id: u64| {
         state.apply(Command::Submit(Submission { sql: sql.clone(), ..submission(&id.to_string()) })).unwrap();
         let Command::Commit { output, stats, .. } = commit(1, id) else { unreachable!() };
-        let committed = job(&mut state, Command::Commit { job: id.to_string(), attempt: 1, output, stats, unix_ms: 0, yardstick: None });
+        let committed = job(
+            &mut state,
+            Command::Commit { job: id.to_string(), attempt: 1, output, stats, unix_ms: 0, yardstick: None },
+        );
         (committed, id.is_multiple_of(1_000).then(|| cbor::encode(&state).len()))
     };
     let runs: Vec<_> = (1..=3_000).map(&mut run).collect();
@@ -173,7 +176,16 @@ fn a_recent_job_of_sixteen_cells_keeps_its_timeline_in_under_two_kilobytes() {
     let stats = JobStats { timeline: (0..64).map(event).collect(), ..JobStats::default() };
     let mut state = after([add(file(0, 1)), Command::Submit(submission("j"))]);
     let (before, output) = (cbor::encode(&state).len(), Output { parts: Vec::new() });
-    state.apply(Command::Commit { job: "j".into(), attempt: 1, output, stats: stats.clone(), unix_ms: 0, yardstick: None }).unwrap();
+    state
+        .apply(Command::Commit {
+            job: "j".into(),
+            attempt: 1,
+            output,
+            stats: stats.clone(),
+            unix_ms: 0,
+            yardstick: None,
+        })
+        .unwrap();
     assert!(cbor::encode(&state).len() - before < 2_000);
     for job in [state.job("j").unwrap(), state.jobs(&JobFilter::default(), None, 1).remove(0)] {
         assert!(matches!(job.state, JobState::Committed(it) if it.stats == stats));

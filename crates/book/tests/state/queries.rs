@@ -16,7 +16,14 @@ fn only_a_query_that_has_ended_is_forgotten_and_its_output_freed() {
     assert_eq!(state.audit(None, 10).len(), audited + 1);
     for (id, object_id) in [(&done, 7), (&by_hand, 8)] {
         let output = Output { parts: vec![OutputPart { object: object(object_id), bytes: 1 }] };
-        let commit = Command::Commit { job: id.clone(), attempt: 1, output, stats: JobStats::default(), unix_ms: 0, yardstick: None };
+        let commit = Command::Commit {
+            job: id.clone(),
+            attempt: 1,
+            output,
+            stats: JobStats::default(),
+            unix_ms: 0,
+            yardstick: None,
+        };
         state.apply(commit).unwrap();
     }
     assert_eq!(state.ended_queries(), [done.as_str()]);

@@ -20,7 +20,10 @@ fn with_results(count: i64) -> State {
         apply(&mut state, vouched(nth(index), index as u64));
         let output = Output { parts: vec![OutputPart { object: object(100 + index as u64), bytes: 7 }] };
         let id = submit(&mut state, index, 1);
-        job(&mut state, Command::Commit { job: id, attempt: 1, output, stats: JobStats::default(), unix_ms: 0, yardstick: None });
+        job(
+            &mut state,
+            Command::Commit { job: id, attempt: 1, output, stats: JobStats::default(), unix_ms: 0, yardstick: None },
+        );
     }
     state
 }

@@ -204,7 +204,9 @@ async fn with_long_jobs(jobs: usize, sql_bytes: usize) -> Cluster {
         let submission = Submission { id: id.clone(), sql: "-".repeat(sql_bytes), ..Submission::default() };
         lead.propose(Command::Submit(submission)).await.unwrap();
         let (output, stats) = (output(&id), Default::default());
-        lead.propose(Command::Commit { job: id, attempt: 1, output, stats, unix_ms: 0, yardstick: None }).await.unwrap();
+        lead.propose(Command::Commit { job: id, attempt: 1, output, stats, unix_ms: 0, yardstick: None })
+            .await
+            .unwrap();
     }
     wait(60).await;
     cluster

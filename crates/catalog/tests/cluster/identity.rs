@@ -55,7 +55,8 @@ impl Cluster {
         let lead = self.running[&self.leader()].lead().await;
         lead.have_witnessed(id).await?;
         let (job, output, stats) = (id.into(), output(content), Default::default());
-        let applied = lead.propose(Command::Commit { job, attempt: 1, output, stats, unix_ms: 0, yardstick: None }).await?;
+        let applied =
+            lead.propose(Command::Commit { job, attempt: 1, output, stats, unix_ms: 0, yardstick: None }).await?;
         Ok(applied.into_job().unwrap().output().unwrap().clone())
     }
 

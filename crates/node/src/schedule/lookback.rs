@@ -34,7 +34,7 @@ impl Node {
         for start in TRIED_UNIX_S.map(|start_unix_s| Window { start_unix_s }) {
             let window = Some(OwnWindow::Between(start..window_after(start, window_s.into())));
             let trial = Outlining { query: Query { window, ..query.clone() }, all_tables: Vec::new() };
-            let scans = self.try_out(trial).await?.scans;
+            let scans = self.try_out(trial).await?.0.scans;
             bounds.push(Vec::from_iter(scans.into_iter().map(|it| it.times_unix_s.map_or(i64::MIN, |it| it.start))));
         }
         // A bound that does not move with the window is a fixed date.

@@ -48,7 +48,9 @@ impl Node {
             let name = schedule.name.to_lowercase();
             if sql.contains(&name) && schedules.iter().filter(|it| it.name.to_lowercase() == name).count() == 1 {
                 match self.result_columns(schedule, query).await {
-                    Ok(columns) => offered.extend(prefixes.iter().map(|it| (format!("{it}{}", schedule.name), columns.clone()))),
+                    Ok(columns) => {
+                        offered.extend(prefixes.iter().map(|it| (format!("{it}{}", schedule.name), columns.clone())))
+                    }
                     // SQL that an earlier release accepted must not stop the queries that only have its name in a word.
                     Err(error) if error.kind == ErrorKind::Invalid && !names_results_of(&sql, &name) => {}
                     Err(error) => return Err(error),

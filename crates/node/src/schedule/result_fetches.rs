@@ -14,7 +14,12 @@ use super::result_rows::{Blocks, Fetched, Need, Reading};
 use crate::{Error, Node, Result};
 
 impl Node {
-    pub(crate) async fn all_needs(&self, reading: &Arc<Reading>, bundles: Vec<Bundle>, at_once: usize) -> Result<Vec<Need>> {
+    pub(crate) async fn all_needs(
+        &self,
+        reading: &Arc<Reading>,
+        bundles: Vec<Bundle>,
+        at_once: usize,
+    ) -> Result<Vec<Need>> {
         let open = |bundle: Bundle| async move {
             let Store::Volume(objects) = &bundle.store else { return Ok((bundle, None)) };
             let volume = self.open_volume(objects, Class::Output).await?;
@@ -22,11 +27,18 @@ impl Node {
         };
         let opens = stream::iter(Vec::from_iter(bundles.into_iter().map(open)));
         let (opened, reading): (Vec<_>, _) = (opens.buffered(at_once).try_collect().await?, reading.clone());
-        let needs = move || opened.into_iter().map(|(bundle, volume)| reading.needs(bundle, volume)).collect::<Result<Vec<_>>>();
+        let needs = move || {
+            opened.into_iter().map(|(bundle, volume)| reading.needs(bundle, volume)).collect::<Result<Vec<_>>>()
+        };
         Ok(self.cpu.planning(needs).await?.into_iter().flatten().collect())
     }
 
-    pub(crate) async fn fetch_needs(&self, reading: &Reading, needs: Vec<Need>, at_once: usize) -> Result<Vec<Fetched>> {
+    pub(crate) async fn fetch_needs(
+        &self,
+        reading: &Reading,
+        needs: Vec<Need>,
+        at_once: usize,
+    ) -> Result<Vec<Fetched>> {
         let fetches = Vec::from_iter(needs.into_iter().map(|need| self.fetch_need(reading, need)));
         stream::iter(fetches).buffered(at_once).try_concat().await
     }
@@ -60,7 +72,13 @@ impl Node {
         Ok(files)
     }
 
-    async fn whole_file(&self, reading: &Reading, result: Bundled, pieces: Vec<Blob>, format: OutputFormat) -> Result<Fetched> {
+    async fn whole_file(
+        &self,
+        reading: &Reading,
+        result: Bundled,
+        pieces: Vec<Blob>,
+        format: OutputFormat,
+    ) -> Result<Fetched> {
         let (engine, file) = (self.engine.clone(), reading.file(&result, pieces, format));
         let (has_one, mut file) = self.cpu.brief(move || (engine.has_lone_empty_cell(&file), file)).await;
         if has_one? {

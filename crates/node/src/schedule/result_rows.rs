@@ -8,14 +8,15 @@ use bytes::Bytes;
 use xorcast_archive::{Index, header_of, keep_rows, place_of};
 use xorcast_catalog::{Bundle, Bundled, Coverage, Edition, Store};
 use xorcast_model::engine::{
-    self, EmptyCell, OutputFormat, Plan, QueryTable, ResultFile, RowNote, SHARE_COLUMN, Sink, WantedCells, check_may_go_on,
+    self, EmptyCell, OutputFormat, Plan, QueryTable, ResultFile, RowNote, SHARE_COLUMN, Sink, WantedCells,
+    check_may_go_on,
 };
 use xorcast_model::{Blob, Scratch};
 
 use super::empty_cells::EmptyCells;
 use super::share_column::Shares;
-use crate::archive::OpenVolume;
 use crate::Result;
+use crate::archive::OpenVolume;
 
 /// They give a few megabytes of text.
 const BLOCKS_AT_ONCE: usize = 32;
@@ -83,21 +84,27 @@ impl Fetched {
     pub fn editions_and_header(&self) -> Result<(Vec<Edition>, Vec<u8>)> {
         let edition = |it: &Bundled| (it.window, it.revision);
         Ok(match self {
-            Self::File(file, result) => (vec![edition(result)], header_of(&text_of(file)?.unwrap_or_default()).to_vec()),
-            Self::Blocks(index, it) => (it.members.values().map(edition).collect(), index.tables()[it.table].header.clone()),
+            Self::File(file, result) => {
+                (vec![edition(result)], header_of(&text_of(file)?.unwrap_or_default()).to_vec())
+            }
+            Self::Blocks(index, it) => {
+                (it.members.values().map(edition).collect(), index.tables()[it.table].header.clone())
+            }
         })
     }
 }
 
 fn text_of(file: &ResultFile) -> Result<Option<Vec<u8>>> {
-    let is_text = file.format == OutputFormat::Csv && file.pieces.iter().map(Blob::len).sum::<usize>() <= TEXT_BYTES_MAX;
+    let is_text =
+        file.format == OutputFormat::Csv && file.pieces.iter().map(Blob::len).sum::<usize>() <= TEXT_BYTES_MAX;
     let pieces = is_text.then(|| file.pieces.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>());
     Ok(pieces.transpose()?.map(|pieces| pieces.concat()))
 }
 
 impl Reading {
     pub fn new(table: QueryTable, plan: Option<Arc<dyn Plan>>) -> Self {
-        let (columns, (shares, empty_cells, wanted)) = (plan.as_ref().and_then(|it| it.columns_read(&table.name)), Default::default());
+        let (columns, (shares, empty_cells, wanted)) =
+            (plan.as_ref().and_then(|it| it.columns_read(&table.name)), Default::default());
         Self { table, plan, columns, counted: None, shares, empty_cells, wanted }
     }
 
@@ -131,7 +138,9 @@ impl Reading {
             known.insert(header.to_vec(), Arc::new(wanted.unwrap_or_else(all)));
         }
         let mut wanted = WantedCells::clone(&known[header]);
-        wanted.places.extend(self.shares.get().into_iter().flat_map(Shares::keys).filter_map(|it| place_of(header, it)));
+        wanted
+            .places
+            .extend(self.shares.get().into_iter().flat_map(Shares::keys).filter_map(|it| place_of(header, it)));
         if let Some(Coverage { key, count }) = &self.counted {
             wanted.places = [key, count].into_iter().filter_map(|it| place_of(header, it)).collect();
             wanted.values.retain(|&place, _| Some(place) == place_of(header, key));
@@ -143,13 +152,17 @@ impl Reading {
         let Some(volume) = volume else { return Ok(vec![Need::Output(bundle)]) };
         let mut groups = BTreeMap::<_, Vec<Bundled>>::new();
         for result in bundle.results {
-            groups.entry((volume.index.table_of(result.member), result.dropped_columns.clone())).or_default().push(result);
+            groups
+                .entry((volume.index.table_of(result.member), result.dropped_columns.clone()))
+                .or_default()
+                .push(result);
         }
         let need = |((table, _), results): ((Option<usize>, _), Vec<Bundled>)| {
             let Some((table, rows)) = table.and_then(|it| Some((it, volume.index.tables().get(it)?))) else {
                 return Ok(Need::Members(volume.clone(), results));
             };
-            let (chunks, members) = (rows.chunks_with(&self.wanted(&rows.header)?), results.into_iter().map(|it| (it.member, it)));
+            let (chunks, members) =
+                (rows.chunks_with(&self.wanted(&rows.header)?), results.into_iter().map(|it| (it.member, it)));
             Ok(Need::Blocks(volume.clone(), Blocks { table, chunks, members: members.collect() }))
         };
         groups.into_iter().map(need).collect()
@@ -159,7 +172,9 @@ impl Reading {
     pub(super) fn texts(&self, fetched: Fetched, take: TextSink<'_>) -> Result<Option<ResultFile>> {
         match fetched {
             Fetched::File(file, result) => {
-                let Some(text) = text_of(&file)?.filter(|_| file.lone_empty_cell == EmptyCell::Either) else { return Ok(Some(file)) };
+                let Some(text) = text_of(&file)?.filter(|_| file.lone_empty_cell == EmptyCell::Either) else {
+                    return Ok(Some(file));
+                };
                 // To pass over a line is far quicker than to parse it.
                 let wanted = self.wanted(header_of(&text))?;
                 let by_text = wanted.values.iter().find(|(_, it)| !it.are_integers && !it.texts.contains(""));
@@ -184,7 +199,9 @@ impl Reading {
         let mut joined = None::<(Vec<u8>, ResultFile)>;
         let mut flush = |joined: Option<(Vec<u8>, ResultFile)>| match joined {
             Some((text, file)) if text.is_empty() => Ok(read(&file)?),
-            Some((text, file)) => Result::Ok(read(&ResultFile { pieces: vec![Scratch::unlimited().keep(text)?], ..file })?),
+            Some((text, file)) => {
+                Result::Ok(read(&ResultFile { pieces: vec![Scratch::unlimited().keep(text)?], ..file })?)
+            }
             None => Ok(()),
         };
         for one in fetched {
@@ -194,24 +211,37 @@ impl Reading {
                     return Ok(());
                 }
                 let is_other = |(earlier, file): &mut (Vec<u8>, ResultFile)| {
-                    !earlier.starts_with(header) || file.dropped_columns != result_of(0).dropped_columns || earlier.len() > JOINED_BYTES_MAX
+                    !earlier.starts_with(header)
+                        || file.dropped_columns != result_of(0).dropped_columns
+                        || earlier.len() > JOINED_BYTES_MAX
                 };
                 flush(joined.take_if(is_other))?;
-                let (all, file) = joined.get_or_insert_with(|| (header.to_vec(), self.file(result_of(0), Vec::new(), OutputFormat::Csv)));
-                let mut shares = self.shares.get().map(|it| it.of_rows(&text, |row| result_of(row).window)).into_iter().flatten();
-                let note = |it: &Bundled| RowNote { window: it.window, is_provisional: it.is_provisional, missing_share: shares.next().flatten() };
+                let (all, file) = joined
+                    .get_or_insert_with(|| (header.to_vec(), self.file(result_of(0), Vec::new(), OutputFormat::Csv)));
+                let mut shares =
+                    self.shares.get().map(|it| it.of_rows(&text, |row| result_of(row).window)).into_iter().flatten();
+                let note = |it: &Bundled| RowNote {
+                    window: it.window,
+                    is_provisional: it.is_provisional,
+                    missing_share: shares.next().flatten(),
+                };
                 file.row_notes.extend((0..rows).map(result_of).map(note));
                 all.extend_from_slice(&text[header.len()..]);
                 Ok(())
             })?;
-            let with_share = |file: ResultFile| ResultFile { missing_share: self.shares.get().and_then(|it| it.overall(file.window)), ..file };
+            let with_share = |file: ResultFile| ResultFile {
+                missing_share: self.shares.get().and_then(|it| it.overall(file.window)),
+                ..file
+            };
             flush(rest.map(|file| (Vec::new(), with_share(file))))?;
         }
         flush(joined)
     }
 
     pub fn read(&self, fetched: Vec<Fetched>, plan: &dyn Plan, cancelled: &AtomicBool, chunks: Sink<'_>) -> Result<()> {
-        self.files(fetched, &mut |file| check_may_go_on(cancelled).and_then(|()| plan.read_result(&self.table, file, chunks)))
+        self.files(fetched, &mut |file| {
+            check_may_go_on(cancelled).and_then(|()| plan.read_result(&self.table, file, chunks))
+        })
     }
 
     pub(super) fn file(&self, result: &Bundled, pieces: Vec<Blob>, format: OutputFormat) -> ResultFile {

@@ -32,7 +32,9 @@ struct Counts {
 
 impl Counts {
     fn add(&mut self, coverage: &Coverage, text: &[u8], edition_of: &dyn Fn(usize) -> Edition) -> Result<()> {
-        let Some((key, count)) = place_of(text, &coverage.key).zip(place_of(text, &coverage.count)) else { return Ok(()) };
+        let Some((key, count)) = place_of(text, &coverage.key).zip(place_of(text, &coverage.count)) else {
+            return Ok(());
+        };
         for (row, (key, count)) in cells_at(text, key).zip(cells_at(text, count)).enumerate() {
             let count = str::from_utf8(count).ok().and_then(|it| it.parse().ok()).unwrap_or(0);
             if !self.by_key.contains_key(key) {
@@ -51,7 +53,9 @@ impl Counts {
         }
         match self.total {
             ..=COUNTS_MAX => Ok(()),
-            _ => Err(Error::invalid("missing_share would need the counts of too many keys: name some, or leave that column out")),
+            _ => Err(Error::invalid(
+                "missing_share would need the counts of too many keys: name some, or leave that column out",
+            )),
         }
     }
 
@@ -103,14 +107,19 @@ impl Node {
         if !reading.reads_shares() {
             return Ok(());
         }
-        let results = Vec::from_iter(bundles.iter().flat_map(|it| &it.results).map(|it| ((it.window, it.revision), it.is_provisional)));
+        let results = Vec::from_iter(
+            bundles.iter().flat_map(|it| &it.results).map(|it| ((it.window, it.revision), it.is_provisional)),
+        );
         let asked = self.catalog.yardsticks(reading.table.name.clone(), results.clone(), self.deadline());
-        let Yardsticks { runs, bundles } = asked.await?.ok_or_else(|| Error::unavailable("the results have expired"))?;
+        let Yardsticks { runs, bundles } =
+            asked.await?.ok_or_else(|| Error::unavailable("the results have expired"))?;
         let (mut shares, mut results) = (Shares::default(), results.into_iter());
         for (count, yardstick) in runs {
             let (own, yardstick) = (Vec::from_iter(results.by_ref().take(count)), yardstick.map(Arc::new));
             let Some(yardstick) = yardstick else { continue };
-            shares.yardsticks.extend(own.into_iter().map(|((window, revision), _)| (window, (revision, yardstick.clone()))));
+            shares
+                .yardsticks
+                .extend(own.into_iter().map(|((window, revision), _)| (window, (revision, yardstick.clone()))));
             if let Yardstick::ByKey { coverage, .. } = &*yardstick
                 && shares.counts.iter().all(|(it, _)| it != coverage)
             {

@@ -7,8 +7,8 @@ use std::io::{BufReader, Read};
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Float64Array, RecordBatch, StringArray, StringBuilder, TimestampMicrosecondArray,
-    new_null_array,
+    Array, ArrayRef, AsArray, BooleanArray, Float64Array, RecordBatch, StringArray, StringBuilder,
+    TimestampMicrosecondArray, new_null_array,
 };
 use arrow::compute::cast_with_options;
 use arrow::datatypes::{DataType, FieldRef, Schema, TimeUnit};
@@ -35,7 +35,9 @@ pub fn result_columns(output: &Schema) -> Vec<String> {
     let own = names.iter().zip(types).map(|(name, sql_type)| format!("{} {sql_type}", quoted(name)));
     // Results had that name for themselves before tables of them did.
     let share = names.iter().all(|name| match_key(name) != SHARE_COLUMN).then(|| format!("{SHARE_COLUMN} DOUBLE"));
-    own.chain([format!("{WINDOW_START} TIMESTAMP NOT NULL"), format!("{PROVISIONAL} BOOLEAN NOT NULL")]).chain(share).collect()
+    own.chain([format!("{WINDOW_START} TIMESTAMP NOT NULL"), format!("{PROVISIONAL} BOOLEAN NOT NULL")])
+        .chain(share)
+        .collect()
 }
 
 /// Of a table that has [`result_columns`].
@@ -68,7 +70,8 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
         EngineError::Query(format!("{} cannot be read for window {window}: {problem}", table.name()))
     };
     let unreadable = |problem: &dyn std::fmt::Display| unreadable_at(0, problem);
-    let (own, mut first_row) = (RowNote { window: file.window, is_provisional: file.is_provisional, missing_share: file.missing_share }, 0);
+    let (own, mut first_row) =
+        (RowNote { window: file.window, is_provisional: file.is_provisional, missing_share: file.missing_share }, 0);
     let is_wanted = |column| file.wanted_columns.as_ref().is_none_or(|wanted| wanted.contains(&column));
     let mut emit = |names: &[String], arrays: &[ArrayRef], rows: usize| {
         let (schema, first) = (table.schema(), first_row);
