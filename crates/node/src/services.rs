@@ -10,5 +10,5 @@ pub const REDUNDANCY: Service = Service(81);
 pub const RESULT: Service = Service(82);
 pub const CHANGES: Service = Service(87);
 pub const STORE_RESULTS: Service = Service(83);
-pub const WRITE_VOLUME: Service = Service(130);
+pub const WRITE_VOLUME: Service = Service(140);
 pub const FREE_BYTES: Service = Service(90);

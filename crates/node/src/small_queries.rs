@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, oneshot};
 use xorcast_catalog::{Glance, PinnedInput};
 use xorcast_model::Blob;
-use xorcast_model::engine::{self, EngineError, Plan, Resources, Sink, Source, Step, TokenRange};
+use xorcast_model::engine::{self, EngineError, Plan, Query, Resources, Sink, Source, Step, TokenRange};
 use xorcast_net::Class;
 
 use crate::schedule::result_rows::{Need, Reading};
@@ -56,8 +56,8 @@ fn too_large() -> Error {
 impl Node {
     /// After an error, a job may still answer.
     pub(crate) async fn answer_here(&self, Glance { job, input }: &Glance) -> Result<OutputFile> {
-        let node = Self { cpu: self.cpu.in_background(), ..self.clone() };
-        let pieces = node.run_here(input).await?;
+        let node = self.in_background();
+        let (pieces, _) = node.run_here(input, node.plan_for_here(input.query.clone()).await?).await?;
         Ok(OutputFile {
             format: job.format,
             is_provisional: job.is_provisional(),
@@ -67,18 +67,30 @@ impl Node {
         })
     }
 
-    async fn run_here(&self, PinnedInput { query, files, results }: &PinnedInput) -> Result<Vec<Blob>> {
-        let mut query = query.clone();
-        // So the plan holds each table whole.
+    pub(crate) fn in_background(&self) -> Self {
+        let mut node = self.clone();
+        node.cpu = self.cpu.in_background();
+        node
+    }
+
+    /// It holds each table whole.
+    pub(crate) async fn plan_for_here(&self, mut query: Query) -> Result<Arc<dyn Plan>> {
         query.tables.iter_mut().for_each(|table| table.bytes = 0);
-        let (tables, plan) = (query.tables.clone(), self.plan(query).await?);
+        self.plan(query).await
+    }
+
+    /// Gives the output, and the conflicting rows.
+    pub(crate) async fn run_here(&self, input: &PinnedInput, plan: Arc<dyn Plan>) -> Result<(Vec<Blob>, u64)> {
+        let PinnedInput { query: Query { tables, .. }, files, results } = input;
         let segment = self.link.grid().segment_of(self.link.id());
         let is_small = |bytes| bytes <= FETCHED_BYTES_MAX && self.link.airtime(segment, bytes) <= AIRTIME_MAX;
         let objects = Vec::from_iter(files.iter().flat_map(|(table, files)| {
             files.iter().flat_map(|file| &file.objects).map(move |object| (Source::Table(table.clone()), object))
         }));
         let (mut bytes, mut readings) = (objects.iter().map(|(_, it)| it.bytes).sum::<u64>(), Vec::new());
-        for (table, bundles) in tables.into_iter().filter_map(|it| results.get(&it.name).map(|all| (it, all.clone()))) {
+        for (table, bundles) in
+            Vec::from_iter(tables.iter().filter_map(|it| Some((it.clone(), results.get(&it.name)?.clone()))))
+        {
             let reading = Arc::new(Reading::new(table, Some(plan.clone())));
             let own = reading.clone();
             let bundles = self.cpu.planning(move || own.narrow(bundles)).await?;
@@ -124,8 +136,8 @@ impl Node {
                     keeper(sources.entry(Source::Table(reading.table.name.clone())).or_default(), &resources);
                 reading.read(rows, &*plan, &resources.abandoned, &mut keep)?;
             }
-            run_alone(&*plan, sources, &resources, &mut keeper(&mut answer, &resources))?;
-            Ok(answer)
+            let conflicting_rows = run_alone(&*plan, sources, &resources, &mut keeper(&mut answer, &resources))?;
+            Ok((answer, conflicting_rows))
         });
         tokio::select! { biased;
             answer = run => answer,
@@ -149,21 +161,23 @@ fn keeper<'a>(
     }
 }
 
-/// A job's stages, each as one task. It gives up once its resources are abandoned.
-pub(crate) fn run_alone(
+/// A job's stages, each as one task. It gives up once its resources are abandoned, and gives the conflicting rows.
+fn run_alone(
     plan: &dyn Plan,
     mut sources: BTreeMap<Source, Vec<Blob>>,
     resources: &Resources,
     file: Sink<'_>,
-) -> engine::Result<()> {
-    let mut finished = Vec::new();
+) -> engine::Result<u64> {
+    let (mut finished, mut conflicts) = (Vec::new(), 0);
     loop {
         let chunks_of =
             |all: &[Source]| Vec::from_iter(all.iter().map(|it| sources.get(it).cloned().unwrap_or_default()));
         let info = match plan.next_step(&finished)? {
             Step::Run(info) => info,
             Step::Finish(last) => {
-                return plan.finish(&finished, &last, chunks_of(&last), resources, &resources.abandoned, file);
+                return plan
+                    .finish(&finished, &last, chunks_of(&last), resources, &resources.abandoned, file)
+                    .map(|()| conflicts);
             }
         };
         let (stage, mut streams) = (plan.stage(&info, chunks_of(&info.sides), resources)?, Vec::new());
@@ -177,10 +191,15 @@ pub(crate) fn run_alone(
         }
         if info.writes_output {
             file(plan.output_header())?;
-            return stage.reduce(&[TokenRange::ALL], streams, &resources.abandoned, file).map(drop);
+            return stage.reduce(&[TokenRange::ALL], streams, &resources.abandoned, file).map(|it| it.max(conflicts));
         }
         let mut result = Vec::new();
-        stage.reduce(&[TokenRange::ALL], streams, &resources.abandoned, &mut keeper(&mut result, resources))?;
+        conflicts = conflicts.max(stage.reduce(
+            &[TokenRange::ALL],
+            streams,
+            &resources.abandoned,
+            &mut keeper(&mut result, resources),
+        )?);
         finished
             .push((info.id, result.iter().map(|it| stage.weigh_result(&it.read_all()?)).sum::<engine::Result<_>>()?));
         sources.insert(Source::Stage(info.id), result);

@@ -21,7 +21,7 @@ const S: u8 = 2;
 const WINDOWS: i64 = 20;
 /// The newest eight windows stay as they are, and the first has two results.
 const MOVED: usize = WINDOWS as usize - 8 + 1;
-const WRITE_VOLUME: Service = Service(130);
+const WRITE_VOLUME: Service = Service(140);
 
 struct Years {
     site: Site,
