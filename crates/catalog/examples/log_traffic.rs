@@ -55,7 +55,7 @@ async fn main() {
     measure(&cluster, "a job is witnessed", async { lead.have_witnessed("job").await.unwrap() }).await;
     let poll = async |(node, catalog): (&NodeId, &Catalog)| {
         sleep(Duration::from_millis(u64::from(node.0.wrapping_mul(40_503)) * 10_000 / 65_536)).await;
-        catalog.tables(within(300)).await.unwrap();
+        catalog.unhurried().tables(within(300)).await.unwrap();
     };
     measure(&cluster, "each box polls once in 10 s", join_all(cluster.running.iter().map(poll))).await;
 

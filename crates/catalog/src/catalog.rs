@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::DropGuard;
-use xorcast_log::ReplicatedLog;
+use xorcast_log::{Haste, ReplicatedLog};
 use xorcast_log::foreign::Coded;
 use xorcast_model::cbor::{self, Cbor};
 use xorcast_model::{Cpu, vital};
@@ -16,10 +16,11 @@ use xorcast_net::Link;
 use xorcast_store::Disk;
 
 use crate::application::Hooks;
+use crate::listed::Listed;
 use crate::machine::{Machine, Verdict};
 use crate::message::Request;
 use crate::reads::Read;
-use crate::{Applied, Command, Config, Error, Interest, Job, Leadership, Owner, Refusal, Result, holders, service};
+use crate::{Applied, Command, Config, Error, Interest, Job, Leadership, Owner, Refusal, Result, holders, input, service};
 
 const CHANGED_RESULTS_MAX: usize = 1_024;
 
@@ -27,6 +28,7 @@ const CHANGED_RESULTS_MAX: usize = 1_024;
 #[derive(Clone)]
 pub struct Catalog {
     shared: Arc<Shared>,
+    haste: Haste,
     _stop: Arc<DropGuard>,
 }
 
@@ -35,6 +37,7 @@ pub(crate) struct Shared {
     pub changed_results: mpsc::Sender<Owner>,
     /// Of the latest term in which this box served.
     interest: Mutex<Option<(u128, Arc<Interest>)>>,
+    listed: Mutex<Listed>,
 }
 
 impl Shared {
@@ -70,18 +73,38 @@ impl Catalog {
     pub fn start(link: Link, disk: Arc<dyn Disk>, cpu: Cpu, config: Config) -> Self {
         let log = ReplicatedLog::start(link, disk, cpu, config, Arc::new(Hooks::default()));
         let (stop, (changed_results, changed)) = (log.context.stop.clone(), mpsc::channel(CHANGED_RESULTS_MAX));
-        let shared = Arc::new(Shared { log, changed_results, interest: Mutex::default() });
+        let shared = Arc::new(Shared { log, changed_results, interest: Mutex::default(), listed: Mutex::default() });
         let served = shared.clone();
         shared.log.serve(move |_, request| service::answer(served.clone(), request));
         tokio::spawn(stop.clone().run_until_cancelled_owned(vital::task(shared.clone().tend_holders(changed))));
-        Self { shared, _stop: Arc::new(stop.drop_guard()) }
+        Self { shared, haste: Haste::Prompt, _stop: Arc::new(stop.drop_guard()) }
+    }
+
+    /// For reads that every box makes again and again. They are as fresh as any, but may wait a few seconds for company.
+    pub fn unhurried(&self) -> Self {
+        Self { haste: Haste::Unhurried, ..self.clone() }
     }
 
     /// Returns once a majority of the voters has fsynced the command, and a box that does not vote has witnessed it. It
     /// takes effect before that, and at most once, however often it has to be sent. The time that its bytes take to
     /// reach the voters is added to the deadline.
-    pub async fn propose(&self, command: Command, mut deadline: Instant) -> Result<Applied> {
-        let (verdict, entry) = self.shared.log.propose(cbor::encode(&command), &mut deadline).await?;
+    pub async fn propose(&self, command: Command, deadline: Instant) -> Result<Applied> {
+        let short = self.shared.listed.lock().shorten(&command);
+        if let Some(short) = short {
+            match self.propose_as_it_is(&short, deadline).await {
+                Err(Error::Refused(Refusal::Input(input::Refusal::NeedsWholeReceipt))) => {}
+                outcome => return outcome,
+            }
+        }
+        self.propose_as_it_is(&command, deadline).await.inspect(|_| self.shared.listed.lock().note(&command))
+    }
+
+    async fn propose_as_it_is(&self, command: &Command, mut deadline: Instant) -> Result<Applied> {
+        let (log, encoded) = (&self.shared.log, cbor::encode(command));
+        let (verdict, entry) = match comes_from_every_box(command) {
+            true => log.propose_gathered(encoded, &mut deadline).await?,
+            false => log.propose(encoded, &mut deadline).await?,
+        };
         let applied = cbor::decode::<Verdict>(&verdict)??;
         self.secure(entry, command.is_input(), deadline).await?;
         Ok(applied)
@@ -125,10 +148,14 @@ impl Catalog {
     }
 
     pub(crate) async fn read<T: Cbor>(&self, read: Read, deadline: Instant) -> Result<T> {
+        let is_gathered = self.haste == Haste::Unhurried || read.is_one_lookup();
         let (mut met, request) = (self.met(), Request::Read(read));
         loop {
             let met_before = *met.borrow_and_update();
-            let (Coded::<Bytes>(answer), Coded(leader)) = self.ask_leader(&request, deadline).await?;
+            let (Coded::<Bytes>(answer), Coded(leader)) = match is_gathered {
+ true => self.ask_gathered(&request, self.haste, deadline).await?,
+ false => self.ask_leader(&request, deadline).await?,
+};
             // A box sweeps what is unlisted. So the log must first have had all the results that this box holds.
             if met_before == Some(leader) || !matches!(request, Request::Read(Read::unlisted { .. })) {
                 return Ok(cbor::decode_compressed(&answer)?);
@@ -138,4 +165,8 @@ impl Catalog {
             }
         }
     }
+}
+
+fn comes_from_every_box(command: &Command) -> bool {
+    matches!(command, Command::Input(input) if input.is_idempotent() || input.opens_a_spool())
 }

@@ -8,7 +8,7 @@
 //! | `held_cautions`, `held_results`, `holders` | What boxes hold in case the log is lost |
 //! | `hand_in`, `restoring` | How that comes back after a forced recovery |
 //! | `message`, `service`, `reads` | What boxes ask of each other |
-//! | `catalog`, `leadership`, `interest`, `error` | The handles that the rest of a box uses |
+//! | `catalog`, `leadership`, `listed`, `interest`, `error` | The handles that the rest of a box uses |
 
 mod application;
 mod catalog;
@@ -21,6 +21,7 @@ mod held_results;
 mod holders;
 mod interest;
 mod leadership;
+mod listed;
 mod machine;
 mod message;
 mod reads;

@@ -170,10 +170,14 @@ impl Command {
         files.iter().chain(parts.iter().map(|(_, file)| file)).flat_map(|file| &file.objects)
     }
 
+    pub fn opens_a_spool(&self) -> bool {
+        matches!(self, Self::Intake { intake: Intake::OpenSpool { .. }, .. })
+    }
+
     /// Whether applying it twice is the same as applying it once.
     pub fn is_idempotent(&self) -> bool {
         let Self::Intake { intake, .. } = self else { return false };
-        matches!(intake, Intake::Deliver(_) | Intake::Receipt { .. } | Intake::Reject { .. } | Intake::RollCall { .. })
+        matches!(intake.unwrapped(), Intake::Deliver(_) | Intake::Receipt { .. } | Intake::Reject { .. } | Intake::RollCall { .. })
             || matches!(intake, Intake::Stream { .. })
     }
 }
@@ -257,6 +261,9 @@ pub enum Refusal {
         #[n(1)]
         files: Vec<(Source, Doubt)>,
     },
+    #[error("the files that this receipt leaves out are not those that are listed")]
+    #[n(20)]
+    NeedsWholeReceipt,
 }
 
 fn list_doubts(files: &[(Source, Doubt)]) -> String {

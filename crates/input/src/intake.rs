@@ -149,6 +149,14 @@ pub enum Intake {
         #[n(1)]
         by: Stamp,
     },
+    /// A receipt that also names the source's other files of its window, if their lines have this digest.
+    #[n(40)]
+    ShortReceipt {
+        #[n(0)]
+        receipt: Box<Intake>,
+        #[n(1)]
+        left_out: Digest,
+    },
 }
 
 /// A folder inside a table's folder.
@@ -302,6 +310,10 @@ impl TableData {
                 self.hear_from(&source, Some(via), !is_pushed);
                 self.add_receipt(&source, window, files, is_pushed, now);
                 changed(true)
+            }
+            Intake::ShortReceipt { receipt, left_out } => {
+                let receipt = self.lengthen(*receipt, left_out).ok_or(crate::Refusal::NeedsWholeReceipt)?;
+                self.take_in(receipt, now)
             }
             Intake::Withdraw { whom, window, file, .. } => self.withdraw(&whom, window, &file, now),
             Intake::Dismiss { window, keep_rows, .. } => self.dismiss(window, keep_rows, now),

@@ -238,10 +238,8 @@ impl<'b, C> Decode<'b, C> for Slices {
     }
 }
 
-/// How the log stores a delivery's parts: as listings, compressed.
+/// How the log stores a delivery's parts: as listings. They are compressed together with other boxes'.
 pub(crate) mod delivered {
-    use xorcast_model::cbor;
-
     use super::*;
 
     /// Bounds what a short entry can inflate to.
@@ -256,12 +254,11 @@ pub(crate) mod delivered {
             window < next && (a.node, a.segment, &a.name, a.content) == (b.node, b.segment, &b.name, b.content)
         });
         let listings = Vec::from_iter(files.map(|parts| (parts[0].1.content, Listing::new(Head::default(), parts))));
-        encoder.bytes(&cbor::encode_compressed(&listings))?.ok()
+        encoder.encode(listings)?.ok()
     }
 
     pub fn decode<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Vec<(Window, File)>, decode::Error> {
-        let listings: Vec<(Digest, Listing)> =
-            cbor::decode_compressed(decoder.bytes()?).map_err(decode::Error::message)?;
+        let listings: Vec<(Digest, Listing)> = decoder.decode()?;
         let are_whole = listings.iter().flat_map(|(_, it)| &it.objects).all(|object| object.excerpt.is_none());
         if !are_whole || listings.iter().map(|(_, it)| it.slices.0.len()).sum::<usize>() > SLICES_MAX {
             return Err(decode::Error::message("a delivery's parts are not those of a file"));

@@ -196,7 +196,7 @@ impl Input {
         }
         let Command::Intake { table, intake } = command else { return None };
         let data = self.data(table)?;
-        match intake {
+        match intake.unwrapped() {
             Intake::StartFeeding { source, .. } => {
                 Some(Caution::Feeds { table: table.clone(), source: source.clone() })
             }

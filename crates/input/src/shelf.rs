@@ -37,9 +37,9 @@ pub(crate) struct Shelf {
     /// An ID is in two halves, which saves a quarter of the room.
     #[cbor(n(2), with = "persistent::set")]
     objects: OrdSet<([u32; 2], BlockId)>,
-    /// By holder and window, the block that takes the next file.
+    /// By window and holder. The last takes the next file.
     #[cbor(n(3), with = "persistent::map")]
-    newest: OrdMap<(Window, Source), BlockId>,
+    begun: OrdMap<(Window, Source), Vec<BlockId>>,
     #[n(4)]
     next_id: BlockId,
     /// The entries of `objects` that are not the first of their ID.
@@ -151,12 +151,12 @@ impl Shelf {
     pub fn add(&mut self, window: Window, file: FileFacts) -> Place {
         let key = (window, file.source.holder());
         let has_room = |it: &Block| (it.files as usize) < BLOCK_FILES_MAX && it.packed.len() < BLOCK_BYTES_MAX;
-        let id = self.newest.get(&key).copied().filter(|id| self.blocks.get(id).is_some_and(has_room));
+        let id = self.begun.get(&key).and_then(|ids| ids.last().copied()).filter(|id| self.blocks.get(id).is_some_and(has_room));
         let id = id.unwrap_or_else(|| {
             self.next_id = self.next_id.wrapping_add(1);
             self.blocks.insert(self.next_id, Block { holder: key.1.clone(), ..Block::default() });
             self.open.insert(self.next_id, OpenBlock::default());
-            self.newest.insert(key, self.next_id);
+            self.begun.entry(key).or_default().push(self.next_id);
             self.next_id
         });
         self.blocks[&id].files += 1;
@@ -165,10 +165,15 @@ impl Shelf {
         Place(id, files.len() - 1)
     }
 
+    pub fn blocks_begun_in(&self, window: Window, holder: &Source) -> Vec<BlockId> {
+        let begun = self.begun.get(&(window, holder.clone())).into_iter().flatten().copied();
+        begun.filter(|id| self.blocks.contains_key(id)).collect()
+    }
+
     /// The window's next file begins a new block.
     pub fn close(&mut self, window: Window) {
-        let own = self.newest.range((window, Source::default())..).take_while(|(key, _)| key.0 == window);
-        Vec::from_iter(own.map(|(key, _)| key.clone())).iter().for_each(|key| _ = self.newest.remove(key));
+        let own = self.begun.range((window, Source::default())..).take_while(|(key, _)| key.0 == window);
+        Vec::from_iter(own.map(|(key, _)| key.clone())).iter().for_each(|key| _ = self.begun.remove(key));
     }
 
     pub fn remove(&mut self, id: BlockId) -> Vec<FileFacts> {

@@ -18,8 +18,10 @@ use xorcast_model::{Cpu, NodeId};
 use xorcast_net::{CallError, Class, Link, Service};
 use xorcast_store::Disk;
 
+use crate::gather::Lanes;
 use crate::message::{LeaderInfo, Message, NoAnswer, seal};
 use crate::pace::Pace;
+use crate::raft::ahead::Ahead;
 use crate::raft::silence::Silence;
 use crate::raft::standing::Standing;
 use crate::{Application, Config, Obstacle, voters};
@@ -49,6 +51,8 @@ pub struct Context {
     /// Why there is no leader: as this box found for itself, if it is one that looks, and as it last heard.
     pub(crate) obstacle_found: Mutex<Option<Obstacle>>,
     pub(crate) obstacle_heard: Mutex<Option<Obstacle>>,
+    pub(crate) lanes: Lanes,
+    pub(crate) ahead: Ahead,
 }
 
 impl Context {
@@ -78,6 +82,8 @@ impl Context {
             last_leader: watch::Sender::new(None),
             obstacle_found: Mutex::new(None),
             obstacle_heard: Mutex::new(None),
+            lanes: Lanes::default(),
+            ahead: Ahead::default(),
         }
     }
 
@@ -173,6 +179,18 @@ impl Context {
         request: &impl Message,
     ) -> BoxStream<'static, (NodeId, T)> {
         self.multicall(nodes, request).take_until(sleep(limit)).filter_map(answered).boxed()
+    }
+
+    /// The same through relays, for a request that may come twice and from any box.
+    pub fn survey_by_segment<T: Cbor + Send + 'static>(
+        &self,
+        limit: Duration,
+        nodes: &[NodeId],
+        request: &impl Message,
+    ) -> BoxStream<'static, (NodeId, T)> {
+        let (service, request) = self.address(request);
+        let replies = self.link.multicall_by_segment(nodes, service, Class::Control, request);
+        replies.take_until(sleep(limit)).filter_map(answered).boxed()
     }
 
     /// Every box's reply, or why there is none, however long the link waits for it.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -14,9 +15,11 @@ use xorcast_net::{CallError, Class, Link};
 use xorcast_store::Disk;
 
 use crate::context::Context;
+use crate::gather::{self, Errand, Haste};
 use crate::leadership::proposal_of;
 use crate::message::{Message, NoAnswer, Request};
 use crate::parts::Parts;
+use crate::raft::GatheredCommand;
 use crate::raft::election::three_quarters;
 use crate::raft::foreign::Coded;
 use crate::{Application, ClusterVersion, Config, Error, LeaderId, Leadership, LogId, Obstacle, Release, Result};
@@ -66,7 +69,7 @@ impl ReplicatedLog {
         tokio::spawn(vital::task(supervisor::run(parts.clone())));
         tokio::spawn(context.stop.clone().run_until_cancelled_owned(vital::task(async move {
             let Parts { context, witness, .. } = &*watched;
-            tokio::join!(biased; finder::follow(context), witness.meet_leaders(context), cold_start::run(&watched));
+            tokio::join!(biased; finder::follow(context), gather::run(context), witness.meet_leaders(context), cold_start::run(&watched));
         })));
         Self { context, parts }
     }
@@ -96,6 +99,17 @@ impl ReplicatedLog {
         let copies = self.context.last_leader.borrow().as_ref().map_or(1, |info| info.voters.len());
         *deadline += self.context.pace.transfer_time(proposal.command.len() * copies);
         let (Coded(verdict), Coded(entry)) = self.ask_leader(&Request::Propose(proposal), *deadline).await?;
+        Ok((verdict, entry))
+    }
+
+    /// The same in a batch with those of the segment's other boxes. A command that has to be sent again may take effect
+    /// twice, but not after it has been acknowledged.
+    pub async fn propose_gathered(&self, command: Bytes, deadline: &mut Instant) -> Result<(Bytes, LogId)> {
+        if command.len() > gather::ERRAND_BYTES_MAX {
+            return self.propose(command, deadline).await;
+        }
+        let command = GatheredCommand { nonce: self.context.random() as u32, is_repeat: false, command };
+        let (Coded(verdict), Coded(entry)) = self.run_errand(Errand::Propose(command), *deadline).await?;
         Ok((verdict, entry))
     }
 
@@ -208,13 +222,31 @@ impl ReplicatedLog {
 
     /// Asks again, whoever leads, until there is an answer.
     pub async fn ask_leader<T: Cbor>(&self, request: &impl Message, deadline: Instant) -> Result<T> {
+        self.until_answered(|leader| self.context.call(leader, Class::Control, request), deadline).await
+    }
+
+    /// The same through the segment's gatherer, for a short request that may be answered twice. Those of several boxes
+    /// share a call that begins after each of them, and equal ones share an answer.
+    pub async fn ask_gathered<T: Cbor>(&self, request: &impl Message, haste: Haste, deadline: Instant) -> Result<T> {
+        self.run_errand(Errand::ask(&self.context, request, haste), deadline).await
+    }
+
+    async fn run_errand<T: Cbor>(&self, errand: Errand, deadline: Instant) -> Result<T> {
+        let errand = Mutex::new(errand);
+        self.until_answered(|leader| gather::send(&self.context, leader, &errand), deadline).await
+    }
+
+    async fn until_answered<T, F>(&self, call: impl Fn(NodeId) -> F, deadline: Instant) -> Result<T>
+    where
+        F: Future<Output = Result<T, NoAnswer>>,
+    {
         let context = &self.context;
         let mut leader = context.leader.subscribe();
         let ask = async {
             loop {
                 let Some(node) = leader.wait_for(Option::is_some).await.ok().and_then(|it| *it) else { continue };
                 let answer = tokio::select! { biased;
-                    answer = context.call(node, Class::Control, request) => answer,
+                    answer = call(node) => answer,
                     _ = leader.wait_for(|now| now.is_some_and(|now| now != node)) => continue,
                 };
                 match answer {

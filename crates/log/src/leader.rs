@@ -162,8 +162,9 @@ async fn announce(context: &Context, leadership: &Leadership) -> ! {
     loop {
         finder::accept(context, leadership.info());
         let others: Vec<NodeId> = context.link.grid().nodes().filter(|&node| node != context.link.id()).collect();
-        context.survey::<()>(&others, &Request::Announce(leadership.info())).count().await;
-        sleep(context.pace.stretch(finder::ANNOUNCE_EVERY)).await;
+        let interval = context.pace.stretch(finder::ANNOUNCE_EVERY);
+        let told = context.survey_by_segment::<()>(interval, &others, &Request::Announce(leadership.info()));
+        tokio::join!(biased; told.count(), sleep(interval));
     }
 }
 

@@ -156,7 +156,7 @@ impl Leadership {
             let boxes = context.boxes();
             let needed = || 1 + (context.boxes_up().len() / 2).max(boxes.len() - three_quarters(boxes.len()));
             let mut replies =
-                pin!(context.survey_within::<()>(context.pace.stretch(WITNESS_WAIT_MAX), &boxes, &request));
+                pin!(context.survey_by_segment::<()>(context.pace.stretch(WITNESS_WAIT_MAX), &boxes, &request));
             let mut noted = 0;
             while noted < needed() && replies.next().await.is_some() {
                 noted += 1;

@@ -8,9 +8,9 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `config`, `error`, `voters`, `term`, `obstacle`, `pace`, `version`, `lineage` | Values and pure rules |
+//! | `config`, `error`, `voters`, `term`, `obstacle`, `pace`, `version`, `lineage`, `lane` | Values and pure rules |
 //! | `application`, `message`, `context`, `raft` | What a box says and knows, and what openraft needs |
-//! | `finder`, `voter`, `old_job_ids`, `witness`, `compaction` | A box's parts |
+//! | `finder`, `gather`, `voter`, `old_job_ids`, `witness`, `compaction` | A box's parts |
 //! | `leadership`, `membership`, `fitness` | The leader's handle and its chores |
 //! | `parts`, `campaign`, `leader`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
 //! | `handle` | What the rest of a box uses |
@@ -25,7 +25,9 @@ mod error;
 mod finder;
 mod fitness;
 mod founding;
+mod gather;
 mod handle;
+mod lane;
 mod leader;
 mod leadership;
 mod lineage;
@@ -51,6 +53,7 @@ pub use application::{Application, Outcome, StateMachine, Unversioned};
 pub use config::Config;
 pub use context::Context;
 pub use error::{Error, Result};
+pub use gather::Haste;
 pub use handle::{ReplicatedLog, Role, Status};
 pub use leadership::Leadership;
 pub use lineage::{LogIdentity, Opening, Terms};

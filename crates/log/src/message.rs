@@ -11,6 +11,8 @@ use xorcast_model::NodeId;
 use xorcast_model::cbor::{self, Cbor};
 use xorcast_net::{CallError, Service};
 
+use crate::gather::{Errand, Haste};
+use crate::raft::ahead::ShortAppend;
 use crate::raft::election::Support;
 use crate::raft::parcel::Part;
 use crate::raft::{LeaderId, LogId, Proposal, SnapshotMeta, Types, Vote, foreign};
@@ -101,13 +103,15 @@ pub enum Request {
         #[n(1)]
         job: Option<String>,
     },
-    /// [`Finding`]. The sender knows this entry to be committed.
+    /// [`Finding`]. The witness knows this entry to be committed.
     #[n(12)]
     Testify {
         #[cbor(n(0), with = "foreign")]
         leader: LeaderId,
         #[cbor(n(1), with = "foreign")]
         entry: LogId,
+        #[n(2)]
+        witness: NodeId,
     },
     /// [`Leaning`]. The sender, whose log ends here, thinks of standing. The answer binds no one.
     #[n(13)]
@@ -148,6 +152,37 @@ pub enum Request {
     /// `()`. The receiver does not lead or stand for a while.
     #[n(19)]
     Abstain,
+    /// What the errand says. The receiver takes it to the leader, with others.
+    #[n(30)]
+    Gather {
+        #[n(0)]
+        leader: NodeId,
+        #[n(1)]
+        errand: Errand,
+    },
+    /// `(Bytes, LogId)`: the verdicts, packed, and a committed entry that is the proposal's or later.
+    #[n(31)]
+    ProposeGathered {
+        #[n(0)]
+        proposal: Proposal,
+        /// The sender is giving it to the other voters.
+        #[n(1)]
+        is_ahead: bool,
+    },
+    /// `Bytes`: the replies, packed. The questions are compressed.
+    #[n(32)]
+    AskGathered {
+        #[cbor(n(0), with = "foreign")]
+        questions: Bytes,
+        #[n(1)]
+        haste: Haste,
+    },
+    /// `()`. The leader is about to name this proposal.
+    #[n(33)]
+    Ahead(#[n(0)] Proposal),
+    /// `Result<Appended, Vec<u64>>`: the latter are the proposals that the receiver lacks.
+    #[n(34)]
+    ShortAppend(#[n(0)] ShortAppend),
 }
 
 impl Message for Request {

@@ -19,6 +19,13 @@ const SURVEY_MIN: Duration = Duration::from_secs(1);
 const BATCH_AIRTIME: Duration = Duration::from_millis(10);
 const BATCH_BYTES: std::ops::RangeInclusive<usize> = 4 << 10..=256 << 10;
 const TRANSFER_SLACK: u32 = 4;
+/// What a gatherer's batch costs the leader's segment besides its content: the call, and its name for each voter.
+const GATHERED_BYTES: u64 = 500;
+/// Batches that come oftener wait less, but take more air from the last files of a window. The best interval is the
+/// geometric mean of a batch's airtime and about this. See journal/gathering.md.
+const RUSH: Duration = Duration::from_millis(500);
+/// Polls take a two-hundredth of the leader's segment for their batches, and as much for heartbeats.
+const POLL_SHARE_DIVISOR: u32 = 200;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -27,6 +34,12 @@ pub struct Pace {
     pub survey: Duration,
     /// Reads that come closer together than this share one round of heartbeats.
     pub read_interval: Duration,
+    /// Between a gatherer's batches, and between the leader's rounds for those of all.
+    pub gather_interval: Duration,
+    pub round_interval: Duration,
+    /// The same two for reads that can wait.
+    pub poll_interval: Duration,
+    pub poll_round_interval: Duration,
     pub batch_bytes: usize,
     megabyte_airtime: Duration,
 }
@@ -38,7 +51,15 @@ impl Pace {
         let segments = grid.segments();
         let airtime = |bytes| segments.iter().map(|&it| link.airtime(Some(it), bytes)).max().unwrap_or_default();
         let fitting = 1e6 * BATCH_AIRTIME.as_secs_f64() / airtime(1_000_000).as_secs_f64();
+        let (batches, round) = (airtime(segments.len() as u64 * GATHERED_BYTES), airtime(voters as u64 * HEARTBEAT_BYTES));
+        let interval = |air: Duration| Duration::from_secs_f64((air.as_secs_f64() * RUSH.as_secs_f64()).sqrt());
         Self {
+            // A segment also sends its batch ahead to the voters, and its voters get those of the others.
+            gather_interval: interval(batches + 2 * round),
+            // One message brings the entries, and another their commit.
+            round_interval: interval(2 * round),
+            poll_interval: batches * POLL_SHARE_DIVISOR,
+            poll_round_interval: round * POLL_SHARE_DIVISOR,
             heartbeat: HEARTBEAT_MIN.max(airtime(voters as u64 * HEARTBEAT_BYTES) * HEARTBEAT_SHARE_DIVISOR),
             survey: SURVEY_MIN + airtime(grid.members.len() as u64 * SURVEY_BYTES_PER_BOX) * SURVEY_SLACK,
             read_interval: airtime(voters as u64 * HEARTBEAT_BYTES) * READ_SHARE_DIVISOR,

@@ -7,6 +7,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::context::Context;
+use crate::lane::Gate;
 use crate::message::{NoAnswer, Report};
 use crate::voter::{LocalLog, LogState, Voter};
 use crate::witness::Witness;
@@ -24,6 +25,9 @@ pub struct Parts {
     pub restoring: tokio::sync::Mutex<()>,
     /// Marked whenever it has.
     pub restored: watch::Sender<()>,
+    /// For gathered commands, and for reads that can wait.
+    pub rounds: Gate,
+    pub poll_rounds: Gate,
     pub founding_key: Mutex<Option<u64>>,
     /// When an operator last had this box stand.
     pub operator_ordered_at: Mutex<Option<Instant>>,
@@ -33,7 +37,8 @@ impl Parts {
     pub fn new(context: Arc<Context>) -> Self {
         let (log, witness, leading, serving, restoring, restored, founding_key, operator_ordered_at) =
             Default::default();
-        Self { context, log, witness, leading, serving, restoring, restored, founding_key, operator_ordered_at }
+        let (rounds, poll_rounds) = Default::default();
+        Self { context, log, witness, leading, serving, restoring, restored, rounds, poll_rounds, founding_key, operator_ordered_at }
     }
 
     /// Fails if the box has not read its disk, so that it never passes for a new one.

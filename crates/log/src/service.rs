@@ -3,20 +3,24 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::{EntryPayload, ReadPolicy};
-use xorcast_model::NodeId;
-use xorcast_net::Class;
+use xorcast_model::{NodeId, cbor};
+use xorcast_net::{Class, Service};
 
 use crate::context::{Context, Heeding};
+use crate::gather::{self, Haste, Question};
 use crate::message::{Appended, Ballot, Finding, Message, NoAnswer, Request, reply, unseal};
 use crate::parts::Parts;
+use crate::raft::ahead::{self, ShortAppend};
 use crate::raft::election::Support;
 use crate::raft::foreign::Coded;
 use crate::raft::parcel::{Parcel, Part};
 use crate::raft::standing::Admission;
-use crate::raft::{Kind, LeaderId, LogId, Proposal, Snapshot, SnapshotMeta, Types, Vote};
+use crate::raft::{GatheredCommand, Kind, LeaderId, LogId, Proposal, Snapshot, SnapshotMeta, Types, Vote};
 use crate::voter::{Order, Voter};
+use crate::witness::Way;
 use crate::{campaign, finder, fitness, founding, leader, witness};
 
 type Answer<T> = Result<T, NoAnswer>;
@@ -73,7 +77,15 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
         Request::Propose(proposal) => reply(propose(parts, proposal).await),
         Request::Found { key } => reply(founding::obey_found(parts, key)),
         Request::Witness { entry, job } => reply(parts.witness.note(&parts.context, entry, job).await),
-        Request::Testify { leader, entry } => reply(leader::hear_witness(parts, from, leader, entry)),
+        Request::Testify { leader, entry, witness } => reply(leader::hear_witness(parts, witness, leader, entry)),
+        Request::Gather { leader, errand } => gather::gather(&parts.context, leader, errand).await,
+        Request::ProposeGathered { proposal, is_ahead } => reply(propose_gathered(parts, proposal, is_ahead).await),
+        Request::AskGathered { questions, haste } => reply(answer_gathered(parts, &questions, haste).await),
+        Request::Ahead(proposal) => {
+            parts.context.ahead.keep(proposal, parts.context.pace.stretch(ahead::USEFUL_FOR));
+            reply(Ok(()))
+        }
+        Request::ShortAppend(short) => reply(append_short(parts, from, short).await),
     }
 }
 
@@ -85,6 +97,32 @@ async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Coded<Bytes>, Cod
     let verdict = leadership.write(proposal.clone()).await?;
     parts.context.application.before_answer(&leadership, &proposal.command, &verdict).await?;
     Ok((Coded(verdict), Coded(leadership.applied())))
+}
+
+async fn propose_gathered(parts: &Parts, proposal: Proposal, is_ahead: bool) -> Answer<(Coded<Bytes>, Coded<LogId>)> {
+    let (context, leadership) = (&parts.context, parts.serving.borrow().clone().ok_or(NoAnswer::NotLeader)?);
+    let batch = cbor::decode_compressed::<Vec<GatheredCommand>>(&proposal.command).ok();
+    let batch = batch.filter(|_| proposal.kind == Kind::Gathered).ok_or(NoAnswer::Malformed)?;
+    if is_ahead {
+        context.ahead.keep(proposal.clone(), context.pace.stretch(ahead::USEFUL_FOR));
+    }
+    parts.rounds.pass(context.pace.round_interval).await;
+    let verdicts: Coded<Vec<Bytes>> =
+        cbor::decode(&leadership.write(proposal).await?).map_err(|_| NoAnswer::Malformed)?;
+    let hooks = batch.iter().zip(&verdicts.0);
+    try_join_all(hooks.map(|(it, verdict)| context.application.before_answer(&leadership, &it.command, verdict))).await?;
+    Ok((Coded(cbor::encode_compressed(&verdicts)), Coded(leadership.applied())))
+}
+
+/// Reads that begin together share one round of heartbeats.
+async fn answer_gathered(parts: &Parts, questions: &[u8], haste: Haste) -> Answer<Coded<Bytes>> {
+    let questions: Vec<Question> = cbor::decode_compressed(questions).map_err(|_| NoAnswer::Malformed)?;
+    if haste == Haste::Unhurried {
+        parts.poll_rounds.pass(parts.context.pace.poll_round_interval).await;
+    }
+    let link = &parts.context.link;
+    let replies = questions.into_iter().map(|it| link.call(link.id(), Service(it.service), Class::Control, it.request));
+    Ok(Coded(cbor::encode_compressed(&Coded(try_join_all(replies).await?))))
 }
 
 /// Before this box takes anything from a leader, that leader must have all that the box knows to be committed, and must
@@ -101,7 +139,7 @@ async fn follow(parts: &Parts, from: NodeId, leader: &Vote) -> Answer<Arc<Voter>
     }
     let voter = parts.log.join().await?;
     if context.standing.lock().checked_leader != Some(leader.leader_id) {
-        let ask = |entry| witness::ask_about(context, leader.leader_id, entry);
+        let ask = |entry| witness::ask_about(context, leader.leader_id, entry, Way::Direct);
         match tokio::try_join!(biased; ask(voter.committed()), ask(parts.witness.entry()))? {
             (Finding::Lacking, _) | (_, Finding::Lacking) => return Err(NoAnswer::Disputed),
             (Finding::GivenUp, _) => {
@@ -150,6 +188,13 @@ async fn append(parts: &Parts, from: NodeId, mut request: AppendEntriesRequest<T
     let result = voter.raft.append_entries(request).await.map_err(|_| NoAnswer::NotVoting)?;
     parts.context.standing.lock().log_reached(voter.log.last());
     Ok(result.into())
+}
+
+async fn append_short(parts: &Parts, from: NodeId, short: ShortAppend) -> Answer<Result<Appended, Vec<u64>>> {
+    match parts.context.ahead.complete(short, parts.context.pace.heartbeat).await {
+        Ok(request) => append(parts, from, request).await.map(Ok),
+        Err(lacking) => Ok(Err(lacking)),
+    }
 }
 
 async fn receive_part(parts: &Parts, from: NodeId, part: Part) -> Answer<usize> {

@@ -19,6 +19,7 @@ use xorcast_net::Class;
 use xorcast_store::Disk;
 
 use crate::context::Context;
+use crate::gather::{self, Errand, Haste};
 use crate::message::{Finding, NoAnswer, Request};
 use crate::raft::record_file::RecordFile;
 use crate::raft::{LeaderId, LogId, foreign, record};
@@ -190,7 +191,7 @@ impl Witness {
         let _place = self.places.try_acquire().map_err(|_| NoAnswer::TimedOut)?;
         let mut notes = self.notes.lock().await;
         let notes = notes.as_mut().ok_or(NoAnswer::NotVoting)?;
-        match ask_about(context, entry.leader_id, notes.entry).await? {
+        match ask_about(context, entry.leader_id, notes.entry, Way::Gathered).await? {
             Finding::Contained if !notes.is_incomplete => {}
             Finding::Contained | Finding::GivenUp => {
                 context.application.hand_in(context, entry.leader_id, notes.entry, &notes.job_ids).await?
@@ -268,19 +269,23 @@ pub async fn secure(context: &Context, entry: LogId, is_input: bool) {
     }
 }
 
+pub enum Way {
+    Direct,
+    /// For when all boxes ask at once, and no election waits for it.
+    Gathered,
+}
+
 /// What a leader makes of a committed entry. It halts if it lacks it.
-pub async fn ask_about(context: &Context, leader: LeaderId, entry: Option<LogId>) -> Result<Finding, NoAnswer> {
-    match entry.filter(|entry| entry.leader_id != leader) {
-        Some(entry) => {
-            context
-                .call_within(
-                    context.pace.stretch(CALL_TIMEOUT),
-                    leader.node_id,
-                    Class::Control,
-                    &Request::Testify { leader, entry },
-                )
-                .await
+pub async fn ask_about(context: &Context, leader: LeaderId, entry: Option<LogId>, way: Way) -> Result<Finding, NoAnswer> {
+    let Some(entry) = entry.filter(|entry| entry.leader_id != leader) else { return Ok(Finding::Contained) };
+    let request = Request::Testify { leader, entry, witness: context.link.id() };
+    let ask = async {
+        match way {
+            Way::Direct => context.call(leader.node_id, Class::Control, &request).await,
+            Way::Gathered => {
+                gather::send(context, leader.node_id, &Errand::ask(context, &request, Haste::Prompt).into()).await
+            }
         }
-        None => Ok(Finding::Contained),
-    }
+    };
+    timeout(context.pace.stretch(CALL_TIMEOUT), ask).await.unwrap_or(Err(NoAnswer::TimedOut))
 }

@@ -14,6 +14,7 @@ mod link;
 mod naps;
 mod protocol;
 mod pump;
+mod relay;
 pub mod sim;
 mod stragglers;
 mod survey;

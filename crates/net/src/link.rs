@@ -68,7 +68,14 @@ impl Link {
     pub(crate) fn new(shared: Arc<Shared>, addresses: Addresses) -> Self {
         let link = Self(Arc::new(Owner { shared: ShutDownOnDrop(shared), addresses, paces: Mutex::default() }));
         stragglers::serve(&link);
+        crate::relay::serve(&link);
         link
+    }
+
+    /// For the link's own handlers, which must not keep it running.
+    pub(crate) fn downgrade(&self) -> impl Fn() -> Option<Self> + Send + Sync + use<> {
+        let owner = Arc::downgrade(&self.0);
+        move || owner.upgrade().map(Self)
     }
 
     pub(crate) fn paces(&self) -> &Mutex<Paces> {

@@ -102,7 +102,7 @@ async fn needed_now(
 
 async fn are_disks_short(node: &Node) -> bool {
     let boxes = Vec::from_iter(node.link.grid().nodes().filter(|&it| node.link.is_up(it)));
-    let answers = node.link.multicall(&boxes, FREE_BYTES, Class::Control, wire::encode(&()));
+    let answers = node.link.multicall_by_segment(&boxes, FREE_BYTES, Class::Control, wire::encode(&()));
     let free = answers
         .take_until(sleep(FREE_BYTES_WAIT_MAX))
         .map(|(_, answer)| wire::decode::<Option<u64>>(&answer.ok()?).ok()?);

@@ -86,7 +86,7 @@ impl Node {
         let grid = self.link.grid();
         let peers: Vec<_> = grid.nodes().filter(|&node| node != self.link.id() && self.link.is_up(node)).collect();
         let (start, mut times) = (Instant::now(), vec![(self.clock)()]);
-        let answers = self.link.multicall(&peers, TIME, Class::Control, wire::encode(&()));
+        let answers = self.link.multicall_by_segment(&peers, TIME, Class::Control, wire::encode(&()));
         let wait = AGREEMENT_WAIT_MAX.mul_f64(self.link.slowness());
         let mut answers = std::pin::pin!(answers.take_until(sleep(wait)));
         loop {

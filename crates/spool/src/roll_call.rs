@@ -45,7 +45,7 @@ async fn has_handed_in(catalog: &Catalog) -> bool {
 /// Has every spool look a table up again. One that misses this learns of the change from its next file.
 pub async fn tell_of_change(link: &Link, table: &str) {
     let boxes: Vec<_> = link.grid().nodes().filter(|&id| link.is_up(id)).collect();
-    _ = timeout(TELL_WAIT_MAX, link.multicall(&boxes, HAS_FOLDER, Class::Control, wire::encode(&table)).count()).await;
+    _ = timeout(TELL_WAIT_MAX, link.multicall_by_segment(&boxes, HAS_FOLDER, Class::Control, wire::encode(&table)).count()).await;
 }
 
 /// Boxes that have a folder may take long to say so on a thin link, and asking them again would only fill it.
@@ -68,7 +68,7 @@ async fn call(link: &Link, lead: &Leadership, table: String, patience: Duration)
     let presumed: BTreeSet<_> = unheard.iter().filter(|(_, is_counted)| !is_counted).map(|&(id, _)| id).collect();
     let asked: Vec<_> = unheard.into_iter().map(|(id, _)| id).filter(|&id| link.is_up(id)).collect();
     let mut without = BTreeSet::new();
-    let answers = link.multicall(&asked, HAS_FOLDER, Class::Control, wire::encode(&table));
+    let answers = link.multicall_by_segment(&asked, HAS_FOLDER, Class::Control, wire::encode(&table));
     let denials = answers.for_each(|(id, answer)| {
         let has_folder = answer.ok().and_then(|answer| wire::decode::<bool>(&answer).ok());
         without.extend((has_folder == Some(false)).then_some(id));

@@ -96,7 +96,7 @@ impl Sources {
 }
 
 async fn until_one_feeds(ingester: Ingester, table: String, sources: Vec<Source>) {
-    let catalog = &ingester.catalog;
+    let catalog = ingester.catalog.unhurried();
     loop {
         sleep(retry_delay(&ingester)).await;
         if catalog.any_feeds(table.clone(), sources.clone(), catalog.deadline()).await.unwrap_or(false) {

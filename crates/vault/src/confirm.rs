@@ -137,14 +137,19 @@ pub fn packs_of(object: &Object) -> impl Iterator<Item = (ObjectId, Keeper)> {
 impl Vault {
     /// The generation of every box that answers in time.
     pub async fn roll_call(&self, look: Look) -> BTreeMap<NodeId, Generation> {
-        let ask = async |node| {
-            let call = self.0.link.call(node, ROLL_CALL, Class::Control, wire::encode(&look));
-            let generation: Option<_> = reply(self.while_up(node, AUDIT_WAIT, call).await?).ok()?;
-            Some((node, generation?))
-        };
-        let nodes: Vec<_> = self.0.link.grid().nodes().collect();
-        let calls: Vec<_> = nodes.into_iter().map(ask).collect();
-        stream::iter(calls).buffer_unordered(ROLL_CALLS_MAX).filter_map(future::ready).collect().await
+        let link = &self.0.link;
+        let mut awaited = BTreeSet::from_iter(link.grid().nodes().filter(|&node| link.is_up(node)));
+        let asked = Vec::from_iter(awaited.iter().copied());
+        let mut answers = link.multicall_by_segment(&asked, ROLL_CALL, Class::Control, wire::encode(&look));
+        let (mut generations, mut last_answer) = (BTreeMap::new(), Instant::now());
+        while awaited.iter().any(|&node| link.is_up(node)) && last_answer.elapsed() < AUDIT_WAIT {
+            if let Ok(Some((node, answer))) = timeout(HEALTH_INTERVAL, answers.next()).await {
+                awaited.remove(&node);
+                generations.extend(reply::<Option<_>>(answer).ok().flatten().map(|generation| (node, generation)));
+                last_answer = Instant::now();
+            }
+        }
+        generations
     }
 
     /// Asks keepers whether they still have these packs. A keeper reads each header once in a run. Damage inside a

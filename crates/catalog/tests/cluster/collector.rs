@@ -56,6 +56,7 @@ pub fn delivery(grid: &Grid, node: NodeId, minute: i64) -> Delivery {
         has_optional_column: false,
         stored_after: Position::MAX,
         replaces: Default::default(),
+        word: None,
     }
 }
 

@@ -1,8 +1,10 @@
 //! The replicated log under faults, on a simulated clock.
 
+mod collector;
 mod disks;
 mod failover;
 mod forcing;
+mod gathering;
 mod harness;
 mod identity;
 mod recovery;

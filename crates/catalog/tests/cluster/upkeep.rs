@@ -84,8 +84,10 @@ async fn the_disk_stays_level_while_the_state_does() {
     let propose = |command| cluster.client().propose(command, within(5));
     let mut used = Vec::new();
     for minute in 0..100 {
-        // These are repeats, which the log must keep for a while all the same.
-        join_all((0..50).map(|node| propose(add_file(NodeId(node), minute % 4)))).await;
+        // These are repeats, which the log must keep for a while all the same. One by one, each is an entry.
+        for node in 0..50 {
+            propose(add_file(NodeId(node), minute % 4)).await.unwrap();
+        }
         used.push(cluster.disks[&NodeId(1)].used_bytes());
     }
     let (early, late) = (used[..20].iter().max().unwrap(), used[80..].iter().max().unwrap());

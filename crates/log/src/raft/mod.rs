@@ -1,5 +1,6 @@
 //! What openraft needs from us: a log, a state machine and a network.
 
+pub mod ahead;
 #[cfg(test)]
 pub mod diary;
 pub mod election;
@@ -69,6 +70,22 @@ pub enum Kind {
     /// [`crate::StateMachine`].
     #[n(2)]
     Command,
+    /// The same, for each of a compressed list of [`GatheredCommand`]s.
+    #[n(3)]
+    Gathered,
+}
+
+/// One that does no harm if it is applied twice in a row.
+#[derive(Clone, Encode, Decode)]
+pub struct GatheredCommand {
+    /// Tells it from another with the same bytes.
+    #[n(0)]
+    pub nonce: u32,
+    /// Another gatherer may still have a copy, which must not take effect after this has been acknowledged.
+    #[n(1)]
+    pub is_repeat: bool,
+    #[cbor(n(2), with = "foreign")]
+    pub command: Bytes,
 }
 
 impl Proposal {

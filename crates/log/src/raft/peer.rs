@@ -36,6 +36,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
 /// In batches. A longer command goes in parts.
 const WHOLE_COMMAND_BATCHES_MAX: usize = 4;
+/// The second has in full what the first found lacking.
+const SHORT_APPENDS_MAX: usize = 2;
 const PART_BATCHES: usize = 16;
 /// Openraft sends no heartbeat while one is pending. So another follows after 2, then 4, then 8 intervals.
 const HEARTBEAT_REPEATS_MAX: u32 = 3;
@@ -143,7 +145,7 @@ impl Peer {
             EntryPayload::Normal(proposal) if proposal.command.len() > bytes_max => {
                 (Parcel::Command(last.log_id), std::mem::take(&mut proposal.command))
             }
-            _ => return self.call(Request::Append(request)).await,
+            _ => return self.append_short(request).await,
         };
         // What comes before goes first, and shows whether the long entry fits the voter's log.
         let long = request.entries.split_off(request.entries.len() - 1);
@@ -158,6 +160,18 @@ impl Peer {
             Appended::Conflict(..) => Err(NoAnswer::NotVoting),
             appended => Ok(appended),
         }
+    }
+
+    async fn append_short(&self, request: AppendEntriesRequest<Types>) -> Result<Appended, NoAnswer> {
+        let mut lacks = Vec::new();
+        for _ in 0..SHORT_APPENDS_MAX {
+            let Some(short) = self.peers.context.ahead.shorten(&request, &lacks) else { break };
+            match self.call::<Result<Appended, Vec<u64>>>(Request::ShortAppend(short)).await? {
+                Ok(appended) => return Ok(appended),
+                Err(lacking) => lacks = lacking,
+            }
+        }
+        self.call(Request::Append(request)).await
     }
 
     async fn send_heartbeat(&self, request: AppendEntriesRequest<Types>) -> Result<Appended, NoAnswer> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use xorcast_model::cbor;
 
-use super::{Kind, Proposal, SnapshotMeta, foreign};
+use super::{GatheredCommand, Kind, Proposal, SnapshotMeta, foreign};
 use crate::lineage::{Lineage, Turn};
 use crate::{Application, Outcome, StateMachine, Unversioned, version};
 
@@ -18,6 +18,8 @@ pub struct Replica {
     pub meta: SnapshotMeta,
     pub lineage: Lineage,
     memos: Memos,
+    /// Apart, since they may come by the thousand.
+    gathered_memos: Memos,
     pub state: Box<dyn StateMachine>,
     /// While there is one, `state` is empty and no one reads it.
     pub unversioned: Option<Box<dyn Unversioned>>,
@@ -42,24 +44,47 @@ struct Head {
     memos: Memos,
     #[n(3)]
     is_unversioned: bool,
+    #[cbor(n(4), default)]
+    gathered_memos: Memos,
+}
+
+impl Memos {
+    /// A retry must not take effect twice, since it could undo a later command.
+    fn apply_once(&mut self, state: &mut dyn StateMachine, id: u64, command: &[u8], must_last: bool) -> io::Result<Bytes> {
+        let Self { by_proposal, order } = self;
+        if let Some(memo) = by_proposal.get(&id) {
+            return state.repeat(command, memo);
+        }
+        let Outcome { verdict, memo } = state.apply(command)?;
+        if let Some(memo) = memo.or_else(|| must_last.then(|| verdict.clone())) {
+            by_proposal.insert(id, memo);
+            order.push_back(id);
+        }
+        if order.len() > MEMOS_MAX {
+            order.pop_front().and_then(|oldest| by_proposal.remove(&oldest));
+        }
+        Ok(verdict)
+    }
 }
 
 impl Clone for Replica {
     fn clone(&self) -> Self {
         let (state, unversioned) = (self.state.fork(), self.unversioned.as_ref().map(|it| it.fork()));
-        Self { meta: self.meta.clone(), lineage: self.lineage.clone(), memos: self.memos.clone(), state, unversioned }
+        let (memos, gathered_memos) = (self.memos.clone(), self.gathered_memos.clone());
+        Self { meta: self.meta.clone(), lineage: self.lineage.clone(), memos, gathered_memos, state, unversioned }
     }
 }
 
 impl Replica {
     pub fn new(application: &dyn Application) -> Self {
-        let (meta, lineage, memos) = Default::default();
-        Self { meta, lineage, memos, state: application.new_state(), unversioned: None }
+        let (meta, lineage, memos, gathered_memos) = Default::default();
+        Self { meta, lineage, memos, gathered_memos, state: application.new_state(), unversioned: None }
     }
 
     pub(super) fn to_snapshot(&self) -> Bytes {
         let (lineage, meta, memos) = (self.lineage.clone(), self.meta.clone(), self.memos.clone());
-        let head = Head { lineage, meta, memos, is_unversioned: self.unversioned.is_some() };
+        let (is_unversioned, gathered_memos) = (self.unversioned.is_some(), self.gathered_memos.clone());
+        let head = Head { lineage, meta, memos, is_unversioned, gathered_memos };
         let mut snapshot = cbor::encode(&head).into();
         match &self.unversioned {
             Some(state) => state.save(&mut snapshot),
@@ -74,7 +99,7 @@ impl Replica {
 
     pub(super) fn from_snapshot(application: &dyn Application, content: &[u8]) -> io::Result<Self> {
         let (head, saved) = cbor::decode_front(content)?;
-        let Some(Head { lineage, meta, memos, is_unversioned }) = head else {
+        let Some(Head { lineage, meta, memos, is_unversioned, gathered_memos }) = head else {
             let state = application.load_unversioned(Some(saved))?;
             let (meta, terms) = state.origin();
             let lineage = Lineage { opening: state.opening(), terms, ..Lineage::default() };
@@ -85,7 +110,7 @@ impl Replica {
             true => (application.new_state(), Some(application.load_unversioned(Some(saved))?)),
             false => (application.load_state(saved)?, None),
         };
-        Ok(Self { meta, lineage, memos, state, unversioned })
+        Ok(Self { meta, lineage, memos, gathered_memos, state, unversioned })
     }
 
     /// Returns the verdict. Only a command has one.
@@ -95,7 +120,8 @@ impl Replica {
         Proposal { id, command, kind }: &Proposal,
     ) -> io::Result<Bytes> {
         match kind {
-            Kind::Command => return self.apply_once(*id, command),
+            Kind::Command => return self.memos.apply_once(&mut *self.state, *id, command, false),
+            Kind::Gathered => return self.apply_gathered(cbor::decode_compressed(command)?),
             Kind::Turn => self.turn(cbor::decode(command)?)?,
             Kind::Unversioned if self.lineage.version > 0 => {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "an unversioned entry follows an upgrade"));
@@ -112,21 +138,13 @@ impl Replica {
         Ok(Bytes::new())
     }
 
-    /// A retry must not take effect twice, since it could undo a later command.
-    fn apply_once(&mut self, id: u64, command: &[u8]) -> io::Result<Bytes> {
-        let Memos { by_proposal, order } = &mut self.memos;
-        if let Some(memo) = by_proposal.get(&id) {
-            return self.state.repeat(command, memo);
-        }
-        let Outcome { verdict, memo } = self.state.apply(command)?;
-        if let Some(memo) = memo {
-            by_proposal.insert(id, memo);
-            order.push_back(id);
-        }
-        if order.len() > MEMOS_MAX {
-            order.pop_front().and_then(|oldest| by_proposal.remove(&oldest));
-        }
-        Ok(verdict)
+    fn apply_gathered(&mut self, batch: Vec<GatheredCommand>) -> io::Result<Bytes> {
+        let apply = |GatheredCommand { nonce, is_repeat, command }| {
+            let Proposal { id, command, .. } = Proposal::new(Kind::Command, command, u64::from(nonce));
+            self.gathered_memos.apply_once(&mut *self.state, id, &command, is_repeat)
+        };
+        let verdicts = batch.into_iter().map(apply).collect::<io::Result<Vec<_>>>()?;
+        Ok(cbor::encode(&foreign::Coded(verdicts)))
     }
 
     fn turn(&mut self, turn: Turn) -> io::Result<()> {

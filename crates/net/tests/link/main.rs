@@ -9,6 +9,7 @@ mod health;
 mod limits;
 mod multicast;
 mod overload;
+mod relay;
 mod security;
 mod thin;
 

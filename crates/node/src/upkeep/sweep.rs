@@ -47,7 +47,7 @@ async fn running_jobs(node: &Node) -> Result<BTreeSet<Digest>> {
     let (mut running, mut before) = (BTreeSet::new(), None);
     loop {
         let filter = JobFilter { only_running: true, ..JobFilter::default() };
-        let page = node.catalog.jobs(filter, before, PAGE_ITEMS_MAX, node.deadline()).await?;
+        let page = node.catalog.unhurried().jobs(filter, before, PAGE_ITEMS_MAX, node.deadline()).await?;
         running.extend(page.iter().map(key_of));
         if page.len() < PAGE_ITEMS_MAX {
             return Ok(running);
@@ -82,7 +82,7 @@ pub(super) async fn remove_orphans(node: Node, disk: Arc<dyn Disk>) {
 async fn wait(node: &Node, share: f64) -> Duration {
     let start = Instant::now();
     loop {
-        let tables = node.catalog.tables(node.deadline()).await.unwrap_or_default();
+        let tables = node.catalog.unhurried().tables(node.deadline()).await.unwrap_or_default();
         let retentions = tables.iter().filter_map(|table| table.retention_s).map(Duration::from_secs);
         let interval =
             retentions.map(|it| it / SWEEPS_PER_RETENTION).fold(SWEEP_INTERVAL, Duration::min).max(SWEEP_INTERVAL_MIN);

@@ -1,0 +1,106 @@
+//! Makes batches of what comes close together.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::time::{Instant, sleep, sleep_until};
+use xorcast_model::NodeId;
+
+use crate::NoAnswer;
+
+const BATCH_BYTES_MAX: usize = 64 << 10;
+/// Of the errands that wait, or are on their way.
+const ROOM_BYTES: usize = 4 << 20;
+
+/// Errands for the leader, each of which gets an answer.
+pub struct Lane<E, A> {
+    waiting: Mutex<Vec<Waiting<E, A>>>,
+    has_waiting: Notify,
+    room: Semaphore,
+}
+
+struct Waiting<E, A> {
+    leader: NodeId,
+    errand: E,
+    bytes: usize,
+    answer: oneshot::Sender<Result<A, NoAnswer>>,
+}
+
+impl<E, A> Default for Lane<E, A> {
+    fn default() -> Self {
+        Self { waiting: Mutex::default(), has_waiting: Notify::new(), room: Semaphore::new(ROOM_BYTES) }
+    }
+}
+
+impl<E, A: Send + 'static> Lane<E, A> {
+    pub async fn add(&self, leader: NodeId, errand: E, bytes: usize) -> Result<A, NoAnswer> {
+        let _room = self.room.acquire_many(bytes.min(ROOM_BYTES) as u32).await;
+        let (answer, answered) = oneshot::channel();
+        self.waiting.lock().push(Waiting { leader, errand, bytes, answer });
+        self.has_waiting.notify_one();
+        answered.await.unwrap_or(Err(NoAnswer::Malformed))
+    }
+
+    /// Sends at once if the lane has been idle for an `interval`. Batches do not wait for each other's answers.
+    pub async fn run<F>(&self, interval: Duration, send: impl Fn(NodeId, Vec<E>) -> F) -> !
+    where
+        F: Future<Output = Result<Vec<A>, NoAnswer>> + Send + 'static,
+    {
+        loop {
+            let batch = self.take();
+            let Some(&Waiting { leader, .. }) = batch.first() else {
+                self.has_waiting.notified().await;
+                continue;
+            };
+            let (errands, mut askers): (Vec<_>, Vec<_>) = batch.into_iter().map(|it| (it.errand, it.answer)).unzip();
+            let sent = send(leader, errands);
+            tokio::spawn(async move {
+                let answers = tokio::select! { biased;
+                    _ = join_all(askers.iter_mut().map(oneshot::Sender::closed)) => return,
+                    answers = sent => answers,
+                };
+                match answers {
+                    Ok(answers) => askers.into_iter().zip(answers).for_each(|(it, answer)| _ = it.send(Ok(answer))),
+                    Err(cause) => askers.into_iter().for_each(|it| _ = it.send(Err(cause))),
+                }
+            });
+            sleep(interval).await;
+        }
+    }
+
+    /// The oldest errand, and as many for the same leader as fit.
+    fn take(&self) -> Vec<Waiting<E, A>> {
+        let waiting = &mut *self.waiting.lock();
+        waiting.retain(|it| !it.answer.is_closed());
+        let (leader, mut bytes) = (waiting.first().map(|it| it.leader), 0);
+        let fits = |it: &mut Waiting<E, A>| {
+            let fits = Some(it.leader) == leader && bytes < BATCH_BYTES_MAX;
+            bytes += if fits { it.bytes } else { 0 };
+            fits
+        };
+        waiting.extract_if(.., fits).collect()
+    }
+}
+
+/// Lets tasks go on together, and no oftener than once in an interval.
+#[derive(Default)]
+pub struct Gate {
+    /// When it last opened, or next will.
+    opens_at: Mutex<Option<Instant>>,
+}
+
+impl Gate {
+    pub async fn pass(&self, interval: Duration) {
+        let now = Instant::now();
+        let next = |last: Instant| if last >= now { last } else { now.max(last + interval) };
+        let opens_at = {
+            let known = &mut *self.opens_at.lock();
+            *known.insert(known.map_or(now, next))
+        };
+        if opens_at > now {
+            sleep_until(opens_at).await;
+        }
+    }
+}
