@@ -89,20 +89,20 @@ impl Catalog {
     /// takes effect before that, and at most once, however often it has to be sent. The time that its bytes take to
     /// reach the voters is added to the deadline.
     pub async fn propose(&self, command: Command, deadline: Instant) -> Result<Applied> {
-        let short = self.shared.listed.lock().shorten(&command);
+        let (haste, short) = self.shared.listed.lock().begin(&command);
         if let Some(short) = short {
-            match self.propose_as_it_is(&short, deadline).await {
+            match self.propose_as_it_is(&short, haste, deadline).await {
                 Err(Error::Refused(Refusal::Input(input::Refusal::NeedsWholeReceipt))) => {}
                 outcome => return outcome,
             }
         }
-        self.propose_as_it_is(&command, deadline).await.inspect(|_| self.shared.listed.lock().note(&command))
+        self.propose_as_it_is(&command, haste, deadline).await.inspect(|_| self.shared.listed.lock().note(&command))
     }
 
-    async fn propose_as_it_is(&self, command: &Command, mut deadline: Instant) -> Result<Applied> {
+    async fn propose_as_it_is(&self, command: &Command, haste: Haste, mut deadline: Instant) -> Result<Applied> {
         let (log, encoded) = (&self.shared.log, cbor::encode(command));
         let (verdict, entry) = match comes_from_every_box(command) {
-            true => log.propose_gathered(encoded, &mut deadline).await?,
+            true => log.propose_gathered(encoded, haste, &mut deadline).await?,
             false => log.propose(encoded, &mut deadline).await?,
         };
         let applied = cbor::decode::<Verdict>(&verdict)??;

@@ -3,6 +3,7 @@
 //! Any box will do, and it keeps nothing. So there is no election, and a rival only makes a second batch. A box whose
 //! gatherer fails or lags turns to another, and marks its command as a repeat, which voids the copy that it left behind.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use futures::StreamExt;
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use xorcast_model::cbor::{self, Cbor};
 use xorcast_model::NodeId;
 use xorcast_net::{CallError, Class};
@@ -19,15 +20,23 @@ use xorcast_net::{CallError, Class};
 use crate::context::Context;
 use crate::lane::Lane;
 use crate::message::{Message, NoAnswer, Request, seal};
+use crate::pace::Pace;
+use crate::raft::ahead::USEFUL_FOR;
 use crate::raft::foreign::{self, Coded};
 use crate::raft::{GatheredCommand, Kind, LogId, Proposal};
 
-/// A longer one gains nothing from company, and would hold it up.
-pub const ERRAND_BYTES_MAX: usize = 16 << 10;
+/// A longer command goes to the leader by itself, and from there in parts.
+pub const COMMAND_BYTES_MAX: usize = 256 << 10;
+/// A longer errand gains nothing from company, so its box is its own gatherer.
+const SHARED_BYTES_MAX: usize = 16 << 10;
 /// Before a box is its own gatherer.
 const GATHERERS_TRIED_MAX: usize = 2;
 /// With one that answers pings, but may have a poor way to the leader.
 const PATIENCE: Duration = Duration::from_millis(1_500);
+/// For a box that has said that more follows.
+const EXPECTED_FOR: Duration = Duration::from_secs(5);
+/// With fewer on other segments, the leader may as well send them its own segment's batches.
+const FAR_VOTERS_MIN: usize = 4;
 
 /// How soon the leader's answer is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -35,9 +44,19 @@ const PATIENCE: Duration = Duration::from_millis(1_500);
 pub enum Haste {
     #[n(0)]
     Prompt,
-    /// For what all boxes poll. On a large grid it may take a few seconds.
+    /// On a large grid, a command may then take half a second, and a read a few.
     #[n(1)]
     Unhurried,
+    /// The box's next prompt command follows soon, and nothing can go on before that. So until it has come, the whole
+    /// segment's commands are unhurried.
+    #[n(2)]
+    MoreFollows,
+}
+
+impl Haste {
+    pub(crate) fn stretch(self, interval: Duration) -> Duration {
+        if self == Self::Prompt { interval } else { interval * Pace::UNHURRIED_FACTOR }
+    }
 }
 
 /// A request to one of the leader's services. It may be answered twice, and equal ones share an answer.
@@ -54,7 +73,7 @@ pub struct Question {
 pub enum Errand {
     /// `(Bytes, LogId)`: the verdict, and a committed entry that is the command's or later.
     #[n(0)]
-    Propose(#[n(0)] GatheredCommand),
+    Propose(#[n(0)] GatheredCommand, #[n(1)] Haste),
     /// What the leader replies.
     #[n(1)]
     Ask(#[n(0)] Question, #[n(1)] Haste),
@@ -62,12 +81,21 @@ pub enum Errand {
 
 #[derive(Default)]
 pub struct Lanes {
-    commands: Lane<GatheredCommand, (Bytes, LogId)>,
+    commands: Lane<(GatheredCommand, Haste), (Bytes, LogId)>,
+    /// Since when each box has had more to follow.
+    expected: Mutex<BTreeMap<NodeId, Instant>>,
     questions: Lane<Question, Bytes>,
     polls: Lane<Question, Bytes>,
 }
 
 impl Errand {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Propose(it, _) => it.command.len(),
+            Self::Ask(it, _) => it.request.len(),
+        }
+    }
+
     pub fn ask<M: Message>(context: &Context, request: &M, haste: Haste) -> Self {
         Self::Ask(Question { service: M::SERVICE.0, request: seal(request, context.config.identity) }, haste)
     }
@@ -82,11 +110,12 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, errand: &Mutex<Err
     // A segment's first boxes are its monitor and its voters.
     gatherers.retain(|&node| node >= me && link.keeps_pace(node));
     gatherers.extend((grid.segment_of(leader) == grid.segment_of(me)).then_some(leader));
+    gatherers.retain(|_| errand.lock().bytes() <= SHARED_BYTES_MAX);
     let (mut gatherers, mut patience) =
         (gatherers.into_iter().rev().take(GATHERERS_TRIED_MAX), context.pace.stretch(PATIENCE));
     loop {
         let (gatherer, request) = (gatherers.next().unwrap_or(me), Request::Gather { leader, errand: errand.lock().clone() });
-        if let Errand::Propose(command) = &mut *errand.lock() {
+        if let Errand::Propose(command, _) = &mut *errand.lock() {
             command.is_repeat = true;
         }
         let call = context.call(gatherer, Class::Control, &request);
@@ -109,49 +138,70 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, errand: &Mutex<Err
 }
 
 /// The gatherer's part. It gives the reply to a [`Request::Gather`].
-pub async fn gather(context: &Context, leader: NodeId, errand: Errand) -> Bytes {
-    let Lanes { commands, questions, polls } = &context.lanes;
-    match errand {
-        Errand::Propose(command) => {
-            let bytes = command.command.len();
-            crate::reply(commands.add(leader, command, bytes).await.map(|(it, entry)| (Coded(it), Coded(entry))))
+pub async fn gather(context: &Context, from: NodeId, leader: NodeId, errand: Errand) -> Bytes {
+    let (Lanes { commands, questions, polls, .. }, pace, bytes) = (&context.lanes, context.pace, errand.bytes());
+    let reply = match errand {
+        Errand::Propose(command, haste) => {
+            let haste = haste_among_others(context, from, haste);
+            let answer = commands.add(leader, (command, haste), bytes, haste.stretch(pace.gather_interval)).await;
+            return crate::reply(answer.map(|(verdict, entry)| (Coded(verdict), Coded(entry))));
         }
-        Errand::Ask(question, haste) => {
-            let (lane, bytes) = (if haste == Haste::Prompt { questions } else { polls }, question.request.len());
-            lane.add(leader, question, bytes).await.unwrap_or_else(|cause| crate::reply::<()>(Err(cause)))
-        }
+        Errand::Ask(question, Haste::Prompt) => questions.add(leader, question, bytes, pace.gather_interval).await,
+        Errand::Ask(question, _) => polls.add(leader, question, bytes, pace.poll_interval).await,
+    };
+    reply.unwrap_or_else(|cause| crate::reply::<()>(Err(cause)))
+}
+
+fn haste_among_others(context: &Context, from: NodeId, haste: Haste) -> Haste {
+    let expected = &mut *context.lanes.expected.lock();
+    match haste {
+        Haste::Prompt => _ = expected.remove(&from),
+        Haste::MoreFollows => _ = expected.insert(from, Instant::now()),
+        Haste::Unhurried => {}
     }
+    expected.retain(|&node, since| context.link.is_up(node) && since.elapsed() < EXPECTED_FOR);
+    if expected.is_empty() { haste } else { Haste::Unhurried }
 }
 
 pub async fn run(context: &Arc<Context>) {
-    let (Lanes { commands, questions, polls }, pace) = (&context.lanes, context.pace);
+    let Lanes { commands, questions, polls, .. } = &context.lanes;
     tokio::join!(biased;
-        commands.run(pace.gather_interval, |leader, batch| propose(context.clone(), leader, batch)),
-        questions.run(pace.gather_interval, |leader, batch| ask(context.clone(), leader, batch, Haste::Prompt)),
-        polls.run(pace.poll_interval, |leader, batch| ask(context.clone(), leader, batch, Haste::Unhurried)),
+        commands.run(|leader, batch| propose(context.clone(), leader, batch)),
+        questions.run(|leader, batch| ask(context.clone(), leader, batch, Haste::Prompt)),
+        polls.run(|leader, batch| ask(context.clone(), leader, batch, Haste::Unhurried)),
     );
 }
 
 async fn propose(
     context: Arc<Context>,
     leader: NodeId,
-    batch: Vec<GatheredCommand>,
+    batch: Vec<(GatheredCommand, Haste)>,
 ) -> Result<Vec<(Bytes, LogId)>, NoAnswer> {
+    let (batch, hastes): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+    let haste = if hastes.contains(&Haste::Prompt) { Haste::Prompt } else { Haste::Unhurried };
     let proposal = Proposal::new(Kind::Gathered, cbor::encode_compressed(&batch), 0);
     let is_ahead = send_ahead(&context, leader, &proposal);
-    let request = Request::ProposeGathered { proposal, is_ahead };
+    let request = Request::ProposeGathered { proposal, is_ahead, haste };
     let (Coded::<Bytes>(verdicts), Coded(entry)) = context.call(leader, Class::Control, &request).await?;
     Ok(unpack(&verdicts)?.into_iter().map(|verdict| (verdict, entry)).collect())
 }
 
-/// Gives the other voters their copies, unless these would cross the leader's segment anyway.
-fn send_ahead(context: &Context, leader: NodeId, proposal: &Proposal) -> bool {
-    let (grid, info) = (context.link.grid(), context.last_leader.borrow().clone());
-    let is_far = grid.segment_of(leader) != grid.segment_of(context.link.id());
-    let Some(info) = info.filter(|it| it.leader == leader && is_far) else { return false };
-    let voters = Vec::from_iter(info.voters.into_iter().filter(|&it| it != leader && context.link.is_up(it)));
-    let wait = context.pace.stretch(crate::raft::ahead::USEFUL_FOR);
-    tokio::spawn(context.survey_by_segment::<()>(wait, &voters, &Request::Ahead(proposal.clone())).count());
+/// Gives the other voters their copies. A box of the leader's segment has a far voter do that.
+pub fn send_ahead(context: &Context, leader: NodeId, proposal: &Proposal) -> bool {
+    let (link, grid) = (&context.link, context.link.grid());
+    let Some(info) = context.last_leader.borrow().clone().filter(|it| it.leader == leader) else { return false };
+    let mut voters = Vec::from_iter(info.voters.into_iter().filter(|&it| it != leader && link.is_up(it)));
+    let is_far = |node| grid.segment_of(node) != grid.segment_of(leader);
+    let pass_on_for = (!is_far(link.id())).then_some(leader);
+    if pass_on_for.is_some() {
+        voters.retain(|&it| is_far(it) && link.keeps_pace(it));
+        if voters.len() < FAR_VOTERS_MIN {
+            return false;
+        }
+        voters = vec![voters[proposal.id as usize % voters.len()]];
+    }
+    let request = Request::Ahead { proposal: proposal.clone(), pass_on_for };
+    tokio::spawn(context.survey_by_segment::<()>(context.pace.stretch(USEFUL_FOR), &voters, &request).count());
     true
 }
 

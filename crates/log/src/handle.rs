@@ -69,7 +69,7 @@ impl ReplicatedLog {
         tokio::spawn(vital::task(supervisor::run(parts.clone())));
         tokio::spawn(context.stop.clone().run_until_cancelled_owned(vital::task(async move {
             let Parts { context, witness, .. } = &*watched;
-            tokio::join!(biased; finder::follow(context), gather::run(context), witness.meet_leaders(context), cold_start::run(&watched));
+            tokio::join!(biased; finder::follow(context), gather::run(context), service::write_rounds(&watched), witness.meet_leaders(context), cold_start::run(&watched));
         })));
         Self { context, parts }
     }
@@ -96,21 +96,26 @@ impl ReplicatedLog {
     /// most once, however often it has to be sent. The time that its bytes take to reach the voters is added to the deadline.
     pub async fn propose(&self, command: Bytes, deadline: &mut Instant) -> Result<(Bytes, LogId)> {
         let proposal = proposal_of(&self.context, command)?;
-        let copies = self.context.last_leader.borrow().as_ref().map_or(1, |info| info.voters.len());
-        *deadline += self.context.pace.transfer_time(proposal.command.len() * copies);
+        *deadline += self.time_to_replicate(proposal.command.len());
         let (Coded(verdict), Coded(entry)) = self.ask_leader(&Request::Propose(proposal), *deadline).await?;
         Ok((verdict, entry))
     }
 
     /// The same in a batch with those of the segment's other boxes. A command that has to be sent again may take effect
     /// twice, but not after it has been acknowledged.
-    pub async fn propose_gathered(&self, command: Bytes, deadline: &mut Instant) -> Result<(Bytes, LogId)> {
-        if command.len() > gather::ERRAND_BYTES_MAX {
+    pub async fn propose_gathered(&self, command: Bytes, haste: Haste, deadline: &mut Instant) -> Result<(Bytes, LogId)> {
+        if command.len() > gather::COMMAND_BYTES_MAX {
             return self.propose(command, deadline).await;
         }
+        *deadline += self.time_to_replicate(command.len());
         let command = GatheredCommand { nonce: self.context.random() as u32, is_repeat: false, command };
-        let (Coded(verdict), Coded(entry)) = self.run_errand(Errand::Propose(command), *deadline).await?;
+        let (Coded(verdict), Coded(entry)) = self.run_errand(Errand::Propose(command, haste), *deadline).await?;
         Ok((verdict, entry))
+    }
+
+    fn time_to_replicate(&self, bytes: usize) -> Duration {
+        let copies = self.context.last_leader.borrow().as_ref().map_or(1, |info| info.voters.len());
+        self.context.pace.transfer_time(bytes * copies)
     }
 
     /// Has a box that does not vote witness a proposal's entry. No change may be acknowledged before that. Only for input

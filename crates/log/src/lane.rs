@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use xorcast_model::NodeId;
 
 use crate::NoAnswer;
@@ -25,6 +25,7 @@ struct Waiting<E, A> {
     leader: NodeId,
     errand: E,
     bytes: usize,
+    interval: Duration,
     answer: oneshot::Sender<Result<A, NoAnswer>>,
 }
 
@@ -35,25 +36,27 @@ impl<E, A> Default for Lane<E, A> {
 }
 
 impl<E, A: Send + 'static> Lane<E, A> {
-    pub async fn add(&self, leader: NodeId, errand: E, bytes: usize) -> Result<A, NoAnswer> {
+    /// It goes once the lane has sent nothing for an `interval`, or sooner with another.
+    pub async fn add(&self, leader: NodeId, errand: E, bytes: usize, interval: Duration) -> Result<A, NoAnswer> {
         let _room = self.room.acquire_many(bytes.min(ROOM_BYTES) as u32).await;
         let (answer, answered) = oneshot::channel();
-        self.waiting.lock().push(Waiting { leader, errand, bytes, answer });
+        self.waiting.lock().push(Waiting { leader, errand, bytes, interval, answer });
         self.has_waiting.notify_one();
         answered.await.unwrap_or(Err(NoAnswer::Malformed))
     }
 
-    /// Sends at once if the lane has been idle for an `interval`. Batches do not wait for each other's answers.
-    pub async fn run<F>(&self, interval: Duration, send: impl Fn(NodeId, Vec<E>) -> F) -> !
+    /// Batches do not wait for each other's answers.
+    pub async fn run<F>(&self, send: impl Fn(NodeId, Vec<E>) -> F) -> !
     where
         F: Future<Output = Result<Vec<A>, NoAnswer>> + Send + 'static,
     {
+        let mut sent_at = None;
         loop {
+            self.until_due(sent_at).await;
             let batch = self.take();
-            let Some(&Waiting { leader, .. }) = batch.first() else {
-                self.has_waiting.notified().await;
-                continue;
-            };
+            let Some(&Waiting { leader, .. }) = batch.first() else { continue };
+            // What did not fit follows at once.
+            sent_at = self.waiting.lock().is_empty().then(Instant::now);
             let (errands, mut askers): (Vec<_>, Vec<_>) = batch.into_iter().map(|it| (it.errand, it.answer)).unzip();
             let sent = send(leader, errands);
             tokio::spawn(async move {
@@ -66,7 +69,17 @@ impl<E, A: Send + 'static> Lane<E, A> {
                     Err(cause) => askers.into_iter().for_each(|it| _ = it.send(Err(cause))),
                 }
             });
-            sleep(interval).await;
+        }
+    }
+
+    async fn until_due(&self, sent_at: Option<Instant>) {
+        loop {
+            let interval = self.waiting.lock().iter().map(|it| it.interval).min();
+            match interval.map(|interval| sent_at.map(|at| at + interval).filter(|&due| due > Instant::now())) {
+                Some(None) => return,
+                Some(Some(due)) => _ = timeout_at(due, self.has_waiting.notified()).await,
+                None => self.has_waiting.notified().await,
+            }
         }
     }
 

@@ -229,24 +229,30 @@ impl Leadership {
     }
 
     pub(crate) async fn write(&self, proposal: Proposal) -> Result<Bytes, NoAnswer> {
-        if proposal.command.len() <= SHORT_COMMAND_BYTES_MAX {
-            return self.append(proposal).await;
+        self.write_together(vec![proposal]).await?.pop().ok_or(NoAnswer::NotLeader)
+    }
+
+    /// In one round. The verdicts are in order.
+    pub(crate) async fn write_together(&self, proposals: Vec<Proposal>) -> Result<Vec<Bytes>, NoAnswer> {
+        let bytes: usize = proposals.iter().map(|it| it.command.len()).sum();
+        if bytes <= SHORT_COMMAND_BYTES_MAX {
+            return self.append(proposals).await;
         }
-        let room = self.room.clone().acquire_many_owned(proposal.command.len().min(room_bytes(&self.context)) as u32);
+        let room = self.room.clone().acquire_many_owned(bytes.min(room_bytes(&self.context)) as u32);
         let (room, leadership) = (self.lost.run_until_cancelled(room).await.ok_or(NoAnswer::NotLeader)?, self.clone());
-        // The entry keeps its room even if its proposer leaves.
+        // The entries keep their room even if their proposer leaves.
         let append = tokio::spawn(async move {
             let _room = room;
-            leadership.append(proposal).await
+            leadership.append(proposals).await
         });
         append.await.unwrap_or(Err(NoAnswer::NotLeader))
     }
 
-    async fn append(&self, proposal: Proposal) -> Result<Bytes, NoAnswer> {
+    async fn append(&self, proposals: Vec<Proposal>) -> Result<Vec<Bytes>, NoAnswer> {
         let write = async {
             let option = WriteOption::default().with_leader(self.vote.leader_id);
-            let mut results = self.voter.raft.client_write_many([proposal], option).await.ok()?;
-            Some(results.next().await?.ok()?.ok()?.response)
+            let results = self.voter.raft.client_write_many(proposals, option).await.ok()?;
+            results.map(|result| Some(result.ok()?.ok()?.response)).collect::<Vec<_>>().await.into_iter().collect()
         };
         self.lost.run_until_cancelled(write).await.flatten().ok_or(NoAnswer::NotLeader)
     }

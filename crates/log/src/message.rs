@@ -168,6 +168,8 @@ pub enum Request {
         /// The sender is giving it to the other voters.
         #[n(1)]
         is_ahead: bool,
+        #[n(2)]
+        haste: Haste,
     },
     /// `Bytes`: the replies, packed. The questions are compressed.
     #[n(32)]
@@ -179,7 +181,13 @@ pub enum Request {
     },
     /// `()`. The leader is about to name this proposal.
     #[n(33)]
-    Ahead(#[n(0)] Proposal),
+    Ahead {
+        #[n(0)]
+        proposal: Proposal,
+        /// The receiver gives it to this leader's other voters.
+        #[n(1)]
+        pass_on_for: Option<NodeId>,
+    },
     /// `Result<Appended, Vec<u64>>`: the latter are the proposals that the receiver lacks.
     #[n(34)]
     ShortAppend(#[n(0)] ShortAppend),

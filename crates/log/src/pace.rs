@@ -45,6 +45,9 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// For a batch of commands that nothing waits for.
+    pub const UNHURRIED_FACTOR: u32 = 4;
+
     /// By the thinnest segment, so that all boxes agree.
     pub fn of(link: &Link, voters: usize) -> Self {
         let grid = link.grid();

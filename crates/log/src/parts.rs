@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::context::Context;
-use crate::lane::Gate;
+use crate::lane::{Gate, Lane};
 use crate::message::{NoAnswer, Report};
+use crate::raft::Proposal;
 use crate::voter::{LocalLog, LogState, Voter};
 use crate::witness::Witness;
 use crate::{Leadership, Release};
@@ -25,8 +27,9 @@ pub struct Parts {
     pub restoring: tokio::sync::Mutex<()>,
     /// Marked whenever it has.
     pub restored: watch::Sender<()>,
-    /// For gathered commands, and for reads that can wait.
-    pub rounds: Gate,
+    /// The gatherers' batches, on their way into the log.
+    pub rounds: Lane<Proposal, Bytes>,
+    /// For reads that can wait.
     pub poll_rounds: Gate,
     pub founding_key: Mutex<Option<u64>>,
     /// When an operator last had this box stand.

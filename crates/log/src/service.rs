@@ -78,10 +78,11 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
         Request::Found { key } => reply(founding::obey_found(parts, key)),
         Request::Witness { entry, job } => reply(parts.witness.note(&parts.context, entry, job).await),
         Request::Testify { leader, entry, witness } => reply(leader::hear_witness(parts, witness, leader, entry)),
-        Request::Gather { leader, errand } => gather::gather(&parts.context, leader, errand).await,
-        Request::ProposeGathered { proposal, is_ahead } => reply(propose_gathered(parts, proposal, is_ahead).await),
+        Request::Gather { leader, errand } => gather::gather(&parts.context, from, leader, errand).await,
+        Request::ProposeGathered { proposal, is_ahead, haste } => reply(propose_gathered(parts, proposal, is_ahead, haste).await),
         Request::AskGathered { questions, haste } => reply(answer_gathered(parts, &questions, haste).await),
-        Request::Ahead(proposal) => {
+        Request::Ahead { proposal, pass_on_for } => {
+ pass_on_for.into_iter().for_each(|leader| _ = gather::send_ahead(&parts.context, leader, &proposal));
             parts.context.ahead.keep(proposal, parts.context.pace.stretch(ahead::USEFUL_FOR));
             reply(Ok(()))
         }
@@ -99,19 +100,28 @@ async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Coded<Bytes>, Cod
     Ok((Coded(verdict), Coded(leadership.applied())))
 }
 
-async fn propose_gathered(parts: &Parts, proposal: Proposal, is_ahead: bool) -> Answer<(Coded<Bytes>, Coded<LogId>)> {
-    let (context, leadership) = (&parts.context, parts.serving.borrow().clone().ok_or(NoAnswer::NotLeader)?);
+async fn propose_gathered(parts: &Parts, proposal: Proposal, is_ahead: bool, haste: Haste) -> Answer<(Coded<Bytes>, Coded<LogId>)> {
+    let context = &parts.context;
     let batch = cbor::decode_compressed::<Vec<GatheredCommand>>(&proposal.command).ok();
     let batch = batch.filter(|_| proposal.kind == Kind::Gathered).ok_or(NoAnswer::Malformed)?;
     if is_ahead {
         context.ahead.keep(proposal.clone(), context.pace.stretch(ahead::USEFUL_FOR));
     }
-    parts.rounds.pass(context.pace.round_interval).await;
-    let verdicts: Coded<Vec<Bytes>> =
-        cbor::decode(&leadership.write(proposal).await?).map_err(|_| NoAnswer::Malformed)?;
+    let bytes = proposal.command.len();
+    let verdicts = parts.rounds.add(context.link.id(), proposal, bytes, haste.stretch(context.pace.round_interval)).await?;
+    let verdicts: Coded<Vec<Bytes>> = cbor::decode(&verdicts).map_err(|_| NoAnswer::Malformed)?;
+    let leadership = parts.serving.borrow().clone().ok_or(NoAnswer::NotLeader)?;
     let hooks = batch.iter().zip(&verdicts.0);
     try_join_all(hooks.map(|(it, verdict)| context.application.before_answer(&leadership, &it.command, verdict))).await?;
     Ok((Coded(cbor::encode_compressed(&verdicts)), Coded(leadership.applied())))
+}
+
+pub async fn write_rounds(parts: &Parts) -> ! {
+    let write = |_, proposals| {
+        let leadership = parts.serving.borrow().clone().ok_or(NoAnswer::NotLeader);
+        async move { leadership?.write_together(proposals).await }
+    };
+    parts.rounds.run(write).await
 }
 
 /// Reads that begin together share one round of heartbeats.
