@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::DropGuard;
-use xorcast_log::{Haste, ReplicatedLog};
 use xorcast_log::foreign::Coded;
+use xorcast_log::{Haste, ReplicatedLog};
 use xorcast_model::cbor::{self, Cbor};
 use xorcast_model::{Cpu, vital};
 use xorcast_net::Link;
@@ -20,7 +20,9 @@ use crate::listed::Listed;
 use crate::machine::{Machine, Verdict};
 use crate::message::Request;
 use crate::reads::Read;
-use crate::{Applied, Command, Config, Error, Interest, Job, Leadership, Owner, Refusal, Result, holders, input, service};
+use crate::{
+    Applied, Command, Config, Error, Interest, Job, Leadership, Owner, Refusal, Result, holders, input, service,
+};
 
 const CHANGED_RESULTS_MAX: usize = 1_024;
 
@@ -153,9 +155,9 @@ impl Catalog {
         loop {
             let met_before = *met.borrow_and_update();
             let (Coded::<Bytes>(answer), Coded(leader)) = match is_gathered {
- true => self.ask_gathered(&request, self.haste, deadline).await?,
- false => self.ask_leader(&request, deadline).await?,
-};
+                true => self.ask_gathered(&request, self.haste, deadline).await?,
+                false => self.ask_leader(&request, deadline).await?,
+            };
             // A box sweeps what is unlisted. So the log must first have had all the results that this box holds.
             if met_before == Some(leader) || !matches!(request, Request::Read(Read::unlisted { .. })) {
                 return Ok(cbor::decode_compressed(&answer)?);

@@ -38,7 +38,9 @@ impl Listed {
 
     /// The log has taken this command.
     pub fn note(&mut self, command: &Command) {
-        let Command::Input(input::Command::Intake { table, intake: Intake::Deliver(delivery) }) = command else { return };
+        let Command::Input(input::Command::Intake { table, intake: Intake::Deliver(delivery) }) = command else {
+            return;
+        };
         let OfSource { lines, named, .. } = self.of(table, &delivery.source);
         if let Some((window, file)) = delivery.parts.last()
             && delivery.listed_from.is_none()
@@ -83,6 +85,10 @@ impl OfSource {
         }
         // Its receipt is still to come, and will take it along.
         let is_early = delivery.parts.last().is_some_and(|&(window, _)| window == delivery.arrived_in);
-        if is_early && delivery.route == Route::Spooled && delivery.word.is_none() { Haste::Unhurried } else { Haste::Prompt }
+        if is_early && delivery.route == Route::Spooled && delivery.word.is_none() {
+            Haste::Unhurried
+        } else {
+            Haste::Prompt
+        }
     }
 }

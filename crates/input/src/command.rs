@@ -177,8 +177,10 @@ impl Command {
     /// Whether applying it twice is the same as applying it once.
     pub fn is_idempotent(&self) -> bool {
         let Self::Intake { intake, .. } = self else { return false };
-        matches!(intake.unwrapped(), Intake::Deliver(_) | Intake::Receipt { .. } | Intake::Reject { .. } | Intake::RollCall { .. })
-            || matches!(intake, Intake::Stream { .. })
+        matches!(
+            intake.unwrapped(),
+            Intake::Deliver(_) | Intake::Receipt { .. } | Intake::Reject { .. } | Intake::RollCall { .. }
+        ) || matches!(intake, Intake::Stream { .. })
     }
 }
 

@@ -151,7 +151,11 @@ impl Shelf {
     pub fn add(&mut self, window: Window, file: FileFacts) -> Place {
         let key = (window, file.source.holder());
         let has_room = |it: &Block| (it.files as usize) < BLOCK_FILES_MAX && it.packed.len() < BLOCK_BYTES_MAX;
-        let id = self.begun.get(&key).and_then(|ids| ids.last().copied()).filter(|id| self.blocks.get(id).is_some_and(has_room));
+        let id = self
+            .begun
+            .get(&key)
+            .and_then(|ids| ids.last().copied())
+            .filter(|id| self.blocks.get(id).is_some_and(has_room));
         let id = id.unwrap_or_else(|| {
             self.next_id = self.next_id.wrapping_add(1);
             self.blocks.insert(self.next_id, Block { holder: key.1.clone(), ..Block::default() });

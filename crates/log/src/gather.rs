@@ -13,8 +13,8 @@ use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xorcast_model::cbor::{self, Cbor};
 use xorcast_model::NodeId;
+use xorcast_model::cbor::{self, Cbor};
 use xorcast_net::{CallError, Class};
 
 use crate::context::Context;
@@ -114,7 +114,8 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, errand: &Mutex<Err
     let (mut gatherers, mut patience) =
         (gatherers.into_iter().rev().take(GATHERERS_TRIED_MAX), context.pace.stretch(PATIENCE));
     loop {
-        let (gatherer, request) = (gatherers.next().unwrap_or(me), Request::Gather { leader, errand: errand.lock().clone() });
+        let (gatherer, request) =
+            (gatherers.next().unwrap_or(me), Request::Gather { leader, errand: errand.lock().clone() });
         if let Errand::Propose(command, _) = &mut *errand.lock() {
             command.is_repeat = true;
         }
@@ -205,7 +206,12 @@ pub fn send_ahead(context: &Context, leader: NodeId, proposal: &Proposal) -> boo
     true
 }
 
-async fn ask(context: Arc<Context>, leader: NodeId, batch: Vec<Question>, haste: Haste) -> Result<Vec<Bytes>, NoAnswer> {
+async fn ask(
+    context: Arc<Context>,
+    leader: NodeId,
+    batch: Vec<Question>,
+    haste: Haste,
+) -> Result<Vec<Bytes>, NoAnswer> {
     let distinct = Vec::from_iter(batch.iter().unique().cloned());
     let request = Request::AskGathered { questions: cbor::encode_compressed(&distinct), haste };
     let Coded::<Bytes>(replies) = context.call(leader, Class::Control, &request).await?;

@@ -103,7 +103,12 @@ impl ReplicatedLog {
 
     /// The same in a batch with those of the segment's other boxes. A command that has to be sent again may take effect
     /// twice, but not after it has been acknowledged.
-    pub async fn propose_gathered(&self, command: Bytes, haste: Haste, deadline: &mut Instant) -> Result<(Bytes, LogId)> {
+    pub async fn propose_gathered(
+        &self,
+        command: Bytes,
+        haste: Haste,
+        deadline: &mut Instant,
+    ) -> Result<(Bytes, LogId)> {
         if command.len() > gather::COMMAND_BYTES_MAX {
             return self.propose(command, deadline).await;
         }

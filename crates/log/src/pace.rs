@@ -54,7 +54,8 @@ impl Pace {
         let segments = grid.segments();
         let airtime = |bytes| segments.iter().map(|&it| link.airtime(Some(it), bytes)).max().unwrap_or_default();
         let fitting = 1e6 * BATCH_AIRTIME.as_secs_f64() / airtime(1_000_000).as_secs_f64();
-        let (batches, round) = (airtime(segments.len() as u64 * GATHERED_BYTES), airtime(voters as u64 * HEARTBEAT_BYTES));
+        let (batches, round) =
+            (airtime(segments.len() as u64 * GATHERED_BYTES), airtime(voters as u64 * HEARTBEAT_BYTES));
         let interval = |air: Duration| Duration::from_secs_f64((air.as_secs_f64() * RUSH.as_secs_f64()).sqrt());
         Self {
             // A segment also sends its batch ahead to the voters, and its voters get those of the others.

@@ -41,7 +41,19 @@ impl Parts {
         let (log, witness, leading, serving, restoring, restored, founding_key, operator_ordered_at) =
             Default::default();
         let (rounds, poll_rounds) = Default::default();
-        Self { context, log, witness, leading, serving, restoring, restored, rounds, poll_rounds, founding_key, operator_ordered_at }
+        Self {
+            context,
+            log,
+            witness,
+            leading,
+            serving,
+            restoring,
+            restored,
+            rounds,
+            poll_rounds,
+            founding_key,
+            operator_ordered_at,
+        }
     }
 
     /// Fails if the box has not read its disk, so that it never passes for a new one.

@@ -79,10 +79,12 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
         Request::Witness { entry, job } => reply(parts.witness.note(&parts.context, entry, job).await),
         Request::Testify { leader, entry, witness } => reply(leader::hear_witness(parts, witness, leader, entry)),
         Request::Gather { leader, errand } => gather::gather(&parts.context, from, leader, errand).await,
-        Request::ProposeGathered { proposal, is_ahead, haste } => reply(propose_gathered(parts, proposal, is_ahead, haste).await),
+        Request::ProposeGathered { proposal, is_ahead, haste } => {
+            reply(propose_gathered(parts, proposal, is_ahead, haste).await)
+        }
         Request::AskGathered { questions, haste } => reply(answer_gathered(parts, &questions, haste).await),
         Request::Ahead { proposal, pass_on_for } => {
- pass_on_for.into_iter().for_each(|leader| _ = gather::send_ahead(&parts.context, leader, &proposal));
+            pass_on_for.into_iter().for_each(|leader| _ = gather::send_ahead(&parts.context, leader, &proposal));
             parts.context.ahead.keep(proposal, parts.context.pace.stretch(ahead::USEFUL_FOR));
             reply(Ok(()))
         }
@@ -100,7 +102,12 @@ async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Coded<Bytes>, Cod
     Ok((Coded(verdict), Coded(leadership.applied())))
 }
 
-async fn propose_gathered(parts: &Parts, proposal: Proposal, is_ahead: bool, haste: Haste) -> Answer<(Coded<Bytes>, Coded<LogId>)> {
+async fn propose_gathered(
+    parts: &Parts,
+    proposal: Proposal,
+    is_ahead: bool,
+    haste: Haste,
+) -> Answer<(Coded<Bytes>, Coded<LogId>)> {
     let context = &parts.context;
     let batch = cbor::decode_compressed::<Vec<GatheredCommand>>(&proposal.command).ok();
     let batch = batch.filter(|_| proposal.kind == Kind::Gathered).ok_or(NoAnswer::Malformed)?;
@@ -108,11 +115,13 @@ async fn propose_gathered(parts: &Parts, proposal: Proposal, is_ahead: bool, has
         context.ahead.keep(proposal.clone(), context.pace.stretch(ahead::USEFUL_FOR));
     }
     let bytes = proposal.command.len();
-    let verdicts = parts.rounds.add(context.link.id(), proposal, bytes, haste.stretch(context.pace.round_interval)).await?;
+    let verdicts =
+        parts.rounds.add(context.link.id(), proposal, bytes, haste.stretch(context.pace.round_interval)).await?;
     let verdicts: Coded<Vec<Bytes>> = cbor::decode(&verdicts).map_err(|_| NoAnswer::Malformed)?;
     let leadership = parts.serving.borrow().clone().ok_or(NoAnswer::NotLeader)?;
     let hooks = batch.iter().zip(&verdicts.0);
-    try_join_all(hooks.map(|(it, verdict)| context.application.before_answer(&leadership, &it.command, verdict))).await?;
+    try_join_all(hooks.map(|(it, verdict)| context.application.before_answer(&leadership, &it.command, verdict)))
+        .await?;
     Ok((Coded(cbor::encode_compressed(&verdicts)), Coded(leadership.applied())))
 }
 

@@ -276,7 +276,12 @@ pub enum Way {
 }
 
 /// What a leader makes of a committed entry. It halts if it lacks it.
-pub async fn ask_about(context: &Context, leader: LeaderId, entry: Option<LogId>, way: Way) -> Result<Finding, NoAnswer> {
+pub async fn ask_about(
+    context: &Context,
+    leader: LeaderId,
+    entry: Option<LogId>,
+    way: Way,
+) -> Result<Finding, NoAnswer> {
     let Some(entry) = entry.filter(|entry| entry.leader_id != leader) else { return Ok(Finding::Contained) };
     let request = Request::Testify { leader, entry, witness: context.link.id() };
     let ask = async {

@@ -79,7 +79,8 @@ impl Link {
         let grid = self.grid();
         let mut far = BTreeMap::<_, Vec<_>>::new();
         for &node in peers {
-            let segment = grid.segment_of(node).filter(|&it| Some(it) != grid.segment_of(self.id()) && self.is_up(node));
+            let segment =
+                grid.segment_of(node).filter(|&it| Some(it) != grid.segment_of(self.id()) && self.is_up(node));
             far.entry(segment).or_default().push(node);
         }
         let near = self.multicall(&far.remove(&None).unwrap_or_default(), service, class, request.clone());

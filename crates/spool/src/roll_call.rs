@@ -45,7 +45,11 @@ async fn has_handed_in(catalog: &Catalog) -> bool {
 /// Has every spool look a table up again. One that misses this learns of the change from its next file.
 pub async fn tell_of_change(link: &Link, table: &str) {
     let boxes: Vec<_> = link.grid().nodes().filter(|&id| link.is_up(id)).collect();
-    _ = timeout(TELL_WAIT_MAX, link.multicall_by_segment(&boxes, HAS_FOLDER, Class::Control, wire::encode(&table)).count()).await;
+    _ = timeout(
+        TELL_WAIT_MAX,
+        link.multicall_by_segment(&boxes, HAS_FOLDER, Class::Control, wire::encode(&table)).count(),
+    )
+    .await;
 }
 
 /// Boxes that have a folder may take long to say so on a thin link, and asking them again would only fill it.

@@ -63,7 +63,11 @@ async fn a_gatherer_that_dies_or_pauses_costs_a_few_hundred_milliseconds() {
     for is_paused in [false, true] {
         let mut cluster = with_table(3, 6, 1).await;
         let boxes = far_segment(&cluster);
-        if is_paused { cluster.network.pause(boxes[0]) } else { cluster.crash(&boxes[..1]) }
+        if is_paused {
+            cluster.network.pause(boxes[0])
+        } else {
+            cluster.crash(&boxes[..1])
+        }
         let began = Instant::now();
         deliver_from(&cluster, &boxes[1..], 0).await;
         assert!(began.elapsed() < Duration::from_millis(400), "{:?}", began.elapsed());

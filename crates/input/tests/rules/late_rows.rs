@@ -29,7 +29,11 @@ fn expire_all_but_the_first() -> [Command; 2] {
 #[test]
 fn the_entry_takes_a_few_bytes_for_each_window_and_comes_back_the_same() {
     let encoded = cbor::encode_compressed(&late(1));
-    assert!(encoded.len() < cbor::encode_compressed(&add(file(0, 1))).len() + 5 * WINDOWS as usize, "{}", encoded.len());
+    assert!(
+        encoded.len() < cbor::encode_compressed(&add(file(0, 1))).len() + 5 * WINDOWS as usize,
+        "{}",
+        encoded.len()
+    );
     assert_eq!(cbor::decode_compressed::<Command>(&encoded).unwrap(), late(1));
 }
 

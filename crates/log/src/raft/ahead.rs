@@ -73,7 +73,10 @@ impl Ahead {
         };
         request.entries.iter().find_map(name)?;
         let entries = request.entries.iter().map(|it| name(it).unwrap_or_else(|| Sent::Whole(Coded(it.clone()))));
-        Some(ShortAppend { request: AppendEntriesRequest { entries: Vec::new(), ..*request }, entries: entries.collect() })
+        Some(ShortAppend {
+            request: AppendEntriesRequest { entries: Vec::new(), ..*request },
+            entries: entries.collect(),
+        })
     }
 
     /// The whole append, or else the proposals that have not come in time.

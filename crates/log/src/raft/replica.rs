@@ -50,7 +50,13 @@ struct Head {
 
 impl Memos {
     /// A retry must not take effect twice, since it could undo a later command.
-    fn apply_once(&mut self, state: &mut dyn StateMachine, id: u64, command: &[u8], must_last: bool) -> io::Result<Bytes> {
+    fn apply_once(
+        &mut self,
+        state: &mut dyn StateMachine,
+        id: u64,
+        command: &[u8],
+        must_last: bool,
+    ) -> io::Result<Bytes> {
         let Self { by_proposal, order } = self;
         if let Some(memo) = by_proposal.get(&id) {
             return state.repeat(command, memo);
