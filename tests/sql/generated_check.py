@@ -18,6 +18,7 @@ from functools import partial
 from pathlib import Path
 
 import duckdb
+from sharing import Sharing
 from stacks import Stacks
 
 COLUMNS = {
@@ -375,7 +376,10 @@ def duckdb_rows(folder: Path, sql: str) -> list[list[str]]:
         )
 
 
-def check(program: str, generator: type[Generator | Stacks], seed: int) -> tuple[str, str]:
+Kind = type[Generator | Stacks | Sharing]
+
+
+def check(program: str, generator: Kind, seed: int) -> tuple[str, str]:
     """The outcome, and what to say of it."""
     rng = random.Random(seed)
     sql = generator(rng).query()
@@ -412,7 +416,7 @@ def check(program: str, generator: type[Generator | Stacks], seed: int) -> tuple
     )
 
 
-def agrees(program: str, generator: type[Generator | Stacks], seeds: range) -> bool:
+def agrees(program: str, generator: Kind, seeds: range) -> bool:
     with ProcessPoolExecutor(4) as pool:
         results = list(pool.map(partial(check, program, generator), seeds, chunksize=10))
     for seed, (outcome, text) in zip(seeds, results, strict=True):
@@ -428,6 +432,7 @@ def main() -> None:
     first, last = map(int, sys.argv[2:] or ["0", "999"])
     seeds = range(first, last + 1)
     verdicts = [agrees(sys.argv[1], it, seeds) for it in (Generator, Stacks)]
+    verdicts.append(agrees(sys.argv[1], Sharing, seeds[::4]))
     if not all(verdicts):
         sys.exit(1)
 

@@ -27,6 +27,7 @@ mod census;
 mod coordinator;
 mod output;
 mod passing;
+mod printing;
 mod protocol;
 mod results;
 mod slots;

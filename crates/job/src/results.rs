@@ -7,7 +7,7 @@ use xorcast_model::{Blob, OutputPart, Scratch};
 use xorcast_vault::{BROADCAST_BYTES_MAX, Purpose};
 
 use crate::Env;
-use crate::protocol::{Outcome, WeighedChunk};
+use crate::protocol::{Outcome, PrintedFrame, StoredParts, WeighedChunk};
 
 const PUTS_AT_ONCE: usize = 4;
 pub const FRAME_BYTES_MAX: usize = 1 << 20;
@@ -18,12 +18,14 @@ pub const ZSTD_LEVEL: i32 = 1;
 pub struct Results {
     scratch: Scratch,
     chunks: Vec<(Blob, u64)>,
+    /// One for each chunk, if they are [printed](crate::printing).
+    keys: Vec<Bytes>,
     pub conflicting_rows: u64,
 }
 
 impl Results {
     pub fn new(scratch: Scratch) -> Self {
-        Self { scratch, chunks: Vec::new(), conflicting_rows: 0 }
+        Self { scratch, chunks: Vec::new(), keys: Vec::new(), conflicting_rows: 0 }
     }
 
     pub fn of_chunks(scratch: Scratch, chunks: Vec<Blob>) -> Self {
@@ -46,6 +48,25 @@ impl Results {
         Ok(())
     }
 
+    pub fn push_printed(&mut self, key: &Bytes, text: &[u8]) -> Result<(), EngineError> {
+        self.push_output(text)?;
+        self.keys.resize(self.chunks.len(), key.clone());
+        Ok(())
+    }
+
+    pub fn append(&mut self, more: Self) {
+        self.chunks.extend(more.chunks);
+        self.keys.extend(more.keys);
+    }
+
+    pub fn is_printed(&self) -> bool {
+        !self.keys.is_empty()
+    }
+
+    pub fn blobs(&self) -> Vec<Blob> {
+        self.chunks.iter().map(|(chunk, _)| chunk.clone()).collect()
+    }
+
     pub fn bytes(&self) -> u64 {
         self.chunks.iter().map(|(_, bytes)| bytes).sum()
     }
@@ -66,6 +87,17 @@ impl Results {
         };
         let conflicts = WeighedChunk { content: Bytes::new(), weight: 0, conflicting_rows: self.conflicting_rows };
         self.chunks.iter().map(read).chain((self.conflicting_rows > 0).then_some(Ok(conflicts))).collect()
+    }
+
+    /// `store`, with all that the coordinator needs to know.
+    pub async fn store_parts(self, env: &Env, purpose: Purpose) -> Outcome<StoredParts> {
+        let frame = |(key, (chunk, bytes)): (&Bytes, &(Blob, u64))| PrintedFrame {
+            key: key.clone(),
+            stored_bytes: chunk.len() as u64,
+            bytes: *bytes,
+        };
+        let frames = self.keys.iter().zip(&self.chunks).map(frame).collect();
+        Ok(StoredParts { conflicting_rows: self.conflicting_rows, frames, parts: self.store(env, purpose).await? })
     }
 
     /// Returns once every part would survive the loss of any s boxes.

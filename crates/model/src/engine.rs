@@ -28,7 +28,7 @@ use crate::{Blob, Digest, IntakeRules, Scratch, Window};
 /// Raise this with any change to SQL's results, plans, tokens, placement designs, the XOR schedule or the choice of a
 /// batch's server. Boxes that differ in it take no part in each other's stages, because rows could be lost or doubled
 /// without any digest failing.
-pub const STAGE_SEMANTICS: u32 = 6;
+pub const STAGE_SEMANTICS: u32 = 7;
 
 /// A hash of a row's key or, where a stage sorts, its rank scaled to the whole range.
 pub type Token = u32;
@@ -394,7 +394,19 @@ pub trait Engine: Send + Sync {
     }
 }
 
-pub type StageId = u16;
+pub type StageId = u32;
+
+/// What a stage's plan takes for granted about the data. Only speed depends on it. Each bet is a bit for [`Plan::losing`],
+/// or 0 if it is not made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bets {
+    /// The key is coarser than any one operator needs, and still spreads the rows over the boxes.
+    pub even_key: StageId,
+    /// The key keeps a time, though that costs a further stage: rounds run the stage, and its results are small.
+    pub small_results: StageId,
+    /// Tasks with large results print them with the stage's [`Printer`], and leave little to the coordinator.
+    pub prints: StageId,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Source {
@@ -415,6 +427,7 @@ pub struct StageInfo {
     /// Its tasks give pieces of the output file, not chunks. Each task gets one range, and the pieces are joined in
     /// token order, after [`Plan::output_header`]. No step follows it.
     pub writes_output: bool,
+    pub bets: Bets,
 }
 
 impl StageInfo {
@@ -455,6 +468,15 @@ pub trait Plan: Send + Sync {
 
     /// What follows these stages, given the [`weight`] of what each one gave. The first call gets none.
     fn next_step(&self, finished: &[(StageId, u64)]) -> Result<Step>;
+
+    /// The plan that does without this one of a stage's [`Bets`], or without all that the stage of this id does without. Its
+    /// stages have other ids, unless they are the same, so any plan of the query can run them. What is `finished` stays so.
+    fn losing(self: Arc<Self>, bets: StageId) -> Arc<dyn Plan>;
+
+    /// That of the stage, without its side inputs.
+    fn printer(&self, _info: &StageInfo, _resources: &Resources) -> Result<Option<Arc<dyn Printer>>> {
+        Ok(None)
+    }
 
     /// `None` if the stage's result depends on more than its input, as on the job's time.
     fn reuse(&self, info: &StageInfo) -> Option<Reuse>;
@@ -561,10 +583,28 @@ pub trait Stage: Send + Sync {
         Ok(chunk.len() as u64)
     }
 
+    /// If the stage bets on printing.
+    fn printer(&self) -> Option<Arc<dyn Printer>> {
+        None
+    }
+
     /// Each blob holds one or more whole streams, end to end. `ranges` are the task's own; it may have no rows.
     /// Gives up soon after `cancelled` is set. Returns the *conflicting rows*: the distinct rows that have the key and
     /// version of a row that counts, and other values.
     fn reduce(&self, ranges: &[TokenRange], streams: Vec<Blob>, cancelled: &AtomicBool, out: Sink<'_>) -> Result<u64>;
+}
+
+/// Takes a key and some of its text.
+pub type PieceSink<'a> = &'a mut (dyn FnMut(&[u8], &[u8]) -> Result<()> + Send);
+
+/// Turns chunks of the last stage's result into text. Each row has a key of bytes, and one task has all rows of a key.
+/// The output file is [`Plan::output_header`] and then the text of each key, in the keys' order.
+pub trait Printer: Send + Sync {
+    /// Whether they have at most so many keys, all short.
+    fn has_few_keys(&self, chunks: &[Blob], keys_max: usize) -> Result<bool>;
+
+    /// Gives the text in order. `chunks` must have all rows of their keys.
+    fn print(&self, chunks: Vec<Blob>, cancelled: &AtomicBool, out: PieceSink<'_>) -> Result<()>;
 }
 
 /// Map output, ordered by token. All but a sparse index is kept in [`Scratch`].

@@ -11,6 +11,7 @@ mod grid;
 pub mod meter;
 mod object;
 mod outcome;
+mod parts;
 mod own_window;
 mod runs;
 mod scratch;

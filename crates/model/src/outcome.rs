@@ -23,7 +23,7 @@ pub enum Shuffle {
 /// A job's result. The file is the parts' bytes, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Output {
-    #[n(0)]
+    #[cbor(n(0), with = "crate::parts")]
     pub parts: Vec<OutputPart>,
 }
 

@@ -12,6 +12,7 @@ mod files;
 mod leaf;
 mod outline;
 mod plan;
+mod print;
 mod reference;
 mod results;
 mod reuse;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use xorcast_model::engine::{
-    EngineError, Lender, OutputFormat, Plan, Query, QueryTable, Resources, Result, ResultFile, Reuse, Sink, Source,
+    EngineError, Lender, OutputFormat, Plan, Printer, Query, QueryTable, Resources, Result, ResultFile, Reuse, Sink, Source,
     Stage, StageId, StageInfo, Step,
 };
 use xorcast_model::meter::metered;
@@ -19,6 +19,7 @@ use xorcast_table::{ParquetWriter, Table, csv_header};
 use crate::cut::{self, Cut, InputSpec, Sizes, StageSpec};
 use crate::error::{failed, invalid};
 use crate::leaf::collect_sources;
+use crate::print::SqlPrinter;
 use crate::results::{self, Uses};
 use crate::reuse;
 use crate::run::{self, Limits, Lookups, Sides, SqlStage};
@@ -36,6 +37,7 @@ pub struct SqlPlan {
     definitions: BTreeMap<String, String>,
     /// The map of another query, which the first stage has in place of its own.
     lent: Option<InputSpec>,
+    lost_bets: StageId,
 }
 
 impl SqlPlan {
@@ -55,6 +57,7 @@ impl SqlPlan {
             fingerprint: reuse::of_query(query, &tables),
             definitions: query.tables.iter().map(|table| (table.name.clone(), table.definition.clone())).collect(),
             lent: None,
+            lost_bets: 0,
         };
         plan.cut(Sizes::default())?;
         Ok(plan)
@@ -97,13 +100,21 @@ impl Plan for SqlPlan {
     }
 
     fn next_step(&self, finished: &[(StageId, u64)]) -> Result<Step> {
-        let cut = self.cut(Sizes { behind: 0, measured: finished })?;
-        if let Some(stage) = cut.stages.get(finished.len()) {
+        let cut = self.cut(Sizes { behind: self.lost_bets, measured: finished })?;
+        if let Some(stage) = cut.stages.iter().find(|stage| finished.iter().all(|(id, _)| *id != stage.id)) {
             return Ok(Step::Run(stage.info()));
         }
         let mut sources = Vec::new();
         collect_sources(&cut.finish.ok_or_else(planned_otherwise)?, false, &mut sources);
         Ok(Step::Finish(sources))
+    }
+
+    fn losing(self: Arc<Self>, bets: StageId) -> Arc<dyn Plan> {
+        Arc::new(Self { lost_bets: self.lost_bets | bets & cut::BET_BITS, ..Arc::unwrap_or_clone(self) })
+    }
+
+    fn printer(&self, info: &StageInfo, resources: &Resources) -> Result<Option<Arc<dyn Printer>>> {
+        SqlPrinter::of(self.spec(info)?.print, resources)
     }
 
     fn reuse(&self, info: &StageInfo) -> Option<Reuse> {
@@ -137,7 +148,7 @@ impl Plan for SqlPlan {
         cancelled: &AtomicBool,
         file: Sink<'_>,
     ) -> Result<()> {
-        let plan = self.cut(Sizes { behind: 0, measured: finished })?.finish.ok_or_else(planned_otherwise)?;
+        let plan = self.cut(Sizes { behind: self.lost_bets, measured: finished })?.finish.ok_or_else(planned_otherwise)?;
         let sides = Sides::new(sources, inputs, resources, &self.lookups).until(cancelled);
         metered(resources.working_bytes_max, || {
             self.write(sides.bind_all(plan).map_err(failed)?, Limits::of_task(resources, cancelled), file)
@@ -179,6 +190,14 @@ impl Plan for SqlPlan {
     }
 
     fn explain(&self) -> String {
-        self.cut(Sizes::default()).map_or_else(|error| error.to_string(), |cut| crate::explain::explain(&cut))
+        let cut = match self.cut(Sizes { behind: self.lost_bets, measured: &[] }) {
+            Ok(cut) => cut,
+            Err(error) => return error.to_string(),
+        };
+        // Only rounds gain by that bet.
+        match cut.stages.iter().map(|stage| stage.bets.small_results).find(|&bet| bet != 0) {
+            Some(bet) => Arc::new(self.clone()).losing(bet).explain(),
+            None => crate::explain::explain(&cut),
+        }
     }
 }

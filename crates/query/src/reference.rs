@@ -24,6 +24,8 @@ const THREAD_BYTES_MIN: usize = 128 << 20;
 const WORK_BYTES: std::ops::RangeInclusive<usize> = (64 << 10)..=(4 << 20);
 /// A stored byte may need this much memory while it is mapped or sorted.
 const WORKING_BYTES_PER_BYTE: usize = 128;
+/// A key that several operators share is given up if one task would have more.
+const SHARED_KEY_BYTES_MAX: usize = 4 * *WORK_BYTES.end();
 /// Tasks are cut at multiples of this many tokens.
 const BIN_BITS: u32 = 14;
 
@@ -85,7 +87,7 @@ pub fn reference(run: &Reference, progress: &(dyn Fn(Progress) + Sync), file: Si
             let schema = xorcast_table::Table::parse(&table.definition)?.schema().clone();
             table.bytes = weigh_chunks(&schema, &machine.chunks(&Source::Table(table.name.clone())))?;
         }
-        machine.run(&*engine().plan(&query)?, file)
+        machine.run(engine().plan(&query)?, file)
     })
 }
 
@@ -147,7 +149,7 @@ impl Machine {
         sources.iter().map(|source| self.chunks(source)).collect()
     }
 
-    fn run(&mut self, plan: &dyn Plan, file: Sink<'_>) -> Result<()> {
+    fn run(&mut self, mut plan: Arc<dyn Plan>, file: Sink<'_>) -> Result<()> {
         let mut finished = Vec::new();
         loop {
             let info = match plan.next_step(&finished)? {
@@ -163,6 +165,10 @@ impl Machine {
                     );
                 }
             };
+            if info.bets.small_results != 0 {
+                plan = plan.losing(info.bets.small_results);
+                continue;
+            }
             let stage = plan.stage(&info, self.all_chunks(&info.sides), &self.resources)?;
             let mapped = self.map(&*stage, &info)?;
             let mapped = mapped.iter().map(|mapped| &**mapped).collect_vec();
@@ -170,7 +176,11 @@ impl Machine {
                 let results = tasks.par_iter().with_max_len(1).map(|&task| self.reduce(&*stage, &mapped, task));
                 Ok(results.collect::<Result<Vec<_>>>()?.concat())
             };
-            let tasks = cut_tasks(&mapped, |bytes| self.work_bytes(bytes))?;
+            let (tasks, largest_bytes) = cut_tasks(&mapped, |bytes| self.work_bytes(bytes))?;
+            if info.bets.even_key != 0 && largest_bytes > SHARED_KEY_BYTES_MAX {
+                plan = plan.losing(info.bets.even_key);
+                continue;
+            }
             if info.writes_output {
                 file(plan.output_header())?;
                 for wave in tasks.chunks(rayon::current_num_threads()) {
@@ -178,7 +188,13 @@ impl Machine {
                 }
                 return Ok(());
             }
-            let chunks = reduce(&tasks)?;
+            let chunks = match reduce(&tasks) {
+                Err(EngineError::Memory(_)) if info.bets.even_key != 0 => {
+                    plan = plan.losing(info.bets.even_key);
+                    continue;
+                }
+                chunks => chunks?,
+            };
             let weights = chunks.iter().map(|chunk| stage.weigh_result(&chunk.read_all()?));
             finished.push((info.id, weights.sum::<Result<_>>()?));
             self.stored.insert(Source::Stage(info.id), chunks);
@@ -214,13 +230,13 @@ impl Machine {
     }
 }
 
-/// Ranges of about equal weight that cover every token.
-fn cut_tasks(mapped: &[&dyn Mapped], work_bytes: impl Fn(usize) -> usize) -> Result<Vec<TokenRange>> {
+/// Ranges of about equal weight that cover every token, and the bytes of the largest that could not be cut.
+fn cut_tasks(mapped: &[&dyn Mapped], work_bytes: impl Fn(usize) -> usize) -> Result<(Vec<TokenRange>, usize)> {
     let mut bins = vec![0; 1 << (Token::BITS - BIN_BITS)];
     for one in mapped {
         one.weigh(&mut |token, bytes| bins[(token >> BIN_BITS) as usize] += bytes as usize)?;
     }
-    let task_bytes = work_bytes(bins.iter().sum());
+    let (task_bytes, largest_bytes) = (work_bytes(bins.iter().sum()), bins.iter().copied().max().unwrap_or(0));
     let (mut tasks, mut first, mut bytes) = (Vec::new(), 0, 0);
     for (bin, weight) in (0..).zip(bins) {
         if bytes > 0 && bytes + weight > task_bytes {
@@ -230,5 +246,5 @@ fn cut_tasks(mapped: &[&dyn Mapped], work_bytes: impl Fn(usize) -> usize) -> Res
         bytes += weight;
     }
     tasks.push(TokenRange { first, last: Token::MAX });
-    Ok(tasks)
+    Ok((tasks, largest_bytes))
 }

@@ -1,11 +1,13 @@
 //! Runs a job's stages one after another, then makes its output durable.
 
+mod bets;
 mod buckets;
 mod deal;
 mod ledger;
 mod outline;
 mod prepare;
 mod preview;
+mod printed;
 mod registry;
 mod stage;
 mod standing;
@@ -46,6 +48,12 @@ struct Dataset {
     inline: Vec<Blob>,
 }
 
+enum Tried {
+    /// As `run_stage` gives them.
+    Ran(Option<Vec<ledger::Kept>>),
+    Lost(StageId),
+}
+
 struct Run<'a> {
     worker: &'a Arc<Shared>,
     env: &'a Env,
@@ -64,6 +72,8 @@ struct Run<'a> {
     /// The plan starts from its map.
     lender: Option<Lender>,
     preview: Option<preview::Preview>,
+    /// For the key of the stage that runs.
+    room: bets::Room,
 }
 
 pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<(Output, JobStats)> {
@@ -102,16 +112,17 @@ impl<'a> Run<'a> {
             ended: CancellationToken::new().drop_guard(),
             lender: None,
             preview: None,
+            room: bets::Room { memory_bytes: env.resources.scratch.budget().limit_bytes() as u64, growth: 1 },
         }
     }
 
     async fn all_steps(&mut self) -> Outcome<Vec<OutputPart>> {
         let (engine, query) = (self.env.engine.clone(), self.job.query.clone());
         let plan = self.env.cpu.planning(move || engine.plan(&query)).await?;
-        let (plan, mut loan) = match self.borrowing(&plan).await? {
+        let (mut plan, mut loan) = match self.borrowing(&plan).await? {
             Some(_) if self.is_round => return Ok(Vec::new()),
             Some((plan, loan)) => (plan, Some(loan)),
-            None => (plan, None),
+            None => (self.as_rounds_left_it(plan).await, None),
         };
         let mut finished: Vec<(StageId, u64)> = Vec::new();
         loop {
@@ -122,11 +133,18 @@ impl<'a> Run<'a> {
                 Step::Finish(_) if self.is_round => return Ok(Vec::new()),
                 Step::Finish(sources) => return self.finish(plan, finished, sources).await,
             };
-            let Some(outputs) = self.run_stage(&plan, &info, loan.take()).await? else { return Ok(Vec::new()) };
+            let outputs = match self.try_stage(&plan, &info, loan.take()).await? {
+                Tried::Ran(Some(outputs)) => outputs,
+                Tried::Ran(None) => return Ok(Vec::new()),
+                Tried::Lost(bet) => {
+                    plan = self.lose(plan, &info, bet);
+                    continue;
+                }
+            };
             if info.writes_output {
                 return self.join_parts(&*plan, outputs).await;
             }
-            let (mut dataset, mut bytes, mut conflicts) = (Dataset::default(), 0, 0);
+            let (mut dataset, mut printed, mut bytes, mut conflicts) = (Dataset::default(), Vec::new(), 0, 0);
             for output in outputs {
                 match output {
                     ledger::Kept::Inline { chunks, weight, conflicting_rows } => {
@@ -134,7 +152,11 @@ impl<'a> Run<'a> {
                         bytes += weight;
                         dataset.inline.extend(chunks);
                     }
-                    ledger::Kept::Stored(StoredParts { parts, conflicting_rows }) => {
+                    ledger::Kept::Stored(stored) if !stored.frames.is_empty() => {
+                        conflicts += stored.conflicting_rows;
+                        printed.push(stored);
+                    }
+                    ledger::Kept::Stored(StoredParts { parts, conflicting_rows, .. }) => {
                         conflicts += conflicting_rows;
                         bytes += parts.iter().map(|part| part.bytes).sum::<u64>();
                         dataset.objects.extend(parts.into_iter().map(|part| part.object));
@@ -144,8 +166,29 @@ impl<'a> Run<'a> {
             }
             // Two stages may read the same rows.
             self.timeline.count_at_least("conflicting_rows", conflicts);
-            finished.push((info.id, bytes));
             self.datasets.insert(Source::Stage(info.id), dataset);
+            if printed.is_empty() {
+                finished.push((info.id, bytes));
+            } else if bytes <= bets::UNPRINTED_BYTES_MAX {
+                return self.join_printed(plan, info, printed).await;
+            } else {
+                plan = self.lose(plan, &info, info.bets.prints);
+            }
+        }
+    }
+
+    /// Runs a stage, unless one of its bets turns out to be lost.
+    async fn try_stage(&mut self, plan: &Arc<dyn Plan>, info: &StageInfo, loan: Option<standing::Loan>) -> Outcome<Tried> {
+        if info.bets.small_results != 0 && !self.has_rounds(info).await {
+            return Ok(Tried::Lost(info.bets.small_results));
+        }
+        match self.run_stage(plan, info, loan).await {
+            // A key that is too large for a box fails as a query. Any other such failure will come again.
+            Err(Failure::Job(JobError::Query(reason))) if info.bets.even_key != 0 => {
+                self.timeline.note("key_changed", Vec::new(), reason);
+                Ok(Tried::Lost(info.bets.even_key))
+            }
+            outcome => outcome.map(|outputs| self.judge_round(info, outputs)),
         }
     }
 
@@ -173,6 +216,8 @@ impl<'a> Run<'a> {
                 lacking: 0,
             }));
         }
+        let origins = self.job.series.as_ref().filter(|_| self.is_round).map(|series| series.origins);
+        self.room.growth = origins.map_or(1, |origins| bets::growth_of_round(inputs.len(), origins));
         let sides = self.sides(&info.sides).await?;
         let mut reused = Vec::new();
         // The boxes of a shunned cell may own keys.
@@ -249,6 +294,7 @@ impl<'a> Run<'a> {
                 outlined: outlined.clone(),
                 covered,
                 starts_small: self.starts_small,
+                room: (info.bets.even_key != 0 && covered.is_empty()).then_some(self.room),
                 headway: &headway,
                 remains: &mut remains,
             };

@@ -500,6 +500,16 @@ pub struct WeighedChunk {
 pub struct StoredParts {
     pub parts: Vec<OutputPart>,
     pub conflicting_rows: u64,
+    /// One for each chunk of the parts, if they are [printed](crate::printing).
+    pub frames: Vec<PrintedFrame>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrintedFrame {
+    pub key: Bytes,
+    pub stored_bytes: u64,
+    /// Of its text.
+    pub bytes: u64,
 }
 
 /// A result that only its reducer has, until it is asked to [`Store`] it.

@@ -22,6 +22,7 @@ use super::seal::Seal;
 use super::stage::StageState;
 use super::standing::update;
 use super::wave::Received;
+use crate::printing::print_if_large;
 use crate::protocol::*;
 use crate::results::Results;
 
@@ -232,7 +233,7 @@ async fn finish(
     streams: Vec<Blob>,
     traffic: TaskTraffic,
 ) -> Outcome<TaskResult> {
-    let results = reduce(&worker, &stage, task.ranges.clone(), streams).await?;
+    let results = reduce_whole(&worker, &stage, task.ranges.clone(), streams).await?;
     let bytes = results.stored_bytes();
     let output = if is_inline(&stage, &results) || bytes * STORED_AT_ONCE_DIVISOR <= task.bytes {
         hand_in(&stage, results).await?
@@ -243,6 +244,17 @@ async fn finish(
     let result = TaskResult { ranges: task.ranges, output, traffic };
     stage.finished.lock().push(result.clone());
     Ok(result)
+}
+
+/// For all of a task's slots at once. The results may then be text of the output.
+pub async fn reduce_whole(
+    worker: &Shared,
+    stage: &StageState,
+    ranges: Vec<TokenRange>,
+    streams: Vec<Blob>,
+) -> Outcome<Results> {
+    let results = reduce(worker, stage, ranges.clone(), streams).await?;
+    print_if_large(&stage.env, stage.engine().await?.printer(), &ranges, results, INLINE_BYTES_MAX).await
 }
 
 pub async fn reduce(
@@ -271,7 +283,7 @@ pub async fn reduce(
 }
 
 fn is_inline(stage: &StageState, results: &Results) -> bool {
-    !stage.spec.info.writes_output && results.stored_bytes() <= INLINE_BYTES_MAX
+    !stage.spec.info.writes_output && !results.is_printed() && results.stored_bytes() <= INLINE_BYTES_MAX
 }
 
 pub async fn hand_in(stage: &StageState, results: Results) -> Outcome<TaskOutput> {
@@ -282,12 +294,12 @@ pub async fn hand_in(stage: &StageState, results: Results) -> Outcome<TaskOutput
 }
 
 async fn store_parts(stage: &StageState, results: Results) -> Outcome<StoredParts> {
-    let purpose = if stage.spec.info.writes_output {
+    let purpose = if stage.spec.info.writes_output || results.is_printed() {
         crate::passing::output_purpose(stage.spec.job)
     } else {
         Purpose::Intermediate { job: stage.spec.job }
     };
-    Ok(StoredParts { conflicting_rows: results.conflicting_rows, parts: results.store(&stage.env, purpose).await? })
+    results.store_parts(&stage.env, purpose).await
 }
 
 pub async fn store(worker: Arc<Shared>, Store { stage, ranges }: Store) -> Outcome<StoredParts> {

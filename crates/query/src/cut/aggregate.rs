@@ -11,7 +11,7 @@ use xorcast_operators::{Combinable, over_counts};
 
 use super::Cutter;
 use super::flow::{Flow, Keyed};
-use super::key;
+use super::key::shared_by_all_sets;
 use super::sets::few_sets;
 use crate::leaf::{self, Origin};
 use crate::rewrite::{self, named};
@@ -26,7 +26,7 @@ impl Cutter<'_> {
     pub(super) fn aggregate_over(&mut self, input: Flow, aggregate: &Aggregate) -> Result<Flow> {
         let node = LogicalPlan::Aggregate(aggregate.clone());
         let shared = shared_by_all_sets(&aggregate.group_expr);
-        let input = self.borrow(input, &shared)?;
+        let mut input = self.borrow(input, &shared)?;
         match &input {
             Flow::Local(_) => return input.then(&node),
             Flow::Keyed(keyed) if keyed.has_together(&shared) => return input.then(&node),
@@ -34,6 +34,13 @@ impl Cutter<'_> {
         }
         let columns = aggregate.input.schema();
         let calls = aggregate.aggr_expr.iter().map(|expr| Combinable::new(expr, columns)).collect::<Option<Vec<_>>>();
+        // These could do with a further stage of states. The others bring their rows together below.
+        if let Flow::Keyed(keyed) = &mut input
+            && (calls.is_some() || aggregate.aggr_expr.iter().all(|expr| distinct_args(expr).is_some()))
+            && self.narrow(keyed, &shared)
+        {
+            return input.then(&node);
+        }
         if let Some(calls) = calls
             && !(matches!(input, Flow::Spread(_)) && is_nearly_a_row_each(&shared, columns))
         {
@@ -102,14 +109,6 @@ fn group_name(index: usize, expr: &Expr) -> String {
 fn as_columns_of(new: Aggregate, original: &Aggregate) -> Result<LogicalPlan> {
     let exprs = rewrite::aliased(rewrite::columns(&new.schema), &original.schema);
     rewrite::project(LogicalPlan::Aggregate(new), exprs)
-}
-
-fn shared_by_all_sets(groups: &[Expr]) -> Vec<Expr> {
-    match groups {
-        [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => key::common(sets.clone()),
-        [Expr::GroupingSet(_)] => Vec::new(),
-        plain => plain.to_vec(),
-    }
 }
 
 fn map_grouping(expr: &Expr, map: &dyn Fn(&Expr) -> Expr) -> Expr {

@@ -55,7 +55,7 @@ fn over_lent_rows(plan: &LogicalPlan, lent: &InputSpec) -> Result<Option<Flow>> 
     let Some(wanted) = stored_places(plan).into_iter().map(lent_column).collect() else { return Ok(None) };
     let rows = Keyed::shuffle(vec![Branch { source: lent.source.clone(), plan: lent.map.clone() }], key)?;
     let narrowed = rewrite::project(lent.map.clone(), rewrite::aliased(wanted, plan.schema()))?;
-    Flow::Keyed(rows).then(&narrowed).map(Some)
+    Flow::Keyed(Keyed { is_lent: true, ..rows }).then(&narrowed).map(Some)
 }
 
 /// Whether both are leaves that read the same stored rows, with the same lookups. They may keep other columns of those.

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, LogicalPlan, Union};
 use itertools::Itertools;
-use xorcast_model::engine::Source;
+use xorcast_model::engine::{Bets, Source};
 
 use super::key::{self, Lineage};
 use crate::leaf::{self, Origin};
@@ -42,6 +44,9 @@ pub struct Keyed {
     pub lineage: Lineage,
     /// Set if the ports carry partial aggregates.
     pub merge: Option<LogicalPlan>,
+    pub bets: Bets,
+    /// The rows were shuffled for another query.
+    pub is_lent: bool,
 }
 
 #[derive(Clone)]
@@ -100,7 +105,11 @@ impl Keyed {
         // A part that cannot be traced holds a subquery. Leaving it out only makes the key coarser.
         let key = exprs.iter().filter_map(|expr| lineage.trace(expr)).filter(key::varies).unique().collect();
         let ports = vec![Port { branches, variables: rewrite::columns(&schema) }];
-        Ok(Self { ports, plan: leaf::scan(Origin::Port(0), &schema), key, lineage, merge: None })
+        Ok(Self { lineage, ..Self::new(ports, leaf::scan(Origin::Port(0), &schema), key) })
+    }
+
+    fn new(ports: Vec<Port>, plan: LogicalPlan, key: Vec<Expr>) -> Self {
+        Self { ports, plan, key, lineage: Lineage::default(), merge: None, bets: Bets::default(), is_lent: false }
     }
 
     /// Opens a stage in which the rows of several ports meet by their keys.
@@ -112,7 +121,7 @@ impl Keyed {
         let scan = |(index, port): (usize, &Port)| leaf::scan(Origin::Port(index), port.branches[0].plan.schema());
         let plan = build(ports.iter().enumerate().map(scan).collect())?;
         let key = (0..ports[0].variables.len()).map(key::variable).collect();
-        Ok(Self { ports, plan, key, lineage: Lineage::default(), merge: None })
+        Ok(Self::new(ports, plan, key))
     }
 
     pub fn with_plan(self, plan: LogicalPlan) -> Self {
@@ -139,8 +148,46 @@ impl Keyed {
 
     /// Whether rows that agree on `exprs` are already in one task.
     pub fn has_together(&self, exprs: &[Expr]) -> bool {
-        let known = exprs.iter().filter_map(|expr| self.lineage.trace(expr)).collect_vec();
-        self.key.iter().all(|part| key::follows_from(part, &known))
+        let known = self.traced(exprs);
+        self.key.iter().all(|part| self.follows(part, &known))
+    }
+
+    /// Those of `exprs` that are known for each shuffled row.
+    fn traced(&self, exprs: &[Expr]) -> Vec<Expr> {
+        exprs.iter().filter_map(|expr| self.lineage.trace(expr)).filter(key::varies).unique().collect()
+    }
+
+    /// Whether rows that agree on `known` agree on `part`.
+    fn follows(&self, part: &Expr, known: &[Expr]) -> bool {
+        // In a zone, a change of the clocks may fall inside a bucket.
+        let is_plain_time = |part| matches!(self.type_of(part), Some(DataType::Timestamp(_, None)));
+        key::follows_from(part, known) || (known.iter().any(|finer| key::holds_whole(part, finer)) && is_plain_time(part))
+    }
+
+    fn type_of(&self, part: &Expr) -> Option<DataType> {
+        let Port { branches, variables } = &self.ports[0];
+        key::type_of(&Lineage::of_values(variables).trace(part)?, branches[0].plan.schema())
+    }
+
+    pub fn is_time(&self, part: &Expr) -> bool {
+        matches!(self.type_of(part), Some(DataType::Timestamp(..)))
+    }
+
+    pub fn times(&self) -> Vec<Expr> {
+        self.key.iter().filter(|part| self.is_time(part)).cloned().collect()
+    }
+
+    /// Whether the operators so far could do with this in their key.
+    fn allows(&self, part: &Expr) -> bool {
+        self.key.contains(part) || (self.follows(part, &self.key) && self.cannot_fail(part))
+    }
+
+    /// The finest key that both the operators so far and `exprs` could do with.
+    pub fn shared_with(&self, exprs: &[Expr]) -> Vec<Expr> {
+        let wanted = self.traced(exprs);
+        let kept = self.key.iter().filter(|part| self.follows(part, &wanted)).cloned().collect_vec();
+        let coarser = wanted.iter().filter(|part| self.allows(part) && !self.follows(part, &kept));
+        kept.iter().chain(coarser).cloned().collect()
     }
 
     fn cannot_fail(&self, part: &Expr) -> bool {
@@ -150,18 +197,19 @@ impl Keyed {
         })
     }
 
-    /// Makes it so, if `exprs` would do as the key for the operators so far. A key that both had merely in common
-    /// could be far coarser than either, and a second shuffle is safer than that.
+    /// Takes `exprs` for the key, if they would do for the operators so far. That is no bet, since their rows must meet
+    /// anyway, unless an aggregate would have left few of them and the key loses its time.
     pub fn coarsen_to(&mut self, exprs: &[Expr]) -> bool {
         if self.has_together(exprs) {
             return true;
         }
-        let Some(wanted) = exprs.iter().map(|expr| self.lineage.trace(expr)).collect::<Option<Vec<_>>>() else {
-            return false;
-        };
-        let wanted = wanted.into_iter().filter(key::varies).unique().collect_vec();
-        let serves = |part| self.key.contains(part) || (key::follows_from(part, &self.key) && self.cannot_fail(part));
-        let can_coarsen = !wanted.is_empty() && wanted.iter().all(serves);
+        let wanted = self.traced(exprs);
+        let loses_time = !self.times().is_empty() && !wanted.iter().any(|part| self.is_time(part));
+        let aggregates = self.plan.exists(|node| Ok(matches!(node, LogicalPlan::Aggregate(_)))).unwrap_or(true);
+        let can_coarsen = exprs.iter().all(|expr| self.lineage.trace(expr).is_some())
+            && !wanted.is_empty()
+            && wanted.iter().all(|part| self.allows(part))
+            && !(loses_time && aggregates);
         if can_coarsen {
             self.key = wanted;
         }

@@ -1,8 +1,10 @@
 //! Reasons about keys: which columns still hold a shuffled row's values, and which keys follow from which.
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema};
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
+use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan};
 
 use crate::rewrite::named;
 
@@ -11,6 +13,8 @@ const CANNOT_FAIL: [&str; 8] =
     ["date_trunc", "date_bin", "time_bucket", "date_part", "timezone", "lower", "upper", "left"];
 
 const LINEAGE_PARTS_MAX: usize = 500;
+const SECOND_NS: i64 = 1_000_000_000;
+const DAY_NS: i64 = 86_400 * SECOND_NS;
 
 /// Stands for a value that a row had when it was shuffled.
 pub fn variable(index: usize) -> Expr {
@@ -64,6 +68,11 @@ impl Lineage {
         let exprs: Vec<Option<Expr>> = match node {
             LogicalPlan::Filter(_) | LogicalPlan::Window(_) | LogicalPlan::Sort(_) => return self.clone(),
             LogicalPlan::Projection(projection) => projection.expr.iter().cloned().map(Some).collect(),
+            // The other groups are NULL in some of the sets.
+            LogicalPlan::Aggregate(Aggregate { group_expr, .. }) if matches!(group_expr[..], [Expr::GroupingSet(_)]) => {
+                let (groups, shared) = (grouping_set_to_exprlist(group_expr), shared_by_all_sets(group_expr));
+                groups.into_iter().flatten().map(|group| shared.contains(group).then(|| group.clone())).collect()
+            }
             LogicalPlan::Aggregate(Aggregate { group_expr, aggr_expr, .. }) => {
                 let results =
                     aggr_expr.iter().map(|call| picked_value(call).filter(|value| group_expr.contains(value)));
@@ -108,6 +117,36 @@ pub fn follows_from(expr: &Expr, known: &[Expr]) -> bool {
     walk.is_ok_and(|end| end != TreeNodeRecursion::Stop)
 }
 
+/// Whether both round one time down, and each bucket of `finer` lies within one of `coarser`.
+pub fn holds_whole(coarser: &Expr, finer: &Expr) -> bool {
+    let Some(((time, wide), (same, narrow))) = bucket_of_day(coarser).zip(bucket_of_day(finer)) else { return false };
+    time == same && wide % narrow == 0
+}
+
+/// The time and the width, if `expr` rounds down to a whole part of a day. Whatever their origin, such buckets start at midnight.
+fn bucket_of_day(expr: &Expr) -> Option<(&Expr, i64)> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let [width, time] = &call.args[..] else { return None };
+    let width_ns = match (call.name(), width.as_literal()?) {
+        ("date_trunc", unit) => match unit.try_as_str()??.to_lowercase().as_str() {
+            "second" => SECOND_NS,
+            "minute" => 60 * SECOND_NS,
+            "hour" => 3600 * SECOND_NS,
+            "day" => DAY_NS,
+            _ => return None,
+        },
+        ("date_bin" | "time_bucket", ScalarValue::IntervalMonthDayNano(Some(step))) if step.months == 0 => {
+            i64::from(step.days).checked_mul(DAY_NS)?.checked_add(step.nanoseconds)?
+        }
+        _ => return None,
+    };
+    (width_ns > 0 && width_ns % SECOND_NS == 0 && DAY_NS % width_ns == 0).then_some((time, width_ns))
+}
+
+pub fn type_of(expr: &Expr, schema: &DFSchema) -> Option<DataType> {
+    expr.get_type(schema).ok()
+}
+
 pub fn cannot_fail(expr: &Expr, schema: &DFSchema) -> bool {
     let can_fail = expr.exists(|part| {
         Ok(match part {
@@ -125,6 +164,14 @@ pub fn cannot_fail(expr: &Expr, schema: &DFSchema) -> bool {
         })
     });
     can_fail.is_ok_and(|can_fail| !can_fail)
+}
+
+pub fn shared_by_all_sets(groups: &[Expr]) -> Vec<Expr> {
+    match groups {
+        [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => common(sets.clone()),
+        [Expr::GroupingSet(_)] => Vec::new(),
+        plain => plain.to_vec(),
+    }
 }
 
 /// The expressions that are in every set.

@@ -3,8 +3,8 @@
 //! The plan is walked from its leaves. Each subplan is a [`Flow`], which says where its rows are. An operator joins its
 //! input's flow if the rows that it needs together already are, and starts a new stage if not.
 //!
-//! Some choices depend on whether a finished stage's result was small. A [`StageId`] records the answers that led to
-//! it, so any box can make the same cut again from the id alone.
+//! Some choices depend on whether a finished stage's result was small, and on whether a bet on the data was lost. A
+//! [`StageId`] records the answers that led to it, so any box can make the same cut again from the id alone.
 
 mod aggregate;
 mod borrow;
@@ -14,6 +14,7 @@ mod flow;
 mod join;
 mod key;
 mod lookup;
+mod narrow;
 mod sets;
 mod ship;
 mod slabs;
@@ -34,7 +35,7 @@ use self::bound::{RECURSION_ROWS_MAX, SERIES_ROWS_MAX, bounded};
 use self::flow::{Branch, Flow, Keyed};
 pub use self::lookup::looks_up_on_heads;
 pub use self::ship::is_whole_minutes;
-pub use self::spec::{Cut, InputSpec, Role, StageSpec, Tokens};
+pub use self::spec::{Cut, InputSpec, PrintSpec, Role, StageSpec, Tokens};
 use crate::leaf::{self, Leaf, Origin};
 use crate::rewrite::with_inputs;
 use crate::sql::{Compiled, with_copies};
@@ -45,11 +46,14 @@ const SIDE_BYTES_MAX: u64 = 1 << 20;
 const LOOKUP_BYTES_MAX: u64 = 64 << 20;
 /// One box sorts and writes a result up to this size.
 const FINISH_BYTES_MAX: u64 = 8 << 20;
-/// The low bits of a stage's id count stages. Each high bit is set if a result was found large.
+/// The low bits of a stage's id count stages. Each of the next is set if a result was found large.
 const ORDINAL_BITS: u32 = 8;
+/// Each bit from this on is set if a bet was lost.
+const BETS_FROM_BIT: u32 = 16;
+pub const BET_BITS: StageId = StageId::MAX << BETS_FROM_BIT;
 
 pub fn ordinal(id: StageId) -> usize {
-    usize::from(id) % (1 << ORDINAL_BITS)
+    id as usize % (1 << ORDINAL_BITS)
 }
 
 /// What is known of the sizes of the stages' results. They are taken to be small unless this says otherwise.
@@ -71,6 +75,7 @@ struct Cutter<'a> {
     /// Another query's map, until a stage has taken it.
     lent: Option<&'a InputSpec>,
     questions: u32,
+    bets: u32,
     answers: StageId,
     stages: Vec<StageSpec>,
     /// From the root to the node that is being placed.
@@ -87,7 +92,7 @@ pub fn cut(
 ) -> Result<Cut> {
     let lookups = &query.lookups;
     let mut cutter =
-        Cutter { table_bytes, lookups, sizes, lent, questions: 0, answers: 0, stages: Vec::new(), path: Vec::new() };
+        Cutter { table_bytes, lookups, sizes, lent, questions: 0, bets: 0, answers: 0, stages: Vec::new(), path: Vec::new() };
     let flow = cutter.flow(&query.plan)?;
     let finish = cutter.output(flow, query, format)?;
     if lent.is_some() {
@@ -150,7 +155,7 @@ impl Cutter<'_> {
     fn together(&mut self, flow: Flow, exprs: &[Expr]) -> Result<Flow> {
         let mut flow = self.borrow(flow, exprs)?;
         if let Flow::Keyed(keyed) = &mut flow
-            && keyed.coarsen_to(exprs)
+            && (keyed.coarsen_to(exprs) || self.narrow(keyed, exprs))
         {
             return Ok(flow);
         }
@@ -217,8 +222,18 @@ impl Cutter<'_> {
     }
 
     /// Returns the plan that one box finishes with, or nothing if a stage writes the output.
-    fn output(&mut self, flow: Flow, query: &Compiled, format: OutputFormat) -> Result<Option<LogicalPlan>> {
+    fn output(&mut self, mut flow: Flow, query: &Compiled, format: OutputFormat) -> Result<Option<LogicalPlan>> {
+        let key_columns = match &mut flow {
+            Flow::Keyed(keyed) if format == OutputFormat::Csv => self.narrow_for_output(keyed, &query.order),
+            _ => None,
+        };
+        let earlier = self.stages.len();
         let mut branches = self.branches(flow)?;
+        if let (Some(key_columns), Some(last)) = (key_columns, self.stages.get_mut(earlier)) {
+            let sorted = crate::sql::sort(branches[0].plan.clone(), query.order.clone(), None);
+            let key = query.order[..key_columns].to_vec();
+            last.print = Some(PrintSpec { stage: last.id, sorted, key, columns: query.header.len() });
+        }
         let reads_table = branches.iter().any(|branch| matches!(branch.source, Some(Source::Table(_))));
         if !self.fits(&branches, if reads_table { SIDE_BYTES_MAX } else { FINISH_BYTES_MAX }) {
             if format == OutputFormat::Csv {
@@ -286,7 +301,10 @@ impl Cutter<'_> {
             return table_bytes <= bytes_max;
         }
         // Once an id has no room for the answer, "large" is the one that is always safe.
-        let Some(bit) = StageId::checked_shl(1, ORDINAL_BITS + self.questions) else { return false };
+        if ORDINAL_BITS + self.questions == BETS_FROM_BIT {
+            return false;
+        }
+        let bit = 1 << (ORDINAL_BITS + self.questions);
         self.questions += 1;
         let measured = self.sizes.measured.iter().filter(|(id, _)| stages.contains(id)).map(|(_, bytes)| bytes);
         let fits = self.sizes.behind & bit == 0 && table_bytes + measured.sum::<u64>() <= bytes_max;

@@ -6,7 +6,7 @@ use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::functions::datetime::expr_fn::date_trunc;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, SortExpr, lit};
 use itertools::Itertools;
-use xorcast_model::engine::StageId;
+use xorcast_model::engine::{Bets, StageId};
 
 use super::flow::{self, Branch, Keyed};
 use super::key::{self, Lineage};
@@ -44,7 +44,7 @@ pub fn by_hash(keyed: Keyed) -> Result<StageSpec> {
     if let [input] = &mut inputs[..] {
         input.cutoff = cutoff::for_map(&reduce, &input.map);
     }
-    Ok(stage(inputs, reduce, keyed.merge.map_or(Role::Rows, Role::Combines)))
+    Ok(StageSpec { bets: keyed.bets, ..stage(inputs, reduce, keyed.merge.map_or(Role::Rows, Role::Combines)) })
 }
 
 /// An input that leaves the branch's steps to the reducer, and those steps.
@@ -105,7 +105,7 @@ fn feed(branches: Vec<Branch>, port: usize, tokens: &Tokens) -> Vec<InputSpec> {
 
 fn stage(mut inputs: Vec<InputSpec>, reduce: LogicalPlan, role: Role) -> StageSpec {
     inputs.sort_by_key(|input| (input.source.is_none(), input.stands_in));
-    StageSpec { id: 0, inputs, reduce, role }
+    StageSpec { id: 0, inputs, reduce, role, bets: Bets::default(), print: None }
 }
 
 fn replace_leaf(plan: LogicalPlan, matches: impl Fn(&Origin) -> bool, new: &LogicalPlan) -> Result<LogicalPlan> {

@@ -2,7 +2,7 @@
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
-use xorcast_model::engine::{Source, StageId, StageInfo};
+use xorcast_model::engine::{Bets, Source, StageId, StageInfo};
 use xorcast_operators::Cutoff;
 
 use super::flow::FEW_ROWS_MAX;
@@ -20,6 +20,18 @@ pub struct StageSpec {
     pub inputs: Vec<InputSpec>,
     pub reduce: LogicalPlan,
     pub role: Role,
+    pub bets: Bets,
+    pub print: Option<PrintSpec>,
+}
+
+/// How any part of a stage's result becomes text of the output.
+pub struct PrintSpec {
+    pub stage: StageId,
+    /// Sorts that result.
+    pub sorted: LogicalPlan,
+    /// The start of the order. Rows that agree on it are in one task.
+    pub key: Vec<SortExpr>,
+    pub columns: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -80,6 +92,7 @@ impl StageSpec {
             sides,
             combines: matches!(self.role, Role::Combines(_) | Role::Samples) || self.inputs.iter().all(keeps_few_rows),
             writes_output: matches!(self.role, Role::Writes { .. }),
+            bets: self.bets,
         }
     }
 

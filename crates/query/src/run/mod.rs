@@ -38,6 +38,7 @@ pub use self::lookups::Lookups;
 pub use self::rows_in::RowsInRule;
 pub use self::sides::Sides;
 pub use self::stage::SqlStage;
+pub use self::token::KeyBytes;
 use crate::error::failed;
 pub use paced::unpaced;
 

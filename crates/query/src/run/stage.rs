@@ -8,7 +8,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, write_slots, write_stream};
 use xorcast_model::Blob;
-use xorcast_model::engine::{Mapped, Resources, Result, Sink, Slots, Source, Stage, TokenRange};
+use xorcast_model::engine::{Mapped, Printer, Resources, Result, Sink, Slots, Source, Stage, TokenRange};
 use xorcast_model::meter::metered;
 
 use super::map::{Input, Parts};
@@ -19,6 +19,7 @@ use super::{Limits, Sides, csv_rows, relabel, weigh_chunk};
 use crate::cut::{Role, StageSpec};
 use crate::error::failed;
 use crate::leaf::stored_schema;
+use crate::print::SqlPrinter;
 
 /// A batch that has more groups than this share of its rows is sent as rows, which are far shorter than states.
 const COMBINED_PERCENT_MAX: usize = 60;
@@ -29,6 +30,7 @@ pub struct SqlStage {
     local: Parts,
     reducer: Reducer,
     role: Role,
+    printer: Option<Arc<dyn Printer>>,
     result_schema: SchemaRef,
     /// The input after the only one can stand in for it.
     has_stand_in: bool,
@@ -67,6 +69,7 @@ impl SqlStage {
             local,
             reducer,
             role: spec.role,
+            printer: SqlPrinter::of(spec.print, resources)?,
             result_schema,
             has_stand_in,
             is_gathered,
@@ -108,6 +111,10 @@ impl Stage for SqlStage {
         write_slots(&rows.into_iter().flat_map(Parts::each).collect_vec(), ranges, slots, out)?;
         Merger { plan: merge, inputs: &self.inputs, scratch: &self.resources.scratch }
             .stream(&states, ranges, slots, out)
+    }
+
+    fn printer(&self) -> Option<Arc<dyn Printer>> {
+        self.printer.clone()
     }
 
     fn weigh_result(&self, chunk: &Bytes) -> Result<u64> {

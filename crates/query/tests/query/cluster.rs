@@ -8,7 +8,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use rand::prelude::*;
 use xorcast_model::engine::{
-    Engine, Lender, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Source, Stage, StageInfo, Step,
+    Bets, Engine, Lender, Printer, StageId, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Source, Stage, StageInfo, Step,
     Token, TokenRange,
 };
 use xorcast_model::{Blob, MemoryBudget, Scratch};
@@ -102,6 +102,10 @@ pub struct Cluster {
     /// If a query can borrow from this one, its first stage's second holder runs this one's map.
     pub lender_sql: Option<String>,
     pub has_borrowed: bool,
+    pub loses_bets: bool,
+    /// The chance that tasks print their results, where they may.
+    pub printed_share: f64,
+    pub has_printed: bool,
     /// The most that any stage found.
     pub conflicting_rows: u64,
 }
@@ -130,6 +134,9 @@ impl Cluster {
             tokens_max: 0,
             lender_sql: None,
             has_borrowed: false,
+            loses_bets: seed % 4 > 1,
+            printed_share: [1.0, 0.0, 0.5, 0.5][seed as usize % 4],
+            has_printed: false,
             conflicting_rows: 0,
             rng,
         }
@@ -160,7 +167,7 @@ impl Cluster {
                         file.extend(piece);
                         Ok(())
                     };
-                    worker.finish(
+                    coordinator.finish(
                         &finished,
                         &sources,
                         self.whole(&sources),
@@ -171,6 +178,10 @@ impl Cluster {
                     return Ok(file);
                 }
             };
+            if let Some(bet) = self.lost_bet(&info) {
+                coordinator = coordinator.losing(bet);
+                continue;
+            }
             self.stages.push(info.clone());
             let sides = self.whole(&info.sides);
             let holder = match lender.take() {
@@ -180,7 +191,11 @@ impl Cluster {
                 None => coordinator.stage(&info, sides.clone(), &self.resources)?,
             };
             let stage = worker.stage(&info, sides, &self.resources)?;
-            let result = self.run_stage(&info, &*stage, &*holder)?;
+            let results = self.run_stage(&info, &*stage, &*holder)?;
+            if let Some(printer) = stage.printer().filter(|_| self.rng.random_bool(self.printed_share)) {
+                return self.print(coordinator.output_header(), &*printer, results);
+            }
+            let result = results.concat();
             if info.writes_output {
                 return Ok([coordinator.output_header()].into_iter().chain(result).flatten().collect());
             }
@@ -188,6 +203,35 @@ impl Cluster {
             finished.push((info.id, if self.rng.random_bool(self.large_share) { LARGE_BYTES } else { weight }));
             self.stored.insert(Source::Stage(info.id), result);
         }
+    }
+
+    /// A run may lose any bet, whatever the rows are like.
+    fn lost_bet(&mut self, info: &StageInfo) -> Option<StageId> {
+        let Bets { even_key, small_results, prints } = info.bets;
+        let chances = [(small_results, 0.5), (even_key, 0.3), (prints, 0.1)];
+        let mut is_lost = |chance| self.loses_bets && self.rng.random_bool(chance);
+        chances.into_iter().find(|&(bet, chance)| bet != 0 && is_lost(chance)).map(|(bet, _)| bet)
+    }
+
+    /// Each task prints its own result.
+    fn print(&mut self, header: Bytes, printer: &dyn Printer, results: Vec<Vec<Bytes>>) -> Result<Vec<u8>> {
+        let mut by_key = BTreeMap::<Vec<u8>, (usize, Vec<u8>)>::new();
+        for (task, chunks) in results.into_iter().enumerate() {
+            let chunks = chunks.into_iter().map(|chunk| self.resources.scratch.keep(chunk).unwrap()).collect_vec();
+            let mut keys = Vec::new();
+            printer.print(chunks.clone(), &self.resources.abandoned, &mut |key, text| {
+                let (owner, all) = by_key.entry(key.to_vec()).or_insert((task, Vec::new()));
+                assert_eq!(*owner, task, "two tasks have one key");
+                all.extend(text);
+                keys.push(key.to_vec());
+                Ok(())
+            })?;
+            keys.dedup();
+            assert!(keys.is_sorted() && keys.iter().all(|key| !key.is_empty()));
+            assert!(keys.is_empty() || !printer.has_few_keys(&chunks, keys.len() - 1)?);
+        }
+        self.has_printed = true;
+        Ok(header.into_iter().chain(by_key.into_values().flat_map(|(_, text)| text)).collect())
     }
 
     fn whole(&mut self, sources: &[Source]) -> Vec<Vec<Blob>> {
@@ -200,8 +244,8 @@ impl Cluster {
         sources.iter().map(&mut shuffled).collect()
     }
 
-    /// `other` is the same stage on a second holder, whose streams must match for XOR to work.
-    fn run_stage(&mut self, info: &StageInfo, stage: &dyn Stage, other: &dyn Stage) -> Result<Vec<Bytes>> {
+    /// `other` is the same stage on a second holder, whose streams must match for XOR to work. Gives each task's result.
+    fn run_stage(&mut self, info: &StageInfo, stage: &dyn Stage, other: &dyn Stage) -> Result<Vec<Vec<Bytes>>> {
         let (mut mapped, mut tokens) = (Vec::new(), Vec::new());
         for (input, source) in info.inputs.iter().enumerate() {
             let mut chunks = self.stored[source].clone();
@@ -213,7 +257,7 @@ impl Cluster {
             }
         }
         self.tokens_max = self.tokens_max.max(tokens.iter().unique().count());
-        let (mut result, mut conflicting_rows) = (Vec::new(), 0);
+        let (mut results, mut conflicting_rows) = (Vec::new(), 0);
         for ranges in self.tasks(&tokens, info.writes_output) {
             mapped.shuffle(&mut self.rng);
             let (mut streams, mut bytes) = (Vec::new(), Vec::new());
@@ -229,14 +273,16 @@ impl Cluster {
                 }
             }
             streams.push(self.resources.scratch.keep(bytes)?);
+            let mut result = Vec::new();
             let mut keep = |chunk| {
                 result.push(chunk);
                 Ok(())
             };
             conflicting_rows += stage.reduce(&ranges, streams, &self.resources.abandoned, &mut keep)?;
+            results.push(result);
         }
         self.conflicting_rows = self.conflicting_rows.max(conflicting_rows);
-        Ok(result)
+        Ok(results)
     }
 
     /// Cuts at tokens that have rows, just after them, and anywhere.

@@ -79,6 +79,57 @@ pub fn relation(rng: &mut StdRng, depth: usize) -> String {
     }
 }
 
+/// Steps whose keys overlap, and an order that may begin with one of them.
+pub fn sharing_keys(rng: &mut StdRng) -> String {
+    const TIMES: [&str; 7] = [
+        "ts",
+        "date_trunc('minute', ts)",
+        "time_bucket(INTERVAL '2 minutes', ts)",
+        "time_bucket(INTERVAL '3 minutes', ts)",
+        "date_bin(INTERVAL '6 minutes', ts)",
+        "time_bucket(INTERVAL '7 minutes', ts)",
+        "date_trunc('hour', ts)",
+    ];
+    let mut rows = "SELECT * FROM a".to_owned();
+    for _ in 0..rng.random_range(1..=4) {
+        let step = rng.random_range(0..8);
+        let mut pick = |choices: &[&'static str]| *choices.choose(rng).unwrap();
+        let (name, time) = (pick(&["k", "k", "k", "k", "lower(k)", "nullif(k, 'K1')"]), pick(&TIMES));
+        let number = pick(&["i", "i", "i % 2"]);
+        let key = pick(&["N, T", "N, I", "N, I, T", "N, I, T", "I, T", "N"]);
+        let key = key.split(", ").map(|part| [name, number, time]["NIT".find(part).unwrap()]).collect::<Vec<_>>().join(", ");
+        let total = pick(&["sum(x)", "median(x)", "count(DISTINCT x)::DOUBLE", "max(x)"]);
+        rows = match step {
+            0..3 => {
+                let frame = pick(&["", "ROWS 1 PRECEDING", "RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"]);
+                let call = pick(&["count(*) OVER w", "rank() OVER w", "lag(i) OVER w"]);
+                let (i, x) = [(call, "x"), ("i", "x + count(*) OVER w"), ("i", "x + count(*) OVER w")][step];
+                format!("SELECT k, ts, {i} AS i, {x} AS x FROM ({rows}) WINDOW w AS (PARTITION BY {key} ORDER BY x {frame})")
+            }
+            3 | 4 => {
+                let groups = pick(&["k, i, ts", "k, i, ts", "k, ROLLUP (i, ts)", "ts, CUBE (k, i)", "ROLLUP (k, i, ts)"]);
+                let renamed = format!("SELECT {name} AS k, {time} AS ts, {number} AS i, x FROM ({rows})");
+                format!("SELECT k, ts, i, {total} AS x FROM ({renamed}) GROUP BY {groups}")
+            }
+            5 => {
+                let (columns, groups) = [("max(ts) AS ts, i", "k, i"), ("ts, count(*) AS i", "k, ts")][key.len() % 2];
+                format!("SELECT k, {columns}, {total} AS x FROM ({rows}) GROUP BY {groups}")
+            }
+            6 => format!("SELECT * FROM ({rows}) QUALIFY row_number() OVER (PARTITION BY {key} ORDER BY x, i, ts, k) = 1"),
+            _ => {
+                let (kind, side) = (pick(&["", "LEFT", "RIGHT", "FULL"]), pick(&["l", "r"]));
+                let on = pick(&["l.i = r.i", "l.ts = r.ts + INTERVAL '1 minute'", "l.ts = r.ts AND l.i = r.i"]);
+                let equal = pick(&["=", "=", "IS NOT DISTINCT FROM"]);
+                format!(
+                    "SELECT {side}.k, l.ts, {side}.i, r.x FROM ({rows}) l {kind} JOIN ({rows}) r ON l.k {equal} r.k AND {on}"
+                )
+            }
+        };
+    }
+    let order = ["k", "k DESC, ts", "k NULLS FIRST, i DESC", "ts, k", "i DESC NULLS FIRST, k", "lower(k), x", "x"];
+    format!("SELECT * FROM ({rows}) ORDER BY {}", order.choose(rng).unwrap())
+}
+
 pub fn definition(table: &str) -> String {
     format!("CREATE TABLE {table} (k VARCHAR, ts TIMESTAMP, i BIGINT, x DOUBLE)")
 }

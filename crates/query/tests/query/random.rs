@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use xorcast_model::engine::Result;
 
 use crate::cluster::{Cluster, Tables};
-use crate::generator::{csv, definition, relation, rows};
+use crate::generator::{csv, definition, relation, rows, sharing_keys};
 
 /// The same rows as constants, for which no stage is needed.
 fn constants(name: &str, rows: &[[Option<String>; 4]]) -> String {
@@ -19,10 +19,10 @@ fn constants(name: &str, rows: &[[Option<String>; 4]]) -> String {
     )
 }
 
-fn check(seed: u64) -> Option<String> {
+fn check(seed: u64, query: fn(&mut StdRng, usize) -> String) -> Option<String> {
     let rng = &mut StdRng::seed_from_u64(seed);
     let (data, depth) = ([("a", rows(rng)), ("b", rows(rng))], rng.random_range(1..=4));
-    let sql = relation(rng, depth);
+    let sql = query(rng, depth);
     let text = |output: Result<Vec<u8>>| {
         output.map(|bytes| String::from_utf8(bytes).unwrap()).map_err(|error| format!("{error:?}"))
     };
@@ -51,8 +51,17 @@ fn check(seed: u64) -> Option<String> {
 
 #[test]
 fn stages_give_what_one_task_gives() {
-    let seeds = std::env::var("SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
-    let complaints: Vec<String> = (0..seeds).into_par_iter().filter_map(check).collect();
+    check_all(1000, relation);
+}
+
+#[test]
+fn steps_that_share_a_key_give_what_one_task_gives() {
+    check_all(400, |rng, _| sharing_keys(rng));
+}
+
+fn check_all(seeds: u64, query: fn(&mut StdRng, usize) -> String) {
+    let seeds = std::env::var("SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
+    let complaints: Vec<String> = (0..seeds).into_par_iter().filter_map(|seed| check(seed, query)).collect();
     let shortest = complaints.iter().sorted_by_key(|text| text.lines().next().map(str::len)).take(10);
     assert!(complaints.is_empty(), "{} failed:\n{}", complaints.len(), shortest.format("\n"));
 }

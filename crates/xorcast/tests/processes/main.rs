@@ -23,6 +23,7 @@ mod query_memory;
 mod random;
 mod schedules;
 mod several_machines;
+mod shared_keys;
 mod spool;
 mod sql;
 mod staleness;

@@ -4,11 +4,12 @@
 
 use rand::prelude::*;
 
-use crate::generator::{csv, definition, relation, rows};
+use crate::generator::{csv, definition, relation, rows, sharing_keys};
 use crate::harness::{SUBMIT, Site, WINDOW, expect};
 
 const TABLES: [&str; 2] = ["a", "b"];
 const QUERIES: usize = 12;
+const SHARING_QUERIES: usize = 4;
 const FAULTS: [&str; 5] = ["kill", "pause", "slow", "cut", "wipe"];
 
 /// Deals each table's rows to a few of the boxes, and keeps the files for the reference run.
@@ -35,9 +36,9 @@ fn check(seed: u64) {
     site.ok(&format!("cluster up --cluster c {grid}"));
     load(&site, boxes, rng);
 
-    for id in 0..QUERIES {
+    for id in 0..QUERIES + SHARING_QUERIES {
         let depth = rng.random_range(1..=3);
-        site.write(&format!("{id}.sql"), &relation(rng, depth));
+        site.write(&format!("{id}.sql"), &if id < QUERIES { relation(rng, depth) } else { sharing_keys(rng) });
         let tables = "--schema a.sql --input a --schema b.sql --input b";
         site.ok(&format!("reference {tables} --sql {id}.sql --output {id}.expected.csv"));
     }
@@ -52,7 +53,7 @@ fn check(seed: u64) {
         let shuffle = ["coded", "coded", "plain"].choose(rng).unwrap();
         site.spawn(&format!("{SUBMIT} --job-id {id} --sql {id}.sql --output {id}.csv --shuffle {shuffle}"))
     };
-    for (id, job) in (0..QUERIES).map(submit).collect::<Vec<_>>().into_iter().enumerate() {
+    for (id, job) in (0..QUERIES + SHARING_QUERIES).map(submit).collect::<Vec<_>>().into_iter().enumerate() {
         for (_, fault) in strikes.iter().filter(|(before, _)| *before == id) {
             println!("  {fault}");
             site.ok(&format!("cluster fault --cluster c {fault}"));

@@ -16,11 +16,12 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use xorcast_model::engine::{StageInfo, TokenRange};
-use xorcast_model::{NodeId, Scratch};
+use xorcast_model::{JobError, NodeId, Scratch};
 use xorcast_net::{Class, Incarnation, Lateness, Link, Watches};
 
 use self::machine::{Action, Event, Finished, Machine, Peers, Settings};
 use self::waves::reducers;
+use super::bets::Room;
 use super::ledger::{Kept, TaskId};
 use super::outline::Outlined;
 use super::prepare::{Shape, keep, no_reducers, open_ledger, prepare};
@@ -41,6 +42,8 @@ pub struct Try<'a> {
     pub outlined: Arc<Outlined>,
     pub covered: &'a [TokenRange],
     pub starts_small: bool,
+    /// Set if the stage is to fail when one key does not fit.
+    pub room: Option<Room>,
     /// Is kept up to date.
     pub headway: &'a watch::Sender<Headway>,
     pub remains: &'a mut Remains,
@@ -55,7 +58,7 @@ pub async fn run(
     worker: &Arc<Shared>,
     job: &JobSpec,
     info: &StageInfo,
-    Try { outlined, covered, starts_small, headway, remains: Remains(slot) }: Try<'_>,
+    Try { outlined, covered, starts_small, room, headway, remains: Remains(slot) }: Try<'_>,
     scratch: &Scratch,
     timeline: &mut Timeline<'_>,
 ) -> Outcome<Vec<Kept>> {
@@ -79,6 +82,10 @@ pub async fn run(
     let reducers: Vec<_> = ready.iter().zip(&batches).map(|(&ready, it)| reducers(it, ready).count_ones()).collect();
     if reducers.iter().all(|&count| count == 0) {
         return Err(no_reducers(left_out, prepared.iter().find_map(|cell| cell.excuse.as_ref())));
+    }
+    let boxes = reducers.iter().sum::<u32>().into();
+    if room.is_some_and(|room| room.has_hot_token(prepared.iter().map(|cell| &cell.census), boxes)) {
+        return Err(Failure::Job(JobError::Query("one value of the key has too many rows".into())));
     }
     let output_bytes = prepared.iter().map(|cell| cell.census.bytes()).sum();
     let maps_once = info.combines || is_sparse(output_bytes, outlined.input_bytes());

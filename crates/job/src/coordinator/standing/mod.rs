@@ -11,6 +11,7 @@
 //! only if all of their history is part of it.
 
 mod borrow;
+mod judging;
 mod increment;
 mod shares;
 mod succession;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
+use xorcast_model::engine::StageId;
 use xorcast_model::{Digest, NodeId, wire};
 use xorcast_net::{Class, Link};
 
@@ -58,6 +59,14 @@ impl Shared {
         for &id in inheritance.get_or_init(|| ask_for_checkpoints(&self.env.link)).await.keys() {
             self.standing(id).await;
         }
+    }
+
+    /// The stages of a series that `standing` may know.
+    pub(super) async fn standing_stages(&self, series: Digest) -> Vec<StageId> {
+        let inheritance = self.standings.inheritance.lock().clone();
+        let inherited = inheritance.get_or_init(|| ask_for_checkpoints(&self.env.link)).await;
+        let known = self.standings.known.lock();
+        inherited.keys().chain(known.keys()).filter(|id| id.0 == series).map(|id| id.1).collect()
     }
 
     /// What this box knows of a stage, from its own work or from an earlier coordinator's.

@@ -88,7 +88,7 @@ async fn update(worker: &Arc<Shared>, stage: &Arc<StageState>, request: &Update,
         Reduce::Touched { .. } => reduce_slots(worker, stage, &request.ranges, &rows, wanted).await?,
         Reduce::Whole => {
             let streams = rows.iter().flatten().flatten().map(|rows| rows.blob.clone()).collect();
-            let results = task::reduce(worker, stage, request.ranges.clone(), streams).await?;
+            let results = task::reduce_whole(worker, stage, request.ranges.clone(), streams).await?;
             ShareOutput::Whole(Box::new(task::hand_in(stage, results).await?))
         }
         Reduce::Nothing => ShareOutput::TooLarge,

@@ -190,6 +190,13 @@ fn joins_of_large_sides_and_large_outputs_give_the_reference_bytes_as_schedules(
             "outer",
             "SELECT b.meter_id, count(a.v) AS n, max(b.v) AS v FROM bulk a FULL JOIN bulk b ON a.id = b.v % 900000 GROUP BY 1",
         ),
+        (
+            "shared",
+            "SELECT *, lag(v) OVER (PARTITION BY meter_id, part ORDER BY minute) AS before FROM (
+               SELECT meter_id, id % 50 AS part, date_trunc('minute', ts) AS minute, median(v) AS v FROM (
+                 SELECT * FROM bulk QUALIFY row_number() OVER (PARTITION BY meter_id, id, ts ORDER BY v) = 1) GROUP BY ALL)
+             ORDER BY meter_id DESC",
+        ),
         ("rows", "SELECT *, rank() OVER (PARTITION BY meter_id, ts ORDER BY v) AS place FROM bulk ORDER BY v"),
     ];
     check(Vec::from_iter(queries.map(|(name, sql)| (name.to_owned(), sql.to_owned()))), 600_000);
