@@ -95,6 +95,10 @@ fn describe_coding(first: &Step) -> &'static str {
 fn describe_reuse(plan: &dyn Plan, first: &Step) -> &'static str {
     let Step::Run(stage) = first else { return "there is no stage to run while the window is open." };
     match stage.may_stand().then(|| plan.reuse(stage)).flatten().map(|reuse| reuse.has_slots) {
+        Some(true) if stage.bets.small_results != 0 => {
+            "the first stage runs while the window is open. If its results are small, it keeps the time in its key, and new \
+             files redo only the minutes that they touch. Otherwise the stages are as above, and new files redo the reduce."
+        }
         Some(true) => {
             "the first stage runs while the window is open. New files redo only the minutes that they touch, and later stages."
         }

@@ -16,6 +16,7 @@ use xorcast_catalog::{Committed, Job, Place};
 use xorcast_model::OutputPart;
 use xorcast_model::engine::OutputFormat;
 
+use crate::recent_parts::RecentParts;
 use crate::{Error, ErrorKind, Node, Result};
 
 /// A part is a few megabytes compressed.
@@ -142,11 +143,16 @@ impl Node {
         }
         let (node, cpu) = (self.clone(), self.cpu.clone());
         // A revision's parts are excerpts of a few objects, and the next revision will have most of them too.
+        // But where many objects take turns, each would be fetched again for each of its excerpts.
+        let takes_wholes = RecentParts::has_room_for(&parts);
         let fetch = move |OutputPart { object, bytes }| {
             let node = node.clone();
             async move {
-                let frames = node.recent_parts.fetch(node.vault.clone(), object.whole().into_owned()).await?;
-                let own = frames.into_iter().skip(object.excerpt.map_or(0, |it| it.first_chunk as usize));
+                let (fetched, before) = match object.excerpt.filter(|_| takes_wholes) {
+                    Some(excerpt) => (object.whole().into_owned(), excerpt.first_chunk as usize),
+                    None => (object.clone(), 0),
+                };
+                let own = node.recent_parts.fetch(node.vault.clone(), fetched).await?.into_iter().skip(before);
                 let at_once = (u64::from(object.chunks) * INFLATED_BYTES / bytes.max(1)).max(1);
                 Ok::<_, Error>(stream::iter(own.take(object.chunks as usize)).chunks(at_once as usize).map(Ok))
             }

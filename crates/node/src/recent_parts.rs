@@ -1,6 +1,6 @@
 //! The parts of outputs that this box has lately fetched, so that a crowd of readers costs the airtime of one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
-use xorcast_model::{Digest, Object};
+use xorcast_model::{Digest, Object, OutputPart};
 use xorcast_net::Class;
 use xorcast_vault::Vault;
 
@@ -31,6 +31,12 @@ struct Part {
 pub(crate) struct RecentParts(Mutex<VecDeque<Part>>);
 
 impl RecentParts {
+    /// Whether all the objects that these are parts of could stay while they are read.
+    pub fn has_room_for(parts: &[OutputPart]) -> bool {
+        let wholes = BTreeMap::from_iter(parts.iter().map(|part| (part.object.id, part.object.whole().bytes)));
+        wholes.len() <= PARTS_MAX && wholes.values().sum::<u64>() <= BYTES_MAX
+    }
+
     /// Those who ask while a fetch is under way wait for it. If it fails, the next of them tries.
     ///
     /// It goes on when its reader gives up, or on a thin link an impatient client would never get anything.

@@ -59,9 +59,9 @@ impl<'a> Spool<'a> {
         if self.held_bytes > self.section_bytes_max() { self.flush() } else { Ok(()) }
     }
 
-    /// Sorting or encoding rows takes several times their size.
+    /// Sorting or encoding rows takes several times their size. To keep the first row of each partition takes 16 times.
     fn section_bytes_max(&self) -> usize {
-        self.resources.working_bytes_max / 12
+        self.resources.working_bytes_max / 20
     }
 
     fn flush(&mut self) -> Result<()> {
