@@ -22,7 +22,9 @@ pub fn explain(cut: &Cut) -> String {
         let fast = FastReduce::new(&stage.reduce).filter(|_| stage.inputs.len() == 1);
         lines.extend(fast.map(|fast| format!("    on runs: {}", fast.operator_names().join("; "))));
         if stage.bets.even_key != 0 {
-            lines.push("  the key is what several steps share; if one value has too many rows, a finer key is used".into());
+            lines.push(
+                "  the key is what several steps share; if one value has too many rows, a finer key is used".into(),
+            );
         }
         lines.extend(stage.print.iter().map(|print| {
             let key = names(print.key.iter().map(|key| &key.expr));

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use xorcast_model::engine::{
-    EngineError, Lender, OutputFormat, Plan, Printer, Query, QueryTable, Resources, Result, ResultFile, Reuse, Sink, Source,
-    Stage, StageId, StageInfo, Step,
+    EngineError, Lender, OutputFormat, Plan, Printer, Query, QueryTable, Resources, Result, ResultFile, Reuse, Sink,
+    Source, Stage, StageId, StageInfo, Step,
 };
 use xorcast_model::meter::metered;
 use xorcast_model::{Blob, Digest, Window};
@@ -148,7 +148,8 @@ impl Plan for SqlPlan {
         cancelled: &AtomicBool,
         file: Sink<'_>,
     ) -> Result<()> {
-        let plan = self.cut(Sizes { behind: self.lost_bets, measured: finished })?.finish.ok_or_else(planned_otherwise)?;
+        let plan =
+            self.cut(Sizes { behind: self.lost_bets, measured: finished })?.finish.ok_or_else(planned_otherwise)?;
         let sides = Sides::new(sources, inputs, resources, &self.lookups).until(cancelled);
         metered(resources.working_bytes_max, || {
             self.write(sides.bind_all(plan).map_err(failed)?, Limits::of_task(resources, cancelled), file)

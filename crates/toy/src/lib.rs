@@ -222,7 +222,9 @@ impl Plan for ToyPlan {
 
     fn next_step(&self, finished: &[(StageId, u64)]) -> Result<Step> {
         let (combines, writes_output) = (self.verb == "combine", self.verb == "sort");
-        let stage = |id, input, sides| Step::Run(StageInfo { id, inputs: vec![input], sides, combines, writes_output, bets: Default::default() });
+        let stage = |id, input, sides| {
+            Step::Run(StageInfo { id, inputs: vec![input], sides, combines, writes_output, bets: Default::default() })
+        };
         Ok(match finished {
             [] => stage(0, Source::Table(self.table.clone()), self.lookup.iter().cloned().map(Source::Table).collect()),
             [_] if self.verb == "rekey" => stage(1, Source::Stage(0), vec![Source::Stage(0)]),

@@ -178,7 +178,12 @@ impl<'a> Run<'a> {
     }
 
     /// Runs a stage, unless one of its bets turns out to be lost.
-    async fn try_stage(&mut self, plan: &Arc<dyn Plan>, info: &StageInfo, loan: Option<standing::Loan>) -> Outcome<Tried> {
+    async fn try_stage(
+        &mut self,
+        plan: &Arc<dyn Plan>,
+        info: &StageInfo,
+        loan: Option<standing::Loan>,
+    ) -> Outcome<Tried> {
         if info.bets.small_results != 0 && !self.has_rounds(info).await {
             return Ok(Tried::Lost(info.bets.small_results));
         }

@@ -25,10 +25,12 @@ impl Run<'_> {
         let chunks = self.collect(&Source::Stage(info.id)).await?;
         let mut keys = Vec::from_iter(printed.iter().flat_map(|it| &it.frames).map(|frame| frame.key.clone()));
         keys.sort_unstable();
-        let (resources, scratch, guard) = (self.env.resources.clone(), self.scratch.clone(), CancelOnDrop(Arc::default()));
+        let (resources, scratch, guard) =
+            (self.env.resources.clone(), self.scratch.clone(), CancelOnDrop(Arc::default()));
         let cancelled = guard.0.clone();
         let work = move || {
-            let printer = plan.printer(&info, &resources)?.ok_or_else(|| Failure::of_box("the stage prints nothing"))?;
+            let printer =
+                plan.printer(&info, &resources)?.ok_or_else(|| Failure::of_box("the stage prints nothing"))?;
             let rank = |key: &[u8]| keys.partition_point(|printed| printed[..] < *key);
             // No row's key is empty, so the header sorts first.
             let mut own = Results::new(scratch.clone());

@@ -161,7 +161,8 @@ impl Keyed {
     fn follows(&self, part: &Expr, known: &[Expr]) -> bool {
         // In a zone, a change of the clocks may fall inside a bucket.
         let is_plain_time = |part| matches!(self.type_of(part), Some(DataType::Timestamp(_, None)));
-        key::follows_from(part, known) || (known.iter().any(|finer| key::holds_whole(part, finer)) && is_plain_time(part))
+        key::follows_from(part, known)
+            || (known.iter().any(|finer| key::holds_whole(part, finer)) && is_plain_time(part))
     }
 
     fn type_of(&self, part: &Expr) -> Option<DataType> {

@@ -69,7 +69,9 @@ impl Lineage {
             LogicalPlan::Filter(_) | LogicalPlan::Window(_) | LogicalPlan::Sort(_) => return self.clone(),
             LogicalPlan::Projection(projection) => projection.expr.iter().cloned().map(Some).collect(),
             // The other groups are NULL in some of the sets.
-            LogicalPlan::Aggregate(Aggregate { group_expr, .. }) if matches!(group_expr[..], [Expr::GroupingSet(_)]) => {
+            LogicalPlan::Aggregate(Aggregate { group_expr, .. })
+                if matches!(group_expr[..], [Expr::GroupingSet(_)]) =>
+            {
                 let (groups, shared) = (grouping_set_to_exprlist(group_expr), shared_by_all_sets(group_expr));
                 groups.into_iter().flatten().map(|group| shared.contains(group).then(|| group.clone())).collect()
             }

@@ -91,8 +91,17 @@ pub fn cut(
     lent: Option<&InputSpec>,
 ) -> Result<Cut> {
     let lookups = &query.lookups;
-    let mut cutter =
-        Cutter { table_bytes, lookups, sizes, lent, questions: 0, bets: 0, answers: 0, stages: Vec::new(), path: Vec::new() };
+    let mut cutter = Cutter {
+        table_bytes,
+        lookups,
+        sizes,
+        lent,
+        questions: 0,
+        bets: 0,
+        answers: 0,
+        stages: Vec::new(),
+        path: Vec::new(),
+    };
     let flow = cutter.flow(&query.plan)?;
     let finish = cutter.output(flow, query, format)?;
     if lent.is_some() {

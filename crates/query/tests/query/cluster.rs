@@ -8,8 +8,8 @@ use bytes::Bytes;
 use itertools::Itertools;
 use rand::prelude::*;
 use xorcast_model::engine::{
-    Bets, Engine, Lender, Printer, StageId, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Source, Stage, StageInfo, Step,
-    Token, TokenRange,
+    Bets, Engine, Lender, Mapped, OutputFormat, Plan, Printer, Query, QueryTable, Resources, Result, Source, Stage,
+    StageId, StageInfo, Step, Token, TokenRange,
 };
 use xorcast_model::{Blob, MemoryBudget, Scratch};
 use xorcast_query::engine;

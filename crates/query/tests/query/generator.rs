@@ -97,17 +97,21 @@ pub fn sharing_keys(rng: &mut StdRng) -> String {
         let (name, time) = (pick(&["k", "k", "k", "k", "lower(k)", "nullif(k, 'K1')"]), pick(&TIMES));
         let number = pick(&["i", "i", "i % 2"]);
         let key = pick(&["N, T", "N, I", "N, I, T", "N, I, T", "I, T", "N"]);
-        let key = key.split(", ").map(|part| [name, number, time]["NIT".find(part).unwrap()]).collect::<Vec<_>>().join(", ");
+        let key =
+            key.split(", ").map(|part| [name, number, time]["NIT".find(part).unwrap()]).collect::<Vec<_>>().join(", ");
         let total = pick(&["sum(x)", "median(x)", "count(DISTINCT x)::DOUBLE", "max(x)"]);
         rows = match step {
             0..3 => {
                 let frame = pick(&["", "ROWS 1 PRECEDING", "RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"]);
                 let call = pick(&["count(*) OVER w", "rank() OVER w", "lag(i) OVER w"]);
                 let (i, x) = [(call, "x"), ("i", "x + count(*) OVER w"), ("i", "x + count(*) OVER w")][step];
-                format!("SELECT k, ts, {i} AS i, {x} AS x FROM ({rows}) WINDOW w AS (PARTITION BY {key} ORDER BY x {frame})")
+                format!(
+                    "SELECT k, ts, {i} AS i, {x} AS x FROM ({rows}) WINDOW w AS (PARTITION BY {key} ORDER BY x {frame})"
+                )
             }
             3 | 4 => {
-                let groups = pick(&["k, i, ts", "k, i, ts", "k, ROLLUP (i, ts)", "ts, CUBE (k, i)", "ROLLUP (k, i, ts)"]);
+                let groups =
+                    pick(&["k, i, ts", "k, i, ts", "k, ROLLUP (i, ts)", "ts, CUBE (k, i)", "ROLLUP (k, i, ts)"]);
                 let renamed = format!("SELECT {name} AS k, {time} AS ts, {number} AS i, x FROM ({rows})");
                 format!("SELECT k, ts, i, {total} AS x FROM ({renamed}) GROUP BY {groups}")
             }
@@ -115,7 +119,9 @@ pub fn sharing_keys(rng: &mut StdRng) -> String {
                 let (columns, groups) = [("max(ts) AS ts, i", "k, i"), ("ts, count(*) AS i", "k, ts")][key.len() % 2];
                 format!("SELECT k, {columns}, {total} AS x FROM ({rows}) GROUP BY {groups}")
             }
-            6 => format!("SELECT * FROM ({rows}) QUALIFY row_number() OVER (PARTITION BY {key} ORDER BY x, i, ts, k) = 1"),
+            6 => format!(
+                "SELECT * FROM ({rows}) QUALIFY row_number() OVER (PARTITION BY {key} ORDER BY x, i, ts, k) = 1"
+            ),
             _ => {
                 let (kind, side) = (pick(&["", "LEFT", "RIGHT", "FULL"]), pick(&["l", "r"]));
                 let on = pick(&["l.i = r.i", "l.ts = r.ts + INTERVAL '1 minute'", "l.ts = r.ts AND l.i = r.i"]);

@@ -23,7 +23,9 @@ impl Run<'_> {
 
     /// Whether rounds run the stage, or have.
     pub(in crate::coordinator) async fn has_rounds(&self, info: &StageInfo) -> bool {
-        let Some(id) = self.standing_id(info).filter(|_| info.may_stand() && self.lender.is_none()) else { return false };
+        let Some(id) = self.standing_id(info).filter(|_| info.may_stand() && self.lender.is_none()) else {
+            return false;
+        };
         self.is_round || self.worker.standing(id).await.is_some()
     }
 

@@ -11,8 +11,8 @@
 //! only if all of their history is part of it.
 
 mod borrow;
-mod judging;
 mod increment;
+mod judging;
 mod shares;
 mod succession;
 
