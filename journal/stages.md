@@ -28,8 +28,8 @@ DataFusion writes `DISTINCT ON` as `first_value` of every column, those of its k
 key there, so the main job spelled that way took the second shuffle. It now knows that such a column is the key, and the
 reduces of such a query went from 144 to 25 ns a row.
 
-We do not coarsen to what two keys merely have in common. (meter, ts) and (feeder, minute) share only the minute, which
-would give 15 tasks for 400 boxes, and the planner has no statistics to tell that case from a good one.
+At first we did not coarsen to what two keys merely have in common, since the planner has no statistics to tell a good shared key
+from one with 15 values. It now [bets on it, and the run checks](shared-keys.md).
 
 ## Combine, or code the rows
 
