@@ -1,8 +1,8 @@
 //! The stages that queries are cut into, as `explain` shows them.
 
-use xorcast_model::engine::{OutputFormat, Source};
+use xorcast_model::engine::{OutputFormat, Source, Step};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, LARGE_BYTES};
 use crate::corpus;
 
 /// With a large table of readings, and small lookup tables.
@@ -104,4 +104,50 @@ fn the_columns_of_one_cte_become_rows_in_one_stage() {
     cluster.large_share = 0.0;
     cluster.run(&corpus::tables(0), &format!("WITH d AS ({latest}) {uses}")).unwrap();
     assert_eq!(cluster.stages.len(), 1);
+}
+
+/// Whether each stage has slots, if every result is large and no key is hot.
+fn slots(sql: &str, has_rounds: bool) -> Vec<bool> {
+    let mut plan = corpus::tables(0).plan(sql, OutputFormat::Csv, |_| true).unwrap();
+    let (mut finished, mut have_slots) = (Vec::new(), Vec::new());
+    while let Step::Run(stage) = plan.next_step(&finished).unwrap() {
+        if stage.bets.small_results != 0 && !has_rounds {
+            plan = plan.losing(stage.bets.small_results);
+            continue;
+        }
+        have_slots.push(plan.reuse(&stage).unwrap().has_slots);
+        if stage.bets.prints != 0 || stage.writes_output {
+            break;
+        }
+        finished.push((stage.id, LARGE_BYTES));
+    }
+    have_slots
+}
+
+#[test]
+fn steps_that_share_a_key_take_one_stage_and_keep_their_slots_where_they_can() {
+    let latest =
+        "SELECT * FROM readings QUALIFY row_number() OVER (PARTITION BY feeder_id, meter_id, ts ORDER BY rev) = 1";
+    let loads = format!(
+        "SELECT feeder_id, right(meter_id, 2) AS part, date_trunc('minute', ts) AS minute, sum(kw) AS kw FROM ({latest}) GROUP BY ALL"
+    );
+    let changes = format!("SELECT *, lag(kw) OVER (PARTITION BY feeder_id, part ORDER BY minute) FROM ({loads})");
+    assert_eq!(slots(&changes, false), [false]);
+    assert_eq!(slots(&changes, true), [true, false]);
+
+    let two_buckets = |wide: &str| {
+        format!(
+            "SELECT time_bucket(INTERVAL '{wide}', ts), feeder_id, median(n) FROM (
+               SELECT *, count(*) OVER (PARTITION BY feeder_id, meter_id, time_bucket(INTERVAL '2 minutes', ts)) AS n FROM readings)
+             GROUP BY ALL"
+        )
+    };
+    assert!(explain(&two_buckets("6 minutes")).contains("key: feeder_id, time_bucket"));
+    assert!(explain(&two_buckets("5 minutes")).contains("key: feeder_id\n"));
+
+    let totals = format!("SELECT feeder_id, part, sum(kw) AS kw FROM ({loads}) GROUP BY feeder_id, ROLLUP (part)");
+    assert_eq!(
+        slots(&format!("SELECT *, rank() OVER (PARTITION BY feeder_id ORDER BY kw) FROM ({totals})"), false),
+        [false]
+    );
 }

@@ -33,7 +33,7 @@ impl Run<'_> {
         // Rounds make for a sooner result, so the first schedule never gives them up.
         let prefers_own = match own {
             Some(_) if self.is_round => !self.env.cpu.is_background(),
-            Some(series) => self.worker.standing((series, 0)).await.is_some(),
+            Some(series) => !self.worker.standing_stages(series).await.is_empty(),
             None => false,
         };
         if prefers_own {
