@@ -50,7 +50,7 @@ fn append_low_halves(wide: &[i128], values: &mut Vec<i64>) -> bool {
 }
 
 impl Lane {
-    fn append(&mut self, array: &ArrayRef) -> Result<()> {
+    pub(crate) fn append(&mut self, array: &ArrayRef) -> Result<()> {
         match array.data_type() {
             DataType::Utf8 if array.null_count() == 0 => self.append_text(array.as_string()),
             DataType::Utf8 => self.append_bytes(array.as_string::<i32>().iter()),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use xorcast_model::engine::{EngineError, Result, Sink};
 
 use crate::arrays::{Rows, batch_of, project};
-use crate::cut::{Cut, cut, cut_intake};
+use crate::cut::{Cut, cut, cut_intake, cut_result};
 use crate::frame::{self, Header};
 use crate::intake::Intake;
 use crate::lane::{Kind, Lane};
@@ -92,23 +92,25 @@ impl ChunkWriter {
 
     fn sort(&mut self, is_last: bool, chunks: Sink<'_>) -> Result<()> {
         let (rows, kinds) = (std::mem::replace(&mut self.rows, Intake::new(&self.kinds)), &self.kinds);
-        let Some(pile) = &mut self.pile else { return deal(kinds, &cut_intake(rows, kinds).runs, chunks) };
+        let Some(pile) = &mut self.pile else { return deal(kinds, &cut_result(rows, kinds), chunks) };
         if pile.bytes() > 0 {
             pile.add_rows(kinds, rows)?;
         } else {
-            let Cut { runs, is_crowded, .. } = cut_intake(rows, kinds);
-            if is_last || !is_crowded {
-                return deal(kinds, &runs, chunks);
+            for Cut { runs, is_crowded, .. } in cut_intake(rows, kinds) {
+                if is_last || !is_crowded { deal(kinds, &runs, chunks)? } else { pile.add(kinds, &runs)? }
             }
-            pile.add(kinds, &runs)?;
         }
         if pile.bytes() >= PILE_BYTES_MAX { self.merge(chunks) } else { Ok(()) }
     }
 
     fn merge(&mut self, chunks: Sink<'_>) -> Result<()> {
         let Self { kinds, pile: Some(pile), .. } = self else { return Ok(()) };
-        pile.drain(kinds, |rows| deal(kinds, &cut(rows, kinds, None).runs, chunks))
+        pile.drain(kinds, |rows| deal_each(kinds, cut(rows, kinds, None), chunks))
     }
+}
+
+pub(crate) fn deal_each(kinds: &[Kind], cuts: Vec<Cut>, chunks: Sink<'_>) -> Result<()> {
+    cuts.into_iter().try_for_each(|cut| deal(kinds, &cut.runs, chunks))
 }
 
 pub(crate) fn deal(kinds: &[Kind], runs: &Runs, chunks: Sink<'_>) -> Result<()> {
@@ -184,7 +186,10 @@ pub(crate) fn write_chunk<'a>(
 }
 
 pub(crate) fn read_runs(kinds: &[Kind], chunk: &Bytes, wanted: &[bool]) -> Result<Runs> {
-    let runs = read_heads(kinds, chunk, wanted)?;
+    within_bounds(read_heads(kinds, chunk, wanted)?)
+}
+
+pub(crate) fn within_bounds(runs: Runs) -> Result<Runs> {
     ensure(runs.row_count()? <= CHUNK_ROWS_MAX)?;
     Ok(runs)
 }

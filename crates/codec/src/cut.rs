@@ -11,7 +11,8 @@ use crate::frame::fits_head;
 use crate::groups::Groups;
 use crate::intake::Intake;
 use crate::lane::{Kind, Lane};
-use crate::layout::{Clock, Column, Layout, PERIODS_SECONDS, Role};
+use crate::layout::{Clock, Column, Layout, PERIODS_SECONDS, Role, Version};
+use crate::names;
 use crate::packed::Packed;
 use crate::runs::{RUN_ROWS_MAX, Runs};
 use crate::series::Sample;
@@ -33,35 +34,24 @@ pub struct Cut {
     pub is_crowded: bool,
 }
 
-/// Cuts rows, of which there must be some, in the way that suits them. Rows with different tokens never share a run.
-pub fn cut(rows: Rows, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
-    cut_with(Cutter::of_rows(rows, kinds), kinds, tokens)
+/// Cuts rows, of which there must be some, in the one or two ways that suit them. Rows with different tokens never share
+/// a run.
+pub fn cut(rows: Rows, kinds: &[Kind], tokens: Option<&[Token]>) -> Vec<Cut> {
+    let lane =
+        |tokens: &[Token]| Lane { values: tokens.iter().map(|&token| token.into()).collect(), ..Lane::default() };
+    Cutter { tokens: tokens.map(lane).map(Lane::pack), ..Cutter::of_rows(rows, kinds) }.into_parts()
 }
 
-pub fn cut_intake(rows: Intake, kinds: &[Kind]) -> Cut {
-    cut_with(Cutter::of_intake(rows, kinds), kinds, None)
+pub fn cut_intake(rows: Intake, kinds: &[Kind]) -> Vec<Cut> {
+    Cutter::of_intake(rows, kinds).into_parts()
 }
 
-fn cut_with(mut cutter: Cutter, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
-    let sample = Sample::new(&cutter.lanes, kinds, cutter.columns.iter().map(|it| it.templates.is_some()), cutter.len);
-    let (time, mut series) = (sample.time, sample.series_columns());
-    series.retain(|&column| cutter.fits_head(column));
-    if series.is_empty() && time.is_none() {
-        return cutter.flat();
-    }
-    cutter.split_by_columns(&series);
-    if let Some(tokens) = tokens {
-        let tokens = Lane { values: tokens.iter().map(|&token| token.into()).collect(), ..Lane::default() };
-        cutter.groups.split_by(Kind::Integer, &Lane::pack(tokens));
-    }
-    if cutter.groups.len() * RUN_ROWS_MEAN_MIN > cutter.len {
-        return cutter.flat();
-    }
-    let is_crowded = cutter.is_crowded();
-    if let Some(time) = time {
-        cutter.split_by_time(time, &PERIODS_SECONDS);
-    }
-    Cut { is_crowded, ..cutter.into_runs(&series) }
+/// For a query's rows. They mostly come key by key, in an order that a sparse run would lose.
+pub fn cut_result(rows: Intake, kinds: &[Kind]) -> Runs {
+    let cutter = Cutter::of_intake(rows, kinds);
+    let sample = cutter.sample();
+    let (series, time) = (sample.series().columns, sample.time);
+    cutter.into_series(series, time).runs
 }
 
 /// Cuts rows so that `constant` is in the head, and each run is in one minute of `time`.
@@ -90,12 +80,13 @@ fn numbered(kind: Kind, lane: Lane) -> (Lane<Packed>, Option<Templates>) {
     }
 }
 
-struct Cutter {
-    columns: Vec<Column>,
+pub struct Cutter {
+    pub columns: Vec<Column>,
     /// Text with templates is numbers here.
-    lanes: Vec<Lane<Packed>>,
-    len: usize,
-    groups: Groups,
+    pub lanes: Vec<Lane<Packed>>,
+    pub len: usize,
+    tokens: Option<Lane<Packed>>,
+    pub groups: Groups,
     /// The time column, with each row's period.
     periods: Option<(usize, Lane<Packed>)>,
 }
@@ -117,20 +108,80 @@ impl Cutter {
         Self::new((lanes, templates, len), kinds)
     }
 
+    pub fn of_flat(runs: Runs) -> Self {
+        let (kinds, templates): (Vec<_>, _) = runs.layout.columns.into_iter().map(|it| (it.kind, it.templates)).unzip();
+        Self::new((runs.heads.into_iter().map(Lane::pack).collect(), templates, runs.ends.len()), &kinds)
+    }
+
     /// Lanes that have `templates` are numbers.
     fn new((lanes, templates, len): (Vec<Lane<Packed>>, Vec<Option<Templates>>, usize), kinds: &[Kind]) -> Self {
         let columns =
             kinds.iter().zip(templates).map(|(&kind, templates)| Column { kind, role: Role::Body, templates });
-        Self { columns: columns.collect(), lanes, len, groups: Groups::whole(len), periods: None }
+        Self { columns: columns.collect(), lanes, len, tokens: None, groups: Groups::whole(len), periods: None }
     }
 
-    fn fits_head(&self, column: usize) -> bool {
+    /// Some of the rows, of which there must be one.
+    pub fn part(&self, rows: &[u32]) -> Self {
+        let part = |kind: Kind, lane: &Lane<Packed>| {
+            let mut part = Lane::default();
+            part.gather(kind, lane, rows.iter().map(|&row| row as usize));
+            Lane::pack(part)
+        };
+        Self {
+            columns: self.columns.clone(),
+            lanes: self
+                .columns
+                .iter()
+                .zip(&self.lanes)
+                .map(|(column, lane)| part(column.stored_kind(), lane))
+                .collect(),
+            len: rows.len(),
+            tokens: self.tokens.as_ref().map(|tokens| part(Kind::Integer, tokens)),
+            groups: Groups::whole(rows.len()),
+            periods: None,
+        }
+    }
+
+    pub fn sample(&self) -> Sample<'_> {
+        let kinds = Vec::from_iter(self.columns.iter().map(|column| column.kind));
+        Sample::new(&self.lanes, &kinds, self.columns.iter().map(|column| column.templates.is_some()), self.len)
+    }
+
+    /// With those of `series` in the head that fit it.
+    pub fn into_series(mut self, mut series: Vec<usize>, time: Option<usize>) -> Cut {
+        series.retain(|&column| self.fits_head(column));
+        self.split_by_columns(&series);
+        self.split_by_tokens();
+        self.into_groups(&series, time)
+    }
+
+    /// Makes runs of the groups that it has, unless they are too short.
+    pub fn into_groups(mut self, series: &[usize], time: Option<usize>) -> Cut {
+        if series.is_empty() && time.is_none() || self.are_groups_short() {
+            return self.flat();
+        }
+        let is_crowded = self.name().is_none() && self.is_crowded();
+        if let Some(time) = time {
+            self.split_by_time(time, &PERIODS_SECONDS);
+        }
+        Cut { is_crowded, ..self.into_runs(series) }
+    }
+
+    pub fn are_groups_short(&self) -> bool {
+        self.groups.len() * RUN_ROWS_MEAN_MIN > self.len
+    }
+
+    fn name(&self) -> Option<usize> {
+        self.columns.iter().position(|column| column.role == Role::Name)
+    }
+
+    pub fn fits_head(&self, column: usize) -> bool {
         fits_head(self.columns[column].stored_kind(), &self.lanes[column])
     }
 
     fn flat(mut self) -> Cut {
         self.columns.iter_mut().for_each(|column| column.role = Role::Head);
-        let layout = Layout { columns: self.columns, is_flat: true, is_terse: false };
+        let layout = Layout { columns: self.columns, is_flat: true, version: Version::Sparse };
         let runs = Runs {
             layout,
             heads: self.lanes.into_iter().map(Lane::unpack).collect(),
@@ -146,9 +197,12 @@ impl Cutter {
         self.groups.len() * RUN_ROWS_MAX > self.len && 3 * early > 2 * self.groups.len()
     }
 
-    fn split_by_columns(&mut self, columns: &[usize]) {
+    pub fn split_by_tokens(&mut self) {
+        self.tokens.iter().for_each(|tokens| self.groups.split_by(Kind::Integer, tokens));
+    }
+
+    pub fn split_by_columns(&mut self, columns: &[usize]) {
         for &column in columns {
-            self.columns[column].role = Role::Head;
             self.groups.split_by(self.columns[column].stored_kind(), &self.lanes[column]);
         }
     }
@@ -174,10 +228,12 @@ impl Cutter {
     }
 
     /// Runs come in order of period and then of `series`, last column first, so that their heads compress.
-    fn into_runs(self, series: &[usize]) -> Cut {
+    fn into_runs(mut self, series: &[usize]) -> Cut {
+        series.iter().for_each(|&column| self.columns[column].role = Role::Head);
+        let (name, time) = (self.name(), self.periods.as_ref().map(|&(time, _)| time));
+        let version = name.map(|_| Version::Sparse).or(time.map(|_| Version::Terse)).unwrap_or(Version::Plain);
         let Self { columns, mut lanes, groups, mut periods, .. } = self;
-        let (layout, time) =
-            (Layout { columns, is_flat: false, is_terse: periods.is_some() }, periods.as_ref().map(|&(time, _)| time));
+        let layout = Layout { columns, is_flat: false, version };
         let mut of_groups = Lane::many(lanes.len());
         let mut take = |index: usize| std::mem::replace(&mut lanes[index], Lane::empty());
         for (index, column) in layout.heads() {
@@ -196,16 +252,20 @@ impl Cutter {
         let bodies = Bodies::new(body_columns.iter().map(|&(index, kind)| (kind, take(index))), &places);
         drop(places);
 
-        let time = body_columns.iter().position(|&(index, _)| Some(index) == time);
+        let sorted = body_columns.iter().position(|&(index, _)| Some(index) == name.or(time));
         let (mut writer, mut run) = (BlockWriter::default(), Lane::default());
+        writer.integers.may_scatter = layout.is_sparse();
         let (mut members, mut ends, mut rows, mut start) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for group in order {
             let span = std::mem::replace(&mut start, group_ends[group]) as usize..group_ends[group] as usize;
             rows.clear();
             rows.extend(span.start as u32..span.end as u32);
-            if let Some(time) = time {
-                bodies.gather(time, &rows, &mut run);
-                sort_by_value(&mut rows, &run.values);
+            if let Some(sorted) = sorted {
+                bodies.gather(sorted, &rows, &mut run);
+                match name {
+                    Some(_) => names::sort(&mut rows, body_columns[sorted].1, &run),
+                    None => sort_by_value(&mut rows, &run.values),
+                }
             }
             let mut rest = rows.as_slice();
             while !rest.is_empty() {
@@ -213,12 +273,7 @@ impl Cutter {
                 writer.out.count(own.len() - 1);
                 for (column, &(index, kind)) in body_columns.iter().enumerate() {
                     bodies.gather(column, own, &mut run);
-                    terse::write(
-                        &mut writer,
-                        Forms::of(layout.is_terse, &layout.columns[index], own.len()),
-                        kind,
-                        &run,
-                    );
+                    terse::write(&mut writer, Forms::of(version, &layout.columns[index], own.len()), kind, &run);
                 }
                 members.push(group as u32);
                 ends.push(writer.out.align());

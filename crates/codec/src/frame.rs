@@ -9,12 +9,11 @@ use zstd::bulk::{Compressor, Decompressor};
 use crate::bits::{BitReader, BitWriter};
 use crate::block::{self, BlockWriter};
 use crate::lane::{Kind, Lane, Numbers};
-use crate::layout::Layout;
+use crate::layout::{Layout, Version};
 use crate::runs::Runs;
 use crate::{Damaged, Decoded, ensure};
 
-/// The second has terse bodies.
-const VERSIONS: std::ops::RangeInclusive<u64> = 1..=2;
+const VERSIONS: [Version; 3] = [Version::Plain, Version::Terse, Version::Sparse];
 const VERSION_BITS: u32 = 3;
 pub const FRAME_RUNS_MAX: usize = 8_192;
 /// A reader repeats a head for every row, so this bounds what a run decodes to.
@@ -55,6 +54,7 @@ pub fn write<'a>(
     let len = FRONT.with_borrow_mut(|(writer, lengths)| {
         // A panic that was caught may have left something.
         writer.out.drain();
+        writer.integers.may_scatter = layout.version == Version::Sparse;
         layout.write(&mut writer.out);
         writer.out.count(bodies.len() - 1);
         for (index, column) in layout.heads() {
@@ -91,7 +91,7 @@ pub fn write<'a>(
 }
 
 fn write_header(input: usize, layout: &Layout, is_compressed: bool, len: usize, header: &mut BitWriter) {
-    header.put(VERSIONS.start() + u64::from(layout.is_terse), VERSION_BITS);
+    header.put(layout.version as u64, VERSION_BITS);
     header.count(input);
     header.flag(is_compressed);
     header.number(len as u64);
@@ -99,7 +99,7 @@ fn write_header(input: usize, layout: &Layout, is_compressed: bool, len: usize, 
 
 pub struct Header {
     pub input: usize,
-    is_terse: bool,
+    version: Version,
     is_compressed: bool,
     /// Where the rest of the frame lies, from the header's start.
     pub payload: std::ops::Range<usize>,
@@ -109,22 +109,22 @@ impl Header {
     /// `bytes` need only be the first [`HEADER_BYTES_MAX`] of the `available`.
     pub fn read(bytes: &[u8], available: usize) -> Result<Self> {
         let mut bits = BitReader::new(bytes);
-        let version = bits.take(VERSION_BITS);
-        if !VERSIONS.contains(&version) {
-            let newest = VERSIONS.end();
-            return Err(EngineError::Local(format!("rows are in format {version}; this program reads up to {newest}")));
-        }
+        let number = bits.take(VERSION_BITS);
+        let Some(version) = VERSIONS.into_iter().find(|&version| version as u64 == number) else {
+            let newest = VERSIONS.len();
+            return Err(EngineError::Local(format!("rows are in format {number}; this program reads up to {newest}")));
+        };
         let (input, is_compressed, len) = (bits.count(usize::MAX)?, bits.flag(), bits.number());
         let start = bits.align()?;
         ensure(len <= (available - start) as u64)?;
-        Ok(Self { input, is_terse: version > 1, is_compressed, payload: start..start + len as usize })
+        Ok(Self { input, version, is_compressed, payload: start..start + len as usize })
     }
 
     /// Flat rows get only the columns that are `wanted`, and the lanes of the others stay empty.
     pub fn read_runs(&self, payload: Bytes, kinds: &[Kind], wanted: impl Fn(usize) -> bool) -> Decoded<Runs> {
         let payload = if self.is_compressed { inflate(&payload)? } else { payload };
         let mut bits = BitReader::new(&payload);
-        let layout = Layout::read(&mut bits, kinds, self.is_terse)?;
+        let layout = Layout::read(&mut bits, kinds, self.version)?;
         let count = bits.count(FRAME_RUNS_MAX - 1)? + 1;
         let mut heads = Lane::many(kinds.len());
         let needed = (0..kinds.len()).rposition(|index| !layout.is_flat || wanted(index)).map_or(0, |last| last + 1);
@@ -159,7 +159,7 @@ pub fn opened_len(frame: &[u8], kinds: &[Kind]) -> Option<usize> {
         return content_len(payload).ok();
     }
     let mut bits = BitReader::new(payload);
-    let flat_rows = if Layout::read(&mut bits, kinds, header.is_terse).ok()?.is_flat {
+    let flat_rows = if Layout::read(&mut bits, kinds, header.version).ok()?.is_flat {
         bits.count(FRAME_RUNS_MAX - 1).ok()?
     } else {
         0

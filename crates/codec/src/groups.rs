@@ -14,6 +14,8 @@ pub struct Groups {
     pub firsts: Vec<u32>,
     /// The group that each was split from.
     parents: Vec<u32>,
+    /// About how many groups the next split adds, if that is known.
+    pub expected: usize,
 }
 
 impl Groups {
@@ -22,7 +24,7 @@ impl Groups {
         // A fresh page that is read before it is written faults twice, so the zeros must really be written.
         let mut of_row = std::hint::black_box(Vec::with_capacity(rows));
         of_row.resize(rows, 0);
-        Self { of_row, firsts: vec![0], parents: vec![0] }
+        Self { of_row, firsts: vec![0], parents: vec![0], expected: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -35,6 +37,13 @@ impl Groups {
         } else {
             self.split(|row| lane.fingerprint(kind, row), |a, b| lane.same(kind, a, b));
         }
+    }
+
+    /// How many rows each has.
+    pub fn sizes(&self) -> Vec<u32> {
+        let mut sizes = vec![0; self.len()];
+        self.of_row.iter().for_each(|&group| sizes[group as usize] += 1);
+        sizes
     }
 
     /// Undoes the last split, before which there were `len` groups.
@@ -51,6 +60,7 @@ impl Groups {
     fn split_by_integers(&mut self, values: &Packed) {
         let of_firsts = Vec::from_iter(self.firsts.iter().map(|&row| values.at(row as usize)));
         let mut moved: FxHashMap<(u32, i64), u32> = FxHashMap::default();
+        moved.reserve(std::mem::take(&mut self.expected));
         values.for_each_block(|start, values| {
             for (row, (group, &mut value)) in (start as u32..).zip(self.of_row[start..].iter_mut().zip(values)) {
                 if value != of_firsts[*group as usize] {
@@ -92,8 +102,7 @@ impl Groups {
 
     /// Lays the groups out in `order`, each with its rows in order. Gives each row's place, and where each group ends.
     pub fn into_places(self, order: &[usize]) -> (Vec<u32>, Vec<u32>) {
-        let mut next = vec![0_u32; self.len()];
-        self.of_row.iter().for_each(|&group| next[group as usize] += 1);
+        let mut next = self.sizes();
         order.iter().fold(0, |start, &group| start + std::mem::replace(&mut next[group], start));
         let mut places = self.of_row;
         for place in &mut places {

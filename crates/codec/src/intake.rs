@@ -51,7 +51,7 @@ impl Intake {
     /// Whether the rows look like series in time. Others are unpacked to be stored.
     pub fn has_series(&self, kinds: &[Kind]) -> bool {
         let sample = Sample::new(&self.lanes, kinds, self.templates.iter().map(Option::is_some), self.len);
-        sample.time.is_some() && !sample.series_columns().is_empty()
+        sample.time.is_some() && !sample.series().columns.is_empty()
     }
 
     pub fn append(&mut self, schema: &Schema, batch: &RecordBatch) -> Result<()> {

@@ -5,7 +5,7 @@ use std::hint::select_unpredictable;
 use fearless_simd::{Level, Simd, dispatch};
 
 use crate::bits::{BitReader, BitWriter, STEP_BITS_MAX, low_bits, unzigzag, width, zigzag};
-use crate::{Decoded, smooth};
+use crate::{Decoded, scatter, smooth};
 
 pub const BLOCK_LEN_MAX: usize = 256;
 
@@ -15,14 +15,18 @@ const STEPS: u64 = 0;
 const SMOOTH: u64 = 1;
 /// Fixed-width distances from the least value, with or without a bit for "the same again".
 const PACKED: u64 = 2;
-/// A power of ten, and then one of the others.
+/// A power of ten, and then one of the others. Twice over, it stands for [`scatter`], whose power may be 1.
 const SCALED: u64 = 3;
 
 const EXPONENT_MAX: u32 = 18;
+/// About what the other modes take before their codes.
+const OPENING_BITS: usize = 20;
 
 /// Working space, kept between blocks.
 #[derive(Default)]
 pub struct IntegerWriter {
+    /// Only frames of version 3 have [`Mode::Scattered`].
+    pub may_scatter: bool,
     deltas: Vec<i64>,
     exceptions: Vec<usize>,
     errors: smooth::Errors,
@@ -36,6 +40,7 @@ pub enum Mode {
     Scaled(u32),
     Steps(i64),
     Smooth(smooth::Plan),
+    Scattered(scatter::Plan),
     Packed {
         least: i64,
         bits: u32,
@@ -69,11 +74,18 @@ impl IntegerWriter {
         match mode {
             Mode::Few => values.iter().take(1).chain(&self.deltas).for_each(|&value| out.signed(value)),
             Mode::Scaled(exponent) => {
-                out.put(SCALED, 2);
-                out.count(exponent as usize - 1);
                 // They have no power of ten left.
-                self.write(out, &Vec::from_iter(values.iter().map(|value| value / 10_i64.pow(exponent))));
+                let values = Vec::from_iter(values.iter().map(|value| value / 10_i64.pow(exponent)));
+                match self.choose(&values, 0) {
+                    Mode::Scattered(plan) => write_scattered(out, &values, exponent, plan),
+                    mode => {
+                        out.put(SCALED, 2);
+                        out.count(exponent as usize - 1);
+                        self.write_as(out, &values, mode);
+                    }
+                }
             }
+            Mode::Scattered(plan) => write_scattered(out, values, 0, plan),
             Mode::Steps(step) => {
                 out.put(STEPS, 2);
                 out.signed(values[0]);
@@ -124,6 +136,12 @@ impl IntegerWriter {
         let best_bits = smooth_bits.min(packed_bits).min(repeats_bits);
         if changes.min(exceptions) * 4 <= len * 3 && steps_bits(deltas, step) <= best_bits {
             Mode::Steps(step)
+        } else if self.may_scatter
+            && let (plan, bits) = scatter::Plan::fitting(values)
+            // The guess for a Rice code is low, and this count is exact.
+            && bits <= OPENING_BITS + packed_bits.min(repeats_bits).min(smooth_bits + len * 3 / 4)
+        {
+            Mode::Scattered(plan)
         } else if smooth_bits == best_bits && rough_shift <= smooth::SHIFT_MAX {
             Mode::Smooth(smooth::plan(values, deltas, rough_shift, &mut self.errors))
         } else {
@@ -159,6 +177,13 @@ impl IntegerWriter {
             out.number(zigzag(step.wrapping_sub(self.deltas[at])) - 1);
         }
     }
+}
+
+fn write_scattered(out: &mut BitWriter, values: &[i64], exponent: u32, plan: scatter::Plan) {
+    out.put(SCALED, 2);
+    out.count(exponent as usize);
+    out.put(SCALED, 2);
+    dispatch!(Level::new(), _ => plan.write(out, values));
 }
 
 fn common_exponent(values: &[i64]) -> u32 {
@@ -222,8 +247,8 @@ pub fn read(bits: &mut BitReader<'_>, values: &mut [i64]) -> Decoded<()> {
         }
         _ => match bits.take(2) {
             SCALED => {
-                let scale = 10_i64.pow(bits.count(EXPONENT_MAX as usize - 1)? as u32 + 1);
-                let mode = bits.take(2);
+                let (count, mode) = (bits.count(EXPONENT_MAX as usize)? as u32, bits.take(2));
+                let scale = 10_i64.checked_pow(count + u32::from(mode != SCALED)).ok_or(crate::Damaged)?;
                 read_unscaled(bits, mode, values)?;
                 values.iter_mut().for_each(|value| *value = value.wrapping_mul(scale));
             }
@@ -239,6 +264,10 @@ fn read_unscaled(bits: &mut BitReader<'_>, mode: u64, values: &mut [i64]) -> Dec
 
 #[inline(always)]
 fn read_by_mode(simd: impl Simd, bits: &mut BitReader<'_>, mode: u64, values: &mut [i64]) -> Decoded<()> {
+    if mode == SCALED {
+        scatter::read(bits, values);
+        return Ok(());
+    }
     let base = bits.signed();
     values[0] = base;
     match mode {
@@ -252,11 +281,10 @@ fn read_by_mode(simd: impl Simd, bits: &mut BitReader<'_>, mode: u64, values: &m
             smooth::read(simd, bits, plan, base, &mut values[1..]);
             Ok(())
         }
-        PACKED => {
+        _ => {
             read_packed(bits, base, values);
             Ok(())
         }
-        _ => Err(crate::Damaged),
     }
 }
 

@@ -15,7 +15,9 @@ pub enum Role {
     /// The same in all of a run's rows.
     Head,
     Body,
-    /// The head has the number of the period since 1970, and the body the ticks into it, in ascending order.
+    /// In the body, in ascending order. It tells apart the rows of a sparse run.
+    Name,
+    /// The head has the number of the period since 1970, and the body the ticks into it. They ascend, but in a sparse run.
     Clock(Clock),
 }
 
@@ -56,8 +58,13 @@ impl Column {
         if self.templates.is_some() { Kind::Integer } else { self.kind }
     }
 
+    /// The templates by which it is decoded as text, unless it is to [stay numbers](crate::runs::Runs::keep_numbers).
+    pub fn spelling(&self) -> Option<&Templates> {
+        self.templates.as_ref().filter(|_| self.kind == Kind::Bytes)
+    }
+
     pub fn in_head(&self) -> bool {
-        self.role != Role::Body
+        !matches!(self.role, Role::Body | Role::Name)
     }
 
     pub fn in_body(&self) -> bool {
@@ -65,13 +72,22 @@ impl Column {
     }
 }
 
+/// A frame's version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Version {
+    Plain = 1,
+    /// Bodies have [short forms](crate::terse) for series.
+    Terse = 2,
+    /// For rows that form no series: values may be [scattered](crate::scatter), and a run has many names.
+    Sparse = 3,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
     pub columns: Vec<Column>,
     /// Each run is one row, all head, with an empty body. This is for rows that form no series.
     pub is_flat: bool,
-    /// Its bodies have [short forms](crate::terse). The frame's version says so.
-    pub is_terse: bool,
+    pub version: Version,
 }
 
 impl Layout {
@@ -91,11 +107,20 @@ impl Layout {
     pub fn settles(&self, columns: &[usize], time_grain: Option<TimeGrain>) -> bool {
         columns.iter().all(|&column| match self.columns[column].role {
             Role::Head => true,
-            Role::Body => false,
+            Role::Body | Role::Name => false,
             Role::Clock(clock) => {
                 time_grain.is_some_and(|grain| grain.column == column && grain.seconds % clock.period_seconds == 0)
             }
         })
+    }
+
+    /// Whether a run has a row each of many series, and not many rows of one.
+    pub fn is_sparse(&self) -> bool {
+        self.version == Version::Sparse && !self.is_flat
+    }
+
+    pub fn name(&self) -> Option<usize> {
+        self.columns.iter().position(|column| column.role == Role::Name)
     }
 
     pub fn has_text(&self) -> bool {
@@ -110,6 +135,9 @@ impl Layout {
             if !self.is_flat && out.flag(column.in_body()) && matches!(column.kind, Kind::Time { .. }) {
                 out.flag(column.in_head());
             }
+            if self.is_sparse() && !column.in_head() {
+                out.flag(column.role == Role::Name);
+            }
             if let Role::Clock(clock) = column.role {
                 out.count(index(&PERIODS_SECONDS, clock.period_seconds));
                 out.put(index(&TICKS, clock.tick) as u64, 2);
@@ -121,7 +149,7 @@ impl Layout {
         }
     }
 
-    pub fn read(bits: &mut BitReader<'_>, kinds: &[Kind], is_terse: bool) -> Decoded<Self> {
+    pub fn read(bits: &mut BitReader<'_>, kinds: &[Kind], version: Version) -> Decoded<Self> {
         let is_flat = bits.flag();
         let columns = kinds.iter().map(|&kind| {
             let role = match kind {
@@ -131,11 +159,12 @@ impl Layout {
                     let tick = TICKS[bits.take(2) as usize];
                     Role::Clock(Clock::new(period_seconds, units_per_second, tick))
                 }
+                _ if version == Version::Sparse && bits.flag() => Role::Name,
                 _ => Role::Body,
             };
             let templates = (kind == Kind::Bytes && bits.flag()).then(|| Templates::read(bits)).transpose()?;
             Ok(Column { kind, role, templates })
         });
-        Ok(Self { columns: columns.collect::<Result<_, Damaged>>()?, is_flat, is_terse })
+        Ok(Self { columns: columns.collect::<Result<_, Damaged>>()?, is_flat, version })
     }
 }

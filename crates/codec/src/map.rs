@@ -7,13 +7,13 @@ use xorcast_model::engine::{EngineError, Mapped, Result, Token};
 use xorcast_model::{Blob, Reservation, Scratch};
 
 use crate::arrays::{Rows, project};
-use crate::chunk::{SORT_BYTES_MAX, read_heads, read_runs, slices};
+use crate::chunk::{SORT_BYTES_MAX, read_heads, read_runs, slices, within_bounds};
 use crate::cut::cut;
 use crate::frame;
 use crate::index::{Index, Page};
 use crate::keys::KeyHeads;
 use crate::lane::Kind;
-use crate::layout::TimeGrain;
+use crate::layout::{Role, TimeGrain};
 use crate::record::{Field, Format, Formats, PADDING_BYTES, Pile};
 use crate::runs::{Runs, mask};
 
@@ -79,7 +79,11 @@ impl MapOutput {
         // For each chunk whose runs stay whole: where their keys are, how many they are, and their pile.
         let (mut keys, mut whole, mut odd) = (Vec::<KeyHeads>::new(), Vec::with_capacity(chunks.len()), Vec::new());
         for chunk in chunks {
-            let runs = read_heads(&kinds, chunk, &wanted)?;
+            let mut runs = read_heads(&kinds, chunk, &wanted)?;
+            // A key with the name in it leaves no runs worth cutting.
+            if key.columns.iter().any(|&column| runs.layout.columns[column].role == Role::Name) {
+                runs = within_bounds(runs)?.flatten(&wanted)?;
+            }
             if !runs.layout.settles(key.columns, key.time_grain) {
                 odd.push(chunk);
                 continue;
@@ -179,9 +183,10 @@ impl Builder {
     }
 
     fn add(&mut self, rows: Rows, kinds: &[Kind], tokens: &[Token]) {
-        let cut = cut(rows, kinds, Some(tokens));
-        let pile = self.pile(cut.runs);
-        self.piles[pile].tokens.extend(cut.members.iter().map(|&row| tokens[row as usize]));
+        for cut in cut(rows, kinds, Some(tokens)) {
+            let pile = self.pile(cut.runs);
+            self.piles[pile].tokens.extend(cut.members.iter().map(|&row| tokens[row as usize]));
+        }
     }
 
     fn finish(self, input: usize, scratch: &Scratch) -> Result<MapOutput> {

@@ -1,9 +1,10 @@
 //! The reducer's fast path: runs by their heads, to be put in order first and decoded afterwards.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
 use xorcast_model::Blob;
 use xorcast_model::engine::Result;
@@ -18,13 +19,16 @@ use crate::layout::{Layout, Role};
 use crate::merge::Merger;
 use crate::reader::Frames;
 use crate::runs::{Runs, mask};
+use crate::templates::Templates;
 
 const RECUT_BYTES_MAX: usize = SORT_BYTES_MAX / 4;
 const COPIED_BYTES_PER_RUN_MAX: usize = 16;
+/// Series can be read as sparse runs are, but a sparse row that is cut as a series becomes a run by itself.
+const SPARSE_ROW_WEIGHT: usize = 8;
 
 /// Runs of 1 to 256 rows, in no order, held in memory but still compressed.
 ///
-/// In each run the [`constant`](Self::constant) columns are constant, and [`time`](Self::time) ascends within one minute
+/// In each run the [`constant`](Self::constant) columns are constant, and [`time`](Self::time) is within one minute
 /// or is NULL throughout. Frames that were cut in another way are cut anew. A series may have several runs a minute.
 pub struct RunSet {
     frames: Vec<Runs>,
@@ -34,6 +38,19 @@ pub struct RunSet {
     time: Option<usize>,
     varying: Vec<bool>,
     copied_bytes: usize,
+}
+
+/// Turns a column's [numbers](RunSet::keep_numbers) back into text.
+#[derive(Debug)]
+pub struct Spelling(Templates);
+
+impl Spelling {
+    pub fn spell(&self, numbers: &Int64Array, data_type: &DataType) -> Result<ArrayRef> {
+        let (mut lane, mut names) = (Lane::default(), Lane::default());
+        lane.append(&(Arc::new(numbers.clone()) as ArrayRef))?;
+        self.0.render(&lane, 0..lane.len(), &mut names)?;
+        names.to_array(data_type)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -174,6 +191,17 @@ impl RunSet {
         std::mem::replace(&mut self.heads, RecordBatch::new_empty(Schema::empty().into())).into_parts().1
     }
 
+    /// Has a column of text that is not constant decode as numbers, if all runs spell it alike. Two numbers are then
+    /// equal exactly when their names are.
+    pub fn keep_numbers(&mut self, column: usize) -> Option<Spelling> {
+        let templates_of = |runs: &Runs| runs.layout.columns[column].templates.clone();
+        let templates = self.frames.first().and_then(templates_of).filter(|_| self.varying[column])?;
+        self.frames.iter().all(|runs| runs.layout.columns[column].templates.as_ref() == Some(&templates)).then(|| {
+            self.frames.iter_mut().for_each(|runs| runs.keep_numbers(|index| index == column));
+            Spelling(templates)
+        })
+    }
+
     /// Brings these runs into the cache.
     pub fn prefetch(&self, runs: impl Iterator<Item = usize>) {
         let places = runs.map(|run| self.places[run]);
@@ -203,22 +231,22 @@ fn cut_of(layout: &Layout, wanted: &[bool]) -> Cut {
     (constant.map(|(column, _)| column).collect(), time.map(|(column, _)| column))
 }
 
-/// The one that the most rows have.
+/// The one that the most rows have, where a sparse row counts for more.
 fn commonest_cut(frames: &[Runs], wanted: &[bool]) -> Result<Cut> {
     let mut votes = BTreeMap::<_, Vec<&Runs>>::new();
     frames.iter().for_each(|runs| votes.entry(cut_of(&runs.layout, wanted)).or_default().push(runs));
     if votes.len() < 2 {
         return Ok(votes.into_keys().next().unwrap_or_default());
     }
-    let rows =
-        |(cut, frames): (Cut, Vec<&Runs>)| Ok((frames.into_iter().map(Runs::row_count).sum::<Decoded<usize>>()?, cut));
+    let weight = |runs: &Runs| Ok(runs.row_count()? * if runs.layout.is_sparse() { SPARSE_ROW_WEIGHT } else { 1 });
+    let rows = |(cut, frames): (Cut, Vec<&Runs>)| Ok((frames.into_iter().map(weight).sum::<Decoded<usize>>()?, cut));
     Ok(votes.into_iter().map(rows).collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or_default().1)
 }
 
 fn suits(layout: &Layout, constant: &[usize], time: Option<usize>) -> bool {
     let is_by_minute = |time: usize| match layout.columns[time].role {
         Role::Head => true,
-        Role::Body => false,
+        Role::Body | Role::Name => false,
         Role::Clock(clock) => clock.period_seconds == 60,
     };
     constant.iter().all(|&column| layout.columns[column].role == Role::Head) && time.is_none_or(is_by_minute)

@@ -10,7 +10,7 @@ use crate::bits::BitReader;
 use crate::block::{self, BlockWriter};
 use crate::integers::BLOCK_LEN_MAX;
 use crate::lane::{Kind, Lane};
-use crate::layout::{Layout, Role};
+use crate::layout::{Column, Layout, Role, Version};
 use crate::terse::{self, Forms};
 use crate::{Decoded, ensure};
 
@@ -66,7 +66,7 @@ impl Runs {
     /// Appends one column of these runs' heads. For a clock, that is the start of the period.
     pub fn decode_heads(&self, column: usize, runs: Range<usize>, lane: &mut Lane) -> Decoded<()> {
         let (head, column, start) = (&self.heads[column], &self.layout.columns[column], lane.len());
-        if let Some(templates) = &column.templates {
+        if let Some(templates) = column.spelling() {
             return templates.render(head, runs, lane);
         }
         lane.extend(column.kind, head, runs);
@@ -83,16 +83,16 @@ impl Runs {
         // A column is found only by reading those before it, but those after the last that is wanted are left unread.
         let needed = wanted.iter().rposition(|&is_wanted| is_wanted).map_or(0, |last| last + 1);
         for (index, (column, lane)) in self.layout.columns[..needed].iter().zip(lanes).enumerate() {
-            let (start, forms) = (lane.len(), Forms::of(self.layout.is_terse, column, rows));
+            let (start, forms) = (lane.len(), Forms::of(self.layout.version, column, rows));
             if !column.in_body() {
                 if wanted[index] {
                     self.decode_heads(index, run..run + 1, lane)?;
                     lane.repeat_last(column.kind, rows - 1);
                 }
-            } else if !wanted[index] || column.templates.is_some() {
+            } else if !wanted[index] || column.spelling().is_some() {
                 block::with_spare_lane(|stored| {
                     read_block(&mut bits, forms, column.stored_kind(), rows, stored)?;
-                    let templates = column.templates.as_ref().filter(|_| wanted[index]);
+                    let templates = column.spelling().filter(|_| wanted[index]);
                     templates.map_or(Ok(()), |templates| templates.render(stored, 0..rows, lane))
                 })?;
             } else {
@@ -132,6 +132,24 @@ impl Runs {
         Ok(())
     }
 
+    /// The same rows, each as a run. The lanes of columns that are not `wanted` stay empty.
+    pub fn flatten(mut self, wanted: &[bool]) -> Decoded<Self> {
+        let flat = |column: &Column| Column { role: Role::Head, ..column.clone() };
+        let layout =
+            Layout { columns: self.layout.columns.iter().map(flat).collect(), is_flat: true, version: Version::Sparse };
+        let mut rows = Rows::new(self.heads.len());
+        self.keep_numbers(|_| true);
+        self.decode_all(wanted, &mut rows)?;
+        Ok(Self { layout, heads: rows.lanes, bodies: Bytes::new(), ends: vec![0; rows.len] })
+    }
+
+    /// Has these columns decode as the numbers that their templates give.
+    pub fn keep_numbers(&mut self, is_meant: impl Fn(usize) -> bool) {
+        for (_, column) in self.layout.columns.iter_mut().enumerate().filter(|&(index, _)| is_meant(index)) {
+            column.kind = column.stored_kind();
+        }
+    }
+
     /// The runs from `start` that are best decoded together: one, or up to [`RUN_ROWS_MAX`] flat rows.
     pub fn stride(&self, start: usize) -> Range<usize> {
         start..self.len().min(start + if self.layout.is_flat { RUN_ROWS_MAX } else { 1 })
@@ -158,7 +176,7 @@ impl Runs {
                 spans[index][0] = bits;
                 read_block(
                     &mut bits,
-                    Forms::of(self.layout.is_terse, column, rows),
+                    Forms::of(self.layout.version, column, rows),
                     column.stored_kind(),
                     rows,
                     &mut lanes[index],

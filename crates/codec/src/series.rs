@@ -3,7 +3,7 @@
 //! A column names a series if a row is more like the last row with the same value there than like the row before it in
 //! time. A wrong guess costs bytes, never rows.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bits::{width, zigzag};
 use crate::lane::{Kind, Lane, Numbers};
@@ -22,6 +22,22 @@ const STRETCH_ROWS_MIN: usize = 12;
 /// Each candidate costs a pass over the rows.
 const CANDIDATES_MAX: usize = 32;
 const STARTS_MAX: usize = 4;
+/// Enough to tell meters from their transformers.
+const NAMED_ROWS: usize = 512;
+
+pub struct Series {
+    /// Those that are constant in a series, led by those that tell series apart.
+    pub columns: Vec<usize>,
+    /// A series is one meter's readings. Otherwise it may be those of many.
+    pub is_meter: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub column: usize,
+    pub is_text: bool,
+    pub distinct: usize,
+}
 
 /// Two rows, the earlier first.
 type Pair = (usize, usize);
@@ -99,8 +115,7 @@ impl<'a> Sample<'a> {
         }
     }
 
-    /// The columns that are constant in a series, led by those that tell series apart.
-    pub fn series_columns(&self) -> Vec<usize> {
+    pub fn series(&self) -> Series {
         let starts = self.trials(&[], &None);
         // A measurement can pass for a name, if the true name is in two columns. Text is seldom a measurement.
         let tried = if starts.first().is_some_and(|best| self.is_name[best.columns[0]]) { 1 } else { STARTS_MAX };
@@ -121,7 +136,33 @@ impl<'a> Sample<'a> {
         };
         let followers: Vec<_> = self.candidates().filter(|column| !columns.contains(column)).filter(follows).collect();
         columns.extend(followers);
-        columns
+        let neighbours = || spread(self.len, PAIRS_MAX).map(|row| (row.saturating_sub(1), row)).collect();
+        let is_meter = self.is_meter(&columns, &chosen.map_or_else(neighbours, |trial| trial.near));
+        Series { columns, is_meter }
+    }
+
+    /// A meter's readings come at even steps, or resemble the one before. Those of a feeder's many meters do neither.
+    fn is_meter(&self, series: &[usize], pairs: &[Pair]) -> bool {
+        let Some(times) = self.time.map(|time| &self.lanes[time].values) else { return false };
+        let mut steps = Vec::from_iter(pairs.iter().map(|&(a, b)| times.at(b).wrapping_sub(times.at(a))));
+        steps.sort_unstable();
+        let usual = steps[steps.len() / 2];
+        if 2 * steps.iter().filter(|&&step| step == usual).count() > steps.len() {
+            return usual != 0;
+        }
+        let is_value = |column: usize| !self.is_name[column] && Some(column) != self.time && !series.contains(&column);
+        let strangers = pairs.iter().map(|&(_, row)| (scramble(row as u64) as usize % self.len, row));
+        self.bits_of(is_value, pairs.iter().copied()) + 16 * SAVING_BITS_MIN <= self.bits_of(is_value, strangers)
+    }
+
+    /// The columns that could name something, each with its distinct values among some of the rows.
+    pub fn names(&self) -> Vec<Candidate> {
+        let candidate = |column: usize| {
+            let prints =
+                spread(self.len, NAMED_ROWS).map(|row| self.lanes[column].fingerprint(self.kinds[column], row));
+            Candidate { column, is_text: self.is_name[column], distinct: prints.collect::<FxHashSet<_>>().len() }
+        };
+        self.candidates().take(CANDIDATES_MAX).map(candidate).collect()
     }
 
     /// Adds columns while that saves bits. It may take several to name a series: a site and a channel, say.
@@ -224,6 +265,10 @@ impl<'a> Sample<'a> {
 
     /// Roughly what 16 rows cost, each given the other row of its pair.
     fn bits(&self, pairs: impl ExactSizeIterator<Item = Pair>) -> usize {
+        self.bits_of(|_| true, pairs)
+    }
+
+    fn bits_of(&self, is_counted: impl Fn(usize) -> bool, pairs: impl ExactSizeIterator<Item = Pair>) -> usize {
         let count = pairs.len().max(1);
         let column_bits = |lane: &Lane<Packed>, kind, (a, b): Pair| {
             let distance = lane.values.at(a).wrapping_sub(lane.values.at(b));
@@ -237,8 +282,8 @@ impl<'a> Sample<'a> {
                 Kind::Integer | Kind::Wide => width(zigzag(distance)),
             }
         };
-        let row_bits =
-            |pair| self.lanes.iter().zip(&self.kinds).map(|(lane, &kind)| column_bits(lane, kind, pair)).sum::<u32>();
+        let columns = Vec::from_iter((0..self.kinds.len()).filter(|&column| is_counted(column)));
+        let row_bits = |pair| columns.iter().map(|&it| column_bits(&self.lanes[it], self.kinds[it], pair)).sum::<u32>();
         16 * pairs.map(|pair| row_bits(pair) as usize).sum::<usize>() / count
     }
 }

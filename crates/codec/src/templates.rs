@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fearless_simd::{Level, dispatch};
 
-use crate::bits::{BitReader, BitWriter, low_bits, word_at};
+use crate::bits::{BitReader, BitWriter, low_bits, width, word_at};
 use crate::lane::Lane;
 use crate::{Damaged, Decoded};
 
@@ -208,6 +208,11 @@ impl Templates {
 
     pub fn name_count(&self) -> i64 {
         self.0.iter().map(|template| template.names).sum()
+    }
+
+    /// Enough for any of its numbers.
+    pub fn bits(&self) -> u32 {
+        width(self.name_count() as u64)
     }
 
     #[inline(always)]

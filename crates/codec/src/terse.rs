@@ -1,14 +1,15 @@
 //! The blocks of a body. A run of ten readings is nearly half openings and first values, so in a *terse* layout the usual
 //! blocks of integers have short forms. Any other block follows an escape, as it is.
 
-use fearless_simd::Simd;
+use fearless_simd::{Level, Simd, dispatch};
 
 use crate::bits::BitReader;
 use crate::block::{self, BlockWriter};
 use crate::integers::{self, Mode};
 use crate::lane::{Kind, Lane};
-use crate::layout::{Column, Role};
-use crate::{Decoded, smooth};
+use crate::layout::{Column, Role, Version};
+use crate::templates::Templates;
+use crate::{Decoded, names, scatter, smooth};
 
 /// Fewer values are written with no mode, and so have no opening to spare.
 const LEN_MIN: usize = 3;
@@ -24,15 +25,20 @@ pub enum Forms {
     Ticks(u32),
     /// `1` for a moving average with a small Rice parameter, and `01` for zeros. `00` escapes.
     Values,
+    /// The same, but that `1` is for scattered values.
+    Scattered,
+    /// `1` for ascending [`names`], whose first has so many bits. `0` escapes.
+    Names(Option<u32>),
 }
 
 impl Forms {
     #[inline]
-    pub fn of(is_terse: bool, column: &Column, len: usize) -> Self {
-        match (column.role, column.stored_kind()) {
-            _ if !is_terse => Self::None,
-            (Role::Clock(clock), _) => Self::Ticks(clock.tick_bits),
-            (_, Kind::Integer | Kind::Time { .. }) if len >= LEN_MIN => Self::Values,
+    pub fn of(version: Version, column: &Column, len: usize) -> Self {
+        match (version, column.role, column.stored_kind()) {
+            (Version::Terse, Role::Clock(clock), _) => Self::Ticks(clock.tick_bits),
+            (Version::Terse, _, Kind::Integer | Kind::Time { .. }) if len >= LEN_MIN => Self::Values,
+            (Version::Sparse, Role::Name, Kind::Integer) => Self::Names(column.templates.as_ref().map(Templates::bits)),
+            (Version::Sparse, _, Kind::Integer | Kind::Time { .. }) if len >= LEN_MIN => Self::Scattered,
             _ => Self::None,
         }
     }
@@ -40,8 +46,8 @@ impl Forms {
     fn escape_bits(self) -> u32 {
         match self {
             Self::None => 0,
-            Self::Ticks(_) => 1,
-            Self::Values => 2,
+            Self::Ticks(_) | Self::Names(_) => 1,
+            Self::Values | Self::Scattered => 2,
         }
     }
 }
@@ -53,6 +59,10 @@ pub fn write(writer: &mut BlockWriter, forms: Forms, kind: Kind, lane: &Lane) {
         return writer.write(kind, lane, 0..lane.len());
     }
     let (BlockWriter { out, integers, .. }, values) = (writer, &lane.values[..]);
+    if let Forms::Names(first_bits) = forms {
+        out.put(1, 1);
+        return names::write(out, first_bits, values);
+    }
     let mode = match (forms, integers.choose(values, SMOOTH_SAVING_BITS)) {
         (Forms::Ticks(_), Mode::Steps(_) | Mode::Smooth(_) | Mode::Packed { .. }) if integers.mostly_steps_by(1) => {
             Mode::Steps(1)
@@ -72,7 +82,13 @@ pub fn write(writer: &mut BlockWriter, forms: Forms, kind: Kind, lane: &Lane) {
             out.signed(values[0]);
             integers.write_rice(out, plan);
         }
-        (Forms::Values, Mode::Steps(0)) if values.iter().all(|&value| value == 0) => out.put(0b10, 2),
+        (Forms::Scattered, Mode::Scattered(plan)) => {
+            out.put(1, 1);
+            dispatch!(Level::new(), _ => plan.write(out, values));
+        }
+        (Forms::Values | Forms::Scattered, Mode::Steps(0)) if values.iter().all(|&value| value == 0) => {
+            out.put(0b10, 2)
+        }
         (_, mode) => {
             // The last zero says that there are no NULLs.
             out.put(0, forms.escape_bits() + 1);
@@ -112,7 +128,15 @@ pub fn read(
             let first = bits.signed();
             smooth::read(simd, bits, plan, first, &mut append(lane, len, |_| first)[1..]);
         }
-        Forms::Values if word & 2 == 2 => {
+        Forms::Scattered if word & 1 == 1 => {
+            bits.skip(1);
+            scatter::read(bits, append(lane, len, |_| 0));
+        }
+        Forms::Names(first_bits) if word & 1 == 1 => {
+            bits.skip(1);
+            names::read(bits, first_bits, append(lane, len, |_| 0))?;
+        }
+        Forms::Values | Forms::Scattered if word & 2 == 2 => {
             bits.skip(2);
             append(lane, len, |_| 0);
         }

@@ -101,6 +101,33 @@ fn series_are_found_under_any_names() {
     assert_bytes_per_row(&two_part, READING_BYTES_MAX);
 }
 
+// Of these, 22.3 bits say which meter it is, and 19 are the values' own.
+const SPARSE_BYTES_MAX: f64 = 5.6;
+
+#[test]
+fn one_reading_of_each_meter_takes_little_more_than_its_name_and_values() {
+    let rows = readings(20_000, 1, MINUTE, 12);
+    assert_bytes_per_row(&rows, SPARSE_BYTES_MAX);
+    let numbers = || meter_numbers(&rows);
+    let integers = [1_000_000_000, 37].map(|it| Arc::new(Int64Array::from_iter_values(numbers().map(|n| n % it))) as _);
+    assert_bytes_per_row(&replace(&rows.project(&[0, 1, 3, 4, 5]).unwrap(), 1, integers.into()), SPARSE_BYTES_MAX);
+    let jittered = TimestampMicrosecondArray::from_iter_values(numbers().map(|n| n / 7 % 60 * SECOND));
+    assert_bytes_per_row(&replace(&rows, 0, vec![Arc::new(jittered)]), SPARSE_BYTES_MAX + 0.8);
+}
+
+#[test]
+fn meters_of_mixed_rates_take_what_they_do_apart() {
+    let sparse = readings(20_000, 1, MINUTE, 13);
+    for meters in [50, 300, 2_000] {
+        let dense = readings(meters, 60, SECOND, 14);
+        let apart = chunks_of(&sparse).concat().len() + chunks_of(&dense).concat().len();
+        let both = arrow::compute::concat_batches(&dense.schema(), [&dense, &sparse]).unwrap();
+        let in_time = lexsort_to_indices(&[SortColumn { values: both.column(0).clone(), options: None }], None);
+        let both = take_record_batch(&both, &in_time.unwrap()).unwrap();
+        assert_bytes_per_row(&both, 1.02 * apart as f64 / both.num_rows() as f64);
+    }
+}
+
 #[test]
 fn floats_read_from_text_cost_what_decimals_do() {
     let rows = readings(200, 120, SECOND, 5);
@@ -170,8 +197,8 @@ fn other_columns_and_other_versions_are_named() {
     let (mut chunk, other) = (chunks_of(&rows)[0].to_vec(), rows.project(&[1, 0]).unwrap());
     assert!(read_chunk(&other.schema(), &chunk, &[0]).unwrap_err().to_string().contains("other columns"));
     assert!(ChunkWriter::new(rows.schema()).push(&other, &mut |_| Ok(())).is_err());
-    chunk[2] += 1;
-    assert!(read_chunk(&rows.schema(), &chunk, &[0]).unwrap_err().to_string().contains("format 3"));
+    chunk[2] += 2;
+    assert!(read_chunk(&rows.schema(), &chunk, &[0]).unwrap_err().to_string().contains("format 4"));
 }
 
 #[test]

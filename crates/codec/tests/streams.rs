@@ -128,7 +128,6 @@ fn rows_of_run(runs: &RunSet, run: usize, schema: &SchemaRef, columns: &[usize])
         None => lanes[column].to_array(schema.field(column).data_type()).unwrap(),
     };
     if let Some(time) = time {
-        assert!(lanes[time].values.is_sorted());
         assert_eq!(&floor_times(&column(time), 60), &head(constant.len()));
     }
     RecordBatch::try_new(schema.project(columns).unwrap().into(), columns.iter().copied().map(column).collect())
@@ -240,6 +239,22 @@ fn a_key_of_series_and_minute_is_worked_out_once_and_costs_no_bytes() {
 }
 
 #[test]
+fn sparse_rows_are_keyed_once_for_each_feeder_and_minute_and_reduced_as_numbers() {
+    let rows = readings(20_000, 2, MINUTE, 1);
+    let (mapped, keyed) = map(&rows, &[0, 1, 2, 3, 4, 5], &[0, 2], Some(60), &Scratch::unlimited());
+    assert_eq!(keyed, 37 * 2);
+    let (stored, sent) = (chunks_of(&rows).concat().len(), stream(&[&mapped], &[TokenRange::ALL]));
+    assert!(sent.len() <= stored, "{} sent, {stored} stored", sent.len());
+
+    let mut runs = RunSet::read(0, &rows.schema(), &blobs(&sent), usize::MAX).unwrap().unwrap();
+    assert_eq!((runs.constant(), runs.time()), (&[2][..], Some(0)));
+    let (spelling, mut lanes) = (runs.keep_numbers(1).unwrap(), vec![Lane::default(); 6]);
+    (0..runs.len()).for_each(|run| _ = runs.decode(run, &mut lanes).unwrap());
+    let names = spelling.spell(&lanes.swap_remove(1).values.into(), &DataType::Utf8).unwrap();
+    assert_same_rows(&[batch(vec![names])], &batch(vec![rows.column(1).clone()]));
+}
+
+#[test]
 fn a_chunk_loses_the_runs_that_fail_a_test_of_their_heads() {
     let rows = readings(400, 120, SECOND, 1);
     let first_minute = floor_times(rows.column(0), 60).slice(0, 1);
@@ -306,6 +321,22 @@ fn the_bytes_are_the_same_everywhere() {
     let mapped = map_rows(0, &rows, &Vec::from_iter((0..12_000).map(|row| noise(row % 100) as Token)));
     let sums = [chunks_of(&rows).concat(), stream(&[&mapped], &[TokenRange::ALL])].map(|it| xxh3_64(&it));
     assert_eq!(sums, [10_549_209_652_088_024_833, 1_261_112_820_108_286_363]);
+}
+
+#[test]
+fn the_bytes_of_sparse_rows_are_the_same_everywhere() {
+    let rows = || 0..6_000_i64;
+    let rows = batch(vec![
+        Arc::new(TimestampMicrosecondArray::from_iter_values(rows().map(|row| (row % 19 / 18) * MINUTE))),
+        Arc::new(StringArray::from_iter_values(rows().map(|row| format!("M{:09}", noise(row % 5_900))))),
+        Arc::new(StringArray::from_iter_values(rows().map(|row| format!("F{:02}", noise(row % 5_900) % 50)))),
+        Arc::new(Int64Array::from_iter(rows().map(|row| (row % 977 > 0).then(|| noise(-row) >> (row % 16))))),
+    ]);
+    let by = |column: usize| stream(&[&map(&rows, &[0, 1, 2, 3], &[column], None, &on_disk()).0], &[TokenRange::ALL]);
+    assert_eq!(
+        [chunks_of(&rows).concat(), by(1), by(2)].map(|it| xxh3_64(&it)),
+        [3_575_020_981_936_946_716, 9_626_096_936_528_823_078, 7_519_390_981_482_516_980]
+    );
 }
 
 /// The fixture has the chunks that 0.3.0 wrote for these rows, each after its length. Never write it again.

@@ -6,7 +6,7 @@ use arrow::array::{
     ArrayRef, Decimal128Array, Float32Array, Float64Array, Int64Array, RecordBatch, StringArray,
     TimestampMicrosecondArray,
 };
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
 use xorcast_codec::{Key, Lane, MapOutput, RunSet, StreamReader, read_chunk, write_stream};
 use xorcast_model::engine::{Mapped, Result, Token, TokenRange};
@@ -26,8 +26,23 @@ fn split(input: &[u8]) -> Option<(SchemaRef, &[u8])> {
     input.split_first().map(|(&table, rest)| (TABLES[usize::from(table)].schema(), rest))
 }
 
+/// With the same columns, and a meter for each row.
+fn sparse(rows: &RecordBatch) -> RecordBatch {
+    let mut columns = rows.columns().to_vec();
+    if let Some(names) = columns.iter_mut().find(|array| *array.data_type() == DataType::Utf8) {
+        *names =
+            Arc::new(StringArray::from_iter_values((0..names.len()).map(|row| format!("M{:06}", row * 7919 % 99_991))));
+    }
+    if let Some(times) = columns.iter_mut().find(|it| it.as_any().is::<TimestampMicrosecondArray>()) {
+        *times = Arc::new(TimestampMicrosecondArray::from_value(60 * SECOND, times.len()));
+    }
+    batch(columns)
+}
+
 fn seeds(write: impl Fn(&RecordBatch) -> Vec<u8>) -> Vec<Vec<u8>> {
-    let seeds = (0..=u8::MAX).zip(&*TABLES).map(|(table, rows)| [vec![table], write(rows)].concat());
+    let forms =
+        |(table, rows): (u8, &RecordBatch)| [rows.clone(), sparse(rows)].map(|it| [vec![table], write(&it)].concat());
+    let seeds = (0..=u8::MAX).zip(&*TABLES).flat_map(forms);
     seeds.filter(|seed| seed.len() <= INPUT_BYTES_MAX).collect()
 }
 
@@ -55,7 +70,9 @@ fn assert_shuffled(chunks: &[Bytes], rows: &RecordBatch) {
     }
 }
 
-fn read_runs(schema: &SchemaRef, runs: &RunSet) {
+fn read_runs(schema: &SchemaRef, mut runs: RunSet) {
+    // Every other column of names stays numbers.
+    (0..schema.fields().len()).step_by(2).for_each(|column| _ = runs.keep_numbers(column));
     for run in 0..runs.len().min(READ_ROWS_MAX / 256) {
         if let Ok(rows) = runs.decode(run, &mut vec![Lane::default(); schema.fields().len()]) {
             assert_eq!(rows, runs.rows(run));
@@ -67,7 +84,7 @@ pub fn chunk(input: &[u8]) {
     let Some((schema, chunk)) = split(input) else { return };
     let (all, chunks) = (Vec::from_iter(0..schema.fields().len()), [Bytes::copy_from_slice(chunk)]);
     for runs in RunSet::from_chunks_as_cut(&schema, &chunks, &all).into_iter().flatten() {
-        read_runs(&schema, &runs);
+        read_runs(&schema, runs);
     }
     match read_chunk(&schema, chunk, &all) {
         Ok(rows) => assert_shuffled(&chunks, &rows),
@@ -89,7 +106,7 @@ pub fn stream(input: &[u8]) {
         }
     }
     if let Ok(Some(runs)) = RunSet::read(0, &schema, &blobs(stream), READ_ROWS_MAX) {
-        read_runs(&schema, &runs);
+        read_runs(&schema, runs);
     }
 }
 

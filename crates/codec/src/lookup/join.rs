@@ -7,12 +7,13 @@ use xorcast_model::engine::{Result, Sink};
 
 use super::Lookup;
 use crate::arrays::{Rows, batch_of, project};
-use crate::chunk::{HeadColumns, deal, read_runs, write_chunk};
+use crate::chunk::{HeadColumns, deal, deal_each, read_runs, write_chunk};
 use crate::cut::cut;
 use crate::frame::{self, FRAME_RUNS_MAX};
 use crate::lane::{Kind, Lane};
-use crate::layout::{Column, Layout, Role};
+use crate::layout::{Column, Layout};
 use crate::runs::Runs;
+use crate::sparse::cut_again;
 
 /// The keys of about this many runs are worked out and searched together.
 const SEARCHED_RUNS: usize = 512;
@@ -41,6 +42,12 @@ pub struct Join<'a> {
     pub keys_of: &'a dyn Fn(&RecordBatch) -> Result<RecordBatch>,
 }
 
+struct Opened {
+    runs: Runs,
+    /// The chunk's own layout, if its heads did not settle the key, so that its rows were made flat.
+    stored: Option<Layout>,
+}
+
 /// Runs of one chunk, each with a row of the lookup's values.
 struct Matches {
     runs: Vec<usize>,
@@ -58,15 +65,15 @@ impl Join<'_> {
                 && let Some(chunk) = chunks.split_off_first()
             {
                 let mut runs = read_runs(&kinds, chunk, &all)?;
-                let is_settled = runs.layout.settles(&key.columns, key.time_grain);
-                if !is_settled {
-                    runs = flat(&runs)?;
+                let stored = (!runs.layout.settles(&key.columns, key.time_grain)).then(|| runs.layout.clone());
+                if stored.is_some() {
+                    runs = runs.flatten(&all)?;
                 }
                 for (lane, &column) in heads.lanes.iter_mut().zip(&key.columns) {
                     runs.decode_heads(column, 0..runs.len(), lane)?;
                 }
                 heads.len += runs.len();
-                opened.push((runs, is_settled));
+                opened.push(Opened { runs, stored });
             }
             let keys = (self.keys_of)(&batch_of(key_schema.clone(), heads.lanes.iter(), heads.len)?)?;
             self.join(&opened, &Rows::of(&keys.schema(), &keys)?, out)?;
@@ -75,12 +82,12 @@ impl Join<'_> {
     }
 
     /// `keys` has a row for each run of each chunk in turn.
-    fn join(&self, opened: &[(Runs, bool)], keys: &Rows, out: Sink<'_>) -> Result<()> {
+    fn join(&self, opened: &[Opened], keys: &Rows, out: Sink<'_>) -> Result<()> {
         let codings = self.lookup.values();
         let mut matches = Matches { runs: Vec::new(), values: Lane::many(codings.len()) };
         let (mut chunk, mut first) = (0, 0);
         self.lookup.search(keys, |row, found| {
-            let ((runs, is_settled), run, mut has_match) = (&opened[chunk], row - first, false);
+            let (own, run, mut has_match) = (&opened[chunk], row - first, false);
             match self.kind {
                 JoinKind::Semi | JoinKind::Anti => has_match = found.next().is_some(),
                 JoinKind::Inner | JoinKind::Left => {
@@ -90,7 +97,7 @@ impl Join<'_> {
                         codings.iter().zip(&mut matches.values).for_each(|(it, lane)| it.read(&mut record, lane));
                         let text_bytes: usize = matches.values.iter().map(|lane| lane.bytes.len()).sum();
                         if matches.runs.len() >= FRAME_RUNS_MAX || text_bytes >= MATCHED_BYTES_MAX {
-                            self.write(runs, *is_settled, &mut matches, out)?;
+                            self.write(own, &mut matches, out)?;
                         }
                     }
                 }
@@ -99,16 +106,16 @@ impl Join<'_> {
                 matches.runs.push(run);
                 codings.iter().zip(&mut matches.values).for_each(|(coding, lane)| coding.push_null(lane));
             }
-            if run + 1 == runs.len() {
+            if run + 1 == own.runs.len() {
                 (chunk, first) = (chunk + 1, row + 1);
-                self.write(runs, *is_settled, &mut matches, out)?;
+                self.write(own, &mut matches, out)?;
             }
             Ok(())
         })
     }
 
     /// Empties `matches`.
-    fn write(&self, runs: &Runs, is_settled: bool, matches: &mut Matches, out: Sink<'_>) -> Result<()> {
+    fn write(&self, Opened { runs, stored }: &Opened, matches: &mut Matches, out: Sink<'_>) -> Result<()> {
         if matches.runs.is_empty() {
             return Ok(());
         }
@@ -123,7 +130,7 @@ impl Join<'_> {
         let picked = std::mem::take(&mut matches.runs);
 
         let fits = |(index, column): (usize, &Column)| frame::fits_head(column.stored_kind(), &heads[index]);
-        let stays_as_cut = is_settled && (layout.is_flat || layout.heads().all(fits));
+        let stays_as_cut = stored.is_none() && (layout.is_flat || layout.heads().all(fits));
         // A chunk is within its limits for as long as none of its runs is repeated.
         if stays_as_cut && picked.is_sorted_by(|a, b| a < b) {
             let bodies = picked.iter().map(|&run| runs.body(run));
@@ -138,22 +145,16 @@ impl Join<'_> {
         if stays_as_cut {
             return deal(&kinds, &joined, out);
         }
+        if let Some((stored, name)) = stored.as_ref().and_then(|layout| Some((layout, layout.name()?))) {
+            return deal(&kinds, &cut_again(joined, stored, name), out);
+        }
         let (mut rows, all) = (Rows::new(kinds.len()), vec![true; kinds.len()]);
         for run in 0..joined.len() {
             rows.len += joined.decode_many(run..run + 1, &all, &mut rows.lanes)?;
             if run + 1 == joined.len() || rows.memory_bytes() >= MATCHED_BYTES_MAX {
-                deal(&kinds, &cut(rows.take(), &kinds, None).runs, out)?;
+                deal_each(&kinds, cut(rows.take(), &kinds, None), out)?;
             }
         }
         Ok(())
     }
-}
-
-/// The same rows, each as a run.
-fn flat(runs: &Runs) -> Result<Runs> {
-    let columns = runs.layout.columns.iter().map(|it| Column { kind: it.kind, role: Role::Head, templates: None });
-    let (layout, mut rows) =
-        (Layout { columns: columns.collect(), is_flat: true, is_terse: false }, Rows::new(runs.heads.len()));
-    runs.decode_all(&vec![true; runs.heads.len()], &mut rows)?;
-    Ok(Runs { layout, heads: rows.lanes, bodies: Bytes::new(), ends: vec![0; rows.len] })
 }

@@ -153,7 +153,15 @@ fn any_array(rng: &mut StdRng, len: usize) -> ArrayRef {
 pub fn any_table(seed: u64) -> RecordBatch {
     let mut rng = StdRng::seed_from_u64(seed);
     let step = [SECOND, 1_001, 15 * MINUTE][rng.random_range(0..3)];
-    let base = readings(rng.random_range(1..8), rng.random_range(2..300), step, seed);
+    let (meters, steps) = (rng.random_range(1..8), rng.random_range(2..300));
+    let dense = || readings(meters, steps, step, seed);
+    let sparse = || readings(meters * steps as usize, 1 + steps % 2, step, seed);
+    // The fuzzer's findings name their tables by the first 256 seeds.
+    let base = match (seed >> 8) % 4 {
+        0 | 1 => dense(),
+        2 => sparse(),
+        _ => concat_batches(&dense().schema(), &[dense(), sparse()]).unwrap(),
+    };
     let mut columns = if rng.random() { base.columns().to_vec() } else { Vec::new() };
     for _ in 0..rng.random_range(1..4) {
         columns.insert(rng.random_range(0..=columns.len()), any_array(&mut rng, base.num_rows()));

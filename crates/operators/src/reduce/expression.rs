@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Int64Type, SchemaRef, TimeUnit};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, DFSchemaRef, Result, float_semantics::has_float_leaf};
+use datafusion::common::{DFSchema, DFSchemaRef, Result, float_semantics::has_float_leaf, internal_err};
 use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, SortExpr, binary_expr};
@@ -29,6 +29,8 @@ pub enum Shape {
     Within(Arc<Head>),
     /// The number of the partition whose total belongs here.
     Deferred(Totals),
+    /// Text that frames hold as [`Column::Numbered`].
+    Numbered,
     Unknown,
 }
 
@@ -36,7 +38,7 @@ impl Shape {
     pub fn head(&self) -> Option<&Arc<Head>> {
         match self {
             Self::Head(head) | Self::Time(head) | Self::Within(head) => Some(head),
-            Self::Deferred(_) | Self::Unknown => None,
+            Self::Deferred(_) | Self::Numbered | Self::Unknown => None,
         }
     }
 }
@@ -52,6 +54,8 @@ pub struct Expression {
 enum How {
     Head(Arc<Head>),
     Column(usize),
+    /// Of a numbered column.
+    Numbers(usize),
     Computed(Inputs, Arc<dyn PhysicalExpr>),
 }
 
@@ -64,6 +68,17 @@ impl Expression {
         if let How::Head(head) = &self.how { Some(head) } else { None }
     }
 
+    /// Integers that are equal, and NULL, where its values are, if it has such at hand.
+    pub fn numbers(&self) -> Option<Self> {
+        match (&self.how, &self.shape) {
+            (How::Head(head), _) => Some(Self::of_head(head.numbers())),
+            (&How::Column(index), Shape::Numbered) => {
+                Some(Self { shape: Shape::Unknown, data_type: DataType::Int64, how: How::Numbers(index) })
+            }
+            _ => None,
+        }
+    }
+
     pub fn is_always_true(&self) -> bool {
         self.as_head().is_some_and(|head| truths(&head.values).count_set_bits() == head.values.len())
     }
@@ -72,6 +87,10 @@ impl Expression {
         Ok(match &self.how {
             How::Head(head) => Column::Head(head.clone()),
             How::Column(index) => frame.columns[*index].clone(),
+            How::Numbers(index) => match &frame.columns[*index] {
+                Column::Numbered(numbers, _) => Column::Rows(numbers.clone()),
+                _ => return internal_err!("a column has lost its numbers"),
+            },
             How::Computed(inputs, physical) => {
                 let batch = inputs.batch(|index| frame.array(&frame.columns[index]), frame.rows())?;
                 Column::Rows(physical.evaluate(&batch)?.into_array(frame.rows())?)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, BooleanBufferBuilder};
+use arrow::buffer::ScalarBuffer;
 use datafusion::common::Result;
 use itertools::{Itertools, Position};
 
@@ -16,6 +17,9 @@ use crate::narrow;
 
 /// A search costs about as much as merging so many rows.
 const SEARCHED_ROWS_RATIO: usize = 4;
+/// A slot that is taken costs a wrongly guessed branch.
+const SLOTS_PER_ROW_MIN: usize = 4;
+const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 #[derive(Debug)]
 pub struct FirstRow {
@@ -74,19 +78,56 @@ impl FirstRow {
                 rivals.push((first, row));
             }
         };
-        if let Ok(key) = self.keys.by_row().exactly_one()
-            && narrow::fits(&key.data_type)
-            && let values = narrow::narrow(&key.array(frame)?)?
-            && values.null_count() == 0
-        {
-            self.by_merging(frame, values.values(), &order, lose);
-        } else {
-            self.by_hashing(frame, &order, lose)?;
+        match self.integer_keys(frame)?.as_deref() {
+            Some([key]) => self.by_merging(frame, key, &order, lose),
+            Some(keys @ [_, ..]) => self.by_probing(frame, keys, &order, lose),
+            _ => self.by_hashing(frame, &order, lose)?,
         }
         let compare = |a: &(u32, u32), b: &(u32, u32)| a.0.cmp(&b.0).then_with(|| order.compare(a.1, b.1));
         rivals.sort_unstable_by(compare);
         rivals.dedup_by(|a, b| compare(a, b).is_eq());
         Ok(Picks { keep, rivals: rivals.into_iter().map(|(_, row)| row).collect() })
+    }
+
+    /// The keys that vary within runs, if they all narrow and have no NULLs.
+    fn integer_keys(&self, frame: &Frame) -> Result<Option<Vec<ScalarBuffer<i64>>>> {
+        if !self.keys.by_row.iter().all(|key| narrow::fits(&key.data_type)) {
+            return Ok(None);
+        }
+        let arrays: Vec<_> = self.keys.by_row.iter().map(|key| narrow::narrow(&key.array(frame)?)).try_collect()?;
+        Ok(arrays.into_iter().map(|array| (array.null_count() == 0).then(|| array.into_parts().1)).collect())
+    }
+
+    /// For rows that seldom meet, such as one reading each of many meters. One table has each partition's first row so far.
+    fn by_probing(&self, frame: &Frame, keys: &[ScalarBuffer<i64>], order: &RowOrder, mut lose: impl FnMut(u32, u32)) {
+        const FREE: u32 = u32::MAX;
+        let classes = frame.spread(frame.run_ids().map(|run| self.keys.classes.of_run[run as usize]));
+        let mut hashes = Vec::from_iter(classes.iter().map(|&class| u64::from(class).wrapping_mul(MIXER)));
+        for key in keys {
+            for (hash, &value) in hashes.iter_mut().zip(key) {
+                let mixed = (*hash ^ value as u64).wrapping_mul(MIXER);
+                *hash = (mixed ^ mixed >> 32).wrapping_mul(MIXER);
+            }
+        }
+        let slots = (SLOTS_PER_ROW_MIN * frame.rows()).next_power_of_two();
+        let (mut firsts, mut losers) = (vec![FREE; slots], Vec::new());
+        let is_same = |a: usize, b: usize| {
+            hashes[a] == hashes[b] && classes[a] == classes[b] && keys.iter().all(|key| key[a] == key[b])
+        };
+        for (row, hash) in (0..).zip(&hashes) {
+            let mut slot = (hash >> (u64::BITS - slots.ilog2())) as usize;
+            while firsts[slot] != FREE && !is_same(firsts[slot] as usize, row as usize) {
+                slot = (slot + 1) & (slots - 1);
+            }
+            match firsts[slot] {
+                FREE => firsts[slot] = row,
+                first if order.compare(row, first).is_lt() => {
+                    losers.push((std::mem::replace(&mut firsts[slot], row), slot))
+                }
+                _ => losers.push((row, slot)),
+            }
+        }
+        losers.into_iter().for_each(|(row, slot)| lose(row, firsts[slot]));
     }
 
     /// Merges the runs of each class by the one key that varies in them. Only rows that meet are compared.

@@ -13,7 +13,9 @@ use arrow::compute::{FilterBuilder, concat, take};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::{DFSchema, Result};
 use itertools::Itertools;
+use xorcast_codec::Spelling;
 
+use super::external;
 use super::head::Head;
 use crate::kernels::compress;
 use crate::narrow::{is_lossless, widen};
@@ -26,6 +28,32 @@ pub enum Column {
     Head(Arc<Head>),
     /// One value for each row, either in the column's own type or narrowed.
     Rows(ArrayRef),
+    /// Text, as a number for each row. It is spelled out only for what needs more than to tell names apart.
+    Numbered(ArrayRef, Arc<Names>),
+}
+
+#[derive(Debug)]
+pub struct Names {
+    pub spelling: Spelling,
+    pub data_type: DataType,
+}
+
+impl Names {
+    fn of(&self, numbers: &ArrayRef) -> Result<ArrayRef> {
+        self.spelling.spell(numbers.as_primitive(), &self.data_type).map_err(external)
+    }
+}
+
+impl Column {
+    /// What it holds for each row.
+    fn held(&self) -> Option<&ArrayRef> {
+        if let Self::Rows(array) | Self::Numbered(array, _) = self { Some(array) } else { None }
+    }
+
+    /// The same column for other rows.
+    fn holding(&self, array: ArrayRef) -> Self {
+        if let Self::Numbered(_, names) = self { Self::Numbered(array, names.clone()) } else { Self::Rows(array) }
+    }
 }
 
 /// The rows that are left of one of the task's runs. There is at least one.
@@ -53,7 +81,7 @@ impl Frame {
     }
 
     pub fn bytes(&self) -> usize {
-        let bytes = |column: &Column| if let Column::Rows(array) = column { array.get_buffer_memory_size() } else { 0 };
+        let bytes = |column: &Column| column.held().map_or(0, |array| array.get_buffer_memory_size());
         self.columns.iter().map(bytes).sum::<usize>() + size_of_val(&self.runs[..])
     }
 
@@ -76,6 +104,7 @@ impl Frame {
     pub fn array(&self, column: &Column) -> Result<ArrayRef> {
         let head = match column {
             Column::Rows(array) => return Ok(array.clone()),
+            Column::Numbered(numbers, names) => return names.of(numbers),
             Column::Head(head) => head,
         };
         let classes = self.run_ids().map(|run| head.classes.of_run[run as usize]);
@@ -101,6 +130,7 @@ impl Frame {
         };
         match column {
             Column::Rows(array) => Ok(take(array, rows, None)?),
+            Column::Numbered(numbers, names) => names.of(&take(numbers, rows, None)?),
             Column::Head(head) => head.of_runs(rows.values().iter().map(run_of)),
         }
     }
@@ -118,14 +148,14 @@ impl Frame {
         };
         let runs = (0..self.runs.len()).filter_map(shorten).collect();
         let filter = LazyCell::new(|| FilterBuilder::new(&BooleanArray::new(keep.clone(), None)).optimize().build());
-        let columns = self.columns.into_iter().map(|column| match column {
-            Column::Rows(array) => match array.as_primitive_opt::<Int64Type>() {
+        let columns = self.columns.into_iter().map(|column| {
+            let Some(array) = column.held() else { return Ok(column) };
+            match array.as_primitive_opt::<Int64Type>() {
                 Some(integers) if integers.null_count() * FEW_NULLS_RATIO <= integers.len() => {
-                    Ok(Column::Rows(Arc::new(filter_integers(integers, &keep))))
+                    Ok(column.holding(Arc::new(filter_integers(integers, &keep))))
                 }
-                _ => filter.filter(&array).map(Column::Rows),
-            },
-            head => Ok(head),
+                _ => filter.filter(array).map(|kept| column.holding(kept)),
+            }
         });
         Ok(Self { columns: columns.try_collect()?, runs })
     }
@@ -140,9 +170,8 @@ impl Frame {
             runs.extend(frame.runs.iter().map(|run| Run { id: run.id, end: start + run.end }));
         }
         let join = |(index, column): (usize, &Column)| -> Result<Column> {
-            let Column::Rows(_) = column else { return Ok(column.clone()) };
-            let arrays: Vec<_> = frames.iter().map(|frame| frame.array(&frame.columns[index])).try_collect()?;
-            Ok(Column::Rows(concat_arrays(&arrays)?))
+            let arrays = frames.iter().filter_map(|frame| frame.columns[index].held().cloned()).collect_vec();
+            Ok(if arrays.is_empty() { column.clone() } else { column.holding(concat_arrays(&arrays)?) })
         };
         Ok(Some(Self { columns: frames[0].columns.iter().enumerate().map(join).try_collect()?, runs }))
     }

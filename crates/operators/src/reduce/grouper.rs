@@ -18,21 +18,21 @@ pub struct Keys {
     pub all: Vec<Expression>,
     /// The runs that agree on the keys that are heads.
     pub classes: Classes,
+    /// Those that vary within runs, or numbers that stand for them.
+    pub by_row: Vec<Expression>,
 }
 
 impl Keys {
     pub fn new(all: Vec<Expression>, runs: &Classes) -> Arc<Self> {
         let classes = runs.meet(all.iter().filter_map(Expression::as_head).map(|head| &head.classes));
-        Arc::new(Self { all, classes })
-    }
-
-    pub fn by_row(&self) -> impl Iterator<Item = &Expression> {
-        self.all.iter().filter(|key| key.as_head().is_none())
+        let by_row = all.iter().filter(|key| key.as_head().is_none());
+        let by_row = by_row.map(|key| key.numbers().unwrap_or_else(|| key.clone())).collect();
+        Arc::new(Self { all, classes, by_row })
     }
 
     /// Classes of runs such that no partition has rows in two of them.
     pub fn reach(&self) -> Classes {
-        let others = self.by_row().filter_map(|key| key.shape.head()).map(|head| &head.classes);
+        let others = self.by_row.iter().filter_map(|key| key.shape.head()).map(|head| &head.classes);
         self.classes.meet(others)
     }
 }
@@ -58,7 +58,7 @@ impl Grouper {
         Self {
             keys: keys.clone(),
             classes: FxHashMap::default(),
-            splits: keys.by_row().map(|_| Split::default()).collect(),
+            splits: keys.by_row.iter().map(|_| Split::default()).collect(),
         }
     }
 
@@ -73,7 +73,7 @@ impl Grouper {
         };
         let of_runs: Vec<_> = frame.run_ids().map(&mut number).collect();
         let mut of_rows = frame.spread(of_runs.iter().copied());
-        for (split, key) in self.splits.iter_mut().zip(self.keys.by_row()) {
+        for (split, key) in self.splits.iter_mut().zip(&self.keys.by_row) {
             let values = split.integers(key, frame)?;
             split.refine(&mut of_rows, &values);
         }

@@ -35,10 +35,10 @@ impl Measure {
         }
         args.truncate(ours.map_or(usize::MAX, Function::columns_read_max));
         // Which names there are makes no difference to how many, and numbers are quicker to count.
-        if let (Some(head), 1, true) = (args[0].as_head(), args.len(), call.params.distinct)
-            && call.func.name() == "count"
+        if let ([arg], true, "count") = (&args[..], call.params.distinct, call.func.name())
+            && let Some(numbers) = arg.numbers()
         {
-            args = vec![Expression::of_head(head.numbers())];
+            args = vec![numbers];
             call.params.args = vec![lit(0_i64)];
         }
         let (expr, context) = (Expr::AggregateFunction(call.clone()), PhysicalPlanningContext::default());

@@ -14,7 +14,7 @@ use xorcast_model::engine::Resources;
 
 use super::expression::Shape;
 use super::external;
-use super::frame::{Column, Frame, Run};
+use super::frame::{Column, Frame, Names, Run};
 use super::head::{Classes, Head};
 use super::streams::Streams;
 use super::task::Frames;
@@ -42,6 +42,7 @@ struct Wanted {
     index: usize,
     shape: Shape,
     head: Option<Arc<Head>>,
+    names: Option<Arc<Names>>,
 }
 
 impl Source<'_> {
@@ -50,8 +51,11 @@ impl Source<'_> {
         let loaded_bytes = rows.blobs.iter().filter(|blob| blob.in_memory().is_none()).map(Blob::len).sum();
         let Some(room_bytes) = (resources.working_bytes_max / 4 * 3).checked_sub(loaded_bytes) else { return Ok(None) };
         let set = RunSet::read(rows.input, &rows.schema, &rows.blobs, room_bytes / RUN_BYTES).map_err(external)?;
-        let set = set.filter(|set| !set.constant().is_empty() || set.time().is_some());
-        set.map(|set| Self::new(set, &rows.schema, 0..rows.schema.fields().len(), loaded_bytes)).transpose()
+        let source = set.map(|set| Self::new(set, &rows.schema, 0..rows.schema.fields().len(), loaded_bytes));
+        let is_of_use = |Wanted { head, shape, .. }: &Wanted| head.is_some() || !matches!(shape, Shape::Unknown);
+        Ok(source
+            .transpose()?
+            .filter(|source| matches!(source, Self::Runs(runs) if runs.columns.iter().any(is_of_use))))
     }
 
     /// Each has some of the rows.
@@ -68,6 +72,8 @@ impl Source<'_> {
     ) -> Result<Self> {
         let (heads, apart) = (set.take_heads(), Classes::each_apart(set.len()));
         let column = |index: usize| -> Result<Wanted> {
+            let data_type = schema.field(index).data_type().clone();
+            let names = set.keep_numbers(index).map(|spelling| Arc::new(Names { spelling, data_type }));
             let (shape, head) = match set.constant().iter().position(|&other| other == index) {
                 // Floats that are equal may still differ, as 0.0 and -0.0 do.
                 Some(place) if has_float_leaf(heads[place].data_type()) => {
@@ -79,9 +85,10 @@ impl Source<'_> {
                 None if set.time() == Some(index) => {
                     (Shape::Time(Head::new(apart.clone(), &heads[set.constant().len()])?), None)
                 }
+                None if names.is_some() => (Shape::Numbered, None),
                 None => (Shape::Unknown, None),
             };
-            Ok(Wanted { index, shape, head })
+            Ok(Wanted { index, shape, head, names })
         };
         let columns = projection.map(column).try_collect()?;
         Ok(Self::Runs(Runs { set, schema: schema.clone(), columns, loaded_bytes }))
@@ -142,10 +149,12 @@ impl Runs {
         for &id in ids {
             self.set.decode(id as usize, &mut lanes).map_err(external)?;
         }
-        let column = |Wanted { index, head, .. }: &Wanted| match head {
-            Some(head) => Ok(Column::Head(head.clone())),
-            None => {
-                array_of(std::mem::take(&mut lanes[*index]), self.schema.field(*index).data_type()).map(Column::Rows)
+        let column = |Wanted { index, head, names, .. }: &Wanted| {
+            let lane = std::mem::take(&mut lanes[*index]);
+            match (head, names) {
+                (Some(head), _) => Ok(Column::Head(head.clone())),
+                (_, Some(names)) => Ok(Column::Numbered(array_of(lane, &DataType::Int64)?, names.clone())),
+                _ => array_of(lane, self.schema.field(*index).data_type()).map(Column::Rows),
             }
         };
         Ok(Frame { columns: self.columns.iter().map(column).try_collect()?, runs })

@@ -14,8 +14,9 @@ use crate::harness::Case;
 use crate::session::table;
 
 /// Readings with gaps, repeats and NULLs in every column but `id`, which breaks all ties.
-fn readings(rng: &mut StdRng, count: usize) -> RecordBatch {
+fn readings(rng: &mut StdRng, count: usize, is_sparse: bool) -> RecordBatch {
     let (meters, seconds) = (*[1, 6, 60].choose(rng).unwrap(), *[5, 200, 5000].choose(rng).unwrap());
+    let meters = if is_sparse { 1 + count as i64 } else { meters };
     let (start, null_share) = (*[-100, 1_800_000_000].choose(rng).unwrap(), *[0.0, 0.02].choose(rng).unwrap());
     let mut some = |spread: i64| {
         (0..count).map(|_| (!rng.random_bool(null_share)).then(|| rng.random_range(0..spread))).collect_vec()
@@ -197,10 +198,10 @@ struct Outcome {
 #[test]
 fn random_queries_agree_with_datafusion() {
     let seeds = std::env::var("XORCAST_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
-    let run = |seed: u64| {
+    let run = |seed: u64, is_sparse: bool| {
         let rng = &mut StdRng::seed_from_u64(seed);
         let count = *[0, 3, 300, 2000, 2000, 2000, 20_000].choose(rng).unwrap();
-        let (rows, sql) = (readings(rng, count), random_query(rng));
+        let (rows, sql) = (readings(rng, count, is_sparse), random_query(rng));
         let working_bytes_max = *[1 << 17, 1 << 19, 1 << 20, 1 << 27, 1 << 27].choose(rng).unwrap();
         let case = Case::new(&rows, &sql, working_bytes_max)?;
         case.check(&case.ours().unwrap_or_else(|error| panic!("seed {seed}, {sql}: {error}")));
@@ -212,7 +213,8 @@ fn random_queries_agree_with_datafusion() {
             fell_back: case.fell_back.get(),
         })
     };
-    let outcomes: Vec<_> = (0..seeds).into_par_iter().filter_map(run).collect();
+    let outcomes: Vec<_> = (0..seeds).into_par_iter().filter_map(|seed| run(seed, false)).collect();
+    (0..seeds / 3).into_par_iter().for_each(|seed| _ = run(seed, true));
     let share = |is: fn(&Outcome) -> bool| outcomes.iter().filter(|outcome| is(outcome)).count() as f64 / seeds as f64;
     let counts = outcomes.iter().counts();
     assert!(share(|outcome| outcome.had_series && !outcome.fell_back) > 0.15, "{counts:?}");
