@@ -108,6 +108,11 @@ impl BitWriter {
     /// Some ascending positions below `len`, as Rice-coded gaps.
     pub fn positions(&mut self, positions: impl ExactSizeIterator<Item = usize>, len: usize) {
         self.count(positions.len());
+        self.gaps(positions, len);
+    }
+
+    /// The same, for a reader that knows how many they are.
+    pub fn gaps(&mut self, positions: impl ExactSizeIterator<Item = usize>, len: usize) {
         if positions.len() == len {
             return;
         }
@@ -137,10 +142,23 @@ impl BitWriter {
 
     /// Copies what `from` would read before it reached `to`.
     pub fn copy(&mut self, mut from: BitReader<'_>, to: &BitReader<'_>) {
-        while from.position < to.position {
-            let bits = (to.position - from.position).min(STEP_BITS_MAX as usize) as u32;
-            self.put(from.take(bits), bits);
-        }
+        let bits = to.position.saturating_sub(from.position);
+        self.copy_bits(&mut from, bits);
+    }
+
+    #[inline]
+    pub fn copy_bits(&mut self, from: &mut BitReader<'_>, bits: usize) {
+        let mut source = *from;
+        let steps =
+            (0..bits).step_by(STEP_BITS_MAX as usize).map(|done| (bits - done).min(STEP_BITS_MAX as usize) as u32);
+        self.put_each(steps.map(|bits| (source.take(bits), bits)));
+        *from = source;
+    }
+
+    /// Cuts back to a whole byte, and returns the bytes written so far.
+    pub fn drop_odd_bits(&mut self) -> usize {
+        self.pending_bits = 0;
+        self.align()
     }
 
     /// The bytes so far. It then starts again.
@@ -170,6 +188,11 @@ pub struct BitReader<'a> {
 impl<'a> BitReader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
         Self { bytes, position: 0 }
+    }
+
+    /// The bits read so far.
+    pub fn position(&self) -> usize {
+        self.position
     }
 
     /// At least the next [`STEP_BITS_MAX`] bits.
@@ -231,8 +254,13 @@ impl<'a> BitReader<'a> {
     }
 
     #[inline(always)]
-    pub fn positions(&mut self, len: usize, mut visit: impl FnMut(usize)) -> Decoded<()> {
+    pub fn positions(&mut self, len: usize, visit: impl FnMut(usize)) -> Decoded<()> {
         let count = self.count(len)?;
+        self.gaps(count, len, visit)
+    }
+
+    #[inline(always)]
+    pub fn gaps(&mut self, count: usize, len: usize, mut visit: impl FnMut(usize)) -> Decoded<()> {
         if count == len {
             (0..len).for_each(visit);
             return Ok(());

@@ -10,7 +10,7 @@ use crate::cut::{Cut, cut, cut_intake, cut_result};
 use crate::frame::{self, Header};
 use crate::intake::Intake;
 use crate::lane::{Kind, Lane};
-use crate::layout::{Layout, TimeGrain};
+use crate::layout::{Layout, TimeGrain, Version};
 use crate::pile::Pile;
 use crate::runs::{RUN_ROWS_MAX, Runs, mask};
 use crate::{Damaged, ensure};
@@ -27,7 +27,7 @@ const PILE_BYTES_MAX: usize = 64 << 20;
 const CHUNK_ROWS: usize = 4_000;
 const CHUNK_BYTES: usize = 32 << 10;
 /// No chunk has more, whatever the lengths of its runs.
-const CHUNK_ROWS_MAX: usize = 2 * CHUNK_ROWS;
+pub(crate) const CHUNK_ROWS_MAX: usize = 2 * CHUNK_ROWS;
 const CHUNK_BYTES_MAX: usize = 2 * CHUNK_BYTES;
 /// Batches are taken in slices, so that a large one does not overrun [`SORT_BYTES_MAX`] by much.
 pub(crate) const SLICE_ROWS: usize = 8_192;
@@ -153,15 +153,20 @@ fn fitting(runs: &Runs, dealt: &[usize]) -> Result<usize> {
 }
 
 fn schema_check(kinds: &[Kind]) -> [u8; 2] {
-    let codes = kinds.iter().map(|kind| match kind {
-        Kind::Integer => 0,
-        Kind::Float32 => 1,
-        Kind::Float64 => 2,
-        Kind::Wide => 3,
-        Kind::Bytes => 4,
-        Kind::Time { units_per_second } => 5 + units_per_second.ilog10() as u8,
-    });
-    (xxhash_rust::xxh3::xxh3_64(&codes.collect::<Vec<u8>>()) as u16).to_le_bytes()
+    (xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(kinds.iter().map(|kind| kind.code()))) as u16).to_le_bytes()
+}
+
+/// Those of the schema's columns that the chunk has.
+pub(crate) fn stored_kinds(schema: &Schema, chunk: &[u8]) -> Option<Vec<Kind>> {
+    let mut kinds = Kind::all(schema);
+    kinds.truncate(width(&kinds, chunk.first_chunk()?)?);
+    Some(kinds)
+}
+
+/// Whether its version is that of sparse runs, which flat rows have too.
+pub(crate) fn is_sparse(chunk: &[u8]) -> bool {
+    let header = chunk.split_first_chunk::<2>().and_then(|(_, frame)| Header::read(frame, frame.len()).ok());
+    header.is_some_and(|header| header.version == Version::Sparse)
 }
 
 pub(crate) fn chunk_of(kinds: &[Kind], runs: &Runs, own: &[usize], try_zstd: bool) -> Bytes {

@@ -14,9 +14,9 @@ use crate::lane::{Kind, Lane};
 use crate::layout::{Clock, Column, Layout, PERIODS_SECONDS, Role, Version};
 use crate::names;
 use crate::packed::Packed;
+use crate::pattern::Pattern;
 use crate::runs::{RUN_ROWS_MAX, Runs};
 use crate::series::Sample;
-use crate::templates::Templates;
 use crate::terse::{self, Forms};
 
 /// Runs that are shorter on average cost more than flat rows.
@@ -73,8 +73,8 @@ pub fn cut_intake_by(rows: Intake, kinds: &[Kind], mut series: Vec<usize>) -> Ru
 }
 
 /// Text as numbers, if templates fit it.
-fn numbered(kind: Kind, lane: Lane) -> (Lane<Packed>, Option<Templates>) {
-    match (kind == Kind::Bytes).then(|| Templates::fit(&lane)).flatten() {
+fn numbered(kind: Kind, lane: Lane) -> (Lane<Packed>, Option<Pattern>) {
+    match (kind == Kind::Bytes).then(|| Pattern::fit(&lane)).flatten() {
         Some((templates, numbers)) => (Lane::pack(numbers), Some(templates)),
         None => (Lane::pack(lane), None),
     }
@@ -98,7 +98,8 @@ impl Cutter {
     }
 
     fn of_intake(rows: Intake, kinds: &[Kind]) -> Self {
-        let (mut lanes, mut templates, len) = rows.into_numbered();
+        let (mut lanes, templates, len) = rows.into_numbered();
+        let mut templates = Vec::from_iter(templates.into_iter().map(|it| it.map(Pattern::Decimal)));
         // The intake gives up on templates when a new one comes late.
         for ((lane, templates), &kind) in lanes.iter_mut().zip(&mut templates).zip(kinds) {
             if kind == Kind::Bytes && templates.is_none() {
@@ -114,7 +115,7 @@ impl Cutter {
     }
 
     /// Lanes that have `templates` are numbers.
-    fn new((lanes, templates, len): (Vec<Lane<Packed>>, Vec<Option<Templates>>, usize), kinds: &[Kind]) -> Self {
+    fn new((lanes, templates, len): (Vec<Lane<Packed>>, Vec<Option<Pattern>>, usize), kinds: &[Kind]) -> Self {
         let columns =
             kinds.iter().zip(templates).map(|(&kind, templates)| Column { kind, role: Role::Body, templates });
         Self { columns: columns.collect(), lanes, len, tokens: None, groups: Groups::whole(len), periods: None }
@@ -144,7 +145,7 @@ impl Cutter {
 
     pub fn sample(&self) -> Sample<'_> {
         let kinds = Vec::from_iter(self.columns.iter().map(|column| column.kind));
-        Sample::new(&self.lanes, &kinds, self.columns.iter().map(|column| column.templates.is_some()), self.len)
+        Sample::new(&self.lanes, &kinds, self.columns.iter().map(Column::stored_kind), self.len)
     }
 
     /// With those of `series` in the head that fit it.

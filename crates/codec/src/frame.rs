@@ -99,7 +99,7 @@ fn write_header(input: usize, layout: &Layout, is_compressed: bool, len: usize, 
 
 pub struct Header {
     pub input: usize,
-    version: Version,
+    pub version: Version,
     is_compressed: bool,
     /// Where the rest of the frame lies, from the header's start.
     pub payload: std::ops::Range<usize>,

@@ -50,7 +50,9 @@ impl Intake {
 
     /// Whether the rows look like series in time. Others are unpacked to be stored.
     pub fn has_series(&self, kinds: &[Kind]) -> bool {
-        let sample = Sample::new(&self.lanes, kinds, self.templates.iter().map(Option::is_some), self.len);
+        let stored =
+            kinds.iter().zip(&self.templates).map(|(&kind, it)| if it.is_some() { Kind::Integer } else { kind });
+        let sample = Sample::new(&self.lanes, kinds, stored, self.len);
         sample.time.is_some() && !sample.series().columns.is_empty()
     }
 

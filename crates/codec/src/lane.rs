@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrow::datatypes::{DataType, Schema, TimeUnit};
 
 /// How a [`Lane`] holds a type.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Kind {
     Integer,
     Time {
@@ -39,6 +39,26 @@ impl Kind {
             Decimal128(..) => Self::Wide,
             _ => Self::Bytes,
         }
+    }
+
+    /// Chunks store a hash of these.
+    pub fn code(self) -> u8 {
+        match self {
+            Self::Integer => 0,
+            Self::Float32 => 1,
+            Self::Float64 => 2,
+            Self::Wide => 3,
+            Self::Bytes => 4,
+            Self::Time { units_per_second } => 5 + units_per_second.ilog10() as u8,
+        }
+    }
+
+    pub fn of_code(code: u8) -> Option<Self> {
+        let times = [1, 1_000, 1_000_000, 1_000_000_000].map(|units_per_second| Self::Time { units_per_second });
+        [Self::Integer, Self::Float32, Self::Float64, Self::Wide, Self::Bytes]
+            .into_iter()
+            .chain(times)
+            .find(|it| it.code() == code)
     }
 
     pub fn all(schema: &Schema) -> Vec<Self> {

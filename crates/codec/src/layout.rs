@@ -2,7 +2,7 @@
 
 use crate::bits::{BitReader, BitWriter, width};
 use crate::lane::Kind;
-use crate::templates::Templates;
+use crate::pattern::Pattern;
 use crate::{Damaged, Decoded};
 
 /// The stretches of time that a run may be confined to.
@@ -50,16 +50,16 @@ pub struct TimeGrain {
 pub struct Column {
     pub kind: Kind,
     pub role: Role,
-    pub templates: Option<Templates>,
+    pub templates: Option<Pattern>,
 }
 
 impl Column {
     pub fn stored_kind(&self) -> Kind {
-        if self.templates.is_some() { Kind::Integer } else { self.kind }
+        self.templates.as_ref().map_or(self.kind, Pattern::kind)
     }
 
     /// The templates by which it is decoded as text, unless it is to [stay numbers](crate::runs::Runs::keep_numbers).
-    pub fn spelling(&self) -> Option<&Templates> {
+    pub fn spelling(&self) -> Option<&Pattern> {
         self.templates.as_ref().filter(|_| self.kind == Kind::Bytes)
     }
 
@@ -162,7 +162,7 @@ impl Layout {
                 _ if version == Version::Sparse && bits.flag() => Role::Name,
                 _ => Role::Body,
             };
-            let templates = (kind == Kind::Bytes && bits.flag()).then(|| Templates::read(bits)).transpose()?;
+            let templates = (kind == Kind::Bytes && bits.flag()).then(|| Pattern::read(bits)).transpose()?;
             Ok(Column { kind, role, templates })
         });
         Ok(Self { columns: columns.collect::<Result<_, Damaged>>()?, is_flat, version })

@@ -1,10 +1,9 @@
 //! The reducer's fast path: runs by their heads, to be put in order first and decoded afterwards.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use xorcast_model::Blob;
 use xorcast_model::engine::Result;
@@ -19,7 +18,7 @@ use crate::layout::{Layout, Role};
 use crate::merge::Merger;
 use crate::reader::Frames;
 use crate::runs::{Runs, mask};
-use crate::templates::Templates;
+use crate::spelling::Spelling;
 
 const RECUT_BYTES_MAX: usize = SORT_BYTES_MAX / 4;
 const COPIED_BYTES_PER_RUN_MAX: usize = 16;
@@ -38,19 +37,6 @@ pub struct RunSet {
     time: Option<usize>,
     varying: Vec<bool>,
     copied_bytes: usize,
-}
-
-/// Turns a column's [numbers](RunSet::keep_numbers) back into text.
-#[derive(Debug)]
-pub struct Spelling(Templates);
-
-impl Spelling {
-    pub fn spell(&self, numbers: &Int64Array, data_type: &DataType) -> Result<ArrayRef> {
-        let (mut lane, mut names) = (Lane::default(), Lane::default());
-        lane.append(&(Arc::new(numbers.clone()) as ArrayRef))?;
-        self.0.render(&lane, 0..lane.len(), &mut names)?;
-        names.to_array(data_type)
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -191,14 +177,18 @@ impl RunSet {
         std::mem::replace(&mut self.heads, RecordBatch::new_empty(Schema::empty().into())).into_parts().1
     }
 
-    /// Has a column of text that is not constant decode as numbers, if all runs spell it alike. Two numbers are then
-    /// equal exactly when their names are.
-    pub fn keep_numbers(&mut self, column: usize) -> Option<Spelling> {
+    /// Has a column of text that is not constant decode as numbers, if all runs spell it alike, and its spelling fits.
+    pub fn keep_numbers(&mut self, column: usize, bytes_max: usize) -> Option<Spelling> {
         let templates_of = |runs: &Runs| runs.layout.columns[column].templates.clone();
         let templates = self.frames.first().and_then(templates_of).filter(|_| self.varying[column])?;
-        self.frames.iter().all(|runs| runs.layout.columns[column].templates.as_ref() == Some(&templates)).then(|| {
+        self.frames
+            .iter()
+            .all(|runs| runs.layout.columns[column].templates.as_ref() == Some(&templates))
+            .then_some(())?;
+        let spelling = Spelling::new(templates, self.places.iter().map(|place| usize::from(place.rows)).sum());
+        (spelling.bytes_max() <= bytes_max).then(|| {
             self.frames.iter_mut().for_each(|runs| runs.keep_numbers(|index| index == column));
-            Spelling(templates)
+            spelling
         })
     }
 

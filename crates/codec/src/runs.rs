@@ -198,7 +198,7 @@ impl Runs {
     }
 }
 
-fn read_block(bits: &mut BitReader<'_>, forms: Forms, kind: Kind, len: usize, lane: &mut Lane) -> Decoded<()> {
+pub fn read_block(bits: &mut BitReader<'_>, forms: Forms, kind: Kind, len: usize, lane: &mut Lane) -> Decoded<()> {
     dispatch!(Level::new(), simd => terse::read(simd, bits, forms, kind, len, lane))
 }
 

@@ -101,14 +101,10 @@ impl Pivots {
 }
 
 impl<'a> Sample<'a> {
-    pub fn new(lanes: &'a [Lane<Packed>], kinds: &[Kind], is_numbered: impl Iterator<Item = bool>, len: usize) -> Self {
+    pub fn new(lanes: &'a [Lane<Packed>], kinds: &[Kind], stored: impl Iterator<Item = Kind>, len: usize) -> Self {
         Self {
             lanes,
-            kinds: kinds
-                .iter()
-                .zip(is_numbered)
-                .map(|(&kind, is_numbered)| if is_numbered { Kind::Integer } else { kind })
-                .collect(),
+            kinds: stored.collect(),
             is_name: kinds.iter().map(|&kind| kind == Kind::Bytes).collect(),
             len,
             time: kinds.iter().position(|kind| matches!(kind, Kind::Time { .. })),
@@ -188,7 +184,7 @@ impl<'a> Sample<'a> {
     }
 
     fn candidates(&self) -> impl Iterator<Item = usize> {
-        let can_name = |&column: &usize| matches!(self.kinds[column], Kind::Integer | Kind::Bytes);
+        let can_name = |&column: &usize| self.is_name[column] || self.kinds[column] == Kind::Integer;
         (0..self.kinds.len()).filter(can_name).filter(|&column| !self.is_mostly_zero(column))
     }
 

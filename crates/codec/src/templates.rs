@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use fearless_simd::{Level, dispatch};
 
-use crate::bits::{BitReader, BitWriter, low_bits, width, word_at};
+use crate::bits::{BitReader, BitWriter, low_bits, word_at};
 use crate::lane::Lane;
 use crate::{Damaged, Decoded};
 
 /// Every frame repeats its templates, so they must stay short.
-const TEMPLATES_MAX: usize = 8;
+pub const TEMPLATES_MAX: usize = 8;
 const PREFIX_BYTES_MAX: usize = 32;
 /// Small enough that the numbers of all templates fit 63 bits together.
 const DIGITS_MAX: usize = 18;
@@ -171,12 +171,7 @@ fn join_digits(digits: u64) -> i64 {
 pub struct Templates(Vec<Template>);
 
 impl Templates {
-    /// The templates that cover a lane of text, with its rows as numbers.
-    pub fn fit(names: &Lane) -> Option<(Self, Lane)> {
-        Self::default().widen(names)
-    }
-
-    /// The same, starting from these.
+    /// These and the further templates that cover a lane of text, with its rows as numbers.
     pub fn widen(self, names: &Lane) -> Option<(Self, Lane)> {
         let mut templates = self;
         let mut numbers =
@@ -208,11 +203,6 @@ impl Templates {
 
     pub fn name_count(&self) -> i64 {
         self.0.iter().map(|template| template.names).sum()
-    }
-
-    /// Enough for any of its numbers.
-    pub fn bits(&self) -> u32 {
-        width(self.name_count() as u64)
     }
 
     #[inline(always)]
@@ -266,8 +256,9 @@ impl Templates {
         }
     }
 
-    pub fn read(bits: &mut BitReader<'_>) -> Decoded<Self> {
-        let templates = (0..bits.count(TEMPLATES_MAX)?).map(|_| {
+    /// What follows their count.
+    pub fn read(bits: &mut BitReader<'_>, count: usize) -> Decoded<Self> {
+        let templates = (0..count).map(|_| {
             let digits = bits.count(DIGITS_MAX)?;
             Ok(Template::new((0..bits.count(PREFIX_BYTES_MAX)?).map(|_| bits.take(8) as u8), digits))
         });

@@ -8,7 +8,7 @@ use crate::block::{self, BlockWriter};
 use crate::integers::{self, Mode};
 use crate::lane::{Kind, Lane};
 use crate::layout::{Column, Role, Version};
-use crate::templates::Templates;
+use crate::pattern::Pattern;
 use crate::{Decoded, names, scatter, smooth};
 
 /// Fewer values are written with no mode, and so have no opening to spare.
@@ -37,7 +37,7 @@ impl Forms {
         match (version, column.role, column.stored_kind()) {
             (Version::Terse, Role::Clock(clock), _) => Self::Ticks(clock.tick_bits),
             (Version::Terse, _, Kind::Integer | Kind::Time { .. }) if len >= LEN_MIN => Self::Values,
-            (Version::Sparse, Role::Name, Kind::Integer) => Self::Names(column.templates.as_ref().map(Templates::bits)),
+            (Version::Sparse, Role::Name, Kind::Integer) => Self::Names(column.templates.as_ref().map(Pattern::bits)),
             (Version::Sparse, _, Kind::Integer | Kind::Time { .. }) if len >= LEN_MIN => Self::Scattered,
             _ => Self::None,
         }

@@ -1,6 +1,7 @@
 //! The stored format: rows come back exactly, and take few bytes.
 
 mod common;
+mod rosters;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -125,6 +126,24 @@ fn meters_of_mixed_rates_take_what_they_do_apart() {
         let in_time = lexsort_to_indices(&[SortColumn { values: both.column(0).clone(), options: None }], None);
         let both = take_record_batch(&both, &in_time.unwrap()).unwrap();
         assert_bytes_per_row(&both, 1.02 * apart as f64 / both.num_rows() as f64);
+    }
+}
+
+#[test]
+fn hex_names_come_back_as_they_were_spelled() {
+    let spellings: [fn(u128) -> Option<String>; 6] = [
+        |n| Some(format!("{n:032x}")),
+        |n| (n % 9 > 0).then(|| format!("dead-{n:032X}/é")),
+        |n| Some(format!("{:04x}:{:08x}", n as u16, (n >> 64) as u32)),
+        |n| Some(if n % 500 == 0 { format!("{n:032X}") } else { format!("{n:032x}") }),
+        |n| Some(format!("{n:032x}{:x}", n % 13)),
+        |n| Some(format!("{:017x}", n >> 60).replace("fff", "ggg")),
+    ];
+    for rows in [readings(1_500, 1, MINUTE, 15), readings(30, 50, SECOND, 15)] {
+        for spell in spellings {
+            let names = meter_numbers(&rows).map(|n| spell(xxhash_rust::xxh3::xxh3_128(&n.to_le_bytes())));
+            assert_bytes_per_row(&replace(&rows, 1, vec![Arc::new(StringArray::from_iter(names))]), 25.0);
+        }
     }
 }
 

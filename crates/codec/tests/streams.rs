@@ -248,9 +248,9 @@ fn sparse_rows_are_keyed_once_for_each_feeder_and_minute_and_reduced_as_numbers(
 
     let mut runs = RunSet::read(0, &rows.schema(), &blobs(&sent), usize::MAX).unwrap().unwrap();
     assert_eq!((runs.constant(), runs.time()), (&[2][..], Some(0)));
-    let (spelling, mut lanes) = (runs.keep_numbers(1).unwrap(), vec![Lane::default(); 6]);
+    let (spelling, mut lanes) = (runs.keep_numbers(1, 0).unwrap(), vec![Lane::default(); 6]);
     (0..runs.len()).for_each(|run| _ = runs.decode(run, &mut lanes).unwrap());
-    let names = spelling.spell(&lanes.swap_remove(1).values.into(), &DataType::Utf8).unwrap();
+    let names = spelling.spell(&spelling.number(lanes.swap_remove(1)), &DataType::Utf8).unwrap();
     assert_same_rows(&[batch(vec![names])], &batch(vec![rows.column(1).clone()]));
 }
 

@@ -8,7 +8,7 @@ use arrow::array::{
 };
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
-use xorcast_codec::{Key, Lane, MapOutput, RunSet, StreamReader, read_chunk, write_stream};
+use xorcast_codec::{Key, Lane, MapOutput, Roster, RunSet, StreamReader, read_chunk, write_stream};
 use xorcast_model::engine::{Mapped, Result, Token, TokenRange};
 use xorcast_model::{Blob, Scratch};
 
@@ -29,9 +29,12 @@ fn split(input: &[u8]) -> Option<(SchemaRef, &[u8])> {
 /// With the same columns, and a meter for each row.
 fn sparse(rows: &RecordBatch) -> RecordBatch {
     let mut columns = rows.columns().to_vec();
+    let name = |meter: usize| match rows.num_columns() % 2 {
+        0 => format!("M{meter:06}"),
+        _ => format!("{:019x}f", meter << 44),
+    };
     if let Some(names) = columns.iter_mut().find(|array| *array.data_type() == DataType::Utf8) {
-        *names =
-            Arc::new(StringArray::from_iter_values((0..names.len()).map(|row| format!("M{:06}", row * 7919 % 99_991))));
+        *names = Arc::new(StringArray::from_iter_values((0..names.len()).map(|row| name(row * 7919 % 99_991))));
     }
     if let Some(times) = columns.iter_mut().find(|it| it.as_any().is::<TimestampMicrosecondArray>()) {
         *times = Arc::new(TimestampMicrosecondArray::from_value(60 * SECOND, times.len()));
@@ -72,7 +75,7 @@ fn assert_shuffled(chunks: &[Bytes], rows: &RecordBatch) {
 
 fn read_runs(schema: &SchemaRef, mut runs: RunSet) {
     // Every other column of names stays numbers.
-    (0..schema.fields().len()).step_by(2).for_each(|column| _ = runs.keep_numbers(column));
+    (0..schema.fields().len()).step_by(2).for_each(|column| _ = runs.keep_numbers(column, usize::MAX));
     for run in 0..runs.len().min(READ_ROWS_MAX / 256) {
         if let Ok(rows) = runs.decode(run, &mut vec![Lane::default(); schema.fields().len()]) {
             assert_eq!(rows, runs.rows(run));
@@ -114,6 +117,28 @@ pub fn stream_seeds() -> Vec<Vec<u8>> {
     seeds(|rows| stream_of(&rows.schema(), &chunks_of(rows), &Vec::from_iter(0..rows.num_columns()), &[]).unwrap())
 }
 
+/// A first broadcast, which the first byte chooses, and then the input as the second.
+pub fn abridged(input: &[u8]) {
+    let (Some((&table, second)), mut roster) = (input.split_first(), Roster::default()) else { return };
+    BROADCASTS[usize::from(table)].iter().for_each(|[first, _]| _ = roster.restore(first).unwrap());
+    _ = roster.restore(&Bytes::copy_from_slice(second));
+}
+
+static BROADCASTS: LazyLock<Vec<Option<[Bytes; 2]>>> = LazyLock::new(|| {
+    let broadcasts = |rows: RecordBatch| {
+        let mut roster = Roster::default();
+        let mut abridge = |rows: &RecordBatch| roster.abridge(&rows.schema(), &chunks_of(rows)).map(Bytes::from);
+        Some([abridge(&rows.slice(0, rows.num_rows() * 3 / 4 + 1))?, abridge(&rows)?])
+    };
+    TABLES.iter().map(sparse).map(broadcasts).collect()
+});
+
+pub fn abridged_seeds() -> Vec<Vec<u8>> {
+    let seeds =
+        (0..=u8::MAX).zip(&*BROADCASTS).filter_map(|(table, both)| Some([&[table][..], &both.as_ref()?[1]].concat()));
+    seeds.filter(|seed| seed.len() <= INPUT_BYTES_MAX).collect()
+}
+
 /// The encoder, on rows that the input spells out: every three bytes are one step of a walk.
 pub fn rows(input: &[u8]) {
     let [types @ .., _, _, _] = &input[..input.len().min(7)] else { return };
@@ -123,6 +148,10 @@ pub fn rows(input: &[u8]) {
     let (chunks, all) = (chunks_of(&rows), Vec::from_iter(0..rows.num_columns()));
     assert_same_rows(&Vec::from_iter(chunks.iter().map(|it| read_chunk(&rows.schema(), it, &all).unwrap())), &rows);
     assert_shuffled(&chunks, &rows);
+    let (mut own, mut theirs) = (Roster::default(), Roster::default());
+    for abridged in (0..2).filter_map(|_| own.abridge(&rows.schema(), &chunks)) {
+        assert!(theirs.restore(&abridged.into()).unwrap() == chunks);
+    }
 }
 
 pub fn column(kind: u8, steps: &[[u8; 3]]) -> ArrayRef {

@@ -143,7 +143,7 @@ impl Ingester {
             let outcome = if table.is_lookup {
                 self.vault.put_lookup(Vec::clone(&chunks), window, design).await
             } else {
-                self.vault.put_input(Vec::clone(&chunks), window, design, fresh, is_urgent).await
+                self.vault.put_input(Vec::clone(&chunks), &table.definition, window, design, fresh, is_urgent).await
             };
             match outcome {
                 Err(VaultError::Unavailable { .. }) if Instant::now() < deadline => sleep(PUT_RETRY_DELAY).await,

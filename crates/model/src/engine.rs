@@ -386,6 +386,11 @@ pub trait Engine: Send + Sync {
         Err(EngineError::Invalid("this engine cannot export".into()))
     }
 
+    /// An empty one.
+    fn roster(&self) -> Option<Box<dyn Roster>> {
+        None
+    }
+
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>>;
 
     /// Refuses whatever `plan` would. `SHOW TABLES` lists `all_tables`.
@@ -406,6 +411,16 @@ pub struct Bets {
     pub small_results: StageId,
     /// Tasks with large results print them with the stage's [`Printer`], and leave little to the coordinator.
     pub prints: StageId,
+}
+
+/// The names, such as those of meters, that one box has broadcast. Its receivers' rosters stay the same as its own, if each
+/// restores all that it abridges, in that order.
+pub trait Roster: Send {
+    /// A table's chunks without the names that it has, and it then has theirs too. `None` leaves it as it was.
+    fn abridge(&mut self, definition: &str, chunks: &[Bytes]) -> Option<Bytes>;
+
+    /// The very same chunks, or an error, after which it is of no more use.
+    fn restore(&mut self, abridged: &Bytes) -> Result<Vec<Bytes>>;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -86,6 +86,7 @@ impl Node {
         let catalog = Catalog::start(link.clone(), disk.clone(), cpu.clone(), log);
         let scratch = resources.scratch.clone();
         vault.yield_memory_to(&scratch);
+        vault.abridge_with(engine.clone());
         let query_room = Arc::new(crate::small_queries::Room::new(resources.clone()));
         let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
         let (worker, stop) = (Worker::start(env), CancellationToken::new());

@@ -2,8 +2,9 @@
 //!
 //!     cargo run --release -p xorcast-query --example row_costs -- SCHEMA.sql JOB.sql FILE...
 //!
-//! The files stand for one segment's. Set `LOOKUP` to a path without its `.sql` and `.csv` to give a lookup table.
+//! The files stand for one segment's, with a folder for each box. Set `LOOKUP` to a path without its `.sql` and `.csv` to give a lookup table.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -63,6 +64,8 @@ fn main() -> Result<()> {
         Ok((objects, bytes))
     })?;
 
+    broadcast(&*engine, &definition, files, &objects, rows)?;
+
     let scratch = Scratch::unlimited();
     let bytes = bytes_of(objects.iter().flatten()) as u64;
     let (mut tables, mut sides) = (vec![QueryTable { name: table.name().into(), definition, bytes }], Vec::new());
@@ -79,6 +82,31 @@ fn main() -> Result<()> {
     let has_slots = plan.reuse(&info).is_some_and(|reuse| reuse.has_slots);
     let slots = if has_slots { Vec::from_iter((0..SLOTS).map(|slot| 1 << slot)) } else { vec![Slots::MAX] };
     shuffle(&*plan.stage(&info, sides, &resources)?, &objects, &slots, rows)
+}
+
+fn broadcast(
+    engine: &dyn Engine,
+    definition: &str,
+    files: &[String],
+    objects: &[Vec<Bytes>],
+    rows: usize,
+) -> Result<()> {
+    let boxes = Vec::from_iter(files.iter().map(|file| Path::new(file).parent()));
+    let rosters = || BTreeMap::from_iter(boxes.iter().map(|&it| (it, engine.roster().expect("it has rosters"))));
+    let (mut own, mut theirs) = (rosters(), rosters());
+    let sent = step("abridge", rows, || {
+        let abridge = |(origin, chunks): (_, &Vec<_>)| own.get_mut(origin)?.abridge(definition, chunks);
+        let sent = Vec::from_iter(boxes.iter().zip(objects).map(abridge));
+        let bytes =
+            sent.iter().zip(objects).map(|(sent, chunks)| sent.as_ref().map_or(bytes_of(chunks), Bytes::len)).sum();
+        Ok((sent, bytes))
+    })?;
+    step("restore", rows, || {
+        for (origin, sent) in boxes.iter().zip(&sent) {
+            theirs.get_mut(origin).zip(sent.as_ref()).map(|(roster, sent)| roster.restore(sent)).transpose()?;
+        }
+        Ok(((), 0))
+    })
 }
 
 fn ranges_of(owner: u64) -> Vec<TokenRange> {

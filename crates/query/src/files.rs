@@ -107,6 +107,19 @@ pub fn read_by_window(
     finish(writers, sink)
 }
 
+#[derive(Default)]
+pub struct TableRoster(xorcast_codec::Roster);
+
+impl xorcast_model::engine::Roster for TableRoster {
+    fn abridge(&mut self, definition: &str, chunks: &[Bytes]) -> Option<Bytes> {
+        self.0.abridge(&Table::parse(definition).ok()?.schema(), chunks).map(Bytes::from)
+    }
+
+    fn restore(&mut self, abridged: &Bytes) -> Result<Vec<Bytes>> {
+        self.0.restore(abridged)
+    }
+}
+
 /// Parquet, which holds every value exactly.
 pub fn export(table: &Table, chunks: &[Bytes]) -> Result<Bytes> {
     let schema = table.schema();

@@ -53,6 +53,10 @@ impl Engine for SqlEngine {
         arrow::array::timezone::tzdb_version()
     }
 
+    fn roster(&self) -> Option<Box<dyn xorcast_model::engine::Roster>> {
+        Some(Box::new(files::TableRoster::default()))
+    }
+
     fn parse_table(&self, create_table: &str) -> Result<TableInfo> {
         Ok(Table::parse(create_table)?.info())
     }

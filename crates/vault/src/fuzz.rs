@@ -5,7 +5,7 @@ use itertools::Itertools;
 use xorcast_model::{Cell, Design, Keeper, NodeId, Object, ObjectId, Placement, wire};
 
 use crate::fresh::Freshness;
-use crate::keeper::{KeepChunks, own_pack};
+use crate::keeper::{Chunks, KeepChunks, own_pack};
 use crate::lean::{Copies, PackPolicy};
 use crate::pack::{self, Index, Manifest};
 use crate::shard::{Encoder, rebuild};
@@ -20,7 +20,7 @@ pub fn run(bytes: &[u8]) {
     }
     for flash_copies in [FlashCopies::None, FlashCopies::One, FlashCopies::All] {
         let policy = PackPolicy::new(&VaultConfig { flash_copies, memory_bytes_max: 1 << 20, ..Default::default() });
-        if let Some((kept, _)) = own_pack(bytes, NodeId(1), &Default::default(), &policy) {
+        if let Ok((kept, _)) = own_pack(bytes, NodeId(1), |_| None, &Default::default(), &policy) {
             read_pack(&kept.pack);
         }
     }
@@ -72,7 +72,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let without_prefix = [&pack[4..5], &pack[pack::PREFIX_BYTES..]].concat();
     let fresh = Copies::Fresh(Freshness { topic: object.digest, open_for: std::time::Duration::from_secs(9) });
     let request = |object: &Object, copies| {
-        let (object, manifest, chunks) = (object.clone(), manifest.clone(), chunks.clone());
+        let (object, manifest, chunks) = (object.clone(), manifest.clone(), Chunks::Whole(chunks.clone()));
         wire::encode(&KeepChunks { object, job: None, topic: None, copies, is_unhurried: false, manifest, chunks })
             .into()
     };

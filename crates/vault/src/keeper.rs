@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{Cpu, Digest, NodeId, Object, ObjectId, wire};
 use xorcast_net::{CallError, Link, Service};
 
+use crate::abridged::{Abridged, Rosters};
 use crate::lean::{Copies, PackPolicy};
 use crate::listener::Listener;
 use crate::pack::Manifest;
@@ -30,6 +31,8 @@ pub enum Refusal {
     Missing,
     #[error("message not understood")]
     Malformed,
+    #[error("earlier names not heard")]
+    OutOfStep,
 }
 
 /// Multicast. The object's keepers are the boxes that are asked, each with the shard that it is to work out.
@@ -42,7 +45,13 @@ pub struct KeepChunks {
     /// New input that no result waits for.
     pub is_unhurried: bool,
     pub manifest: Manifest,
-    pub chunks: Vec<Bytes>,
+    pub chunks: Chunks,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Chunks {
+    Whole(Vec<Bytes>),
+    Abridged(Abridged),
 }
 
 /// Unicast, to a box that does not hear the multicast.
@@ -98,7 +107,7 @@ pub fn serve_typed<Q: DeserializeOwned, R: Serialize, F: Future<Output = R> + Se
     });
 }
 
-pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener) {
+pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener, rosters: Arc<Rosters>) {
     let (me, parts) = (link.id(), (shelf.clone(), cpu.clone()));
     let with_parts = || {
         let parts = parts.clone();
@@ -106,13 +115,13 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener) {
     };
     let parts = with_parts();
     link.serve(KEEP_CHUNKS, move |origin, request| {
-        let ((shelf, cpu), listener) = (parts(), listener.clone());
+        let ((shelf, cpu), listener, rosters) = (parts(), listener.clone(), rosters.clone());
         async move {
             let (policy, is_small) = (shelf.policy.clone(), request.len() <= INLINE_BYTES_MAX);
-            let build = move || own_pack(&request, me, &listener, &policy);
+            let build = move || own_pack(&request, me, |it| rosters.restore(origin, it), &listener, &policy);
             let kept: Kept = match if is_small { build() } else { cpu.brief(build).await } {
-                Some((pack, is_unhurried)) => shelf.keep(pack, is_unhurried.then_some(origin), &cpu).await,
-                None => Err(Refusal::Malformed),
+                Ok((pack, is_unhurried)) => shelf.keep(pack, is_unhurried.then_some(origin), &cpu).await,
+                Err(refusal) => Err(refusal),
             };
             wire::encode(&kept)
         }
@@ -130,11 +139,22 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener) {
 }
 
 /// And whether it is unhurried.
-pub fn own_pack(request: &[u8], me: NodeId, listener: &Listener, policy: &PackPolicy) -> Option<(KeepPack, bool)> {
-    let KeepChunks { object, job, topic, copies, is_unhurried, manifest, chunks } = wire::decode(request).ok()?;
+pub fn own_pack(
+    request: &[u8],
+    me: NodeId,
+    restore: impl FnOnce(Abridged) -> Option<Vec<Bytes>>,
+    listener: &Listener,
+    policy: &PackPolicy,
+) -> Result<(KeepPack, bool), Refusal> {
+    let KeepChunks { object, job, topic, copies, is_unhurried, manifest, chunks } =
+        wire::decode(request).map_err(|_| Refusal::Malformed)?;
+    let chunks = match chunks {
+        Chunks::Whole(chunks) => chunks,
+        Chunks::Abridged(abridged) => restore(abridged).ok_or(Refusal::OutOfStep)?,
+    };
     listener.tell(topic, object.digest, &chunks);
-    let &keeper = object.placement.keepers.iter().find(|keeper| keeper.node == me)?;
-    (object.placement.k > 0).then(|| (policy.pack(&object, &manifest, &chunks, keeper, job, copies), is_unhurried))
+    let keeper = object.placement.keepers.iter().find(|keeper| keeper.node == me).filter(|_| object.placement.k > 0);
+    Ok((policy.pack(&object, &manifest, &chunks, *keeper.ok_or(Refusal::Malformed)?, job, copies), is_unhurried))
 }
 
 /// It blocks.

@@ -3,6 +3,7 @@
 //! The order of a put is a contract: keepers fsync their packs, then `put` returns the `Object`, then the caller
 //! writes it to the log, and only then answers its client. A crash before the log has it leaves orphans to `sweep`.
 
+mod abridged;
 mod asker;
 mod confirm;
 mod damage;
@@ -143,6 +144,7 @@ struct Inner {
     cpu: Cpu,
     shelf: Arc<shelf::Shelf>,
     listener: listener::Listener,
+    rosters: Arc<abridged::Rosters>,
     asker: Arc<asker::Asker>,
     holds: holds::Holds,
     /// The size of the objects that this box is placing now.
@@ -157,7 +159,8 @@ impl Vault {
     pub async fn open(config: VaultConfig, link: Link, disk: Arc<dyn Disk>, cpu: Cpu) -> io::Result<Self> {
         let shelf = Arc::new(shelf::Shelf::open(disk, &config).await?);
         let listener = listener::Listener::default();
-        keeper::serve(&link, &shelf, &cpu, listener.clone());
+        let rosters = Arc::<abridged::Rosters>::default();
+        keeper::serve(&link, &shelf, &cpu, listener.clone(), rosters.clone());
         confirm::serve(&link, &shelf, &cpu);
         holders::serve(&link, &shelf);
         slots::serve(&link);
@@ -173,6 +176,7 @@ impl Vault {
             cpu,
             shelf,
             listener,
+            rosters,
             asker,
             holds,
             sending_bytes,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use itertools::Itertools;
 use xorcast_coding::Layout;
 use xorcast_model::{Cell, Design, Digest, NodeId, Object, ObjectId, Placement, Window};
@@ -53,6 +54,8 @@ struct Terms {
     copies: Copies,
     is_urgent: bool,
     k_max: usize,
+    /// Of the table whose rows they are, if their multicast may be [abridged](crate::abridged).
+    definition: Option<String>,
 }
 
 /// Boxes that have failed this object, and are not asked again.
@@ -74,24 +77,27 @@ impl Vault {
         topic: Option<Digest>,
         is_urgent: bool,
     ) -> Result<Object, VaultError> {
-        Ok(self
-            .put_with(chunks, Terms { purpose, design, topic, copies: Copies::OnFlash, is_urgent, k_max: K_MAX })
-            .await?
-            .0)
+        let terms =
+            Terms { purpose, design, topic, copies: Copies::OnFlash, is_urgent, k_max: K_MAX, definition: None };
+        Ok(self.put_with(chunks, terms).await?.0)
     }
 
     /// `put_by` for a window's input, whose copies may stay off the flash. Without `fresh`, no job is waiting for them.
     pub async fn put_input(
         &self,
         chunks: Vec<Bytes>,
+        definition: &str,
         window: Window,
         design: Option<Design>,
         fresh: Option<Freshness>,
         is_urgent: bool,
     ) -> Result<Object, VaultError> {
         let (topic, copies) = (fresh.map(|it| it.topic), fresh.map_or(Copies::Unwanted, Copies::Fresh));
-        let purpose = Purpose::Input { window };
-        Ok(self.put_with(chunks, Terms { purpose, design, topic, copies, is_urgent, k_max: K_MAX }).await?.0)
+        let (purpose, definition) = (Purpose::Input { window }, Some(definition.to_owned()));
+        Ok(self
+            .put_with(chunks, Terms { purpose, design, topic, copies, is_urgent, k_max: K_MAX, definition })
+            .await?
+            .0)
     }
 
     /// `put_by` for a lookup table, with shards on other segments. It is read for as long as it lasts, so its copies belong on flash.
@@ -102,7 +108,8 @@ impl Vault {
         design: Option<Design>,
     ) -> Result<Object, VaultError> {
         let (purpose, k_max) = (Purpose::Input { window }, self.lookup_k_max());
-        let terms = Terms { purpose, design, topic: None, copies: Copies::OnFlash, is_urgent: false, k_max };
+        let terms =
+            Terms { purpose, design, topic: None, copies: Copies::OnFlash, is_urgent: false, k_max, definition: None };
         let (object, content) = self.put_with(chunks, terms).await?;
         Ok(self.add_far_shards(&content, object).await)
     }
@@ -110,7 +117,7 @@ impl Vault {
     async fn put_with(
         &self,
         chunks: Vec<Bytes>,
-        Terms { purpose, design, topic, copies, is_urgent, k_max }: Terms,
+        Terms { purpose, design, topic, copies, is_urgent, k_max, definition }: Terms,
     ) -> Result<(Object, Arc<Content>), VaultError> {
         let (bytes, count) = (chunks.iter().map(Bytes::len).sum::<usize>(), chunks.len());
         if bytes > bytes_max(count) || count > OBJECT_CHUNKS_MAX {
@@ -148,17 +155,28 @@ impl Vault {
             class,
         });
         let began = tokio::time::Instant::now();
-        let object = self.place(&content, &cell, first_slot, Failures::new()).await?;
+        let object = self.place_rows(&content, definition, &cell, first_slot, Failures::new()).await?;
         if protection == Protection::Copies {
             *self.0.last_output.lock() = Some((object.id, began));
         }
         Ok((object, content))
     }
 
-    /// Each attempt is a new object, and each one that fails adds to `failures`, so this ends.
     pub(crate) async fn place(
         &self,
         content: &Arc<Content>,
+        cell: &Cell,
+        first_slot: u32,
+        failures: Failures,
+    ) -> Result<Object, VaultError> {
+        self.place_rows(content, None, cell, first_slot, failures).await
+    }
+
+    /// Each attempt is a new object, and each one that fails adds to `failures`, so this ends. Only the first is abridged.
+    async fn place_rows(
+        &self,
+        content: &Arc<Content>,
+        mut definition: Option<String>,
         cell: &Cell,
         first_slot: u32,
         mut failures: Failures,
@@ -187,7 +205,9 @@ impl Vault {
             if content.class == Class::Ingest {
                 self.0.holds.note_put(object.id);
             }
-            match Spread::new(self, content, object, failures).run(&targets).await {
+            let turn =
+                OptionFuture::from(definition.take().map(|it| self.abridge(content, it, &targets))).await.flatten();
+            match Spread::new(self, content, object, failures).abridging(turn).run(&targets).await {
                 Ok(object) => return Ok(object),
                 Err(more) => failures = more,
             }

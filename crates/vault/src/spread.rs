@@ -14,7 +14,8 @@ use tokio::time::{Instant, timeout_at};
 use xorcast_model::{Keeper, NodeId, Object, wire};
 use xorcast_net::Lateness;
 
-use crate::keeper::{KeepChunks, Kept, Refusal, reply};
+use crate::abridged::Turn;
+use crate::keeper::{Chunks, KeepChunks, Kept, Refusal, reply};
 use crate::put::{Content, Failures};
 use crate::{KEEP_CHUNKS, KEEP_PACK, Protection, Vault, outputs, relay};
 
@@ -62,6 +63,7 @@ pub struct Spread<'a> {
     first_answer_time: Duration,
     started: Instant,
     progressed: Instant,
+    turn: Option<Turn>,
 }
 
 impl Drop for Spread<'_> {
@@ -90,7 +92,13 @@ impl<'a> Spread<'a> {
             first_answer_time,
             started,
             progressed,
+            turn: None,
         }
+    }
+
+    pub fn abridging(mut self, turn: Option<Turn>) -> Self {
+        self.turn = turn;
+        self
     }
 
     /// Fails, with at least one more box among the failures or down, if this `k` cannot be made safe.
@@ -121,6 +129,7 @@ impl<'a> Spread<'a> {
         let Self { first_answer_time: first_answer, top_ups, ref pending, .. } = self;
         tracing::debug!(bytes = self.object.bytes, ?first_answer, ?safe, took = ?self.started.elapsed(), top_ups, ?pending, "placed");
         self.object.placement.keepers.sort();
+        self.turn.take().into_iter().for_each(|turn| turn.end(&self.object));
         Ok(self.object.clone())
     }
 
@@ -251,6 +260,10 @@ impl<'a> Spread<'a> {
     }
 
     fn record(&mut self, node: NodeId, kept: Option<Kept>) {
+        if let (Some(Err(Refusal::OutOfStep)), Some(turn)) = (kept, &mut self.turn) {
+            turn.is_anyone_out_of_step = true;
+            return self.send(&[node]);
+        }
         self.pending.remove(&node);
         let was_lagging = self.lagging.remove(&node);
         let Some(kept) = kept else { return };
@@ -319,10 +332,11 @@ impl<'a> Spread<'a> {
         let nodes = object.placement.keepers.iter().map(|keeper| keeper.node).collect_vec();
         let Some(is_near) = nodes.first().copied().map(self.vault.is_near()) else { return };
         let (link, cpu, content) = (self.vault.0.link.clone(), self.vault.0.cpu.clone(), self.content.clone());
+        let abridged = self.turn.as_mut().filter(|_| self.top_ups == 0).and_then(|turn| turn.abridged.take());
+        let chunks = abridged.map_or_else(|| Chunks::Whole(content.chunks.clone()), Chunks::Abridged);
         let call = async move {
             let Content { job, topic, copies, class, .. } = *content;
-            let (manifest, chunks, is_unhurried) =
-                (content.manifest.clone(), content.chunks.clone(), content.is_unhurried());
+            let (manifest, is_unhurried) = (content.manifest.clone(), content.is_unhurried());
             let request = cpu
                 .brief(move || wire::encode(&KeepChunks { object, job, topic, copies, is_unhurried, manifest, chunks }))
                 .await;
@@ -354,7 +368,7 @@ impl<'a> Spread<'a> {
         }
         let mut relayed = BTreeMap::<_, Vec<Keeper>>::new();
         // A top-up relies on no relay, so it hears of each box that it asks.
-        if self.top_ups == 0 {
+        if self.top_ups == 0 && self.answers.is_empty() {
             let first = if heard.is_empty() { &direct } else { &heard };
             self.unheard = first.iter().map(|keeper| keeper.node).filter(|&node| node != link.id()).collect();
             let far = direct.iter().filter(|it| content.protection == Protection::Copies && !is_near(it.node));

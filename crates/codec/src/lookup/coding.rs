@@ -4,6 +4,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::lane::{Kind, Lane};
 use crate::layout::{Column, Role};
+use crate::pattern::Pattern;
 use crate::templates::Templates;
 
 /// Text that has more distinct values than this is written out in each record.
@@ -97,7 +98,8 @@ pub struct Coding {
 impl Coding {
     /// The column as a head, in the form that [`Self::read`] gives.
     pub fn column(&self) -> Column {
-        let templates = if let Way::Named(templates) = &self.way { Some(templates.clone()) } else { None };
+        let templates =
+            if let Way::Named(templates) = &self.way { Some(Pattern::Decimal(templates.clone())) } else { None };
         Column { kind: self.kind, role: Role::Head, templates }
     }
 

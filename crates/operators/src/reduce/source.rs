@@ -22,6 +22,8 @@ use crate::narrow;
 
 /// What the codec's list, the heads and the order together take for each run.
 const RUN_BYTES: usize = 96;
+/// A column of long names may take one part in so many of the room, to be numbered.
+const NAMES_SHARE: usize = 4;
 
 pub enum Source<'a> {
     Runs(Runs),
@@ -51,7 +53,9 @@ impl Source<'_> {
         let loaded_bytes = rows.blobs.iter().filter(|blob| blob.in_memory().is_none()).map(Blob::len).sum();
         let Some(room_bytes) = (resources.working_bytes_max / 4 * 3).checked_sub(loaded_bytes) else { return Ok(None) };
         let set = RunSet::read(rows.input, &rows.schema, &rows.blobs, room_bytes / RUN_BYTES).map_err(external)?;
-        let source = set.map(|set| Self::new(set, &rows.schema, 0..rows.schema.fields().len(), loaded_bytes));
+        let source = set.map(|set| {
+            Self::new(set, &rows.schema, 0..rows.schema.fields().len(), loaded_bytes, room_bytes / NAMES_SHARE)
+        });
         let is_of_use = |Wanted { head, shape, .. }: &Wanted| head.is_some() || !matches!(shape, Shape::Unknown);
         Ok(source
             .transpose()?
@@ -61,7 +65,7 @@ impl Source<'_> {
     /// Each has some of the rows.
     pub fn of_chunks(schema: &SchemaRef, chunks: &[Bytes], projection: &[usize]) -> Result<Vec<Self>> {
         let sets = RunSet::from_chunks_as_cut(schema, chunks, projection).map_err(external)?;
-        sets.into_iter().map(|set| Self::new(set, schema, projection.iter().copied(), 0)).collect()
+        sets.into_iter().map(|set| Self::new(set, schema, projection.iter().copied(), 0, 0)).collect()
     }
 
     fn new(
@@ -69,11 +73,13 @@ impl Source<'_> {
         schema: &SchemaRef,
         projection: impl Iterator<Item = usize>,
         loaded_bytes: usize,
+        names_bytes_max: usize,
     ) -> Result<Self> {
         let (heads, apart) = (set.take_heads(), Classes::each_apart(set.len()));
         let column = |index: usize| -> Result<Wanted> {
             let data_type = schema.field(index).data_type().clone();
-            let names = set.keep_numbers(index).map(|spelling| Arc::new(Names { spelling, data_type }));
+            let names =
+                set.keep_numbers(index, names_bytes_max).map(|spelling| Arc::new(Names { spelling, data_type }));
             let (shape, head) = match set.constant().iter().position(|&other| other == index) {
                 // Floats that are equal may still differ, as 0.0 and -0.0 do.
                 Some(place) if has_float_leaf(heads[place].data_type()) => {
@@ -96,7 +102,10 @@ impl Source<'_> {
 
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Runs(runs) => runs.loaded_bytes.max(runs.set.copied_bytes()) + runs.set.len() * RUN_BYTES,
+            Self::Runs(runs) => {
+                let names = runs.columns.iter().flat_map(|column| &column.names).map(|it| it.spelling.bytes_max());
+                runs.loaded_bytes.max(runs.set.copied_bytes()) + runs.set.len() * RUN_BYTES + names.sum::<usize>()
+            }
             Self::Plain(_) => 0,
         }
     }
@@ -153,7 +162,7 @@ impl Runs {
             let lane = std::mem::take(&mut lanes[*index]);
             match (head, names) {
                 (Some(head), _) => Ok(Column::Head(head.clone())),
-                (_, Some(names)) => Ok(Column::Numbered(array_of(lane, &DataType::Int64)?, names.clone())),
+                (_, Some(names)) => Ok(Column::Numbered(Arc::new(names.spelling.number(lane)), names.clone())),
                 _ => array_of(lane, self.schema.field(*index).data_type()).map(Column::Rows),
             }
         };

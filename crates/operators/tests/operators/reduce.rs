@@ -30,10 +30,15 @@ fn readings(rng: &mut StdRng, count: usize, is_sparse: bool) -> RecordBatch {
     let kw: Decimal128Array =
         some(20).into_iter().zip(&meter).map(|(kw, meter)| Some(i128::from(kw? + level(meter)))).collect();
     let volts: Float64Array = some(50).into_iter().map(|volts| volts.map(|volts| 230.0 + volts as f64 / 7.0)).collect();
+    let is_uuid = is_sparse && rng.random();
+    let name = |meter: i64| match is_uuid {
+        true => format!("{:032x}", (meter as u128).wrapping_mul(u128::MAX / 7919)),
+        false => format!("m{meter}"),
+    };
     table([
         ("id", Arc::new(Int64Array::from_iter_values(0..count as i64))),
         ("ts", Arc::new(times.collect::<TimestampMicrosecondArray>())),
-        ("meter", Arc::new(meter.iter().map(|meter| meter.map(|meter| format!("m{meter}"))).collect::<StringArray>())),
+        ("meter", Arc::new(meter.iter().map(|meter| meter.map(name)).collect::<StringArray>())),
         ("feeder", Arc::new(feeder.collect::<StringArray>())),
         ("rev", Arc::new(some(3).into_iter().map(|rev| rev.map(|rev| rev as i32)).collect::<Int32Array>())),
         ("kw", Arc::new(kw.with_precision_and_scale(9, 3).unwrap())),

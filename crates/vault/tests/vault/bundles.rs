@@ -17,7 +17,7 @@ async fn burst(is_urgent: bool) -> (Cluster, Vec<Object>) {
     let fresh = Some(Freshness { topic: Digest::of(b"topic"), open_for: Duration::from_secs(900) });
     let put = async |n: usize| {
         cluster.vaults[n]
-            .put_input(chunks(n as u64, 3), Window { start_unix_s: 0 }, None, fresh, is_urgent)
+            .put_input(chunks(n as u64, 3), "", Window { start_unix_s: 0 }, None, fresh, is_urgent)
             .await
             .unwrap()
     };

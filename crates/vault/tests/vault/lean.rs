@@ -12,7 +12,10 @@ use crate::cluster::{Cluster, MEMORY_BYTES, chunks, id, settle, times};
 
 pub async fn put_fresh(cluster: &Cluster, chunks: &[Bytes]) -> Object {
     let fresh = Freshness { topic: Digest::of(b"topic"), open_for: Duration::from_secs(900) };
-    cluster.vaults[0].put_input(chunks.to_vec(), Window { start_unix_s: 0 }, None, Some(fresh), false).await.unwrap()
+    cluster.vaults[0]
+        .put_input(chunks.to_vec(), "", Window { start_unix_s: 0 }, None, Some(fresh), false)
+        .await
+        .unwrap()
 }
 
 /// Asserts that every holder of the object's design reads its chunks by itself.
@@ -136,7 +139,7 @@ async fn the_margin_never_counts_a_copy_in_memory() {
 async fn an_excerpt_reads_its_own_chunks_and_its_repair_mends_the_others_too() {
     let (mut cluster, chunks) = (Cluster::start(1, 9, 3, 3).await, chunks(1, 12));
     let whole =
-        cluster.vaults[0].put_input(chunks.clone(), Window { start_unix_s: 0 }, None, None, false).await.unwrap();
+        cluster.vaults[0].put_input(chunks.clone(), "", Window { start_unix_s: 0 }, None, None, false).await.unwrap();
     let excerpt = |range: std::ops::Range<usize>| {
         let bytes = chunks[range.clone()].iter().map(|chunk| chunk.len() as u64).sum();
         whole.excerpt(range.start as u32, range.len() as u32, bytes)

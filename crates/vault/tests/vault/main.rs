@@ -1,5 +1,6 @@
 //! The vault on the in-memory network and disk.
 
+mod abridged;
 mod bundles;
 mod cluster;
 mod confirm;
