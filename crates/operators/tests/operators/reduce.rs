@@ -17,6 +17,7 @@ use crate::session::table;
 fn readings(rng: &mut StdRng, count: usize, is_sparse: bool) -> RecordBatch {
     let (meters, seconds) = (*[1, 6, 60].choose(rng).unwrap(), *[5, 200, 5000].choose(rng).unwrap());
     let meters = if is_sparse { 1 + count as i64 } else { meters };
+    let is_uuid = is_sparse && rng.random();
     let (start, null_share) = (*[-100, 1_800_000_000].choose(rng).unwrap(), *[0.0, 0.02].choose(rng).unwrap());
     let mut some = |spread: i64| {
         (0..count).map(|_| (!rng.random_bool(null_share)).then(|| rng.random_range(0..spread))).collect_vec()
@@ -30,7 +31,6 @@ fn readings(rng: &mut StdRng, count: usize, is_sparse: bool) -> RecordBatch {
     let kw: Decimal128Array =
         some(20).into_iter().zip(&meter).map(|(kw, meter)| Some(i128::from(kw? + level(meter)))).collect();
     let volts: Float64Array = some(50).into_iter().map(|volts| volts.map(|volts| 230.0 + volts as f64 / 7.0)).collect();
-    let is_uuid = is_sparse && rng.random();
     let name = |meter: i64| match is_uuid {
         true => format!("{:032x}", (meter as u128).wrapping_mul(u128::MAX / 7919)),
         false => format!("m{meter}"),
@@ -184,7 +184,7 @@ fn random_query(rng: &mut StdRng) -> String {
         return format!("SELECT {} FROM ({input})", pick(rng, &CALLS, 1..=5).join(", "));
     }
     if rng.random_bool(0.1) {
-        return format!("SELECT meter, count(*) FROM ({input}) GROUP BY 1 LIMIT 1000");
+        return format!("SELECT meter, count(*) FROM ({input}) GROUP BY 1 LIMIT 100000");
     }
     let keys = keys(rng);
     let select = [keys.clone(), pick(rng, &CALLS, 0..=5)].concat();
