@@ -26,6 +26,20 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "No box leads, so nothing is ingested or computed" }
+  - name: boxes that have lost the log for a minute are one alert
+    interval: 1m
+    input_series:
+      - { series: 'xorcast_adrift_seconds{job="x", instance="a"}', values: 0 30 90 0 }
+      - { series: 'xorcast_adrift_seconds{job="x", instance="b"}', values: 0 30 90 0 }
+      - { series: 'xorcast_adrift_seconds{job="x", instance="c"}', values: 0x3 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: XorcastIsland, exp_alerts: [] }
+      - eval_time: 2m
+        alertname: XorcastIsland
+        exp_alerts:
+          - exp_labels: { job: x, severity: page }
+            exp_annotations: { summary: "2 boxes have lost the log, and give only live results" }
+      - { eval_time: 3m, alertname: XorcastIsland, exp_alerts: [] }
   - name: boxes that are down add up over the segments
     interval: 1m
     input_series:

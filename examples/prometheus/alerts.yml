@@ -18,6 +18,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "No box leads, so nothing is ingested or computed"
+      # Each box says this of itself, so it fires on a Prometheus that is on the island too.
+      - alert: XorcastIsland
+        expr: count by (job) (xorcast_adrift_seconds > 60)
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} boxes have lost the log, and give only live results"
       - alert: XorcastSegmentLost
         expr: max by (job, segment) (xorcast_boxes_down / xorcast_boxes) == 1
         for: 1m

@@ -286,7 +286,7 @@ test("a box that is cut off says that it may be, and neither calls the others do
   const page = await open(t, { box: 4 });
   await shows(page, "#grid", /5 of 5/);
   xorcast("cluster fault cut n004");
-  await page.waitForResponse((response) => response.status() === 503);
+  await shows(page, "#trouble", /n004 has been without the log/);
   await shows(page, "#trouble", /n004 hears only 1 of 5 boxes, and may itself be cut off/);
   assert.match(await textOf(page, "#grid"), /Not heard: n000, n001, n002, n003/);
   assert.doesNotMatch(await textOf(page, "body"), /accept-loss|Down:/);

@@ -2,6 +2,7 @@
 """Runs examples/forecaster.py against a stand-in box that knows no shares.
 
 Its first answer is cut short, its next result holds a withdrawn file, and its first download is cut short.
+Then it loses the log.
 """
 
 import json
@@ -14,15 +15,24 @@ from pathlib import Path
 OUTPUT = b"feeder_id,minute,feeder_peak_kw\nF1,2027-01-05T10:00:00Z,1\nN/A,2027-01-05T10:00:00Z,2\n"
 RESULT = {"job_id": "load@1", "provisional": False, "withdrawn_input": False, "output_bytes": len(OUTPUT), "keys": []}
 ANSWERS = [b'{"job', json.dumps({**RESULT, "job_id": "wrong", "withdrawn_input": True}).encode()]
+LIVE = b"feeder_id,minute,feeder_peak_kw,missing_share\nF1,2027-01-05T10:00:00Z,1,0.1\nF2,,,1\n"
+STATUS: dict[str, int | None] = {"adrift_s": None}
 DOWNLOADS = [OUTPUT[: OUTPUT.index(b"N/A")], OUTPUT]
 
 
 class Box(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self.send_response(200)
+        if self.path.startswith("/v1/live"):
+            self.send_header("Content-Length", str(len(LIVE)))
+            self.send_header("Xorcast-Live-Id", "live-1")
         # With no length, every version of requests takes the cut body for a whole one.
         self.end_headers()
-        if not self.path.startswith("/v1/result"):
+        if self.path.startswith("/v1/status"):
+            self.wfile.write(json.dumps(STATUS).encode())
+        elif self.path.startswith("/v1/live"):
+            self.wfile.write(LIVE)
+        elif not self.path.startswith("/v1/result"):
             self.wfile.write(DOWNLOADS.pop(0))
         else:
             self.wfile.write(json.dumps(RESULT).encode() if "after=wrong" in self.path else ANSWERS.pop(0))
@@ -36,6 +46,12 @@ def main() -> None:
     assert list(load["feeder_id"]) == ["F1", "N/A"], load
     assert load.attrs == {"job_id": "load@1", "provisional": False}, load.attrs
     assert load["missing_share"].isna().all(), load
+
+    STATUS["adrift_s"] = 5
+    load = forecaster["newest_load"](f"http://127.0.0.1:{server.server_port}", "token", after="load@1")
+    assert dict(zip(load["feeder_id"], load["missing_share"], strict=True)) == {"F1": 0.1, "F2": 1}, load
+    assert load.attrs == {"job_id": "load@1", "provisional": True, "live_id": "live-1"}, load.attrs
+    forecaster["show"](load)
 
     # A box that stops in the middle of a handshake is asked again.
     with socket.create_server(("127.0.0.1", 0)) as listener:

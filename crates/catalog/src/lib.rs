@@ -17,7 +17,7 @@ mod error;
 pub mod fuzz;
 mod hand_in;
 mod held_cautions;
-mod held_results;
+pub mod held_results;
 mod holders;
 mod interest;
 mod leadership;

@@ -1,5 +1,7 @@
 //! Puts each row of a file into the window of its time: reads the file, stores each window's rows, and lists them.
 
+mod offer;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -133,7 +135,7 @@ impl TimedFile<'_> {
                 replaces: BTreeSet::new(),
                 word: word.clone(),
             };
-            let delivered = self.ingester.list(&self.table.name, delivery).await?;
+            let delivered = self.ingester.list(self.table, delivery).await?;
             all.is_new |= delivered.is_new;
             all.was_reread |= delivered.was_reread;
             all.lagging = delivered.lagging;

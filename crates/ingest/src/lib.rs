@@ -19,6 +19,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use xorcast_catalog::{Applied, Catalog, Command, Position, Refusal, Table};
+use xorcast_live::Live;
 use xorcast_model::engine::{Engine, TableInfo};
 use xorcast_model::{Cpu, Design, Digest, Scratch, Window, wire};
 use xorcast_net::Link;
@@ -76,6 +77,9 @@ pub struct Ingester {
     pub scratch: Scratch,
     pub turns: Arc<Turns>,
     pub host: Arc<dyn Host>,
+    pub live: Live,
+    /// What it stores is only for live results, and goes under this key.
+    pub passing: Option<Digest>,
 }
 
 impl Ingester {

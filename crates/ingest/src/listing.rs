@@ -4,6 +4,7 @@ use std::io::{self, Read};
 
 use xorcast_catalog::input::Command;
 use xorcast_catalog::{Applied, Delivered, Delivery, File, Intake, Position, Stamp};
+use xorcast_model::engine::TableInfo;
 use xorcast_model::{Digest, Object};
 use xorcast_vault::Protection;
 
@@ -36,9 +37,17 @@ impl Ingester {
         self.propose(Command::Intake { table: table.to_owned(), intake }.into()).await
     }
 
+    /// If the log is lost meanwhile or afterwards, live results still count the file.
+    pub async fn list(&self, table: &TableInfo, mut delivery: Delivery) -> Result<Delivered> {
+        let _offer = self.live.offer(table, &delivery);
+        let delivered = self.list_once(&table.name, &mut delivery).await?;
+        self.live.note_listed(table, &delivery);
+        Ok(delivered)
+    }
+
     /// A file that comes again is often one that was lost. So an earlier delivery stands for this one only if its
     /// keepers confirm it, and otherwise these objects take its place.
-    pub async fn list(&self, table: &str, mut delivery: Delivery) -> Result<Delivered> {
+    async fn list_once(&self, table: &str, delivery: &mut Delivery) -> Result<Delivered> {
         self.vault.secure_input(delivery.parts.iter_mut().flat_map(|(_, file)| &mut file.objects).collect()).await?;
         let (mut is_new, mut was_reread) = (false, false);
         loop {

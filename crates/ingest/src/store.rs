@@ -142,6 +142,9 @@ impl Ingester {
         loop {
             let outcome = if table.is_lookup {
                 self.vault.put_lookup(Vec::clone(&chunks), window, design).await
+            } else if let Some(job) = self.passing {
+                let (purpose, topic) = (xorcast_vault::Purpose::Intermediate { job }, fresh.map(|it| it.topic));
+                self.vault.put_by(Vec::clone(&chunks), purpose, design, topic, false).await
             } else {
                 self.vault.put_input(Vec::clone(&chunks), &table.definition, window, design, fresh, is_urgent).await
             };

@@ -50,7 +50,7 @@ impl Source {
     }
 
     /// Equal bytes from sources with one holder are one file.
-    pub(crate) fn holder(&self) -> Self {
+    pub fn holder(&self) -> Self {
         if self.name == Self::INGEST { Self { node: self.node, name: Self::SPOOL.to_owned() } } else { self.clone() }
     }
 

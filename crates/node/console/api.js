@@ -1,7 +1,8 @@
 // The box's API, as /openapi.json describes it, and the token that opens it.
 
 /** @typedef {{name: string, segment: number, is_up: boolean, is_voter: boolean}} Box */
-/** @typedef {{name: string, leader: string | null, faults_max: number, boxes: Box[]}} Status */
+/** @typedef {{name: string, leader: string | null, adrift_s: number | null, dark_segments: number[], faults_max: number, boxes: Box[]}} Status */
+/** @typedef {{id: string, window: string, asOfUnixMs: number, logHeardUnixMs: number, segments: number[], isOfIsland: boolean, file: Blob}} Live */
 /** @typedef {{at_s: number, kind: string, boxes: string[], detail: string}} JobEvent */
 /** @typedef {{table: string, window: string, node: string, source: string, reason: string}} MissingSource */
 /**
@@ -84,7 +85,7 @@ export const token = {
  * @param {string} path
  * @param {Record<string, string>} query
  */
-async function request(path, query) {
+async function respond(path, query) {
   const abort = new AbortController();
   let timer = 0;
   const heard = () => {
@@ -103,13 +104,16 @@ async function request(path, query) {
         next.enqueue(piece);
       },
     });
-    return await new Response(response.body?.pipeThrough(watch)).blob();
+    return { headers: response.headers, file: await new Response(response.body?.pipeThrough(watch)).blob() };
   } catch (error) {
     throw abort.signal.reason ?? error;
   } finally {
     clearTimeout(timer);
   }
 }
+
+/** @type {(path: string, query: Record<string, string>) => Promise<Blob>} */
+const request = async (path, query) => (await respond(path, query)).file;
 
 /**
  * @param {string} path
@@ -140,3 +144,24 @@ export const newestFinal = (schedule) => json("/v1/result", { schedule, shares: 
 export const missing = ({ job_id }) => json("/v1/job/missing", { id: job_id });
 /** @type {(job: Job) => Promise<Blob>} */
 export const output = ({ job_id }) => request("/v1/job/output", { id: job_id, provisional: "true" });
+/** @type {() => Promise<Schedule[]>} As this box last heard of them. */
+export const liveSchedules = () => json("/v1/live/schedules");
+
+/**
+ * Text says why there are none, or none but those of `after`.
+ * @param {string} schedule
+ * @param {string | undefined} after
+ * @returns {Promise<Live | string>}
+ */
+export async function live(schedule, after) {
+  try {
+    const { headers, file } = await respond("/v1/live", { schedule, ...(after && { after }) });
+    const said = (/** @type {string} */ name) => headers.get(`xorcast-${name}`) ?? "";
+    const [asOfUnixMs, logHeardUnixMs] = [Date.parse(said("as-of")), Date.parse(said("log-heard-at"))];
+    const segments = said("segments").split(",").filter(Boolean).map(Number);
+    return { id: said("live-id"), window: said("window"), asOfUnixMs, logHeardUnixMs, segments, isOfIsland: said("island") === "true", file };
+  } catch (error) {
+    if (error instanceof Absent) return error.message;
+    throw error;
+  }
+}

@@ -94,8 +94,9 @@ export function feedersOf({ job, sheet, keyColumn, before, missing }, measure) {
  * Speaks of all feeders, whatever the search and the page.
  * @param {Feeder[]} feeders
  * @param {Compared} result
+ * @param {boolean} isLive Such figures have shares only by feeder.
  */
-export function summary(feeders, { job, missing, before }) {
+export function summary(feeders, { job, missing, before }, isLive) {
   if (!missing) return "";
   const { missing_share, keys } = missing;
   /** @type {(what: string, isOne: (feeder: Feeder) => unknown, more?: string) => string} */
@@ -105,13 +106,14 @@ export function summary(feeders, { job, missing, before }) {
   };
   const overall = missing_share === null ? "an unknown share" : percent(missing_share);
   const sentences = [
-    job.provisional || missing_share !== 0 ? `Probably missing: ${overall} of all readings.` : "",
+    !isLive && (job.provisional || missing_share !== 0) ? `Probably missing: ${overall} of all readings.` : "",
     tally("Short of readings", (it) => it.share, " Even a small share may carry most of a load."),
     tally("Fell with no fewer readings", (it) => it.hasFallen && it.share === 0, " A new meter can hide a missing one."),
     tally("Fell", (it) => it.hasFallen && it.share === null),
     tally("Cannot be judged", (it) => it.share === null && (job.provisional || keys.length)),
   ].filter(Boolean);
   if (sentences.length) return alarm(sentences.join(" "));
+  if (isLive && keys.length) return note("No feeder has fewer readings than usual.");
   if (!keys.length || before === undefined || job.withdrawn_input || job.outdated) return "";
   return note(before ? "No feeder has fewer readings than usual." : "No earlier result of this query was found to compare with.");
 }

@@ -4,8 +4,9 @@ import * as api from "./api.js";
 import { draw, find } from "./dom.js";
 import { timeOfDay } from "./format.js";
 import { describe } from "./job.js";
+import { adrift, forgetLive, liveSubjectOf, liveVerdict } from "./live.js";
 import * as overview from "./overview.js";
-import { forgetResult, showResult } from "./result.js";
+import { forgetResult, showLive, showResult } from "./result.js";
 import { stateOf } from "./state.js";
 import { subjectOf } from "./subject.js";
 import { verdict } from "./verdict.js";
@@ -22,28 +23,58 @@ let round = 0;
 let timer = 0;
 /** If the box may be cut off. What it says then of the log, and of how to mend it, is not to be trusted. */
 let isolation = "";
+/** If the box has lost the log. */
+let island = "";
 
 /** @param {() => boolean} isCurrent */
 async function update(isCurrent) {
-  isolation = "";
+  isolation = island = "";
   const status = await api.status();
   if (!isCurrent()) return;
   showSignIn(false);
   isolation = overview.isolation(status);
   draw(find("#grid"), overview.grid(status));
+  island = adrift(status) && `${adrift(status)} ${isolation}`;
+  const address = new URLSearchParams(location.hash.slice(1));
+  const isLive = Boolean(island) || address.has("live");
+  for (const part of ["#slots", "#jobs"]) /** @type {HTMLElement} */ (find(part).parentElement).hidden = isLive;
+  await (isLive ? updateLive : updateCommitted)(status, address, isCurrent);
+}
 
+/** @typedef {(status: api.Status, address: URLSearchParams, isCurrent: () => boolean) => Promise<void>} Update */
+
+/** @type {Update} */
+async function updateLive(status, address, isCurrent) {
+  const subject = await liveSubjectOf(address);
+  if (!isCurrent()) return;
+  draw(find("#verdict"), liveVerdict(subject, status));
+  find("#job").hidden = true;
+  frame(status, subject.live ? "provisional" : "");
+  await showLive(subject.live, subject.schedule?.key_column ?? null);
+}
+
+/**
+ * @param {api.Status} status
+ * @param {string} kind
+ */
+function frame(status, kind) {
+  draw(find("#viewpoint"), [`as ${status.name} saw it at ${timeOfDay(Date.now())}`]);
+  find("#result").className = kind;
+}
+
+/** @type {Update} */
+async function updateCommitted(status, address, isCurrent) {
+  forgetLive();
   const [schedules, slots, jobs] = await Promise.all([api.schedules(), api.slots(), api.jobs(JOBS_SHOWN)]);
-  const subject = await subjectOf(new URLSearchParams(location.hash.slice(1)), schedules, slots, jobs);
+  const subject = await subjectOf(address, schedules, slots, jobs);
   if (!isCurrent()) return;
   const { job } = subject;
-  draw(find("#viewpoint"), [`as ${status.name} saw it at ${timeOfDay(Date.now())}`]);
   draw(find("#slots"), overview.slots(slots, jobs));
   draw(find("#jobs"), overview.jobs(jobs, job?.job_id));
   draw(find("#verdict"), verdict(subject, schedules));
   draw(find("#job"), job ? describe(job, subject) : []);
   find("#job").hidden = !job;
-  find("#result").classList.toggle("provisional", Boolean(job?.provisional));
-  find("#result").classList.toggle("wrong", Boolean(job && stateOf(job) === "wrong"));
+  frame(status, [job?.provisional && "provisional", job && stateOf(job) === "wrong" && "wrong"].filter(Boolean).join(" "));
   showResult(subject);
 }
 
@@ -55,19 +86,22 @@ async function refresh() {
   const mine = ++round;
   if (api.token.get() === null) return showSignIn(true);
   if (document.hidden) return showTrouble(outOfDate("it was in the background."));
-  timer = window.setTimeout(() => showTrouble(outOfDate(isolation || "the box has not answered yet.")), ANSWER_MS_USUAL_MAX);
+  timer = window.setTimeout(() => showTrouble(outOfDate(island || isolation || "the box has not answered yet.")), ANSWER_MS_USUAL_MAX);
   const error = await update(() => mine === round).then(() => null, (/** @type {Error} */ cause) => cause);
   if (mine !== round) return;
   clearTimeout(timer);
   if (error instanceof api.Unauthorized) return signOut(error.message);
-  showTrouble(error ? outOfDate(isolation || error.message) : "");
+  showTrouble(error ? outOfDate(isolation || error.message) : island, Boolean(error));
   timer = window.setTimeout(refresh, REFRESH_MS);
 }
 
-/** @param {string} text */
-function showTrouble(text) {
+/**
+ * @param {string} text
+ * @param {boolean} isStale
+ */
+function showTrouble(text, isStale = Boolean(text)) {
   Object.assign(find("#trouble"), { textContent: text, hidden: !text });
-  find("main").classList.toggle("stale", Boolean(text));
+  find("main").classList.toggle("stale", isStale);
 }
 
 /** @param {boolean} isShown */
@@ -81,6 +115,7 @@ function signOut(reason) {
   api.token.forget();
   for (const part of ["#viewpoint", "#verdict", "#job", "#slots", "#grid", "#jobs"]) draw(find(part), []);
   forgetResult();
+  forgetLive();
   showTrouble(reason);
   void refresh();
 }

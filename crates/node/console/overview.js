@@ -19,7 +19,7 @@ export function isolation({ name, boxes }) {
 
 /** @param {Status} status */
 export function grid(status) {
-  const { boxes, leader, faults_max } = status;
+  const { boxes, leader, faults_max, dark_segments } = status;
   const doubt = isolation(status);
   const [present, absent] = doubt ? ["heard", "not heard"] : ["up", "down"];
   const down = boxes.filter((box) => !box.is_up).map((box) => box.name);
@@ -31,7 +31,7 @@ export function grid(status) {
       { class: "segment" },
       el("span", { class: "faint", title: "Segment" }, String(segment)),
       el("div", { class: "boxes" }, ...members.map((box) => square(box, leader, absent))),
-      el("span", { class: members.every((box) => box.is_up) ? "faint" : "bad" }, upOf(members)),
+      el("span", { class: members.every((box) => box.is_up) ? "faint" : "bad" }, dark_segments.includes(segment) ? "dark" : upOf(members)),
     ),
   );
   return [
@@ -42,6 +42,7 @@ export function grid(status) {
       [leader ?? "none", "leader"],
     ]),
     ...rows,
+    dark_segments.length ? alarm(`Dark segments, of which no box is heard: ${names(dark_segments.map(String))}`) : "",
     down.length ? alarm(`${doubt ? "Not heard" : "Down"}: ${names(down)}`) : "",
     doubt && alarm(doubt),
     note(`× is ${absent}, • votes, and ★ leads.`),

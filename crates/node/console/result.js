@@ -1,6 +1,6 @@
 // Loads a committed job's result, and lets the reader search it, page through it and save it.
 
-/** @import {Job, Missing} from "./api.js" */
+/** @import {Job, Live, Missing} from "./api.js" */
 /** @import {Feeder, Loaded, Sheet} from "./feeders.js" */
 /** @import {Subject} from "./subject.js" */
 import * as api from "./api.js";
@@ -21,7 +21,8 @@ const measure = /** @type {HTMLSelectElement} */ (find("#measure"));
 /**
  * All that is known of one job. A late answer goes to the job that asked, and so never stands under another's heading.
  * @typedef {object} Result
- * @property {Job} job
+ * @property {Job} job For live figures, one that stands in.
+ * @property {Live} [live]
  * @property {string} keyColumn
  * @property {Sheet | null} sheet
  * @property {Missing | null} missing
@@ -62,6 +63,28 @@ export function showResult(subject) {
     redraw();
   }
   if (shown && subject && !shown.isLoading) void load(shown, subject);
+}
+
+/**
+ * @param {Live | null} live
+ * @param {string | null} keyColumn
+ */
+export async function showLive(live, keyColumn) {
+  if (!live) return showResult(null);
+  if (shown?.live?.id === live.id) return;
+  const stub = { job_id: live.id, state: "committed", provisional: true, format: "csv", windows: [live.window], output_bytes: live.file.size };
+  const job = /** @type {Job} */ (stub);
+  const [header = [], ...rows] = fits(job) ? parseCsv(await live.file.text()) : [];
+  const key = header.indexOf(keyColumn ?? "");
+  // The shares are the last column.
+  const shares = new Map(keyColumn ? rows.map((row) => [row[key] ?? "", row.at(-1) ? Number(row.at(-1)) : null]) : []);
+  const missing = { missing_share: null, key_column: keyColumn, keys: [...shares].map(([name, missing_share]) => ({ key: name, missing_share })) };
+  const hasValues = (/** @type {string[]} */ row) => row.slice(0, -1).some((cell, column) => cell && column !== key);
+  const lines = keyColumn ? [header, ...rows.filter(hasValues)].map((row) => row.slice(0, -1)) : [header, ...rows];
+  const sheet = fits(job) ? sheetOf(lines, keyColumn ?? "feeder_id") : null;
+  if (!shown?.live) page = 0;
+  shown = { job, live, keyColumn: keyColumn ?? "feeder_id", sheet, missing, before: null, judgedBy: null, feeders: [], isLoading: false, failure: "" };
+  rank();
 }
 
 /** After a sign-out. */
@@ -138,7 +161,7 @@ function redraw() {
   const { job, sheet, missing, feeders, failure } = shown;
   const limit = `The console shows CSV of up to ${size(RESULT_BYTES_MAX)}, and this is ${size(job.output_bytes ?? 0)} of ${job.format}.`;
   draw(find("#lacking"), [
-    summary(feeders, shown),
+    summary(feeders, shown, Boolean(shown.live)),
     failure ? alarm(failure) : missing ? "" : note("Loading the result…"),
     fits(job) ? "" : note(`${limit} Download it to see the values.`),
   ]);
@@ -183,13 +206,13 @@ function goTo(wanted) {
 /** A plain link could not carry the token. */
 async function download() {
   if (!shown) return;
-  const { job } = shown;
+  const { job, live } = shown;
   const tell = (/** @type {Node | string} */ text) => shown?.job.job_id === job.job_id && draw(find("#download-state"), [text]);
   tell(`Fetching ${size(job.output_bytes ?? 0)}…`);
   try {
-    const file = await api.output(job);
+    const file = live?.file ?? (await api.output(job));
     // The page may be some seconds old.
-    const state = stateOf((await api.job(job.job_id)) ?? job);
+    const state = live ? "uncommitted" : stateOf((await api.job(job.job_id)) ?? job);
     const [href, caution] = [URL.createObjectURL(file), state === "final" ? "" : `${state.toUpperCase()}-`];
     el("a", { href, download: `${caution}${job.job_id}.${job.format}` }).click();
     URL.revokeObjectURL(href);

@@ -13,7 +13,8 @@ import { hasResult, stateOf } from "./state.js";
 export function verdict(subject, schedules) {
   const { chosen, name, job } = subject;
   const links = schedules.map((it) => link({ schedule: it.name }, it.name, chosen === null && it.name === name));
-  const nav = links.length ? el("nav", {}, el("span", { class: "faint" }, "Newest result of"), ...links) : "";
+  const toLive = subject.schedule ? el("a", { href: `#${new URLSearchParams({ live: subject.schedule.name })}`, class: "aside" }, "Live figures") : "";
+  const nav = links.length ? el("nav", {}, el("span", { class: "faint" }, "Newest result of"), ...links, toLive) : "";
   if (!job) return [nav, el("h2", {}, "No result"), whyNone(subject), overdue(subject)];
   const windows = job.windows.length ? ` for ${names(job.windows)}` : "";
   return [

@@ -27,24 +27,41 @@ impl Node {
     }
 
     pub fn ingester(&self) -> Ingester {
-        let Self { link, vault, catalog, cpu, engine, scratch, ingest_turns: turns, .. } = self.clone();
-        Ingester { link, vault, catalog, cpu, engine, scratch, turns, host: Arc::new(self.clone()) }
+        let Self { link, vault, catalog, cpu, engine, scratch, ingest_turns: turns, live, .. } = self.clone();
+        Ingester {
+            link,
+            vault,
+            catalog,
+            cpu,
+            engine,
+            scratch,
+            turns,
+            host: Arc::new(self.clone()),
+            live,
+            passing: None,
+        }
     }
 }
 
-/// Runs the schedules and expires old input, whenever this box leads.
+/// Runs the schedules and expires old input, whenever this box leads. On an island it may make live results.
 pub(crate) async fn run_schedules(node: Node) {
     let scheduler = Scheduler {
         link: node.link.clone(),
         worker: node.worker.clone(),
         faults_max: node.policy.faults_max.into(),
         lookout: node.lookout.clone(),
+        live: node.live.clone(),
         host: Arc::new(node.clone()),
+        coordinating: Default::default(),
     };
     let duties = async |lead: Leadership| {
-        tokio::join!(scheduler.run(&lead), retention::keep(&node, lead.clone()));
+        let tally = |job, coverage| {
+            let node = node.clone();
+            async move { node.tally_in_reach(&job, &coverage).await }
+        };
+        tokio::join!(scheduler.run(&lead), retention::keep(&node, lead.clone()), node.live.brief(&lead, tally));
     };
-    node.catalog.while_leading(duties).await;
+    tokio::join!(biased; node.catalog.while_leading(duties), scheduler.run_on_islands());
 }
 
 #[async_trait]

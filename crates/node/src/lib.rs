@@ -12,6 +12,7 @@ mod hindrance;
 mod hosting;
 pub mod http;
 mod jobs;
+mod live;
 pub mod monitor;
 mod node;
 mod output;

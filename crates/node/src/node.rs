@@ -38,6 +38,7 @@ pub struct Node {
     pub vault: Vault,
     pub catalog: Catalog,
     pub worker: Worker,
+    pub live: xorcast_live::Live,
     pub(crate) cpu: Cpu,
     pub(crate) engine: Arc<dyn Engine>,
     pub(crate) sandbox: Option<Arc<dyn Sandbox>>,
@@ -91,12 +92,24 @@ impl Node {
         let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
         let (worker, stop) = (Worker::start(env), CancellationToken::new());
         let (grid_time, known_plan, tallies, spool_status) = Default::default();
+        let (known_time, own_clock): (Arc<time::GridTime>, _) = (Arc::clone(&grid_time), clock.clone());
+        let unix_ms = Box::new(move || known_time.best(own_clock()));
+        let live = xorcast_live::Live::open(xorcast_live::Parts {
+            link: link.clone(),
+            vault: vault.clone(),
+            catalog: catalog.clone(),
+            cpu: cpu.clone(),
+            disk: disk.clone(),
+            unix_ms,
+        })
+        .await;
         let node = Self {
             lookout: Arc::new(xorcast_schedule::Lookout::new(link.clone(), vault.clone())),
             link,
             vault,
             catalog,
             worker,
+            live,
             cpu,
             engine,
             sandbox,
@@ -124,9 +137,11 @@ impl Node {
         node.spawn(crate::retention::forget_queries(node.clone()));
         time::serve(&node);
         schedule::serve(&node);
+        crate::live::unconfirmed::serve(&node, disk.clone());
         crate::archive::start(&node);
         crate::retention::serve(&node, disk.clone());
         node.spawn(hosting::run_schedules(node.clone()));
+        node.spawn(node.live.clone().run());
         node.spawn(placement::run(node.clone()));
         crate::upkeep::start(&node, disk);
         Ok(node)

@@ -199,7 +199,7 @@ impl Node {
             replaces: BTreeSet::new(),
             word: None,
         };
-        Ok(Listed { rows, set_aside_rows: 0, delivered: ingester.list(&file.table.name, delivery).await? })
+        Ok(Listed { rows, set_aside_rows: 0, delivered: ingester.list(file.table, delivery).await? })
     }
 
     async fn load_lookup(&self, who: &str, table: &TableInfo, deliveries: Vec<Pushed>) -> Result<Vec<Acknowledged>> {

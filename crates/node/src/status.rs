@@ -58,6 +58,12 @@ impl Node {
         self.catalog.status().obstacle.map(|obstacle| obstacle.describe(&self.link.grid()))
     }
 
+    pub(crate) fn dark_segments(&self) -> Vec<u16> {
+        let grid = self.link.grid();
+        let is_dark = |&segment: &_| !grid.nodes_on(segment).any(|node| self.link.is_up(node));
+        grid.segments().into_iter().filter(is_dark).map(|segment| segment.0).collect()
+    }
+
     pub fn status(&self) -> api::Status {
         let (grid, log, lossy) = (self.link.grid(), self.catalog.status(), self.link.lossy());
         let boxes = grid.members.iter().map(|(node, member)| api::BoxStatus {
@@ -73,6 +79,8 @@ impl Node {
             log_obstacle: self.log_obstacle(),
             log_needs_operator: log.obstacle.as_ref().is_some_and(Obstacle::needs_operator),
             log_is_recovering: matches!(log.obstacle, Some(Obstacle::Opening { .. })),
+            adrift_s: self.live.adrift_for().map(|it| it.as_secs()),
+            dark_segments: self.dark_segments(),
             faults_max: self.policy.faults_max,
             boxes: boxes.collect(),
         }

@@ -34,6 +34,11 @@ pub(crate) struct GridTime {
 }
 
 impl GridTime {
+    pub fn best(&self, own_unix_ms: i64) -> i64 {
+        let is_far = |grid: &i64| grid.abs_diff(own_unix_ms) > TRUSTED_ERROR_MS_MAX.unsigned_abs();
+        self.carried().filter(is_far).unwrap_or(own_unix_ms)
+    }
+
     /// By the monotonic clock.
     fn carried(&self) -> Option<i64> {
         self.known.lock().map(|(at, unix_ms)| unix_ms.saturating_add(at.elapsed().as_millis() as i64))
@@ -68,8 +73,7 @@ impl Node {
 
     /// For stamps, which cannot wait: the grid's time if this box has learnt it, and otherwise its own.
     pub fn best_unix_ms(&self) -> i64 {
-        let (own, grid) = ((self.clock)(), self.grid_time.carried());
-        grid.filter(|grid| grid.abs_diff(own) > TRUSTED_ERROR_MS_MAX.unsigned_abs()).unwrap_or(own)
+        self.grid_time.best((self.clock)())
     }
 
     /// The same, but a box that has not learnt the grid's time yet asks first.

@@ -2,11 +2,12 @@
 //!
 //! `due` decides which jobs the log should get, `lateness` what they leave out, `admission` which of them may run now, `pace` when an open
 //! window gets a round, and `needs` which old input must stay. All are functions of the log's state and the time. `submitter` and
-//! `rounds` are the leader's loops around them.
+//! `rounds` are the leader's loops around them. `rounds` also runs on an island, by another `basis`, and has `publisher` make live results.
 
 mod admission;
 mod airtime;
 mod arrivals;
+mod basis;
 mod close;
 mod deadline;
 mod due;
@@ -15,12 +16,14 @@ mod lateness;
 mod needs;
 mod pace;
 mod pages;
+mod publisher;
 mod reach;
 mod relocation;
 mod rounds;
 mod submitter;
 #[cfg(test)]
 mod test_log;
+mod turn;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +32,7 @@ use async_trait::async_trait;
 use tokio::sync::watch;
 use xorcast_catalog::{Leadership, PinnedInput};
 use xorcast_job::{JobSpec, Worker};
+use xorcast_live::{Island, Live};
 use xorcast_model::{Digest, Shuffle, Window, wire};
 use xorcast_net::Link;
 
@@ -38,6 +42,8 @@ pub use deadline::Deadline;
 pub use due::due_commands;
 pub use needs::needed_input;
 pub use reach::{Lookout, Reach};
+
+use crate::basis::Basis;
 
 /// Those that a forecaster reads, and that late rows mostly belong to.
 const RECENT_WINDOWS: usize = 2;
@@ -70,13 +76,28 @@ pub struct Scheduler {
     pub worker: Worker,
     pub faults_max: usize,
     pub lookout: Arc<Lookout>,
+    pub live: Live,
     pub host: Arc<dyn Host>,
+    /// Held by whichever runs rounds, so that an island's have ended before the leader's begin.
+    pub coordinating: tokio::sync::Mutex<()>,
 }
 
 impl Scheduler {
     /// Submits jobs and runs rounds. Drop it when the leadership is lost.
     pub async fn run(&self, lead: &Leadership) {
-        tokio::join!(biased; self.lookout.run(lead), submitter::run(self, lead.clone()), rounds::run(self, lead));
+        tokio::join!(biased; self.lookout.run(lead), submitter::run(self, lead.clone()), rounds::run(self, Basis::Log(lead)));
+    }
+
+    /// Runs rounds and makes live results whenever this box is the first of an island. Never returns.
+    pub async fn run_on_islands(&self) {
+        loop {
+            self.live.until_coordinates_island(true).await;
+            let island = Island::new(self.live.clone());
+            tokio::select! { biased;
+                () = self.live.until_coordinates_island(false) => {}
+                () = rounds::run(self, Basis::Island(&island)) => {}
+            }
+        }
     }
 }
 

@@ -10,6 +10,8 @@ const QUIET: Duration = Duration::from_millis(400);
 const ROUNDS_PER_WINDOW: i64 = 15;
 /// Unless this much has come for each box, which is enough for XOR to gain what it can.
 const ROUND_BYTES_PER_BOX: u64 = 1 << 20;
+/// While somebody waits for live results, a round follows new files at least this soon, and rests as long as it has worked.
+const WATCHED_INTERVAL_MS: i64 = 3_000;
 
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -18,6 +20,7 @@ pub(crate) struct Pace {
     /// The change and the bytes that the last round had in full.
     covered: (Position, u64),
     next_unix_ms: i64,
+    next_watched_unix_ms: i64,
     /// What the last round took, and how much was new to it.
     last_ms: i64,
     last_bytes: u64,
@@ -33,12 +36,16 @@ pub(crate) struct Outlook {
     pub bytes: u64,
     pub boxes: u64,
     pub has_lost_owner: bool,
+    pub is_watched: bool,
     pub close_unix_ms: i64,
     pub window_ms: i64,
 }
 
 impl Pace {
     pub fn is_due(&mut self, outlook: &Outlook, now_unix_ms: i64) -> bool {
+        if self.covered.0 == outlook.changed_at || outlook.bytes == 0 {
+            self.next_watched_unix_ms = self.next_watched_unix_ms.max(now_unix_ms);
+        }
         self.seen.take_if(|(changed_at, _)| *changed_at != outlook.changed_at);
         let (_, since_unix_ms) = *self.seen.get_or_insert((outlook.changed_at, now_unix_ms));
         if self.next_unix_ms == 0 && outlook.bytes > 0 {
@@ -48,11 +55,20 @@ impl Pace {
         // Files that never pause must not put a round off for ever.
         let has_waited =
             now_unix_ms >= self.next_unix_ms + if is_quiet { 0 } else { self.interval_ms(outlook, now_unix_ms) / 2 };
+        let is_awaited = outlook.is_watched
+            && now_unix_ms >= self.next_watched_unix_ms + if is_quiet { 0 } else { WATCHED_INTERVAL_MS };
         let has_much = outlook.bytes.saturating_sub(self.covered.1) >= ROUND_BYTES_PER_BOX * outlook.boxes;
         let must_deal = outlook.has_lost_owner && !self.is_hurried(outlook, now_unix_ms);
         let is_urgent = self.failures == 0 && ((has_much && is_quiet) || must_deal);
         let has_work = outlook.bytes > 0 && (outlook.changed_at != self.covered.0 || must_deal);
-        has_work && (has_waited || is_urgent) && outlook.close_unix_ms - now_unix_ms > self.expected_ms(outlook)
+        has_work
+            && (has_waited || is_urgent || is_awaited)
+            && outlook.close_unix_ms - now_unix_ms > self.expected_ms(outlook)
+    }
+
+    /// The change of input that the last round took in. `None` if it failed.
+    pub fn covered(&self) -> Option<Position> {
+        (self.failures == 0).then_some(self.covered.0)
     }
 
     /// Whether the close could cut short a round that deals a lost owner's keys anew.
@@ -92,6 +108,7 @@ impl Pace {
         let rest_ms = (2 * self.last_ms).min((outlook.close_unix_ms - began_unix_ms) / 2);
         let pause_ms = if has_more == Some(true) { 0 } else { self.interval_ms(outlook, began_unix_ms).max(rest_ms) };
         self.next_unix_ms = began_unix_ms + pause_ms;
+        self.next_watched_unix_ms = began_unix_ms + pause_ms.min(WATCHED_INTERVAL_MS.max(2 * self.last_ms));
     }
 }
 
@@ -101,7 +118,15 @@ mod tests {
 
     fn outlook(files: u64) -> Outlook {
         let (close_unix_ms, window_ms) = (900_000, 900_000);
-        Outlook { changed_at: files, bytes: files << 20, boxes: 4, has_lost_owner: false, close_unix_ms, window_ms }
+        Outlook {
+            changed_at: files,
+            bytes: files << 20,
+            boxes: 4,
+            has_lost_owner: false,
+            is_watched: false,
+            close_unix_ms,
+            window_ms,
+        }
     }
 
     #[test]

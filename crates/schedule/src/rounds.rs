@@ -1,137 +1,140 @@
-//! Runs rounds of each schedule's job while its window is open, for as long as this box leads.
+//! Runs rounds of each schedule's job while its window is open, and makes the live results that are asked for. The leader
+//! does, and so does the first box of an island.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Leadership, PinnedInput, RankedSchedule, State};
-use xorcast_job::Worker;
-use xorcast_model::{Digest, Moment, NodeId, Object, SegmentId, Window, wire};
+use xorcast_catalog::{Leadership, PinnedInput, RankedSchedule};
+use xorcast_job::{JobSpec, Worker};
+use xorcast_live::Shift;
+use xorcast_model::{Digest, NodeId, Window, wire};
 use xorcast_net::Link;
 
-use crate::RECENT_WINDOWS;
-use crate::close::{Nearness, nearness};
-use crate::deadline::Deadline;
+use crate::basis::{Basis, Input};
 use crate::pace::{Outlook, Pace};
+use crate::publisher::{Publisher, Rounds};
 use crate::relocation::{CLOSE_DISTANCE_MS_MIN, better_leader};
-use crate::{Scheduler, series_name};
+use crate::turn::Turn;
+use crate::{RECENT_WINDOWS, Scheduler};
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
-struct StepDown<'a>(&'a Worker);
+struct StepDown<'a>(&'a Worker, Basis<'a>);
 
 impl Drop for StepDown<'_> {
     fn drop(&mut self) {
+        if let Basis::Island(_) = self.1 {
+            self.0.retain_series(|_| false);
+        }
         self.0.step_down();
     }
 }
 
 /// The first schedule's rounds wait for no other's.
-pub(crate) async fn run(scheduler: &Scheduler, lead: &Leadership) {
-    let (_step_down, background) = (StepDown(&scheduler.worker), scheduler.worker.in_background());
+pub(crate) async fn run(scheduler: &Scheduler, basis: Basis<'_>) {
+    let _alone = scheduler.coordinating.lock().await;
+    let (_step_down, background) = (StepDown(&scheduler.worker, basis), scheduler.worker.in_background());
+    let shift = Shift::begin(&scheduler.live, basis.schedules(scheduler));
+    let take_over = async {
+        if let Basis::Log(_) = basis {
+            scheduler.worker.take_over().await;
+        }
+    };
     tokio::join!(
-        scheduler.worker.take_over(),
-        run_in_turn(scheduler, lead, &scheduler.worker, 0..1),
-        run_in_turn(scheduler, lead, &background, 1..usize::MAX)
+        take_over,
+        run_in_turn(scheduler, basis, &shift, &scheduler.worker, 0..1),
+        run_in_turn(scheduler, basis, &shift, &background, 1..usize::MAX)
     );
 }
 
-async fn run_in_turn(scheduler: &Scheduler, lead: &Leadership, worker: &Worker, places: Range<usize>) {
+async fn run_in_turn(scheduler: &Scheduler, basis: Basis<'_>, shift: &Shift, worker: &Worker, places: Range<usize>) {
     let (mut paces, mut moved_for) = (BTreeMap::<Digest, Pace>::new(), None);
+    let mut publishers = BTreeMap::<String, Publisher>::new();
     loop {
         sleep(LOOK_INTERVAL).await;
-        let schedules = lead.state(State::ranked_schedules);
+        let schedules = basis.schedules(scheduler);
+        shift.note_schedules(&schedules);
+        publishers.retain(|name, _| schedules.iter().skip(places.start).take(places.len()).any(|it| it.name == *name));
         if schedules.is_empty() {
             worker.retain_series(|_| false);
         }
         for place in places.start..places.end.min(schedules.len()) {
-            let Some(now_unix_ms) = scheduler.host.grid_unix_ms().await else { break };
-            let kept = recent_series(&schedules, now_unix_ms);
+            let Some(now_unix_ms) = basis.unix_ms(scheduler).await else { break };
+            let kept = recent_series(basis, &schedules, now_unix_ms);
             worker.retain_series(|series| kept.contains(series));
             paces.retain(|series, _| kept.contains(series));
-            let (RankedSchedule { name, schedule, .. }, ahead) = (&schedules[place], &schedules[..=place]);
-            let window = Window::containing(now_unix_ms / 1000, schedule.window_s);
-            let (changed_at, bytes) = lead.state(|state| state.last_change(&schedule.tables, window));
-            let series = series_name(name, window);
-            let outlook = Outlook {
-                changed_at,
-                bytes,
-                boxes: scheduler.link.grid().members.len() as u64,
-                has_lost_owner: worker.has_lost_owner(series),
-                close_unix_ms: window.close_unix_ms(schedule.window_s),
-                window_ms: i64::from(schedule.window_s) * 1000,
+            let turn = Turn {
+                scheduler,
+                basis,
+                worker,
+                schedules: &schedules[..=place],
+                began: (Instant::now(), now_unix_ms),
             };
-            let (pace, began) = (paces.entry(series).or_default(), Instant::now());
-            let must_yield =
-                || lead.state(|state| is_pressed(state, ahead, now_unix_ms + began.elapsed().as_millis() as i64));
-            let reads_one_window = schedules[place].range(window).is_none();
-            if window < schedule.from || !reads_one_window || !pace.is_due(&outlook, now_unix_ms) || must_yield() {
+            let RankedSchedule { name, schedule, .. } = turn.ranked();
+            let (window, questions) =
+                (Window::containing(now_unix_ms / 1000, schedule.window_s), shift.questions(name));
+            if turn.ranked().range(window).is_some() {
                 continue;
             }
-            let own = schedule.clone();
-            let Ok(mut input) = lead.study(move |state| state.input_so_far(&own, window, now_unix_ms)).await else {
-                continue;
-            };
-            let (objects, unfit) = do_without_unfit(scheduler, lead, &mut input);
-            let may_move = place == 0 && outlook.close_unix_ms - now_unix_ms > CLOSE_DISTANCE_MS_MIN;
-            if may_move
-                && !pace.is_hurried(&outlook, now_unix_ms)
-                && let Some(successor) = successor(&scheduler.link, lead, &input)
-                && moved_for.replace(series) != Some(series)
-            {
-                tracing::info!(%successor, "handing over to a voter on a quieter segment");
-                lead.hand_over(successor).await;
-                continue;
+            let is_watched = questions.iter().any(|it| it.window.is_none_or(|it| it == window));
+            let mut rounds = Rounds { covered: None, input: None };
+            if window >= schedule.from && (is_watched || basis.has_unasked_rounds(scheduler, place)) {
+                let pace = paces.entry(basis.series(name, window)).or_default();
+                rounds.input = round_if_due(&turn, window, pace, is_watched, &mut moved_for).await;
+                rounds.covered = pace.covered();
             }
-            let key = Digest::of(&wire::encode(&(series, lead.term(), changed_at, now_unix_ms)));
-            let (_running, is_suspended) = watch::channel(false);
-            let mut spec =
-                scheduler.host.job_spec(key, input, Some((name, window)), schedule.options.shuffle, is_suspended);
-            spec.series.iter_mut().for_each(|series| series.is_hurried = pace.is_hurried(&outlook, now_unix_ms));
-            let pressed = async {
-                while !must_yield() {
-                    sleep(LOOK_INTERVAL).await;
-                }
-            };
-            let has_more = tokio::select! { biased;
-                outcome = worker.round(spec) => outcome.inspect_err(|error| tracing::warn!(name, %error, "a round failed")).ok(),
-                () = pressed => None,
-                () = until_hindered(scheduler, Deadline::of(schedule), &unfit) => None,
-            };
-            worker.release(key);
-            if has_more.is_none() && !must_yield() {
-                scheduler.lookout.check_packs(&objects).await;
-            }
-            tracing::info!(schedule = name, %window, bytes, took = ?began.elapsed(), ?has_more, "round");
-            pace.note(&outlook, now_unix_ms, began.elapsed(), has_more);
+            publishers.entry(name.clone()).or_default().answer(&turn, shift, questions, rounds).await;
         }
     }
 }
 
-/// Gives the objects that are left, and the segments whose files were taken out. Lookup tables are always read whole.
-fn do_without_unfit(
-    scheduler: &Scheduler,
-    lead: &Leadership,
-    input: &mut PinnedInput,
-) -> (Vec<Object>, BTreeSet<SegmentId>) {
-    let has_windows = |name: &str| lead.state(|state| state.input().table(name).is_some_and(|it| !it.is_lookup));
-    let mut readings = Vec::from_iter(input.files.iter_mut().filter(|(name, _)| has_windows(name)).map(|it| it.1));
-    let reach = scheduler.lookout.reach(scheduler.host.least_faults_max());
-    let unfit = reach.unfit_for_rounds(readings.iter().flat_map(|files| files.iter()));
-    readings.iter_mut().for_each(|files| files.retain(|file| !unfit.contains(&file.segment)));
-    (readings.into_iter().flatten().flat_map(|file| file.objects.clone()).collect(), unfit)
-}
-
-/// Has the routes sounded if a round takes long, and resolves once a further segment is found poor.
-async fn until_hindered(scheduler: &Scheduler, deadline: Deadline, unfit: &BTreeSet<SegmentId>) {
-    sleep(Duration::from_millis(deadline.doubt_ms().unsigned_abs())).await;
-    let doubted_at = Instant::now();
-    while scheduler.lookout.reach(scheduler.host.least_faults_max()).unfit_for_rounds([]).is_subset(unfit) {
-        scheduler.lookout.doubt(doubted_at.elapsed());
-        sleep(LOOK_INTERVAL).await;
+/// Gives the input of a round that is watched, if it took all of that.
+async fn round_if_due(
+    turn: &Turn<'_>,
+    window: Window,
+    pace: &mut Pace,
+    is_watched: bool,
+    moved_for: &mut Option<Digest>,
+) -> Option<Input> {
+    let (Turn { scheduler, basis, worker, .. }, RankedSchedule { name, schedule, .. }) = (turn, turn.ranked());
+    let ((changed_at, bytes), series) = (basis.last_change(schedule, window).await, basis.series(name, window));
+    let outlook = Outlook {
+        changed_at,
+        bytes,
+        boxes: scheduler.link.grid().members.len() as u64,
+        has_lost_owner: worker.has_lost_owner(series),
+        is_watched,
+        close_unix_ms: window.close_unix_ms(schedule.window_s),
+        window_ms: i64::from(schedule.window_s) * 1000,
+    };
+    let (began, now_unix_ms) = (Instant::now(), turn.unix_ms());
+    if !pace.is_due(&outlook, now_unix_ms) || turn.must_yield(window) {
+        return None;
     }
+    let (input, is_hurried) = (turn.input(window, is_watched).await?, pace.is_hurried(&outlook, now_unix_ms));
+    let may_move = turn.schedules.len() == 1 && outlook.close_unix_ms - now_unix_ms > CLOSE_DISTANCE_MS_MIN;
+    if let Basis::Log(lead) = basis
+        && may_move
+        && !is_hurried
+        && let Some(successor) = successor(&scheduler.link, lead, &input.gathered.input)
+        && moved_for.replace(series) != Some(series)
+    {
+        tracing::info!(%successor, "handing over to a voter on a quieter segment");
+        lead.hand_over(successor).await;
+        return None;
+    }
+    let key = Digest::of(&wire::encode(&(series, scheduler.link.id(), changed_at, now_unix_ms)));
+    let round = |mut spec: JobSpec| {
+        spec.series.iter_mut().for_each(|series| series.is_hurried = is_hurried);
+        worker.round(spec)
+    };
+    let outcome = turn.work(key, window, &input, round).await;
+    let has_more = outcome.and_then(|it| it.inspect_err(|error| tracing::warn!(name, %error, "a round failed")).ok());
+    tracing::info!(schedule = name, %window, bytes, took = ?began.elapsed(), ?has_more, "round");
+    pace.note(&outlook, now_unix_ms, began.elapsed(), has_more);
+    (is_watched && has_more == Some(false)).then_some(input)
 }
 
 /// Only once most boxes have delivered, and while no job would have to start again.
@@ -152,22 +155,12 @@ fn successor(link: &Link, lead: &Leadership, input: &PinnedInput) -> Option<Node
 }
 
 /// Of the open windows, and of those in which late rows should cost only what they change.
-fn recent_series(schedules: &[RankedSchedule], now_unix_ms: i64) -> BTreeSet<Digest> {
+fn recent_series(basis: Basis<'_>, schedules: &[RankedSchedule], now_unix_ms: i64) -> BTreeSet<Digest> {
     let mut recent = BTreeSet::new();
     for RankedSchedule { name, schedule, .. } in schedules {
         let window =
             |back| Window::containing(now_unix_ms / 1000 - back * i64::from(schedule.window_s), schedule.window_s);
-        recent.extend((0..=RECENT_WINDOWS as i64).map(|back| series_name(name, window(back))));
+        recent.extend((0..=RECENT_WINDOWS as i64).map(|back| basis.series(name, window(back))));
     }
     recent
-}
-
-/// Whether one of these schedules is about to make its newest window's first result, or is at it.
-fn is_pressed(state: &State, schedules: &[RankedSchedule], now_unix_ms: i64) -> bool {
-    schedules.iter().any(|it| {
-        let closed = Moment::new(now_unix_ms, it.schedule.window_s).closed;
-        let jobs = Vec::from_iter(state.revisions(&it.name, closed));
-        let is_at_first = jobs.iter().any(|job| job.is_running()) && jobs.iter().all(|job| job.output().is_none());
-        is_at_first || nearness(state, it, now_unix_ms) == Nearness::Closing
-    })
 }

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 pub use history::{Promise, Violation};
 pub use scenario::{Regime, Scenario};
+pub use storm::islands::scenario as island_scenario;
 pub use storm::scenario as storm_scenario;
 use tokio::runtime::{Builder, RngSeed};
 use world::World;
@@ -63,6 +64,12 @@ pub fn start_all_spools(scenario: &Scenario, is_table_late: bool) -> Outcome {
 /// A schedule runs while whole segments and their routes are struck.
 pub fn run_in_storm(scenario: &Scenario) -> Outcome {
     let (outcome, panic) = simulate(scenario, storm::run);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
+/// A grid falls apart, and each side must give live results.
+pub fn run_on_islands(scenario: &Scenario) -> Outcome {
+    let (outcome, panic) = simulate(scenario, storm::islands::run);
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 

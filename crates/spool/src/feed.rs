@@ -184,7 +184,10 @@ impl Feed {
 
     fn start_takes(&mut self, now_unix_s: i64) {
         let now = Instant::now();
-        while let Some((entry, kind)) = self.queue.pop() {
+        // Without the log, each try would only broadcast a file again.
+        while !self.ingester.live.is_adrift()
+            && let Some((entry, kind)) = self.queue.pop()
+        {
             let path = entry.claimed_path();
             let has_just_failed = self.failed.get(&path).is_some_and(|it| now < it.last_at + RETRY_DELAY_MIN);
             if !has_just_failed && let Some(take) = self.take(entry, kind, now_unix_s, now) {

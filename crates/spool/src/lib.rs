@@ -4,6 +4,7 @@
 //! crash at any step it is taken again, and the log counts its content once. The spool keeps no record of its own, so
 //! it may be lost, or restored from any copy: only the collector's receipts say what a window should have.
 
+mod adrift;
 mod disk;
 mod fast_clocks;
 mod feed;
@@ -123,7 +124,9 @@ impl Spool {
             for name in names {
                 feeds.entry(name).or_insert_with_key(|name| {
                     let folder = Folder::of_table(self.disk.clone(), self.root.join(name));
-                    AbortOnDropHandle::new(tokio::spawn(feed::run(self.clone(), folder, name.clone())))
+                    let offers = adrift::run(self.ingester.clone(), folder.clone(), name.clone());
+                    let feed = futures::future::join(feed::run(self.clone(), folder, name.clone()), offers);
+                    AbortOnDropHandle::new(tokio::spawn(async { _ = feed.await }))
                 });
             }
             _ = timeout(pace::IDLE_POLL, arrival).await;

@@ -90,6 +90,7 @@ impl Sources {
         let announcement = (!others.is_empty()).then(|| {
             AbortOnDropHandle::new(tokio::spawn(until_one_feeds(self.ingester.clone(), self.table.clone(), others)))
         });
+        self.ingester.live.note_sources(&self.table, &names);
         (self.names, self.told) = (names, Some(Told { folders, holds_files, announcement }));
         Ok(())
     }

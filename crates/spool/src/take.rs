@@ -52,17 +52,8 @@ impl Taker {
         }
         let _turn = self.ingester.admit(lane).await;
         let _hold = self.ingester.vault.hold_puts();
-        let file = TimedFile {
-            ingester: &self.ingester,
-            table: &self.table,
-            position: self.position,
-            source: self.source(),
-            pushed_for: None,
-            path: self.entry.path(),
-            name: Label::bare(&self.name()),
-            now_unix_s: self.now_unix_s,
-            check_is_unchanged: &|| self.check_unchanged(),
-        };
+        let check = || self.check_unchanged();
+        let file = self.timed_file(&check);
         // A power cut could otherwise bring back a part of a file that has been listed, and that would count as another.
         let sync = self.entry.folder.disk.sync_file(&self.entry.path());
         let (stored, synced) = futures::join!(file.store(lane, self.digests()), sync);
@@ -87,6 +78,20 @@ impl Taker {
             }
         }?;
         Ok(Taken::Done)
+    }
+
+    pub fn timed_file<'a>(&'a self, check_is_unchanged: &'a (dyn Fn() -> Result<()> + Sync)) -> TimedFile<'a> {
+        TimedFile {
+            ingester: &self.ingester,
+            table: &self.table,
+            position: self.position,
+            source: self.source(),
+            pushed_for: None,
+            path: self.entry.path(),
+            name: Label::bare(&self.name()),
+            now_unix_s: self.now_unix_s,
+            check_is_unchanged,
+        }
     }
 
     pub fn name(&self) -> String {

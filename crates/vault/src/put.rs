@@ -140,7 +140,12 @@ impl Vault {
         let hashed = self.0.cpu.brief(move || (Manifest::of(&chunks), chunks));
         let ((first_slot, cell), (manifest, chunks)) = futures::join!(slot, hashed);
         self.0.listener.tell(topic, manifest.digest(), &chunks);
-        let boxes_needed = self.boxes_needed(protection);
+        let mut boxes_needed = self.boxes_needed(protection);
+        // What can be made again does not wait for more boxes than an island has.
+        let up = || self.0.link.grid().nodes().filter(|&node| self.0.link.is_up(node)).count();
+        if job.is_some() && up() < boxes_needed {
+            boxes_needed = up().div_ceil(2).max(1);
+        }
         let content = Arc::new(Content {
             chunks,
             manifest,

@@ -23,6 +23,7 @@ pub enum Command {
     Cut(NodeId, bool),
     BlockMulticast(bool),
     DelayMs(u16),
+    Isolate(bool),
 }
 
 pub struct EmulatorControl(NetworkConfig);
@@ -40,6 +41,11 @@ impl EmulatorControl {
     /// A box that is cut off neither sends nor receives, even after a restart.
     pub async fn set_cut(&self, node: NodeId, cut: bool) -> io::Result<()> {
         self.ask(self.0.find_box(node)?.segment, &Command::Cut(node, cut)).await.map(drop)
+    }
+
+    /// The boxes of a segment that is isolated hear only each other.
+    pub async fn set_isolated(&self, segment: SegmentId, isolated: bool) -> io::Result<()> {
+        self.ask(segment, &Command::Isolate(isolated)).await.map(drop)
     }
 
     pub async fn set_multicast_blocked(&self, segment: SegmentId, blocked: bool) -> io::Result<()> {

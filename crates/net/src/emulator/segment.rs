@@ -46,6 +46,7 @@ pub struct Segment {
     random: SmallRng,
     cut: BTreeSet<NodeId>,
     multicast_blocked: bool,
+    is_isolated: bool,
     /// One for each attached box.
     pub ports: BTreeMap<NodeId, Port>,
     pub bundle_bytes_max: usize,
@@ -69,6 +70,7 @@ impl Segment {
             random,
             cut,
             multicast_blocked: false,
+            is_isolated: false,
             ports,
             bundle_bytes_max: BUNDLE_BYTES_MAX,
             bundles,
@@ -81,6 +83,7 @@ impl Segment {
             Command::Cut(node, true) => _ = self.cut.insert(node),
             Command::Cut(node, false) => _ = self.cut.remove(&node),
             Command::BlockMulticast(blocked) => self.multicast_blocked = blocked,
+            Command::Isolate(isolated) => self.is_isolated = isolated,
             Command::DelayMs(ms) => self.delay = Duration::from_millis(ms.into()),
         }
         self.channel.traffic
@@ -98,6 +101,7 @@ impl Segment {
     fn enqueue(&mut self, now: Time, from: Option<NodeId>, record: Record) {
         let allowed = from.map_or(record.segment == self.id && record.to.is_some(), |node| !self.cut.contains(&node));
         if allowed
+            && (from.is_some() || !self.is_isolated)
             && record.datagram.len() <= DATAGRAM_BYTES_MAX
             && let Some(leaves_at) =
                 self.channel.admit_late(self.ticks.map_or(now, |[before, _]| before), now, &record.datagram)
@@ -129,6 +133,7 @@ impl Segment {
                 Some(node) if record.segment == self.id => {
                     _ = self.ports.get_mut(&node).map(|port| deliver(node, port, false))
                 }
+                Some(_) if self.is_isolated => {}
                 Some(_) => {
                     let bundles = self.bundles.entry(record.segment).or_default();
                     if bundles

@@ -2,6 +2,7 @@
 
 mod audit;
 mod feeds;
+mod live;
 mod schedules;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use xorcast_model::engine::OutputFormat;
 
 pub use self::audit::*;
 pub use self::feeds::*;
+pub use self::live::*;
 pub use self::schedules::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -269,6 +271,12 @@ pub struct Status {
     /// Whether it is a forced recovery that is taking back results, and ends by itself.
     #[serde(default)]
     pub log_is_recovering: bool,
+    /// For how long this box has done without the log. It then acknowledges nothing, and gives only live results.
+    #[serde(default)]
+    pub adrift_s: Option<u64>,
+    /// The segments of which it can reach no box.
+    #[serde(default)]
+    pub dark_segments: Vec<u16>,
     pub faults_max: u8,
     pub boxes: Vec<BoxStatus>,
 }

@@ -6,6 +6,7 @@ mod bodies;
 mod console;
 mod feeds;
 mod inbox;
+mod live;
 mod monitor;
 mod openapi;
 mod queries;
@@ -63,7 +64,9 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
         listings: Arc::new(Semaphore::new(LISTINGS_AT_ONCE_MAX)),
     };
     let mut routes = Routes::new(api);
-    for add_to in [add_to, audit::add_to, feeds::add_to, monitor::add_to, queries::add_to, schedules::add_to] {
+    for add_to in
+        [add_to, audit::add_to, feeds::add_to, live::add_to, monitor::add_to, queries::add_to, schedules::add_to]
+    {
         add_to(&mut routes);
     }
     Ok(routes.into_router().merge(console::router()))
@@ -324,7 +327,13 @@ async fn output(
 }
 
 async fn send_output(api: &Api, params: OutputParams) -> Result<Response> {
-    let file = api.node.output(&params.id, params.offset).await?;
+    let (file, is_unconfirmed) = match params.provisional {
+        true => api.node.output_in_reach(&params.id, params.offset).await?,
+        false => (api.node.output(&params.id, params.offset).await?, false),
+    };
+    if is_unconfirmed {
+        return Ok(([("xorcast-unconfirmed", "true")], send_file(file).await?).into_response());
+    }
     if file.is_provisional && !params.provisional {
         return Err(Error::new(ErrorKind::NotNow, "the result is provisional: ask with provisional=true"));
     }

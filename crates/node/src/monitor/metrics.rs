@@ -55,6 +55,9 @@ impl Node {
         page.family("build_info", "The program's version.", "version", [(&own.version, 1.0)]);
         page.single("has_leader", "Whether this box knows a leader.", own.leader.is_some().into());
         page.single("is_leader", "Whether this box leads.", (self.catalog.status().role == Role::Leader).into());
+        let adrift_s = self.live.adrift_for().unwrap_or_default().as_secs();
+        page.single("adrift_seconds", "How long this box has done without the log, or 0.", adrift_s);
+        page.single("dark_segments", "Segments of which this box hears no box.", self.dark_segments().len() as u64);
         let sent = Class::ALL.map(|class| (class.name(), link.sent[class] as f64));
         page.family("sent_bytes_total", "Airtime that this box has used, with framing.", "class", sent);
         let causes =
@@ -84,6 +87,8 @@ impl Node {
         page.single("stored_bytes", "Input and results that this box keeps.", stored);
         page.family("heap_bytes", "Memory that is allocated now.", "", heap_bytes().map(|bytes| ("", bytes.into())));
         page.single("job_memory_bytes", "Memory that jobs hold.", memory.used_bytes() as u64);
+        let ages = self.live.ages().into_iter().map(|(schedule, age)| (schedule, age.as_secs_f64()));
+        page.family("live_age_seconds", "The age of the newest live result that this box makes.", "schedule", ages);
         page.single("job_memory_limit_bytes", "What they may hold before they spill.", memory.limit_bytes() as u64);
         Ok(())
     }

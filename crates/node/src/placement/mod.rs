@@ -59,7 +59,10 @@ impl Node {
         let Some(segment) = segment else { return Ok(None) };
         let mut known = self.known_plan.0.lock().await;
         if known.as_ref().is_none_or(|(_, at, read_for)| window > *read_for || at.elapsed() > PLAN_AGE_MAX) {
-            *known = Some((self.placement_plan().await?.0, Instant::now(), window));
+            tokio::select! { biased;
+                () = self.live.until_adrift() => {}
+                plan = self.placement_plan() => *known = Some((plan?.0, Instant::now(), window)),
+            }
         }
         Ok(known.as_ref().and_then(|(plan, ..)| plan.design(segment, window)))
     }

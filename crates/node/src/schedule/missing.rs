@@ -4,7 +4,7 @@
 //! highest that it had in the results just before, and in the last whole one. That takes no further job, and a key
 //! that is missing altogether shows up too.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,17 +13,14 @@ use futures::future::{join_all, join3, try_join};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{BASELINE_WINDOWS, Baseline, Baselines, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Usual};
+use xorcast_live::Tally;
 use xorcast_vault::margin;
 
 use crate::{Error, Node, Result, api};
 
 const TALLIES_KEPT_MAX: usize = 2 * (BASELINE_WINDOWS + 2);
-const KEYS_MAX: usize = 20_000;
 /// How often the keepers of an output that is slow to come are asked whether they are there.
 const REACH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The count of each key.
-type Tally = BTreeMap<String, u64>;
 
 /// Those of the results that were asked about last. A result never changes.
 #[derive(Default)]
@@ -60,13 +57,7 @@ impl Node {
         let (alike, others): (Vec<_>, Vec<_>) =
             earlier.iter().partition(|(it, _)| it.sql == job.sql && it.format == job.format);
         // The result itself must not be held back, and shares that are unknown mislead nobody.
-        let tally = async |job: &Job| {
-            let tally = tokio::select! { biased;
-                tally = self.tally_of(job, coverage) => tally,
-                () = self.until_out_of_reach(job) => Err(Error::unavailable("its output is out of reach")),
-            };
-            tally.inspect_err(|error| tracing::debug!(job = ?job.id, %error, "cannot count a result's keys")).ok()
-        };
+        let tally = async |job: &Job| self.tally_in_reach(job, coverage).await;
         let tally_all = |results: &[&'_ Baseline]| {
             join_all(Vec::from_iter(results.iter().map(|it| it.0.clone()).map(async |it| tally(&it).await)))
         };
@@ -92,6 +83,14 @@ impl Node {
             api::KeyShare { key: key.clone(), missing_share: evidence.share(own.get(key).copied().unwrap_or(0), usual) }
         });
         Ok(api::Missing { missing_share, key_column: Some(coverage.key.clone()), keys: keys.collect() })
+    }
+
+    pub(crate) async fn tally_in_reach(&self, job: &Job, coverage: &Coverage) -> Option<Arc<Tally>> {
+        let tally = tokio::select! { biased;
+            tally = self.tally_of(job, coverage) => tally,
+            () = self.until_out_of_reach(job) => Err(Error::unavailable("its output is out of reach")),
+        };
+        tally.inspect_err(|error| tracing::debug!(job = ?job.id, %error, "cannot count a result's keys")).ok()
     }
 
     async fn until_out_of_reach(&self, job: &Job) {
@@ -126,24 +125,5 @@ impl Node {
 }
 
 pub(super) fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally> {
-    let mut reader = csv::Reader::from_reader(output);
-    let header = reader.headers().map_err(Error::invalid)?;
-    let column = |name: &String| {
-        let position = header.iter().position(|column| column == name);
-        position.ok_or_else(|| {
-            Error::invalid(format!("the query has no column {name:?}: it has {:?}", Vec::from_iter(header)))
-        })
-    };
-    let (key, count) = (column(&coverage.key)?, column(&coverage.count)?);
-    let mut tally = Tally::new();
-    for row in reader.records() {
-        let row = row.map_err(Error::invalid)?;
-        let rows = row[count].parse().map_err(|_| Error::invalid(format!("{:?} is not a count", coverage.count)))?;
-        let sum = tally.entry(row[key].to_owned()).or_default();
-        *sum = sum.saturating_add(rows);
-        if tally.len() > KEYS_MAX {
-            return Err(Error::invalid(format!("{:?} has over {KEYS_MAX} values", coverage.key)));
-        }
-    }
-    Ok(tally)
+    xorcast_live::tally(output, coverage).map_err(Error::invalid)
 }

@@ -32,6 +32,7 @@ use self::oracle::{Check, Input, Oracle, Pinned};
 use self::plot::{Collector, Plot};
 pub use self::premises::Premises;
 use self::record::{Backfill, CollectorIndex, FileId, Record};
+pub use self::spool::ROOT as SPOOL_ROOT;
 use self::spool::Spool;
 use crate::scenario::pick;
 use crate::script::{PROGRESS_LIMIT, until};

@@ -161,6 +161,11 @@ impl Spool {
         (system.has_leases, system.has_notices) = (false, false);
     }
 
+    /// As on a local disk.
+    pub fn let_see(&self) {
+        self.0.lock().has_leases = true;
+    }
+
     /// For the box, until the next crash.
     pub fn mount(&self) -> Arc<dyn SpoolDisk> {
         let mut system = self.0.lock();
@@ -180,6 +185,13 @@ impl Spool {
         let inode = system.names[path];
         system.files.entry(inode).and_modify(|file| file.was_renamed_in = true);
         system.arrivals.send_replace(());
+    }
+
+    /// And syncs its folder.
+    pub fn put_durably(&self, path: &Path, bytes: &[u8]) {
+        self.put(path, bytes);
+        let system = &mut *self.0.lock();
+        system.files.entry(system.names[path]).and_modify(|file| _ = file.places.drain(..file.places.len() - 1));
     }
 
     /// Opens a file to be written in place, unless there is one of that name.

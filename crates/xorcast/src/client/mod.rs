@@ -3,6 +3,7 @@
 mod deal;
 mod ingest;
 mod jobs;
+mod live;
 
 use std::fs;
 use std::path::Path;

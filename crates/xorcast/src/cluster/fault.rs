@@ -12,6 +12,7 @@ use xorcast_net::EmulatorControl;
 
 use super::Cluster;
 use super::process::{Process, kill_all};
+use crate::exit::bad_input;
 
 const REJOIN_WAIT_MAX: Duration = Duration::from_secs(5);
 
@@ -31,11 +32,23 @@ pub enum Fault {
     Restart,
     /// Kill it and empty its data folder
     Wipe,
+    /// For segments: their boxes hear only each other
+    Isolate,
+    /// Ends isolate
+    Rejoin,
 }
 
 impl Cluster {
     pub async fn fault(&mut self, fault: Fault, names: &[String]) -> Result<()> {
-        let mut positions = names.iter().map(|name| self.state.position(name)).collect::<Result<Vec<_>>>()?;
+        let position = |name: &String| match fault {
+            Fault::Isolate | Fault::Rejoin => {
+                let first = self.state.nodes.iter().position(|node| node.segment.0.to_string() == *name);
+                first
+                    .ok_or_else(|| bad_input(format!("this machine runs no segment {name:?}: give a segment's number")))
+            }
+            _ => self.state.position(name),
+        };
+        let mut positions = names.iter().map(position).collect::<Result<Vec<_>>>()?;
         positions.sort();
         positions.dedup();
         let struck = self.strike(fault, &positions).await;
@@ -53,6 +66,14 @@ impl Cluster {
             Fault::Resume => self.signal(positions, Signal::CONT),
             Fault::Slow => positions.iter().try_for_each(|&position| self.start_throttle(position)),
             Fault::Cut => self.set_cut(positions, true).await,
+            Fault::Isolate | Fault::Rejoin => {
+                let control = EmulatorControl::new(&self.config.network);
+                for segment in positions.iter().map(|&position| self.state.nodes[position].segment) {
+                    let isolated = control.set_isolated(segment, fault == Fault::Isolate).await;
+                    isolated.with_context(|| format!("the emulator of segment {} is silent", segment.0))?;
+                }
+                Ok(())
+            }
             Fault::Heal => {
                 for &position in positions {
                     if self.stop_throttle(position)? {

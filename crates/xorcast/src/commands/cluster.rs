@@ -31,12 +31,12 @@ pub enum Command {
     Down(ClusterArg),
     /// Print the emulators' own counters, as JSON
     Traffic(ClusterArg),
-    /// Break or mend boxes
+    /// Break or mend boxes, or the uplinks of segments
     Fault {
         #[command(flatten)]
         cluster: ClusterArg,
         action: Fault,
-        #[arg(required = true, value_name = "NODE")]
+        #[arg(required = true, value_name = "NODE|SEGMENT")]
         nodes: Vec<String>,
     },
     /// Start the log of a new grid of real boxes, once three quarters of them run. A second time it refuses
@@ -142,6 +142,11 @@ pub async fn status(args: StatusArgs) -> Result<()> {
         status.faults_max
     ))?;
     status.log_obstacle.iter().try_for_each(|obstacle| print(format_args!("Nothing can commit: {obstacle}.")))?;
+    if let Some(seconds) = status.adrift_s {
+        print(format_args!(
+            "It has done without the log for {seconds} s. `xorcast schedule live` gives figures for what it can reach."
+        ))?;
+    }
     let mut segments = BTreeMap::<u16, Vec<&BoxStatus>>::new();
     status.boxes.iter().for_each(|it| segments.entry(it.segment).or_default().push(it));
     for (segment, boxes) in segments {

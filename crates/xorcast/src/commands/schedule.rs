@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use reqwest::header::HeaderMap;
 use xorcast_model::Window;
-use xorcast_node::api::{Backfill, Backfilled, RemoveSchedule, ResultQuery, Schedule, SetSchedule};
+use xorcast_model::engine::OutputFormat;
+use xorcast_node::api::{Backfill, Backfilled, LiveQuery, RemoveSchedule, ResultQuery, Schedule, SetSchedule};
 
 use super::{ClusterArg, FormatArg, ReportArg};
 use crate::exit::{bad_input, print};
-use crate::files::read_text;
+use crate::files::{WholeFile, read_text};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -66,6 +68,25 @@ pub enum Command {
     List(ClusterArg),
     /// Stop running a schedule, and cancel its running jobs and backfills. Its results stay
     Remove(ScheduleArg),
+    /// Write the newest figures in reach, as CSV. They are not committed, and need no leader
+    Live {
+        #[command(flatten)]
+        schedule: ScheduleArg,
+        /// [default: the newest that has rows]
+        #[arg(long, value_name = "W")]
+        window: Option<Window>,
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// Ask this box, for what it can reach [default: one that has the log, or else any]
+        #[arg(long, value_name = "NODE")]
+        node: Option<String>,
+        /// Accept only figures other than these
+        #[arg(long, value_name = "LIVE_ID")]
+        after: Option<String>,
+        /// Wait this long for figures, if there are none yet
+        #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = seconds)]
+        wait: Duration,
+    },
     /// Write the result of the newest window that has one
     Result {
         #[command(flatten)]
@@ -154,6 +175,14 @@ pub async fn execute(command: Command) -> Result<()> {
             client.post::<()>("/v1/schedule/remove", &RemoveSchedule { name: name.clone() }).await?;
             print(format_args!("schedule {name} is removed"))
         }
+        Command::Live { schedule: ScheduleArg { cluster, name }, window, output, node, after, wait } => {
+            super::check_name_fits(&output, OutputFormat::Csv)?;
+            let file = WholeFile::create(&output)?;
+            let query = LiveQuery { schedule: name, window: window.map(|it| it.to_string()), after, wait_ms: 0 };
+            let (headers, csv) = cluster.client()?.live(query, node.as_deref(), wait).await?;
+            file.finish_with(&csv)?;
+            announce_live(&headers)
+        }
         Command::Result {
             schedule: ScheduleArg { cluster, name },
             window,
@@ -176,6 +205,16 @@ pub async fn execute(command: Command) -> Result<()> {
             report.give(&fetched)
         }
     }
+}
+
+fn announce_live(headers: &HeaderMap) -> Result<()> {
+    let said = |name| headers.get(format!("xorcast-{name}")).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let [id, window, as_of, segments, heard_at] = ["live-id", "window", "as-of", "segments", "log-heard-at"].map(said);
+    print(format_args!("{id} is not committed. It has window {window} as of {as_of}, from segments {segments}"))?;
+    if said("island") == "true" {
+        print(format_args!("It is from an island, which knows of no withdrawal or new SQL since {heard_at}"))?;
+    }
+    Ok(())
 }
 
 fn seconds(text: &str) -> Result<Duration> {

@@ -65,7 +65,9 @@ async fn the_description_matches_the_router_and_its_answers() {
     paths.keys().for_each(|path| assert!(manual.contains(path), "the manual lacks {path}"));
 
     let sql = site.read("sum.sql");
+    let live = site.ok("schedule live --cluster c --name s --output live.csv --wait 60");
     let example = |path: &str, name: &str| match name {
+        "id" if path == "/v1/live/input" => json!(live.split(' ').next()),
         "id" | "job_id" => json!("j"),
         "table" => json!("t"),
         "schedule" => json!("s"),

@@ -77,7 +77,8 @@ async fn objects_that_were_swept_do_not_take_the_place_of_a_file_that_is_only_sh
         let pack = cluster.disks[keeper].files().into_iter().find(|it| it.name.contains(&format!("{:016x}", kept.0)));
         cluster.disks[keeper].mount().remove(&pack.unwrap().name).await.unwrap();
     }
-    let error = node.ingester().list("t", delivery).await.unwrap_err();
+    let table = node.ingester().table_info("t".into()).await.unwrap();
+    let error = node.ingester().list(&table, delivery).await.unwrap_err();
     assert_eq!(listed().await.unwrap().unwrap().objects[0].id, kept, "{error}");
     assert!(error.to_string().contains("send it again"), "{error}");
 }

@@ -11,6 +11,7 @@ mod expiry;
 mod failover;
 mod finality;
 mod grid;
+mod islands;
 mod keys;
 mod lone_columns;
 mod losses;

@@ -1,0 +1,54 @@
+//! Lets live results read a file while the log is out of reach. Nothing is acknowledged: its sender keeps it, and takes it
+//! in again when the log is back.
+
+use std::collections::BTreeSet;
+
+use xorcast_catalog::{Delivery, File, Route};
+use xorcast_live::{Offer, first_recent, offer_key};
+use xorcast_model::Window;
+
+use super::TimedFile;
+use crate::{Digests, Ingester, Lane, Result};
+
+impl TimedFile<'_> {
+    /// Stores the file's recent rows on the boxes in reach, for as long as their windows have live results. `None` if it has
+    /// no such rows, or cannot be read. Only a failure that may pass is an error.
+    pub async fn offer(&self, listed_name: &str, digests: Digests) -> Result<Option<Offer>> {
+        let Self { table, position, pushed_for, now_unix_s, check_is_unchanged, .. } = *self;
+        if let Some(offer) = self.ingester.live.find_offer(&table.name, &self.source, digests.sha256) {
+            return Ok(Some(offer));
+        }
+        let ingester = &Ingester { passing: Some(offer_key(now_unix_s, table.window_s)), ..self.ingester.clone() };
+        let (source, path, name) = (self.source.clone(), self.path.clone(), self.name.clone());
+        let file =
+            TimedFile { ingester, table, position, source, pushed_for, path, name, now_unix_s, check_is_unchanged };
+        let wanted = first_recent(now_unix_s, table.window_s)..=*self.plausible().end();
+        let (pass, _) = file.store_pass(Lane::Live, wanted.clone(), async {}).await?;
+        if pass.outcome.is_err() {
+            return Ok(None);
+        }
+        let (node, segment) = (ingester.link.id(), ingester.segment()?);
+        let part = |(&window, &rows): (&Window, &u64)| {
+            let objects = pass.objects.iter().filter(|it| it.0 == window).map(|it| it.1.clone()).collect();
+            (window, File { node, segment, name: listed_name.to_owned(), content: digests.blake3, rows, objects })
+        };
+        let delivery = Delivery {
+            source: file.source,
+            via: node,
+            sha256: digests.sha256,
+            blake3: digests.blake3,
+            route: Route::Spooled,
+            arrived_in: Window::containing(now_unix_s, table.window_s),
+            parts: pass.tally.rows.range(wanted).map(part).collect(),
+            listed_from: None,
+            is_complete: true,
+            flaw: None,
+            set_aside_rows: 0,
+            has_optional_column: false,
+            stored_after: position,
+            replaces: BTreeSet::new(),
+            word: None,
+        };
+        Ok(ingester.live.offer(table, &delivery))
+    }
+}

@@ -1,0 +1,143 @@
+//! What an island needs of the log. Every box keeps the newest that it has heard, on its disk too.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use xorcast_catalog::{File, Position, RankedSchedule, State, Table, Withdrawals};
+use xorcast_log::record::{self, Content};
+use xorcast_model::{Object, Window, cbor};
+use xorcast_store::Disk;
+
+use crate::{Live, Usual, first_recent};
+
+const FILE: &str = "live/briefing";
+
+/// A stored format. It has the schedules that can have live results, and the tables that they read.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Briefing {
+    #[n(0)]
+    pub schedules: Vec<RankedSchedule>,
+    #[n(1)]
+    pub tables: BTreeMap<String, Table>,
+    /// The present version of each lookup table.
+    #[n(2)]
+    pub lookups: BTreeMap<String, Vec<File>>,
+    #[n(3)]
+    pub withdrawals: BTreeMap<String, Withdrawals>,
+    /// By schedule.
+    #[cbor(n(4), with = "cbor::shared")]
+    pub usual: BTreeMap<String, Arc<Usual>>,
+}
+
+/// A later one is better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub(crate) struct Stamp {
+    #[n(0)]
+    pub edition: Edition,
+    /// When a leader last found it true.
+    #[n(1)]
+    pub heard_unix_ms: i64,
+}
+
+/// Where the log was, and a count for changes that are not in the log.
+pub(crate) type Edition = (Position, u64);
+
+/// A briefing as it travels and is stored.
+#[derive(Clone, Default, Encode, Decode)]
+pub(crate) struct Sealed {
+    #[n(0)]
+    pub stamp: Stamp,
+    /// Empty for a box that has this edition.
+    #[cbor(n(1), with = "cbor::shared")]
+    pub compressed: Bytes,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Held {
+    pub sealed: Sealed,
+    pub briefing: Arc<Briefing>,
+}
+
+impl Briefing {
+    pub(crate) fn of(state: &State, now_unix_s: i64, usual: &BTreeMap<String, Arc<Usual>>) -> Self {
+        let mut briefing = Self { schedules: state.ranked_schedules(), ..Self::default() };
+        briefing.schedules.retain(|it| it.range(it.schedule.from).is_none());
+        for RankedSchedule { name, schedule, .. } in &briefing.schedules {
+            briefing
+                .usual
+                .extend(usual.get(name).filter(|it| it.is_for(schedule)).map(|it| (name.clone(), it.clone())));
+            let tables = schedule.tables.iter().filter_map(|name| state.input().table(name));
+            briefing.tables.extend(tables.map(|table| (table.name.clone(), table)));
+        }
+        for (name, Table { is_lookup, window_s, .. }) in &briefing.tables {
+            if *is_lookup {
+                let version = state.input().lookup_version(name, None);
+                briefing.lookups.extend(version.map(|(_, it)| (name.clone(), it.files.clone())));
+                continue;
+            }
+            let starts = first_recent(now_unix_s, *window_s).start_unix_s..=now_unix_s + i64::from(*window_s);
+            let recent = starts.step_by(*window_s as usize).map(|start_unix_s| Window { start_unix_s });
+            briefing.withdrawals.insert(name.clone(), state.input().withdrawals(name, recent));
+        }
+        briefing
+    }
+
+    pub(crate) fn lookup_objects(&self) -> impl Iterator<Item = &Object> {
+        self.lookups.values().flatten().flat_map(|file| &file.objects)
+    }
+}
+
+impl Sealed {
+    fn open(self) -> Option<Held> {
+        Some(Held { briefing: Arc::new(cbor::decode_compressed(&self.compressed).ok()?), sealed: self })
+    }
+}
+
+pub(crate) async fn read(disk: &dyn Disk) -> Held {
+    let Ok(Content::Cbor(content)) = record::read_whole(disk, FILE).await else { return Held::default() };
+    cbor::decode(&content).ok().and_then(Sealed::open).unwrap_or_default()
+}
+
+impl Live {
+    pub fn briefing(&self) -> Arc<Briefing> {
+        self.briefing.borrow().briefing.clone()
+    }
+
+    /// The log's tables, schedules and withdrawals are known as they were then.
+    pub fn log_heard_unix_ms(&self) -> Option<i64> {
+        Some(self.stamp().heard_unix_ms).filter(|_| self.stamp() != Stamp::default())
+    }
+
+    pub(crate) fn stamp(&self) -> Stamp {
+        self.briefing.borrow().sealed.stamp
+    }
+
+    pub(crate) fn sealed_for(&self, known: Edition) -> Sealed {
+        let sealed = self.briefing.borrow().sealed.clone();
+        if sealed.stamp.edition > known { sealed } else { Sealed { stamp: sealed.stamp, compressed: Bytes::new() } }
+    }
+
+    /// Takes it if it is better. `prepare` gets a new edition first.
+    pub(crate) async fn adopt(&self, sealed: Sealed, prepare: impl AsyncFnOnce(&Briefing)) {
+        if sealed.stamp.edition <= self.stamp().edition {
+            self.briefing.send_if_modified(|held| {
+                let own = &mut held.sealed.stamp;
+                let is_news = own.edition == sealed.stamp.edition && *own < sealed.stamp;
+                is_news.then(|| *own = sealed.stamp).is_some()
+            });
+            return;
+        }
+        let Some(held) = self.cpu.brief(move || sealed.open()).await else { return };
+        prepare(&held.briefing).await;
+        let _turn = self.adopting.lock().await;
+        if held.sealed.stamp > self.stamp() {
+            let content = record::frame(cbor::encode(&held.sealed));
+            self.briefing.send_replace(held);
+            if let Err(error) = self.disk.put(FILE, content).await {
+                tracing::warn!(%error, "after a restart without the log, this box may have older schedules");
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! A live result.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use xorcast_catalog::Coverage;
+use xorcast_model::{SegmentId, Window, cbor};
+
+use crate::shares::with_shares;
+use crate::{NoFigures, Usual, tally};
+
+pub const FIGURES_BYTES_MAX: u64 = 32 << 20;
+const ZSTD_LEVEL: i32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Label {
+    #[n(0)]
+    pub id: String,
+    #[n(1)]
+    pub window: Window,
+    #[n(2)]
+    pub as_of_unix_ms: i64,
+    #[n(3)]
+    pub segments: BTreeSet<SegmentId>,
+    #[n(4)]
+    pub log_heard_unix_ms: i64,
+    #[n(5)]
+    pub is_of_island: bool,
+    /// Of the CSV.
+    #[n(6)]
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Figures {
+    #[n(0)]
+    pub label: Label,
+    /// CSV, by zstd. In a reply it is empty if the asker has it.
+    #[cbor(n(1), with = "cbor::shared")]
+    pub compressed: Bytes,
+}
+
+impl Figures {
+    /// From a job's output as zstd frames. `progress` is the share of the window's readings that are due.
+    pub fn new(
+        label: Label,
+        frames: &[Bytes],
+        coverage: Option<&Coverage>,
+        usual: Option<&Usual>,
+        progress: f64,
+    ) -> Result<Self, NoFigures> {
+        let compose = || -> std::io::Result<_> {
+            let mut csv = zstd::decode_all(&*frames.concat())?;
+            if let Some(coverage) = coverage {
+                // Figures without shares are better than none.
+                let tally = tally(&csv, coverage).ok();
+                let usual = usual.filter(|_| tally.is_some());
+                csv = with_shares(&csv, &tally.unwrap_or_default(), coverage, usual, progress)?;
+            }
+            let compressed = zstd::bulk::compress(&csv, ZSTD_LEVEL)?;
+            Ok(Self {
+                label: Label { bytes: csv.len() as u64, ..label },
+                compressed: Bytes::copy_from_slice(&compressed),
+            })
+        };
+        compose().map_err(|error| NoFigures::NotNow(format!("the live result cannot be written: {error}")))
+    }
+
+    /// The CSV.
+    pub fn reader(&self) -> std::io::Result<impl std::io::Read + Send + use<>> {
+        zstd::Decoder::with_buffer(std::io::Cursor::new(self.compressed.clone()))
+    }
+}

@@ -1,0 +1,223 @@
+//! Live results: a schedule's figures for the files in reach, which nobody commits.
+//!
+//! The leader makes them from the log. Boxes that have lost it are *adrift*, and those in reach of each other are an
+//! *island*, whose first box makes them from what the boxes keep:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `briefing`, `author`, `courier`, `lookups` | What the log says of tables and schedules, and how it gets onto every box's disk |
+//! | `notes`, `journal` | The files that a segment has listed, and those that wait for the log |
+//! | `island`, `selection` | How an island finds its files, and counts each once |
+//! | `desk`, `figures`, `shares` | Who has asked for figures, and what they get |
+//!
+//! The `schedule` crate runs the rounds and jobs. Nothing here ever reaches the log, so none of it can change a committed result.
+
+mod author;
+mod briefing;
+mod calls;
+mod courier;
+mod desk;
+mod figures;
+mod island;
+mod journal;
+mod lookups;
+mod notes;
+mod selection;
+mod shares;
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use xorcast_catalog::{Catalog, window_after};
+use xorcast_model::{Cpu, Digest, NodeId, SegmentId, Window};
+use xorcast_net::Link;
+use xorcast_store::Disk;
+use xorcast_vault::Vault;
+
+pub use crate::briefing::Briefing;
+pub use crate::desk::{NoFigures, Question, Shift};
+pub use crate::figures::{FIGURES_BYTES_MAX, Figures, Label};
+pub use crate::island::{Gathered, Island};
+pub use crate::notes::{Note, Offer};
+pub use crate::shares::{Tally, Usual, progress, tally};
+
+/// Closed windows that have live results, unless they are shorter than [`RECENT_S_MIN`] together.
+const RECENT_WINDOWS: i64 = 4;
+const RECENT_S_MIN: i64 = 600;
+/// Without a leader for so long, a box is adrift. An election takes less.
+const LEADERLESS_MAX: Duration = Duration::from_secs(10);
+/// The same while most voters are out of reach, so that there can be no election.
+const HOPELESS_MAX: Duration = Duration::from_secs(2);
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const TIDY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What a box lends to live results.
+pub struct Parts {
+    pub link: Link,
+    pub vault: Vault,
+    pub catalog: Catalog,
+    pub cpu: Cpu,
+    pub disk: Arc<dyn Disk>,
+    /// The grid's time if it is known, and otherwise this box's own.
+    pub unix_ms: Box<dyn Fn() -> i64 + Send + Sync>,
+}
+
+#[derive(Clone)]
+pub struct Live(Arc<Shared>);
+
+pub struct Shared {
+    parts: Parts,
+    adrift_since: watch::Sender<Option<Instant>>,
+    briefing: watch::Sender<briefing::Held>,
+    /// One change of the briefing's files at a time.
+    adopting: tokio::sync::Mutex<()>,
+    notes: notes::Notes,
+    heard: island::Heard,
+    desk: desk::Desk,
+}
+
+impl Deref for Live {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl Deref for Shared {
+    type Target = Parts;
+
+    fn deref(&self) -> &Parts {
+        &self.parts
+    }
+}
+
+impl Live {
+    /// Reads what this box has kept, and answers others from now on. Whatever is damaged is done without.
+    pub async fn open(parts: Parts) -> Self {
+        let (held, notes) = (briefing::read(&*parts.disk).await, notes::Notes::default());
+        journal::read(&*parts.disk, &notes).await;
+        let (adrift_since, adopting, heard, desk) = Default::default();
+        let briefing = watch::Sender::new(held);
+        let live = Self(Arc::new(Shared { parts, adrift_since, briefing, adopting, notes, heard, desk }));
+        courier::serve(&live);
+        notes::serve(&live);
+        island::serve(&live);
+        desk::serve(&live);
+        live
+    }
+
+    /// Never returns.
+    pub async fn run(self) {
+        tokio::join!(biased; self.watch_leader(), courier::run(&self), journal::run(&self), self.tidy());
+    }
+
+    pub fn adrift_for(&self) -> Option<Duration> {
+        self.adrift_since.borrow().map(|since| since.elapsed())
+    }
+
+    pub fn is_adrift(&self) -> bool {
+        self.adrift_for().is_some()
+    }
+
+    pub async fn until_adrift(&self) {
+        _ = self.adrift_since.subscribe().wait_for(Option::is_some).await;
+    }
+
+    /// Resolves once this box does, or does not, coordinate an island.
+    pub async fn until_coordinates_island(&self, does: bool) {
+        let (mut adrift, mut health) = (self.adrift_since.subscribe(), self.link.health());
+        while (self.is_adrift() && self.first_box() == self.link.id()) != does {
+            tokio::select! { biased; _ = adrift.changed() => {}, Ok(()) = health.changed() => {} }
+        }
+    }
+
+    async fn watch_leader(&self) {
+        let mut leader = self.catalog.leader();
+        loop {
+            _ = leader.wait_for(Option::is_none).await.map(drop);
+            let lost_at = Instant::now();
+            while timeout(LOOK_INTERVAL, leader.wait_for(Option::is_some)).await.map(drop).is_err() {
+                let voters = self.catalog.status().voters;
+                let is_hopeless = 2 * voters.iter().filter(|&&it| self.link.is_up(it)).count() <= voters.len();
+                let patience = if is_hopeless && !voters.is_empty() { HOPELESS_MAX } else { LEADERLESS_MAX };
+                if !self.is_adrift() && lost_at.elapsed() >= patience.mul_f64(self.link.slowness()) {
+                    tracing::info!("this box is without the log: it acknowledges nothing, and gives only live results");
+                    self.adrift_since.send_replace(Some(Instant::now()));
+                }
+            }
+            if self.adrift_since.send_if_modified(|since| since.take().is_some()) {
+                tracing::info!("this box has the log again");
+            }
+        }
+    }
+
+    async fn tidy(&self) {
+        loop {
+            sleep(TIDY_INTERVAL).await;
+            let now_unix_s = self.unix_s();
+            self.notes.forget_before(now_unix_s);
+            self.heard.forget_unused();
+            self.desk.forget_unused();
+            let has_lapsed = |job: &_| xorcast_job::lapses_at_unix_s(*job).is_some_and(|it| it < now_unix_s);
+            let jobs = self.vault.packs().into_iter().filter_map(|pack| pack.job).filter(has_lapsed);
+            for job in std::collections::BTreeSet::from_iter(jobs) {
+                self.vault.release_job(job).await;
+            }
+        }
+    }
+
+    fn unix_s(&self) -> i64 {
+        (self.unix_ms)() / 1000
+    }
+
+    /// The box that makes live results for this one.
+    fn coordinator(&self) -> NodeId {
+        self.catalog.leader().borrow().unwrap_or_else(|| self.first_box())
+    }
+
+    fn first_box(&self) -> NodeId {
+        self.link.grid().nodes().find(|&node| self.link.is_up(node)).unwrap_or(self.link.id())
+    }
+
+    /// The box that speaks for each segment in reach. The first boxes are the likeliest to be voters, so it is the last.
+    fn scribes(&self) -> std::collections::BTreeMap<SegmentId, NodeId> {
+        let (grid, health) = (self.link.grid(), self.link.health().borrow().clone());
+        let up = grid.members.iter().filter(|(node, _)| !health.down.contains(node));
+        up.fold(Default::default(), |mut scribes, (&node, member)| {
+            scribes.insert(member.segment, node);
+            scribes
+        })
+    }
+
+    /// The boxes of this segment that are up, this one included.
+    fn neighbours(&self) -> Vec<NodeId> {
+        let grid = self.link.grid();
+        let own = grid.segment_of(self.link.id()).into_iter().flat_map(|segment| grid.nodes_on(segment));
+        own.filter(|&node| self.link.is_up(node)).collect()
+    }
+
+    fn is_scribe(&self) -> bool {
+        self.neighbours().last() == Some(&self.link.id())
+    }
+}
+
+/// How long after its start a window has live results.
+pub fn life_s(window_s: u32) -> i64 {
+    let window_s = i64::from(window_s);
+    window_s * (1 + RECENT_WINDOWS.max(RECENT_S_MIN / window_s))
+}
+
+/// What offers that are made now are stored under.
+pub fn offer_key(now_unix_s: i64, window_s: u32) -> Digest {
+    let next = window_after(Window::containing(now_unix_s, window_s), window_s.into());
+    xorcast_job::passing_key(Digest::default(), next.start_unix_s + life_s(window_s))
+}
+
+/// The first window that has live results now.
+pub fn first_recent(now_unix_s: i64, window_s: u32) -> Window {
+    window_after(Window::containing(now_unix_s, window_s), i64::from(window_s) - life_s(window_s))
+}

@@ -1,0 +1,74 @@
+//! The API's side of live results. The `live` crate keeps what they need, and `schedule` makes them.
+
+pub(crate) mod unconfirmed;
+
+use std::io::Read;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use xorcast_catalog::{Label, NamedFile, RankedSchedule, Source};
+use xorcast_live::{NoFigures, Question};
+use xorcast_model::engine::OutputFormat;
+
+use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
+
+const PIECE_BYTES: u64 = 64 << 10;
+
+impl From<NoFigures> for Error {
+    fn from(error: NoFigures) -> Self {
+        let kind = match error {
+            NoFigures::NoSchedule(_) => ErrorKind::NotFound,
+            NoFigures::Invalid(_) => ErrorKind::Invalid,
+            NoFigures::NotNow(_) => ErrorKind::NotNow,
+            NoFigures::NoCoordinator => ErrorKind::Unavailable,
+        };
+        Self::new(kind, error)
+    }
+}
+
+impl Node {
+    /// The newest figures that this box can reach, as CSV.
+    pub async fn live_result(&self, query: &api::LiveQuery) -> Result<(xorcast_live::Label, OutputFile)> {
+        let window = query.window.as_ref().map(|window| window.parse()).transpose().map_err(Error::invalid)?;
+        let question = Question { schedule: query.schedule.clone(), window };
+        let figures = self.live.figures(question, query.after.clone(), Duration::from_millis(query.wait_ms)).await?;
+        let mut reader = figures.reader()?;
+        let next_piece = move || {
+            let mut piece = Vec::new();
+            let read = reader.by_ref().take(PIECE_BYTES).read_to_end(&mut piece);
+            read.map(|bytes| (bytes > 0).then(|| Bytes::from(piece))).map_err(Error::from).transpose()
+        };
+        let pieces = stream::iter(std::iter::from_fn(next_piece)).boxed();
+        let (format, bytes, since_pin) = (OutputFormat::Csv, figures.label.bytes, Default::default());
+        Ok((figures.label, OutputFile { format, is_provisional: true, since_pin, bytes, pieces }))
+    }
+
+    pub async fn live_input(&self, id: String) -> Result<api::LiveInput> {
+        let (grid, mut files) = (self.link.grid(), Vec::new());
+        for (table, named) in self.live.input_of(&id).await? {
+            files.extend(named.into_iter().map(|NamedFile { source, sha256, name, node, segment, rows }| {
+                api::LiveFile {
+                    table: table.clone(),
+                    source: Source::describe(&grid.name(source.node.unwrap_or(node)), &source.name),
+                    name: Label::bare(&name),
+                    sha256: sha256.to_string(),
+                    node: grid.name(node),
+                    segment: segment.0,
+                    rows,
+                }
+            }));
+        }
+        Ok(api::LiveInput { id, files })
+    }
+
+    pub fn live_schedules(&self) -> Vec<api::LiveSchedule> {
+        let view = |RankedSchedule { name, schedule, .. }: &RankedSchedule| api::LiveSchedule {
+            name: name.clone(),
+            window_s: schedule.window_s,
+            key_column: schedule.coverage.as_ref().map(|it| it.key.clone()),
+            count_column: schedule.coverage.as_ref().map(|it| it.count.clone()),
+        };
+        self.live.briefing().schedules.iter().map(view).collect()
+    }
+}

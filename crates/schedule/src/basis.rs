@@ -1,0 +1,142 @@
+//! What rounds and live results go by: the log on its leader, and on an island what the boxes in reach know.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Leadership, PinnedInput, RankedSchedule, Schedule, State};
+use xorcast_live::{Gathered, Island};
+use xorcast_model::{Digest, Moment, Object, SegmentId, Window, wire};
+
+use crate::close::{Nearness, nearness};
+use crate::deadline::Deadline;
+use crate::rounds::LOOK_INTERVAL;
+use crate::{Scheduler, series_name};
+
+/// Until then the log may well come back, so an island has rounds only if somebody asks for their results.
+const ADRIFT_MIN: Duration = Duration::from_secs(20);
+/// No deadline ends an island's work, so this does.
+const ISLAND_WORK_MAX: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Copy)]
+pub(crate) enum Basis<'a> {
+    Log(&'a Leadership),
+    Island(&'a Island),
+}
+
+/// What can be read of a window now.
+#[derive(Clone)]
+pub(crate) struct Input {
+    pub gathered: Gathered,
+    /// The segments whose files were taken out.
+    unfit: BTreeSet<SegmentId>,
+}
+
+impl Basis<'_> {
+    pub fn schedules(self, scheduler: &Scheduler) -> Vec<RankedSchedule> {
+        match self {
+            Self::Log(lead) => lead.state(State::ranked_schedules),
+            Self::Island(_) => scheduler.live.briefing().schedules.clone(),
+        }
+    }
+
+    /// An island may have too few clocks to agree.
+    pub async fn unix_ms(self, scheduler: &Scheduler) -> Option<i64> {
+        match self {
+            Self::Log(_) => scheduler.host.grid_unix_ms().await,
+            Self::Island(_) => Some((scheduler.live.unix_ms)()),
+        }
+    }
+
+    /// What an island keeps rests on objects that the log does not list, so no leader may go on from it.
+    pub fn series(self, schedule: &str, window: Window) -> Digest {
+        match self {
+            Self::Log(_) => series_name(schedule, window),
+            Self::Island(_) => Digest::of(&wire::encode(&(series_name(schedule, window), "island"))),
+        }
+    }
+
+    pub fn has_unasked_rounds(self, scheduler: &Scheduler, place: usize) -> bool {
+        matches!(self, Self::Log(_)) || (place == 0 && scheduler.live.adrift_for() >= Some(ADRIFT_MIN))
+    }
+
+    /// A number that changes with the window's input, and the bytes of that.
+    pub async fn last_change(self, schedule: &Schedule, window: Window) -> (u64, u64) {
+        match self {
+            Self::Log(lead) => lead.state(|state| state.last_change(&schedule.tables, window)),
+            Self::Island(island) => island.last_change(schedule, window).await,
+        }
+    }
+
+    /// Only a live result `needs_names` of its files.
+    pub async fn input(
+        self,
+        scheduler: &Scheduler,
+        schedule: &Schedule,
+        window: Window,
+        now_unix_ms: i64,
+        needs_names: bool,
+    ) -> Option<Input> {
+        let (lead, schedule) = match self {
+            Self::Log(lead) => (lead, schedule.clone()),
+            Self::Island(island) => {
+                return Some(Input { gathered: island.input(schedule, window, now_unix_ms).await?, unfit: [].into() });
+            }
+        };
+        let gather = move |state: &State| {
+            let input = state.input_so_far(&schedule, window, now_unix_ms).ok()?;
+            let is_lookup = |name: &&String| state.input().table(name).is_some_and(|it| it.is_lookup);
+            let named = |name: &String| if needs_names { state.input().named_files(name, window) } else { Vec::new() };
+            let files = schedule.tables.iter().filter(|it| !is_lookup(it)).map(|it| (it.clone(), named(it)));
+            Some(Gathered { input, files: BTreeMap::from_iter(files) })
+        };
+        let Gathered { mut input, mut files } = lead.study(gather).await?;
+        // Lookup tables are always read whole.
+        let mut readings = Vec::from_iter(input.files.iter_mut().filter(|it| files.contains_key(it.0)).map(|it| it.1));
+        let reach = scheduler.lookout.reach(scheduler.host.least_faults_max());
+        let unfit = reach.unfit_for_rounds(readings.iter().flat_map(|files| files.iter()));
+        readings.iter_mut().for_each(|files| files.retain(|file| !unfit.contains(&file.segment)));
+        files.values_mut().for_each(|files| files.retain(|file| !unfit.contains(&file.segment)));
+        Some(Input { gathered: Gathered { input, files }, unfit })
+    }
+
+    /// Whether one of these schedules is about to make its newest window's first result or is at it, or the last of them
+    /// has a job for this window.
+    pub fn is_pressed(self, schedules: &[RankedSchedule], window: Window, now_unix_ms: i64) -> bool {
+        let Self::Log(lead) = self else { return false };
+        let is_pressed = |state: &State, it: &RankedSchedule| {
+            let closed = Moment::new(now_unix_ms, it.schedule.window_s).closed;
+            let jobs = Vec::from_iter(state.revisions(&it.name, closed));
+            let is_at_first = jobs.iter().any(|job| job.is_running()) && jobs.iter().all(|job| job.output().is_none());
+            is_at_first || nearness(state, it, now_unix_ms) == Nearness::Closing
+        };
+        lead.state(|state| {
+            schedules.iter().any(|it| is_pressed(state, it))
+                || schedules.last().is_some_and(|it| state.revisions(&it.name, window).any(|job| job.is_running()))
+        })
+    }
+
+    /// Resolves when work over this input had better begin again. The leader has the routes sounded if it takes long, and
+    /// gives it up once a further segment is found poor.
+    pub async fn until_hindered(self, scheduler: &Scheduler, schedule: &Schedule, input: &Input) {
+        if let Self::Island(_) = self {
+            return sleep(ISLAND_WORK_MAX).await;
+        }
+        sleep(Duration::from_millis(Deadline::of(schedule).doubt_ms().unsigned_abs())).await;
+        let (doubted_at, lookout) = (Instant::now(), &scheduler.lookout);
+        while lookout.reach(scheduler.host.least_faults_max()).unfit_for_rounds([]).is_subset(&input.unfit) {
+            lookout.doubt(doubted_at.elapsed());
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    /// After work has failed, so that the next goes without what is lost.
+    pub async fn check_packs(self, scheduler: &Scheduler, Input { gathered, .. }: &Input) {
+        let objects = |input: &PinnedInput, table: &String| Vec::<Object>::from_iter(input.objects(table).cloned());
+        let of = |tables: Vec<&String>| Vec::from_iter(tables.into_iter().flat_map(|it| objects(&gathered.input, it)));
+        match self {
+            Self::Log(_) => scheduler.lookout.check_packs(&of(gathered.files.keys().collect())).await,
+            Self::Island(island) => island.check_packs(&of(gathered.input.files.keys().collect())).await,
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Makes the live results that somebody has asked for. Each is a job whose output is not committed. It mostly comes just
+//! after a round, and then finds all the shuffling and reducing done.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use xorcast_catalog::{RankedSchedule, window_after};
+use xorcast_job::passing_key;
+use xorcast_live::{FIGURES_BYTES_MAX, Figures, Gathered, Label, NoFigures, Question, Shift, progress};
+use xorcast_model::engine::OutputFormat;
+use xorcast_model::{Digest, JobError, NodeId, Window, cbor};
+
+use crate::basis::{Basis, Input};
+use crate::turn::Turn;
+
+/// How far back the newest window with rows is looked for.
+const WINDOWS_SEARCHED: i64 = 5;
+/// A segment may come back into reach, or the usual counts change, with no new file.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(20);
+const REST_MIN: Duration = Duration::from_secs(1);
+/// For what a job has stored on boxes that do not hear of its end.
+const LEFTOVERS_LAST_S: i64 = 600;
+
+/// One schedule's figures, by window.
+#[derive(Default)]
+pub(crate) struct Publisher(BTreeMap<Window, Published>);
+
+#[derive(Default)]
+struct Published {
+    answer: Option<Result<Figures, NoFigures>>,
+    /// The change of input that it reflects, the digest of all else that it depends on, and when that was checked.
+    basis: Option<(u64, Digest, Instant)>,
+    /// Live results leave half the time to other work.
+    rests_until: Option<Instant>,
+}
+
+/// How far the open window's rounds have come.
+pub(crate) struct Rounds {
+    /// The change of input that they have taken in, if they are of any use.
+    pub covered: Option<u64>,
+    /// That input, if a round has just ended.
+    pub input: Option<Input>,
+}
+
+impl Publisher {
+    pub async fn answer(&mut self, turn: &Turn<'_>, shift: &Shift, questions: Vec<Question>, mut rounds: Rounds) {
+        let RankedSchedule { name, schedule, .. } = turn.ranked();
+        let (open, mut asked) = (Window::containing(turn.began.1 / 1000, schedule.window_s), Vec::new());
+        for question in questions {
+            let Some((window, mut change)) = find_rows(turn, question.window, open).await else {
+                let of = question.window.map_or("its newest windows".to_owned(), |it| format!("window {it}"));
+                shift.answer(
+                    &question,
+                    Err(NoFigures::NotNow(format!("schedule {name:?} has no rows in reach for {of}"))),
+                );
+                continue;
+            };
+            asked.push(window);
+            let input = rounds.input.take_if(|_| window == open);
+            let awaits_round = window == open && input.is_none() && rounds.covered.is_some_and(|it| it != change);
+            change = rounds.covered.filter(|_| input.is_some()).unwrap_or(change);
+            let published = self.0.entry(window).or_default();
+            if !awaits_round {
+                published.renew(turn, shift, window, change, input).await;
+            }
+            published.answer.iter().for_each(|answer| shift.answer(&question, answer.clone()));
+        }
+        self.0.retain(|window, _| asked.contains(window));
+    }
+}
+
+/// That window or else the newest, if it has rows, with the last change of its input.
+async fn find_rows(turn: &Turn<'_>, named: Option<Window>, open: Window) -> Option<(Window, u64)> {
+    let schedule = &turn.ranked().schedule;
+    let newest = (0..WINDOWS_SEARCHED).map(|back| window_after(open, -back * i64::from(schedule.window_s)));
+    for window in named.map_or(Vec::from_iter(newest), |it| vec![it]) {
+        if let (change, 1..) = turn.basis.last_change(schedule, window).await {
+            return Some((window, change));
+        }
+    }
+    None
+}
+
+fn rows_by_box(Gathered { files, .. }: &Gathered) -> BTreeMap<NodeId, u64> {
+    let mut rows = BTreeMap::new();
+    files.values().flatten().for_each(|file| *rows.entry(file.node).or_default() += file.rows);
+    rows
+}
+
+impl Published {
+    async fn renew(&mut self, turn: &Turn<'_>, shift: &Shift, window: Window, change: u64, input: Option<Input>) {
+        let (RankedSchedule { name, schedule, .. }, live) = (turn.ranked(), &turn.scheduler.live);
+        let (began, now_unix_ms) = (Instant::now(), turn.unix_ms());
+        let is_of_island = matches!(turn.basis, Basis::Island(_));
+        let is_closed = now_unix_ms >= window.close_unix_ms(schedule.window_s);
+        let usual = live.briefing().usual.get(name).filter(|it| it.is_for(schedule)).cloned();
+        let rest = (name, window, &schedule.sql, &schedule.coverage, is_closed, is_of_island, usual.is_some());
+        let rest = Digest::of(&cbor::encode(&rest));
+        let is_current =
+            self.basis.is_some_and(|it| (it.0, it.1) == (change, rest) && it.2.elapsed() < RECHECK_INTERVAL);
+        if is_current || (input.is_none() && Some(began) < self.rests_until) || turn.must_yield(window) {
+            return;
+        }
+        let input = match input {
+            Some(input) => Some(input),
+            None => turn.input(window, true).await,
+        };
+        let Some(input @ Input { gathered, .. }) = &input else {
+            self.answer = Some(Err(NoFigures::NotNow(format!("a table of schedule {name:?} is gone, or not loaded"))));
+            self.basis = Some((change, rest, began));
+            return;
+        };
+        let lookups = gathered.input.files.iter().filter(|it| !gathered.files.contains_key(it.0)).flat_map(|it| it.1);
+        let lookups = Vec::from_iter(lookups.map(|file| file.content));
+        let definitions = Vec::from_iter(gathered.input.query.tables.iter().map(|it| &it.definition));
+        let id = shift.name(gathered.files.clone(), Digest::of(&cbor::encode(&(rest, lookups, definitions)))).await;
+        let (log_heard_unix_ms, rows) = (live.log_heard_unix_ms().filter(|_| is_of_island), rows_by_box(gathered));
+        let label = Label {
+            id,
+            window,
+            as_of_unix_ms: now_unix_ms,
+            segments: gathered.files.values().flatten().map(|file| file.segment).collect(),
+            log_heard_unix_ms: log_heard_unix_ms.unwrap_or(now_unix_ms),
+            is_of_island,
+            bytes: 0,
+        };
+        if let Some(Ok(figures)) = &mut self.answer
+            && figures.label.id == label.id
+        {
+            (figures.label.log_heard_unix_ms, self.basis) = (label.log_heard_unix_ms, Some((change, rest, began)));
+            return;
+        }
+        let key =
+            passing_key(Digest::of(&cbor::encode(&(&label.id, now_unix_ms))), now_unix_ms / 1000 + LEFTOVERS_LAST_S);
+        let preview = |mut spec: xorcast_job::JobSpec| {
+            spec.query.format = OutputFormat::Csv;
+            turn.worker.preview(spec, FIGURES_BYTES_MAX)
+        };
+        let outcome = turn.work(key, window, input, preview).await;
+        let failed = |error: &JobError| NoFigures::NotNow(format!("schedule {name:?} has no live result: {error}"));
+        match outcome {
+            Some(Ok(frames)) => {
+                let before =
+                    if is_closed || usual.is_none() { BTreeMap::new() } else { rows_before(turn, window).await };
+                let progress = progress(now_unix_ms - window.start_unix_s * 1000, schedule.window_s, &rows, &before);
+                let coverage = schedule.coverage.clone();
+                let compose = move || Figures::new(label, &frames, coverage.as_ref(), usual.as_deref(), progress);
+                (self.answer, self.basis) = (Some(live.cpu.heavy(compose).await), Some((change, rest, began)));
+            }
+            Some(Err(error @ JobError::Query(_))) => {
+                (self.answer, self.basis) = (Some(Err(failed(&error))), Some((change, rest, began)));
+            }
+            Some(Err(error)) => tracing::warn!(schedule = name, %window, %error, "a live result failed"),
+            None => {}
+        }
+        tracing::debug!(schedule = name, %window, took = ?began.elapsed(), "live result");
+        self.rests_until = Some(Instant::now() + began.elapsed().max(REST_MIN));
+    }
+}
+
+async fn rows_before(turn: &Turn<'_>, window: Window) -> BTreeMap<NodeId, u64> {
+    let before = turn.input(window_after(window, -i64::from(turn.ranked().schedule.window_s)), true).await;
+    before.map(|it| rows_by_box(&it.gathered)).unwrap_or_default()
+}

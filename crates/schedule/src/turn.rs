@@ -1,0 +1,70 @@
+//! One schedule's turn in the coordinator's loop, in which it may run a round, and jobs for live results.
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::RankedSchedule;
+use xorcast_job::{JobSpec, Worker};
+use xorcast_model::{Digest, JobError, Window};
+
+use crate::Scheduler;
+use crate::basis::{Basis, Input};
+use crate::rounds::LOOK_INTERVAL;
+
+pub(crate) struct Turn<'a> {
+    pub scheduler: &'a Scheduler,
+    pub basis: Basis<'a>,
+    pub worker: &'a Worker,
+    /// Those that go first, and then its own.
+    pub schedules: &'a [RankedSchedule],
+    pub began: (Instant, i64),
+}
+
+impl Turn<'_> {
+    pub fn ranked(&self) -> &RankedSchedule {
+        self.schedules.last().expect("a turn is some schedule's")
+    }
+
+    pub fn unix_ms(&self) -> i64 {
+        self.began.1 + self.began.0.elapsed().as_millis() as i64
+    }
+
+    pub fn must_yield(&self, window: Window) -> bool {
+        self.basis.is_pressed(self.schedules, window, self.unix_ms())
+    }
+
+    pub async fn input(&self, window: Window, needs_names: bool) -> Option<Input> {
+        self.basis.input(self.scheduler, &self.ranked().schedule, window, self.unix_ms(), needs_names).await
+    }
+
+    /// Runs a round or a job. `None` if it was given up, to yield or because it was hindered.
+    pub async fn work<T, F>(
+        &self,
+        key: Digest,
+        window: Window,
+        input: &Input,
+        run: impl FnOnce(JobSpec) -> F,
+    ) -> Option<Result<T, JobError>>
+    where
+        F: Future<Output = Result<T, JobError>>,
+    {
+        let (RankedSchedule { name, schedule, .. }, (_running, is_suspended)) = (self.ranked(), watch::channel(false));
+        let (pinned, shuffle) = (input.gathered.input.clone(), schedule.options.shuffle);
+        let mut spec = self.scheduler.host.job_spec(key, pinned, Some((name, window)), shuffle, is_suspended);
+        spec.series.iter_mut().for_each(|series| series.name = self.basis.series(name, window));
+        let pressed = async {
+            while !self.must_yield(window) {
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        let outcome = tokio::select! { biased;
+            outcome = run(spec) => Some(outcome),
+            () = pressed => None,
+            () = self.basis.until_hindered(self.scheduler, schedule, input) => None,
+        };
+        self.worker.release(key);
+        if !matches!(outcome, Some(Ok(_))) && !self.must_yield(window) {
+            self.basis.check_packs(self.scheduler, input).await;
+        }
+        outcome
+    }
+}
