@@ -86,8 +86,7 @@ reads! {
     25 fn any_feeds(0 table: String, 1 sources: Vec<Source>) -> bool =
         |state| sources.iter().any(|source| state.input().is_feeding(&table, source));
     26 fn troubles() -> Vec<Trouble> = |state| state.troubles();
-    40 fn stream(0 table: String, 1 source: Source) -> (Position, Option<input::Stream>) =
-        |state| (state.position(), state.input().stream(&table, &source));
+    40 fn stream(0 table: String, 1 source: Source) -> Option<input::Stream> = |state| state.input().stream(&table, &source);
 }
 
 impl Read {

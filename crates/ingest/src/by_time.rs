@@ -12,7 +12,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use xorcast_catalog::input::Word;
 use xorcast_catalog::{Delivered, Delivery, File, Position, Refusal, Route, Source};
 use xorcast_model::engine::{EngineError, FileNotes, TableInfo, Timed};
-use xorcast_model::{Blob, Moment, Object, Window};
+use xorcast_model::writes::too_many_bad_rows;
+use xorcast_model::{Blob, IntakeRules, Moment, Object, Window};
 
 use crate::history::{self, Lane};
 use crate::{Digests, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, late_rows, plausible_windows};
@@ -28,8 +29,15 @@ pub struct Tally {
     pub rows: BTreeMap<Window, u64>,
     /// They belong to no window.
     pub stray_rows: u64,
-    /// The same, as CSV.
+    /// They have a value that cannot be read.
+    pub bad_rows: u64,
+    /// What is wrong with the first of those.
+    bad_value: Option<String>,
+    rules: IntakeRules,
+    /// Both kinds, as CSV.
     pub strays: Vec<Blob>,
+    /// Those that a stream's box has left out of the file. Their sender has been told.
+    pub refused_rows: u64,
     /// The reading was broken off, to leave the live lane.
     is_history: bool,
 }
@@ -39,18 +47,45 @@ impl Tally {
         self.rows.values().sum()
     }
 
-    pub fn about_strays(&self) -> Option<String> {
-        let (stray_rows, all_rows) = (self.stray_rows, self.stray_rows + self.good_rows());
+    pub fn set_aside_rows(&self) -> u64 {
+        self.stray_rows + self.bad_rows + self.refused_rows
+    }
+
+    fn all_rows(&self) -> u64 {
+        self.good_rows() + self.stray_rows + self.bad_rows
+    }
+
+    /// Why rows of the file `name` were set aside.
+    pub fn about_strays(&self, name: &str) -> Option<String> {
+        let bad = self
+            .bad_value
+            .as_ref()
+            .map(|why| format!("{why} ({} of {} rows cannot be read)", self.bad_rows, self.all_rows()));
+        bad.into_iter().chain(self.about_times(name)).reduce(|bad, times| format!("{bad}. {times}"))
+    }
+
+    fn about_times(&self, name: &str) -> Option<String> {
+        let (stray_rows, all_rows) = (self.stray_rows, self.all_rows());
         (stray_rows > 0).then(|| {
-            format!("{stray_rows} of {all_rows} rows have no time, or one that is over a year ago or over a day ahead")
+            format!("{name}: {stray_rows} of {all_rows} rows have no time, or one that is over a year ago or over a day ahead")
         })
     }
 
-    /// Why its good rows must reach no final result.
-    pub fn flaw(&self) -> Option<String> {
-        let allowed = (self.stray_rows + self.good_rows()) as f64 * STRAY_SHARE_MAX;
-        self.about_strays().filter(|_| self.stray_rows as f64 > allowed)
+    /// The flaw that other options may mend, so that the file should be kept.
+    pub fn bad_values(&self) -> Option<String> {
+        let reason = self.bad_value.as_ref().filter(|_| !self.rules.allows(self.bad_rows, self.all_rows()))?;
+        Some(too_many_bad_rows(reason, self.bad_rows, self.all_rows()))
     }
+
+    /// Why its good rows must reach no final result.
+    pub fn flaw(&self, name: &str) -> Option<String> {
+        self.bad_values()
+            .or_else(|| self.about_times(name).filter(|_| !allows_strays(self.stray_rows, self.all_rows())))
+    }
+}
+
+pub fn allows_strays(stray_rows: u64, all_rows: u64) -> bool {
+    stray_rows as f64 <= all_rows as f64 * STRAY_SHARE_MAX
 }
 
 /// One reading of a file.
@@ -92,7 +127,7 @@ impl TimedFile<'_> {
     pub async fn list(&self, listed_name: &str, digests: Digests, notes: &FileNotes, first: Pass) -> Result<Delivered> {
         let (node, segment) = (self.ingester.link.id(), self.ingester.segment()?);
         let (Digests { sha256, blake3 }, Pass { mut wanted, tally, mut objects, word, .. }) = (digests, first);
-        let flaw = tally.flaw().map(|flaw| format!("{}: {flaw}", self.name));
+        let (flaw, set_aside_rows) = (tally.flaw(&self.name), tally.set_aside_rows());
         let (mut unlisted, mut files) = (tally.rows, BTreeMap::new());
         let (mut stored_after, mut listed_from, mut all) = (self.position, None, Delivered::default());
         loop {
@@ -129,7 +164,7 @@ impl TimedFile<'_> {
                 parts,
                 is_complete,
                 flaw: flaw.clone(),
-                set_aside_rows: tally.stray_rows,
+                set_aside_rows,
                 has_optional_column: notes.has_optional_column,
                 stored_after,
                 replaces: BTreeSet::new(),
@@ -184,11 +219,11 @@ impl TimedFile<'_> {
     async fn read(&self, lane: Lane, wanted: RangeInclusive<Window>, sender: mpsc::UnboundedSender<Filled>) -> Pass {
         let (engine, definition) = (self.ingester.engine.clone(), self.table.definition.clone());
         let (scratch, path, name) = (self.ingester.scratch.for_job(), self.path.clone(), self.name.clone());
-        let plausible = self.plausible();
+        let (plausible, rules) = (self.plausible(), self.table.intake);
         let first_live = Moment::new(self.now_unix_s * 1000, self.table.window_s).closed;
         let mut gauge = history::Gauge::new(first_live);
         let read = move || {
-            let (mut tally, mut packers) = (Tally::default(), BTreeMap::new());
+            let (mut tally, mut packers) = (Tally { rules, ..Tally::default() }, BTreeMap::new());
             let outcome = engine.read_by_window(&definition, &path, &name, plausible, wanted.clone(), &mut |piece| {
                 match piece {
                     Timed::Rows(window, rows) => {
@@ -199,6 +234,11 @@ impl TimedFile<'_> {
                         let new = || Packer::new(scratch.clone(), window, sender.clone());
                         packers.entry(window).or_insert_with(new).push(chunk)?;
                     }
+                    Timed::Bad(rows, reason, csv) => {
+                        tally.bad_rows += rows;
+                        tally.bad_value.get_or_insert(reason);
+                        tally.strays.push(scratch.keep(csv)?);
+                    }
                     Timed::Strays(rows, csv) => {
                         tally.stray_rows += rows;
                         tally.strays.push(scratch.keep(csv)?);
@@ -206,6 +246,13 @@ impl TimedFile<'_> {
                 }
                 if tally.is_history { Err(EngineError::Local("it is history".into())) } else { Ok(()) }
             });
+            // With no good row, nothing is gained by taking it.
+            let outcome = match tally.bad_value.clone() {
+                Some(reason) if tally.rows.is_empty() && tally.bad_values().is_some() => {
+                    outcome.and(Err(EngineError::Invalid(reason)))
+                }
+                _ => outcome,
+            };
             let mut packers = Vec::from_iter(packers.into_values());
             let mut entries = packers.rchunks_mut(PARTS_PER_ENTRY_MAX);
             let outcome = outcome.and_then(|()| entries.try_for_each(|packers| late_rows::flush(packers, first_live)));

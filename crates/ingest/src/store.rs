@@ -57,8 +57,8 @@ impl Ingester {
         })
     }
 
-    /// Stores a whole file under one window. It counts only once it is listed.
-    pub async fn store(&self, table: &TableInfo, window: Window, delivery: Delivery) -> Result<(File, Digests)> {
+    /// Stores a whole file under one window. It counts only once it is listed. Also gives the bad rows that were left out.
+    pub async fn store(&self, table: &TableInfo, window: Window, delivery: Delivery) -> Result<(File, Digests, u64)> {
         let (sender, filled) = self.turn_to_parse().await;
         let mut packer = Packer::new(self.scratch.for_job(), window, sender);
         let (engine, definition, Delivery { name, path, .. }) =
@@ -76,13 +76,13 @@ impl Ingester {
         let objects = filled.map(|filled| self.put(table, filled, |_| false)).buffered(PUTS_AT_ONCE_MAX).try_concat();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
         let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
-        let (((rows, spills), digests), objects) = futures::try_join!(read, objects)?;
+        let ((((rows, bad_rows), spills), digests), objects) = futures::try_join!(read, objects)?;
         if !table.is_lookup && !spills.is_empty() {
             self.propose(Command::NoteSpills { table: table.name.clone(), window, spills }.into()).await?;
         }
         let (node, segment) = (self.link.id(), self.segment()?);
         let objects = objects.into_iter().map(|(_, object)| object).collect();
-        Ok((File { node, segment, name: delivery.name, content: digests.blake3, rows, objects }, digests))
+        Ok((File { node, segment, name: delivery.name, content: digests.blake3, rows, objects }, digests, bad_rows))
     }
 
     pub fn segment(&self) -> Result<SegmentId> {

@@ -42,6 +42,9 @@ pub struct Word {
     pub has_lost_rows: bool,
     #[n(6)]
     pub now_unix_ms: i64,
+    /// How far ahead of that some rows have lately been. If the box loses rows, they may be of such windows.
+    #[n(7)]
+    pub lead_ms: i64,
 }
 
 /// What a box may have of a source from now on, that the log has not.
@@ -94,6 +97,8 @@ pub struct Holder {
     journal: u64,
     #[n(3)]
     heard_at: Position,
+    #[n(4)]
+    lead_ms: i64,
 }
 
 /// Why a stream's window has no receipt.
@@ -126,10 +131,10 @@ impl fmt::Display for Unvouched {
 
 impl Stream {
     fn hear(&mut self, via: NodeId, word: Word, now: Position) {
-        let Word { patience, hold, journal, spans, through_unix_ms, has_lost_rows, now_unix_ms } = word;
+        let Word { patience, hold, journal, spans, through_unix_ms, has_lost_rows, now_unix_ms, lead_ms } = word;
         let known = self.holders.remove(&via);
         if has_lost_rows || known.as_ref().is_some_and(|it| it.has_rows && it.journal != journal) {
-            self.distrust_before(now_unix_ms);
+            self.distrust_before(now_unix_ms.saturating_add(known.as_ref().map_or(0, |it| it.lead_ms).max(lead_ms)));
         }
         let stays = match hold {
             Hold::Nothing { seen } => known.filter(|it| it.heard_at > seen),
@@ -138,6 +143,7 @@ impl Stream {
                 through_unix_ms: known.map_or(through_unix_ms, |it| it.through_unix_ms.max(through_unix_ms)),
                 journal,
                 heard_at: now,
+                lead_ms,
             }),
         };
         self.holders.extend(stays.map(|holder| (via, holder)));
@@ -159,8 +165,8 @@ impl Stream {
     /// An operator has given up a box.
     pub(crate) fn drop_holder(&mut self, node: NodeId, unix_ms: i64) -> bool {
         let holder = self.holders.remove(&node);
-        if holder.as_ref().is_some_and(|it| it.has_rows) {
-            self.distrust_before(unix_ms);
+        if let Some(holder) = holder.as_ref().filter(|it| it.has_rows) {
+            self.distrust_before(unix_ms.saturating_add(holder.lead_ms));
         }
         holder.is_some()
     }

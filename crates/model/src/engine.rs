@@ -223,6 +223,8 @@ pub enum Timed {
     Chunk(Window, Bytes),
     /// So many more rows belong to no plausible window. The pieces join to a CSV file of them.
     Strays(u64, Bytes),
+    /// So many more have a value that cannot be read, the first for this reason. Their pieces go into the same file.
+    Bad(u64, String, Bytes),
 }
 
 pub type TimedSink<'a> = &'a mut (dyn FnMut(Timed) -> Result<()> + Send);
@@ -330,7 +332,7 @@ pub trait Engine: Send + Sync {
     /// error, the chunks already given must be thrown away. Errors call the file `name`.
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64>;
 
-    /// Like `read_file`, and names the window of each row's time at least once.
+    /// Like `read_file`, and names the window of each row's time at least once. Also gives the bad rows that the table allows.
     fn read_noting_windows(
         &self,
         definition: &str,
@@ -338,8 +340,8 @@ pub trait Engine: Send + Sync {
         name: &str,
         chunks: Sink<'_>,
         _note: &mut dyn FnMut(Window),
-    ) -> Result<u64> {
-        self.read_file(definition, path, name, chunks)
+    ) -> Result<(u64, u64)> {
+        Ok((self.read_file(definition, path, name, chunks)?, 0))
     }
 
     /// Like `read_file`, with each row in the window of its time. Rows of plausible windows that are not `wanted` are
@@ -356,12 +358,12 @@ pub trait Engine: Send + Sync {
         Err(EngineError::Invalid(format!("{name}: this engine's rows have no time")))
     }
 
-    /// The measurements in a body of line protocol, each with its lines as they would be refused if it had no table.
-    fn measurements(&self, _body: &[u8]) -> BTreeMap<String, Refusals> {
-        BTreeMap::new()
+    /// The measurements in a body of line protocol, each with its lines and where the first few are.
+    fn measurements(&self, _body: &[u8]) -> Result<BTreeMap<String, Refusals>> {
+        Ok(BTreeMap::new())
     }
 
-    /// Fails only if no row can be told from the others.
+    /// Bad rows are left out. A write that is over a limit gives [`EngineError::Memory`].
     fn read_write(&self, _definition: &str, _write: &Write) -> Result<Written> {
         Err(EngineError::Invalid("this engine takes no writes".into()))
     }

@@ -110,9 +110,18 @@ impl Refusals {
         self.reasons.extend((self.reasons.len() < Self::REASONS_MAX).then(reason));
     }
 
+    pub fn describe(&self, all_rows: u64) -> String {
+        format!("{} of {all_rows} rows were refused: {}", self.rows, self.reasons.join("; "))
+    }
+
     pub fn join(&mut self, other: Self) {
         self.rows += other.rows;
         self.reasons.extend(other.reasons);
         self.reasons.truncate(Self::REASONS_MAX);
     }
+}
+
+/// `reason` is what is wrong with the first.
+pub fn too_many_bad_rows(reason: &str, bad_rows: u64, all_rows: u64) -> String {
+    format!("{reason} ({bad_rows} of {all_rows} rows cannot be read, which is over bad_rows_percent)")
 }

@@ -10,6 +10,7 @@ use xorcast_model::engine::{Engine, Resources};
 use xorcast_model::{Cpu, DiskReserve, NodeId, Scratch, vital};
 use xorcast_net::Link;
 use xorcast_store::Disk;
+use xorcast_stream::Streams;
 use xorcast_vault::{Vault, VaultConfig};
 
 use crate::trial::Sandbox;
@@ -57,6 +58,8 @@ pub struct Node {
     pub(crate) tallies: Arc<schedule::Tallies>,
     pub(crate) lookout: Arc<xorcast_schedule::Lookout>,
     pub(crate) spool_status: Arc<xorcast_spool::Status>,
+    /// `None` only in the copy that the streams themselves have.
+    streams: Option<Streams>,
     stop: CancellationToken,
 }
 
@@ -84,6 +87,7 @@ impl Node {
             memory_bytes_max: resources.scratch.budget().limit_bytes() / 5 * 3,
         };
         let vault = Vault::open(config, link.clone(), disk.clone(), cpu.clone()).await?;
+        let seed = log.seed;
         let catalog = Catalog::start(link.clone(), disk.clone(), cpu.clone(), log);
         let scratch = resources.scratch.clone();
         vault.yield_memory_to(&scratch);
@@ -103,7 +107,7 @@ impl Node {
             unix_ms,
         })
         .await;
-        let node = Self {
+        let mut node = Self {
             lookout: Arc::new(xorcast_schedule::Lookout::new(link.clone(), vault.clone())),
             link,
             vault,
@@ -127,8 +131,10 @@ impl Node {
             known_plan,
             tallies,
             spool_status,
+            streams: None,
             stop,
         };
+        node.streams = Some(Streams::start(node.ingester(), disk.clone(), seed, node.stop.clone()).await?);
         runner::serve_phases(&node);
         crate::monitor::serve(&node);
         node.spawn(runner::run(node.clone()));
@@ -173,6 +179,10 @@ impl Node {
         let (done, outcome) = tokio::sync::oneshot::channel();
         self.spawn_for_request(async move { drop(done.send(change.await)) });
         outcome.await.map_err(|_| Error::unavailable("this box is shutting down"))?
+    }
+
+    pub fn streams(&self) -> &Streams {
+        self.streams.as_ref().expect("they start with the box")
     }
 
     pub fn disk_reserve(&self) -> &DiskReserve {

@@ -169,14 +169,16 @@ impl Node {
     ) -> xorcast_ingest::Result<Listed> {
         let (ingester, node) = (file.ingester, self.link.id());
         let store = || ingester.store(file.table, window, delivery.clone());
-        let (stored, digests) = match listed {
+        let (stored, digests, set_aside_rows) = match listed {
             None => store().await?,
             Some(listed) => match ingester.digests_of(delivery).await? {
                 digests if digests.blake3 != listed.content => {
                     return Err(Refusal::from(input::Refusal::FileDiffers { node, window, name: listed.name }).into());
                 }
-                _ if notes.has_optional_column || listed.node != node => store().await?,
-                digests if self.vault.is_confirmed(&listed.objects, Protection::Shards).await => (listed, digests),
+                _ if notes.has_optional_column || listed.node != node || file.table.intake.bad_rows_ppm > 0 => {
+                    store().await?
+                }
+                digests if self.vault.is_confirmed(&listed.objects, Protection::Shards).await => (listed, digests, 0),
                 _ => store().await?,
             },
         };
@@ -193,13 +195,13 @@ impl Node {
             listed_from: None,
             is_complete: true,
             flaw: None,
-            set_aside_rows: 0,
+            set_aside_rows,
             has_optional_column: notes.has_optional_column,
             stored_after: file.position,
             replaces: BTreeSet::new(),
             word: None,
         };
-        Ok(Listed { rows, set_aside_rows: 0, delivered: ingester.list(file.table, delivery).await? })
+        Ok(Listed { rows, set_aside_rows, delivered: ingester.list(file.table, delivery).await? })
     }
 
     async fn load_lookup(&self, who: &str, table: &TableInfo, deliveries: Vec<Pushed>) -> Result<Vec<Acknowledged>> {
@@ -212,11 +214,11 @@ impl Node {
             let _turn = ingest.admit(Lane::Live).await;
             let check_is_unchanged = pushed.delivery.watch();
             let notes = self.examine(table, None, &pushed).await?;
-            let (file, _) = ingest.store(table, LOOKUP_WINDOW, pushed.delivery).await?;
+            let (file, _, bad_rows) = ingest.store(table, LOOKUP_WINDOW, pushed.delivery).await?;
             check_is_unchanged()?;
-            Result::Ok((file, notes))
+            Result::Ok((file, (notes, bad_rows)))
         };
-        let (mut files, notes): (Vec<File>, Vec<FileNotes>) =
+        let (mut files, notes): (Vec<File>, Vec<(FileNotes, u64)>) =
             stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
         let current = self.catalog.lookup_versions(table.name.clone(), self.deadline()).await?.pop_last();
         let replaced_rows = current.as_ref().map(|(_, loaded)| loaded.files.iter().map(|file| file.rows).sum());
@@ -229,9 +231,9 @@ impl Node {
         let acknowledge = |(index, file): (usize, &File)| {
             let twin = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
             let delivered = Delivered { is_new, twin, ..Delivered::default() };
-            let listed = Listed { rows: file.rows, set_aside_rows: 0, delivered };
+            let listed = Listed { rows: file.rows, set_aside_rows: notes[index].1, delivered };
             let replaced_rows = replaced_rows.filter(|_| is_new && index == 0);
-            Acknowledged { replaced_rows, ..listed.acknowledge(file.name.clone(), notes[index].clone()) }
+            Acknowledged { replaced_rows, ..listed.acknowledge(file.name.clone(), notes[index].0.clone()) }
         };
         Ok(files.iter().enumerate().map(acknowledge).collect())
     }
@@ -286,10 +288,10 @@ async fn add_by_time(
         return Err(error.into());
     }
     // Its sender is there to hear of it, so nothing need be left in doubt.
-    if let Some(flaw) = pass.tally.flaw() {
-        return Err(Error::invalid(format!("{}: {flaw}", file.name)));
+    if let Some(flaw) = pass.tally.flaw(&file.name) {
+        return Err(Error::invalid(flaw));
     }
-    let (rows, set_aside_rows) = (pass.tally.good_rows(), pass.tally.stray_rows);
+    let (rows, set_aside_rows) = (pass.tally.good_rows(), pass.tally.set_aside_rows());
     Ok(Some(Listed { rows, set_aside_rows, delivered: file.list(&file.name, digests?, notes, pass).await? }))
 }
 

@@ -45,9 +45,13 @@ impl Node {
 
     async fn change_table(&self, name: String, change: input::Command) -> Result<()> {
         let node = self.clone();
+        let dropped = if let input::Command::DropTable { id, .. } = change { Some(id) } else { None };
         self.to_the_end(async move {
             node.propose(change.into()).await?;
-            xorcast_spool::tell_of_change(&node.link, &name).await;
+            tokio::join!(
+                xorcast_spool::tell_of_change(&node.link, &name),
+                node.streams().tell_of_change(&name, dropped)
+            );
             Ok(())
         })
         .await

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, check_widening, read_chunk};
 use xorcast_model::Window;
 use xorcast_model::engine::{EngineError, Result, Sink, Timed, TimedSink};
-use xorcast_table::{ParquetWriter, Reader, Table, csv_header, write_csv_rows};
+use xorcast_table::{BadRows, ParquetWriter, Reader, Table, csv_header, write_csv_rows};
 
 use crate::{error, sql};
 
@@ -41,11 +41,17 @@ impl StoredColumns {
     }
 }
 
-pub fn read(table: &Table, path: &Path, name: &str, chunks: Sink<'_>, note: &mut dyn FnMut(Window)) -> Result<u64> {
-    let reader = table.read(path, name)?;
+pub fn read(
+    table: &Table,
+    path: &Path,
+    name: &str,
+    chunks: Sink<'_>,
+    note: &mut dyn FnMut(Window),
+) -> Result<(u64, u64)> {
+    let mut reader = table.read(path, name)?;
     let stored = StoredColumns::of(table, &reader)?;
     let (mut writer, mut rows) = (ChunkWriter::new(stored.schema.clone()), 0);
-    for batch in reader {
+    for batch in &mut reader {
         let batch = canonical(batch?)?;
         rows += batch.num_rows() as u64;
         if let Some(column) = table.time_column() {
@@ -59,7 +65,7 @@ pub fn read(table: &Table, path: &Path, name: &str, chunks: Sink<'_>, note: &mut
         writer.push(&stored.take(&batch)?, chunks)?;
     }
     writer.finish(chunks)?;
-    Ok(rows)
+    Ok((rows, reader.take_bad_rows().refusals.rows))
 }
 
 /// One pass. Nearly every batch lies in one window, and is then not even copied.
@@ -79,9 +85,14 @@ pub fn read_by_window(
     };
     let (mut writers, mut passed_over) = (BTreeMap::new(), HashMap::<_, u64>::default());
     let mut stray_header = csv_header(&table.schema());
-    let reader = table.read(path, name)?;
+    let mut reader = table.read(path, name)?.setting_bad_rows_aside();
     let stored = StoredColumns::of(table, &reader)?;
-    for batch in reader {
+    loop {
+        let (batch, BadRows { refusals, csv }) = (reader.next(), reader.take_bad_rows());
+        if let Some(reason) = refusals.reasons.into_iter().next() {
+            sink(Timed::Bad(refusals.rows, reason, [std::mem::take(&mut stray_header), csv].concat().into()))?;
+        }
+        let Some(batch) = batch else { break };
         let pass_over = |window: Window| *passed_over.entry(window.start_unix_s).or_default() += 1;
         for (window, rows) in split(canonical(batch?)?, column, window_of, &wanted, pass_over)? {
             let count = rows.num_rows() as u64;
@@ -185,7 +196,7 @@ mod tests {
                 chunks.push(chunk);
                 Ok(())
             };
-            assert_eq!(read(&table, file.path(), "a.csv", &mut keep, &mut |_| ()).unwrap(), 1);
+            assert_eq!(read(&table, file.path(), "a.csv", &mut keep, &mut |_| ()).unwrap(), (1, 0));
             chunks
         });
         assert_eq!(before, after);

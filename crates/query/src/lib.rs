@@ -31,6 +31,7 @@ use xorcast_model::Window;
 use xorcast_model::engine::{
     Engine, EngineError, FileNotes, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo, TimedSink,
 };
+use xorcast_model::writes::{Refusals, Write, Written};
 use xorcast_table::{Alteration, Table};
 
 pub use reference::{Progress, Reference, TableFiles, reference};
@@ -77,7 +78,7 @@ impl Engine for SqlEngine {
     }
 
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {
-        self.read_noting_windows(definition, path, name, chunks, &mut |_| {})
+        Ok(self.read_noting_windows(definition, path, name, chunks, &mut |_| {})?.0)
     }
 
     fn read_noting_windows(
@@ -87,7 +88,7 @@ impl Engine for SqlEngine {
         name: &str,
         chunks: Sink<'_>,
         note: &mut dyn FnMut(Window),
-    ) -> Result<u64> {
+    ) -> Result<(u64, u64)> {
         files::read(&Table::parse(definition)?, path, name, chunks, note)
     }
 
@@ -101,6 +102,18 @@ impl Engine for SqlEngine {
         sink: TimedSink<'_>,
     ) -> Result<()> {
         files::read_by_window(&Table::parse(definition)?, path, name, plausible, wanted, sink)
+    }
+
+    fn measurements(&self, body: &[u8]) -> Result<BTreeMap<String, Refusals>> {
+        xorcast_table::measurements(body)
+    }
+
+    fn read_write(&self, definition: &str, write: &Write) -> Result<Written> {
+        Table::parse(definition)?.read_write(write)
+    }
+
+    fn join_writes(&self, definition: &str, rows: &[Bytes], file: Sink<'_>) -> Result<()> {
+        Table::parse(definition)?.join_writes(rows, file)
     }
 
     fn has_lone_empty_cell(&self, file: &ResultFile) -> Result<bool> {

@@ -14,6 +14,7 @@ mod scenario;
 mod script;
 mod service;
 mod storm;
+mod streams;
 mod world;
 
 use std::cell::RefCell;
@@ -26,6 +27,7 @@ pub use history::{Promise, Violation};
 pub use scenario::{Regime, Scenario};
 pub use storm::islands::scenario as island_scenario;
 pub use storm::scenario as storm_scenario;
+pub use streams::scenario as streams_scenario;
 use tokio::runtime::{Builder, RngSeed};
 use world::World;
 
@@ -70,6 +72,12 @@ pub fn run_in_storm(scenario: &Scenario) -> Outcome {
 /// A grid falls apart, and each side must give live results.
 pub fn run_on_islands(scenario: &Scenario) -> Outcome {
     let (outcome, panic) = simulate(scenario, storm::islands::run);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
+/// Senders write to boxes that are struck, and retry through others.
+pub fn run_streams(scenario: &Scenario) -> Outcome {
+    let (outcome, panic) = simulate(scenario, streams::run);
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
-use xorcast_sim::{Outcome, Scenario, island_scenario, run, run_in_storm, run_on_islands, storm_scenario};
+use xorcast_sim::{Outcome, Scenario, island_scenario, run, run_in_storm, run_on_islands, run_streams, storm_scenario, streams_scenario};
 
 /// Simulates clusters under faults, and checks every promise. RAYON_NUM_THREADS limits the cores.
 #[derive(Parser)]
@@ -29,6 +29,9 @@ struct Arguments {
     /// Part a grid into islands or cut its power, and check live results
     #[arg(long, conflicts_with_all = ["service", "storms"])]
     islands: bool,
+    /// Write streams to boxes that are struck, and check every final result
+    #[arg(long, conflicts_with_all = ["service", "storms", "islands"])]
+    streams: bool,
     /// The time that each fsync takes, or a range to draw it from [default: by the seed]
     #[arg(long, value_name = "MIN[-MAX]", value_delimiter = '-')]
     fsync_ms: Vec<u64>,
@@ -44,6 +47,7 @@ fn main() -> ExitCode {
     let (draw, run): (fn(u64) -> Scenario, Run) = match arguments {
         Arguments { storms: true, .. } => (storm_scenario, run_in_storm),
         Arguments { islands: true, .. } => (island_scenario, run_on_islands),
+        Arguments { streams: true, .. } => (streams_scenario, run_streams),
         Arguments { service: true, .. } => (Scenario::in_service, run),
         _ => (Scenario::from_seed, run),
     };

@@ -120,21 +120,30 @@ impl Taker {
     async fn deliver(&self, file: &TimedFile<'_>, digests: Digests, mut pass: Pass) -> Result<Taken> {
         let notes = self.ingester.examine(&self.table, file.path.clone(), file.name.clone()).await?;
         let label = Label::new(&self.name(), digests.sha256);
-        self.set_strays_aside(&label, &mut pass.tally).await?;
-        if let Some(flaw) = pass.tally.flaw().filter(|_| pass.tally.rows.is_empty()) {
-            self.reject(digests.sha256, &label.of_strays(), format!("{}: {flaw}", file.name), BTreeSet::new()).await?;
+        // Other options may read all of it, so such a file is kept whole.
+        let bad_values = pass.tally.bad_values();
+        if bad_values.is_none() {
+            self.set_strays_aside(&label, &mut pass.tally).await?;
+        }
+        if let Some(flaw) = pass.tally.flaw(&file.name).filter(|_| pass.tally.rows.is_empty()) {
+            self.reject(digests.sha256, &label.of_strays(), flaw, BTreeSet::new()).await?;
             return self.remove().map(|()| Taken::Listed(notes));
         }
         match file.list(&label.to_string(), digests, &notes, pass).await {
             Err(Error::Refused(why @ Refusal::Input(input::Refusal::Withdrawn))) => {
                 self.set_aside(label, why.to_string()).await.map(|()| Taken::Done)
             }
-            outcome => outcome.and_then(|_| self.remove()).map(|()| Taken::Listed(notes)),
+            Err(error) => Err(error),
+            Ok(_) => match bad_values {
+                Some(reason) => self.set_aside(label, reason).await,
+                None => self.remove(),
+            }
+            .map(|()| Taken::Listed(notes)),
         }
     }
 
     async fn set_strays_aside(&self, label: &Label, tally: &mut Tally) -> Result<()> {
-        let Some(reason) = tally.about_strays().map(|it| format!("{}: {it}", self.name())) else { return Ok(()) };
+        let Some(reason) = tally.about_strays(&self.name()) else { return Ok(()) };
         let (folder, label, strays) = (self.entry.folder.clone(), label.of_strays(), std::mem::take(&mut tally.strays));
         tracing::warn!(table = self.table.name, file = %label, reason, "set rows aside");
         Ok(self.ingester.cpu.brief(move || folder.set_aside(&label, &strays, &reason)).await?)

@@ -1,4 +1,4 @@
-//! What an `ALTER TABLE` statement means. A table can gain columns at its end, a key, and some options that it lacked.
+//! What an `ALTER TABLE` statement means. A table can gain columns at its end and a key, and read later files otherwise.
 
 use std::sync::Arc;
 
@@ -11,16 +11,15 @@ use crate::definition::{canonical, field, identifier, match_key, statements};
 use crate::options::Options;
 use crate::{Table, key};
 
-/// Each settles what is refused or held in doubt without it.
-const LATER_OPTIONS: [&str; 5] =
-    ["equal_files", "decimal_mark", "thousands_mark", "timestamp_format", "trailing_delimiter"];
+/// Stored rows and results depend on these. All others say how later files are read, or how long they are waited for.
+const FIXED_OPTIONS: [&str; 5] = ["lookup", "time_column", "window_seconds", "version_column", "optional"];
 
 pub struct Alteration {
     pub table: String,
     added: Vec<Field>,
     key: Vec<String>,
     version_column: Option<String>,
-    set: Options,
+    settings: Vec<SqlOption>,
 }
 
 impl Alteration {
@@ -51,19 +50,8 @@ impl Alteration {
         } else if !self.key.is_empty() && (&self.key, &self.version_column) != (&options.key, &options.version_column) {
             return Err(EngineError::Invalid("the table has another PRIMARY KEY or version_column".into()));
         }
-        declare("equal_files", &mut options.equal_files, &self.set.equal_files)?;
-        declare("decimal_mark", &mut options.decimal_mark, &self.set.decimal_mark)?;
-        declare("thousands_mark", &mut options.thousands_mark, &self.set.thousands_mark)?;
-        declare("timestamp_format", &mut options.timestamp_format, &self.set.timestamp_format)?;
-        options.has_trailing_delimiter |= self.set.has_trailing_delimiter;
+        let options = options.with(&self.settings).map_err(EngineError::Invalid)?;
         Table::parse(&canonical(table.name(), &fields, &options))
-    }
-}
-
-fn declare<T: Clone + PartialEq>(name: &str, own: &mut Option<T>, new: &Option<T>) -> Result<()> {
-    match new.as_ref().is_none_or(|new| own.get_or_insert_with(|| new.clone()) == new) {
-        true => Ok(()),
-        false => Err(EngineError::Invalid(format!("the table has another {name}"))),
     }
 }
 
@@ -80,8 +68,8 @@ fn parse(text: &str) -> std::result::Result<Alteration, String> {
     let expected = || {
         format!(
             "expected ALTER TABLE name ADD COLUMN name TYPE, ADD PRIMARY KEY (columns) [, SET (version_column = 'name')], \
-             or SET (option = 'value') for {}: nothing else about a table can change",
-            LATER_OPTIONS.join(", ")
+             or SET (option = 'value') for any option but {}: nothing else about a table can change",
+            FIXED_OPTIONS.join(", ")
         )
     };
     let Ok(Statement::AlterTable(alter)) = statements(text)?.into_iter().exactly_one() else { return Err(expected()) };
@@ -95,10 +83,11 @@ fn parse(text: &str) -> std::result::Result<Alteration, String> {
             _ => return Err(expected()),
         }
     }
-    let (key, mut set) = (key::declared(&columns, &constraints)?, Options::parse(&settings)?);
-    let version_column = set.version_column.take().filter(|_| !key.is_empty());
-    let may_come_later = |it: &&SqlOption| matches!(it, SqlOption::KeyValue { key, .. } if LATER_OPTIONS.contains(&&*key.value.to_ascii_lowercase()));
-    if settings.len() > usize::from(version_column.is_some()) + settings.iter().filter(may_come_later).count() {
+    let key = key::declared(&columns, &constraints)?;
+    let is_fixed = |it: &SqlOption| matches!(it, SqlOption::KeyValue { key, .. } if FIXED_OPTIONS.contains(&&*key.value.to_ascii_lowercase()));
+    let (fixed, settings): (Vec<_>, Vec<_>) = settings.into_iter().partition(is_fixed);
+    let version_column = Options::parse(&fixed)?.version_column.filter(|_| !key.is_empty());
+    if fixed.len() > usize::from(version_column.is_some()) {
         return Err(expected());
     } else if !key.is_empty() && !columns.is_empty() {
         // A key changes every plan, and would hide what the columns do to a schedule's.
@@ -108,5 +97,5 @@ fn parse(text: &str) -> std::result::Result<Alteration, String> {
         new if new.is_nullable() => Ok(new),
         new => Err(format!("column {:?} cannot be NOT NULL, since earlier rows lack it", new.name())),
     });
-    Ok(Alteration { table: identifier(name), added: added.try_collect()?, key, version_column, set })
+    Ok(Alteration { table: identifier(name), added: added.try_collect()?, key, version_column, settings })
 }

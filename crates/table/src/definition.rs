@@ -91,7 +91,7 @@ impl Table {
             window_s: self.window_s(),
             has_key: self.key.is_some(),
             counts_equal_files: self.options.equal_files.is_some(),
-            intake: Default::default(),
+            intake: self.options.intake_rules(),
         }
     }
 }

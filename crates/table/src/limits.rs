@@ -19,3 +19,6 @@ pub const HEADER_LINES_MAX: usize = 100;
 pub const PARQUET_ROW_BYTES_MAX: u64 = 15 << 20;
 /// A Parquet page, once inflated. Most writers aim at 1 MiB, and DuckDB at up to 100.
 pub const PARQUET_PAGE_BYTES_MAX: u64 = 128 << 20;
+pub const WRITE_ROWS_MAX: u64 = 1_000_000;
+/// Parquet may hold far more than its size.
+pub const WRITE_VALUE_BYTES_MAX: usize = 128 << 20;

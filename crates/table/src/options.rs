@@ -8,11 +8,15 @@ use chrono::format::{Fixed, Item, StrftimeItems};
 use encoding_rs::Encoding;
 use itertools::Itertools;
 use sqlparser::ast::{Expr, SqlOption, Value};
+use xorcast_model::{IntakeRules, Patience};
 
 use crate::definition::match_key;
 use crate::{excerpt, literal};
 
 pub(crate) const DEFAULT_WINDOW_S: u32 = 15 * 60;
+const PPM_PER_PERCENT: f64 = 10_000.0;
+/// Longer than Telegraf's default interval.
+const DEFAULT_SILENCE_S_MIN: u32 = 15;
 /// The options that take several values.
 const LISTS: [&str; 6] = ["null", "optional", "comment", "footer", "series", "timestamp_columns"];
 
@@ -62,6 +66,11 @@ pub(crate) struct Options {
     pub key: Vec<String>,
     pub version_column: Option<String>,
     pub equal_files: Option<EqualFiles>,
+    /// Of a million rows.
+    pub bad_rows_ppm: u32,
+    pub lateness_s: Option<u32>,
+    pub silence_s: Option<u32>,
+    pub give_up_after_s: Option<u32>,
 }
 
 /// An option whose value is one of a few words.
@@ -144,11 +153,14 @@ pub(crate) struct TimeFormat {
 
 impl TimeFormat {
     pub const UNIX_MS: &str = "unix_ms";
+    pub const UNIX_US: &str = "unix_us";
+    pub const UNIX_NS: &str = "unix_ns";
 
-    fn parse(text: &str) -> Result<Self, String> {
+    pub fn parse(text: &str) -> Result<Self, String> {
         // chrono's own %f would read ".5" as five nanoseconds.
         let items = StrftimeItems::new(&text.replace(".%f", "%.f").replace("%f", "%6f")).parse_to_owned();
-        let items = items.ok().filter(|_| text.contains('%') || text == Self::UNIX_MS);
+        let items =
+            items.ok().filter(|_| text.contains('%') || [Self::UNIX_MS, Self::UNIX_US, Self::UNIX_NS].contains(&text));
         let items = items.ok_or("expected a pattern such as '%d/%m/%Y %H:%M'")?;
         if items.contains(&Item::Fixed(Fixed::TimezoneName)) {
             return Err("%Z is ambiguous; use %z, or spell out the letters and declare time_zone".into());
@@ -159,7 +171,12 @@ impl TimeFormat {
 
 impl Options {
     pub fn parse(list: &[SqlOption]) -> Result<Self, String> {
-        let mut options = Self::default();
+        Self::default().with(list)
+    }
+
+    /// Markers, comments and footers are added to those that it has, since files may still have them.
+    pub fn with(self, list: &[SqlOption]) -> Result<Self, String> {
+        let mut options = self;
         let mut seen = BTreeSet::new();
         for option in list {
             let SqlOption::KeyValue { key, value } = option else {
@@ -170,11 +187,18 @@ impl Options {
                 Expr::Tuple(values) => values.as_slice(),
                 value => std::slice::from_ref(value),
             };
+            match name.as_str() {
+                _ if seen.contains(&name) => {}
+                "series" => options.series.clear(),
+                "timestamp_columns" => options.timestamp_columns.clear(),
+                _ => {}
+            }
             for value in values {
                 if !seen.insert(name.clone()) && !LISTS.contains(&name.as_str()) {
                     return Err(format!("option {name} is given twice"));
                 }
-                let outcome = text_of(value, name.ends_with("_seconds")).and_then(|text| options.set(&name, &text));
+                let outcome = text_of(value, name.ends_with("_seconds") || name.ends_with("_percent"))
+                    .and_then(|text| options.set(&name, &text));
                 outcome.map_err(|problem| format!("option {}: {problem}", excerpt(name.as_bytes())))?;
             }
         }
@@ -184,6 +208,9 @@ impl Options {
         if options.is_single_pass && !options.maps_one_way() {
             return Err("single_pass needs repeated_hour = 'earlier' or 'later'".into());
         }
+        if options.give_up_after_s.is_some_and(|seconds| Some(seconds) <= options.lateness_s) {
+            return Err("give_up_after_seconds must be longer than lateness_seconds".into());
+        }
         if options.requires_line_end && options.trusts_last_line {
             return Err("require_line_end and trust_last_line contradict each other".into());
         }
@@ -191,6 +218,14 @@ impl Options {
             return Err("timestamp_columns takes the date's column and the time's, such as ('Date', 'Time')".into());
         }
         Ok(options)
+    }
+
+    pub fn intake_rules(&self) -> IntakeRules {
+        let window_s = self.window_s.unwrap_or(DEFAULT_WINDOW_S);
+        let usual_s = (window_s / 10).max(DEFAULT_SILENCE_S_MIN.min(window_s.div_ceil(2)));
+        let silence_s = self.silence_s.unwrap_or(usual_s.saturating_add(self.interval_end_s.unwrap_or(0)));
+        let patience = Patience { lateness_s: self.lateness_s, silence_s };
+        IntakeRules { patience, give_up_after_s: self.give_up_after_s, bad_rows_ppm: self.bad_rows_ppm }
     }
 
     pub fn maps_one_way(&self) -> bool {
@@ -226,8 +261,8 @@ impl Options {
             "interval_end_seconds" => self.interval_end_s = Some(seconds()?),
             "header" if flag().is_ok() => self.header = (!flag()?).then_some(Headless::Absent),
             "header" => self.header = Choice::parse(value)?,
-            "comment" => self.comments.push(words()?),
-            "footer" => self.footers.push(words()?),
+            "comment" => self.comments.extend(Some(words()?).filter(|it| !self.comments.contains(it))),
+            "footer" => self.footers.extend(Some(words()?).filter(|it| !self.footers.contains(it))),
             "trailing_delimiter" => self.has_trailing_delimiter = flag()?,
             "trust_last_line" => self.trusts_last_line = flag()?,
             "decimal_mark" => self.decimal_mark = Some(one_of(".,")?),
@@ -244,13 +279,22 @@ impl Options {
             "time_column" => self.time_column = Some(match_key(value)),
             "version_column" => self.version_column = Some(match_key(value)),
             "equal_files" => self.equal_files = Choice::parse(value)?,
+            "bad_rows_percent" => {
+                let percent = value.parse::<f64>().ok().filter(|it| (0.0..=100.0).contains(it));
+                self.bad_rows_ppm =
+                    f64::round(percent.ok_or("expected a number from 0 to 100")? * PPM_PER_PERCENT) as u32;
+            }
+            "lateness_seconds" => self.lateness_s = Some(value.parse().map_err(|_| "expected a whole number")?),
+            "silence_seconds" => self.silence_s = Some(seconds()?),
+            "give_up_after_seconds" => self.give_up_after_s = Some(seconds()?),
             "window_seconds" => self.window_s = Some(seconds()?).filter(|&seconds| seconds != DEFAULT_WINDOW_S),
             _ => {
                 return Err("unknown; the options are null, timestamp_format, date_format, time_format, time_zone, \
                             repeated_hour, single_pass, only_file, skipped_hour, series, sub_microsecond, \
                             timestamp_columns, interval_end_seconds, decimal_mark, thousands_mark, delimiter, encoding, \
                             header, comment, footer, trailing_delimiter, require_line_end, trust_last_line, optional, \
-                            lookup, time_column, window_seconds, version_column and equal_files"
+                            lookup, time_column, window_seconds, version_column, equal_files, bad_rows_percent, \
+                            lateness_seconds, silence_seconds and give_up_after_seconds"
                     .into());
             }
         }
@@ -284,6 +328,13 @@ impl Options {
             ("version_column", self.version_column.clone()),
             ("equal_files", Choice::word(self.equal_files)),
             ("trailing_delimiter", self.has_trailing_delimiter.then(|| "true".into())),
+            (
+                "bad_rows_percent",
+                (self.bad_rows_ppm > 0).then(|| (f64::from(self.bad_rows_ppm) / PPM_PER_PERCENT).to_string()),
+            ),
+            ("lateness_seconds", self.lateness_s.map(|seconds| seconds.to_string())),
+            ("silence_seconds", self.silence_s.map(|seconds| seconds.to_string())),
+            ("give_up_after_seconds", self.give_up_after_s.map(|seconds| seconds.to_string())),
         ];
         let lists = [
             ("series", &self.series),

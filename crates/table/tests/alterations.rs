@@ -66,5 +66,19 @@ fn a_table_can_still_declare_what_settles_a_file_with_two_meanings() {
     let altered = alter(&Table::parse(create).unwrap(), set).unwrap();
     assert_eq!(altered.info(), Table::parse(&format!("{create} WITH ({set})")).unwrap().info());
     assert_eq!(alter(&altered, set).unwrap().info(), altered.info());
-    assert!(alter(&altered, "timestamp_format = '%s'").unwrap_err().to_string().contains("another timestamp_format"));
+}
+
+#[test]
+fn options_change_how_later_files_are_read_and_old_markers_stay() {
+    let table =
+        |options: &str| Table::parse(&format!("CREATE TABLE t (ts TIMESTAMP, kw INT) WITH ({options})")).unwrap();
+    let old = table("null = '-999', timestamp_format = '%s', lateness_seconds = 5");
+    let alter = |set: &str| Alteration::parse(&format!("ALTER TABLE t SET ({set})"))?.apply(&old);
+    let new = "null = 'nan', timestamp_format = 'unix_ns', lateness_seconds = 0, bad_rows_percent = 0.5";
+    assert_eq!(alter(new).unwrap().info(), table(&format!("{new}, null = '-999'")).info());
+    for fixed in
+        ["window_seconds = 60", "time_column = 'ts'", "optional = 'kw'", "give_up_after_seconds = 5", "no = 'x'"]
+    {
+        assert!(alter(fixed).is_err(), "{fixed}");
+    }
 }

@@ -78,8 +78,11 @@ impl Config {
         let api = ApiConfig { port: api_port, postgres_port: usual_postgres_port(), tokens: Vec::new() };
         let mut config = Self { version: VERSION, log_identity: None, policy, node, api, network, dir: dir.to_owned() };
         config.validate()?;
-        for role in [Role::Admin, Role::Analyst, Role::Read] {
-            write_token(dir, role.name(), &config.draw_token(role.name(), role)?)?;
+        // A real box's writer gets a token for its own table and source.
+        for role in
+            [Role::Admin, Role::Analyst, Role::Read].into_iter().chain(config.is_emulated().then_some(Role::Write))
+        {
+            write_token(dir, role.name(), &config.draw_token(TokenDigest::new(role.name(), role, ""))?)?;
         }
         if !config.is_emulated() {
             return Authority::create(config.clone()).map(|()| config);
@@ -91,12 +94,12 @@ impl Config {
         Ok(config)
     }
 
-    /// Gives a fresh token, which takes the place of any of that name.
-    pub fn draw_token(&mut self, name: &str, role: Role) -> Result<String> {
-        check_name(name, "token")?;
+    /// Gives a fresh token for this holder, which takes the place of any of that name.
+    pub fn draw_token(&mut self, holder: TokenDigest) -> Result<String> {
+        check_name(&holder.name, "token")?;
         let token = Secret::generate().to_hex();
-        self.api.tokens.retain(|known| known.name != name);
-        self.api.tokens.push(TokenDigest::new(name, role, &token));
+        self.api.tokens.retain(|known| known.name != holder.name);
+        self.api.tokens.push(TokenDigest { sha256: TokenDigest::new("", holder.role, &token).sha256, ..holder });
         Ok(token)
     }
 

@@ -107,7 +107,7 @@ pub struct Acknowledged {
     /// A warning, if lines above its header were skipped that have the cells of a row.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubtful_titles: Option<String>,
-    /// In a table with a key, the rows that were not stored because their time is in no plausible window.
+    /// The rows that were not stored: those that `bad_rows_percent` allows and, in a table with a key, those whose time is in no plausible window.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub set_aside_rows: Option<u64>,
     /// For a lookup table that had a version: the rows that this load has taken the place of. Only its first file says so.

@@ -18,6 +18,8 @@ use crate::{Error, ErrorKind, Result};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
+    /// May add rows and receipts to tables with windows, and read nothing.
+    Write,
     Read,
     /// May also run queries, and cancel its own.
     Analyst,
@@ -25,8 +27,13 @@ pub enum Role {
 }
 
 impl Role {
+    pub fn covers(self, needed: Self) -> bool {
+        if needed == Self::Write { matches!(self, Self::Write | Self::Admin) } else { self >= needed }
+    }
+
     pub fn name(self) -> &'static str {
         match self {
+            Self::Write => "write",
             Self::Read => "read",
             Self::Analyst => "analyst",
             Self::Admin => "admin",
@@ -42,12 +49,36 @@ pub struct TokenDigest {
     pub role: Role,
     #[serde(with = "hex")]
     pub sha256: Vec<u8>,
+    /// The only table and source that a writer may write to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
 }
 
 impl TokenDigest {
     pub fn new(name: &str, role: Role, token: &str) -> Self {
-        Self { name: name.to_owned(), role, sha256: sha256(token) }
+        Self { name: name.to_owned(), role, sha256: sha256(token), table: None, source: None }
     }
+
+    /// The table that a write to `name` goes to. As in SQL, that may be given in any letter case.
+    pub fn table_for<'a>(&'a self, name: &'a str) -> Result<&'a str> {
+        match self.table.as_deref() {
+            Some(own) if own != name && own != name.to_lowercase() => Err(only_for("table", own)),
+            own => Ok(own.unwrap_or(name)),
+        }
+    }
+
+    pub fn source_for(&self, name: Option<String>) -> Result<Option<String>> {
+        match &self.source {
+            Some(own) if name.as_ref().is_some_and(|it| it != own) => Err(only_for("source", own)),
+            own => Ok(own.clone().or(name)),
+        }
+    }
+}
+
+fn only_for(what: &str, own: &str) -> Error {
+    Error::new(ErrorKind::Forbidden, format!("this token is only for {what} {own:?}"))
 }
 
 /// The tokens that a box accepts. They can be replaced while it serves.
@@ -69,8 +100,9 @@ impl Tokens {
         let digest = sha256(token.trim());
         let known = self.0.borrow().iter().find(|known| known.sha256 == digest).cloned();
         match known.ok_or_else(|| Error::new(ErrorKind::Unauthorized, "this needs a valid token"))? {
-            known if known.role < role => {
-                Err(Error::new(ErrorKind::Forbidden, format!("this needs an {} token", role.name())))
+            known if !known.role.covers(role) => {
+                let article = if role.name().starts_with('a') { "an" } else { "a" };
+                Err(Error::new(ErrorKind::Forbidden, format!("this needs {article} {} token", role.name())))
             }
             known => Ok(known),
         }
@@ -113,13 +145,16 @@ pub(super) async fn require(
     next: Next,
 ) -> Result<Response> {
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let bearer = header.and_then(|value| value.split_once(' ')).filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"));
+    // InfluxDB's clients say `Token`.
+    let is_known = |kind: &str| ["bearer", "token"].iter().any(|it| it.eq_ignore_ascii_case(kind));
+    let bearer = header.and_then(|value| value.split_once(' ')).filter(|(kind, _)| is_known(kind));
     let unauthorized =
         || Error::new(ErrorKind::Unauthorized, "this needs a valid token, as `Authorization: Bearer TOKEN`");
     let token = bearer.ok_or_else(unauthorized)?.1.to_owned();
     let holder = api.tokens.admit(&token, role)?;
     request.extensions().get().inspect(|it: &&Admission| it.grant());
-    request.extensions_mut().insert(Caller(holder.name));
+    request.extensions_mut().insert(Caller(holder.name.clone()));
+    request.extensions_mut().insert(holder.clone());
     request.extensions_mut().insert(holder.role);
     let (request, _charge) = api.bodies.charge(request, holder.role);
     let mut withdrawn = Box::pin(api.tokens.withdrawn(token, role));

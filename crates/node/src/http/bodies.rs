@@ -20,8 +20,8 @@ const FREE_BYTES: usize = 16 << 10;
 
 #[derive(Clone)]
 pub(super) struct Bodies {
-    requests: [Arc<Semaphore>; 3],
-    answers: [Arc<Semaphore>; 3],
+    requests: [Arc<Semaphore>; 4],
+    answers: [Arc<Semaphore>; 4],
 }
 
 /// Lasts until the request has been answered, since its text is held for that long.

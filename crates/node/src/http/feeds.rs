@@ -5,12 +5,12 @@ use axum::{Extension, Json};
 use schemars::JsonSchema;
 use serde::Deserialize;
 
-use super::{Api, Caller, Params, Payload, Role, Routes};
+use super::{Api, Caller, Params, Payload, Role, Routes, TokenDigest};
 use crate::{Result, api};
 
 pub(super) fn add_to(routes: &mut Routes) {
     routes.get("/v1/feeds", Role::Read, feeds, "A table's sources, and what each still owes");
-    routes.post("/v1/receipt", Role::Admin, receipt, "Vouches for the files of a window that are pushed to this box");
+    routes.post("/v1/receipt", Role::Write, receipt, "Vouches for the files of a window that are pushed to this box");
     routes.post(
         "/v1/table/withdraw",
         Role::Admin,
@@ -34,8 +34,13 @@ async fn feeds(State(api): State<Api>, Params(params): Params<TableParams>) -> R
     api.node.feeds(&params.table).await.map(Json)
 }
 
-async fn receipt(State(api): State<Api>, Payload(request): Payload<api::SendReceipt>) -> Result<Json<()>> {
-    api.node.push_receipt(request).await.map(Json)
+async fn receipt(
+    State(api): State<Api>,
+    Extension(holder): Extension<TokenDigest>,
+    Payload(request): Payload<api::SendReceipt>,
+) -> Result<Json<()>> {
+    let (table, source) = (holder.table_for(&request.table)?.to_owned(), holder.source_for(request.source)?);
+    api.node.push_receipt(api::SendReceipt { table, source, ..request }).await.map(Json)
 }
 
 async fn withdraw(

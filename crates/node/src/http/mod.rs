@@ -13,6 +13,7 @@ mod queries;
 mod routes;
 mod schedules;
 mod socket;
+mod writes;
 
 use std::io;
 use std::path::Path;
@@ -42,6 +43,7 @@ pub use self::socket::{Lobby, tune};
 use crate::{Delivery, Error, ErrorKind, Node, Result, api};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
+const RETRY_AFTER_S: u16 = 1;
 const DEFAULT_PAGE_ITEMS: usize = 50;
 const LISTINGS_AT_ONCE_MAX: usize = 2;
 
@@ -51,6 +53,7 @@ struct Api {
     tokens: Tokens,
     inbox: Inbox,
     bodies: Bodies,
+    inflater: Arc<writes::Inflater>,
     /// A page of jobs has all their SQL, and can take tens of megabytes to make.
     listings: Arc<Semaphore>,
 }
@@ -61,11 +64,12 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
         tokens,
         inbox: Inbox::open(data_dir)?,
         bodies: Bodies::new(),
+        inflater: Arc::default(),
         listings: Arc::new(Semaphore::new(LISTINGS_AT_ONCE_MAX)),
     };
     let mut routes = Routes::new(api);
     for add_to in
-        [add_to, audit::add_to, feeds::add_to, live::add_to, monitor::add_to, queries::add_to, schedules::add_to]
+        [add_to, audit::add_to, feeds::add_to, live::add_to, monitor::add_to, queries::add_to, schedules::add_to, writes::add_to]
     {
         add_to(&mut routes);
     }
@@ -86,10 +90,10 @@ fn add_to(routes: &mut Routes) {
     routes.post("/v1/tables", Role::Admin, create_table, "Creates a table");
     routes.post("/v1/table/alter", Role::Admin, alter_table, "Adds columns to a table");
     routes.post("/v1/table/drop", Role::Admin, drop_table, "Drops a table with all its input. Results are kept");
-    routes.put("/v1/upload", Role::Admin, upload, "Stores a file in this box's inbox for an hour");
+    routes.put("/v1/upload", Role::Write, upload, "Stores a file in this box's inbox for an hour");
     routes.post(
         "/v1/ingest",
-        Role::Admin,
+        Role::Write,
         ingest,
         "Takes files from the inbox, and answers once they are acknowledged",
     );
@@ -108,17 +112,23 @@ fn add_to(routes: &mut Routes) {
     );
 }
 
-impl IntoResponse for Error {
-    fn into_response(self) -> Response {
-        let status = match self.kind {
+impl Error {
+    fn status(&self) -> StatusCode {
+        match self.kind {
             ErrorKind::Invalid => StatusCode::BAD_REQUEST,
             ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
             ErrorKind::Forbidden => StatusCode::FORBIDDEN,
             ErrorKind::NotFound => StatusCode::NOT_FOUND,
             ErrorKind::IdTaken | ErrorKind::NotNow => StatusCode::CONFLICT,
             ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-        };
-        (status, Json(self)).into_response()
+        }
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let retry = (self.kind == ErrorKind::Unavailable).then_some([(header::RETRY_AFTER, RETRY_AFTER_S)]);
+        (self.status(), retry, Json(self)).into_response()
     }
 }
 
@@ -261,9 +271,13 @@ async fn upload(State(api): State<Api>, Params(params): Params<UploadParams>, bo
 
 async fn ingest(
     State(api): State<Api>,
-    Extension(caller): Extension<Caller>,
+    Extension(holder): Extension<TokenDigest>,
     Payload(request): Payload<api::Ingest>,
 ) -> Result<Json<Vec<api::Acknowledged>>> {
+    let (table, source) = (holder.table_for(&request.table)?, holder.source_for(request.source)?);
+    if holder.role == Role::Write && (request.is_unsplit || api.node.table(table).await?.is_lookup) {
+        return Err(Error::new(ErrorKind::Forbidden, "this needs an admin token: a writer only adds rows to windows"));
+    }
     let claimed = request.files.iter().map(|file| api.inbox.claim(&file.key)).collect::<Result<Vec<_>>>()?;
     let window = request.window.map(|window| window.parse().map_err(Error::invalid)).transpose()?;
     let deliveries = request.files.into_iter().zip(&claimed);
@@ -271,10 +285,7 @@ async fn ingest(
         let delivery = Delivery { name: file.name, path: claimed.0.clone(), content: None };
         crate::push::Pushed { delivery, is_whole: file.is_whole, is_unsplit: request.is_unsplit }
     });
-    api.node
-        .ingest_as(&caller.0, &request.table, request.source.as_deref(), window, Vec::from_iter(deliveries))
-        .await
-        .map(Json)
+    api.node.ingest_as(&holder.name, table, source.as_deref(), window, Vec::from_iter(deliveries)).await.map(Json)
 }
 
 async fn submit(

@@ -10,7 +10,7 @@ use schemars::r#gen::{SchemaGenerator, SchemaSettings};
 use serde_json::{Value, json};
 
 use super::{Params, Payload, Role};
-use crate::{Error, Result};
+use crate::Error;
 
 pub(super) struct Document {
     paths: Value,
@@ -61,7 +61,7 @@ macro_rules! signature {
         {
             fn describe(operation: &mut Value, document: &mut Document) {
                 $($argument::describe(operation, document);)*
-                operation["responses"]["200"] = json!({ "description": "Done", "content": R::Output::content(document) });
+                operation["responses"][R::Output::STATUS] = json!({ "description": "Done", "content": R::Output::content(document) });
             }
         }
     };
@@ -74,7 +74,7 @@ signature!(A, B, C);
 signature!(A, B, C, D);
 
 /// By default, it takes nothing from the client.
-trait Argument {
+pub(super) trait Argument {
     fn describe(_operation: &mut Value, _document: &mut Document) {}
 }
 
@@ -106,7 +106,9 @@ impl Argument for Body {
 }
 
 /// By default, plain text.
-trait Reply {
+pub(super) trait Reply {
+    const STATUS: &str = "200";
+
     fn content(_document: &mut Document) -> Value {
         json!({ "text/plain": {} })
     }
@@ -128,7 +130,9 @@ impl<T: JsonSchema> Reply for Json<T> {
     }
 }
 
-impl<T: Reply> Reply for Result<T> {
+impl<T: Reply, E> Reply for Result<T, E> {
+    const STATUS: &str = T::STATUS;
+
     fn content(document: &mut Document) -> Value {
         T::content(document)
     }

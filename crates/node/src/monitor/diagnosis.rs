@@ -66,7 +66,7 @@ impl Node {
             disk_is_failing: log.disk_is_failing || self.vault.disk_is_failing(),
             disk_bytes: disk.f_blocks * disk.f_frsize,
             disk_free_bytes: (disk.f_bavail * disk.f_frsize).min(self.scratch.disk_reserve().free_bytes()),
-            spool_errors: self.spool_status.errors(),
+            spool_errors: self.streams().errors().into_iter().chain(self.spool_status.errors()).collect(),
             unread_columns: self.spool_status.unread_columns(),
             doubtful_titles: self.spool_status.doubtful_titles(),
         })

@@ -113,7 +113,7 @@ async fn collect(world: &World<'_>, oracle: &Oracle<'_>, node: NodeId, window: W
     insist(world, node, async |it| it.push_receipt(receipt.clone()).await).await;
 }
 
-async fn insist<T>(world: &World<'_>, node: NodeId, request: impl AsyncFn(&Node) -> xorcast_node::Result<T>) -> T {
+pub async fn insist<T>(world: &World<'_>, node: NodeId, request: impl AsyncFn(&Node) -> xorcast_node::Result<T>) -> T {
     loop {
         match world.ask(node, REQUEST_WAIT, &request).await {
             Some(Ok(answer)) => return answer,
@@ -126,6 +126,6 @@ async fn insist<T>(world: &World<'_>, node: NodeId, request: impl AsyncFn(&Node)
     }
 }
 
-async fn until(world: &World<'_>, unix_ms: i64) {
+pub async fn until(world: &World<'_>, unix_ms: i64) {
     sleep(Duration::from_millis((unix_ms - world.unix_ms()).try_into().unwrap_or(0))).await;
 }

@@ -11,6 +11,7 @@ use std::ops::ControlFlow;
 use arrow::array::RecordBatch;
 
 use super::assemble::{self, Assembler, BadValue};
+use super::bad_rows::{BadRows, Sifted};
 use super::blocks::Text;
 use super::column::{BadCell, Cells, Column, Converted, Quoting};
 use super::header::{self, Header};
@@ -85,7 +86,7 @@ impl CsvFile {
         Ok(file)
     }
 
-    pub fn next_batch(&mut self) -> Result<Option<RecordBatch>, Fault> {
+    pub fn next_batch(&mut self, mut bad_rows: Option<&mut BadRows>) -> Result<Option<RecordBatch>, Fault> {
         loop {
             let has_had_rows = self.sieve.row_width().is_some();
             let (used, misfit) = self.find_rows();
@@ -98,9 +99,8 @@ impl CsvFile {
             self.check_swallowed_rows()?;
             self.check_later_headers()?;
             self.check_ends(self.text.is_all_read && used == self.text.bytes.len())?;
-            let columns = self.check_thousands().and_then(|()| self.convert(&self.cells));
-            let batch = columns.and_then(|columns| self.assembler.assemble(columns));
-            let batch = batch.map_err(|bad| self.refuse(bad))?;
+            let batch = self.check_thousands().and_then(|()| self.assemble(bad_rows.as_deref_mut()));
+            let batch = batch.map_err(|bad| self.refuse(&bad))?;
             self.check_footer()?;
             if let Some(fault) = misfit {
                 return Err(fault);
@@ -113,10 +113,24 @@ impl CsvFile {
             } else if batch.num_rows() == 0 {
                 return self.assembler.finish().map(|()| None);
             }
-            if batch.num_rows() > 0 {
+            if !self.cells.is_empty() {
                 return Ok(Some(batch));
             }
         }
+    }
+
+    fn assemble(&mut self, bad_rows: Option<&mut BadRows>) -> Result<RecordBatch, BadValue> {
+        let Some(bad_rows) = bad_rows else {
+            return self.convert(&self.cells).and_then(|it| self.assembler.assemble(it));
+        };
+        let width = self.header.keys.len();
+        let sifted = Sifted::of_cells(&self.assembler, &self.cells, width, |spans| self.convert(spans))?;
+        for bad in &sifted.bad {
+            let cell = |at: usize| rows::content(self.cells[bad.cell.row * width + at].of(&self.text.bytes));
+            let text = |at| String::from_utf8_lossy(cell(at)).replace("\"\"", "\"");
+            bad_rows.add(self.header.origins.iter().map(|origin| origin.text(text)), || self.refuse(bad));
+        }
+        sifted.assemble(&mut self.assembler)
     }
 
     /// Fills `cells` with whole rows, up to the first line that does not fit. Returns the bytes that they took.
@@ -196,7 +210,7 @@ impl CsvFile {
         })
     }
 
-    fn refuse(&self, BadValue { column, cell }: BadValue) -> Fault {
+    fn refuse(&self, &BadValue { column, ref cell }: &BadValue) -> Fault {
         let (text, width) = (&self.text.bytes, self.header.keys.len());
         let row = &self.cells[cell.row * width..][..width];
         let position = self.header.origins[column].positions().first().copied();

@@ -2,6 +2,7 @@
 
 mod advice;
 mod assemble;
+mod bad_rows;
 mod blocks;
 mod column;
 mod compression;
@@ -27,6 +28,7 @@ mod spring_ends;
 mod text;
 mod time;
 mod titles;
+mod writes;
 
 use std::fmt::Display;
 use std::fs::File;
@@ -35,8 +37,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use arrow::array::RecordBatch;
+use xorcast_model::IntakeRules;
 use xorcast_model::engine::{self, EngineError, FileNotes};
+use xorcast_model::writes::too_many_bad_rows;
 
+pub use self::bad_rows::BadRows;
+pub use self::writes::measurements;
 use crate::Table;
 use crate::limits::FILE_BYTES_MAX;
 
@@ -46,6 +52,25 @@ pub struct Reader {
     source: Option<Source>,
     /// The later columns are all NULL, since the file lacks them.
     pub width: usize,
+    pub unread_columns: Vec<String>,
+    /// `None` if a bad row is an error.
+    bad_rows: Option<BadRows>,
+    /// Until the caller takes it on itself to judge how many may be bad.
+    allowance: Option<IntakeRules>,
+    good_rows: u64,
+}
+
+impl Reader {
+    /// Rows with a value that cannot be read are then no error. Take them after each batch, and at the end.
+    pub fn setting_bad_rows_aside(self) -> Self {
+        Self { bad_rows: Some(BadRows::default()), allowance: None, ..self }
+    }
+
+    pub fn take_bad_rows(&mut self) -> BadRows {
+        let mut taken = self.bad_rows.as_mut().map(std::mem::take).unwrap_or_default();
+        taken.refusals.reasons.iter_mut().for_each(|reason| reason.insert_str(0, &self.name));
+        taken
+    }
 }
 
 enum Source {
@@ -54,10 +79,10 @@ enum Source {
 }
 
 impl Source {
-    fn next_batch(&mut self) -> Result<Option<RecordBatch>, Fault> {
+    fn next_batch(&mut self, bad_rows: Option<&mut BadRows>) -> Result<Option<RecordBatch>, Fault> {
         match self {
-            Self::Csv(file) => file.next_batch(),
-            Self::Parquet(file) => file.next_batch(),
+            Self::Csv(file) => file.next_batch(bad_rows),
+            Self::Parquet(file) => file.next_batch(bad_rows),
         }
     }
 
@@ -80,15 +105,18 @@ impl Table {
                 let mut again = open(&table, &path, &name).ok()?;
                 again.spring_ends()?.is_looking_ahead = true;
                 // The first reading will meet any fault too, and report it.
-                while let Ok(Some(_)) = again.next_batch() {}
+                while let Ok(Some(_)) = again.next_batch(Some(&mut BadRows::default())) {}
                 again.spring_ends().map(std::mem::take)
             });
         }
-        let width = match &source {
-            Source::Parquet(file) => origin::width(self, &file.origins),
-            Source::Csv(file) => origin::width(self, &file.header.origins),
+        let (keys, origins) = match &source {
+            Source::Parquet(file) => (&file.keys, &file.origins),
+            Source::Csv(file) => (&file.header.keys, &file.header.origins),
         };
-        Ok(Reader { name: name.into(), source: Some(source), width })
+        let (width, unread_columns) = (origin::width(self, origins), origin::unread(keys, origins));
+        let allowance = Some(self.options.intake_rules()).filter(|it| it.bad_rows_ppm > 0);
+        let bad_rows = allowance.map(|_| BadRows::default());
+        Ok(Reader { name: name.into(), source: Some(source), width, unread_columns, bad_rows, allowance, good_rows: 0 })
     }
 
     /// [`FileNotes::doubtful_titles`] alone. A file that cannot be read has none: reading it will say why.
@@ -104,7 +132,7 @@ impl Table {
                 Source::Parquet(file) => (file.keys, file.origins, None, None),
                 Source::Csv(mut file) => {
                     if !file.is_compressed && !self.options.trusts_last_line && !ends_in_line_end(path)? {
-                        while file.next_batch()?.is_some() {}
+                        while file.next_batch(Some(&mut BadRows::default()))?.is_some() {}
                     }
                     (file.header.keys, file.header.origins, file.open_last_line, file.doubtful_titles)
                 }
@@ -127,9 +155,18 @@ impl Iterator for Reader {
     type Item = engine::Result<RecordBatch>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let batch = self.source.as_mut()?.next_batch();
-        if !matches!(batch, Ok(Some(_))) {
-            self.source = None;
+        let batch = self.source.as_mut()?.next_batch(self.bad_rows.as_mut());
+        match &batch {
+            Ok(Some(batch)) => self.good_rows += batch.num_rows() as u64,
+            _ => self.source = None,
+        }
+        if let Some((allowance, BadRows { refusals, csv })) = self.allowance.zip(self.bad_rows.as_mut()) {
+            csv.clear();
+            if matches!(batch, Ok(None)) && !allowance.allows(refusals.rows, refusals.rows + self.good_rows) {
+                let (bad, all) = (refusals.rows, refusals.rows + self.good_rows);
+                let reason = format!("{}{}", self.name, refusals.reasons[0]);
+                return Some(Err(EngineError::Invalid(too_many_bad_rows(&reason, bad, all))));
+            }
         }
         batch.map_err(|fault| fault.in_file(&self.name)).transpose()
     }

@@ -22,6 +22,11 @@ pub enum Origin {
 }
 
 impl Origin {
+    /// What a row has for it, given the row's text in each of the file's columns.
+    pub fn text(&self, cell: impl Fn(usize) -> String) -> String {
+        if let Self::Folder(value) = self { value.clone() } else { self.positions().into_iter().map(cell).join(" ") }
+    }
+
     /// The file's columns that it reads.
     pub fn positions(&self) -> Vec<usize> {
         match *self {

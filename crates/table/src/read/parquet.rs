@@ -6,8 +6,10 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::take_arrays;
 use arrow::datatypes::{DataType, Field, Fields, TimeUnit};
+use arrow::util::display::array_value_to_string;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::parquet_to_arrow_schema;
@@ -15,6 +17,8 @@ use parquet::basic::{LogicalType, Type};
 use parquet::file::metadata::ParquetMetaData;
 
 use super::assemble::{self, Assembler, BadValue};
+use super::bad_rows::{BadRows, Sifted};
+use super::column::Converted;
 use super::origin::{self, Origin};
 use super::parquet_batches::Batches;
 use super::parquet_column::{self, Target};
@@ -105,7 +109,7 @@ impl ParquetFile {
         })
     }
 
-    pub fn next_batch(&mut self) -> Result<Option<RecordBatch>, Fault> {
+    pub fn next_batch(&mut self, bad_rows: Option<&mut BadRows>) -> Result<Option<RecordBatch>, Fault> {
         let Some(batch) = self.batches.next()? else {
             if self.rows_read as i64 != self.rows_promised {
                 return Err(wrong_row_count(self.rows_promised, self.rows_read));
@@ -113,15 +117,40 @@ impl ParquetFile {
             return self.assembler.finish().map(|()| None);
         };
         let int96 = self.int96_batches.as_mut().map(|it| it.next_exactly(batch[0].len())).transpose()?;
-        let rows = self.convert(&batch, int96).map_err(|BadValue { column, cell }| {
-            let place = format!("row {}, {}", self.rows_read + cell.row + 1, self.assembler.column_name(column));
-            Fault::at(place, cell.problem)
-        })?;
+        let rows = self.assemble(&batch, int96.as_deref(), bad_rows).map_err(|bad| self.refuse(&bad))?;
         self.rows_read += batch[0].len();
         Ok(Some(rows))
     }
 
-    fn convert(&mut self, batch: &[ArrayRef], int96: Option<Vec<ArrayRef>>) -> Result<RecordBatch, BadValue> {
+    fn refuse(&self, BadValue { column, cell }: &BadValue) -> Fault {
+        let place = format!("row {}, {}", self.rows_read + cell.row + 1, self.assembler.column_name(*column));
+        Fault::at(place, &cell.problem)
+    }
+
+    fn assemble(
+        &mut self,
+        batch: &[ArrayRef],
+        int96: Option<&[ArrayRef]>,
+        bad_rows: Option<&mut BadRows>,
+    ) -> Result<RecordBatch, BadValue> {
+        let Some(bad_rows) = bad_rows else {
+            return self.convert(batch, int96).and_then(|it| self.assembler.assemble(it));
+        };
+        let sifted = Sifted::new(&self.assembler, batch[0].len(), |rows| {
+            let Some(rows) = rows else { return self.convert(batch, int96) };
+            let rows = UInt32Array::from_iter_values(rows.iter().map(|&row| row as u32));
+            let some = |arrays: &[ArrayRef]| take_arrays(arrays, &rows, None).expect("the rows are there");
+            self.convert(&some(batch), int96.map(some).as_deref())
+        })?;
+        for bad in &sifted.bad {
+            let array = |root| &batch[self.columns.partition_point(|it| it.0 < root)];
+            let text = |root| array_value_to_string(array(root), bad.cell.row).unwrap_or_default();
+            bad_rows.add(self.origins.iter().map(|origin| origin.text(text)), || self.refuse(bad));
+        }
+        sifted.assemble(&mut self.assembler)
+    }
+
+    fn convert(&self, batch: &[ArrayRef], int96: Option<&[ArrayRef]>) -> Result<Vec<Converted>, BadValue> {
         let options = &self.table.options;
         let array = |root: usize| {
             let before = || self.columns.iter().take_while(|(other, _)| *other < root);
@@ -143,8 +172,7 @@ impl ParquetFile {
                 Origin::Folder(value) => assemble::constant(value, batch[0].len(), field, markers, options),
             }
         });
-        let columns = assemble::all_or_first_bad(columns)?;
-        self.assembler.assemble(columns)
+        assemble::all_or_first_bad(columns)
     }
 }
 

@@ -245,10 +245,20 @@ fn unix_time(cell: &str, places_us: usize, finer: Option<SubMicrosecond>) -> Res
     Ok(DayAndTime(Reading { clock_us, offset_s: Some(0) }, 0))
 }
 
+/// Whoever declares nanoseconds knows that they have more digits than a timestamp holds.
+fn unix_nanoseconds(cell: &str, finer: Option<SubMicrosecond>) -> Result<DayAndTime, Misfit> {
+    let count =
+        cell.parse().map_err(|_| if cell.contains(['e', 'E']) { Misfit::LostDigits } else { Misfit::Malformed })?;
+    let clock_us = whole_microseconds(count, 1000, finer.or(Some(SubMicrosecond::Truncate)))?;
+    Ok(DayAndTime(Reading { clock_us, offset_s: Some(0) }, 0))
+}
+
 fn patterned_timestamp(cell: &str, format: &TimeFormat, finer: Option<SubMicrosecond>) -> Result<DayAndTime, Misfit> {
     match format.text.as_str() {
         "%s" | "%s%.f" | "%s.%f" => return unix_time(cell, 6, finer),
         TimeFormat::UNIX_MS => return unix_time(cell, 3, finer),
+        TimeFormat::UNIX_US => return unix_time(cell, 0, finer),
+        TimeFormat::UNIX_NS => return unix_nanoseconds(cell, finer),
         _ => {}
     }
     let mut fields = Fields::parse(cell, format)?;

@@ -63,7 +63,7 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
             }
             if let Some(rows) = file.set_aside_rows {
                 eprintln!(
-                    "warning: {}: {rows} rows were not stored, as their time is in no plausible window",
+                    "warning: {}: {rows} rows were not stored, as they cannot be read or their time is in no plausible window",
                     file.name
                 );
             }

@@ -27,11 +27,11 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         schema: PathBuf,
     },
-    /// Add a primary key, or columns. Those are NULL in earlier rows, and in files that lack them
+    /// Add columns or a primary key, or change how later files are read
     Alter {
         #[command(flatten)]
         cluster: ClusterArg,
-        /// ALTER TABLE t ADD COLUMN name TYPE, ADD PRIMARY KEY (columns), or SET (equal_files = 'count')
+        /// ALTER TABLE t ADD COLUMN name TYPE, ADD PRIMARY KEY (columns), or SET (option = 'value')
         #[arg(long, value_name = "STATEMENT")]
         sql: String,
     },

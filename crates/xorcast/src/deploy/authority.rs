@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use xorcast_net::{BoxConfig, ClusterKey, KeyRing};
 use xorcast_node::Change;
-use xorcast_node::http::Role;
+use xorcast_node::http::TokenDigest;
 
 use super::member::{BOX_FILE_VERSION, BoxFile};
 use super::peers::Peers;
@@ -192,9 +192,9 @@ impl Authority {
     }
 
     /// Its file is written with the next roster.
-    pub(super) fn make_token(&mut self, name: &str, role: Role) -> Result<()> {
-        let token = self.contents.config.draw_token(name, role)?;
-        self.unwritten.get_or_insert_default().tokens.insert(name.to_owned(), token);
+    pub(super) fn make_token(&mut self, holder: TokenDigest) -> Result<()> {
+        let (name, token) = (holder.name.clone(), self.contents.config.draw_token(holder)?);
+        self.unwritten.get_or_insert_default().tokens.insert(name, token);
         Ok(())
     }
 

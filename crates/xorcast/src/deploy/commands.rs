@@ -8,7 +8,7 @@ use xorcast_model::NodeId;
 use xorcast_net::{BoxConfig, NetworkConfig};
 use xorcast_node::Policy;
 use xorcast_node::api::Status;
-use xorcast_node::http::Role;
+use xorcast_node::http::{Role, TokenDigest};
 
 use super::roster::Contents;
 use super::{Authority, drain, inventory};
@@ -59,13 +59,20 @@ pub enum Command {
         name: String,
         #[arg(long, required_unless_present = "remove")]
         role: Option<RoleArg>,
-        #[arg(long, conflicts_with = "role")]
+        /// The only table that a writer may add to
+        #[arg(long, value_name = "T", required_if_eq("role", "write"), requires = "source")]
+        table: Option<String>,
+        /// The only source that it may write as
+        #[arg(long, value_name = "@NAME", required_if_eq("role", "write"), requires = "table")]
+        source: Option<String>,
+        #[arg(long, conflicts_with_all = ["role", "table"])]
         remove: bool,
     },
 }
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum RoleArg {
+    Write,
     Read,
     Analyst,
     Admin,
@@ -105,7 +112,7 @@ pub async fn execute(command: Command) -> Result<()> {
             authority.add_link_key();
             authority.publish("rotated the boxes' keys".into()).await
         }
-        Command::Token { name, role, .. } => token(authority, &name, role).await,
+        Command::Token { name, role, table, source, .. } => token(authority, &name, role, table, source).await,
     }
 }
 
@@ -208,7 +215,7 @@ async fn renew_all(mut authority: Authority, change: String) -> Result<()> {
     authority.add_link_key();
     authority.issuer = Issuer::generate()?;
     for token in authority.contents.config.api.tokens.clone() {
-        authority.make_token(&token.name, token.role)?;
+        authority.make_token(token)?;
     }
     authority.publish(change).await?;
     print("The old keys are void. Give every client the new api.crt, cluster.json and its token.")
@@ -223,16 +230,31 @@ async fn mark_if_founded(dir: &Path) -> Result<()> {
     if status.boxes.iter().any(|it| it.is_voter) { founding::mark_founded(dir) } else { Ok(()) }
 }
 
-async fn token(mut authority: Authority, name: &str, role: Option<RoleArg>) -> Result<()> {
+async fn token(
+    mut authority: Authority,
+    name: &str,
+    role: Option<RoleArg>,
+    table: Option<String>,
+    source: Option<String>,
+) -> Result<()> {
     authority.check_is_current().await?;
     if let Some(role) = role {
         let role = match role {
+            RoleArg::Write => Role::Write,
             RoleArg::Read => Role::Read,
             RoleArg::Analyst => Role::Analyst,
             RoleArg::Admin => Role::Admin,
         };
-        authority.make_token(name, role)?;
-        return authority.publish(format!("made token {name}")).await;
+        if table.is_some() && role != Role::Write {
+            return Err(bad_input("only --role write takes a table and a source"));
+        } else if source.as_ref().is_some_and(|it| !it.starts_with('@') || it.len() < 2) {
+            return Err(bad_input("a writer's source has its name in the whole grid, such as @north"));
+        }
+        let scope =
+            table.iter().zip(&source).map(|(table, source)| format!(" for table {table:?} and source {source:?}"));
+        let change = format!("made token {name}{}", String::from_iter(scope));
+        authority.make_token(TokenDigest { table, source, ..TokenDigest::new(name, role, "") })?;
+        return authority.publish(change).await;
     }
     authority.withdraw_token(name)?;
     authority.publish(format!("withdrew token {name}")).await

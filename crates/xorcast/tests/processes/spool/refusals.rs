@@ -25,7 +25,7 @@ fn a_refused_file_that_a_receipt_names_holds_its_window_until_it_is_dismissed() 
     let spools = Spools::new(&["n000", "n001"]);
     spools.deliver_whole("n001", 0, &spools.file("b.csv", "b", 0..10));
     let many = spools.file("a.csv", "a", (0..20_000).map(|row| row % 10));
-    spools.deliver_whole("n000", 0, &many.followed_by(&format!("{},a,oops\n", spools.time(5))));
+    spools.deliver_whole("n000", 0, &many.followed_by("no,row\n"));
     let [(path, reason)] = &spools.refused("n000")[..] else { panic!() };
     assert!(reason.contains("line 20002"), "{reason}");
     spools.waits(0, "line 20002");
@@ -65,6 +65,33 @@ fn a_few_rows_with_a_wild_time_leave_a_result_final_and_it_counts_them() {
     let [(path, reason)] = &spools.refused("n000")[..] else { panic!() };
     assert_eq!(fs::read_to_string(path).unwrap(), format!("ts,k,v\n{wild}"));
     assert!(reason.contains("9 of 909 rows"), "{reason}");
+}
+
+#[test]
+fn a_bad_value_costs_only_its_row_and_an_option_mends_the_file() {
+    let spools = Spools::new(&["n000"]);
+    let with_bad_row = |window: i64, value: &str| {
+        let good = spools.file(&format!("{window}.csv"), "a", (0..199).map(|row| window * 10 + row % 10));
+        good.followed_by(&format!("{},a,{value}\n", spools.time(window * 10)))
+    };
+    let alter = |option: &str| {
+        let mut command = spools.site.command("table alter --cluster c --sql");
+        crate::harness::expect(command.arg(format!("ALTER TABLE t SET ({option})")).spawn().unwrap(), 0);
+    };
+    let flawed = with_bad_row(0, "nan");
+    spools.deliver_whole("n000", 0, &flawed);
+    spools.waits(0, "declare null = 'nan'");
+    spools.result(0, "--provisional", |rows, report| rows == "a,199,199\n" && report["set_aside_rows"] == 1);
+    assert_eq!(fs::read(&spools.refused("n000")[0].0).unwrap(), flawed.bytes);
+    alter("null = 'nan'");
+    spools.deliver("n000", &flawed);
+    assert_eq!(spools.ends_final(0, "a,200,199\n")["set_aside_rows"], 0);
+
+    alter("bad_rows_percent = 0.5");
+    spools.deliver_whole("n000", 1, &with_bad_row(1, "oops"));
+    assert_eq!(spools.ends_final(1, "a,199,199\n")["set_aside_rows"], 1);
+    let rows = format!("ts,k,v\n{},a,oops\n", spools.time(10));
+    assert!(spools.refused("n000").iter().any(|(path, _)| fs::read_to_string(path).unwrap() == rows));
 }
 
 #[test]

@@ -1,0 +1,151 @@
+//! Senders write to boxes while those are struck, and retry through others. Every row that got a success must count, and
+//! no window may be final without a row that came within its lateness.
+
+mod sender;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::join_all;
+use tokio::time::sleep;
+use xorcast_catalog::window_after;
+use xorcast_model::{NodeId, Window};
+use xorcast_node::stream::Ack;
+use xorcast_node::{Node, api};
+use xorcast_toy::Row;
+
+use self::sender::Sender;
+use crate::engine::STREAM;
+use crate::nemesis::{Fault, Images, inflict, relieve};
+use crate::script::{self, PROGRESS_LIMIT};
+use crate::storm::{insist, until};
+use crate::world::World;
+use crate::{Promise, Scenario};
+
+const TABLE: &str = "meters";
+const SCHEDULE: &str = "rows";
+const WHO: &str = "simulator";
+const WINDOW_S: u32 = 20;
+const WINDOWS: i64 = 6;
+
+pub fn scenario(seed: u64) -> Scenario {
+    let storm = crate::storm::scenario(seed);
+    let mut grid = storm.grid.clone();
+    grid.members.retain(|_, member| member.segment.0 < 3);
+    Scenario { grid, policy: xorcast_node::Policy { faults_max: 2, ..storm.policy }, ..storm }
+}
+
+pub async fn run(world: &World<'_>) {
+    let first = window_after(Window::containing(world.unix_ms() / 1000, WINDOW_S), WINDOW_S.into());
+    let windows = Vec::from_iter((0..WINDOWS).map(|it| window_after(first, it * i64::from(WINDOW_S))));
+    let (lateness_s, end_unix_ms) = (world.pick(&[0, 0, 3, 25]), windows[windows.len() - 1].close_unix_ms(WINDOW_S));
+    // `sort` gives every row. The toy engine has no keys, so the oracle takes equal rows for one.
+    let (name, sql, from) = (SCHEDULE.into(), format!("sort {TABLE}"), Some(first.to_string()));
+    let (definition, schedule) =
+        (format!("{TABLE} {WINDOW_S}{STREAM}{lateness_s}"), api::SetSchedule { name, sql, from, ..Default::default() });
+    insist(world, NodeId(0), async |node| node.create_table(WHO, definition.clone()).await).await;
+    insist(world, NodeId(0), async |node| node.set_schedule(WHO, schedule.clone()).await).await;
+
+    let senders = Vec::from_iter((0..world.pick(&[1, 2, 4])).map(|it| Sender::new(world, it, lateness_s)));
+    let judge = async {
+        // A source is owed from its first write.
+        script::until(PROGRESS_LIMIT, async || senders.iter().all(Sender::has_written)).await;
+        let may_have_lost_rows = strike(world, &senders, end_unix_ms).await;
+        until(world, end_unix_ms + i64::from(lateness_s) * 1000).await;
+        for &window in &windows {
+            let is_whole = !may_have_lost_rows && !senders.iter().any(|it| it.was_deaf_near(window, lateness_s));
+            await_last_result(world, &senders, window, is_whole).await;
+        }
+        check_finals(world, &senders).await;
+    };
+    tokio::select! { biased; () = judge => {}, _ = join_all(senders.iter().map(Sender::run)) => {} }
+}
+
+/// Gives whether a disk was lost that may have had rows to itself.
+async fn strike(world: &World<'_>, senders: &[Sender<'_>], end_unix_ms: i64) -> bool {
+    use Fault::*;
+    let (images, mut has_wiped) = (Images::new(), false);
+    let holds_rows = senders.iter().any(|it| it.ack == Ack::Box);
+    while world.unix_ms() < end_unix_ms {
+        // Often just as a window is due.
+        let gap =
+            Duration::from_millis((i64::from(WINDOW_S) * 1000 - world.unix_ms() % (i64::from(WINDOW_S) * 1000)) as u64);
+        sleep(if world.chance(0.3) {
+            gap + world.up_to(Duration::from_secs(1))
+        } else {
+            world.up_to(Duration::from_secs(20))
+        })
+        .await;
+        let victim = match world.chance(0.8) {
+            true => senders[world.pick(&Vec::from_iter(0..senders.len()))].node(),
+            false => world.with_role(xorcast_catalog::Role::Leader).pop().unwrap_or_default(),
+        };
+        let has_lost_one = !world.faults.borrow().lost().is_empty();
+        if !world.healthy().contains(&victim) {
+            continue;
+        }
+        let fault = world.pick(
+            &[Crash, Crash, Crash, Cut, Pause, Deaf, Mute, Slow, FullDisk, Wipe][..10 - usize::from(has_lost_one)],
+        );
+        // A box that answers only for listed rows is not missed.
+        let stays = fault == Crash && !holds_rows && !has_lost_one && world.chance(0.3);
+        has_wiped |= fault == Wipe;
+        inflict(world, fault, &[victim], stays, &images);
+        if !stays {
+            sleep(Duration::from_secs(world.pick(&[0, 1, 4, 12, 35]))).await;
+            relieve(world, fault, &[victim]).await;
+        }
+    }
+    has_wiped && holds_rows
+}
+
+async fn await_last_result(world: &World<'_>, senders: &[Sender<'_>], window: Window, is_whole: bool) {
+    let (schedule, start) = (SCHEDULE.into(), Some(window.to_string()));
+    let query = api::ResultQuery { schedule, window: start, provisional: true, ..Default::default() };
+    let last = std::cell::Cell::new(None);
+    let is_settled = async || {
+        let result =
+            world.ask(world.box_for_attempt(2), PROGRESS_LIMIT, async |it| it.await_result(&query).await).await;
+        let Some(Ok(api::ScheduleResult { job, .. })) = result else {
+            return !is_whole && promised(senders, window).is_empty();
+        };
+        let lacking = promised(senders, window).difference(&rows_of(world, &job).await).count();
+        let is_settled = lacking == 0 && !(is_whole && job.provisional);
+        last.set(Some((lacking, job.job_id, job.missing_sources)));
+        is_settled
+    };
+    // Older windows run again after a rest.
+    if !script::until(5 * PROGRESS_LIMIT, is_settled).await {
+        let last = last.take();
+        let promise = if last.as_ref().is_some_and(|it| it.0 > 0) { Promise::Durable } else { Promise::Progress };
+        world.history.broke(promise, format!("{window} does not settle: {last:?}"));
+    }
+    world.history.count(format!("windows that had to be final: {is_whole}"));
+}
+
+fn promised(senders: &[Sender<'_>], window: Window) -> BTreeSet<Row> {
+    senders.iter().flat_map(|it| it.safe_rows(window)).collect()
+}
+
+/// Senders keep their rows in order, so all are within their lateness, and even a window's first final result has them.
+async fn check_finals(world: &World<'_>, senders: &[Sender<'_>]) {
+    let jobs = insist(world, world.box_for_attempt(2), async |node| node.jobs(None, 1_000).await).await;
+    for job in jobs.iter().filter(|it| it.state == api::JobState::Committed) {
+        let window: Window = job.windows[0].parse().expect("the box wrote it");
+        let (rows, made) =
+            (rows_of(world, job).await, BTreeSet::from_iter(senders.iter().flat_map(|it| it.made_rows(window))));
+        world.history.count(format!("results that are final: {}", !job.provisional));
+        if !rows.is_subset(&made) {
+            world.history.broke(Promise::RightBytes, format!("{} has a row that nobody sent", job.job_id));
+        } else if let Some(row) = made.difference(&rows).next().filter(|_| !job.provisional) {
+            world.history.broke(Promise::Final, format!("{} is final without {row:?}", job.job_id));
+        }
+    }
+}
+
+async fn rows_of(world: &World<'_>, job: &api::Job) -> BTreeSet<Row> {
+    let read = async |node: &Node| node.output(&job.job_id, 0).await?.pieces.try_collect::<Vec<_>>().await;
+    let text = insist(world, world.box_for_attempt(2), read).await.concat();
+    String::from_utf8_lossy(&text).lines().filter_map(xorcast_toy::parse_line).map(|(row, _)| row).collect()
+}

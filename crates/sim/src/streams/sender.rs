@@ -1,0 +1,150 @@
+//! One source: its meters, a broker that may be down, and a sender that retries with other batches through other boxes.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use xorcast_model::writes::WriteFormat;
+use xorcast_model::{NodeId, Window};
+use xorcast_node::stream::{Ack, Request};
+use xorcast_toy::{Row, timed_file};
+
+use super::{TABLE, WINDOW_S};
+use crate::engine::SILENCE_S;
+use crate::world::World;
+
+const METERS: u32 = 4;
+
+pub struct Sender<'a> {
+    world: &'a World<'a>,
+    number: u32,
+    pub ack: Ack,
+    node: Cell<NodeId>,
+    /// It writes to any box each time, as behind a load balancer.
+    roams: bool,
+    /// How far each meter's rows are ahead of the time when they are made.
+    leads_s: [i64; METERS as usize],
+    /// What the meters say then is gone for good.
+    deaf_unix_s: Range<i64>,
+    /// Then it waits at the broker.
+    down_unix_s: Range<i64>,
+    /// In the order of their making. A row's value is its time.
+    readings: RefCell<Vec<Reading>>,
+}
+
+struct Reading {
+    row: Row,
+    is_heard: bool,
+    /// The answers that it got: from which box and when, if only that box had it.
+    answers: Vec<Option<(NodeId, Instant)>>,
+}
+
+impl<'a> Sender<'a> {
+    pub fn new(world: &'a World<'a>, number: u32, lateness_s: u32) -> Self {
+        let outage = |share, lengths_s: &[i64]| {
+            let from_unix_s = world.unix_ms() / 1000 + 10 + world.random(|rng| rand::Rng::random_range(rng, 0..100));
+            from_unix_s..from_unix_s + if world.chance(share) { world.pick(lengths_s) } else { 0 }
+        };
+        let deaf_unix_s = outage(0.15, &[i64::from(SILENCE_S), 12, 30]);
+        // A slow meter's rows would fill a part of that gap.
+        let slow_s = if deaf_unix_s.is_empty() { world.pick(&[0, i64::from(lateness_s)]) } else { 0 };
+        let sender = Self {
+            world,
+            number,
+            ack: world.pick(&[Ack::Grid, Ack::Box]),
+            node: Cell::new(world.any_box()),
+            roams: world.chance(0.2),
+            leads_s: [0, 0, -slow_s, world.pick(&[0, 45, 3_600])],
+            deaf_unix_s,
+            down_unix_s: outage(0.4, &[3, 20, 50]),
+            readings: RefCell::default(),
+        };
+        let Self { ack, roams, leads_s, deaf_unix_s, down_unix_s, .. } = &sender;
+        world.history.note(format_args!(
+            "@{number}: {ack:?}, roams: {roams}, {leads_s:?}, deaf {deaf_unix_s:?}, down {down_unix_s:?}"
+        ));
+        sender
+    }
+
+    pub async fn run(&self) {
+        let world = self.world;
+        let (mut made_unix_s, mut next) = (world.unix_ms() / 1000 - 1, 0);
+        let (pause_ms, patience) = (world.pick(&[300, 1_000, 4_000]), Duration::from_secs(world.pick(&[2, 10])));
+        loop {
+            let now_unix_s = world.unix_ms() / 1000;
+            (made_unix_s + 1..=now_unix_s).for_each(|unix_s| self.make(unix_s));
+            made_unix_s = now_unix_s;
+            // The sender is killed, and starts again from what it had noted as sent.
+            if world.chance(0.02) {
+                next -= next.min(world.pick(&[3, 40]));
+            }
+            let end = self.readings.borrow().len().min(next + world.pick(&[8, 50, 1_000]));
+            if end > next && !self.down_unix_s.contains(&now_unix_s) {
+                let is_answered = self.write(next..end, patience).await;
+                world.history.count(format!("writes that were answered: {is_answered}"));
+                next = if is_answered { end } else { next };
+                if self.roams || (!is_answered && world.chance(0.6)) {
+                    self.node.set(world.any_box());
+                }
+            }
+            let is_behind = next + 2 * METERS as usize <= self.readings.borrow().len();
+            sleep(Duration::from_millis(if is_behind { 100 } else { pause_ms })).await;
+        }
+    }
+
+    fn make(&self, unix_s: i64) {
+        for (meter, lead_s) in (self.number * METERS..).zip(self.leads_s) {
+            let (row, is_heard) = ((meter, (unix_s + lead_s) as u64), !self.deaf_unix_s.contains(&unix_s));
+            // A fast meter's lost rows leave a gap in that meter alone, which no box can see.
+            if is_heard || lead_s == 0 {
+                self.readings.borrow_mut().push(Reading { row, is_heard, answers: Vec::new() });
+            }
+        }
+    }
+
+    async fn write(&self, places: Range<usize>, patience: Duration) -> bool {
+        let timed = |it: &Reading| it.is_heard.then_some((it.row, Some(it.row.1 as i64)));
+        let body = timed_file(&Vec::from_iter(self.readings.borrow()[places.clone()].iter().filter_map(timed))).into();
+        let (request, node) = (Request { source: format!("@{}", self.number), ack: self.ack, body }, self.node.get());
+        let began = Instant::now();
+        let answer =
+            self.world.ask(node, patience, async |it| it.streams().write(TABLE, WriteFormat::File, request).await);
+        let is_answered = matches!(answer.await, Some(Ok(_)));
+        for reading in self.readings.borrow_mut()[places].iter_mut().filter(|it| is_answered && it.is_heard) {
+            reading.answers.push((self.ack == Ack::Box).then_some((node, began)));
+        }
+        is_answered
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.node.get()
+    }
+
+    pub fn has_written(&self) -> bool {
+        self.readings.borrow().iter().any(|it| !it.answers.is_empty())
+    }
+
+    pub fn was_deaf_near(&self, window: Window, lateness_s: u32) -> bool {
+        let due_unix_s = window.start_unix_s + i64::from(WINDOW_S + lateness_s);
+        !self.deaf_unix_s.is_empty()
+            && self.deaf_unix_s.start <= due_unix_s
+            && window.start_unix_s <= self.deaf_unix_s.end
+    }
+
+    pub fn made_rows(&self, window: Window) -> Vec<Row> {
+        self.rows(window, |_| true)
+    }
+
+    /// Those that got a success, but for the ones that only a lost disk had.
+    pub fn safe_rows(&self, window: Window) -> Vec<Row> {
+        let lost = &self.world.faults.borrow().disk_last_lost;
+        let is_safe = |answer: &Option<(NodeId, Instant)>| answer.is_none_or(|(node, at)| lost.get(&node) < Some(&at));
+        self.rows(window, |it| it.answers.iter().any(is_safe))
+    }
+
+    fn rows(&self, window: Window, is_meant: impl Fn(&Reading) -> bool) -> Vec<Row> {
+        let is_within = |it: &&Reading| Window::containing(it.row.1 as i64, WINDOW_S) == window;
+        self.readings.borrow().iter().filter(is_within).filter(|it| is_meant(it)).map(|it| it.row).collect()
+    }
+}

@@ -1,0 +1,148 @@
+//! Takes a stream's parcels to the grid by the way that every file takes, and speaks for the stream to the log.
+
+use std::convert::Infallible;
+use std::io::Write;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::sleep;
+use xorcast_catalog::input::{self, Hold, Spans, Word};
+use xorcast_catalog::{Applied, Intake, Label, Refusal};
+use xorcast_ingest::{Delivery, Error, Lane, Result, TimedFile};
+use xorcast_model::engine::FileNotes;
+use xorcast_model::{NodeId, Window};
+
+use crate::outbox::Parcel;
+use crate::stream::Stream;
+use crate::tables::Known;
+
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(3);
+
+impl Stream {
+    /// Nothing is given up, not even a write that was refused for taking too long: a later word would vouch without it.
+    pub async fn carry(&self) -> Infallible {
+        loop {
+            let (parcel, mut delay) = (self.outbox.next().await, RETRY_DELAY_MIN);
+            let outcome = loop {
+                match self.deliver(&parcel).await {
+                    Ok(outcome) => break outcome,
+                    Err(Error::Refused(Refusal::Swept)) if self.shared.tables.refresh(&self.table).await.is_ok() => {
+                        // The first such refusal is routine: something has expired since the last.
+                        if std::mem::replace(&mut delay, RETRY_DELAY_MAX) == RETRY_DELAY_MIN {
+                            continue;
+                        }
+                    }
+                    Err(error) if self.outbox.note_trouble(&error) => {
+                        tracing::warn!(table = self.table, source = self.source.name, %error, "a stream will try again");
+                    }
+                    Err(_) => {}
+                }
+                sleep(delay).await;
+                delay = RETRY_DELAY_MAX.min(delay * 2);
+            };
+            let pages = parcel.pages.clone();
+            parcel.answer(&outcome);
+            for page in &pages {
+                self.shared.journal.remove(page).await;
+            }
+            self.outbox.done();
+        }
+    }
+
+    /// Gives the answer for its senders.
+    async fn deliver(&self, parcel: &Parcel) -> Result<Result<()>> {
+        let known = &*self.shared.tables.get(&self.table).await?;
+        let hold = if parcel.pages.is_empty() { Hold::Writes } else { Hold::Rows };
+        let mut word = Word { spans: parcel.spans.clone(), ..self.word(known, hold, parcel.through_unix_ms) };
+        let mut records = parcel.records.clone();
+        for page in &parcel.pages {
+            let contents = self.shared.journal.read(page).await?;
+            word.has_lost_rows |= contents.has_lost_rows;
+            records.extend(contents.records);
+        }
+        records.iter().for_each(|record| word.spans.join(&record.spans, word.patience.silence_ms()));
+        let refused_rows = records.iter().map(|record| record.refused_rows).sum();
+        let writes = Vec::from_iter(records.into_iter().map(|record| record.rows));
+        let listed = match writes.is_empty() {
+            true => Ok(self.say(known, word.clone()).await?),
+            false => self.list(known, writes, refused_rows, word.clone()).await,
+        };
+        let (lagging, outcome) = match listed {
+            Ok(lagging) => (lagging, Ok(())),
+            Err(Error::Refused(Refusal::Input(input::Refusal::Withdrawn))) => (self.say(known, word).await?, Ok(())),
+            // The table has been made anew, with other columns.
+            Err(error @ Error::Invalid(_)) if self.shared.tables.refresh(&self.table).await?.info == known.info => {
+                tracing::error!(table = self.table, source = self.source.name, %error, "set a stream's rows aside");
+                for page in &parcel.pages {
+                    self.shared.journal.set_aside(page).await?;
+                }
+                (self.say(known, Word { spans: Spans::default(), has_lost_rows: true, ..word }).await?, Err(error))
+            }
+            Err(error) => return Err(error),
+        };
+        self.lagging.send_replace((lagging, parcel.through_unix_ms));
+        Ok(outcome)
+    }
+
+    /// Gives the boxes that lag.
+    async fn list(&self, known: &Known, writes: Vec<Bytes>, refused_rows: u64, word: Word) -> Result<Vec<NodeId>> {
+        let ingester = &self.shared.ingester;
+        crate::check_takes_writes(&known.info)?;
+        let (engine, definition) = (ingester.engine.clone(), known.info.definition.clone());
+        let folder = ingester.scratch.folder().to_owned();
+        let join = move || {
+            let mut file = tempfile::NamedTempFile::new_in(folder)?;
+            engine.join_writes(&definition, &writes, &mut |piece| Ok(file.write_all(&piece)?))?;
+            Result::Ok(file.into_temp_path())
+        };
+        let path = ingester.cpu.heavy(join).await?;
+        let first_unix_ms = word.spans.iter().next().map_or(word.now_unix_ms, |(first, _)| first);
+        let name = format!("{}.rows", Window { start_unix_s: first_unix_ms.div_euclid(1000) });
+        let file = TimedFile {
+            ingester,
+            table: &known.info,
+            position: known.position,
+            source: self.source.clone(),
+            pushed_for: None,
+            path: path.to_path_buf(),
+            name: name.clone(),
+            now_unix_s: ingester.host.grid_unix_ms().await? / 1000,
+            check_is_unchanged: &|| Ok(()),
+        };
+        let (delivery, _hold) = (Delivery { name, path: file.path.clone(), content: None }, ingester.vault.hold_puts());
+        for lane in [Lane::Live, Lane::History] {
+            let turn = ingester.admit(lane).await;
+            let Some((mut pass, digests)) = file.store(lane, ingester.digests_of(&delivery)).await? else { continue };
+            // A box's many small streams must not queue for the log behind each other.
+            let _turn = (lane == Lane::History).then_some(turn);
+            std::mem::replace(&mut pass.outcome, Ok(()))?;
+            (pass.word, pass.tally.refused_rows) = (Some(word), refused_rows);
+            let (label, notes) = (Label::new(&file.name, digests.clone()?.sha256).to_string(), FileNotes::default());
+            return Ok(file.list(&label, digests?, &notes, pass).await?.lagging);
+        }
+        unreachable!("the second lane takes any file")
+    }
+
+    pub fn word(&self, known: &Known, hold: Hold, through_unix_ms: i64) -> Word {
+        Word {
+            patience: known.info.intake.patience,
+            hold,
+            journal: self.shared.journal.id,
+            spans: Spans::default(),
+            through_unix_ms,
+            has_lost_rows: false,
+            lead_ms: self.lead_ms.load(std::sync::atomic::Ordering::Relaxed),
+            now_unix_ms: self.shared.ingester.host.unix_ms(),
+        }
+    }
+
+    /// A word without rows. Gives the boxes that lag.
+    pub async fn say(&self, known: &Known, word: Word) -> Result<Vec<NodeId>> {
+        let (ingester, source, seen) = (&self.shared.ingester, self.source.clone(), known.position);
+        match ingester.take_in(&self.table, Intake::Stream { source, via: ingester.link.id(), word, seen }).await? {
+            Applied::Delivered(delivered) => Ok(delivered.lagging),
+            _ => Ok(Vec::new()),
+        }
+    }
+}

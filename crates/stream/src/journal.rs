@@ -1,0 +1,253 @@
+//! The rows that this box has answered for, until the log lists them.
+//!
+//! ```text
+//! streams/id              a number drawn for this disk
+//! streams/STREAM.head     its table and source, and whether the log knows that this box holds rows
+//! streams/STREAM.SERIAL   the writes for one file, each as: length, digest, record
+//! ```
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use xorcast_catalog::Table;
+use xorcast_catalog::input::Spans;
+use xorcast_model::{Digest, DiskReserve, cbor};
+use xorcast_store::{Disk, is_damage};
+
+const FOLDER: &str = "streams";
+const REFUSED_FOLDER: &str = "refused-streams";
+const ID_FILE: &str = "streams/id";
+const HEAD: &str = "head";
+/// Over three days of 17,000 meters that report each minute.
+const BYTES_MAX: u64 = 1 << 30;
+const FRAME_HEAD_BYTES: usize = size_of::<u32>() + size_of::<Digest>();
+
+pub(crate) struct Journal {
+    disk: Arc<dyn Disk>,
+    reserve: DiskReserve,
+    pub id: u64,
+    has_id_file: tokio::sync::OnceCell<()>,
+    bytes: AtomicU64,
+}
+
+#[derive(Clone, Encode, Decode)]
+pub(crate) struct Head {
+    /// So that the box goes on taking writes if it restarts while it is cut off.
+    #[n(0)]
+    pub table: Table,
+    #[n(1)]
+    pub source: String,
+    #[n(2)]
+    pub is_held: bool,
+}
+
+/// One write.
+#[derive(Clone, Default, Encode, Decode)]
+pub(crate) struct Record {
+    #[cbor(n(0), with = "cbor::shared")]
+    pub rows: Bytes,
+    #[n(1)]
+    pub row_count: u64,
+    #[n(2)]
+    pub refused_rows: u64,
+    #[n(3)]
+    pub spans: Spans,
+    #[n(4)]
+    pub front_unix_ms: Option<i64>,
+    /// So much of its file had been synced before it. That tells damage from what a crash has torn.
+    #[n(5)]
+    pub synced_bytes: u64,
+}
+
+/// A file of records.
+#[derive(Clone, Debug)]
+pub(crate) struct Page {
+    pub name: String,
+    pub bytes: u64,
+    /// Those that were answered, if this run of the box wrote them.
+    pub records: usize,
+}
+
+pub(crate) struct Contents {
+    pub records: Vec<Record>,
+    pub has_lost_rows: bool,
+}
+
+fn stem(table: &str, source: &str) -> String {
+    format!("{FOLDER}/{}", Digest::of(&cbor::encode(&(table, source))))
+}
+
+impl Page {
+    pub fn new(table: &str, source: &str, serial: u64) -> Self {
+        Self { name: format!("{}.{serial:020}", stem(table, source)), bytes: 0, records: 0 }
+    }
+
+    pub fn serial(&self) -> u64 {
+        self.name.rsplit('.').next().and_then(|it| it.parse().ok()).unwrap_or(0)
+    }
+}
+
+impl Journal {
+    /// Also gives each stream that it has, with its pages in order.
+    pub async fn open(
+        disk: Arc<dyn Disk>,
+        reserve: DiskReserve,
+        seed: u64,
+    ) -> io::Result<(Self, Vec<(Head, Vec<Page>)>)> {
+        let (mut heads, mut pages, mut id, mut is_damaged) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), None, false);
+        for file in disk.list(FOLDER).await? {
+            match file.name.rsplit_once('.') {
+                Some((_, HEAD)) => match read_whole::<Head>(&*disk, &file.name).await? {
+                    Some(head) => heads.push(head),
+                    None => {
+                        is_damaged = true;
+                        disk.remove(&file.name).await?;
+                    }
+                },
+                Some((stem, _)) => {
+                    let page = Page { name: file.name.clone(), bytes: file.bytes, records: 0 };
+                    pages.entry(stem.to_owned()).or_default().push(page);
+                }
+                None => id = read_whole(&*disk, ID_FILE).await?,
+            }
+        }
+        let with_pages = |head: Head| {
+            let own = pages.remove(&stem(&head.table.name, &head.source)).unwrap_or_default();
+            (head, own)
+        };
+        let streams = Vec::from_iter(heads.into_iter().map(with_pages));
+        let bytes = streams.iter().flat_map(|(_, pages)| pages).map(|page| page.bytes).sum();
+        // Another number tells the log that rows may be gone.
+        let (id, bytes) = (id.filter(|_| !is_damaged), AtomicU64::new(bytes));
+        let has_id_file = tokio::sync::OnceCell::new_with(id.map(drop));
+        let journal = Self { disk, reserve, id: id.unwrap_or(seed), has_id_file, bytes };
+        if is_damaged {
+            journal.save_id().await?;
+        }
+        // Without damage, these were listed, and a crash has undone their removal.
+        for page in pages.into_values().flatten() {
+            if is_damaged {
+                journal.set_aside(&page).await?;
+            }
+            journal.disk.remove(&page.name).await?;
+        }
+        Ok((journal, streams))
+    }
+
+    pub async fn save_id(&self) -> io::Result<()> {
+        self.has_id_file.get_or_try_init(|| self.disk.put(ID_FILE, frame(&self.id).into())).await.copied()
+    }
+
+    pub async fn save_head(&self, head: &Head) -> io::Result<()> {
+        self.disk.put(&format!("{}.{HEAD}", stem(&head.table.name, &head.source)), frame(head).into()).await
+    }
+
+    pub async fn remove_head(&self, table: &str, source: &str) -> io::Result<()> {
+        self.disk.remove(&format!("{}.{HEAD}", stem(table, source))).await
+    }
+
+    pub async fn check_room(&self, bytes: u64) -> io::Result<()> {
+        if self.bytes.load(Ordering::Relaxed) + bytes > BYTES_MAX {
+            let problem = format!("this box holds {} GiB of rows that the grid has not taken yet", BYTES_MAX >> 30);
+            return Err(io::Error::new(io::ErrorKind::StorageFull, problem));
+        }
+        self.reserve.admit_within(self.disk.free_bytes().await?, bytes)
+    }
+
+    /// Returns once they are synced. After an error, nothing more may be added to the page.
+    pub async fn append(&self, page: &mut Page, records: Vec<Record>) -> io::Result<()> {
+        let (count, synced_bytes) = (records.len(), page.bytes);
+        let frames = Vec::from_iter(records.into_iter().map(|it| frame(&Record { synced_bytes, ..it }))).concat();
+        page.bytes += frames.len() as u64;
+        self.bytes.fetch_add(frames.len() as u64, Ordering::Relaxed);
+        self.disk.append(&page.name, frames.into()).await?;
+        self.disk.sync(&page.name).await.map(|()| page.records += count)
+    }
+
+    pub async fn read(&self, page: &Page) -> io::Result<Contents> {
+        let bytes = match self.disk.read(&page.name).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Bytes::new(),
+            Err(error) if is_damage(&error) => return Ok(Contents { records: Vec::new(), has_lost_rows: true }),
+            bytes => bytes?,
+        };
+        let (mut records, mut first_bad, mut offset) = (Vec::<Record>::new(), None, 0);
+        // After a bad frame, the next good one may begin anywhere.
+        while offset < bytes.len() {
+            let found = unframe(&bytes[offset..]);
+            first_bad = first_bad.or(found.is_none().then_some(offset as u64));
+            offset += found.as_ref().map_or(1, |(_, length)| *length);
+            records.extend(found.map(|(record, _)| record));
+        }
+        let is_damaged = first_bad.is_some_and(|bad| records.iter().any(|it| it.synced_bytes > bad));
+        Ok(Contents { has_lost_rows: is_damaged || records.len() < page.records, records })
+    }
+
+    pub async fn remove(&self, page: &Page) {
+        self.bytes.fetch_sub(page.bytes, Ordering::Relaxed);
+        // If it stays, it is listed again after a restart, and its rows count once.
+        _ = self.disk.remove(&page.name).await;
+    }
+
+    /// Keeps a copy of rows that no table will take.
+    pub async fn set_aside(&self, page: &Page) -> io::Result<()> {
+        match self.disk.read(&page.name).await {
+            Ok(bytes) => self.disk.put(&page.name.replacen(FOLDER, REFUSED_FOLDER, 1), bytes).await,
+            Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// `None` if it is damaged.
+async fn read_whole<T: cbor::Cbor>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
+    match disk.read(name).await {
+        Err(error) if is_damage(&error) => Ok(None),
+        bytes => Ok(unframe(&bytes?).map(|(value, _)| value)),
+    }
+}
+
+fn frame(value: &impl cbor::Cbor) -> Vec<u8> {
+    let body = cbor::encode(value);
+    [&(body.len() as u32).to_le_bytes()[..], &Digest::of(&body).0, &body].concat()
+}
+
+/// With its length. The value is tried before the digest, since most places that are no frame fail that at once.
+fn unframe<T: cbor::Cbor>(bytes: &[u8]) -> Option<(T, usize)> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (digest, rest) = rest.split_first_chunk()?;
+    let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    let value = cbor::decode(body).ok()?;
+    (Digest::of(body).0 == *digest).then_some((value, FRAME_HEAD_BYTES + body.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_store::MemoryDisk;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_torn_end_loses_nothing_that_was_answered_and_damage_is_noticed() {
+        let disk = MemoryDisk::new(1).mount();
+        let (journal, _) = Journal::open(disk.clone(), DiskReserve::default(), 7).await.unwrap();
+        let mut page = Page::new("t", "@s", 1);
+        for row_count in 1..=3 {
+            journal.append(&mut page, vec![Record { row_count, ..Record::default() }]).await.unwrap();
+        }
+        let (whole, restarted) = (disk.read(&page.name).await.unwrap(), Page { records: 0, ..page.clone() });
+        let read_with = async |at: usize, page: &Page| {
+            let mut bytes = whole.to_vec();
+            bytes[at] ^= 1;
+            disk.put(&page.name, bytes.into()).await.unwrap();
+            let Contents { records, has_lost_rows } = journal.read(page).await.unwrap();
+            (Vec::from_iter(records.iter().map(|it| it.row_count)), has_lost_rows)
+        };
+        assert_eq!(read_with(whole.len() - 1, &restarted).await, (vec![1, 2], false));
+        assert_eq!(read_with(whole.len() - 1, &page).await, (vec![1, 2], true));
+        assert_eq!(read_with(0, &restarted).await, (vec![2, 3], true));
+    }
+}

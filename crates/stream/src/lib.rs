@@ -1,0 +1,145 @@
+//! Streams: rows that a sender writes straight to a box, in place of files and receipts.
+//!
+//! ```text
+//! request --rows--> desk --synced--> journal        with ack=box, this is answered
+//!                    |  cuts
+//!                    v
+//!                  outbox --> courier --> a file, stored and listed as any other, with the box's word
+//! ```
+//!
+//! The table's key makes a row count once, however its sender retries. The log makes receipts of the boxes' words: see
+//! `input/src/stream.rs`. `front` and `cutter` decide what a word may say.
+
+mod courier;
+mod cutter;
+mod desk;
+mod front;
+mod journal;
+mod outbox;
+mod peers;
+mod request;
+mod stream;
+mod tables;
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+use xorcast_ingest::{self as ingest, Ingester, unread_columns_advice};
+use xorcast_model::engine::TableInfo;
+use xorcast_model::vital;
+use xorcast_store::Disk;
+
+use crate::journal::Journal;
+pub use crate::request::{Ack, Error, Request, Taken};
+use crate::stream::{Event, Stream};
+use crate::tables::{Known, Tables};
+
+/// For the writes that are not yet synced or listed.
+const MEMORY_BYTES: usize = 32 << 20;
+/// Pairs of a table and a source, on one box.
+const STREAMS_MAX: usize = 1_024;
+const WRITES_READ_AT_ONCE_MAX: usize = 3;
+const UNREAD_COLUMNS_MAX: usize = 100;
+
+/// All of one box's.
+#[derive(Clone)]
+pub struct Streams(Arc<Shared>);
+
+struct Shared {
+    ingester: Ingester,
+    journal: Journal,
+    tables: Tables,
+    /// By table and source. Each is owned by its task.
+    streams: Mutex<BTreeMap<(String, String), Weak<Stream>>>,
+    memory: Arc<Semaphore>,
+    turns: [tokio::sync::Mutex<()>; WRITES_READ_AT_ONCE_MAX],
+    unread_columns: Mutex<BTreeMap<String, BTreeSet<String>>>,
+    stop: CancellationToken,
+}
+
+impl Streams {
+    /// Goes on with what the disk has, until `stop`. `seed` must differ from one start of a box to the next.
+    pub async fn start(
+        ingester: Ingester,
+        disk: Arc<dyn Disk>,
+        seed: u64,
+        stop: CancellationToken,
+    ) -> ingest::Result<Self> {
+        let (journal, kept) = Journal::open(disk, ingester.scratch.disk_reserve().clone(), seed).await?;
+        let (tables, memory) = (Tables::new(ingester.clone()), Arc::new(Semaphore::new(MEMORY_BYTES)));
+        let (streams, turns, unread_columns) = Default::default();
+        let shared = Arc::new(Shared { ingester, journal, tables, streams, memory, turns, unread_columns, stop });
+        for (head, pages) in kept {
+            let (known, source) = (shared.tables.recall(head.table.clone()).await?, head.source.clone());
+            let key = (known.table.name.clone(), source.clone());
+            shared.streams.lock().insert(key, Stream::start(&shared, known, &source, Some((head, pages))));
+        }
+        peers::serve(&shared);
+        Ok(Self(shared))
+    }
+
+    /// By table, why some stream's rows cannot be listed now.
+    pub fn errors(&self) -> BTreeMap<String, String> {
+        let streams = self.0.streams.lock();
+        let error =
+            |it: Arc<Stream>| Some((it.table.clone(), format!("stream {}: {}", it.source.name, it.outbox.trouble()?)));
+        streams.values().filter_map(Weak::upgrade).filter_map(error).collect()
+    }
+
+    /// By table, the names in its writes that are no columns, since the box started or the table last changed.
+    pub fn unread_columns(&self) -> BTreeMap<String, BTreeSet<String>> {
+        self.0.unread_columns.lock().clone()
+    }
+}
+
+impl Shared {
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(vital::task(work)));
+    }
+
+    /// Starts the stream if need be.
+    fn send(self: &Arc<Self>, known: Arc<Known>, source: &str, event: Event) -> ingest::Result<()> {
+        let mut streams = self.streams.lock();
+        let is_full = streams.len() >= STREAMS_MAX;
+        let stream = match streams.entry((known.table.name.clone(), source.to_owned())) {
+            Entry::Occupied(stream) => stream.into_mut(),
+            Entry::Vacant(_) if is_full => {
+                return Err(ingest::Error::unavailable(format!("a box takes {STREAMS_MAX} streams: write to another")));
+            }
+            Entry::Vacant(place) => place.insert(Stream::start(self, known, source, None)),
+        };
+        stream
+            .upgrade()
+            .and_then(|it| it.events.send(event).ok())
+            .ok_or_else(|| ingest::Error::unavailable("this box is shutting down"))
+    }
+
+    fn trouble(&self, table: &str, source: &str) -> Option<ingest::Error> {
+        self.streams.lock().get(&(table.to_owned(), source.to_owned()))?.upgrade()?.outbox.trouble()
+    }
+
+    fn note_unread(&self, table: &str, columns: &[String]) {
+        let mut all = self.unread_columns.lock();
+        let is_new = |name: &&String| {
+            let known = all.entry(table.to_owned()).or_default();
+            known.len() < UNREAD_COLUMNS_MAX && known.insert(String::clone(name))
+        };
+        let new = Vec::from_iter(columns.iter().filter(is_new));
+        if !new.is_empty() {
+            tracing::warn!(table, "{}", unread_columns_advice(new));
+        }
+    }
+}
+
+fn check_takes_writes(table: &TableInfo) -> ingest::Result<()> {
+    let problem = match (table.is_lookup, table.has_key) {
+        (true, _) => "is a lookup table, and is loaded whole with `xorcast ingest`",
+        (_, false) => "needs a PRIMARY KEY, so that a write which is sent again counts once",
+        _ => return Ok(()),
+    };
+    Err(ingest::Error::invalid(format!("table {:?} {problem}", table.name)))
+}

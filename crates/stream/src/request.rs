@@ -1,0 +1,186 @@
+//! From a request's body to its answer.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tokio::sync::oneshot;
+use tokio::time::timeout_at;
+use xorcast_catalog::Refusal;
+use xorcast_ingest::{self as ingest, plausible_windows};
+use xorcast_model::Digest;
+use xorcast_model::engine::EngineError;
+use xorcast_model::writes::{Refusals, Sighting, Write, WriteFormat, Written};
+
+use crate::outbox::Waiter;
+use crate::stream::{Arrival, Event};
+use crate::tables::Known;
+use crate::{MEMORY_BYTES, Streams, check_takes_writes};
+
+/// A larger body is read as heavy work, which may queue behind a job's.
+const BRIEF_BYTES_MAX: usize = 2 << 20;
+/// What a write takes besides its rows.
+const WRITE_BYTES: usize = 1 << 10;
+
+/// When a write is answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Ack {
+    /// Once its rows would survive the loss of any s boxes.
+    #[default]
+    Grid,
+    /// Once they are synced on this box.
+    Box,
+}
+
+pub struct Request {
+    /// With its `@`.
+    pub source: String,
+    pub ack: Ack,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Taken {
+    pub rows: u64,
+    /// The rows that were left out. Sending them again would not help.
+    pub refused: Refusals,
+    /// So many of those are for no table.
+    pub rows_without_table: u64,
+    /// And so many for one that the sender may not write to.
+    pub forbidden_rows: u64,
+    pub unread_columns: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Error {
+    /// Smaller writes would be taken.
+    #[error("{0}")]
+    TooLarge(String),
+    #[error(transparent)]
+    Other(#[from] ingest::Error),
+}
+
+impl From<EngineError> for Error {
+    fn from(error: EngineError) -> Self {
+        match error {
+            EngineError::Memory(limit) => Self::TooLarge(limit),
+            error => Self::Other(error.into()),
+        }
+    }
+}
+
+type Result<T> = std::result::Result<T, Error>;
+
+impl Streams {
+    /// Takes all of a body or none, unless so few of its rows are bad that a file would be taken.
+    pub async fn write(&self, table: &str, format: WriteFormat, request: Request) -> Result<Taken> {
+        let known = self.0.tables.get(table).await?;
+        check_takes_writes(&known.info)?;
+        let judge = |known: &Known, Written { sightings, bad, strays, .. }: &Written| {
+            let rows = sightings.len() as u64 + bad.rows + strays.rows;
+            let refused = match known.info.intake.allows(bad.rows, rows) {
+                true if ingest::allows_strays(strays.rows, rows) => return Ok(()),
+                true => strays,
+                false => bad,
+            };
+            Err(ingest::Error::invalid(format!("nothing was stored. {}", refused.describe(rows))))
+        };
+        self.take(vec![(known, format)], Taken::default(), &request, judge).await
+    }
+
+    /// Takes every good line, as InfluxDB does, since its senders drop a batch that is refused. With `only_table`, the
+    /// lines of other tables are refused.
+    pub async fn write_lines(&self, only_table: Option<&str>, tick_ns: i64, request: Request) -> Result<Taken> {
+        let (engine, body) = (self.0.ingester.engine.clone(), request.body.clone());
+        let (mut parts, mut taken) = (Vec::new(), Taken::default());
+        for (measurement, lines) in self.compute(&request, move || engine.measurements(&body)).await? {
+            let may_write = |name: &str| only_table.is_none_or(|only| [name, &name.to_lowercase()].contains(&only));
+            let known = match may_write(&measurement) {
+                true => self.0.tables.get(&measurement).await,
+                false => {
+                    taken.forbidden_rows += lines.rows;
+                    Err(ingest::Error::invalid("this token is for another table"))
+                }
+            };
+            let problem = match known.and_then(|it| check_takes_writes(&it.info).map(|()| it)) {
+                Ok(known) if may_write(&known.table.name) => {
+                    parts.push((known, WriteFormat::Lines { measurement, tick_ns }));
+                    continue;
+                }
+                Ok(_) | Err(ingest::Error::Refused(Refusal::NoTable(_))) => {
+                    taken.rows_without_table += lines.rows;
+                    "there is no such table".to_owned()
+                }
+                Err(error @ ingest::Error::Unavailable(_)) => return Err(error.into()),
+                Err(error) => error.to_string(),
+            };
+            let reasons = lines.reasons.first().map(|place| format!("{place}: {problem}"));
+            taken.refused.join(Refusals { rows: lines.rows, reasons: Vec::from_iter(reasons) });
+        }
+        self.take(parts, taken, &request, |_, _| Ok(())).await
+    }
+
+    async fn take(
+        &self,
+        parts: Vec<(Arc<Known>, WriteFormat)>,
+        mut taken: Taken,
+        request: &Request,
+        judge: impl Fn(&Known, &Written) -> ingest::Result<()>,
+    ) -> Result<Taken> {
+        let (shared, mut answers) = (&self.0, Vec::new());
+        let (deadline, now_unix_ms) = (shared.ingester.catalog.deadline(), shared.ingester.host.grid_unix_ms().await?);
+        // A source's writes keep their order, or a small one could pass the close in front of a large one.
+        let turn =
+            shared.turns[usize::from(Digest::of(request.source.as_bytes()).0[0]) % shared.turns.len()].lock().await;
+        for (known, format) in parts {
+            let written = self.read(&known, format, request, now_unix_ms).await?;
+            judge(&known, &written)?;
+            taken.rows += written.sightings.len() as u64;
+            [&written.bad, &written.strays].into_iter().for_each(|rows| taken.refused.join(rows.clone()));
+            shared.note_unread(&known.table.name, &written.unread_columns);
+            taken.unread_columns.extend(written.unread_columns.iter().cloned());
+            if !written.sightings.is_empty() {
+                answers.push(self.hand_over(known, written, request).await?);
+            }
+        }
+        drop(turn);
+        let unsure =
+            || ingest::Error::unavailable("the rows are not safe yet: send them again, here or to another box");
+        let answers = answers.into_iter().map(async |answer| answer.await.unwrap_or_else(|_| Err(unsure())));
+        timeout_at(deadline, try_join_all(answers)).await.map_err(|_| unsure())??;
+        Ok(taken)
+    }
+
+    async fn read(&self, known: &Known, format: WriteFormat, request: &Request, now_unix_ms: i64) -> Result<Written> {
+        let (engine, definition) = (self.0.ingester.engine.clone(), known.info.definition.clone());
+        let plausible = plausible_windows(now_unix_ms / 1000, known.info.window_s);
+        let write =
+            Write { format, body: request.body.clone(), plausible, folder: self.0.ingester.scratch.folder().into() };
+        Ok(self.compute(request, move || engine.read_write(&definition, &write)).await?)
+    }
+
+    async fn hand_over(
+        &self,
+        known: Arc<Known>,
+        written: Written,
+        request: &Request,
+    ) -> ingest::Result<oneshot::Receiver<ingest::Result<()>>> {
+        let (shared, ack) = (&self.0, request.ack);
+        if ack == Ack::Box {
+            shared.journal.check_room(written.rows.len() as u64).await?;
+        } else if let Some(error) = shared.trouble(&known.table.name, &request.source) {
+            return Err(ingest::Error::unavailable(error));
+        }
+        let bytes = WRITE_BYTES + written.rows.len() + written.sightings.len() * size_of::<Sighting>();
+        let charge = shared.memory.clone().try_acquire_many_owned(bytes.min(MEMORY_BYTES) as u32);
+        let _charge = charge.map_err(|_| ingest::Error::unavailable("this box has too many writes under way"))?;
+        let (reply, answer) = oneshot::channel();
+        let arrival = Arrival { known: known.clone(), written, ack, waiter: Waiter { reply, _charge } };
+        shared.send(known, &request.source, Event::Write(arrival)).map(|()| answer)
+    }
+
+    async fn compute<T: Send + 'static>(&self, request: &Request, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let cpu = &self.0.ingester.cpu;
+        if request.body.len() <= BRIEF_BYTES_MAX { cpu.brief(work).await } else { cpu.heavy(work).await }
+    }
+}

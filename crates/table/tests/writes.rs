@@ -1,0 +1,167 @@
+//! What senders write, and rows that are set aside.
+
+#[allow(dead_code)]
+mod common;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Float64Array, StringArray, TimestampNanosecondArray};
+use common::{assert_refused, parquet, read};
+use xorcast_model::Window;
+use xorcast_model::engine::EngineError;
+use xorcast_model::writes::{Write, WriteFormat, Written};
+use xorcast_table::{Alteration, Table, measurements};
+
+const COLUMNS: &str = "(meter VARCHAR, ts TIMESTAMP, kw DECIMAL(9, 3), note VARCHAR, PRIMARY KEY (meter, ts))";
+
+fn lines(tick_ns: i64) -> WriteFormat {
+    WriteFormat::Lines { measurement: "t".into(), tick_ns }
+}
+
+fn written(table: &str, format: WriteFormat, body: impl AsRef<[u8]>) -> Result<Written, EngineError> {
+    let plausible = Window { start_unix_s: 1_700_000_000 }..=Window { start_unix_s: 1_900_000_000 };
+    let write = Write { format, body: body.as_ref().to_vec().into(), plausible, folder: std::env::temp_dir() };
+    Table::parse(&format!("CREATE TABLE t {table}")).unwrap().read_write(&write)
+}
+
+fn joined(table: &Table, written: &Written) -> Result<Vec<u8>, EngineError> {
+    let mut file = Vec::new();
+    let mut keep = |piece: bytes::Bytes| {
+        file.extend(piece);
+        Ok(())
+    };
+    table.join_writes(std::slice::from_ref(&written.rows), &mut keep).map(|()| file)
+}
+
+/// The rows as they come back from their file, and the reasons for the rest.
+fn write(table: &str, format: WriteFormat, body: impl AsRef<[u8]>) -> (String, Vec<String>) {
+    let written = written(table, format, body).unwrap();
+    let file = joined(&Table::parse(&format!("CREATE TABLE t {table}")).unwrap(), &written).unwrap();
+    let rows = read(table, file).unwrap();
+    assert_eq!(rows.matches("Z,").count(), written.sightings.len());
+    (rows, [written.bad.reasons, written.strays.reasons].concat())
+}
+
+#[test]
+fn every_format_gives_the_same_row() {
+    let columns: [(_, ArrayRef); 4] = [
+        ("meter", Arc::new(StringArray::from(vec!["a b,=c"]))),
+        ("ts", Arc::new(TimestampNanosecondArray::from(vec![1_800_000_000_123_456_789]))),
+        ("kw", Arc::new(Float64Array::from(vec![1.5]))),
+        ("note", Arc::new(StringArray::from(vec!["\"é\" \\"]))),
+    ];
+    let object = r#"{"Meter": "a b,=c", "ts": "2027-01-15T08:00:00.123456789Z", "kw": 1.5, "note": "\"\u00e9\" \\"}"#;
+    for (format, body) in [
+        (lines(1), r#"t,meter=a\ b\,\=c,host=x kw=1.5,note="\"é\" \\" 1800000000123456789"#.into()),
+        (WriteFormat::Json, object.into()),
+        (WriteFormat::Json, format!("[\n{}]", object.replace(", ", ",\n")).into_bytes()),
+        (WriteFormat::File, "kw,meter,ts,note\n1.5,\"a b,=c\",2027-01-15 08:00:00.123456789,\"\"\"é\"\" \\\"".into()),
+        (WriteFormat::File, parquet(columns)),
+    ] {
+        let row = "\"a b,=c\",2027-01-15T08:00:00.123456Z,1.500,\"\"\"é\"\" \\\"\n";
+        assert_eq!(write(COLUMNS, format.clone(), body), (row.into(), Vec::new()), "{format:?}");
+    }
+}
+
+#[test]
+fn a_bad_line_is_named_and_costs_no_other() {
+    let body: [&[u8]; 12] = [
+        b"# a comment",
+        b"t,meter=a kw=1i,note=\"two\nlines\" 1800000000\r",
+        b"t,meter=b kw=0.1234 1800000000",
+        b"other,meter=c kw=1 1800000000",
+        b"t,meter=d kw= 1800000000",
+        b"t,meter=e kw=1",
+        b"t kw=1 1800000000",
+        b"t,meter=f kilowatts=1 1800000000",
+        b"t,meter=\xff kw=1 1800000000",
+        b"t,meter=g kw=1 18",
+        b"t,meter=h kw=true 9223372036854775807",
+        b"t,meter=i kw=2u 1800000001",
+    ];
+    let (rows, mut reasons) = write(COLUMNS, lines(1_000_000_000), body.join(&b'\n'));
+    assert_eq!(rows, "a,2027-01-15T08:00:00Z,1.000,\"two\nlines\"\ni,2027-01-15T08:00:01Z,2.000,\n");
+    for (line, words) in [
+        (4, "more decimal places"),
+        (6, "is not `table"),
+        (7, "has no time"),
+        (8, "is missing"),
+        (9, "no value for any column"),
+        (10, "not UTF-8"),
+        (11, "over a year ago"),
+        (12, "out of range"),
+    ] {
+        let at = reasons.iter().position(|it| it.starts_with(&format!("line {line}")) && it.contains(words));
+        reasons.remove(at.unwrap_or_else(|| panic!("line {line} is not among {reasons:?}")));
+    }
+    assert_eq!(reasons, [""; 0]);
+    let counts =
+        Vec::from_iter(measurements(&body.join(&b'\n')).unwrap().into_iter().map(|(name, it)| (name, it.rows)));
+    assert_eq!(counts, [("other".into(), 1), ("t".into(), 10)]);
+}
+
+#[test]
+fn json_keeps_every_digit_and_names_what_it_leaves_out() {
+    let table =
+        "(meter BIGINT, ts TIMESTAMP, kwh DECIMAL(30, 9), PRIMARY KEY (meter, ts)) WITH (timestamp_format = 'unix_ms')";
+    let good = r#"{"meter": 9007199254740993, "ts": 1800000000001, "kwh": 123456789012345678.123456789, "x": {}}"#;
+    let body = format!("{good}\n\n{{\"meter\": [1]}}\n{{\"meter\"\n");
+    let (rows, reasons) = write(table, WriteFormat::Json, &body);
+    assert_eq!(rows, "9007199254740993,2027-01-15T08:00:00.001000Z,123456789012345678.123456789\n");
+    assert!(
+        reasons[0].starts_with("line 3: \"meter\" holds a list") && reasons[1].starts_with("line 4"),
+        "{reasons:?}"
+    );
+    assert_eq!(written(table, WriteFormat::Json, body).unwrap().unread_columns, ["x"]);
+}
+
+#[test]
+fn the_tables_options_are_applied_once_and_a_column_may_be_added_meanwhile() {
+    let table = format!("{COLUMNS} WITH (interval_end_seconds = 900, time_zone = 'Europe/Paris', null = '-1')");
+    let body = "t,meter=a kw=-1 1800000000";
+    assert_eq!(write(&table, lines(1_000_000_000), body).0, "a,2027-01-15T07:45:00Z,,\n");
+    let (old, rows) = (
+        Table::parse(&format!("CREATE TABLE t {table}")).unwrap(),
+        written(&table, lines(1_000_000_000), body).unwrap(),
+    );
+    assert_eq!(rows.sightings[0].unix_ms, 1_799_999_999_999);
+    let new = Alteration::parse("ALTER TABLE t ADD COLUMN pf REAL").unwrap().apply(&old).unwrap();
+    let columns = new.definition().strip_prefix("CREATE TABLE \"t\" ").unwrap();
+    assert_eq!(read(columns, joined(&new, &rows).unwrap()).unwrap(), "a,2027-01-15T07:45:00Z,,,\n");
+    let other = Table::parse(&format!("CREATE TABLE t {}", COLUMNS.replace("kw", "volts"))).unwrap();
+    assert!(matches!(joined(&other, &rows), Err(EngineError::Invalid(_))));
+}
+
+#[test]
+fn a_write_has_a_limit_on_rows_however_well_they_compress() {
+    let body = "meter,ts,kw,note\n".to_owned() + &"a,2027-01-15,,\n".repeat(1_000_001);
+    assert!(matches!(written(COLUMNS, WriteFormat::File, body), Err(EngineError::Memory(_))));
+}
+
+#[test]
+fn a_file_may_have_the_declared_share_of_bad_rows_in_either_format() {
+    let values =
+        |bad: usize| (0..40_000).map(move |row| if row % 400 == 399 && row / 400 < bad { f64::NAN } else { 1.0 });
+    let csv = |bad| {
+        format!("kw,padding\n{}", String::from_iter(values(bad).map(|it| format!("{it},a row of some length\n"))))
+    };
+    let columnar = |bad| parquet([("kw", Arc::new(Float64Array::from_iter_values(values(bad))) as ArrayRef)]);
+    let table = "(kw INTEGER) WITH (bad_rows_percent = 0.2)";
+    for (file, place) in
+        [(&(|bad| csv(bad).into_bytes()) as &dyn Fn(usize) -> Vec<u8>, "line 401"), (&columnar, "row 400")]
+    {
+        assert_eq!(read(table, file(80)).unwrap(), "1\n".repeat(39_920));
+        assert_refused(table, file(81), &format!("in, {place}, column \"kw\""));
+        assert_refused(table, file(81), "81 of 40000 rows cannot be read");
+        assert_refused("(kw INTEGER)", file(1), place);
+    }
+}
+
+#[test]
+fn files_may_count_in_microseconds_or_nanoseconds() {
+    for (unit, count) in [("us", "1800000000123456"), ("ns", "1800000000123456789")] {
+        let table = format!("(ts TIMESTAMP) WITH (timestamp_format = 'unix_{unit}')");
+        assert_eq!(read(&table, format!("ts\n{count}\n")).unwrap(), "2027-01-15T08:00:00.123456Z\n");
+    }
+    assert_refused("(ts TIMESTAMP) WITH (timestamp_format = 'unix_ns')", "ts\n1.8e18\n", "lost its last digits");
+}
