@@ -59,7 +59,12 @@ pub(crate) async fn run_schedules(node: Node) {
             let node = node.clone();
             async move { node.tally_in_reach(&job, &coverage).await }
         };
-        tokio::join!(scheduler.run(&lead), retention::keep(&node, lead.clone()), node.live.brief(&lead, tally), crate::give_up::keep_giving_up(&node, &lead));
+        tokio::join!(
+            scheduler.run(&lead),
+            retention::keep(&node, lead.clone()),
+            node.live.brief(&lead, tally),
+            crate::give_up::keep_giving_up(&node, &lead)
+        );
     };
     tokio::join!(biased; node.catalog.while_leading(duties), scheduler.run_on_islands());
 }

@@ -6,7 +6,10 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
-use xorcast_sim::{Outcome, Scenario, island_scenario, run, run_in_storm, run_on_islands, run_streams, storm_scenario, streams_scenario};
+use xorcast_sim::{
+    Outcome, Scenario, island_scenario, run, run_in_storm, run_on_islands, run_streams, storm_scenario,
+    streams_scenario,
+};
 
 /// Simulates clusters under faults, and checks every promise. RAYON_NUM_THREADS limits the cores.
 #[derive(Parser)]

@@ -68,9 +68,16 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
         listings: Arc::new(Semaphore::new(LISTINGS_AT_ONCE_MAX)),
     };
     let mut routes = Routes::new(api);
-    for add_to in
-        [add_to, audit::add_to, feeds::add_to, live::add_to, monitor::add_to, queries::add_to, schedules::add_to, writes::add_to]
-    {
+    for add_to in [
+        add_to,
+        audit::add_to,
+        feeds::add_to,
+        live::add_to,
+        monitor::add_to,
+        queries::add_to,
+        schedules::add_to,
+        writes::add_to,
+    ] {
         add_to(&mut routes);
     }
     Ok(routes.into_router().merge(console::router()))
