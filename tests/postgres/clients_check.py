@@ -124,7 +124,7 @@ class Psql(unittest.TestCase):
             psql("SELECT '', NULL, 'é;'; /* ; */ SELECT 1 AS a, 2 AS a"),
             "|NULL|é;\n1|2\n",
         )
-        self.assertEqual(psql("SHOW TABLES"), "r\nresults.my-load\n")
+        self.assertEqual(psql("SHOW TABLES"), "r\nresults.my-load\nlatest.my-load\n")
         self.assertIn("kwh|DECIMAL(9, 3)|YES\n", psql("DESCRIBE r"))
         self.assertEqual(
             psql(
@@ -136,13 +136,13 @@ class Psql(unittest.TestCase):
     def test_listing_tables_and_columns(self) -> None:
         for command in [r"\d", r"\dt"]:
             self.assertEqual(
-                psql(command), "public|r|table|xorcast\nresults|my-load|table|xorcast\n"
+                psql(command), "latest|my-load|table|xorcast\npublic|r|table|xorcast\nresults|my-load|table|xorcast\n"
             )
         self.assertRegex(
             psql(r"\dt+ results.*"),
             r"^results\|my-load\|table\|xorcast\|permanent\|[^\n]*\n$",
         )
-        self.assertEqual(psql(r"\dn"), "public|xorcast\nresults|xorcast\n")
+        self.assertEqual(psql(r"\dn"), "latest|xorcast\npublic|xorcast\nresults|xorcast\n")
         self.assertEqual(
             psql(r"\d r"),
             "meter|text|||\nts|timestamp without time zone|||\nkwh|numeric(9,3)|||\n",
@@ -420,7 +420,7 @@ class Psycopg(unittest.TestCase):
                 [],
             )
             self.assertEqual(
-                connection.execute(tables).fetchall(), [("r",), ('results."my-load"',)]
+                connection.execute(tables).fetchall(), [("r",), ('latest."my-load"',), ('results."my-load"',)]
             )
             self.assertCountEqual(
                 connection.execute(columns, {"table": "r"}).fetchall(),
@@ -435,7 +435,7 @@ class Psycopg(unittest.TestCase):
             ).fetchall()
             self.assertCountEqual(
                 [it[0] for it in of_results],
-                ["meter", '"It\'s"', "window_start", "provisional"],
+                ["meter", '"It\'s"', "window_start", "provisional", "missing_share"],
             )
 
 

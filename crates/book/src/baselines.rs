@@ -10,6 +10,8 @@ use crate::{Job, State, schedule_behind, window_after};
 pub const BASELINE_WINDOWS: usize = 4;
 /// How many final results back to look for one of which nothing was given up.
 const FINALS_SEARCHED_MAX: usize = 200;
+/// How many windows back to look for each. A table without receipts has none in years.
+const WINDOWS_SEARCHED_MAX: usize = 700;
 
 /// Each job comes with the boxes of which an operator gave something up.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -27,7 +29,10 @@ impl State {
         let given_up = job.pin.given_up.clone();
         let Some(name) = &job.schedule else { return Baselines { given_up, earlier: Vec::new() } };
         let before = |job: &Job| job.windows.last().map(|&window| window_after(window, -1));
-        let final_before = |job: &Job| self.results(name, before(job), true, 1).pop();
+        let final_before = |job: &Job| {
+            let through = before(job).filter(|&it| self.has_final_among(name, it, WINDOWS_SEARCHED_MAX))?;
+            self.results(name, Some(through), true, 1).pop()
+        };
         let mut finals = std::iter::successors(final_before(&job), final_before).take(FINALS_SEARCHED_MAX);
         let last_whole = finals.find(|it| it.pin.given_up.is_empty());
         let mut earlier = self.results(name, before(&job), false, BASELINE_WINDOWS);

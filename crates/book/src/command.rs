@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use xorcast_input::{self as input, Delivered, Position, Stamp};
 use xorcast_model::{Digest, JobError, JobStats, NodeId, Object, ObjectId, Output, Window};
 
-use crate::{Caution, Gaps, Job, Owner, Reach, Schedule, Submission, Volume, Yardstick};
+use crate::{Batch, Caution, Gaps, Job, Owner, Reach, Schedule, Submission, Volume, Yardstick};
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[cbor(flat)]
@@ -117,6 +117,8 @@ pub enum Command {
         #[n(1)]
         before: Window,
     },
+    #[n(22)]
+    CommitBatch(#[n(0)] Batch),
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -2,9 +2,10 @@
 
 use minicbor::{Decode, Encode};
 use xorcast_input::Totals;
+use xorcast_model::{Digest, cbor};
 
 use crate::ranges::ALL_TIME;
-use crate::{Job, PinnedInput, Refusal, State, Submission, schedule_behind};
+use crate::{Job, Pin, PinnedInput, Refusal, State, Submission, schedule_behind};
 
 /// Of readings and lookup tables together. More are better read where they lie.
 const FILES_MAX: u64 = 200;
@@ -20,6 +21,16 @@ pub struct Glance {
     pub job: Job,
     #[n(1)]
     pub input: PinnedInput,
+    #[n(2)]
+    pub read: Digest,
+}
+
+impl Glance {
+    /// The same for two pins that read the same and lack the same, wherever they are in the log.
+    pub(crate) fn digest(Pin { reads, versions, results, gaps, given_up, .. }: &Pin) -> Digest {
+        let reads = Vec::from_iter(reads.iter().map(|(name, it)| (name, it.table, it.read.digest)));
+        Digest::of(&cbor::encode(&(reads, versions, results, gaps, given_up)))
+    }
 }
 
 impl State {
@@ -37,10 +48,10 @@ impl State {
         if exceeds(FILES_MAX, |it| it.files) || exceeds(ROWS_MAX, |it| it.rows) || exceeds(BYTES_MAX, |it| it.bytes) {
             return Ok(None);
         }
-        let mut job = Job::new(submission, pin);
+        let (read, mut job) = (Glance::digest(&pin), Job::new(submission, pin));
         job.since_pin = state.since_pin(&job);
         let input = state.input_of(&job).filter(|it| it.results.values().map(Vec::len).sum::<usize>() <= BUNDLES_MAX);
         job.pin.results.values_mut().for_each(|it| it.read = Vec::new());
-        Ok(input.map(|input| Glance { job, input }))
+        Ok(input.map(|input| Glance { job, input, read }))
     }
 }

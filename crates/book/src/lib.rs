@@ -10,10 +10,11 @@
 //! | `ranges`, `staleness`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
 //! | `results`, `baselines`, `shares`, `yardsticks`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
 //! | `changes` | Follows a change of input to the results that it reaches |
-//! | `jobs`, `queries`, `schedules`, `intake`, `recovery`, `state` | The commands |
+//! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `recovery`, `state` | The commands |
 
 mod backfills;
 mod baselines;
+mod batches;
 mod bundles;
 mod changes;
 mod command;
@@ -47,6 +48,7 @@ mod yardsticks;
 
 pub use backfills::BackfillPlan;
 pub use baselines::{BASELINE_WINDOWS, Baselines};
+pub use batches::{Batch, Finished};
 pub use bundles::{Bundle, Bundled, Edition, Store};
 pub use changes::{Change, Changes, Cursor};
 pub use command::{Applied, Command, RecoveryChange, Refusal, ScheduleChange};

@@ -41,6 +41,11 @@ impl State {
         given.take(limit.min(PAGE_ITEMS_MAX)).map(|position| self.read_job(position)).collect()
     }
 
+    /// Among so many windows, up to this one.
+    pub(crate) fn has_final_among(&self, schedule: &str, through: Window, windows: usize) -> bool {
+        self.slots_before(schedule, window_after(through, 1)).take(windows).any(|(_, slot)| slot.last_final.is_some())
+    }
+
     /// Whether its schedule has yet to give any result for this job's window or a later one.
     pub fn is_urgent(&self, job: &Job) -> bool {
         job.slot().is_some_and(|(schedule, own)| {

@@ -139,7 +139,12 @@ impl Summary {
             position: job.pin.position,
             is_provisional: job.is_provisional(),
             rows: job.pin.window_rows(),
-            bytes: job.output_objects().fold(0, |bytes, object| bytes.saturating_add(object.bytes)),
+            bytes: job
+                .output_objects()
+                .map(|it| it.bytes)
+                .reduce(u64::saturating_add)
+                .or(job.output_bytes())
+                .unwrap_or(0),
             query: Digest::of(&cbor::encode(&(&job.sql, job.format, ids, &job.pin.versions))),
             versions: job.pin.versions.values().copied().collect(),
             given_up: job.pin.given_up.iter().copied().collect(),

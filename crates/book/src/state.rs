@@ -86,6 +86,11 @@ impl State {
         self.position
     }
 
+    /// Whether a schedule, a backfill or a table's definition has changed.
+    pub fn has_other_plans_since(&self, seen: Position) -> bool {
+        seen < self.plans_changed_at
+    }
+
     pub fn input(&self) -> &Input {
         &self.input
     }
@@ -123,6 +128,7 @@ impl State {
             Command::Cancel { job, by } => self.end_job(&job, None, JobState::Cancelled(Cancelled { by })),
             Command::ForgetQueries { ids } => self.forget_queries(&ids),
             Command::Schedules(change) => self.change_schedules(change),
+            Command::CommitBatch(batch) => self.commit_batch(batch),
             Command::AddVolume(volume) => self.add_volume(volume),
             Command::ExpireResults { schedule, before } => self.expire_results(&schedule, before),
             Command::ReplaceObject { owner, old, new } => self.replace_object(owner, &old, &new),

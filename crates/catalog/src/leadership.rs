@@ -68,6 +68,10 @@ impl Leadership {
     /// Has every box note a running job's ID. It must end before the job's commit.
     pub async fn have_witnessed(&self, job: &str) -> Result<()> {
         // No recovery brings a query back, and its ID would push out that of a job.
-        Ok(self.log.have_witnessed((!is_query_id(job)).then(|| job.to_owned())).await?)
+        self.have_all_witnessed(Vec::from_iter((!is_query_id(job)).then(|| job.to_owned()))).await
+    }
+
+    pub async fn have_all_witnessed(&self, jobs: Vec<String>) -> Result<()> {
+        Ok(self.log.have_witnessed(jobs).await?)
     }
 }

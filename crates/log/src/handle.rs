@@ -135,7 +135,7 @@ impl ReplicatedLog {
 
     /// Returns once this box's disk has this committed entry, or a later one of its history.
     pub async fn witness(&self, entry: LogId) -> Result<(), NoAnswer> {
-        self.parts.witness.note(&self.context, entry, None).await
+        self.parts.witness.note(&self.context, entry, Vec::new()).await
     }
 
     /// The latest leader that is known to have had all that this box would hand in.

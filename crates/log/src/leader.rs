@@ -145,7 +145,8 @@ async fn hear_witnesses(context: &Context, leadership: &Leadership) {
         if awaited.is_empty() {
             return;
         }
-        let mut replies = context.call_each(&awaited, &Request::Witness { entry: leadership.applied(), job: None });
+        let mut replies =
+            context.call_each(&awaited, &Request::Witness { entry: leadership.applied(), jobs: Vec::new() });
         while let Some((node, reply)) = replies.next().await {
             if matches!(reply, Ok(()) | Err(NoAnswer::Disk | NoAnswer::OtherLog)) {
                 heard.insert(node);
@@ -177,7 +178,7 @@ async fn refresh_witnesses(context: &Context, leadership: &Leadership) -> ! {
         Some((next, next))
     });
     let tell = |node| async move {
-        let request = Request::Witness { entry: leadership.applied(), job: None };
+        let request = Request::Witness { entry: leadership.applied(), jobs: Vec::new() };
         _ = context.call_within::<()>(WAIT_MAX, node, Class::Control, &request).await;
     };
     turns.for_each_concurrent(None, tell).await;

@@ -142,8 +142,8 @@ impl Leadership {
 
     /// Has every box note a running job's ID, and an entry after its submission. A job's output follows from its
     /// submission, so this can run beside the job, and must end before its commit.
-    pub async fn have_witnessed(&self, job: Option<String>) -> Result<()> {
-        match self.have_most_boxes_note(Request::Witness { entry: self.applied(), job }).await {
+    pub async fn have_witnessed(&self, jobs: Vec<String>) -> Result<()> {
+        match self.have_most_boxes_note(Request::Witness { entry: self.applied(), jobs }).await {
             true => Ok(()),
             false => Err(Error::Unavailable("too few boxes could note the job on their disks".into())),
         }

@@ -95,13 +95,13 @@ pub enum Request {
         #[n(0)]
         key: u64,
     },
-    /// `()`, once the receiver has durably noted this committed entry, and the ID of a job that starts.
+    /// `()`, once the receiver has durably noted this committed entry, and the IDs of jobs that start.
     #[n(11)]
     Witness {
         #[cbor(n(0), with = "foreign")]
         entry: LogId,
         #[n(1)]
-        job: Option<String>,
+        jobs: Vec<String>,
     },
     /// [`Finding`]. The witness knows this entry to be committed.
     #[n(12)]

@@ -76,7 +76,7 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
         Request::Force { after_term, nomination } => reply(founding::obey_force(parts, after_term, nomination)),
         Request::Propose(proposal) => reply(propose(parts, proposal).await),
         Request::Found { key } => reply(founding::obey_found(parts, key)),
-        Request::Witness { entry, job } => reply(parts.witness.note(&parts.context, entry, job).await),
+        Request::Witness { entry, jobs } => reply(parts.witness.note(&parts.context, entry, jobs).await),
         Request::Testify { leader, entry, witness } => reply(leader::hear_witness(parts, witness, leader, entry)),
         Request::Gather { leader, errand } => gather::gather(&parts.context, from, leader, errand).await,
         Request::ProposeGathered { proposal, is_ahead, haste } => {

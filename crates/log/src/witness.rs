@@ -185,7 +185,7 @@ impl Witness {
     }
 
     /// Returns once the disk has this committed entry or a later one of its history, and the ID of a job that starts.
-    pub async fn note(&self, context: &Context, entry: LogId, job: Option<String>) -> Result<(), NoAnswer> {
+    pub async fn note(&self, context: &Context, entry: LogId, jobs: Vec<String>) -> Result<(), NoAnswer> {
         self.latest_asked.lock().take_if(|latest| *latest < entry);
         self.latest_asked.lock().get_or_insert(entry);
         let _place = self.places.try_acquire().map_err(|_| NoAnswer::TimedOut)?;
@@ -204,7 +204,7 @@ impl Witness {
         }
         let latest = self.latest_asked.lock().filter(|latest| latest.leader_id == entry.leader_id);
         let newer = (Some(entry) > notes.entry).then(|| Record::Entry(entry.max(latest.unwrap_or(entry))));
-        let started = job.filter(|id| !notes.job_ids.contains(id)).map(Record::JobStarted);
+        let started = jobs.into_iter().filter(|id| !notes.job_ids.contains(id)).map(Record::JobStarted);
         let info = context.last_leader.borrow().clone().filter(|info| info.applied.leader_id == entry.leader_id);
         let voters = info
             .filter(|info| notes.voters.as_ref().is_none_or(|(at, known)| *at < info.applied && *known != info.voters));
@@ -224,7 +224,7 @@ impl Witness {
             let news =
                 leaders.borrow_and_update().clone().map(|info| (info.applied, (info.applied.leader_id, info.voters)));
             if let Some((entry, news)) = news.filter(|(_, news)| Some(news) != met.as_ref()) {
-                match self.note(context, entry, None).await {
+                match self.note(context, entry, Vec::new()).await {
                     Ok(()) | Err(NoAnswer::Disputed | NoAnswer::NotLeader) => met = Some(news),
                     Err(_) => {
                         sleep(context.pace.stretch(RETRY)).await;
@@ -253,7 +253,7 @@ pub async fn secure(context: &Context, entry: LogId, is_input: bool) {
         let is_optional = !is_input || others.len() <= s.max(grid.members.len() / 4);
         others.retain(|&node| context.link.is_up(node));
         others.sort_by_key(|&node| (grid.segment_of(node) != grid.segment_of(me), node < me, node));
-        let (request, mut asked) = (Request::Witness { entry, job: None }, FuturesUnordered::new());
+        let (request, mut asked) = (Request::Witness { entry, jobs: Vec::new() }, FuturesUnordered::new());
         let limit = context.pace.stretch(if is_optional { OPTIONAL_WAIT_MAX } else { CALL_TIMEOUT });
         let mut others = others.into_iter().take(s + 1);
         loop {

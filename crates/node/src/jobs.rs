@@ -159,6 +159,7 @@ impl Node {
         let output_copies = self.names(&keepers.map(|keeper| keeper.node).collect::<BTreeSet<_>>());
         let (provisional, conflicting_rows) =
             (job.is_provisional(), job.committed().map_or(0, |it| it.conflicting_rows));
+        let output_expired = job.committed().and_then(|it| it.moved.as_ref()).is_some_and(|it| it.place.is_none());
         let none = JobStats::default();
         let (state, reason, ended_unix_ms, stats) = match job.state {
             JobState::Running(_) => (api::JobState::Running, None, None, none),
@@ -216,6 +217,7 @@ impl Node {
             schedule: job.schedule,
             output_bytes,
             output_copies,
+            output_expired,
             seconds: stats.seconds,
             bytes: stats.bytes,
             counts: stats.counts,

@@ -4,6 +4,7 @@ mod abandoned;
 pub mod api;
 mod archive;
 mod audit;
+mod backfill;
 mod commit;
 mod error;
 mod explain;

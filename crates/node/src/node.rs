@@ -145,6 +145,7 @@ impl Node {
         schedule::serve(&node);
         crate::live::unconfirmed::serve(&node, disk.clone());
         crate::archive::start(&node);
+        crate::backfill::start(&node);
         crate::retention::serve(&node, disk.clone());
         node.spawn(hosting::run_schedules(node.clone()));
         node.spawn(node.live.clone().run());

@@ -112,10 +112,12 @@ impl Node {
     /// Waits for the output. The query is cancelled if this future is dropped first.
     pub async fn answer(&self, who: &str, request: api::Sql) -> Result<Answer> {
         let study = self.study(&request.sql, request.format).await?;
-        let is_small = study.planning_bytes <= PLANNING_HERE_BYTES_MAX;
+        let (is_small, only_if_small) = (study.planning_bytes <= PLANNING_HERE_BYTES_MAX, request.only_if_small);
         let prepared = self.prepare(who, study, request, Following::Attached).await?;
         if is_small && let Some(answer) = self.answer_if_small(&prepared).await? {
             return Ok(answer);
+        } else if only_if_small {
+            return Err(Error::new(ErrorKind::NotNow, "the query needs a job"));
         }
         let ((mut reply, replied), node, who) = (oneshot::channel(), self.clone(), who.to_owned());
         self.spawn_for_request(async move {

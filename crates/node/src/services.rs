@@ -11,6 +11,7 @@ pub const RESULT: Service = Service(82);
 pub const CHANGES: Service = Service(87);
 pub const STORE_RESULTS: Service = Service(83);
 pub const WRITE_VOLUME: Service = Service(140);
+pub const RUN_BATCH: Service = Service(141);
 pub const FREE_BYTES: Service = Service(90);
 // 100 to 107 are those of live results.
 pub const HELD_JOB: Service = Service(108);

@@ -55,7 +55,7 @@ fn too_large() -> Error {
 
 impl Node {
     /// After an error, a job may still answer.
-    pub(crate) async fn answer_here(&self, Glance { job, input }: &Glance) -> Result<OutputFile> {
+    pub(crate) async fn answer_here(&self, Glance { job, input, .. }: &Glance) -> Result<OutputFile> {
         let node = self.in_background();
         let (pieces, _) = node.run_here(input, node.plan_for_here(input.query.clone()).await?).await?;
         Ok(OutputFile {

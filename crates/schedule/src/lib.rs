@@ -39,7 +39,7 @@ use xorcast_net::Link;
 pub use admission::{Queued, queue};
 pub use close::is_quiet_for;
 pub use deadline::Deadline;
-pub use due::due_commands;
+pub use due::{backlog, due_commands};
 pub use needs::needed_input;
 pub use reach::{Lookout, Reach};
 
@@ -47,6 +47,8 @@ use crate::basis::Basis;
 
 /// Those that a forecaster reads, and that late rows mostly belong to.
 const RECENT_WINDOWS: usize = 2;
+/// Forecasters, revisions and missing shares read the outputs of so many of the newest whole, so those are in no volume.
+pub const LOOSE_WINDOWS: usize = xorcast_catalog::BASELINE_WINDOWS + 4;
 
 /// The columns of each table of results, as in a `CREATE TABLE` statement.
 pub type ResultColumns = BTreeMap<String, Vec<String>>;

@@ -8,6 +8,7 @@ mod config;
 mod deploy;
 mod exit;
 mod files;
+mod follow;
 mod generate;
 mod heap;
 mod host;
@@ -57,6 +58,8 @@ enum Command {
     Submit(submit::Args),
     /// Run a query and print its answer
     Sql(sql::Args),
+    /// Write a table's readings to a folder, as Parquet
+    Export(commands::export::Args),
     /// Show how a query would run
     Explain(job::ExplainArgs),
     /// List, show, fetch and cancel jobs
@@ -109,6 +112,7 @@ fn execute(command: Command) -> Result<()> {
             Command::Table(command) => table::execute(command).await,
             Command::Ingest(args) => ingest::ingest(args).await,
             Command::Submit(args) => exit::interruptible(submit::submit(args)).await,
+            Command::Export(args) => exit::interruptible(commands::export::export(args)).await,
             Command::Sql(args) => sql::sql(args).await,
             Command::Explain(args) => job::explain(args).await,
             Command::Job(command) => exit::interruptible(job::execute(command)).await,

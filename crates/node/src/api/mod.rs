@@ -158,6 +158,9 @@ pub struct Sql {
     pub provisional: bool,
     /// The same request with the same key is the same query, so it is safe to repeat.
     pub key: Option<String>,
+    /// Has `/v1/sql` refuse a query that would need a job.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub only_if_small: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -229,6 +232,9 @@ pub struct Job {
     pub output_bytes: Option<u64>,
     /// The boxes that hold the output or, if it has several parts, any of them.
     pub output_copies: Vec<String>,
+    /// Its schedule no longer keeps it.
+    #[serde(default)]
+    pub output_expired: bool,
     /// By phase.
     pub seconds: BTreeMap<String, f64>,
     pub bytes: BTreeMap<String, u64>,

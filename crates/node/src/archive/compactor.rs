@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_archive::{Loose, Stock, Stored, Task, tasks};
-use xorcast_catalog::{Applied, BASELINE_WINDOWS, Command, Leadership, State};
+use xorcast_catalog::{Applied, Command, Leadership, State};
 use xorcast_model::{Digest, NodeId, Object, Window, cbor, wire};
 use xorcast_net::Class;
-use xorcast_schedule::is_quiet_for;
+use xorcast_schedule::{LOOSE_WINDOWS, is_quiet_for};
 use xorcast_vault::margin;
 
 use super::writer::{Order, Written};
@@ -20,8 +20,6 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 const QUIET_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A schedule that cannot keep up would otherwise fill the flash.
 const QUIET_WAIT_MAX: Duration = Duration::from_secs(600);
-/// Forecasters, revisions and missing shares read the newest windows' outputs whole.
-const LOOSE_WINDOWS: usize = BASELINE_WINDOWS + 4;
 const ORDERS_AT_ONCE_MAX: usize = 4;
 const VOLUMES_CONSIDERED_MAX: usize = 256;
 const WRITE_WAIT_MIN: Duration = Duration::from_secs(120);
@@ -48,7 +46,7 @@ pub(super) async fn run(node: &Node, lead: Leadership) {
         let (own, skipped) = (node.clone(), failed.clone());
         let orders = lead.study(move |state| own.orders(state, &skipped, now_unix_ms)).await;
         let Some(weight) = orders.iter().map(weight_of).max() else { continue };
-        _ = timeout(QUIET_WAIT_MAX, node.until_quiet(&lead, node.own_airtime(weight))).await;
+        node.until_quiet(&lead, node.own_airtime(weight)).await;
         let writers = node.writers(Digest::of(&wire::encode(&now_unix_ms)));
         let work =
             Vec::from_iter(orders.iter().zip(writers).map(|(order, writer)| node.carry_out(&lead, order, writer)));
@@ -88,12 +86,15 @@ fn members_of(order: &Order) -> impl Iterator<Item = (Window, u32)> {
 }
 
 impl Node {
-    fn own_airtime(&self, bytes: u64) -> Duration {
+    pub(crate) fn own_airtime(&self, bytes: u64) -> Duration {
         self.link.airtime(self.link.grid().segment_of(self.link.id()), bytes)
     }
 
-    async fn until_quiet(&self, lead: &Leadership, needed: Duration) {
-        while !self.grid_unix_ms().await.is_ok_and(|now| lead.state(|state| is_quiet_for(state, now, needed))) {
+    pub(crate) async fn until_quiet(&self, lead: &Leadership, needed: Duration) {
+        let give_up = Instant::now() + QUIET_WAIT_MAX;
+        while Instant::now() < give_up
+            && !self.grid_unix_ms().await.is_ok_and(|now| lead.state(|state| is_quiet_for(state, now, needed)))
+        {
             sleep(QUIET_CHECK_INTERVAL).await;
         }
     }
@@ -154,7 +155,7 @@ impl Node {
     }
 
     /// Any boxes will do, but best one to a segment, and neither voters nor the leader's neighbours.
-    fn writers(&self, seed: Digest) -> Vec<NodeId> {
+    pub(crate) fn writers(&self, seed: Digest) -> Vec<NodeId> {
         let (grid, voters, me) = (self.link.grid(), self.catalog.status().voters, self.link.id());
         let reach = self.lookout.reach(self.least_faults_max().into());
         let mut boxes =

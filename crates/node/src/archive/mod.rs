@@ -10,7 +10,7 @@ mod reader;
 mod writer;
 
 pub(crate) use self::cache::Cache;
-pub(crate) use self::reader::OpenVolume;
+pub(crate) use self::reader::{NEIGHBOURS_BYTES_MAX, OpenVolume};
 use crate::Node;
 
 pub(crate) fn start(node: &Node) {

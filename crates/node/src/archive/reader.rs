@@ -14,7 +14,7 @@ use super::cache::{Key, Value};
 use crate::{Error, Node, Result};
 
 /// Whoever fetches an old output mostly goes on to its neighbours, and they cost next to nothing more.
-const NEIGHBOURS_BYTES_MAX: u64 = 10 << 20;
+pub(crate) const NEIGHBOURS_BYTES_MAX: u64 = 10 << 20;
 
 #[derive(Clone)]
 pub(crate) struct OpenVolume {
@@ -67,10 +67,13 @@ impl Node {
         Ok(self.cpu.in_background().heavy(move || index.unpack(&members, &chunks)).await?)
     }
 
-    pub(crate) async fn moved_output(&self, Place { member, objects, .. }: &Place) -> Result<Bytes> {
-        let volume = self.open_volume(objects, Class::Output).await?;
-        let key = |member| Key::Member(objects[0].digest, member);
-        let known = || if let Some(Value::Member(bytes)) = self.volumes.get(key(*member)) { Some(bytes) } else { None };
+    pub(crate) async fn moved_output(&self, place: &Place) -> Result<Bytes> {
+        self.member_of(&self.open_volume(&place.objects, Class::Output).await?, place.member).await
+    }
+
+    pub(crate) async fn member_of(&self, volume: &OpenVolume, member: u32) -> Result<Bytes> {
+        let key = |member| Key::Member(volume.objects[0].digest, member);
+        let known = || if let Some(Value::Member(bytes)) = self.volumes.get(key(member)) { Some(bytes) } else { None };
         if let Some(bytes) = known() {
             return Ok(bytes);
         }
@@ -78,10 +81,10 @@ impl Node {
         if let Some(bytes) = known() {
             return Ok(bytes);
         }
-        let (members, mut wanted) = (volume.index.with_neighbours(*member, NEIGHBOURS_BYTES_MAX), None);
-        for (number, bytes) in members.clone().into_iter().zip(self.unpack(&volume, members, Class::Output).await?) {
+        let (members, mut wanted) = (volume.index.with_neighbours(member, NEIGHBOURS_BYTES_MAX), None);
+        for (number, bytes) in members.clone().into_iter().zip(self.unpack(volume, members, Class::Output).await?) {
             let bytes = Bytes::from(bytes);
-            wanted = wanted.or((number == *member).then(|| bytes.clone()));
+            wanted = wanted.or((number == member).then(|| bytes.clone()));
             self.volumes.put(key(number), Value::Member(bytes));
         }
         Ok(wanted.ok_or(Damaged)?)

@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use tokio::time::sleep;
 use xorcast_archive::{Damaged, Writer};
 use xorcast_catalog::Volume;
-use xorcast_model::{Object, Output, Window, cbor};
+use xorcast_model::{Object, Output, Reservation, Window, cbor};
 use xorcast_net::Class;
 use xorcast_vault::{OBJECT_BYTES_MAX, OBJECT_CHUNKS_MAX};
 
@@ -18,6 +18,8 @@ use crate::{Error, Node, Result};
 /// It fills about one object. A reader of one job's bytes fetches all of it.
 const WEIGHT_MAX: u64 = 88 << 20;
 const FETCHES_AT_ONCE_MAX: usize = 4;
+const ROOM_TRIES_MAX: usize = 100;
+const ROOM_RETRY_DELAY: Duration = Duration::from_millis(200);
 const CACHE_AGE_MAX: Duration = Duration::from_secs(30 * 60);
 
 #[derive(Encode, Decode)]
@@ -54,7 +56,7 @@ pub(super) fn serve(node: &Node) {
 }
 
 impl Node {
-    pub(super) fn volume_weight_max(&self) -> u64 {
+    pub(crate) fn volume_weight_max(&self) -> u64 {
         WEIGHT_MAX.min(self.scratch.budget().limit_bytes() as u64 / 2)
     }
 
@@ -63,8 +65,7 @@ impl Node {
         let (weight_max, cpu) = (self.volume_weight_max(), self.cpu.in_background());
         let loose_bytes = loose.iter().flat_map(|(.., it)| &it.parts).map(|it| it.bytes).sum::<u64>();
         let needed = weight_max.min(2 * loose_bytes + volumes.iter().map(|(it, _)| it.weight).sum::<u64>());
-        let room = self.scratch.budget().try_reserve((needed + needed / 4) as usize);
-        let _room = room.ok_or_else(|| Error::unavailable("its memory is in use"))?;
+        let _room = self.room_for_volume(needed).await?;
         let (mut writer, mut members) = (Writer::new(key, weight_max), Vec::new());
         let fetch = |(window, revision, output): (Window, u32, Output)| async move {
             let mut bytes = Vec::with_capacity(output.parts.iter().map(|it| it.bytes as usize).sum());
@@ -96,8 +97,28 @@ impl Node {
                 })
                 .await;
         }
+        self.store_volume(schedule, writer, members).await
+    }
+
+    /// The box's last volume, or a job, may still have the memory.
+    pub(crate) async fn room_for_volume(&self, weight: u64) -> Result<Reservation> {
+        for _ in 0..ROOM_TRIES_MAX {
+            if let Some(room) = self.scratch.budget().try_reserve((weight + weight / 4) as usize) {
+                return Ok(room);
+            }
+            sleep(ROOM_RETRY_DELAY).await;
+        }
+        Err(Error::unavailable("its memory is in use"))
+    }
+
+    pub(crate) async fn store_volume(
+        &self,
+        schedule: String,
+        writer: Writer,
+        members: Vec<(Window, u32)>,
+    ) -> Result<Volume> {
         let weight = writer.weight();
-        let chunks = cpu.heavy(move || writer.finish()).await.inspect_err(|Damaged| {
+        let chunks = self.cpu.in_background().heavy(move || writer.finish()).await.inspect_err(|Damaged| {
             tracing::error!(schedule, ?members, "a new volume does not give its outputs back, so they stay as they are")
         })?;
         Ok(Volume { id: 0, schedule, members, weight, objects: self.put_in_objects(chunks).await? })

@@ -62,7 +62,7 @@ impl Node {
             Need::Output(_) => unreachable!("a volume is opened"),
             Need::Members(volume, results) => {
                 for result in results {
-                    let bytes = Bytes::from(self.unpack(&volume, vec![result.member], Class::Output).await?.concat());
+                    let bytes = self.member_of(&volume, result.member).await?;
                     // A Parquet file ends in `PAR1`.
                     let format = if bytes.ends_with(b"\n") { OutputFormat::Csv } else { OutputFormat::Parquet };
                     files.push(self.whole_file(reading, result, vec![keep(bytes).await?], format).await?);

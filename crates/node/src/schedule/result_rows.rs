@@ -16,7 +16,7 @@ use xorcast_model::{Blob, Scratch};
 use super::empty_cells::EmptyCells;
 use super::share_column::Shares;
 use crate::Result;
-use crate::archive::OpenVolume;
+use crate::archive::{NEIGHBOURS_BYTES_MAX, OpenVolume};
 
 /// They give a few megabytes of text.
 const BLOCKS_AT_ONCE: usize = 32;
@@ -42,7 +42,7 @@ pub(crate) struct Reading {
 /// What is to be fetched of a bundle.
 pub(crate) enum Need {
     Output(Bundle),
-    /// Some members, which are in none of its tables.
+    /// Some members, each whole.
     Members(OpenVolume, Vec<Bundled>),
     Blocks(OpenVolume, Blocks<u32>),
 }
@@ -73,7 +73,9 @@ impl Need {
     pub fn stored_bytes(&self) -> u64 {
         match self {
             Self::Output(bundle) => Self::least_bytes(bundle),
-            Self::Members(volume, members) => members.iter().map(|it| volume.index.bytes_of(it.member)).sum(),
+            Self::Members(volume, members) => {
+                volume.bytes_of(volume.index.chunks_of(&Vec::from_iter(members.iter().map(|it| it.member))).len())
+            }
             Self::Blocks(volume, blocks) => volume.bytes_of(blocks.chunks.len()),
         }
     }
@@ -161,8 +163,17 @@ impl Reading {
             let Some((table, rows)) = table.and_then(|it| Some((it, volume.index.tables().get(it)?))) else {
                 return Ok(Need::Members(volume.clone(), results));
             };
-            let (chunks, members) =
-                (rows.chunks_with(&self.wanted(&rows.header)?), results.into_iter().map(|it| (it.member, it)));
+            let chunks = rows.chunks_with(&self.wanted(&rows.header)?);
+            // A roll-up reads a few results whole, and its next window the next few.
+            let are_few =
+                results.iter().map(|it| volume.index.bytes_of(it.member)).sum::<u64>() <= NEIGHBOURS_BYTES_MAX / 4;
+            if are_few
+                && chunks.len() > BLOCKS_AT_ONCE
+                && chunks.len() == volume.index.chunks_of(&[results[0].member]).len()
+            {
+                return Ok(Need::Members(volume.clone(), results));
+            }
+            let members = results.into_iter().map(|it| (it.member, it));
             Ok(Need::Blocks(volume.clone(), Blocks { table, chunks, members: members.collect() }))
         };
         groups.into_iter().map(need).collect()

@@ -117,3 +117,37 @@ async fn a_window_that_is_filled_again_keeps_the_query_of_its_backfill() {
     let job = site.nodes[0].result("s", Some(window(-4)), false).await.unwrap().job;
     assert_eq!((&*job.sql, job.input["t"].rows), ("group t", 101));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_runs_many_windows_at_once_and_takes_no_stale_input() {
+    const WINDOWS: i64 = 100;
+    let site = Site::small().await;
+    let own_rows = |index: i64| Vec::from_iter((0..9).map(|key| (key, index.unsigned_abs())));
+    for index in -WINDOWS..0 {
+        crate::ingest(&site.nodes[0], window(index), "a", &own_rows(index)).await.unwrap();
+    }
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_millis(700)));
+    site.until_after_close(70_000).await;
+    let (asked, mut is_asked) = tokio::sync::watch::channel(false);
+    for node in site.network.grid().nodes() {
+        site.network.intercept(node, |service, handler| {
+            let asked = asked.clone();
+            std::sync::Arc::new(move |from, request| {
+                asked.send_if_modified(|it| service.0 == 141 && !std::mem::replace(it, true));
+                handler(from, request)
+            })
+        });
+    }
+    site.schedule(-WINDOWS).await;
+    is_asked.wait_for(|&it| it).await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    site.ingest(0, -WINDOWS, "late").await;
+    // One at a time, they would take over two minutes.
+    sleep(Duration::from_secs(40)).await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::ZERO));
+    for index in (-WINDOWS..-30).rev() {
+        let job = site.job(index, "", if index == -WINDOWS { 60 } else { 0 }).await;
+        let all = [own_rows(index), if index == -WINDOWS { rows(0) } else { Vec::new() }].concat();
+        assert_eq!(output(&site.nodes[1], &job.job_id, 0).await, xorcast_toy::reference("sort", &all), "{index}");
+    }
+}

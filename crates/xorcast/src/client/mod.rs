@@ -4,6 +4,7 @@ mod deal;
 mod ingest;
 mod jobs;
 mod live;
+mod queries;
 
 use std::fs;
 use std::path::Path;

@@ -64,6 +64,8 @@ pub enum Command {
         #[arg(long, value_name = "W")]
         to: Option<Window>,
     },
+    /// Keep a copy of the results in a folder, S3 or PostgreSQL, or post each to a webhook
+    Follow(crate::follow::Args),
     /// Print every schedule, as JSON, in the order in which they go
     List(ClusterArg),
     /// Stop running a schedule, and cancel its running jobs and backfills. Its results stay
@@ -163,6 +165,7 @@ pub async fn execute(command: Command) -> Result<()> {
             let request = Backfill { name, from: from.to_string(), to: to.map(|window| window.to_string()) };
             announce_backfill(cluster.client()?.post("/v1/schedule/backfill", &request).await?)
         }
+        Command::Follow(args) => crate::follow::follow(args).await,
         Command::List(cluster) => {
             let schedules: Vec<Schedule> = cluster.client()?.get("/v1/schedules", &()).await?;
             print(serde_json::to_string_pretty(&schedules)?)
@@ -221,17 +224,24 @@ fn seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
 
+fn listed(windows: &[String]) -> String {
+    match windows {
+        [first, .., last] if windows.len() > 100 => format!("{} from {first} to {last}", windows.len()),
+        _ => windows.join(" "),
+    }
+}
+
 fn announce_backfill(Backfilled { windows, provisional_windows, expired_windows }: Backfilled) -> Result<()> {
     let expired = format!("these windows have expired, and cannot run again: {}", expired_windows.join(" "));
     if windows.is_empty() {
         let reason = if expired_windows.is_empty() { "no closed window in that range has input" } else { &expired };
         anyhow::bail!("there is nothing to backfill: {reason}");
     }
-    print(format_args!("these windows will run again: {}", windows.join(" ")))?;
+    print(format_args!("these windows will run again: {}", listed(&windows)))?;
     if !provisional_windows.is_empty() {
         print(format_args!(
             "these lack something, so their new results are provisional: {}",
-            provisional_windows.join(" ")
+            listed(&provisional_windows)
         ))?;
     }
     if expired_windows.is_empty() { Ok(()) } else { print(expired) }

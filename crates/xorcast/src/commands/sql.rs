@@ -53,6 +53,12 @@ pub async fn sql(args: Args) -> Result<()> {
     let started = client.post::<StartedQuery>("/v1/queries", &request).shared();
     let path = folder.path().join("answer.csv");
     let outcome = interruptible(async {
+        has_ended = true;
+        if let Some(answer) = client.small_query(&request).await {
+            std::fs::write(&path, answer)?;
+            return tokio::task::spawn_blocking(move || show(&path)).await?;
+        }
+        has_ended = false;
         let StartedQuery { job, notices } = started.clone().await?;
         let job = client.wait(job).await?;
         has_ended = true;

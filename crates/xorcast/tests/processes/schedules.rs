@@ -202,7 +202,10 @@ fn a_table_of_results_has_every_value_as_the_output_has_it() {
     for format in ["csv", "parquet"] {
         site.ok(&format!("schedule set --cluster c --name My-{format} --sql s.sql --from {WINDOW} --format {format}"));
         site.ok(&format!("schedule result --cluster c --name My-{format} --provisional --wait 120 --output {format}"));
-        site.write("back.sql", &format!("SELECT * EXCEPT (window_start, provisional) FROM results.\"My-{format}\""));
+        site.write(
+            "back.sql",
+            &format!("SELECT * EXCEPT (window_start, provisional, missing_share) FROM results.\"My-{format}\""),
+        );
         let submit = format!("{SUBMIT} --job-id {format} --sql back.sql --output back.csv");
         site.fails(&submit, 4, "has a provisional result");
         site.ok(&format!("{submit} --provisional"));

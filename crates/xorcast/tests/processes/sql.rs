@@ -155,7 +155,7 @@ fn a_window_that_is_owed_makes_the_answer_provisional_and_results_can_be_read() 
     let both =
         "SELECT total + v AS v FROM results.s, r WHERE window_start = '2027-01-05 10:00' AND ts = '2027-01-05 10:31'";
     assert_eq!(site.sql("", both), "v\n3\n");
-    assert_eq!(site.sql("", "SHOW TABLES"), "name\nr\nresults.s\n");
+    assert_eq!(site.sql("", "SHOW TABLES"), "name\nr\nresults.s\nlatest.s\n");
     assert!(site.sql("", "DESCRIBE results.s").contains("\nwindow_start,TIMESTAMP"));
 }
 

@@ -1,0 +1,156 @@
+//! Runs a backlog of small windows many at once.
+//!
+//! The leader deals out batches. A box runs each window's job by itself, and writes their outputs as one volume. Most boxes
+//! note the IDs, and then one entry submits and commits the jobs. Until then the log knows nothing, so a crash costs only
+//! time. The scheduler meanwhile goes on from the newest end, and takes whatever is too large or fails here.
+
+mod worker;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+use xorcast_catalog::{Applied, Command, Finished, Leadership, State, Submission};
+use xorcast_model::{Digest, NodeId, cbor, wire};
+use xorcast_net::Class;
+use xorcast_schedule::backlog;
+
+use self::worker::{Done, Order, Outcome};
+use crate::services::RUN_BATCH;
+use crate::{Error, Node, Result};
+
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// The scheduler is through with fewer before this has begun.
+const BACKLOG_MIN: usize = 32;
+const BACKLOG_MAX: usize = 20_000;
+/// The log's thread takes a few dozen milliseconds over them.
+const BATCH_WINDOWS_MAX: usize = 256;
+const BATCHES_AT_ONCE_MAX: usize = 16;
+/// Of the input of one batch.
+const BATCH_AIRTIME_MAX: Duration = Duration::from_secs(5);
+const BATCH_WAIT_MAX: Duration = Duration::from_secs(600);
+/// After a pass in which nothing could be committed.
+const RETRY_DELAY: Duration = Duration::from_secs(20);
+const LEFT_MAX: usize = 100_000;
+
+pub(crate) fn start(node: &Node) {
+    worker::serve(node);
+    let own = node.clone();
+    node.spawn(async move { own.catalog.while_leading(|lead| run(&own, lead)).await });
+}
+
+async fn run(node: &Node, lead: Leadership) {
+    // The jobs that are left to the scheduler.
+    let mut left = BTreeSet::<String>::new();
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        let Ok(now_unix_ms) = node.grid_unix_ms().await else { continue };
+        let (s, skipped) = (node.policy.faults_max, left.clone());
+        let look = move |state: &State| {
+            let of_schedule =
+                |of| backlog(state, &of, s, now_unix_ms, BACKLOG_MIN..BACKLOG_MAX, &|id| skipped.contains(id));
+            state
+                .ranked_schedules()
+                .into_iter()
+                .map(of_schedule)
+                .find(|it| !it.is_empty())
+                .map(|it| (state.position(), it))
+        };
+        let Some((seen, backlog)) = lead.study(look).await else { continue };
+        let boxes = node.writers(Digest::of(&wire::encode(&now_unix_ms)));
+        let at_once = (boxes.len() * 3 / 4).clamp(1, BATCHES_AT_ONCE_MAX);
+        let size = backlog.len().div_ceil(at_once).clamp(BACKLOG_MIN, BATCH_WINDOWS_MAX);
+        let runs = backlog.chunks(size).zip(boxes.iter().take(at_once).cycle());
+        let runs =
+            Vec::from_iter(runs.map(|(submissions, &runner)| node.run_batch(&lead, submissions.to_vec(), runner)));
+        // They commit oldest first, so that each result is judged by those before it.
+        let (mut batches, mut has_gained) = (stream::iter(runs).buffered(at_once), false);
+        while let Some(batch) = batches.next().await {
+            let committed = async {
+                let (jobs, volume, unfit) = batch?;
+                has_gained |= !unfit.is_empty();
+                left.extend(unfit);
+                let Some(volume) = volume else { return Ok(()) };
+                let unix_ms = node.best_unix_ms();
+                let batch = lead.study(move |state| state.batch(seen, volume, jobs, unix_ms)).await;
+                has_gained |= matches!(lead.propose(Command::CommitBatch(batch)).await?, Applied::Volume(_));
+                Result::Ok(())
+            };
+            if let Err(error) = committed.await {
+                tracing::warn!(%error, "cannot run these windows together now");
+            }
+            if lead.state(|state| state.has_other_plans_since(seen)) {
+                has_gained = true;
+                break;
+            }
+        }
+        if left.len() > LEFT_MAX {
+            left.clear();
+        }
+        if !has_gained {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+impl Node {
+    /// Gives the jobs that have run, their volume, and the IDs of those that cannot run so. Any others did not fit in.
+    async fn run_batch(
+        &self,
+        lead: &Leadership,
+        submissions: Vec<Submission>,
+        runner: NodeId,
+    ) -> Result<(Vec<Finished>, Option<xorcast_catalog::Volume>, Vec<String>)> {
+        self.until_quiet(lead, BATCH_AIRTIME_MAX).await;
+        let own = self.clone();
+        let (order, mut jobs, mut unfit) = lead.study(move |state| own.order_of(state, submissions)).await;
+        if jobs.is_empty() {
+            return Ok((jobs, None, unfit));
+        }
+        let call = self.link.call(runner, RUN_BATCH, Class::Repair, cbor::encode_compressed(&order));
+        let reply = timeout(BATCH_WAIT_MAX, call).await.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
+        let Done { volume, outputs } =
+            cbor::decode::<Outcome>(&reply).map_err(Error::unavailable)?.map_err(Error::unavailable)?;
+        jobs.truncate(outputs.len());
+        let mut outputs = outputs.into_iter();
+        jobs.retain_mut(|job| match outputs.next().flatten() {
+            Some(figures) => {
+                (job.output_bytes, job.conflicting_rows) = figures;
+                true
+            }
+            None => {
+                unfit.push(job.submission.id.clone());
+                false
+            }
+        });
+        lead.have_all_witnessed(jobs.iter().map(|it| it.submission.id.clone()).collect()).await?;
+        Ok((jobs, volume, unfit))
+    }
+
+    fn order_of(&self, state: &State, submissions: Vec<Submission>) -> (Order, Vec<Finished>, Vec<String>) {
+        let schedule = submissions.first().and_then(|it| it.schedule.clone()).unwrap_or_default();
+        let key = state.schedules().remove(&schedule).and_then(|it| Some(it.coverage?.key));
+        let mut order = Order { engine: self.engine_version(), schedule, key, jobs: Vec::new() };
+        let (mut jobs, mut unfit, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for submission in submissions.into_iter().filter(|it| !state.has_job(&it.id)) {
+            let Ok(Some(glance)) = state.glance(submission.clone()) else {
+                unfit.push(submission.id);
+                continue;
+            };
+            bytes += glance.input.files.values().flatten().flat_map(|it| &it.objects).map(|it| it.bytes).sum::<u64>();
+            order.jobs.extend(glance.job.slot().map(|(_, window)| (window, glance.job.revision, glance.input.clone())));
+            jobs.push(Finished {
+                submission,
+                read: glance.read,
+                output_bytes: 0,
+                conflicting_rows: 0,
+                yardstick: None,
+            });
+            if self.own_airtime(bytes) > BATCH_AIRTIME_MAX {
+                break;
+            }
+        }
+        (order, jobs, unfit)
+    }
+}

@@ -1,0 +1,82 @@
+//! Requests that a box may take long over, so that only one is asked at a time.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::{Method, RequestBuilder, Response};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+use xorcast_node::api::Sql;
+use xorcast_node::{Error, ErrorKind};
+
+use super::{Client, HEDGE_DELAY, Miss, ONE_BOX_WAIT_MAX, PATIENCE, send};
+use crate::cluster::NodeState;
+
+const SMALL_QUERY_WAIT_MAX: Duration = Duration::from_secs(5);
+const QUERY_WAIT_MAX: Duration = Duration::from_secs(900);
+const LONG_POLL_WAIT_MAX: Duration = Duration::from_secs(40);
+
+pub struct Answer {
+    pub file: Bytes,
+    pub notices: Vec<String>,
+}
+
+impl Answer {
+    async fn of(response: Response) -> Result<Self, Miss> {
+        let notices = response.headers().get_all("xorcast-notice").iter();
+        let notices = notices.map(|it| String::from_utf8_lossy(it.as_bytes()).replace("\\\"", "\"")).collect();
+        Ok(Self { notices, file: response.bytes().await? })
+    }
+}
+
+impl Client {
+    /// If the first box that answers can run it by itself, and has nothing to say about it.
+    pub async fn small_query(&self, request: &Sql) -> Option<Bytes> {
+        let request = Sql { only_if_small: true, ..request.clone() };
+        let ask = async |node: &NodeState| {
+            Answer::of(send(self.request(node, Method::POST, "/v1/sql").json(&request)).await?).await
+        };
+        Some(self.any_box(SMALL_QUERY_WAIT_MAX, ask).await.ok().filter(|it| it.notices.is_empty())?.file)
+    }
+
+    pub async fn query(&self, request: &Sql) -> Result<Answer, Error> {
+        let build =
+            |node: &NodeState| self.request(node, Method::POST, "/v1/sql").json(request).timeout(QUERY_WAIT_MAX);
+        self.in_turn(build, Answer::of).await
+    }
+
+    /// For a request with `wait_ms`.
+    pub async fn wait_for<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, Error> {
+        let build = |node: &NodeState| self.request(node, Method::GET, path).query(query).timeout(LONG_POLL_WAIT_MAX);
+        self.in_turn(build, async |response: Response| Ok(response.json().await?)).await
+    }
+
+    /// It stays with a box for as long as that answers.
+    async fn in_turn<T>(
+        &self,
+        build: impl Fn(&NodeState) -> RequestBuilder,
+        read: impl AsyncFn(Response) -> Result<T, Miss>,
+    ) -> Result<T, Error> {
+        let mut give_up = None;
+        loop {
+            let node = self.nodes.lock()[0].clone();
+            let ask = async {
+                send(self.request(&node, Method::GET, "/ready").timeout(ONE_BOX_WAIT_MAX)).await?;
+                read(send(build(&node)).await?).await
+            };
+            match ask.await.map_err(|miss| miss.into_error(&node)) {
+                Err(error)
+                    if error.kind == ErrorKind::Unavailable
+                        && Instant::now() < *give_up.get_or_insert(Instant::now() + PATIENCE) =>
+                {
+                    sleep(HEDGE_DELAY).await;
+                    let nodes = &mut *self.nodes.lock();
+                    let is_first = nodes[0].name == node.name;
+                    nodes.rotate_left(is_first.into());
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}

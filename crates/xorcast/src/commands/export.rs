@@ -1,0 +1,63 @@
+//! `xorcast export`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use xorcast_model::Window;
+use xorcast_model::engine::OutputFormat;
+use xorcast_node::api::{Sql, Table};
+
+use super::ClusterArg;
+use crate::exit::{bad_input, print};
+use crate::follow::{Folder, has_no_rows};
+
+const WINDOWS_MAX: i64 = 400_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    #[arg(long)]
+    table: String,
+    /// The first window
+    #[arg(long, value_name = "W")]
+    from: Window,
+    /// The first window to leave out
+    #[arg(long, value_name = "W")]
+    to: Window,
+    /// It gets a Parquet file for each window that has rows
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// Accept windows that are incomplete or have expired
+    #[arg(long)]
+    provisional: bool,
+}
+
+pub async fn export(args: Args) -> Result<()> {
+    let client = args.cluster.client()?;
+    let tables: Vec<Table> = client.get("/v1/tables", &()).await?;
+    let table = tables.iter().find(|it| it.name.to_lowercase() == args.table.to_lowercase() && !it.is_lookup);
+    let table = table.ok_or_else(|| bad_input(format!("there is no table {:?} with windows", args.table)))?;
+    let (window_s, length_s) = (i64::from(table.window_s), args.to.start_unix_s - args.from.start_unix_s);
+    if !(1..=WINDOWS_MAX * window_s).contains(&length_s) {
+        return Err(bad_input(format!("--to must be after --from, by {WINDOWS_MAX} windows at most")));
+    }
+    let first = Window::containing(args.from.start_unix_s + window_s - 1, table.window_s).start_unix_s;
+    let (folder, mut files) = (Folder::create(args.output)?, 0);
+    for window in (first..args.to.start_unix_s).step_by(window_s as usize).map(|start_unix_s| Window { start_unix_s }) {
+        let request = Sql {
+            sql: format!("SELECT * FROM \"{}\"", table.name),
+            windows: vec![window.to_string()],
+            format: OutputFormat::Parquet,
+            provisional: args.provisional,
+            ..Sql::default()
+        };
+        let answer = client.query(&request).await?;
+        answer.notices.iter().for_each(|notice| eprintln!("xorcast: {notice}"));
+        if !has_no_rows(&answer.file)? {
+            folder.write(window, &answer.file)?;
+            files += 1;
+        }
+    }
+    print(format_args!("wrote {files} files"))
+}

@@ -1,0 +1,56 @@
+//! The same files as in a folder, in a bucket. The `AWS_*` variables give its address and keys.
+
+use anyhow::Result;
+use async_trait::async_trait;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, RetryConfig};
+use url::Url;
+
+use super::folder::CURSOR_FILE;
+use super::{Delivery, Sink, file_name};
+use crate::exit::bad_input;
+
+pub struct Bucket {
+    store: AmazonS3,
+    prefix: Path,
+}
+
+impl Bucket {
+    pub fn new(url: &str) -> Result<Self> {
+        // Without keys, the library would go and ask a cloud's metadata service.
+        if std::env::var_os("AWS_ACCESS_KEY_ID").is_none() {
+            return Err(bad_input(
+                "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_ENDPOINT unless it is Amazon's",
+            ));
+        }
+        let prefix = Path::from_url_path(Url::parse(url).map_err(bad_input)?.path()).map_err(bad_input)?;
+        let retries = RetryConfig { max_retries: 2, ..RetryConfig::default() };
+        Ok(Self {
+            store: AmazonS3Builder::from_env().with_url(url).with_retry(retries).build().map_err(bad_input)?,
+            prefix,
+        })
+    }
+
+    fn path(&self, name: &str) -> Path {
+        self.prefix.parts().chain([name.into()]).collect()
+    }
+}
+
+#[async_trait]
+impl Sink for Bucket {
+    async fn cursor(&mut self) -> Result<Option<String>> {
+        match self.store.get(&self.path(CURSOR_FILE)).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(String::from_utf8(found?.bytes().await?.into())?)),
+        }
+    }
+
+    async fn replace(&mut self, delivery: &Delivery) -> Result<()> {
+        Ok(self.store.put(&self.path(&file_name(delivery.window)), delivery.parquet.clone().into()).await.map(drop)?)
+    }
+
+    async fn save_cursor(&mut self, cursor: &str) -> Result<()> {
+        Ok(self.store.put(&self.path(CURSOR_FILE), cursor.to_owned().into()).await.map(drop)?)
+    }
+}

@@ -1,0 +1,300 @@
+"""Backfills a schedule, queries its old results, and follows them into real servers.
+
+Usage: history_check.py PATH_TO_XORCAST. It needs PostgreSQL's server, and SeaweedFS's `weed` on the PATH.
+"""
+
+import csv
+import datetime as dt
+import hashlib
+import io
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+import uuid
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import psycopg
+import requests
+
+PROGRAM = str(Path(sys.argv.pop(1)).resolve())
+FOLDER = tempfile.TemporaryDirectory()
+ROOT = Path(FOLDER.name)
+START = dt.datetime(2026, 3, 1, tzinfo=dt.UTC)
+WINDOWS = 80
+SHORT = 20
+SCHEMA = "CREATE TABLE r (feeder VARCHAR, meter INTEGER, ts TIMESTAMP, kw DECIMAL(9, 3), PRIMARY KEY (meter, ts))"
+SQL = "SELECT feeder, count(*) AS n, sum(kw) AS kw, avg(kw) / 7 AS x, window_end() AS ends FROM r GROUP BY 1"
+KEYS = {"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"}
+Copy = Counter[tuple[int, str, int]]
+
+
+def command(words: str) -> list[str]:
+    return [PROGRAM, *words.split(), "--cluster", "c"]
+
+
+def xorcast(words: str, env: dict[str, str] | None = None) -> str:
+    return subprocess.check_output(command(words), cwd=ROOT, env=env, text=True)
+
+
+def call(method: str, path: str, **more: Any) -> requests.Response:
+    api = json.loads((ROOT / "c/cluster.json").read_text())["nodes"][1]["api"]
+    token = (ROOT / "c/admin.token").read_text().strip()
+    headers = {"Authorization": f"Bearer {token}"}
+    answer = requests.request(method, api + path, headers=headers, timeout=120, **more)
+    assert answer.ok, answer.text
+    return answer
+
+
+def window(index: int) -> str:
+    return f"{START + dt.timedelta(minutes=15 * index):%Y-%m-%dT%H:%MZ}"
+
+
+def deliver(index: int, meters: range) -> None:
+    ts = window(index).replace("Z", ":00Z")
+    lines = (f"F{it % 5},{it},{ts},{it * index / 8}\n" for it in meters)
+    text, key = "feeder,meter,ts,kw\n" + "".join(lines), uuid.uuid4().hex
+    call("PUT", "/v1/upload", params={"key": key}, data=text)
+    place = {"table": "r", "window": window(index)}
+    receipt = f"{hashlib.sha256(text.encode()).hexdigest()}  {key}.csv\n"
+    call("POST", "/v1/receipt", json={**place, "text": receipt})
+    files = [{"name": f"{key}.csv", "key": key}]
+    call("POST", "/v1/ingest", json={**place, "files": files})
+
+
+def until(holds: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 240
+    while True:
+        try:
+            if holds():
+                return
+        except (AssertionError, OSError, psycopg.OperationalError, duckdb.Error):
+            if time.monotonic() > deadline:
+                raise
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.02)
+
+
+def small(sql: str, **more: object) -> str:
+    request = {"sql": sql, "only_if_small": True, "to": window(WINDOWS), **more}
+    return call("POST", "/v1/sql", json=request).text
+
+
+def as_job(sql: str) -> str:
+    request = {"sql": sql, "to": window(WINDOWS)}
+    job = {"id": call("POST", "/v1/queries", json=request).json()["job"]["job_id"]}
+    call("GET", "/v1/job", params={**job, "wait_ms": 60_000})
+    return call("GET", "/v1/job/output", params=job).text
+
+
+def result(index: int) -> Any:
+    asked = {"schedule": "s", "window": window(index), "shares": "true"}
+    return call("GET", "/v1/result", params=asked).json()
+
+
+def revise(index: int) -> None:
+    """Adds a meter that is new to the window."""
+    earlier = result(index)["job"]
+    meter = 1_000 + earlier["input"]["r"]["rows"]
+    deliver(index, range(meter, meter + 1))
+    until(lambda: result(index)["job"]["job_id"] != earlier["job_id"])
+
+
+def truth() -> Copy:
+    rows = small("SELECT epoch(window_start)::BIGINT, feeder, n FROM results.s")
+    cells = list(csv.reader(io.StringIO(rows)))[1:]
+    return Counter((int(at), feeder, int(n)) for at, feeder, n in cells)
+
+
+def in_files(folder: Path) -> Copy:
+    sql = f"SELECT epoch(window_start)::BIGINT, feeder, n FROM '{folder}/*.parquet'"
+    return Counter(duckdb.sql(sql).fetchall())
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return int(probe.getsockname()[1])
+
+
+def setUpModule() -> None:
+    ROOT.chmod(0o755)
+    (ROOT / "r.sql").write_text(SCHEMA)
+    (ROOT / "s.sql").write_text(SQL)
+    unittest.addModuleCleanup(xorcast, "cluster down")
+    xorcast("cluster up --segments 2 --nodes-per-segment 3 -s 1")
+    xorcast("table create --schema r.sql")
+    with ThreadPoolExecutor(8) as pool:
+        sizes = [range(1 if it == SHORT else 0, 20) for it in range(WINDOWS)]
+        list(pool.map(deliver, range(WINDOWS), sizes))
+    xorcast(f"schedule set --name s --sql s.sql --from {window(0)} --key feeder --count n")
+    until(truth)
+
+
+class Queries(unittest.TestCase):
+    def test_a_backlog_runs_together_and_each_window_has_its_own_jobs_bytes(self) -> None:
+        self.assertIn(f'jobs together, from \\"s@{window(0)}', call("GET", "/v1/audit").text)
+        for index in [0, SHORT]:
+            job = f"s@{window(index)}"
+            xorcast(f"submit --job-id own{index} --sql s.sql --window {window(index)} --output own.csv")
+            stored = call("GET", "/v1/job/output", params={"id": job}).text
+            self.assertEqual(stored, (ROOT / "own.csv").read_text())
+            xorcast(f"audit verify --job-id {job}")
+
+    def test_a_small_query_gives_a_jobs_bytes_and_leaves_no_job(self) -> None:
+        for sql in [
+            "SELECT * FROM results.s",
+            "SELECT * FROM results.s WHERE feeder IN ('F0', 'none') AND n > 0",
+            "SELECT feeder, sum(x), max(missing_share) FROM results.s GROUP BY 1",
+            "SELECT l.feeder, count(*) FROM latest.s l JOIN results.s USING (n) GROUP BY 1",
+            f"SELECT * FROM r WHERE ts >= '{window(70)}' ORDER BY kw DESC LIMIT 9",
+        ]:
+            newest = call("GET", "/v1/jobs").json()[0]["job_id"]
+            answer = small(sql)
+            self.assertEqual(call("GET", "/v1/jobs").json()[0]["job_id"], newest)
+            self.assertEqual(answer, as_job(sql), sql)
+        newest = small("SELECT DISTINCT window_start FROM latest.s", to=None)
+        self.assertEqual(newest.split()[1:], [window(WINDOWS - 1).replace("Z", ":00Z")])
+        with self.assertRaisesRegex(AssertionError, "has no result for"):
+            small("SELECT * FROM results.s", to=window(WINDOWS + 1))
+
+    def test_the_column_of_missing_shares_agrees_with_the_api(self) -> None:
+        own = f"FROM results.s WHERE window_start = '{window(SHORT)}'"
+        shares = [f"{it['key']},{it['missing_share']}" for it in result(SHORT)["missing"]["keys"]]
+        self.assertEqual(shares[:2], ["F0,0.25", "F1,0.0"])
+        self.assertEqual(small(f"SELECT feeder, missing_share {own}").split()[1:], shares)
+        self.assertEqual(small(f"SELECT missing_share {own} AND feeder = 'F0'").split()[1], "0.25")
+
+    def test_readings_are_exported_by_window(self) -> None:
+        xorcast(f"export --table r --from {window(-2)} --to {window(3)} --output exported")
+        found = duckdb.sql(f"SELECT count(*), count(DISTINCT filename) FROM '{ROOT}/exported/*.parquet'")
+        self.assertEqual(found.fetchall(), [(60, 3)])
+
+
+class Server:
+    def __init__(self, test: unittest.TestCase, words: list[str], **more: Any) -> None:
+        self.words, self.more = words, more
+        self.start()
+        test.addCleanup(self.kill)
+
+    def start(self) -> None:
+        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        self.process = subprocess.Popen(self.words, start_new_session=True, **quiet, **self.more)
+
+    def kill(self, number: int = 9) -> None:
+        self.process.send_signal(number)
+        self.process.wait()
+
+
+class Following(unittest.TestCase):
+    def check(self, sink: str, copy: Callable[[], Copy], crash: Callable[[], None], env: dict[str, str] | None = None) -> None:
+        """The follower is killed once it has begun to write, and then the sink is."""
+        words = f"schedule follow --name s {sink}"
+        follower = Server(self, command(words), cwd=ROOT, env=env)
+        until(copy)
+        follower.kill()
+        revise(3)
+        follower.start()
+        crash()
+        revise(WINDOWS - 1)
+        until(lambda: copy() == truth())
+        follower.kill()
+        revise(3)
+        xorcast(f"{words} --once", env)
+        self.assertEqual(copy(), truth())
+
+    def test_a_folder(self) -> None:
+        self.check("--to copy", lambda: in_files(ROOT / "copy"), lambda: None)
+
+    def test_postgresql(self) -> None:
+        programs, data, port = max(Path("/usr/lib/postgresql").glob("*/bin")), ROOT / "pg", free_port()
+        user = "postgres" if os.geteuid() == 0 else None
+        data.mkdir(mode=0o700)
+        shutil.chown(data, user or os.geteuid())
+        initdb = [str(programs / "initdb"), "-D", str(data), "-U", "me", "--no-sync", "-A", "trust"]
+        subprocess.check_output(initdb, user=user, cwd=data)
+        words = [str(programs / "postgres"), "-D", str(data), "-h", "127.0.0.1", "-p", str(port), "-k", ""]
+        server, url = Server(self, words, user=user, cwd=data), f"postgresql://me@127.0.0.1:{port}/postgres"
+        self.addCleanup(server.kill, 3)
+
+        def ask(sql: str) -> Copy:
+            with psycopg.connect(url) as connection:
+                try:
+                    return Counter(connection.execute(sql).fetchall())
+                except psycopg.errors.UndefinedTable:
+                    return Counter()
+
+        def crash() -> None:
+            server.kill(3)  # It stops at once, and recovers as after a power cut.
+            server.start()
+
+        until(lambda: ask("SELECT 1"))
+        self.check(f"--to {url}", lambda: ask("SELECT extract(epoch FROM window_start)::bigint, feeder, n FROM s"), crash)
+
+    def test_s3(self) -> None:
+        ports = {it: free_port() for it in ["master", "volume", "filer", "s3"]}
+        words = ["weed", "server", "-s3", "-ip=127.0.0.1", f"-dir={ROOT}", "-s3.port.iceberg=0", "-master.telemetry=false"]
+        for name, port in ports.items():
+            words += [f"-{name}.port={port}", f"-{name}.port.grpc={free_port()}"]
+        words += [f"-{it}.localSocket={ROOT}/{it}.sock" for it in ["filer", "s3"]]
+        server = Server(self, [*words, "-master.volumeSizeLimitMB=16", "-volume.max=50"], env={**os.environ, **KEYS}, cwd=ROOT)
+        filer, s3 = (f"http://127.0.0.1:{ports[it]}" for it in ["filer", "s3"])
+        until(lambda: requests.post(f"{filer}/buckets/b/first", files={"file": b"x"}, timeout=9).ok)
+        until(lambda: requests.get(s3, timeout=9).status_code)
+
+        def copy() -> Copy:
+            folder = Path(tempfile.mkdtemp(dir=ROOT))
+            listing = requests.get(f"{filer}/buckets/b/a/s/?limit=999", headers={"Accept": "application/json"}, timeout=9)
+            for entry in listing.json().get("Entries") or []:
+                file = requests.get(filer + entry["FullPath"], timeout=9)
+                (folder / Path(entry["FullPath"]).name).write_bytes(file.content)
+            return in_files(folder)
+
+        def crash() -> None:
+            server.kill()
+            server.start()
+
+        env = {**os.environ, **KEYS, "AWS_ENDPOINT": s3, "AWS_ALLOW_HTTP": "true"}
+        self.check("--to s3://b/a/s", copy, crash, env)
+
+    def test_a_webhook(self) -> None:
+        windows: dict[str, Any] = {}
+        refusals: list[int] = []
+
+        class Receiver(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                status = refusals.pop() if refusals else 204
+                if status == 204:
+                    windows[body["window"]] = body["rows"]
+                self.send_response(status)
+                self.end_headers()
+
+            def log_message(self, format: str, *args: object) -> None:
+                pass
+
+        def copy() -> Copy:
+            rows = [row for rows in list(windows.values()) for row in rows]
+            starts = (int(dt.datetime.fromisoformat(it["window_start"]).timestamp()) for it in rows)
+            return Counter((at, it["feeder"], it["n"]) for at, it in zip(starts, rows, strict=True))
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Receiver)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        self.check(f"--webhook http://127.0.0.1:{server.server_port}/", copy, lambda: refusals.extend([500, 302]))
+
+
+if __name__ == "__main__":
+    unittest.main()
