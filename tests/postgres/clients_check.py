@@ -136,13 +136,16 @@ class Psql(unittest.TestCase):
     def test_listing_tables_and_columns(self) -> None:
         for command in [r"\d", r"\dt"]:
             self.assertEqual(
-                psql(command), "latest|my-load|table|xorcast\npublic|r|table|xorcast\nresults|my-load|table|xorcast\n"
+                psql(command),
+                "latest|my-load|table|xorcast\npublic|r|table|xorcast\nresults|my-load|table|xorcast\n",
             )
         self.assertRegex(
             psql(r"\dt+ results.*"),
             r"^results\|my-load\|table\|xorcast\|permanent\|[^\n]*\n$",
         )
-        self.assertEqual(psql(r"\dn"), "latest|xorcast\npublic|xorcast\nresults|xorcast\n")
+        self.assertEqual(
+            psql(r"\dn"), "latest|xorcast\npublic|xorcast\nresults|xorcast\n"
+        )
         self.assertEqual(
             psql(r"\d r"),
             "meter|text|||\nts|timestamp without time zone|||\nkwh|numeric(9,3)|||\n",
@@ -420,7 +423,8 @@ class Psycopg(unittest.TestCase):
                 [],
             )
             self.assertEqual(
-                connection.execute(tables).fetchall(), [("r",), ('latest."my-load"',), ('results."my-load"',)]
+                connection.execute(tables).fetchall(),
+                [("r",), ('latest."my-load"',), ('results."my-load"',)],
             )
             self.assertCountEqual(
                 connection.execute(columns, {"table": "r"}).fetchall(),

@@ -120,7 +120,7 @@ def truth() -> Copy:
 
 def in_files(folder: Path) -> Copy:
     sql = f"SELECT epoch(window_start)::BIGINT, feeder, n FROM '{folder}/*.parquet'"
-    return Counter(duckdb.sql(sql).fetchall())
+    return Counter(duckdb.execute(sql).fetchall())
 
 
 def free_port() -> int:
@@ -138,16 +138,24 @@ def setUpModule() -> None:
     with ThreadPoolExecutor(8) as pool:
         sizes = [range(1 if it == SHORT else 0, 20) for it in range(WINDOWS)]
         list(pool.map(deliver, range(WINDOWS), sizes))
-    xorcast(f"schedule set --name s --sql s.sql --from {window(0)} --key feeder --count n")
+    xorcast(
+        f"schedule set --name s --sql s.sql --from {window(0)} --key feeder --count n"
+    )
     until(truth)
 
 
 class Queries(unittest.TestCase):
-    def test_a_backlog_runs_together_and_each_window_has_its_own_jobs_bytes(self) -> None:
-        self.assertIn(f'jobs together, from \\"s@{window(0)}', call("GET", "/v1/audit").text)
+    def test_a_backlog_runs_together_and_each_window_has_its_own_jobs_bytes(
+        self,
+    ) -> None:
+        self.assertIn(
+            f'jobs together, from \\"s@{window(0)}', call("GET", "/v1/audit").text
+        )
         for index in [0, SHORT]:
             job = f"s@{window(index)}"
-            xorcast(f"submit --job-id own{index} --sql s.sql --window {window(index)} --output own.csv")
+            xorcast(
+                f"submit --job-id own{index} --sql s.sql --window {window(index)} --output own.csv"
+            )
             stored = call("GET", "/v1/job/output", params={"id": job}).text
             self.assertEqual(stored, (ROOT / "own.csv").read_text())
             xorcast(f"audit verify --job-id {job}")
@@ -171,14 +179,25 @@ class Queries(unittest.TestCase):
 
     def test_the_column_of_missing_shares_agrees_with_the_api(self) -> None:
         own = f"FROM results.s WHERE window_start = '{window(SHORT)}'"
-        shares = [f"{it['key']},{it['missing_share']}" for it in result(SHORT)["missing"]["keys"]]
+        shares = [
+            f"{it['key']},{it['missing_share']}"
+            for it in result(SHORT)["missing"]["keys"]
+        ]
         self.assertEqual(shares[:2], ["F0,0.25", "F1,0.0"])
-        self.assertEqual(small(f"SELECT feeder, missing_share {own}").split()[1:], shares)
-        self.assertEqual(small(f"SELECT missing_share {own} AND feeder = 'F0'").split()[1], "0.25")
+        self.assertEqual(
+            small(f"SELECT feeder, missing_share {own}").split()[1:], shares
+        )
+        self.assertEqual(
+            small(f"SELECT missing_share {own} AND feeder = 'F0'").split()[1], "0.25"
+        )
 
     def test_readings_are_exported_by_window(self) -> None:
-        xorcast(f"export --table r --from {window(-2)} --to {window(3)} --output exported")
-        found = duckdb.sql(f"SELECT count(*), count(DISTINCT filename) FROM '{ROOT}/exported/*.parquet'")
+        xorcast(
+            f"export --table r --from {window(-2)} --to {window(3)} --output exported"
+        )
+        found = duckdb.execute(
+            f"SELECT count(*), count(DISTINCT filename) FROM '{ROOT}/exported/*.parquet'"
+        )
         self.assertEqual(found.fetchall(), [(60, 3)])
 
 
@@ -189,8 +208,13 @@ class Server:
         test.addCleanup(self.kill)
 
     def start(self) -> None:
-        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        self.process = subprocess.Popen(self.words, start_new_session=True, **quiet, **self.more)
+        self.process = subprocess.Popen(
+            self.words,
+            start_new_session=True,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            **self.more,
+        )
 
     def kill(self, number: int = 9) -> None:
         self.process.send_signal(number)
@@ -198,7 +222,13 @@ class Server:
 
 
 class Following(unittest.TestCase):
-    def check(self, sink: str, copy: Callable[[], Copy], crash: Callable[[], None], env: dict[str, str] | None = None) -> None:
+    def check(
+        self,
+        sink: str,
+        copy: Callable[[], Copy],
+        crash: Callable[[], None],
+        env: dict[str, str] | None = None,
+    ) -> None:
         """The follower is killed once it has begun to write, and then the sink is."""
         words = f"schedule follow --name s {sink}"
         follower = Server(self, command(words), cwd=ROOT, env=env)
@@ -218,14 +248,40 @@ class Following(unittest.TestCase):
         self.check("--to copy", lambda: in_files(ROOT / "copy"), lambda: None)
 
     def test_postgresql(self) -> None:
-        programs, data, port = max(Path("/usr/lib/postgresql").glob("*/bin")), ROOT / "pg", free_port()
+        programs, data, port = (
+            max(Path("/usr/lib/postgresql").glob("*/bin")),
+            ROOT / "pg",
+            free_port(),
+        )
         user = "postgres" if os.geteuid() == 0 else None
         data.mkdir(mode=0o700)
         shutil.chown(data, user or os.geteuid())
-        initdb = [str(programs / "initdb"), "-D", str(data), "-U", "me", "--no-sync", "-A", "trust"]
+        initdb = [
+            str(programs / "initdb"),
+            "-D",
+            str(data),
+            "-U",
+            "me",
+            "--no-sync",
+            "-A",
+            "trust",
+        ]
         subprocess.check_output(initdb, user=user, cwd=data)
-        words = [str(programs / "postgres"), "-D", str(data), "-h", "127.0.0.1", "-p", str(port), "-k", ""]
-        server, url = Server(self, words, user=user, cwd=data), f"postgresql://me@127.0.0.1:{port}/postgres"
+        words = [
+            str(programs / "postgres"),
+            "-D",
+            str(data),
+            "-h",
+            "127.0.0.1",
+            "-p",
+            str(port),
+            "-k",
+            "",
+        ]
+        server, url = (
+            Server(self, words, user=user, cwd=data),
+            f"postgresql://me@127.0.0.1:{port}/postgres",
+        )
         self.addCleanup(server.kill, 3)
 
         def ask(sql: str) -> Copy:
@@ -240,22 +296,51 @@ class Following(unittest.TestCase):
             server.start()
 
         until(lambda: ask("SELECT 1"))
-        self.check(f"--to {url}", lambda: ask("SELECT extract(epoch FROM window_start)::bigint, feeder, n FROM s"), crash)
+        self.check(
+            f"--to {url}",
+            lambda: ask(
+                "SELECT extract(epoch FROM window_start)::bigint, feeder, n FROM s"
+            ),
+            crash,
+        )
 
     def test_s3(self) -> None:
         ports = {it: free_port() for it in ["master", "volume", "filer", "s3"]}
-        words = ["weed", "server", "-s3", "-ip=127.0.0.1", f"-dir={ROOT}", "-s3.port.iceberg=0", "-master.telemetry=false"]
+        words = [
+            "weed",
+            "server",
+            "-s3",
+            "-ip=127.0.0.1",
+            f"-dir={ROOT}",
+            "-s3.port.iceberg=0",
+            "-master.telemetry=false",
+        ]
         for name, port in ports.items():
             words += [f"-{name}.port={port}", f"-{name}.port.grpc={free_port()}"]
         words += [f"-{it}.localSocket={ROOT}/{it}.sock" for it in ["filer", "s3"]]
-        server = Server(self, [*words, "-master.volumeSizeLimitMB=16", "-volume.max=50"], env={**os.environ, **KEYS}, cwd=ROOT)
+        server = Server(
+            self,
+            [*words, "-master.volumeSizeLimitMB=16", "-volume.max=50"],
+            env={**os.environ, **KEYS},
+            cwd=ROOT,
+        )
         filer, s3 = (f"http://127.0.0.1:{ports[it]}" for it in ["filer", "s3"])
-        until(lambda: requests.post(f"{filer}/buckets/b/first", files={"file": b"x"}, timeout=9).ok)
+        until(
+            lambda: (
+                requests.post(
+                    f"{filer}/buckets/b/first", files={"file": b"x"}, timeout=9
+                ).ok
+            )
+        )
         until(lambda: requests.get(s3, timeout=9).status_code)
 
         def copy() -> Copy:
             folder = Path(tempfile.mkdtemp(dir=ROOT))
-            listing = requests.get(f"{filer}/buckets/b/a/s/?limit=999", headers={"Accept": "application/json"}, timeout=9)
+            listing = requests.get(
+                f"{filer}/buckets/b/a/s/?limit=999",
+                headers={"Accept": "application/json"},
+                timeout=9,
+            )
             for entry in listing.json().get("Entries") or []:
                 file = requests.get(filer + entry["FullPath"], timeout=9)
                 (folder / Path(entry["FullPath"]).name).write_bytes(file.content)
@@ -286,14 +371,23 @@ class Following(unittest.TestCase):
 
         def copy() -> Copy:
             rows = [row for rows in list(windows.values()) for row in rows]
-            starts = (int(dt.datetime.fromisoformat(it["window_start"]).timestamp()) for it in rows)
-            return Counter((at, it["feeder"], it["n"]) for at, it in zip(starts, rows, strict=True))
+            starts = (
+                int(dt.datetime.fromisoformat(it["window_start"]).timestamp())
+                for it in rows
+            )
+            return Counter(
+                (at, it["feeder"], it["n"]) for at, it in zip(starts, rows, strict=True)
+            )
 
         server = ThreadingHTTPServer(("127.0.0.1", 0), Receiver)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
-        self.check(f"--webhook http://127.0.0.1:{server.server_port}/", copy, lambda: refusals.extend([500, 302]))
+        self.check(
+            f"--webhook http://127.0.0.1:{server.server_port}/",
+            copy,
+            lambda: refusals.extend([500, 302]),
+        )
 
 
 if __name__ == "__main__":
