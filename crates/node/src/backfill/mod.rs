@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::{Applied, Command, Finished, Leadership, State, Submission};
 use xorcast_model::{Digest, NodeId, cbor, wire};
 use xorcast_net::Class;
@@ -21,6 +21,8 @@ use crate::services::RUN_BATCH;
 use crate::{Error, Node, Result};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// Windows that wait for a box are looked at in vain, and a day of them takes a while.
+const IDLE_PER_LOOK: u32 = 30;
 /// The scheduler is through with fewer before this has begun.
 const BACKLOG_MIN: usize = 32;
 const BACKLOG_MAX: usize = 20_000;
@@ -42,9 +44,13 @@ pub(crate) fn start(node: &Node) {
 
 async fn run(node: &Node, lead: Leadership) {
     // The jobs that are left to the scheduler.
-    let mut left = BTreeSet::<String>::new();
+    let (mut left, mut look_time) = (BTreeSet::<String>::new(), Duration::ZERO);
     loop {
-        sleep(LOOK_INTERVAL).await;
+        sleep(LOOK_INTERVAL.max(look_time * IDLE_PER_LOOK)).await;
+        if lead.state(|state| state.series_names().next().is_none()) {
+            continue;
+        }
+        node.until_quiet(&lead, Duration::ZERO).await;
         let Ok(now_unix_ms) = node.grid_unix_ms().await else { continue };
         let (s, skipped) = (node.policy.faults_max, left.clone());
         let look = move |state: &State| {
@@ -57,7 +63,10 @@ async fn run(node: &Node, lead: Leadership) {
                 .find(|it| !it.is_empty())
                 .map(|it| (state.position(), it))
         };
-        let Some((seen, backlog)) = lead.study(look).await else { continue };
+        let (began, state) = (Instant::now(), lead.state(State::clone));
+        let found = node.cpu.in_background().planning(move || look(&state)).await;
+        look_time = if found.is_none() { began.elapsed().min(LOOK_INTERVAL) } else { Duration::ZERO };
+        let Some((seen, backlog)) = found else { continue };
         let boxes = node.writers(Digest::of(&wire::encode(&now_unix_ms)));
         let at_once = (boxes.len() * 3 / 4).clamp(1, BATCHES_AT_ONCE_MAX);
         let size = backlog.len().div_ceil(at_once).clamp(BACKLOG_MIN, BATCH_WINDOWS_MAX);
