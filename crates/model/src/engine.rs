@@ -495,6 +495,18 @@ pub trait Plan: Send + Sync {
         Ok(None)
     }
 
+    /// If nothing but the output follows this stage: one that writes it, in place of [`Plan::finish`]. Its only input is this
+    /// stage's result, and its only side input is what [`Plan::splitters`] gives.
+    fn writer_after(&self, _info: &StageInfo) -> Option<StageInfo> {
+        None
+    }
+
+    /// With these, so many equal ranges of the writer's tokens get about equal parts of rows like those in these chunks.
+    /// Any sample gives the same output.
+    fn splitters(&self, _writer: &StageInfo, _sample: &[Bytes], _parts: usize, _: &Resources) -> Result<Vec<Bytes>> {
+        Ok(Vec::new())
+    }
+
     /// `None` if the stage's result depends on more than its input, as on the job's time.
     fn reuse(&self, info: &StageInfo) -> Option<Reuse>;
 

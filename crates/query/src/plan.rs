@@ -117,6 +117,18 @@ impl Plan for SqlPlan {
         SqlPrinter::of(self.spec(info)?.print, resources)
     }
 
+    fn writer_after(&self, info: &StageInfo) -> Option<StageInfo> {
+        let cut = self.cut(Sizes { behind: info.id, measured: &[(info.id, u64::MAX / 4)] }).ok()?;
+        let [last, sample, writer] = cut.stages.get(cut::ordinal(info.id)..)? else { return None };
+        let (result, splitters, written) = (Source::Stage(info.id), Source::Stage(sample.id), writer.info());
+        let is_plain = last.id == info.id && sample.role == cut::Role::Samples && writer.inputs.len() == 1;
+        (is_plain && written.writes_output && written.inputs == [result] && written.sides == [splitters]).then_some(written)
+    }
+
+    fn splitters(&self, writer: &StageInfo, sample: &[Bytes], parts: usize, resources: &Resources) -> Result<Vec<Bytes>> {
+        run::splitters(&self.spec(writer)?.inputs[0], sample, parts, resources)
+    }
+
     fn reuse(&self, info: &StageInfo) -> Option<Reuse> {
         Some(reuse::of_stage(self.fingerprint?, &self.spec(info).ok()?))
     }

@@ -39,6 +39,7 @@ pub const OVERFLOW_KEY: u32 = u32::MAX;
 pub const HUGE_KEY: u32 = u32::MAX - 1;
 /// Such keys have a time, in their low bits.
 const TIMED_KEYS: std::ops::Range<u32> = 1 << 30..1 << 31;
+const WRITER: StageId = 2;
 const ROW_BYTES: usize = 12;
 const CHUNK_ROWS: usize = 50;
 const DEFAULT_WINDOW_S: u32 = 900;
@@ -202,6 +203,8 @@ enum Side {
     Lookup(Vec<Row>),
     /// The checksum of the first stage's groups.
     Groups(u64),
+    /// Keys in order, which part the output.
+    Splitters(Vec<Row>),
 }
 
 #[derive(Clone)]
@@ -236,6 +239,18 @@ impl Plan for ToyPlan {
         self
     }
 
+    fn writer_after(&self, info: &StageInfo) -> Option<StageInfo> {
+        let (inputs, sides) = (vec![Source::Stage(0)], vec![Source::Stage(1)]);
+        let writer = StageInfo { id: WRITER, inputs, sides, combines: false, writes_output: true, ..info.clone() };
+        (!["rekey", "sort"].contains(&&*self.verb)).then_some(writer)
+    }
+
+    fn splitters(&self, _: &StageInfo, sample: &[Bytes], parts: usize, _: &Resources) -> Result<Vec<Bytes>> {
+        let mut rows = Vec::from_iter(sample.iter().flat_map(|chunk| decode(chunk)));
+        rows.sort_unstable();
+        Ok(chunks(&Vec::from_iter((1..parts).filter_map(|part| rows.get(part * rows.len() / parts).copied()))))
+    }
+
     fn reuse(&self, info: &StageInfo) -> Option<Reuse> {
         let fingerprint = xorcast_model::Digest::of(format!("{} {:?}", self.explain(), self.lookup).as_bytes());
         Some(Reuse { fingerprint, has_slots: self.verb != "filter", is_map_light: !info.combines })
@@ -250,7 +265,11 @@ impl Plan for ToyPlan {
 
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {
         let rows = sides.first().map(|side| decode_all(side)).transpose()?;
-        let side = rows.map(|rows| if info.id == 0 { Side::Lookup(rows) } else { Side::Groups(checksum(&rows)) });
+        let side = rows.map(|rows| match info.id {
+            0 => Side::Lookup(rows),
+            WRITER => Side::Splitters(rows),
+            _ => Side::Groups(checksum(&rows)),
+        });
         Ok(Arc::new(Self { side, scratch: Some(resources.scratch.clone()), ..self.clone() }))
     }
 
@@ -298,6 +317,13 @@ impl Stage for ToyPlan {
             None => rows,
             Some(Side::Lookup(lookup)) => joined(&rows, lookup),
             Some(Side::Groups(salt)) => rekey(&rows, *salt),
+            Some(Side::Splitters(splitters)) => {
+                let rank = |row: &Row| splitters.partition_point(|splitter| splitter <= row) as u64;
+                let token = |row: &Row| ((rank(row) << Token::BITS) / (splitters.len() as u64 + 1)) as Token;
+                let mut rows = Vec::from_iter(rows.into_iter().map(|row| (token(&row), row)));
+                rows.sort_unstable();
+                return Ok(Arc::new(MappedRows { rows, _kept: None }));
+            }
         };
         rows.retain(|row| self.verb != "filter" || is_rare(row));
         let rows = in_token_order(rows);
@@ -333,8 +359,12 @@ impl Stage for ToyPlan {
     }
 
     fn reduce(&self, _: &[TokenRange], streams: Vec<Blob>, _: &AtomicBool, sink: Sink<'_>) -> Result<u64> {
-        let rows = decode_all(&streams)?;
+        let mut rows = decode_all(&streams)?;
         match &*self.verb {
+            _ if matches!(self.side, Some(Side::Splitters(_))) => {
+                rows.sort_unstable();
+                sink(file(&rows).into())
+            }
             verb if verb == "fail" || overflows(&rows) => Err(EngineError::Query("the sum does not fit".to_owned())),
             "sort" => sink(file(&in_token_order(rows)).into()),
             _ => chunks(&group(&rows)).into_iter().try_for_each(sink),

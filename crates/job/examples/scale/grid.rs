@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use tokio::sync::watch;
@@ -21,8 +22,8 @@ use xorcast_vault::{Purpose, Vault, VaultConfig};
 pub const LEADER: NodeId = NodeId(0);
 const BITS_PER_SECOND: u64 = 20_000_000;
 const FEEDERS_PER_BOX: u32 = 6;
-/// Of the rows: those of any feeder of the grid, and those of the three minutes before their file's.
-const STRAY_SHARE: f64 = 0.1;
+const NEARBY_ROWS_PER_FILE: usize = 1_900;
+/// Rows of the three minutes before their file's.
 const LATE_SHARE: f64 = 0.03;
 
 pub struct Boxes {
@@ -55,19 +56,20 @@ impl Boxes {
     }
 
     /// One file from each box.
-    pub async fn deliver(&mut self, minutes: RangeInclusive<u32>, rows: usize) {
+    pub async fn deliver(&mut self, minutes: RangeInclusive<u32>, strays: usize) {
         let (nearby, all) = (self.per_segment * FEEDERS_PER_BOX, self.hosts.len() as u32 * FEEDERS_PER_BOX);
         let (mut puts, random) = (Vec::new(), &mut self.random);
         for (node, (vault, _)) in (0..).zip(&self.hosts) {
-            let row = |_| {
-                let feeder = match random.random_bool(STRAY_SHARE) {
+            let row = |number| {
+                let feeder = match number < strays {
                     true => random.random_range(0..all),
                     false => node / self.per_segment * nearby + random.random_range(0..nearby),
                 };
                 let lateness = if random.random_bool(LATE_SHARE) { random.random_range(1..=3) } else { 0 };
                 (timed_key(feeder, random.random_range(minutes.clone()).saturating_sub(lateness)), random.random())
             };
-            let rows = Vec::from_iter((0..rows).map(row));
+            let mut rows = Vec::from_iter((0..strays + NEARBY_ROWS_PER_FILE).map(row));
+            rows.shuffle(random);
             let (chunks, purpose) = (xorcast_toy::chunks(&rows), Purpose::Input { window: Window { start_unix_s: 0 } });
             puts.push(vault.put_by(chunks, purpose, None, Some(Digest::of(b"topic")), false));
             self.rows.extend(rows);

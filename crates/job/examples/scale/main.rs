@@ -1,7 +1,9 @@
 //! Counts what a standing job's rounds and its close cost, on a simulated grid of any size. There is no log.
 //!
-//!     cargo run --release -p xorcast-job --example scale -- SEGMENTS [BOXES_PER_SEGMENT [ROWS_PER_FILE [FAULTS]]]
+//!     cargo run --release -p xorcast-job --example scale -- SEGMENTS [BOXES_PER_SEGMENT [STRAY_ROWS_PER_FILE [FAULTS]]]
 //!
+//! The large grid's files have 1,750 rows of feeders all over the grid. Only the last two deliveries get as many here, and their own
+//! segment's rows are a tenth of the real ones, or the boxes would not fit in one machine. Those take no air at the close.
 //! Processors are taken to be infinitely fast, so the times are those of the air and of waiting.
 
 mod grid;
@@ -14,26 +16,30 @@ use tokio::time::sleep;
 use self::grid::Boxes;
 use self::meter::Meter;
 
-/// The first delivery has all minutes before this one, so that the output has its full size after few rounds.
-const FIRST_MINUTE: u32 = 12;
+const FEW_STRAYS: usize = 175;
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
     let argument = |place, default| std::env::args().nth(place).map_or(default, |it| it.parse().expect("a number"));
-    let (segments, per_segment, rows, faults) = (argument(1, 4), argument(2, 25), argument(3, 1750), argument(4, 0));
+    let (segments, per_segment, strays, faults) = (argument(1, 4), argument(2, 25), argument(3, 1750), argument(4, 0));
     let mut boxes = Boxes::start(segments as u16, per_segment as u16).await;
     let meter = Meter::attach(&boxes.network, grid::LEADER);
     sleep(Duration::from_secs(3)).await;
     meter.measure("idle second", sleep(Duration::from_secs(1))).await;
 
-    boxes.deliver(0..=FIRST_MINUTE, rows).await;
+    boxes.deliver(0..=0, FEW_STRAYS).await;
     meter.measure("first round", boxes.round()).await;
+    // So that the output has its full size after few rounds.
+    boxes.deliver(1..=11, FEW_STRAYS).await;
+    boxes.round().await;
+    boxes.deliver(12..=12, FEW_STRAYS).await;
+    boxes.round().await;
     sleep(Duration::from_secs(3)).await;
-    boxes.deliver(FIRST_MINUTE + 1..=FIRST_MINUTE + 1, rows).await;
+    boxes.deliver(13..=13, strays).await;
     meter.measure("round", boxes.round()).await;
     meter.measure("12 s after it", sleep(Duration::from_secs(12))).await;
 
-    boxes.deliver(FIRST_MINUTE + 2..=FIRST_MINUTE + 2, rows).await;
+    boxes.deliver(14..=14, strays).await;
     boxes.strike(faults).await;
     let (output, stats) = meter.measure("close", boxes.job()).await;
     meter.measure("2 s after it", sleep(Duration::from_secs(2))).await;

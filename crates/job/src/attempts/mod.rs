@@ -41,7 +41,13 @@ enum Event<T> {
     Straggles(NodeId),
 }
 
-impl Race<'_> {
+impl<'a> Race<'a> {
+    /// For pieces of work that differ too much to be judged by each other's times.
+    pub fn in_turn(link: &'a Link, assignments: Vec<Assignment>, pings: bool) -> Self {
+        let tolerance = Tolerance { factor: 1.0, grace: Duration::MAX / 2 };
+        Self { link, assignments, has_stand_ins: true, tolerance, pings, is_input_alike: false }
+    }
+
     /// `start` is also told the stragglers so far. Fails only if the query is at fault.
     pub async fn run<T, F: Future<Output = Outcome<T>>>(
         self,
@@ -99,5 +105,12 @@ impl Race<'_> {
 pub fn delegation(link: &Link, members: &[NodeId]) -> Assignment {
     let mut neighbours = Vec::from_iter(members.iter().rev().copied());
     neighbours.sort_by_cached_key(|&node| (!link.is_up(node), link.is_avoided(node)));
-    Assignment { owner: neighbours[0], neighbours, bytes: 0 }
+    neighbours.into()
+}
+
+/// The first is the owner.
+impl From<Vec<NodeId>> for Assignment {
+    fn from(neighbours: Vec<NodeId>) -> Self {
+        Self { owner: neighbours[0], neighbours, bytes: 0 }
+    }
 }

@@ -23,6 +23,8 @@ pub enum Kept {
     Stored(StoredParts),
     Held(Held),
     Founded(Founded),
+    /// The job's whole output, which has been written from the stage's results.
+    Output(StoredParts),
     /// The stage was not asked for these tokens.
     Elsewhere,
 }

@@ -141,6 +141,10 @@ impl<'a> Run<'a> {
                     continue;
                 }
             };
+            if let [ledger::Kept::Output(output)] = &outputs[..] {
+                self.timeline.count_at_least("conflicting_rows", output.conflicting_rows);
+                return Ok(output.parts.clone());
+            }
             if info.writes_output {
                 return self.join_parts(&*plan, outputs).await;
             }
@@ -233,7 +237,7 @@ impl<'a> Run<'a> {
         }
         if let Some((series, reuse)) = reuse.filter(|_| may_reuse) {
             let zone_rules = self.env.engine.zone_rules();
-            let stage = standing::Candidate { series, reuse, info, sides: &sides, inputs: &inputs, zone_rules };
+            let stage = standing::Candidate { series, reuse, plan: Some(plan), info, sides: &sides, inputs: &inputs, zone_rules };
             if self.is_round {
                 return self.round(&stage).await;
             }

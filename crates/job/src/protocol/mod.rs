@@ -1,5 +1,6 @@
 //! The messages of a job. Each request names its service and its reply.
 
+mod bundles;
 mod imports;
 mod standing;
 
@@ -15,6 +16,7 @@ use xorcast_model::{Digest, JobError, NodeId, Object, OutputPart, SegmentId, Shu
 use xorcast_net::{CallError, Class, Link, Service};
 use xorcast_vault::VaultError;
 
+pub use self::bundles::*;
 pub use self::imports::*;
 pub use self::standing::*;
 use crate::batches::{CellOutline, Servers};
@@ -67,6 +69,10 @@ requests! {
     110: Vouch => bool;
     111: Import => ();
     112: Imported => ();
+    113: KeepBundle => ();
+    114: FetchBundle => Bytes;
+    115: WritePart => StoredParts;
+    116: PullBundle => Bytes;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, StageId, TokenRange};
 use xorcast_model::{Digest, NodeId, Shuffle};
 
-use super::{Load, StageRef, TaskOutput, TaskTraffic, WaveId, WeighedChunk};
+use super::{BundleSummary, Bundled, ShareResults, Load, StageRef, TaskOutput, TaskTraffic, WaveId, WeighedChunk};
 
 /// Makes a stage part of a standing one. Its streams are then split by slot, and its map output is cached.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,6 +120,8 @@ pub struct ShareOrder {
     /// Of its rows so far.
     pub bytes: u64,
     pub reduce: Reduce,
+    /// If they are known, and the cell [bundles](Terms::bundles) them.
+    pub results: Option<ShareResults>,
 }
 
 /// The same for all cells of an increment.
@@ -133,6 +135,8 @@ pub struct Terms {
     pub oldest_generation: u32,
     pub early_slots: Slots,
     pub maps_once: bool,
+    /// The results stay in the cell.
+    pub bundles: bool,
     /// The boxes map each file as they hear it.
     pub is_overhearing: bool,
     /// Otherwise a share that its owner cannot do is given up.
@@ -158,6 +162,7 @@ impl Terms {
 pub struct CellUpdated {
     /// For each share, the box that has done it, unless none could.
     pub shares: Vec<Option<(NodeId, Updated)>>,
+    pub bundle: Option<BundleSummary>,
     pub load: Load,
     pub mishaps: Vec<Mishap>,
 }
@@ -226,6 +231,11 @@ impl Updated {
 pub enum ShareOutput {
     /// The chunks of each slot that was reduced. The other slots have no new rows.
     BySlot(Vec<(u8, Vec<WeighedChunk>)>),
+    /// All its slots, of which so many were reduced.
+    Bundled {
+        place: Bundled,
+        reduced: u8,
+    },
     Whole(Box<TaskOutput>),
     /// Too large for the coordinator to keep.
     TooLarge,

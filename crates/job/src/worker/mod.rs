@@ -34,6 +34,7 @@ use xorcast_vault::Broadcast;
 use self::lease::{LEASE, Verdicts};
 use self::stage::{Progress, StageState};
 use self::standing::Caches;
+pub(crate) use self::standing::bundles::fetch as fetch_bundle;
 pub use self::standing::{CHECKPOINT_BYTES_MAX, OVERHEARD_OBJECTS_MAX, overheard_bytes_max};
 use self::suspension::Suspensions;
 pub(crate) use self::task::CancelOnDrop;
@@ -109,6 +110,10 @@ impl Worker {
         shared.serve(async |worker: Arc<Shared>, _, request| worker.meet(&request).await.map(drop));
         shared.serve(|worker, _, request| imports::import(worker, request));
         shared.serve(|worker, _, request| imports::receive(worker, request));
+        shared.serve(|worker, _, request| standing::bundles::receive(worker, request));
+        shared.serve(async |worker: Arc<Shared>, _, FetchBundle(id)| worker.caches.bundles.content(id));
+        shared.serve(|worker, _, request| standing::writing::write_part(worker, request));
+        shared.serve(|worker, _, request| standing::writing::pull(worker, request));
         shared.serve(lookups::relay);
         shared.serve(|worker, _, request| lookups::receive(worker, request));
         shared.serve(|worker, _, order| wave::open(worker, order));

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, RwLock, Semaphore, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use xorcast_model::engine::{EngineError, Resources, STAGE_SEMANTICS, Stage, TokenRange};
+use xorcast_model::engine::{EngineError, Mapped, Resources, STAGE_SEMANTICS, Stage, TokenRange};
 use xorcast_model::{Blob, Digest, NodeId, Scratch, wire};
 use xorcast_net::{Class, Lateness};
 use xorcast_vault::HeldReader;
@@ -48,6 +48,8 @@ pub struct StageState {
     /// So that a second delegate gets the first one's answer.
     pub updates: Mutex<BTreeMap<(WaveId, Reduce), Arc<OnceCell<Updated>>>>,
     pub imports: Imports,
+    /// In a stage that writes the output from them.
+    pub mapped_bundles: Mutex<BTreeMap<BundleId, MappedBundle>>,
     pub caches: Arc<Caches>,
     sides: Sides,
     lease: Mutex<(NodeId, Instant)>,
@@ -61,6 +63,7 @@ pub struct StageState {
     wanted: Mutex<Option<Arc<CancelOnDrop>>>,
 }
 
+type MappedBundle = Arc<OnceCell<Vec<Arc<dyn Mapped>>>>;
 type Sides = Arc<OnceLock<Vec<Side<Blob>>>>;
 type CellState = (OnceLock<Batches>, OnceCell<CellInput>);
 
@@ -155,6 +158,7 @@ impl StageState {
             deferred: Mutex::default(),
             updates: Mutex::default(),
             imports: Imports::default(),
+            mapped_bundles: Mutex::default(),
             caches,
             lease: Mutex::new((named.coordinator, Instant::now())),
             deposed: Mutex::default(),

@@ -32,6 +32,7 @@ pub struct Setup {
     pub can_spill: bool,
     pub threads: usize,
     pub design: Option<Design>,
+    pub bits_per_second: u64,
 }
 
 pub const SMALL: Setup = Setup {
@@ -46,6 +47,7 @@ pub const SMALL: Setup = Setup {
     can_spill: true,
     threads: 1,
     design: None,
+    bits_per_second: 200_000_000,
 };
 
 struct WithZoneRules(Toy, &'static str);
@@ -110,7 +112,7 @@ pub struct Cluster {
 impl Cluster {
     /// Nine rows in ten are born on their key's home segment.
     pub async fn start(setup: Setup) -> Self {
-        let network = Network::new(Grid::uniform(setup.segments, setup.per_segment), 1);
+        let network = Network::with_rate(Grid::uniform(setup.segments, setup.per_segment), 1, setup.bits_per_second);
         let (boxes, rows, objects, is_suspended) = Default::default();
         let mut cluster = Self { network, boxes, rows, objects, is_suspended };
         for node in cluster.network.grid().nodes() {
@@ -157,17 +159,20 @@ impl Cluster {
     }
 
     pub async fn check(&self, coordinator: usize, verb: &str, job: JobSpec) -> JobStats {
-        let Host { worker, vault, .. } = &self.boxes[coordinator];
-        let running = timeout(Duration::from_secs(120), worker.coordinate(job));
+        let running = timeout(Duration::from_secs(120), self.boxes[coordinator].worker.coordinate(job));
         let (output, stats) = running.await.expect("the job hangs").unwrap();
-        let mut file = Vec::new();
+        self.check_output(coordinator, verb, output, &stats).await;
+        stats
+    }
+
+    pub async fn check_output(&self, reader: usize, verb: &str, output: Output, stats: &JobStats) {
+        let (vault, mut file) = (&self.boxes[reader].vault, Vec::new());
         for OutputPart { object, .. } in output.parts {
             for frame in vault.fetch(&object, &Vec::from_iter(0..object.chunks)).await.unwrap() {
                 file.extend(zstd::decode_all(&*frame).unwrap());
             }
         }
         assert!(file == xorcast_toy::reference(verb, &self.rows), "{verb} is wrong: {stats:#?}");
-        stats
     }
 
     pub async fn run(&self, verb: &str) -> JobStats {

@@ -302,7 +302,7 @@ fn percent_kept(map: &FastMap, chunks: &[Bytes]) -> Result<usize> {
     Ok(kept * 100 / rows.max(1))
 }
 
-fn over_chunks(plan: &LogicalPlan, chunks: &[Bytes]) -> Result<LogicalPlan> {
+pub fn over_chunks(plan: &LogicalPlan, chunks: &[Bytes]) -> Result<LogicalPlan> {
     let rows = |leaf: &Leaf, columns: Vec<usize>| {
         let (schema, chunks) = (leaf.schema.clone(), chunks.to_vec());
         Ok(Some(Feed::of_stored(BATCH_WEIGHT_BYTES, move || {

@@ -24,7 +24,7 @@ const CHUNKS_PER_SAMPLED_CHUNK: usize = 8;
 const SAMPLE_BYTES_MAX: usize = 96;
 const SAMPLES_HELD_MAX: usize = 1 << 18;
 /// Every box is given all of them.
-const SPLITTERS_MAX: usize = 1 << 14;
+pub const SPLITTERS_MAX: usize = 1 << 14;
 /// A further column of the key is read only if more splitters in a row than this need it.
 const TIED_SPLITTERS_MAX: usize = 8;
 const SEARCHES_AT_ONCE: usize = 16;
@@ -59,6 +59,10 @@ impl<'a> Sampler<'a> {
         (Self { columns, stride, rows_to_skip: seed % stride }, picked)
     }
 
+    pub fn of_all_rows(columns: &'a [KeyBytes]) -> Self {
+        Self { columns, stride: 1, rows_to_skip: 0 }
+    }
+
     pub fn sample(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
         let picks =
             UInt32Array::from_iter_values((self.rows_to_skip as u32..batch.num_rows() as u32).step_by(self.stride));
@@ -76,7 +80,7 @@ impl<'a> Sampler<'a> {
 }
 
 /// Picks the splitters from all samples.
-pub fn choose(samples: Batches) -> Result<RecordBatch> {
+pub fn choose(samples: Batches, splitters_max: usize) -> Result<RecordBatch> {
     let (mut held, mut seen, mut stride) = (Vec::<(Box<[u8]>, Box<[u8]>)>::new(), 0_usize, 1);
     for batch in samples {
         let batch = batch?;
@@ -93,7 +97,7 @@ pub fn choose(samples: Batches) -> Result<RecordBatch> {
         }
     }
     held.sort_unstable();
-    let picks = held.iter().step_by(held.len().div_ceil(SPLITTERS_MAX).max(1)).dedup_by(|a, b| a.0 == b.0);
+    let picks = held.iter().step_by(held.len().div_ceil(splitters_max).max(1)).dedup_by(|a, b| a.0 == b.0);
     // Each is cut to the shortest prefix that is still above the one before.
     let shorten = picks.tuple_windows().map(|((before, _), (key, ends))| {
         let shared = before.iter().zip(key).take_while(|(a, b)| a == b).count();

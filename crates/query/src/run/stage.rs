@@ -146,7 +146,7 @@ impl Stage for SqlStage {
             }
             Role::Samples => {
                 let mut writer = ChunkWriter::new(SPLITTERS.clone());
-                writer.push(&rank::choose(shuffled(&self.inputs, 0, &streams).open())?, out)?;
+                writer.push(&rank::choose(shuffled(&self.inputs, 0, &streams).open(), rank::SPLITTERS_MAX)?, out)?;
                 writer.finish(out).map(|()| 0)
             }
             Role::Rows | Role::Combines(_) => {

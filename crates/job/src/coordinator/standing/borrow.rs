@@ -96,6 +96,7 @@ impl Run<'_> {
                 is_hurried: false,
             },
             reuse: Reuse { fingerprint: standing.fingerprint, has_slots: spec.has_slots, is_map_light: true },
+            plan: None,
             info,
             sides,
             inputs: &new,
@@ -103,7 +104,7 @@ impl Run<'_> {
         };
         standing.shares.forget_results();
         self.timeline.add_bytes("reused", history_bytes);
-        let (outputs, _) = self.update(&stage, &mut standing, &new).await?;
+        let outputs = self.update(&stage, &mut standing, &new).await?.outputs;
         outputs.into_iter().map(|(ranges, output)| Ok((ranges, prepare::keep(output, &self.scratch)?))).collect()
     }
 }

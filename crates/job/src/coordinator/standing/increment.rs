@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use xorcast_model::engine::Slots;
 use xorcast_model::{NodeId, Shuffle};
 use xorcast_net::Class;
 
 use super::shares::Share;
-use crate::attempts::{Attempt, Finish, Race, Tolerance, delegation};
+use super::spreading::Located;
+use crate::attempts::{Attempt, Finish, Race, delegation};
 use crate::batches::Dealing;
 use crate::coordinator::outline::Outlined;
 use crate::coordinator::registry::Phase;
@@ -26,10 +26,11 @@ pub struct Increment<'a> {
     pub outlined: Arc<Outlined>,
     pub history: &'a Outlined,
     pub is_round: bool,
-    /// These three are as in [`Terms`].
+    /// These four are as in [`Terms`].
     pub has_stand_ins: bool,
     pub shuffle: Option<Shuffle>,
     pub maps_once: bool,
+    pub bundles: bool,
     pub are_results_large: bool,
     pub oldest_generation: u32,
 }
@@ -43,10 +44,11 @@ struct Crew {
 }
 
 impl Increment<'_> {
-    /// For each share, the box that has done it and its task, unless none could.
+    /// For each share, the box that has done it and its task, unless none could. It adds to `bundles`.
     pub async fn run(
         &self,
         shares: &[Share],
+        bundles: &mut Vec<Located>,
         timeline: &mut Timeline<'_>,
     ) -> Outcome<Vec<Option<(NodeId, WaveId, Updated)>>> {
         let link = &self.worker.env.link;
@@ -55,15 +57,7 @@ impl Increment<'_> {
         let attempt = self.worker.registry.next_attempt(link, self.outlined.key());
         timeline.enter(Phase::Shuffle);
         let (crews, terms, mut numbers) = (self.crews(shares), self.terms(shares), 0..);
-        let race = Race {
-            link,
-            assignments: crews.iter().map(|crew| delegation(link, &crew.members)).collect(),
-            has_stand_ins: true,
-            // Cells differ too much to be judged by each other's times.
-            tolerance: Tolerance { factor: 1.0, grace: Duration::MAX / 2 },
-            pings: terms.pings(),
-            is_input_alike: false,
-        };
+        let race = Race::in_turn(link, crews.iter().map(|crew| delegation(link, &crew.members)).collect(), terms.pings());
         let ask = |Attempt { work, node }, _: &_| {
             let Crew { members, cell, shares: own } = &crews[work];
             let manifest = cell.map(|cell| (cell, self.outlined.manifests[usize::from(cell)].clone()));
@@ -80,10 +74,16 @@ impl Increment<'_> {
         timeline.note_mishaps(&link.grid(), mishaps, "delegates_moved");
 
         let mut updates: Vec<_> = shares.iter().map(|_| None).collect();
-        for (crew, (_, answer)) in crews.iter().zip(done).filter_map(|(crew, done)| Some((crew, done?))) {
+        for (crew, (delegate, answer)) in crews.iter().zip(done).filter_map(|(crew, done)| Some((crew, done?))) {
             timeline.note_mishaps(&link.grid(), answer.mishaps, "tasks_moved");
             timeline.add_bytes("shuffle_sent", answer.load.sent_bytes);
             timeline.add_bytes("shuffle_delivered", answer.load.delivered_bytes);
+            if let Some(summary) = answer.bundle {
+                let outputs = answer.shares.iter().map(|done| done.as_ref().map(|(_, updated)| &updated.output));
+                let bundled = crew.shares.iter().zip(outputs).filter(|it| matches!(it.1, Some(ShareOutput::Bundled { .. })));
+                let ranges = bundled.flat_map(|(&index, _)| shares[index].ranges.clone()).collect();
+                bundles.push(Located { summary, delegate, members: crew.members.clone(), ranges });
+            }
             for (&index, done) in crew.shares.iter().zip(answer.shares) {
                 done.iter().for_each(|(_, updated)| timeline.add_task(&updated.traffic));
                 updates[index] = done.map(|(node, updated)| (node, WaveId { attempt, number: index as u32 }, updated));
@@ -120,6 +120,7 @@ impl Increment<'_> {
             oldest_generation: self.oldest_generation,
             early_slots: self.early_slots(),
             maps_once: self.maps_once,
+            bundles: self.bundles,
             is_overhearing: self.history.standing.as_ref().is_some_and(|it| !it.topics.is_empty()),
             has_stand_ins: self.has_stand_ins,
             is_patient: self.is_round || self.are_results_large,
@@ -142,6 +143,7 @@ impl Increment<'_> {
             (false, _) => Reduce::Touched { and: if share.results.is_some() { 0 } else { Slots::MAX } },
         };
         let (ranges, follows) = (share.ranges.clone(), share.tasks.clone());
-        ShareOrder { number: index as u32, owner: share.owner, ranges, follows, bytes: share.bytes, reduce }
+        let results = share.results.as_ref().filter(|_| self.bundles).cloned();
+        ShareOrder { number: index as u32, owner: share.owner, ranges, follows, bytes: share.bytes, reduce, results }
     }
 }

@@ -14,6 +14,7 @@ mod borrow;
 mod increment;
 mod judging;
 mod shares;
+mod spreading;
 mod succession;
 
 use std::collections::BTreeMap;
@@ -23,12 +24,13 @@ use futures::FutureExt;
 use futures::future::join;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use xorcast_model::engine::{Reuse, STAGE_SEMANTICS, Slots, Source, StageId, StageInfo, TokenRange};
+use xorcast_model::engine::{Plan, Reuse, STAGE_SEMANTICS, Slots, Source, StageId, StageInfo, TokenRange};
 use xorcast_model::{Digest, wire};
 
 pub(super) use self::borrow::Loan;
 use self::increment::Increment;
 use self::shares::{Share, Shares};
+use self::spreading::Located;
 use self::succession::Inheritance;
 use super::ledger::Kept;
 use super::outline::{Outlined, Work, outline};
@@ -99,11 +101,21 @@ impl Standings {
 pub(super) struct Candidate<'a> {
     pub series: Series,
     pub reuse: Reuse,
+    /// A borrower has none.
+    pub plan: Option<&'a Arc<dyn Plan>>,
     pub info: &'a StageInfo,
     pub sides: &'a [Side],
     pub inputs: &'a Manifest,
     /// An earlier coordinator may have had others.
     pub zone_rules: Option<&'a str>,
+}
+
+struct Updates {
+    /// Those that are too large to keep.
+    outputs: BTreeMap<Vec<TokenRange>, TaskOutput>,
+    bundles: Vec<Located>,
+    /// The slots in which the shares found new rows.
+    touched: Slots,
 }
 
 impl Candidate<'_> {
@@ -129,7 +141,7 @@ impl Run<'_> {
             return Ok(Vec::new());
         }
         self.timeline.add_bytes("reused", bytes_of(&history));
-        let (mut outputs, touched) = self.update(stage, &mut standing, &new).await?;
+        let Updates { mut outputs, bundles, touched } = self.update(stage, &mut standing, &new).await?;
         let mut results = Vec::new();
         for share in standing.shares.all() {
             if let Some(output) = outputs.remove(&share.ranges).or_else(|| share.output()) {
@@ -143,6 +155,9 @@ impl Run<'_> {
             // The output need not wait for this, and needs the air first.
             let ended = self.ended.token().clone().cancelled_owned();
             self.worker.spawn(join(remember, ended).then(move |_| worker.hand_out(id)));
+        }
+        if !bundles.is_empty() {
+            results.extend(self.use_bundles(stage, bundles).await?);
         }
         Ok(results)
     }
@@ -178,7 +193,7 @@ impl Run<'_> {
         };
         let new = if history.is_empty() { all_new.clone() } else { fitting(all_new.clone()) };
         self.has_more |= new.len() < all_new.len();
-        let (_, mut touched) = self.update(stage, &mut standing, &new).await?;
+        let mut touched = self.update(stage, &mut standing, &new).await?.touched;
         standing.shares.retain(|share| stage.series.is_hurried || self.env.link.is_up(share.owner));
         let so_far = [&history[..], &new].concat();
         if !standing.shares.is_whole() {
@@ -206,17 +221,19 @@ impl Run<'_> {
         outputs.into_iter().map(|output| prepare::keep(output, &self.scratch)).collect::<Outcome<_>>().map(Some)
     }
 
-    /// Drops the shares that could not be brought up to date. Gives the outputs that are too large to keep, and the slots
-    /// in which the others found new rows.
+    /// Drops the shares that could not be brought up to date.
     async fn update(
         &mut self,
         stage: &Candidate<'_>,
         standing: &mut Standing,
         new: &Manifest,
-    ) -> Outcome<(BTreeMap<Vec<TokenRange>, TaskOutput>, Slots)> {
+    ) -> Outcome<Updates> {
         let is_round = self.is_round;
         standing.generation += 1;
-        let is_current = |share: &Share| new.is_empty() && (is_round || share.results.is_some());
+        let cells = standing.history.as_ref().map_or(0, |history| history.cells.len());
+        let (is_bundling, mut bundles) = (self.keeps_results_in_cells(stage, &standing.shares, cells).await, Vec::new());
+        // A job must hear from each cell that it still has its results.
+        let is_current = |share: &Share| new.is_empty() && (is_round || share.has_results_here() && !is_bundling);
         let (mut current, mut stale): (Vec<_>, Vec<_>) = standing.shares.take().into_iter().partition(is_current);
         let (mut outputs, before) =
             (BTreeMap::new(), current.iter().chain(&stale).map(Share::result_count).sum::<u64>());
@@ -236,10 +253,11 @@ impl Run<'_> {
                 has_stand_ins: !is_round || stage.series.is_hurried,
                 shuffle: (dealing == Dealing::Whole && !standing.maps_once).then_some(self.job.shuffle),
                 maps_once: standing.maps_once && dealing == Dealing::Whole,
+                bundles: is_bundling,
                 are_results_large: standing.shares.are_results_large,
                 oldest_generation: current.iter().chain(&stale).map(|share| share.generation).min().unwrap_or(0),
             };
-            let updates = increment.run(&stale, &mut self.timeline).await?;
+            let updates = increment.run(&stale, &mut bundles, &mut self.timeline).await?;
             for (mut share, update) in std::mem::take(&mut stale).into_iter().zip(updates) {
                 let Some((owner, id, updated)) = update else {
                     stale.push(share);
@@ -257,7 +275,7 @@ impl Run<'_> {
         let lost = stale.iter().map(Share::result_count).sum::<u64>();
         self.timeline.count("results_reused", before.saturating_sub(replaced + lost));
         current.into_iter().for_each(|share| standing.shares.add(share));
-        Ok((outputs, touched))
+        Ok(Updates { outputs, bundles, touched })
     }
 
     fn work<'a>(&'a self, stage: &Candidate<'a>) -> Work<'a> {

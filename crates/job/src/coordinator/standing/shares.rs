@@ -4,13 +4,20 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, TokenRange};
-use xorcast_model::{Digest, NodeId};
+use xorcast_model::NodeId;
 
 use crate::coordinator::buckets::is_exact_cover;
 use crate::protocol::*;
 
-/// Of all shares together. One box finishes a job only if its results are about half of this.
+/// Of all that the coordinator keeps itself. One box finishes a job only if its results are about half of this.
 const RESULT_BYTES_MAX: usize = 16 << 20;
+
+/// An input, and enough of an object's digest. These are most of a checkpoint.
+type Content = (u16, [u8; 12]);
+
+fn content_of(entry: &Entry) -> Content {
+    (entry.input, *entry.object.digest.0.first_chunk().expect("a digest is longer"))
+}
 
 /// Some tokens, whose rows one box keeps.
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,8 +29,8 @@ pub struct Share {
     pub generation: u32,
     /// Of its rows.
     pub bytes: u64,
-    /// The chunks of each slot that has any. `None` if any slot's are not known.
-    pub results: Option<BTreeMap<u8, Vec<WeighedChunk>>>,
+    /// `None` if any slot's are not known.
+    pub results: Option<ShareResults>,
     are_results_large: bool,
 }
 
@@ -53,11 +60,14 @@ impl Share {
         let mut results = self.results.take().unwrap_or_default();
         match output {
             ShareOutput::BySlot(slots) => {
-                let reduced = slots.iter().filter(|(_, chunks)| !chunks.is_empty()).count();
-                results.extend(slots);
-                results.retain(|_, chunks| !chunks.is_empty());
+                assert!(results.bundled.is_empty(), "only its cell can replace slots of a bundle");
+                let reduced = replace_slots(&mut results.loose, slots);
                 self.results = Some(results);
-                return (None, reduced as u64);
+                return (None, reduced.into());
+            }
+            ShareOutput::Bundled { place, reduced } => {
+                self.results = Some(ShareResults { bundled: vec![place], loose: SlotResults::new() });
+                return (None, reduced.into());
             }
             ShareOutput::Whole(output) => return (Some(*output), 1),
             ShareOutput::TooLarge => self.are_results_large = true,
@@ -66,13 +76,23 @@ impl Share {
         (None, 0)
     }
 
-    /// The results of all its slots, if they are known.
+    /// The results of all its slots, if they are here.
     pub fn output(&self) -> Option<TaskOutput> {
-        Some(TaskOutput::Inline(self.results.as_ref()?.values().flatten().cloned().collect()))
+        let results = self.results.as_ref().filter(|it| it.bundled.is_empty())?;
+        Some(TaskOutput::Inline(results.loose.values().flatten().cloned().collect()))
+    }
+
+    pub fn has_results_here(&self) -> bool {
+        self.results.is_some() && self.bundled().is_empty()
     }
 
     pub fn result_count(&self) -> u64 {
-        self.results.as_ref().map_or(0, |slots| slots.len() as u64)
+        let count = |it: &ShareResults| it.bundled.iter().map(|it| u64::from(it.slots)).fold(it.loose.len() as u64, u64::max);
+        self.results.as_ref().map_or(0, count)
+    }
+
+    fn bundled(&self) -> &[Bundled] {
+        self.results.as_ref().map_or(&[], |it| &it.bundled)
     }
 
     fn join(&mut self, other: Self) {
@@ -80,9 +100,10 @@ impl Share {
         TokenRange::tidy(&mut self.ranges);
         self.tasks.extend(other.tasks);
         (self.generation, self.bytes) = (self.generation.min(other.generation), self.bytes + other.bytes);
-        self.results = self.results.take().zip(other.results).map(|(mut slots, more)| {
-            more.into_iter().for_each(|(slot, chunks)| slots.entry(slot).or_default().extend(chunks));
-            slots
+        self.results = self.results.take().zip(other.results).map(|(mut results, more)| {
+            more.loose.into_iter().for_each(|(slot, chunks)| results.loose.entry(slot).or_default().extend(chunks));
+            results.bundled.extend(more.bundled);
+            results
         });
     }
 }
@@ -91,7 +112,7 @@ impl Share {
 pub struct Shares {
     shares: Vec<Share>,
     /// The layers in which each object of the history came. An object is known by its content, since repair may move it.
-    history: BTreeMap<(u16, Digest), Vec<u32>>,
+    history: BTreeMap<Content, Vec<u32>>,
     /// For each layer, the slots outside which it has no rows.
     pub layer_slots: Vec<Slots>,
     /// Rounds then only shuffle, and the job reduces everything.
@@ -122,6 +143,27 @@ impl Shares {
         self.shares.iter_mut().for_each(|share| share.results = None);
     }
 
+    /// Then each increment leaves all results in their cells.
+    pub fn are_bundled(&self) -> bool {
+        self.shares.iter().any(|share| !share.bundled().is_empty())
+    }
+
+    /// Of those that are known, wherever they are.
+    pub fn result_bytes(&self) -> u64 {
+        self.loose_bytes() as u64 + self.shares.iter().flat_map(Share::bundled).map(|it| u64::from(it.bytes)).sum::<u64>()
+    }
+
+    fn loose_bytes(&self) -> usize {
+        self.shares.iter().flat_map(|share| &share.results).map(|it| bytes_of_slots(&it.loose)).sum()
+    }
+
+    /// For a checkpoint. The next increment reduces all slots of the shares that had them.
+    pub fn drop_loose_results(&mut self, bytes_max: usize) {
+        if self.loose_bytes() > bytes_max {
+            self.shares.iter_mut().for_each(|share| _ = share.results.take_if(|it| !it.loose.is_empty()));
+        }
+    }
+
     pub fn is_whole(&self) -> bool {
         is_exact_cover(self.shares.iter().flat_map(|share| &share.ranges).copied().collect())
     }
@@ -131,8 +173,7 @@ impl Shares {
         assert!(self.is_whole(), "a round's shares must cover every token exactly once");
         self.shares.sort_by_key(|share| share.owner);
         self.shares.dedup_by(|next, share| (next.owner == share.owner).then(|| share.join(next.clone())).is_some());
-        let chunks = self.shares.iter().flat_map(|share| share.results.iter().flat_map(BTreeMap::values).flatten());
-        if self.are_results_large || chunks.map(|chunk| chunk.content.len()).sum::<usize>() > RESULT_BYTES_MAX {
+        if self.are_results_large || self.loose_bytes() > RESULT_BYTES_MAX {
             self.forget_results();
         }
     }
@@ -141,7 +182,7 @@ impl Shares {
     pub fn split(&self, input: &Manifest) -> Option<(Manifest, Manifest)> {
         let (mut unmatched, layers) = (self.history.clone(), self.layer_slots.len() as u32);
         let with_layer = |entry: &Entry| {
-            let layer = unmatched.get_mut(&(entry.input, entry.object.digest)).and_then(Vec::pop);
+            let layer = unmatched.get_mut(&content_of(entry)).and_then(Vec::pop);
             Entry { layer: layer.unwrap_or(layers), ..entry.clone() }
         };
         let mut history: Manifest = input.iter().map(with_layer).collect();
@@ -153,7 +194,7 @@ impl Shares {
     /// Every share now reflects these too. The shares that took them in found rows only in the `touched` slots.
     pub fn cover(&mut self, new: &Manifest, touched: Slots) {
         let layer = self.layer_slots.len() as u32;
-        new.iter().for_each(|entry| self.history.entry((entry.input, entry.object.digest)).or_default().push(layer));
+        new.iter().for_each(|entry| self.history.entry(content_of(entry)).or_default().push(layer));
         self.layer_slots.push(if self.is_whole() { touched } else { Slots::MAX });
     }
 }

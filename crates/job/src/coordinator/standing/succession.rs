@@ -1,13 +1,14 @@
 //! Hands standing stages from one coordinator to the next.
 //!
-//! After each round or job, the coordinator broadcasts a checkpoint to its cell. A checkpoint has the results together
-//! with the input that they reflect, so an old one is as right as a new one, and only leaves more to do.
+//! After each round or job, the coordinator broadcasts a checkpoint to its cell. A checkpoint has the results, or
+//! where they are, with the input that they reflect, so an old one is as right as a new one, and only leaves more to do.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
@@ -25,6 +26,10 @@ const ANSWER_WAIT_MAX: Duration = Duration::from_millis(500);
 /// Beyond the checkpoint's airtime.
 const FETCH_WAIT_MAX: Duration = Duration::from_secs(1);
 
+/// Each cell has its own manifest. Without the coordinator's copy, only a box that has missed it needs a stand-in, until the next round.
+const MANIFEST_BYTES_MAX: usize = 400 << 10;
+const RESULT_BYTES_MAX: usize = CHECKPOINT_BYTES_MAX * 5 / 6;
+
 /// What earlier coordinators have left. It is asked for once in each term.
 pub type Inheritance = OnceCell<BTreeMap<StandingId, Bequest>>;
 
@@ -37,7 +42,7 @@ pub struct Bequest {
 impl Shared {
     /// Tells the boxes of a stage's new history, and leaves a checkpoint with some of them.
     pub async fn hand_out(self: Arc<Self>, id: StandingId) {
-        let Some(standing) = self.standings.known.lock().get(&id).cloned() else { return };
+        let Some(mut standing) = self.standings.known.lock().get(&id).cloned() else { return };
         let Some(history) = standing.history.clone() else { return };
         let link = &self.env.link;
         crate::coordinator::prepare::announce(link.clone(), history.clone()).await;
@@ -45,7 +50,15 @@ impl Shared {
         let members = own_cell.or(history.cells.first()).into_iter().flat_map(|it| it.cell.members.iter().copied());
         let holders = Vec::from_iter(members.filter(|&node| node != link.id() && link.is_up(node)));
         let (key, generation) = (standing.key, standing.generation);
-        let content = self.env.cpu.brief(move || wire::encode_compressed(&(standing, &*history))).await;
+        let encode = move || {
+            let mut history = Outlined::clone(&history);
+            if history.manifests.iter().map(Bytes::len).sum::<usize>() > MANIFEST_BYTES_MAX {
+                history.manifests.clear();
+            }
+            standing.shares.drop_loose_results(RESULT_BYTES_MAX);
+            wire::encode_compressed(&(standing, history))
+        };
+        let content = self.env.cpu.brief(encode).await;
         if content.len() <= CHECKPOINT_BYTES_MAX {
             let label =
                 CheckpointLabel { id, key, generation, digest: Digest::of(&content), bytes: content.len() as u64 };

@@ -8,6 +8,7 @@ use futures::future::{OptionFuture, join};
 use futures::{FutureExt, StreamExt};
 use xorcast_net::Class;
 
+use super::bundles;
 use crate::attempts::{Assignment, Attempt, Finish, Race, Tolerance};
 use crate::batches::Dealing;
 use crate::protocol::*;
@@ -21,12 +22,13 @@ const ROUND_TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::fro
 /// Of all the cell's shares together.
 const RESULT_BYTES_MAX: usize = 24 << 20;
 
-pub async fn serve(worker: Arc<Shared>, order: UpdateCell) -> Outcome<CellUpdated> {
+pub async fn serve(worker: Arc<Shared>, mut order: UpdateCell) -> Outcome<CellUpdated> {
     let (stage, link) = (worker.meet(&order.introduction).await?, &worker.env.link);
-    let UpdateCell { shares, terms, .. } = &order;
     let others = Vec::from_iter(order.members.iter().copied().filter(|&it| it != link.id() && link.is_up(it)));
     stage.spawn(multicall(link, &others, Class::Control, &order.introduction).count());
+    let before = if order.terms.bundles { Some(bundles::recall(&stage, &mut order).await) } else { None };
 
+    let UpdateCell { shares, terms, .. } = &order;
     let named = StageRef { key: stage.key, coordinator: order.introduction.coordinator, is_announced: true };
     let wave_order = wave_order(&stage, named, &order);
     let in_wave = wave_order.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
@@ -75,7 +77,12 @@ pub async fn serve(worker: Arc<Shared>, order: UpdateCell) -> Outcome<CellUpdate
         }
     };
     let Finish { done, mishaps } = race.run(update).await?;
-    Ok(CellUpdated { shares: done, load: wave.peek().copied().flatten().unwrap_or_default(), mishaps })
+    let load = wave.peek().copied().flatten().unwrap_or_default();
+    let mut answer = CellUpdated { shares: done, bundle: None, load, mishaps };
+    if let Some(before) = before.filter(|it| !it.is_empty()) {
+        bundles::bundle(&worker, &stage, &order, before, &mut answer).await?;
+    }
+    Ok(answer)
 }
 
 fn import_order(stage: &StageState, named: StageRef, order: &UpdateCell) -> Option<Import> {

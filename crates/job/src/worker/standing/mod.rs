@@ -1,10 +1,12 @@
 //! What a box keeps for standing jobs from one round to the next. All of it is a cache: losing any costs only time.
 
+pub mod bundles;
 pub mod cell;
 mod checkpoints;
 mod maps;
 mod streams;
 pub mod update;
+pub mod writing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use xorcast_model::engine::Stage;
 use xorcast_model::{Cache, Digest, Scratch};
 
 pub use self::checkpoints::CHECKPOINT_BYTES_MAX;
+use self::bundles::Bundles;
 use self::checkpoints::Checkpoints;
 pub use self::maps::{MapCache, Mapping, OVERHEARD_OBJECTS_MAX, Overheard, UnitKey};
 pub use self::streams::KeptStreams;
@@ -32,6 +35,7 @@ pub struct Caches {
     pub maps: MapCache,
     pub overheard: Overheard,
     pub streams: KeptStreams,
+    pub bundles: Bundles,
     pub checkpoints: Checkpoints,
     /// These alone outlast their stages.
     pub lookups: Lookups,
@@ -50,6 +54,7 @@ impl Caches {
             maps: MapCache::new(budget_bytes / 16 * MAPS_SIXTEENTHS),
             overheard: Overheard::new(overheard_bytes_max(budget_bytes)),
             streams: KeptStreams::new(budget_bytes / 16 * STREAMS_SIXTEENTHS),
+            bundles: Bundles::default(),
             checkpoints: Checkpoints::default(),
             engines: Mutex::default(),
         });
@@ -69,6 +74,7 @@ impl Caches {
         self.maps.retain(&is_live);
         self.overheard.retain(|(key, ..)| is_live(key));
         self.streams.retain(&is_live);
+        self.bundles.retain(&is_live);
         self.checkpoints.retain(&is_live);
     }
 }

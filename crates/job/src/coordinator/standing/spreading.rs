@@ -1,0 +1,131 @@
+//! Makes a job's output from results that have stayed in their cells. Boxes on many segments each write one range of it, so
+//! no segment carries more than a part.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use xorcast_model::engine::{Plan, StageInfo, Token, TokenRange};
+use xorcast_model::{JobError, NodeId, wire};
+use xorcast_net::Class;
+
+use super::Candidate;
+use super::shares::Shares;
+use crate::attempts::{Attempt, Finish, Race, delegation};
+use crate::batches::Dealing;
+use crate::coordinator::buckets::is_exact_cover;
+use crate::coordinator::ledger::Kept;
+use crate::coordinator::outline::outline;
+use crate::coordinator::{FETCHES_AT_ONCE, Phase, Run, prepare};
+use crate::passing::output_purpose;
+use crate::protocol::*;
+use crate::results::Results;
+use crate::worker::fetch_bundle;
+
+/// Results stay in their cells once they would take the coordinator's segment this long, or have so many bytes. Less is not
+/// worth the further round trips, or the frames that a revision can share with the result before.
+const CENTRAL_AIRTIME_MAX: Duration = Duration::from_millis(400);
+const CENTRAL_BYTES_MAX: u64 = 5 << 20;
+const CELLS_MIN: usize = 5;
+const PART_BYTES_MIN: u64 = 64 << 10;
+/// Each writer asks every cell, and each part's keepers go into the log.
+const WRITERS_MAX: usize = 32;
+const HOLDERS_NAMED: usize = 3;
+
+/// A cell's results after an increment.
+pub struct Located {
+    pub summary: BundleSummary,
+    /// It has them for sure, and the other members soon will.
+    pub delegate: NodeId,
+    pub members: Vec<NodeId>,
+    /// Of the shares whose results they are.
+    pub ranges: Vec<TokenRange>,
+}
+
+impl Run<'_> {
+    /// Only a round moves them there.
+    pub(super) async fn keeps_results_in_cells(&self, stage: &Candidate<'_>, shares: &Shares, cells: usize) -> bool {
+        if shares.are_results_large || shares.are_bundled() {
+            return !shares.are_results_large;
+        }
+        let (link, bytes) = (&self.env.link, shares.result_bytes());
+        let is_much =
+            bytes > CENTRAL_BYTES_MAX || link.airtime(link.grid().segment_of(link.id()), bytes) > CENTRAL_AIRTIME_MAX;
+        self.is_round && is_much && cells >= CELLS_MIN && self.writer_after(stage).await.is_some()
+    }
+
+    async fn writer_after(&self, stage: &Candidate<'_>) -> Option<(Arc<dyn Plan>, StageInfo)> {
+        let (plan, info) = (stage.plan?.clone(), stage.info.clone());
+        self.env.cpu.planning(move || plan.writer_after(&info).map(|writer| (plan, writer))).await
+    }
+
+    /// The whole output if these are all the results, and nothing fails. Otherwise the results themselves.
+    pub(super) async fn use_bundles(
+        &mut self,
+        stage: &Candidate<'_>,
+        bundles: Vec<Located>,
+    ) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
+        if is_exact_cover(bundles.iter().flat_map(|it| &it.ranges).copied().collect())
+            && let Some((plan, writer)) = self.writer_after(stage).await
+            && let Some(written) = self.write(plan, writer, &bundles).await?
+        {
+            return Ok(vec![(vec![TokenRange::ALL], Kept::Output(written))]);
+        }
+        let fetch = async |located: &Located| {
+            let lost = || JobError::Unavailable { reason: "a cell's results are lost".to_owned(), nodes: Vec::new() };
+            let content = fetch_bundle(&self.env.link, located.summary.id, self.holders(located)).await;
+            let (content, scratch) = (content.ok_or_else(|| Failure::Job(lost()))?, self.scratch.clone());
+            let keep = move || {
+                let slots = wire::decode_compressed::<Bundle>(&content)?.into_values().flat_map(SlotResults::into_values);
+                prepare::keep(TaskOutput::Inline(slots.flatten().collect()), &scratch)
+            };
+            Ok((located.ranges.clone(), self.env.cpu.brief(keep).await?))
+        };
+        stream::iter(bundles.iter().map(fetch).collect_vec()).buffered(FETCHES_AT_ONCE).try_collect().await
+    }
+
+    fn holders(&self, located: &Located) -> Vec<NodeId> {
+        [located.delegate].into_iter().chain(delegation(&self.env.link, &located.members).neighbours).unique().collect()
+    }
+
+    async fn write(&mut self, plan: Arc<dyn Plan>, info: StageInfo, bundles: &[Located]) -> Outcome<Option<StoredParts>> {
+        self.timeline.enter(Phase::Output);
+        let (env, link, summaries) = (self.env, &self.env.link, || bundles.iter().map(|it| &it.summary));
+        let wanted = summaries().map(|it| it.bytes).sum::<u64>().div_ceil(PART_BYTES_MIN) as usize;
+        // Each job starts at another cell, so that all take turns at keeping outputs.
+        let turn = usize::from(u16::from_le_bytes([self.job.key.0[30], self.job.key.0[31]])) % bundles.len();
+        let parts = wanted.clamp(1, WRITERS_MAX.min(bundles.len()));
+        let writers = (0..parts).map(|part| &bundles[(turn + part * bundles.len() / parts) % bundles.len()]);
+
+        let (sample, resources) = (summaries().flat_map(|it| it.sample.clone()).collect_vec(), env.resources.clone());
+        let (mut header, writer) = (Results::new(self.scratch.clone()), info.clone());
+        header.push_output(&plan.output_header())?;
+        let splitters = env.cpu.planning(move || plan.splitters(&writer, &sample, parts, &resources)).await?;
+        let sides = [Side::Chunks(splitters)];
+        let outlined = outline(env, self.work_on(&info, &sides), &Manifest::new(), None, Dealing::Whole);
+        let outlined = self.worker.registry.publish(Arc::new(outlined));
+
+        let named = |it: &Located| (it.summary.id, self.holders(it).into_iter().take(HOLDERS_NAMED).collect());
+        let sources = bundles.iter().map(named).collect_vec();
+        let first_token = |part: usize| ((part as u64) << Token::BITS) / parts as u64;
+        let ask = |Attempt { work, node }, _: &_| {
+            let request = WritePart {
+                introduction: Introduce { coordinator: link.id(), spec: outlined.spec.clone(), manifest: None },
+                range: TokenRange { first: first_token(work) as Token, last: (first_token(work + 1) - 1) as Token },
+                bundles: sources.clone(),
+            };
+            async move { call(link, node, Class::Control, &request).await }
+        };
+        let race = Race::in_turn(link, writers.map(|it| self.holders(it).into()).collect(), true);
+        let (mut all, Finish { done, mishaps }) =
+            try_join(header.store(env, output_purpose(self.job.key)), race.run(ask)).await?;
+        self.timeline.note_mishaps(&link.grid(), mishaps, "writers_moved");
+        let Some(written) = done.into_iter().collect::<Option<Vec<_>>>() else { return Ok(None) };
+        self.timeline.count("writers", parts as u64);
+        all.extend(written.into_iter().flat_map(|(_, stored)| stored.parts));
+        let conflicting_rows = summaries().map(|it| it.conflicting_rows).sum();
+        Ok(Some(StoredParts { parts: all, conflicting_rows, ..Default::default() }))
+    }
+}

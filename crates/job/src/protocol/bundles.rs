@@ -1,0 +1,93 @@
+//! The messages about results that stay in their cells, and about writing the output from there.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xorcast_model::engine::{Token, TokenRange};
+use xorcast_model::{Digest, NodeId};
+
+use super::{Introduce, StageRef, WeighedChunk};
+
+/// The chunks of each slot that has any.
+pub type SlotResults = BTreeMap<u8, Vec<WeighedChunk>>;
+
+pub fn bytes_of_slots(results: &SlotResults) -> usize {
+    results.values().flatten().map(|chunk| chunk.content.len()).sum()
+}
+
+/// Gives how many of the new slots have a result.
+pub fn replace_slots(results: &mut SlotResults, new: Vec<(u8, Vec<WeighedChunk>)>) -> u8 {
+    let reduced = new.iter().filter(|(_, chunks)| !chunks.is_empty()).count();
+    results.extend(new);
+    results.retain(|_, chunks| !chunks.is_empty());
+    reduced as u8
+}
+
+/// The results of a cell's shares after one increment, each under its share's first token.
+pub type Bundle = BTreeMap<Token, SlotResults>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BundleId(pub [u8; 12]);
+
+impl BundleId {
+    pub fn of(content: &[u8]) -> Self {
+        Self(*Digest::of(content).0.first_chunk().expect("a digest is longer"))
+    }
+}
+
+/// One share's place in a bundle.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Bundled {
+    pub bundle: BundleId,
+    pub token: Token,
+    pub slots: u8,
+    pub bytes: u32,
+}
+
+/// All of a share's results: those that its cell has, and those that only the coordinator has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShareResults {
+    pub bundled: Vec<Bundled>,
+    pub loose: SlotResults,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BundleSummary {
+    pub id: BundleId,
+    pub bytes: u64,
+    pub conflicting_rows: u64,
+    /// A few of its chunks, if a job has asked.
+    pub sample: Vec<Bytes>,
+}
+
+/// Asks a member to keep a compressed [`Bundle`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepBundle {
+    /// These two are as in [`super::StandingSpec`].
+    pub key: Digest,
+    pub generation: u32,
+    /// No order will name one that is older.
+    pub oldest_generation: u32,
+    pub content: Bytes,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchBundle(pub BundleId);
+
+/// Asks a box to write and store the part of the output that these tokens make.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WritePart {
+    pub introduction: Introduce,
+    pub range: TokenRange,
+    /// Each with some boxes that have it, the surest first.
+    pub bundles: Vec<(BundleId, Vec<NodeId>)>,
+}
+
+/// Asks for the stream of a bundle's rows in a stage that writes the output.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PullBundle {
+    pub stage: StageRef,
+    pub bundle: BundleId,
+    pub range: TokenRange,
+}

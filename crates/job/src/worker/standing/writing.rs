@@ -1,0 +1,62 @@
+//! A box writes one range of the output, from the results that the cells have kept.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use xorcast_model::engine::Mapped;
+use xorcast_model::wire;
+use xorcast_net::Class;
+
+use crate::attempts::{Attempt, Race};
+use crate::protocol::*;
+use crate::worker::{Shared, task};
+
+const MAPPED_BYTES_MAX: usize = 4 << 20;
+
+/// Each bundle's rows come from one box, whole.
+pub async fn write_part(worker: Arc<Shared>, request: WritePart) -> Outcome<StoredParts> {
+    let WritePart { introduction, range, bundles } = request;
+    let (stage, link) = (worker.meet(&introduction).await?, &worker.env.link);
+    let pull = |Attempt { work, node }, _: &_| {
+        let request =
+            PullBundle { stage: StageRef::new(stage.key, introduction.coordinator), bundle: bundles[work].0, range };
+        let (cpu, scratch) = (&stage.env.cpu, stage.env.resources.scratch.clone());
+        async move {
+            let stream = call(link, node, Class::Plain, &request).await?;
+            Ok(cpu.brief(move || scratch.keep(stream)).await?)
+        }
+    };
+    // These boxes have only just answered. Pings from every writer would take more air than the rows.
+    let race = Race::in_turn(link, bundles.iter().map(|(_, holders)| holders.clone().into()).collect(), false);
+    let (pulled, _) = tokio::try_join!(biased; race.run(pull), stage.engine())?;
+    let streams: Option<Vec<_>> = pulled.done.into_iter().map(|done| Some(done?.1)).collect();
+    let streams = streams.ok_or_else(|| Failure::of_box("a cell's results cannot be had"))?;
+    let results = task::reduce(&worker, &stage, vec![range], streams).await?;
+    match task::hand_in(&stage, results).await? {
+        TaskOutput::Stored(parts) => Ok(parts),
+        _ => Err(Failure::of_box("the stage writes no output")),
+    }
+}
+
+pub async fn pull(worker: Arc<Shared>, PullBundle { stage, bundle, range }: PullBundle) -> Outcome<Bytes> {
+    let content = worker.caches.bundles.content(bundle)?;
+    let stage = worker.stage(stage).await?;
+    let (engine, once) = (stage.engine().await?.clone(), stage.mapped_bundles.lock().entry(bundle).or_default().clone());
+    let mapper = engine.clone();
+    let map = move || {
+        let chunks = wire::decode_compressed::<Bundle>(&content)?.into_values().flat_map(SlotResults::into_values);
+        let chunks = Vec::from_iter(chunks.flatten().map(|chunk| chunk.content).filter(|it| !it.is_empty()));
+        let maps = chunks.iter().map(Bytes::len).sum::<usize>().div_ceil(MAPPED_BYTES_MAX).max(1);
+        let map = |some: &[Bytes]| Ok(mapper.map(0, some)?);
+        chunks.chunks(chunks.len().div_ceil(maps).max(1)).map(map).collect::<Outcome<Vec<_>>>()
+    };
+    let mapped = once.get_or_try_init(|| stage.env.cpu.heavy(map)).await?.clone();
+    let cut = move || {
+        let (mapped, mut stream) = (Vec::from_iter(mapped.iter().map(|it| &**it as &dyn Mapped)), Vec::new());
+        if !mapped.is_empty() {
+            engine.stream(&mapped, &[range], &mut stream)?;
+        }
+        Ok(stream.into())
+    };
+    stage.env.cpu.brief(cut).await
+}
