@@ -57,7 +57,7 @@ impl Meter {
                 })
             });
         }
-        println!("| Step | s | Leader's calls | Its segment, kB | Busiest other, kB | A box's calls, median | Most |");
+        println!("| Step | s | Leader's calls | Its segment, kB | Busiest other, kB | Mean control, kB | A box's calls, median | Most |");
         Self { network: network.clone(), leader, calls }
     }
 
@@ -67,7 +67,9 @@ impl Meter {
         let air = || BTreeMap::from_iter(grid.segments().into_iter().map(|it| (it, self.network.traffic(it).bytes)));
         *self.calls.lock() = Calls::default();
         let (before, began) = (air(), Instant::now());
-        let outcome = work.await;
+        let control = || grid.segments().into_iter().map(|it| self.network.traffic(it).by_class.control).sum::<u64>();
+        let (control_before, outcome) = (control(), work.await);
+        let control_kb = (control() - control_before) / 1000 / before.len() as u64;
         let (mut air, mut calls) = (air(), std::mem::take(&mut *self.calls.lock()));
         air.iter_mut().for_each(|(segment, bytes)| *bytes = (*bytes - before[segment]) / 1000);
         let leaders_air = air.remove(&grid.segment_of(self.leader).expect("it is in the grid")).unwrap_or(0);
@@ -76,7 +78,7 @@ impl Meter {
         by_box.sort_unstable();
         let (seconds, busiest) = (began.elapsed().as_secs_f64(), air.values().max().unwrap_or(&0));
         let (median, most) = (by_box[by_box.len() / 2], by_box[by_box.len() - 1]);
-        println!("| {step} | {seconds:.2} | {leaders_calls} | {leaders_air} | {busiest} | {median} | {most} |");
+        println!("| {step} | {seconds:.2} | {leaders_calls} | {leaders_air} | {busiest} | {control_kb} | {median} | {most} |");
         if std::env::var_os("SERVICES").is_some() {
             for (name, sums) in [("the leader's", calls.of_leader), ("all", calls.across)] {
                 let mut sums =

@@ -27,14 +27,8 @@ pub fn replace_slots(results: &mut SlotResults, new: Vec<(u8, Vec<WeighedChunk>)
 /// The results of a cell's shares after one increment, each under its share's first token.
 pub type Bundle = BTreeMap<Token, SlotResults>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BundleId(pub [u8; 12]);
-
-impl BundleId {
-    pub fn of(content: &[u8]) -> Self {
-        Self(*Digest::of(content).0.first_chunk().expect("a digest is longer"))
-    }
-}
+/// The digest of the compressed bundle.
+pub type BundleId = Digest;
 
 /// One share's place in a bundle.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

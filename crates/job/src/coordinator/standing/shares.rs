@@ -4,20 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, TokenRange};
-use xorcast_model::NodeId;
+use xorcast_model::{Digest, NodeId};
 
 use crate::coordinator::buckets::is_exact_cover;
 use crate::protocol::*;
 
 /// Of all that the coordinator keeps itself. One box finishes a job only if its results are about half of this.
 const RESULT_BYTES_MAX: usize = 16 << 20;
-
-/// An input, and enough of an object's digest. These are most of a checkpoint.
-type Content = (u16, [u8; 12]);
-
-fn content_of(entry: &Entry) -> Content {
-    (entry.input, *entry.object.digest.0.first_chunk().expect("a digest is longer"))
-}
 
 /// Some tokens, whose rows one box keeps.
 #[derive(Clone, Serialize, Deserialize)]
@@ -112,7 +105,7 @@ impl Share {
 pub struct Shares {
     shares: Vec<Share>,
     /// The layers in which each object of the history came. An object is known by its content, since repair may move it.
-    history: BTreeMap<Content, Vec<u32>>,
+    history: BTreeMap<(u16, Digest), Vec<u32>>,
     /// For each layer, the slots outside which it has no rows.
     pub layer_slots: Vec<Slots>,
     /// Rounds then only shuffle, and the job reduces everything.
@@ -182,7 +175,7 @@ impl Shares {
     pub fn split(&self, input: &Manifest) -> Option<(Manifest, Manifest)> {
         let (mut unmatched, layers) = (self.history.clone(), self.layer_slots.len() as u32);
         let with_layer = |entry: &Entry| {
-            let layer = unmatched.get_mut(&content_of(entry)).and_then(Vec::pop);
+            let layer = unmatched.get_mut(&(entry.input, entry.object.digest)).and_then(Vec::pop);
             Entry { layer: layer.unwrap_or(layers), ..entry.clone() }
         };
         let mut history: Manifest = input.iter().map(with_layer).collect();
@@ -194,7 +187,7 @@ impl Shares {
     /// Every share now reflects these too. The shares that took them in found rows only in the `touched` slots.
     pub fn cover(&mut self, new: &Manifest, touched: Slots) {
         let layer = self.layer_slots.len() as u32;
-        new.iter().for_each(|entry| self.history.entry(content_of(entry)).or_default().push(layer));
+        new.iter().for_each(|entry| self.history.entry((entry.input, entry.object.digest)).or_default().push(layer));
         self.layer_slots.push(if self.is_whole() { touched } else { Slots::MAX });
     }
 }

@@ -95,7 +95,7 @@ impl Run<'_> {
         let (env, link, summaries) = (self.env, &self.env.link, || bundles.iter().map(|it| &it.summary));
         let wanted = summaries().map(|it| it.bytes).sum::<u64>().div_ceil(PART_BYTES_MIN) as usize;
         // Each job starts at another cell, so that all take turns at keeping outputs.
-        let turn = usize::from(u16::from_le_bytes([self.job.key.0[30], self.job.key.0[31]])) % bundles.len();
+        let turn = usize::from(u16::from_le_bytes([self.job.key.0[14], self.job.key.0[15]])) % bundles.len();
         let parts = wanted.clamp(1, WRITERS_MAX.min(bundles.len()));
         let writers = (0..parts).map(|part| &bundles[(turn + part * bundles.len() / parts) % bundles.len()]);
 
