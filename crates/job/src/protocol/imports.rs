@@ -16,8 +16,8 @@ pub struct Import {
     /// The ranges of each.
     pub tasks: Vec<Vec<TokenRange>>,
     pub receivers: Vec<NodeId>,
-    /// An estimate, for all the tasks.
-    pub bytes: u64,
+    /// An estimate of what all the tasks take from all other cells.
+    pub foreign_bytes: u64,
     pub maps_once: bool,
     /// One member of each cell is likely to have mapped all of its files.
     pub was_overheard: bool,

@@ -164,7 +164,7 @@ pub fn multicall_by_segment<R: Request>(
     class: Class,
     request: &R,
 ) -> impl Stream<Item = (NodeId, Outcome<R::Reply>)> + Send + Unpin + use<R> {
-    link.multicall(peers, R::SERVICE, class, wire::encode(request)).map(decode_reply)
+    link.multicall_by_segment(peers, R::SERVICE, class, wire::encode(request)).map(decode_reply)
 }
 
 fn decode_reply<T: DeserializeOwned>((peer, reply): (NodeId, Result<Bytes, CallError>)) -> (NodeId, Outcome<T>) {

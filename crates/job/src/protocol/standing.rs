@@ -131,6 +131,8 @@ pub struct Terms {
     pub shuffle: Option<Shuffle>,
     /// The new input, as a share of the history.
     pub growth: f64,
+    /// Of the last increment's rows, those that came from other cells.
+    pub foreign_share: Option<f64>,
     /// These three are as in [`Update`].
     pub oldest_generation: u32,
     pub early_slots: Slots,
@@ -192,6 +194,8 @@ pub struct Update {
     /// Estimates.
     pub new_bytes: u64,
     pub past_bytes: u64,
+    /// What all tasks of its cell take from other cells.
+    pub foreign_bytes: u64,
     pub maps_once: bool,
     pub stragglers: Vec<NodeId>,
 }

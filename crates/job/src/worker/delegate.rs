@@ -108,7 +108,7 @@ async fn import_for(stage: &StageState, order: WaveOrder, ready: Mask) {
         id: order.id,
         cells: (0..stage.spec.cells.len() as u16).filter(|&cell| cell != order.cell).collect(),
         receivers: tasks.clone().map(|task| outline.node(task.member)).collect(),
-        bytes: tasks.clone().map(|task| task.bytes).sum(),
+        foreign_bytes: imports::foreign_bytes(tasks.clone().map(|task| task.bytes), None),
         tasks: tasks.map(|task| task.ranges.clone()).collect(),
         maps_once: order.maps_once,
         was_overheard: false,

@@ -40,6 +40,11 @@ const PATIENCE_BEFORE_REBUILDING: Duration = Duration::from_secs(4);
 /// Enough for one round trip to ask some twenty cells, so that all stragglers are found at the same time.
 const URGENT_PULLS_MAX: usize = 160;
 const COUNT_INTERVAL: Duration = Duration::from_millis(15);
+/// The air that a cell's pings take in a tenth of a second, if all its tasks watch their last servers, and the most that may be.
+const PINGS_BYTES: u64 = 125 << 10;
+const PINGS_AIRTIME_MAX: Duration = Duration::from_millis(10);
+/// As much goes out as comes in, and there are headers.
+const AIRTIME_PER_PULLED_BYTE: f64 = 2.5;
 const SERVERS_TRIED_MAX: usize = 40;
 /// If so many have not overheard a file, it is quicker to shuffle it.
 const OVERHEARERS_TRIED_MAX: usize = 6;
@@ -63,6 +68,8 @@ pub struct Wanted {
     pub bytes: u64,
     /// Its pulls are small and a result waits for them, so another box is asked as soon as one straggles.
     pub is_urgent: bool,
+    /// An estimate of what its whole cell pulls at the same time.
+    pub cell_bytes: u64,
 }
 
 impl Wanted {
@@ -80,6 +87,7 @@ impl Wanted {
             layers: None,
             bytes: task.bytes,
             is_urgent: false,
+            cell_bytes: 0,
         }
     }
 
@@ -95,6 +103,7 @@ pub struct Gatherer<'a> {
     /// When the last page came, and how many have.
     progress: Mutex<(Instant, usize)>,
     permits_max: usize,
+    began: Instant,
 }
 
 impl<'a> Gatherer<'a> {
@@ -112,6 +121,7 @@ impl<'a> Gatherer<'a> {
             permits: Semaphore::new(permits_max),
             progress: Mutex::new((Instant::now(), 0)),
             permits_max,
+            began: Instant::now(),
         }
     }
 
@@ -309,7 +319,12 @@ impl<'a> Gatherer<'a> {
 
     /// To watch every server from the start would take more air than the pulls do.
     async fn until_few_are_left(&self) {
-        sleep(COUNT_INTERVAL).await;
+        let link = &self.stage.env.link;
+        let airtime = |bytes| link.airtime(link.grid().segment_of(link.id()), bytes);
+        // On a thin link, pings would delay the rows until their servers seemed late. So those get their time first.
+        let is_thin = airtime(PINGS_BYTES) > PINGS_AIRTIME_MAX;
+        let due = airtime(if is_thin { self.wanted.cell_bytes } else { 0 }).mul_f64(AIRTIME_PER_PULLED_BYTE);
+        sleep(COUNT_INTERVAL.max(due.saturating_sub(self.began.elapsed()))).await;
         while self.under_way() > LAGGING_PULLS_MAX.max(self.progress.lock().1 / 3) {
             sleep(COUNT_INTERVAL).await;
         }

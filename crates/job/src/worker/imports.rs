@@ -24,12 +24,13 @@ use crate::attempts::{Assignment, Attempt, Race, Tolerance, delegation};
 use crate::batches::{CellOutline, Dealing};
 use crate::protocol::*;
 
-/// Imported rows take their new segment's air twice. That pays where a task's own pulls would be mostly headers: it has less than
-/// this for each box that it would ask, and mostly a tenth of that is on other segments.
-const BYTES_PER_PULL_MAX: u64 = 4 << 10;
+/// Imported rows take their new segment's air twice. That pays where a task's own pulls would bring less than this each.
+const BYTES_PER_PULL_MAX: u64 = 1 << 10;
+/// Until an increment has shown it.
+const FOREIGN_SHARE_GUESSED: f64 = 0.25;
 const CELLS_MIN: usize = 3;
 /// Every member may have to hold the rows of all tasks.
-const TASKS_BYTES_MAX: u64 = 32 << 20;
+const FOREIGN_BYTES_MAX: u64 = 8 << 20;
 const CELLS_PER_IMPORTER: usize = 8;
 /// All members must have room for all importers' messages at once.
 const MESSAGE_BYTES_MAX: usize = 2 << 20;
@@ -72,19 +73,24 @@ fn name_of(stage: Digest, ranges: &[TokenRange]) -> [u8; 8] {
     xxh3_64(&wire::encode(&(stage, ranges))).to_le_bytes()
 }
 
-/// Whether so many tasks of one cell, with so many bytes together, do better with imports than with pulls of their own.
-pub fn pay(stage: &StageState, tasks: usize, bytes: u64, maps_once: bool) -> bool {
+/// What tasks of these sizes take from other cells.
+pub fn foreign_bytes(sizes: impl Iterator<Item = u64>, foreign_share: Option<f64>) -> u64 {
+    (sizes.fold(0, u64::saturating_add) as f64 * foreign_share.unwrap_or(FOREIGN_SHARE_GUESSED)) as u64
+}
+
+/// Whether so many tasks of one cell do better with imports than with pulls of their own.
+pub fn pay(stage: &StageState, tasks: usize, foreign_bytes: u64, maps_once: bool) -> bool {
     let servers = |outline: &CellOutline| match outline.dealing {
         Dealing::Overheard => 1,
         _ if maps_once => outline.cell.members.len(),
         _ => outline.cell.members.len().div_ceil(Layout::of(&outline.cell).map_or(1, |it| it.r().into())),
     };
     let pulls = (tasks * stage.spec.cells.iter().map(servers).sum::<usize>()) as u64;
-    stage.spec.cells.len() >= CELLS_MIN && tasks > 1 && bytes <= TASKS_BYTES_MAX.min(pulls * BYTES_PER_PULL_MAX)
+    stage.spec.cells.len() >= CELLS_MIN && tasks > 1 && foreign_bytes <= FOREIGN_BYTES_MAX.min(pulls * BYTES_PER_PULL_MAX)
 }
 
 pub fn pay_for_wave(stage: &StageState, order: &WaveOrder) -> bool {
-    let bytes = order.tasks.iter().map(|task| task.bytes).fold(0, u64::saturating_add);
+    let bytes = foreign_bytes(order.tasks.iter().map(|task| task.bytes), None);
     let is_increment = stage.spec.standing.as_ref().is_some_and(|it| it.history.is_some());
     !is_increment && pay(stage, order.tasks.len(), bytes, order.maps_once)
 }
@@ -123,8 +129,9 @@ pub async fn import(worker: Arc<Shared>, request: Import) -> Outcome<()> {
         parts: request.tasks.iter().map(|ranges| ranges.len() as u32).collect(),
         slots: Slots::MAX,
         layers: None,
-        bytes: request.bytes / stage.spec.cells.len() as u64,
+        bytes: request.foreign_bytes / stage.spec.cells.len() as u64,
         is_urgent: request.is_urgent,
+        cell_bytes: request.foreign_bytes,
     };
     let gatherer = Gatherer::new(&stage, &wanted);
     let pull = async |&cell: &u16| {

@@ -26,10 +26,11 @@ pub struct Increment<'a> {
     pub outlined: Arc<Outlined>,
     pub history: &'a Outlined,
     pub is_round: bool,
-    /// These four are as in [`Terms`].
+    /// These five are as in [`Terms`].
     pub has_stand_ins: bool,
     pub shuffle: Option<Shuffle>,
     pub maps_once: bool,
+    pub foreign_share: Option<f64>,
     pub bundles: bool,
     pub are_results_large: bool,
     pub oldest_generation: u32,
@@ -120,6 +121,7 @@ impl Increment<'_> {
             oldest_generation: self.oldest_generation,
             early_slots: self.early_slots(),
             maps_once: self.maps_once,
+            foreign_share: self.foreign_share,
             bundles: self.bundles,
             is_overhearing: self.history.standing.as_ref().is_some_and(|it| !it.topics.is_empty()),
             has_stand_ins: self.has_stand_ins,

@@ -69,6 +69,8 @@ struct Standing {
     generation: u32,
     shares: Shares,
     maps_once: bool,
+    /// See [`Terms::foreign_share`].
+    foreign_share: Option<f64>,
     /// The input that the shares reflect. It stays published, for boxes that lack some of their rows.
     #[serde(skip)]
     history: Option<Arc<Outlined>>,
@@ -185,6 +187,7 @@ impl Run<'_> {
                     generation: 0,
                     shares: Shares::default(),
                     maps_once: stage.info.combines,
+                    foreign_share: None,
                     history: None,
                 };
                 let split = standing.shares.split(stage.inputs).expect("it has no history");
@@ -241,7 +244,7 @@ impl Run<'_> {
         let spec = standing.history.as_ref().and_then(|history| history.standing.as_ref());
         let may_overhear = (!is_round || stage.series.always_overhears) && spec.is_some_and(|it| !it.topics.is_empty());
         let overhears = may_overhear && fits_overheard(new, overheard_bytes_max(budget_bytes));
-        let (mut replaced, mut touched) = (0, 0);
+        let (mut replaced, mut touched, mut traffic) = (0, 0, TaskTraffic::default());
         for dealing in [Dealing::Overheard, Dealing::Whole].into_iter().skip(usize::from(!overhears)) {
             let Some(history) = standing.history.as_ref().filter(|_| !stale.is_empty()) else { break };
             let spec = standing.spec(stage, Some(history.key()), is_round);
@@ -253,6 +256,7 @@ impl Run<'_> {
                 has_stand_ins: !is_round || stage.series.is_hurried,
                 shuffle: (dealing == Dealing::Whole && !standing.maps_once).then_some(self.job.shuffle),
                 maps_once: standing.maps_once && dealing == Dealing::Whole,
+                foreign_share: standing.foreign_share,
                 bundles: is_bundling,
                 are_results_large: standing.shares.are_results_large,
                 oldest_generation: current.iter().chain(&stale).map(|share| share.generation).min().unwrap_or(0),
@@ -263,7 +267,7 @@ impl Run<'_> {
                     stale.push(share);
                     continue;
                 };
-                touched |= updated.touched;
+                (touched, traffic) = (touched | updated.touched, traffic + updated.traffic);
                 let was = share.result_count();
                 let (output, reduced) = share.update(owner, id, standing.generation, updated);
                 replaced += was + reduced - share.result_count().min(was + reduced);
@@ -271,6 +275,9 @@ impl Run<'_> {
                 outputs.extend(output.map(|output| (share.ranges.clone(), output)));
                 current.push(share);
             }
+        }
+        if traffic.new_bytes() > 0 {
+            standing.foreign_share = Some(traffic.pulled_across as f64 / traffic.new_bytes() as f64);
         }
         let lost = stale.iter().map(Share::result_count).sum::<u64>();
         self.timeline.count("results_reused", before.saturating_sub(replaced + lost));

@@ -33,7 +33,8 @@ pub async fn serve(worker: Arc<Shared>, mut order: UpdateCell) -> Outcome<CellUp
     let wave_order = wave_order(&stage, named, &order);
     let in_wave = wave_order.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
     let wave = OptionFuture::from(wave_order.map(|it| exchange(worker.clone(), it))).shared();
-    let import = import_order(&stage, named, &order);
+    let foreign_bytes = imports::foreign_bytes(shares.iter().map(|share| terms.new_bytes(share)), terms.foreign_share);
+    let import = import_order(&stage, named, &order, foreign_bytes);
     // Imports come for all slots at once.
     let early_slots = if import.is_some() { 0 } else { terms.early_slots };
     let importing = OptionFuture::from(import.map(|it| imports::arrange(&stage, &order.members, it))).shared();
@@ -62,6 +63,7 @@ pub async fn serve(worker: Arc<Shared>, mut order: UpdateCell) -> Outcome<CellUp
             early_slots,
             new_bytes: terms.new_bytes(share),
             past_bytes: share.bytes,
+            foreign_bytes,
             maps_once: terms.maps_once,
             stragglers: stragglers.iter().copied().collect(),
         };
@@ -85,17 +87,16 @@ pub async fn serve(worker: Arc<Shared>, mut order: UpdateCell) -> Outcome<CellUp
     Ok(answer)
 }
 
-fn import_order(stage: &StageState, named: StageRef, order: &UpdateCell) -> Option<Import> {
+fn import_order(stage: &StageState, named: StageRef, order: &UpdateCell, foreign_bytes: u64) -> Option<Import> {
     let UpdateCell { shares, terms, introduction, .. } = order;
-    let bytes = shares.iter().map(|share| terms.new_bytes(share)).fold(0, u64::saturating_add);
     let own_cell = introduction.manifest.as_ref().map(|&(cell, _)| cell);
-    imports::pay(stage, shares.len(), bytes, terms.maps_once).then(|| Import {
+    imports::pay(stage, shares.len(), foreign_bytes, terms.maps_once).then(|| Import {
         stage: named,
         id: order.id,
         cells: (0..stage.spec.cells.len() as u16).filter(|&cell| Some(cell) != own_cell).collect(),
         tasks: shares.iter().map(|share| share.ranges.clone()).collect(),
         receivers: order.members.clone(),
-        bytes,
+        foreign_bytes,
         maps_once: terms.maps_once,
         was_overheard: terms.is_overhearing,
         is_urgent: terms.pings(),

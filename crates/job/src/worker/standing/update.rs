@@ -127,6 +127,7 @@ fn wanted_of(stage: &StageState, request: &Update, slots: Slots, bytes: u64) -> 
         layers: None,
         bytes,
         is_urgent: !stage.standing()?.is_round,
+        cell_bytes: if stage.key == request.stage.key { request.foreign_bytes } else { 0 },
     })
 }
 
