@@ -122,10 +122,17 @@ impl Plan for SqlPlan {
         let [last, sample, writer] = cut.stages.get(cut::ordinal(info.id)..)? else { return None };
         let (result, splitters, written) = (Source::Stage(info.id), Source::Stage(sample.id), writer.info());
         let is_plain = last.id == info.id && sample.role == cut::Role::Samples && writer.inputs.len() == 1;
-        (is_plain && written.writes_output && written.inputs == [result] && written.sides == [splitters]).then_some(written)
+        (is_plain && written.writes_output && written.inputs == [result] && written.sides == [splitters])
+            .then_some(written)
     }
 
-    fn splitters(&self, writer: &StageInfo, sample: &[Bytes], parts: usize, resources: &Resources) -> Result<Vec<Bytes>> {
+    fn splitters(
+        &self,
+        writer: &StageInfo,
+        sample: &[Bytes],
+        parts: usize,
+        resources: &Resources,
+    ) -> Result<Vec<Bytes>> {
         run::splitters(&self.spec(writer)?.inputs[0], sample, parts, resources)
     }
 

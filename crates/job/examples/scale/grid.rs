@@ -22,7 +22,6 @@ use xorcast_vault::{Purpose, Vault, VaultConfig};
 pub const LEADER: NodeId = NodeId(0);
 const BITS_PER_SECOND: u64 = 20_000_000;
 const FEEDERS_PER_BOX: u32 = 6;
-const NEARBY_ROWS_PER_FILE: usize = 1_900;
 /// Rows of the three minutes before their file's.
 const LATE_SHARE: f64 = 0.03;
 
@@ -56,7 +55,7 @@ impl Boxes {
     }
 
     /// One file from each box.
-    pub async fn deliver(&mut self, minutes: RangeInclusive<u32>, strays: usize) {
+    pub async fn deliver(&mut self, minutes: RangeInclusive<u32>, nearby_rows: usize, strays: usize) {
         let (nearby, all) = (self.per_segment * FEEDERS_PER_BOX, self.hosts.len() as u32 * FEEDERS_PER_BOX);
         let (mut puts, random) = (Vec::new(), &mut self.random);
         for (node, (vault, _)) in (0..).zip(&self.hosts) {
@@ -68,7 +67,7 @@ impl Boxes {
                 let lateness = if random.random_bool(LATE_SHARE) { random.random_range(1..=3) } else { 0 };
                 (timed_key(feeder, random.random_range(minutes.clone()).saturating_sub(lateness)), random.random())
             };
-            let mut rows = Vec::from_iter((0..strays + NEARBY_ROWS_PER_FILE).map(row));
+            let mut rows = Vec::from_iter((0..strays + nearby_rows).map(row));
             rows.shuffle(random);
             let (chunks, purpose) = (xorcast_toy::chunks(&rows), Purpose::Input { window: Window { start_unix_s: 0 } });
             puts.push(vault.put_by(chunks, purpose, None, Some(Digest::of(b"topic")), false));

@@ -57,7 +57,9 @@ impl Meter {
                 })
             });
         }
-        println!("| Step | s | Leader's calls | Its segment, kB | Busiest other, kB | Mean control, kB | A box's calls, median | Most |");
+        println!(
+            "| Step | s | Leader's calls | Its segment, kB | Busiest other, kB | Mean control, kB | A box's calls, median | Most |"
+        );
         Self { network: network.clone(), leader, calls }
     }
 
@@ -78,7 +80,9 @@ impl Meter {
         by_box.sort_unstable();
         let (seconds, busiest) = (began.elapsed().as_secs_f64(), air.values().max().unwrap_or(&0));
         let (median, most) = (by_box[by_box.len() / 2], by_box[by_box.len() - 1]);
-        println!("| {step} | {seconds:.2} | {leaders_calls} | {leaders_air} | {busiest} | {control_kb} | {median} | {most} |");
+        println!(
+            "| {step} | {seconds:.2} | {leaders_calls} | {leaders_air} | {busiest} | {control_kb} | {median} | {most} |"
+        );
         if std::env::var_os("SERVICES").is_some() {
             for (name, sums) in [("the leader's", calls.of_leader), ("all", calls.across)] {
                 let mut sums =

@@ -237,7 +237,15 @@ impl<'a> Run<'a> {
         }
         if let Some((series, reuse)) = reuse.filter(|_| may_reuse) {
             let zone_rules = self.env.engine.zone_rules();
-            let stage = standing::Candidate { series, reuse, plan: Some(plan), info, sides: &sides, inputs: &inputs, zone_rules };
+            let stage = standing::Candidate {
+                series,
+                reuse,
+                plan: Some(plan),
+                info,
+                sides: &sides,
+                inputs: &inputs,
+                zone_rules,
+            };
             if self.is_round {
                 return self.round(&stage).await;
             }

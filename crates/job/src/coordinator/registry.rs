@@ -103,11 +103,13 @@ impl Registry {
         self.phases.lock().get(&job).copied()
     }
 
-    pub async fn report(&self, from: NodeId, ended: TaskEnded) -> Outcome<()> {
-        // A report that nobody awaits needs no repeating.
-        let reports = self.inboxes.lock().get(&ended.stage).cloned();
-        if let Some(reports) = reports {
-            drop(reports.send((from, ended)).await);
+    pub async fn report(&self, TasksEnded(all): TasksEnded) -> Outcome<()> {
+        for (node, ended) in all {
+            // A report that nobody awaits needs no repeating.
+            let reports = self.inboxes.lock().get(&ended.stage).cloned();
+            if let Some(reports) = reports {
+                drop(reports.send((node, ended)).await);
+            }
         }
         Ok(())
     }

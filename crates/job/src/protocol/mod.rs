@@ -59,7 +59,7 @@ requests! {
     53: Close => bool;
     54: Pull => Page;
     55: Repair => Bytes;
-    56: TaskEnded => ();
+    56: TasksEnded => ();
     57: Cancel => ();
     58: Describe => Bytes;
     59: Release => ();
@@ -73,6 +73,7 @@ requests! {
     114: FetchBundle => Bytes;
     115: WritePart => StoredParts;
     116: PullBundle => Bytes;
+    117: PassOn => ();
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -469,6 +470,17 @@ pub struct Repair {
     pub ranges: Vec<TokenRange>,
     /// Batch, offset and length, in order.
     pub pieces: Vec<(u32, u32, u32)>,
+}
+
+/// Each with its task's box.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TasksEnded(pub Vec<(NodeId, TaskEnded)>);
+
+/// Asks a delegate to report a task together with others. It answers when the coordinator has the report.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PassOn {
+    pub coordinator: NodeId,
+    pub ended: TaskEnded,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

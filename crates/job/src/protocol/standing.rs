@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, StageId, TokenRange};
 use xorcast_model::{Digest, NodeId, Shuffle};
 
-use super::{BundleSummary, Bundled, ShareResults, Load, StageRef, TaskOutput, TaskTraffic, WaveId, WeighedChunk};
+use super::{BundleSummary, Bundled, Load, ShareResults, StageRef, TaskOutput, TaskTraffic, WaveId, WeighedChunk};
 
 /// Makes a stage part of a standing one. Its streams are then split by slot, and its map output is cached.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -86,7 +86,9 @@ pub fn pay(stage: &StageState, tasks: usize, foreign_bytes: u64, maps_once: bool
         _ => outline.cell.members.len().div_ceil(Layout::of(&outline.cell).map_or(1, |it| it.r().into())),
     };
     let pulls = (tasks * stage.spec.cells.iter().map(servers).sum::<usize>()) as u64;
-    stage.spec.cells.len() >= CELLS_MIN && tasks > 1 && foreign_bytes <= FOREIGN_BYTES_MAX.min(pulls * BYTES_PER_PULL_MAX)
+    stage.spec.cells.len() >= CELLS_MIN
+        && tasks > 1
+        && foreign_bytes <= FOREIGN_BYTES_MAX.min(pulls * BYTES_PER_PULL_MAX)
 }
 
 pub fn pay_for_wave(stage: &StageState, order: &WaveOrder) -> bool {

@@ -7,6 +7,7 @@ mod lease;
 mod lengths;
 mod lookups;
 mod map;
+mod reports;
 mod seal;
 mod serve;
 mod stage;
@@ -62,6 +63,7 @@ pub(crate) struct Shared {
     describing: tokio::sync::Mutex<()>,
     has_new_stage: Notify,
     verdicts: Verdicts,
+    outbox: reports::Outbox,
     waves: Waves,
     /// Transmissions leave in wave order, so that the earlier wave can be reduced while the later one is sent.
     sending: tokio::sync::Mutex<()>,
@@ -86,6 +88,7 @@ impl Worker {
             describing: Default::default(),
             has_new_stage: Notify::new(),
             verdicts: Verdicts::default(),
+            outbox: Default::default(),
             waves: Waves::default(),
             sending: Default::default(),
             reducing: std::array::from_fn(|_| Arc::new(Semaphore::new(reduces_at_once))),
@@ -116,7 +119,7 @@ impl Worker {
         shared.serve(|worker, _, request| standing::writing::pull(worker, request));
         shared.serve(lookups::relay);
         shared.serve(|worker, _, request| lookups::receive(worker, request));
-        shared.serve(|worker, _, order| wave::open(worker, order));
+        shared.serve(wave::open);
         shared.serve(async |worker: Arc<Shared>, _, AllLengths(wave)| worker.waves.held_lengths(wave));
         shared.serve(async |worker: Arc<Shared>, _, go: Go| worker.waves.go(go).await);
         shared.serve(async |worker: Arc<Shared>, _, Drain(wave)| Ok(worker.waves.drain(wave).await));
@@ -125,7 +128,8 @@ impl Worker {
             worker.waves.cancel_task(wave);
             Ok(())
         });
-        shared.serve(async |worker: Arc<Shared>, from, ended: TaskEnded| worker.registry.report(from, ended).await);
+        shared.serve(async |worker: Arc<Shared>, _, ended| worker.registry.report(ended).await);
+        shared.serve(reports::pass_on);
         shared.serve(async |worker: Arc<Shared>, _, request: Describe| worker.registry.describe(&request));
         shared.serve(async |worker: Arc<Shared>, _, release| {
             match release {

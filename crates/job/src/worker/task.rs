@@ -9,19 +9,19 @@ use futures::StreamExt;
 use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use xorcast_coding::Gap;
-use xorcast_model::Blob;
 use xorcast_model::engine::{Slots, TokenRange};
+use xorcast_model::{Blob, NodeId};
 use xorcast_net::Class;
 use xorcast_vault::Purpose;
 
-use super::Shared;
 use super::gather::{Gatherer, Wanted};
 use super::seal::Seal;
 use super::stage::StageState;
 use super::standing::update;
 use super::wave::Received;
+use super::{Shared, reports};
 use crate::printing::print_if_large;
 use crate::protocol::*;
 use crate::results::Results;
@@ -31,8 +31,6 @@ const INLINE_BYTES_MAX: u64 = 32 << 10;
 /// A result this many times smaller than its task is stored at once. A larger one would take the shuffle's airtime, and
 /// is held until the coordinator asks.
 const STORED_AT_ONCE_DIVISOR: u64 = 16;
-const REPORT_TRIES: u32 = 5;
-const REPORT_PAUSE: Duration = Duration::from_millis(300);
 /// When no repair has come for this long, beyond the time for the awaited bytes, other holders are asked. It
 /// doubles with each round. After the last, whole streams are pulled.
 const REPAIR_PATIENCE: Duration = Duration::from_millis(400);
@@ -45,6 +43,7 @@ pub async fn run(
     stage: &Arc<StageState>,
     order: &WaveOrder,
     member: u8,
+    delegate: Option<NodeId>,
     received: oneshot::Receiver<Received>,
 ) {
     let Some(task) = order.tasks.iter().find(|task| task.member == member) else { return };
@@ -69,12 +68,7 @@ pub async fn run(
         worker.suspensions.see_through(stage, began, finishing).await
     };
     let report = TaskEnded { stage: stage.key, wave: order.id, outcome: outcome.await };
-    for _ in 0..REPORT_TRIES {
-        match call(&stage.env.link, order.stage.coordinator, Class::Control, &report).await {
-            Ok(()) => break,
-            Err(_) => sleep(REPORT_PAUSE).await,
-        }
-    }
+    reports::send(&stage.env.link, order.stage.coordinator, delegate, report).await;
 }
 
 pub fn bytes_of(blobs: &[Blob]) -> u64 {

@@ -106,6 +106,8 @@ pub struct Cluster {
     /// The chance that tasks print their results, where they may.
     pub printed_share: f64,
     pub has_printed: bool,
+    /// Where it can, it writes the output with [`Plan::writer_after`].
+    pub uses_writer: bool,
     /// The most that any stage found.
     pub conflicting_rows: u64,
 }
@@ -137,6 +139,7 @@ impl Cluster {
             loses_bets: seed % 4 > 1,
             printed_share: [1.0, 0.0, 0.5, 0.5][seed as usize % 4],
             has_printed: false,
+            uses_writer: false,
             conflicting_rows: 0,
             rng,
         }
@@ -198,6 +201,16 @@ impl Cluster {
             let result = results.concat();
             if info.writes_output {
                 return Ok([coordinator.output_header()].into_iter().chain(result).flatten().collect());
+            }
+            if let Some(writer) = self.uses_writer.then(|| coordinator.writer_after(&info)).flatten() {
+                let sample = &result[..self.rng.random_range(0..=result.len())];
+                let splitters = coordinator.splitters(&writer, sample, self.rng.random_range(1..9), &self.resources)?;
+                self.stored.extend([(writer.inputs[0].clone(), result), (writer.sides[0].clone(), splitters)]);
+                let sides = self.whole(&writer.sides);
+                let stage = worker.stage(&writer, sides, &self.resources)?;
+                let pieces = self.run_stage(&writer, &*stage, &*stage)?.concat();
+                self.stages.push(writer);
+                return Ok([coordinator.output_header()].into_iter().chain(pieces).flatten().collect());
             }
             let weight = result.iter().map(|chunk| stage.weigh_result(chunk)).sum::<Result<_>>()?;
             finished.push((info.id, if self.rng.random_bool(self.large_share) { LARGE_BYTES } else { weight }));

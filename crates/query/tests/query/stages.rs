@@ -1,5 +1,6 @@
 //! The stages that queries are cut into, as `explain` shows them.
 
+use rayon::prelude::*;
 use xorcast_model::engine::{OutputFormat, Source, Step};
 
 use crate::cluster::{Cluster, LARGE_BYTES};
@@ -150,4 +151,25 @@ fn steps_that_share_a_key_take_one_stage_and_keep_their_slots_where_they_can() {
         slots(&format!("SELECT *, rank() OVER (PARTITION BY feeder_id ORDER BY kw) FROM ({totals})"), false),
         [false]
     );
+}
+
+#[test]
+fn a_writer_with_splitters_from_any_sample_gives_the_same_bytes() {
+    let tables = corpus::tables(0);
+    let uses_writer = |(seed, case): &(usize, corpus::Case)| {
+        let mut cluster = Cluster::new(*seed as u64);
+        (cluster.uses_writer, cluster.large_share, cluster.printed_share) = (true, 0.0, 0.0);
+        assert_eq!(
+            String::from_utf8(cluster.run(&tables, &case.sql).unwrap()).unwrap(),
+            case.expected,
+            "{}",
+            case.name
+        );
+        cluster.stages.last().is_some_and(|stage| stage.writes_output)
+    };
+    assert!(corpus::cases().into_par_iter().enumerate().filter(uses_writer).count() >= 10);
+
+    let plan = tables.plan(&corpus::case("feeder load").sql, OutputFormat::Csv, |it| it == "readings").unwrap();
+    let Ok(Step::Run(first)) = plan.next_step(&[]) else { panic!("the main job has a stage") };
+    assert!(plan.writer_after(&first).is_some());
 }

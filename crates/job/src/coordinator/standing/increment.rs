@@ -58,7 +58,8 @@ impl Increment<'_> {
         let attempt = self.worker.registry.next_attempt(link, self.outlined.key());
         timeline.enter(Phase::Shuffle);
         let (crews, terms, mut numbers) = (self.crews(shares), self.terms(shares), 0..);
-        let race = Race::in_turn(link, crews.iter().map(|crew| delegation(link, &crew.members)).collect(), terms.pings());
+        let race =
+            Race::in_turn(link, crews.iter().map(|crew| delegation(link, &crew.members)).collect(), terms.pings());
         let ask = |Attempt { work, node }, _: &_| {
             let Crew { members, cell, shares: own } = &crews[work];
             let manifest = cell.map(|cell| (cell, self.outlined.manifests[usize::from(cell)].clone()));
@@ -81,7 +82,8 @@ impl Increment<'_> {
             timeline.add_bytes("shuffle_delivered", answer.load.delivered_bytes);
             if let Some(summary) = answer.bundle {
                 let outputs = answer.shares.iter().map(|done| done.as_ref().map(|(_, updated)| &updated.output));
-                let bundled = crew.shares.iter().zip(outputs).filter(|it| matches!(it.1, Some(ShareOutput::Bundled { .. })));
+                let bundled =
+                    crew.shares.iter().zip(outputs).filter(|it| matches!(it.1, Some(ShareOutput::Bundled { .. })));
                 let ranges = bundled.flat_map(|(&index, _)| shares[index].ranges.clone()).collect();
                 bundles.push(Located { summary, delegate, members: crew.members.clone(), ranges });
             }

@@ -64,7 +64,6 @@ impl Run<'_> {
 }
 
 fn sizes_of(shares: &Shares) -> bets::Shares {
-    let chunks = shares.all().iter().flat_map(|share| share.results.iter().flat_map(|slots| slots.values()).flatten());
-    let result_bytes = (!shares.are_results_large).then(|| chunks.map(|chunk| chunk.content.len() as u64).sum());
+    let result_bytes = (!shares.are_results_large).then(|| shares.result_bytes());
     bets::Shares { bytes: shares.all().iter().map(|share| share.bytes).collect(), result_bytes }
 }

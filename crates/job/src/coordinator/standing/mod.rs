@@ -225,16 +225,12 @@ impl Run<'_> {
     }
 
     /// Drops the shares that could not be brought up to date.
-    async fn update(
-        &mut self,
-        stage: &Candidate<'_>,
-        standing: &mut Standing,
-        new: &Manifest,
-    ) -> Outcome<Updates> {
+    async fn update(&mut self, stage: &Candidate<'_>, standing: &mut Standing, new: &Manifest) -> Outcome<Updates> {
         let is_round = self.is_round;
         standing.generation += 1;
         let cells = standing.history.as_ref().map_or(0, |history| history.cells.len());
-        let (is_bundling, mut bundles) = (self.keeps_results_in_cells(stage, &standing.shares, cells).await, Vec::new());
+        let (is_bundling, mut bundles) =
+            (self.keeps_results_in_cells(stage, &standing.shares, cells).await, Vec::new());
         // A job must hear from each cell that it still has its results.
         let is_current = |share: &Share| new.is_empty() && (is_round || share.has_results_here() && !is_bundling);
         let (mut current, mut stale): (Vec<_>, Vec<_>) = standing.shares.take().into_iter().partition(is_current);

@@ -80,7 +80,8 @@ impl Share {
     }
 
     pub fn result_count(&self) -> u64 {
-        let count = |it: &ShareResults| it.bundled.iter().map(|it| u64::from(it.slots)).fold(it.loose.len() as u64, u64::max);
+        let count =
+            |it: &ShareResults| it.bundled.iter().map(|it| u64::from(it.slots)).fold(it.loose.len() as u64, u64::max);
         self.results.as_ref().map_or(0, count)
     }
 
@@ -143,7 +144,8 @@ impl Shares {
 
     /// Of those that are known, wherever they are.
     pub fn result_bytes(&self) -> u64 {
-        self.loose_bytes() as u64 + self.shares.iter().flat_map(Share::bundled).map(|it| u64::from(it.bytes)).sum::<u64>()
+        self.loose_bytes() as u64
+            + self.shares.iter().flat_map(Share::bundled).map(|it| u64::from(it.bytes)).sum::<u64>()
     }
 
     fn loose_bytes(&self) -> usize {

@@ -78,7 +78,8 @@ impl Run<'_> {
             let content = fetch_bundle(&self.env.link, located.summary.id, self.holders(located)).await;
             let (content, scratch) = (content.ok_or_else(|| Failure::Job(lost()))?, self.scratch.clone());
             let keep = move || {
-                let slots = wire::decode_compressed::<Bundle>(&content)?.into_values().flat_map(SlotResults::into_values);
+                let slots =
+                    wire::decode_compressed::<Bundle>(&content)?.into_values().flat_map(SlotResults::into_values);
                 prepare::keep(TaskOutput::Inline(slots.flatten().collect()), &scratch)
             };
             Ok((located.ranges.clone(), self.env.cpu.brief(keep).await?))
@@ -90,7 +91,12 @@ impl Run<'_> {
         [located.delegate].into_iter().chain(delegation(&self.env.link, &located.members).neighbours).unique().collect()
     }
 
-    async fn write(&mut self, plan: Arc<dyn Plan>, info: StageInfo, bundles: &[Located]) -> Outcome<Option<StoredParts>> {
+    async fn write(
+        &mut self,
+        plan: Arc<dyn Plan>,
+        info: StageInfo,
+        bundles: &[Located],
+    ) -> Outcome<Option<StoredParts>> {
         self.timeline.enter(Phase::Output);
         let (env, link, summaries) = (self.env, &self.env.link, || bundles.iter().map(|it| &it.summary));
         let wanted = summaries().map(|it| it.bytes).sum::<u64>().div_ceil(PART_BYTES_MIN) as usize;

@@ -113,7 +113,8 @@ pub async fn bundle(
     }
     let is_sampled = !standing.is_round;
     let seal = move || {
-        let (content, chunks) = (wire::encode_compressed(&bundle), bundle.values().flat_map(BTreeMap::values).flatten());
+        let (content, chunks) =
+            (wire::encode_compressed(&bundle), bundle.values().flat_map(BTreeMap::values).flatten());
         let conflicting_rows = chunks.clone().map(|chunk| chunk.conflicting_rows).sum();
         let sample = sample(chunks.filter(|_| is_sampled).map(|chunk| chunk.content.clone()).collect());
         (BundleSummary { id: BundleId::of(&content), bytes: bytes as u64, conflicting_rows, sample }, content)

@@ -16,8 +16,8 @@ use tokio::sync::OnceCell;
 use xorcast_model::engine::Stage;
 use xorcast_model::{Cache, Digest, Scratch};
 
-pub use self::checkpoints::CHECKPOINT_BYTES_MAX;
 use self::bundles::Bundles;
+pub use self::checkpoints::CHECKPOINT_BYTES_MAX;
 use self::checkpoints::Checkpoints;
 pub use self::maps::{MapCache, Mapping, OVERHEARD_OBJECTS_MAX, Overheard, UnitKey};
 pub use self::streams::KeptStreams;

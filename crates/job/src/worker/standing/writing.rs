@@ -41,7 +41,8 @@ pub async fn write_part(worker: Arc<Shared>, request: WritePart) -> Outcome<Stor
 pub async fn pull(worker: Arc<Shared>, PullBundle { stage, bundle, range }: PullBundle) -> Outcome<Bytes> {
     let content = worker.caches.bundles.content(bundle)?;
     let stage = worker.stage(stage).await?;
-    let (engine, once) = (stage.engine().await?.clone(), stage.mapped_bundles.lock().entry(bundle).or_default().clone());
+    let (engine, once) =
+        (stage.engine().await?.clone(), stage.mapped_bundles.lock().entry(bundle).or_default().clone());
     let mapper = engine.clone();
     let map = move || {
         let chunks = wire::decode_compressed::<Bundle>(&content)?.into_values().flat_map(SlotResults::into_values);

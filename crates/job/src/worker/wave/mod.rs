@@ -184,7 +184,7 @@ impl Drop for Listing {
     }
 }
 
-pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Offer> {
+pub async fn open(worker: Arc<Shared>, delegate: NodeId, order: WaveOrder) -> Outcome<Offer> {
     let stage = worker.stage(order.stage).await?;
     let member = stage.own_member(order.cell)?;
     stage.input(order.cell, None).await?.check_fit()?;
@@ -217,14 +217,15 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Offer> {
                 // The coordinator sends the task when the wave is over.
                 return drop(stage.deferred.lock().insert(wave.order.id, (wave.order.clone(), received)));
             }
-            if imports::pay_for_wave(&stage, &wave.order) {
+            let is_wide = imports::pay_for_wave(&stage, &wave.order);
+            if is_wide {
                 // The delegate closes the wave only after its imports.
                 wave.until(State::is_over).await;
             } else if !wave.order.is_first {
                 // Its pulls would otherwise take airtime from the wave before.
                 wave.until(State::has_had_its_turn).await;
             }
-            task::run(&worker, &stage, &wave.order, member, received).await;
+            task::run(&worker, &stage, &wave.order, member, is_wide.then_some(delegate), received).await;
         };
         try_join(exchanging, Abortable::new(task, abortion).map(Ok)).await
     });
