@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use itertools::Itertools;
 use tokio::time::{Instant, timeout_at};
@@ -61,11 +62,12 @@ impl Vault {
         let link = &self.0.link;
         let request = wire::encode(&Vec::from_iter(ids.iter().map(|id| id.0.to_le_bytes())));
         let class = if ids.len() <= URGENT_OBJECTS_MAX { Class::Control } else { Class::Repair };
-        let up = Vec::from_iter(members.iter().copied().filter(|&node| link.is_up(node)));
-        let mut calls = link.multicall_by_segment(&up, LACKING_COPIES, class, request).map(|(node, answer)| {
-            Some((members.iter().position(|&it| it == node)?, reply::<Vec<usize>>(answer).ok()?))
-        });
-        let (asked, began) = (up.len(), Instant::now());
+        let mut calls = FuturesUnordered::new();
+        for (member, &node) in members.iter().enumerate().filter(|&(_, &node)| link.is_up(node)) {
+            let call = self.while_up(node, WAIT_MAX, link.call(node, LACKING_COPIES, class, request.clone()));
+            calls.push(async move { Some((member, reply::<Vec<usize>>(call.await?).ok()?)) });
+        }
+        let (asked, began) = (calls.len(), Instant::now());
         let (mut lacking, mut answered, mut deadline) = (vec![0; ids.len()], 0, began + WAIT_MAX);
         while let Ok(Some(answer)) = timeout_at(deadline, calls.next()).await {
             let Some((member, objects)) = answer else { continue };

@@ -203,7 +203,9 @@ impl Run<'_> {
             let covered: Vec<_> = standing.shares.all().iter().flat_map(|share| share.ranges.clone()).collect();
             let spec = standing.spec(stage, None, true);
             let dealing = if standing.shares.all().is_empty() { Dealing::Sliced } else { Dealing::Whole };
-            let held = super::outline::as_held(self.env, &so_far).await;
+            // A window's first files are too new to have lost their copies, and to ask takes a call to every box.
+            let is_fresh = so_far.len() <= 2 * stage.series.origins;
+            let held = if is_fresh { so_far.clone() } else { super::outline::as_held(self.env, &so_far).await };
             let outlined = outline(self.env, self.work(stage), &held, Some(spec), dealing);
             for kept in self.run_outlined(stage.info, outlined, &covered).await? {
                 let Kept::Founded(founded) = kept else { unreachable!("a round's tasks keep their rows") };
