@@ -175,5 +175,5 @@ Of 175 queries of the tests and recipes, on 2 x 4 boxes with 4e6 readings, a sch
 
 - Three quarters of the reduce at the close is for minutes that get only late rows. [Patching them](cpu-at-the-close.md) would save about 0.25 s.
 - From the pin to the owners' first rows is 0.2 s: a log entry, the plan, 400 requests from one core, and a round of pulls. The output takes 0.18 s more.
-- Every owner asks every cell twice, so pulls grow with boxes times cells. [That stops 2,000 boxes](larger-loads.md).
+- Every owner asked every cell twice, which [stopped 2,000 boxes](larger-loads.md). [Exchange by cell](exchange-by-cell.md) followed.
 - A checkpoint is sent whole after each round, though only four minutes of it change.
