@@ -108,7 +108,10 @@ impl Run<'_> {
         let (sample, resources) = (summaries().flat_map(|it| it.sample.clone()).collect_vec(), env.resources.clone());
         let (mut header, writer) = (Results::new(self.scratch.clone()), info.clone());
         header.push_output(&plan.output_header())?;
-        let splitters = env.cpu.planning(move || plan.splitters(&writer, &sample, parts, &resources)).await?;
+        let splitters = env.cpu.planning(move || plan.splitters(&writer, &sample, parts, &resources)).await;
+        let Ok(splitters) = splitters.inspect_err(|error| tracing::warn!(%error, "no splitters")) else {
+            return Ok(None);
+        };
         let sides = [Side::Chunks(splitters)];
         let outlined = outline(env, self.work_on(&info, &sides), &Manifest::new(), None, Dealing::Whole);
         let outlined = self.worker.registry.publish(Arc::new(outlined));
