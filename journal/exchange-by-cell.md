@@ -54,7 +54,20 @@ push to, while only the receiver can tell that something is missing. So the pull
 
 ## What each change gained
 
-RESULTS
+All are single runs at 20 Mbit/s. Kilobytes are those of the leader's segment. A box's calls are the median of those made and served.
+
+With 16 x 25 boxes and a tenth of the large grid's rows:
+
+| Change | A round: s | Leader's calls | kB | A box's calls | The close: s | Leader's calls | kB | A box's calls |
+|---|---|---|---|---|---|---|---|---|
+| None | 0.92 | 694 | 1,963 | 149 | 10.53 | 5,329 | 24,023 | 292 |
+| Delegates, the budget and the columns | 0.71 | 180 | 1,549 | 148 | 0.91 | 202 | 2,092 | 94 |
+| Imports. The close has 12 faults too | 0.34 | 41 | 739 | 9 | 0.80 | 225 | 1,535 | 10 |
+
+The first round went from 1.47 s and 26,400 pulls to 1.07 s and 1,200. Before, a round on 4, 16 and 40 segments took 159, 694 and 1,590 calls of the leader, and 36, 149 and 374 of a box.
+With reports passed on by delegates, the first round's 2,000 tasks on 80 x 25 took 86 calls of the leader. That round took 2.3 s.
+
+The simulator has not run 400 segments, and these figures are not of real boxes.
 
 ## Wrong guesses
 
