@@ -293,3 +293,17 @@ test("a box that is cut off says that it may be, and neither calls the others do
   xorcast("cluster fault heal n004");
   await page.locator("#trouble").waitFor({ state: "hidden" });
 });
+
+test("a box that is cut off shows live figures of its own files, with what each feeder lacks", async (t) => {
+  createTable("alone");
+  await feedWhole("alone", windowBack(2));
+  schedule("alone", windowBack(2));
+  const page = await open(t, { box: 4, address: { live: "alone" } });
+  await shows(page, "#feeders", /mill\s+0%\s+5020/);
+  xorcast("cluster fault cut n004");
+  t.after(() => xorcast("cluster fault heal n004"));
+  deliver("n004/alone", windowBack(1), readings(windowBack(1), meters(7, () => "mill", "1")));
+  await shows(page, "#verdict", /^Live figures of[^]*alone for \S+ LIVE\s+These figures are not committed[^]*is not known here/);
+  await shows(page, "#feeders", /mill\s+67%\s+7/);
+  assert.equal(await page.locator("#jobs").isVisible(), false);
+});

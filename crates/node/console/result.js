@@ -149,6 +149,8 @@ function rank() {
   draw(measure, measures.map((name) => el("option", { value: name }, name)));
   measure.value = measures.find((name) => name === chosenMeasure) ?? measures.find((name) => name.includes("peak")) ?? measures[0] ?? "";
   if (shown) shown.feeders = feedersOf(shown, measure.value);
+  // An island lacks nearly all of most feeders. Its own are those that it has most of.
+  if (shown?.live?.isOfIsland) shown.feeders = shown.feeders.toSorted((a, b) => (a.share ?? 0.5) - (b.share ?? 0.5));
   redraw();
 }
 
