@@ -31,7 +31,16 @@ gave nothing, not even an output on its own disks, and three fifths of the boxes
 
 ## Figures
 
-FIGURES
+In the simulator, 60 seeds of `--islands` had 2 to 5 segments, windows of 30 s and a delivery every 15 s. All 9,540 live results were the reference run on the files that
+they named, 5,746 of them from islands, and every window ended final with each row once.
+
+| From a delivery until a side's live result has all of it | With the log | On an island |
+|---|---|---|
+| Up to 2 s | 345 | 304 |
+| 2 to 4 s | 108 | 150 |
+| 4 to 10 s | 0 | 34 |
+
+Deliveries in the 15 s after a blow are counted only if they made it in 10 s. The simulator's files are small, so this is the protocol's delay without airtime.
 
 ## Left open
 

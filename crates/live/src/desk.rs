@@ -40,7 +40,7 @@ pub struct Question {
 #[derive(Clone, Debug, PartialEq, thiserror::Error, Encode, Decode)]
 #[cbor(flat)]
 pub enum NoFigures {
-    #[error("there is no schedule {0:?}")]
+    #[error("there is no schedule {0:?} with live results")]
     #[n(0)]
     NoSchedule(#[n(0)] String),
     #[error("{0}")]

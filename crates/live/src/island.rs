@@ -82,6 +82,8 @@ pub(crate) fn serve(live: &Live) {
     live.serve(async |live: Live, WhichFiles { topic: (table, window, is_for_segment), known }| {
         let notes = match is_for_segment {
             true => live.poll(&live.neighbours(), (table, window, false), NEIGHBOUR_WAIT_MAX).await,
+            // A box that is up may have lost its notes.
+            false if live.is_scribe() => live.notes.of_window(&table, window, |_| true),
             false => live.notes.of_window(&table, window, |it| it == live.link.id() || !live.link.is_up(it)),
         };
         let answer = move || {

@@ -20,6 +20,7 @@ mod desk;
 mod figures;
 mod island;
 mod journal;
+mod keyed;
 mod lookups;
 mod notes;
 mod selection;

@@ -6,13 +6,15 @@ use minicbor::{Decode, Encode};
 use xorcast_catalog::{BASELINE_WINDOWS, Coverage, Schedule};
 use xorcast_model::{Digest, NodeId, Window, cbor};
 
-const KEYS_MAX: usize = 20_000;
+use crate::keyed::Keyed;
+
+const KEYS_MAX: usize = 200_000;
 const COLUMN: &str = "missing_share";
 /// Collectors deliver about once a minute. Older readings are due, however few any box has had.
 const DUE_AFTER_MS: i64 = 90_000;
 
 /// The count of each key.
-pub type Tally = BTreeMap<String, u64>;
+pub type Tally = Keyed<u64>;
 
 /// A stored format: each key's highest count in the last windows' results. Only a whole result lowers one that a whole one gave.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -27,7 +29,7 @@ pub struct Usual {
     has_had_whole: bool,
     /// Each with its age in results.
     #[n(3)]
-    counts: BTreeMap<String, (u64, u8)>,
+    counts: Keyed<(u64, u8)>,
 }
 
 fn query_of(schedule: &Schedule) -> Digest {
@@ -40,7 +42,7 @@ impl Usual {
             query: query_of(schedule),
             last: (Window::EARLIEST, false),
             has_had_whole: false,
-            counts: BTreeMap::new(),
+            counts: Keyed::default(),
         }
     }
 
@@ -53,16 +55,21 @@ impl Usual {
     }
 
     pub(crate) fn with(&self, window: Window, is_whole: bool, tally: &Tally) -> Self {
-        let mut counts = self.counts.clone();
+        let mut counts = BTreeMap::from_iter(self.counts.iter());
         counts.values_mut().for_each(|(_, age)| *age = age.saturating_add((window > self.last.0).into()));
         counts.retain(|_, (_, age)| usize::from(*age) < BASELINE_WINDOWS || (self.has_had_whole && !is_whole));
-        for (key, &count) in tally {
-            let usual = counts.entry(key.clone()).or_default();
+        for (key, count) in tally.iter() {
+            let usual = counts.entry(key).or_default();
             if count >= usual.0 {
                 *usual = (count, 0);
             }
         }
-        Self { query: self.query, last: (window, is_whole), has_had_whole: self.has_had_whole || is_whole, counts }
+        Self {
+            query: self.query,
+            last: (window, is_whole),
+            has_had_whole: self.has_had_whole || is_whole,
+            counts: counts.into(),
+        }
     }
 
     /// To a hundredth of a percent, rounded up. Results that may have lacked rows themselves cannot show that none are missing.
@@ -81,7 +88,7 @@ pub fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally, String> {
         position.ok_or_else(|| format!("the query has no column {name:?}: it has {:?}", Vec::from_iter(header)))
     };
     let (key, count) = (column(&coverage.key)?, column(&coverage.count)?);
-    let mut tally = Tally::new();
+    let mut tally = BTreeMap::<String, u64>::new();
     for row in reader.records() {
         let row = row.map_err(|error| error.to_string())?;
         let rows = row[count].parse().map_err(|_| format!("{:?} is not a count", coverage.count))?;
@@ -91,7 +98,7 @@ pub fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally, String> {
             return Err(format!("{:?} has over {KEYS_MAX} values", coverage.key));
         }
     }
-    Ok(tally)
+    Ok(tally.into())
 }
 
 /// The share of a window's readings that should be there by now: as much as the boxes that are furthest have, of their
@@ -118,7 +125,7 @@ pub(crate) fn with_shares(
     progress: f64,
 ) -> csv::Result<Vec<u8>> {
     let share = |key: &str| {
-        let share = usual.and_then(|usual| usual.share(key, tally.get(key).copied().unwrap_or(0), progress));
+        let share = usual.and_then(|usual| usual.share(key, tally.get(key).unwrap_or(0), progress));
         share.map_or(String::new(), |share| share.to_string())
     };
     let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(output);
@@ -137,8 +144,8 @@ pub(crate) fn with_shares(
         copy_up_to(reader.position().byte(), &share(&row[key_column]));
     }
     let mut writer = csv::Writer::from_writer(&mut text);
-    for key in usual.iter().flat_map(|it| it.counts.keys()).filter(|key| !tally.contains_key(*key)) {
-        let cells = (0..header.len()).map(|column| if column == key_column { key.as_str() } else { "" });
+    for key in usual.iter().flat_map(|it| it.counts.keys()).filter(|key| tally.get(key).is_none()) {
+        let cells = (0..header.len()).map(|column| if column == key_column { key } else { "" });
         writer.write_record(cells.chain([share(key).as_str()]))?;
     }
     writer.flush()?;
@@ -151,12 +158,12 @@ mod tests {
     use super::*;
 
     fn tally(counts: &[(&str, u64)]) -> Tally {
-        counts.iter().map(|&(key, count)| (key.to_owned(), count)).collect()
+        BTreeMap::from_iter(counts.iter().copied()).into()
     }
 
     fn usual(results: &[(bool, &[(&str, u64)])]) -> Usual {
         let last = (Window::EARLIEST, false);
-        let none = Usual { query: Digest::default(), last, has_had_whole: false, counts: BTreeMap::new() };
+        let none = Usual { query: Digest::default(), last, has_had_whole: false, counts: Keyed::default() };
         (0..).zip(results).fold(none, |usual, (start_unix_s, (is_whole, counts))| {
             usual.with(Window { start_unix_s }, *is_whole, &tally(counts))
         })
@@ -179,6 +186,16 @@ mod tests {
         let text = with_shares(output, &tally(&[("a\n,", 45), ("new", 1)]), &coverage, Some(&usual), 0.5).unwrap();
         let expected = "missing_share,k,n,missing_share_1\n\"\",\"a\n,\",45,0.1\n,new,1,\n,\"dark, too\",,1\n";
         assert_eq!(String::from_utf8(text).unwrap(), expected);
+    }
+
+    #[test]
+    fn a_hundred_thousand_keys_have_their_shares() {
+        let coverage = Coverage { key: "k".into(), count: "n".into() };
+        let output = |count| (0..100_000).fold("k,n\n".to_owned(), |csv, key| csv + &format!("T{key},{count}\n"));
+        let count = |count| super::tally(output(count).as_bytes(), &coverage).unwrap();
+        let usual: Usual = cbor::decode(&cbor::encode(&usual(&[]).with(Window::UNTIMED, true, &count(8)))).unwrap();
+        let text = with_shares(output(6).as_bytes(), &count(6), &coverage, Some(&usual), 1.0).unwrap();
+        assert_eq!(String::from_utf8(text).unwrap().lines().filter(|it| it.ends_with(",6,0.25")).count(), 100_000);
     }
 
     #[test]

@@ -32,6 +32,12 @@ pub struct Diagnosis {
     pub loses_packets: bool,
     /// The MTU of the way to some boxes, where that is below 1,500.
     pub narrow_paths: BTreeMap<String, usize>,
+    /// If it leads, the segments that it has found badly joined to the others.
+    #[serde(default)]
+    pub poor_segments: Vec<u16>,
+    /// To other segments, or as long as it waited for them.
+    #[serde(default)]
+    pub far_round_trip_ms: Option<u64>,
     pub disk_is_failing: bool,
     pub disk_bytes: u64,
     /// 0 if it has run out of inodes.
@@ -63,6 +69,14 @@ impl Node {
             multicast_is_limited: self.link.multicast_is_limited(),
             loses_packets: self.link.lossy().contains(&self.link.id()),
             narrow_paths: self.link.narrow_paths().iter().map(|path| (grid.name(path.to), path.mtu)).collect(),
+            poor_segments: self
+                .lookout
+                .poor_segments()
+                .iter()
+                .filter(|_| log.role == Role::Leader)
+                .map(|it| it.0)
+                .collect(),
+            far_round_trip_ms: None,
             disk_is_failing: log.disk_is_failing || self.vault.disk_is_failing(),
             disk_bytes: disk.f_blocks * disk.f_frsize,
             disk_free_bytes: (disk.f_bavail * disk.f_frsize).min(self.scratch.disk_reserve().free_bytes()),

@@ -71,16 +71,16 @@ impl Node {
         let is_blind = !others.is_empty() && tallies.is_empty() && other_tallies.is_empty();
         let evidence = if is_blind { Evidence::None } else { Evidence::of(job, given_up, &alike) };
         // The query counts a corrected reading once, and the input has it twice.
-        let total = |tally: &Arc<Tally>| tally.values().fold(0, |sum: u64, &count| sum.saturating_add(count));
+        let total = |tally: &Arc<Tally>| tally.iter().fold(0, |sum: u64, (_, count)| sum.saturating_add(count));
         let usual_total =
             Usual { alike: tallies.iter().map(total).max(), other: other_tallies.iter().map(total).max() };
         let missing_share =
             usual_total.alike.filter(|_| has_all).map_or(missing_share, |_| evidence.share(total(&own), usual_total));
         let keys = BTreeSet::from_iter(tallies.iter().chain(&other_tallies).chain([&own]).flat_map(|it| it.keys()));
         let keys = keys.into_iter().map(|key| {
-            let most = |tallies: &[Arc<Tally>]| tallies.iter().filter_map(|it| it.get(key)).max().copied();
+            let most = |tallies: &[Arc<Tally>]| tallies.iter().filter_map(|it| it.get(key)).max();
             let usual = Usual { alike: most(&tallies), other: most(&other_tallies) };
-            api::KeyShare { key: key.clone(), missing_share: evidence.share(own.get(key).copied().unwrap_or(0), usual) }
+            api::KeyShare { key: key.to_owned(), missing_share: evidence.share(own.get(key).unwrap_or(0), usual) }
         });
         Ok(api::Missing { missing_share, key_column: Some(coverage.key.clone()), keys: keys.collect() })
     }

@@ -54,6 +54,17 @@ impl Lookout {
         Reach::new(self.link.grid(), down, self.findings.borrow().clone(), least_faults_max)
     }
 
+    /// Those that this box has found badly joined to the others. Only a leader looks.
+    pub fn poor_segments(&self) -> BTreeSet<SegmentId> {
+        self.findings.borrow().poor.clone()
+    }
+
+    /// To other segments, if any is up. It waits for less than a second, and gives that if there was no answer.
+    pub async fn far_round_trip(&self) -> Option<Duration> {
+        let began = Instant::now();
+        Some(sounding::far_round_trip(&self.link, self.link.id().0.into()).await?.min(began.elapsed()))
+    }
+
     /// Resolves once something has been found since this call.
     pub fn news(&self) -> impl Future<Output = ()> + use<> {
         let mut findings = self.findings.subscribe();

@@ -22,11 +22,13 @@ use crate::host::now_unix_ms;
 
 /// A window is closed by the clock, and its job waits 3 s for the boxes.
 const CLOCK_OFFSET_MS_MAX: i64 = 1000;
+const ROUND_TRIP_MS_MAX: u64 = 700;
 const DISK_FREE_BYTES_MIN: u64 = 1 << 30;
 const DISK_FREE_PERCENT_MIN: u64 = 5;
 const NO_LEADER: &str = "no leader. Most voters must be up and in reach, and three quarters after a power cut. \
     If they are gone for good, run `xorcast cluster recover`";
-const OUT_OF_REACH: &str = "no leader in reach, although the log serves. Mend the link, and force no recovery";
+const OUT_OF_REACH: &str = "no leader in reach, although the log serves. Mend the link, and force no recovery. \
+    Until then `xorcast schedule live --node` gives their figures";
 
 struct Answer {
     segment: u16,
@@ -216,7 +218,23 @@ impl Survey {
         let advice = "so longer ones go in two pieces, for 4% more airtime. Give the tunnel on that way an MTU of 1500";
         let narrow =
             |(mtu, paths): (_, Vec<_>)| about(&paths, format_args!("packets over {mtu} bytes vanish, {advice}"));
-        self.those(|it| it.loses_packets, lossy).into_iter().chain(by_mtu.into_iter().filter_map(narrow)).collect()
+        let narrow = by_mtu.into_iter().filter_map(narrow);
+        self.those(|it| it.loses_packets, lossy).into_iter().chain(narrow).chain(self.uplinks()).collect()
+    }
+
+    fn uplinks(&self) -> Vec<String> {
+        let poor = BTreeSet::from_iter(self.answers.iter().flat_map(|it| &it.diagnosis.poor_segments));
+        let advice = "so results leave its files out at their deadline. Check its uplink for loss and congestion";
+        let poor = poor.into_iter().map(|segment| format!("segment {segment} is badly joined to the others, {advice}"));
+        // One busy box proves nothing.
+        let mut quickest = BTreeMap::new();
+        for (segment, ms) in self.answers.iter().filter_map(|it| Some((it.segment, it.diagnosis.far_round_trip_ms?))) {
+            quickest.entry(segment).and_modify(|it: &mut u64| *it = ms.min(*it)).or_insert(ms);
+        }
+        let far = Vec::from_iter(quickest.into_iter().filter(|it| it.1 > ROUND_TRIP_MS_MAX));
+        let text = "Every job waits for several, and from about a second there may be no leader. Check the routes";
+        let text = format!("round trips to other segments take over {ROUND_TRIP_MS_MAX} ms. {text}");
+        poor.chain(about(&Vec::from_iter(far.iter().map(|it| format!("segment {}", it.0))), text)).collect()
     }
 
     fn clocks(&self) -> Vec<String> {
@@ -298,7 +316,7 @@ mod tests {
     fn each_ailment_is_named_once_under_its_own_check() {
         assert!(healthy().findings().iter().all(|(_, findings)| findings.is_empty()));
         type Ailment = (&'static str, &'static str, fn(&mut Answer));
-        let ailments: [Ailment; 15] = [
+        let ailments: [Ailment; 17] = [
             ("copies", "b: its s needs more", |it| it.diagnosis.lacks_boxes_for_its_s = true),
             ("spools", "b: folder \"t\": no", |it| it.diagnosis.spool_errors = [("t".into(), "no".into())].into()),
             ("reachability", "b: cannot hear most", |it| it.diagnosis.down = vec!["a".into(), "c".into()]),
@@ -309,6 +327,8 @@ mod tests {
             }),
             ("packets", "b: many packets get lost", |it| it.diagnosis.loses_packets = true),
             ("packets", "b>c: packets over 1400", |it| it.diagnosis.narrow_paths = [("c".into(), 1400)].into()),
+            ("packets", "segment 2 is badly joined", |it| it.diagnosis.poor_segments = vec![2]),
+            ("packets", "segment 3: round trips", |it| it.diagnosis.far_round_trip_ms = Some(800)),
             ("clocks", "b: +4 s", |it| it.ahead_ms = (4000, 9000)),
             ("clocks", "b: -60 s", |it| it.ahead_ms = (-60_010, -60_000)),
             ("disks", "b: less than", |it| it.diagnosis.disk_free_bytes = 1 << 29),
