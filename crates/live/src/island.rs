@@ -50,6 +50,8 @@ impl Request for WhichFiles {
     type Reply = Answer;
 }
 
+/// The files that count, by table and window, and when they were found.
+type Polled = BTreeMap<(String, Window), (Instant, Vec<Note>)>;
 type Answers = BTreeMap<NodeId, (Digest, Bytes)>;
 
 /// The last answer of each box that this one has asked. It stands if the box has gone, since its files may still be read.
@@ -72,7 +74,7 @@ pub struct Gathered {
 /// The coordinator's view of an island.
 pub struct Island {
     live: Live,
-    polled: Mutex<BTreeMap<(String, Window), (Instant, Vec<Note>)>>,
+    polled: Mutex<Polled>,
     unreadable: Mutex<BTreeMap<ObjectId, Instant>>,
     /// The objects that stand for those of lookup tables.
     stored: Mutex<BTreeMap<Digest, (Instant, Object)>>,
