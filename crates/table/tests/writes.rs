@@ -165,3 +165,33 @@ fn files_may_count_in_microseconds_or_nanoseconds() {
     }
     assert_refused("(ts TIMESTAMP) WITH (timestamp_format = 'unix_ns')", "ts\n1.8e18\n", "lost its last digits");
 }
+
+#[test]
+fn a_lines_number_keeps_digits_that_a_float_would_lose() {
+    let table = "(meter VARCHAR, ts TIMESTAMP, n BIGINT, kwh DECIMAL(30, 9), PRIMARY KEY (meter, ts))";
+    let body = "t meter=871687120012345671,n=9007199254740993,kwh=123456789.000000001 1800000000\n\
+                t meter=871687120012345688,n=2,kwh=0.30000000000000004 1800000000\n\
+                t meter=007 1800000000\n\
+                t,meter=01 meter=1 1800000000";
+    let (rows, reasons) = write(table, lines(1_000_000_000), body);
+    let mut rows = Vec::from_iter(rows.lines());
+    rows.sort();
+    let expected = [
+        "007,2027-01-15T08:00:00Z,,",
+        "871687120012345671,2027-01-15T08:00:00Z,9007199254740993,123456789.000000001",
+        "871687120012345688,2027-01-15T08:00:00Z,2,0.300000000",
+    ];
+    assert_eq!(rows, expected);
+    assert_eq!(reasons, ["line 4: \"meter\" is written in two ways: put it in quotes"]);
+}
+
+#[test]
+fn text_is_read_by_the_tables_marks_and_a_bare_number_has_a_point() {
+    let table = format!("{COLUMNS} WITH (decimal_mark = ',', thousands_mark = '.')");
+    for (sent, stored) in [("\"12.000\"", "12000.000"), ("\"1,5\"", "1.500"), ("12.000", "12.000"), ("1.5", "1.500")] {
+        let row = (format!("a,2027-01-15T08:00:00Z,{stored},2.5\n"), Vec::new());
+        let object = format!(r#"{{"meter": "a", "ts": "2027-01-15T08:00:00Z", "kw": {sent}, "note": 2.5}}"#);
+        assert_eq!(write(&table, WriteFormat::Json, object), row);
+        assert_eq!(write(&table, lines(1_000_000_000), format!("t,meter=a kw={sent},note=2.5 1800000000")), row);
+    }
+}

@@ -45,7 +45,7 @@ fn fill(records: &mut Records, object: &[u8]) -> std::result::Result<(), String>
             b"null" => {}
             [b'"', ..] => records.set_text(column, &serde_json::from_str::<Text>(value.get()).map_err(malformed)?.0),
             [b'{' | b'[', ..] => return Err(format!("{} holds a list or an object", excerpt(name.as_bytes()))),
-            _ => records.set_word(column, value.get()),
+            _ => records.set_number(column, value.get()),
         }
     }
     Ok(())

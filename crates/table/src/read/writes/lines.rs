@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
+use arrow::datatypes::DataType;
 use influxdb_line_protocol::{FieldValue, ParsedLine, parse_lines, split_lines};
 use xorcast_model::engine::{EngineError, Result};
 use xorcast_model::writes::Refusals;
@@ -13,6 +14,8 @@ use crate::excerpt;
 use crate::options::TimeFormat;
 
 const MEASUREMENTS_MAX: usize = 256;
+/// A double keeps any number of up to 15 digits.
+const EXACT_UNITS_MAX: f64 = 1e15;
 
 /// Each with the number of its first line, and its measurement.
 fn lines(text: &str) -> impl Iterator<Item = (u64, &str, &str)> {
@@ -45,7 +48,7 @@ pub fn read(intake: &mut Intake, measurement: &str, tick_ns: i64) -> Result<()> 
             _ if matches!(text, Cow::Owned(_)) && line.contains(char::REPLACEMENT_CHARACTER) => {
                 Err("it is not UTF-8".into())
             }
-            Some(Ok(parsed)) => fill(&mut records, &parsed, tick_ns),
+            Some(Ok(parsed)) => fill(&mut records, &parsed, line, tick_ns),
             _ => Err(match line.lines().count() - 1 {
                 0 => format!("{} is not `table,tag=value field=value time`", excerpt(line.as_bytes())),
                 more => format!("a quote is left open, and takes the next {more} lines with it"),
@@ -59,7 +62,7 @@ pub fn read(intake: &mut Intake, measurement: &str, tick_ns: i64) -> Result<()> 
     records.finish()
 }
 
-fn fill(records: &mut Records, line: &ParsedLine, tick_ns: i64) -> std::result::Result<(), String> {
+fn fill(records: &mut Records, line: &ParsedLine, text: &str, tick_ns: i64) -> std::result::Result<(), String> {
     let ticks = line.timestamp.ok_or("it has no time, so it would count twice if it were sent again")?;
     for (name, value) in line.series.tag_set.iter().flatten() {
         records.column(name).into_iter().for_each(|column| records.set_text(column, value));
@@ -69,8 +72,12 @@ fn fill(records: &mut Records, line: &ParsedLine, tick_ns: i64) -> std::result::
         match value {
             FieldValue::I64(number) => records.set_word(column, itoa::Buffer::new().format(*number)),
             FieldValue::U64(number) => records.set_word(column, itoa::Buffer::new().format(*number)),
+            FieldValue::F64(number) if is_precise_enough(*number, records.data_type(column)) => {
+                records.set_number(column, zmij::Buffer::new().format(*number).trim_end_matches(".0"))
+            }
             FieldValue::F64(number) => {
-                records.set_word(column, zmij::Buffer::new().format(*number).trim_end_matches(".0"))
+                let unclear = || format!("{} is written in two ways: put it in quotes", excerpt(name.as_bytes()));
+                records.set_number(column, as_written(text, name, *number).ok_or_else(unclear)?)
             }
             FieldValue::Boolean(flag) => records.set_word(column, if *flag { "true" } else { "false" }),
             FieldValue::String(text) => records.set_text(column, text),
@@ -78,4 +85,18 @@ fn fill(records: &mut Records, line: &ParsedLine, tick_ns: i64) -> std::result::
     }
     records.set_word(records.time_column(), itoa::Buffer::new().format(i128::from(ticks) * i128::from(tick_ns)));
     Ok(())
+}
+
+fn is_precise_enough(number: f64, column: &DataType) -> bool {
+    match column {
+        DataType::Decimal128(_, scale) => number.abs() * 10f64.powi((*scale).into()) < EXACT_UNITS_MAX,
+        _ => column.is_floating() || (column.is_integer() && number.abs() < EXACT_UNITS_MAX),
+    }
+}
+
+/// The digits of a field, which the parser gives only as a float. Of a name with escapes, the last piece is compared.
+fn as_written<'a>(line: &'a str, name: &str, number: f64) -> Option<&'a str> {
+    let pairs = line.split([',', ' ', '\t']).filter_map(|pair| pair.rsplit_once('='));
+    let mut found = pairs.filter(|(key, digits)| name.ends_with(key) && digits.parse() == Ok(number)).map(|it| it.1);
+    found.next().filter(|first| found.all(|other| other == *first))
 }

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use arrow::datatypes::{DataType, SchemaRef};
 use rustc_hash::FxHashMap;
 use xorcast_model::engine::{EngineError, Result};
 
@@ -22,6 +23,7 @@ const NAMES_KEPT_MAX: usize = 2_000;
 pub struct Records<'a, 'b> {
     intake: &'a mut Intake<'b>,
     assembler: Assembler,
+    schema: SchemaRef,
     /// For the time column, which the line protocol does not spell as the table declares.
     pub time_options: Options,
     /// What a record's number counts.
@@ -42,7 +44,19 @@ impl<'a, 'b> Records<'a, 'b> {
         let (columns, text, numbers, has_unread_value) = Default::default();
         let (assembler, time_options, spans) =
             (Assembler::new(table), table.options.clone(), vec![Span::default(); keys.len()]);
-        Self { intake, assembler, time_options, unit, keys, columns, text, spans, numbers, has_unread_value }
+        Self {
+            intake,
+            assembler,
+            schema: table.schema(),
+            time_options,
+            unit,
+            keys,
+            columns,
+            text,
+            spans,
+            numbers,
+            has_unread_value,
+        }
     }
 
     /// The table's column for a value of this name. If there is none, the value is not stored.
@@ -63,7 +77,21 @@ impl<'a, 'b> Records<'a, 'b> {
         self.intake.time_column
     }
 
-    /// For a number, or anything else that has no quotes or spaces.
+    pub fn data_type(&self, column: usize) -> &DataType {
+        self.schema.field(column).data_type()
+    }
+
+    /// A bare number always has a point. It is given the table's decimal mark, by which text is read too.
+    pub fn set_number(&mut self, column: usize, number: &str) {
+        match self.intake.table.options.decimal_mark {
+            Some(mark) if self.data_type(column).is_numeric() => {
+                self.set_word(column, &number.replace('.', mark.encode_utf8(&mut [0; 4])))
+            }
+            _ => self.set_word(column, number),
+        }
+    }
+
+    /// For a whole number, or anything else that has no quotes or spaces.
     pub fn set_word(&mut self, column: usize, word: &str) {
         let start = self.text.len() as u32;
         self.text.extend_from_slice(word.as_bytes());
@@ -121,7 +149,7 @@ impl<'a, 'b> Records<'a, 'b> {
                 let options =
                     if position == self.time_column() { &self.time_options } else { &self.intake.table.options };
                 let cells = Cells { text: &text, spans, position, width, quoting: Quoting::Csv };
-                Column { cells, field, options, numbers: Numbers::PLAIN, markers }.convert()
+                Column { cells, field, options, numbers: Numbers::new(options), markers }.convert()
             }))
         };
         let sifted = Sifted::of_cells(&self.assembler, &spans, width, convert);
