@@ -5,7 +5,7 @@ use std::fmt;
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
-use xorcast_input::{RefusedFile, Shortfall, Source, Wholeness};
+use xorcast_input::{LeftOut, ListedFile, RefusedFile, Shortfall, Source, Wholeness};
 use xorcast_model::{NodeId, SegmentId, Window};
 
 /// A job keeps its gaps for ever. `missing_boxes` is whole even so.
@@ -32,6 +32,9 @@ pub struct Gaps {
     /// By table of results.
     #[n(6)]
     pub results: BTreeMap<String, ResultGaps>,
+    /// By table, of segments that are not left out whole.
+    #[n(7)]
+    pub left_out_files: BTreeMap<String, BTreeSet<ListedFile>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -61,10 +64,19 @@ impl Gaps {
         *self == Self::default()
     }
 
+    pub fn left_out_of(&self, table: &str) -> LeftOut<'_> {
+        LeftOut { segments: &self.left_out, files: self.left_out_files.get(table) }
+    }
+
+    pub fn leaves_out_files(&self) -> bool {
+        !self.left_out.is_empty() || !self.left_out_files.is_empty()
+    }
+
     /// Whether something that was there is left out here, and not in `other`.
     pub fn leaves_out_more_than(&self, other: &Self) -> bool {
         let was_unreadable = |table, window| other.results.get(table).is_some_and(|it| it.unreadable.contains(window));
         !self.left_out.is_subset(&other.left_out)
+            || self.left_out_files.iter().any(|(table, files)| files.iter().any(|it| !other.left_out_of(table).has(it)))
             || self.results.iter().any(|(table, it)| it.unreadable.iter().any(|window| !was_unreadable(table, window)))
     }
 
@@ -104,6 +116,8 @@ impl fmt::Display for Gaps {
             .map(|window| format!("input of window {window} has expired, or went in a forced recovery"));
         let sourceless = self.sourceless.iter().map(|table| format!("table {table:?} has no source"));
         let segments = self.left_out.iter().map(|segment| format!("segment {} is left out", segment.0));
+        let unread = self.left_out_files.values().flatten();
+        let segments = segments.chain(unread.map(|it| format!("{:?} of {} is left out", it.name, it.node)));
         let shortfalls = || self.shortfalls.iter().flat_map(|it| it.sources.iter().map(|source| (it.window, source)));
         let sources = shortfalls().map(|(window, (source, shortfall))| format!("for {window}, {source} {shortfall}"));
         let explained: BTreeSet<_> = shortfalls().filter_map(|(_, (_, shortfall))| shortfall.via).collect();

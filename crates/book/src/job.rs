@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{Position, Reading, Stamp, Totals};
+use xorcast_input::{ListedFile, Position, Reading, Stamp, Totals};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{JobError, JobStats, NodeId, Object, Output, SegmentId, Shuffle, Window};
 
@@ -52,6 +52,9 @@ pub struct Submission {
     pub engine: u32,
     #[n(14)]
     pub by: Stamp,
+    /// By table, single files of other segments than those of `leave_out`.
+    #[n(15)]
+    pub leave_out_files: BTreeMap<String, BTreeSet<ListedFile>>,
 }
 
 /// How an attempt runs. None of this changes the result.

@@ -52,7 +52,10 @@ impl State {
             } else {
                 let reading = job.pin.reads.get(name)?;
                 let windows = self.windows_of(job, name);
-                files.insert(name.clone(), self.input.files_read(name, reading, &windows, &job.pin.gaps.left_out)?);
+                files.insert(
+                    name.clone(),
+                    self.input.files_read(name, reading, &windows, job.pin.gaps.left_out_of(name))?,
+                );
                 self.input.definition_at(name, reading.position)?.to_owned()
             };
             tables.push(QueryTable { name: name.clone(), definition, bytes: totals.bytes });
@@ -120,6 +123,7 @@ impl State {
         };
         let gaps = Gaps {
             left_out: leave_out.clone(),
+            left_out_files: submission.leave_out_files.clone(),
             ..self.gaps_for(asker, tables, Extent { windows, range: range.as_ref() })
         };
         let mut pin = Pin {
@@ -165,7 +169,8 @@ impl State {
         if range.is_some() && read.len() > RANGE_WINDOWS_MAX {
             return Err(Refusal::Invalid(format!("a range may have {RANGE_WINDOWS_MAX} windows at most")));
         }
-        let reading = self.input.read(table, &read, leave_out, self.position)?;
+        let reading = self.input.read(table, &read, pin.gaps.left_out_of(table), self.position)?;
+        pin.gaps.missing_boxes.extend(submission.leave_out_files.get(table).into_iter().flatten().map(|it| it.node));
         for &window in read.iter().filter(|_| !is_query_id(id)) {
             pin.given_up.extend(self.input.given_up(table, window));
             if !leave_out.is_empty() {

@@ -147,7 +147,7 @@ impl State {
         let mut touched = Touched::new();
         for (table, pinned) in job.pin.reads.clone() {
             let windows = self.windows_of(job, &table);
-            let now = self.input.read(&table, &windows, &job.pin.gaps.left_out, self.position).ok();
+            let now = self.input.read(&table, &windows, job.pin.gaps.left_out_of(&table), self.position).ok();
             let mut pinned = pinned;
             // One that came without an ID and a digest can be compared only by its totals.
             if let Some(now) = now.filter(|_| pinned.table == 0) {
@@ -155,7 +155,8 @@ impl State {
                 pinned = Reading { table: now.table, read, ..pinned };
                 job.pin.reads.insert(table.clone(), pinned);
             }
-            let is_current = self.input.since_pin(&table, &pinned, &windows, &job.pin.gaps.left_out).is_current;
+            let is_current =
+                self.input.since_pin(&table, &pinned, &windows, job.pin.gaps.left_out_of(&table)).is_current;
             // Its files may have come again before it did, and even expired. This log then does not know that it holds them.
             let may_be_later = |it: WindowState| it.changed_at > pinned.position || it.is_expired;
             let has_later_files = || windows.iter().any(|&it| may_be_later(self.input.window(&table, it)));

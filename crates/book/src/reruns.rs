@@ -78,7 +78,7 @@ impl State {
     /// Whether rows that its windows had at its pin have been written off since.
     pub fn has_written_off_input(&self, job: &Job) -> bool {
         job.pin.reads.iter().any(|(table, pinned)| {
-            let (windows, left_out) = (self.windows_of(job, table), &job.pin.gaps.left_out);
+            let (windows, left_out) = (self.windows_of(job, table), job.pin.gaps.left_out_of(table));
             let since = self.input.since_pin(table, pinned, &windows, left_out);
             let has_fewer = |now: Reading| now.rows_known < pinned.rows_known.saturating_add(since.later_rows);
             !since.is_current

@@ -101,7 +101,7 @@ fn short_boxes(job: &Job) -> BTreeSet<NodeId> {
     let gaps = &job.pin.gaps;
     let sources = gaps.shortfalls.iter().flat_map(|it| &it.sources);
     let (delivering, short): (Vec<_>, Vec<_>) =
-        sources.partition(|(_, it)| it.unnamed_files > 0 && it.awaited_files == 0 && gaps.left_out.is_empty());
+        sources.partition(|(_, it)| it.unnamed_files > 0 && it.awaited_files == 0 && !gaps.leaves_out_files());
     let delivering: BTreeSet<_> = delivering.into_iter().filter_map(|(_, it)| it.via).collect();
     let short = short.into_iter().filter_map(|(_, it)| it.via).chain(gaps.refused_files.iter().map(|it| it.node));
     gaps.missing_boxes.difference(&delivering).copied().chain(short).collect()

@@ -30,7 +30,7 @@ impl State {
     pub fn has_other_input(&self, job: &Job) -> bool {
         let has_other_files = |(table, pinned): (&String, &Reading)| {
             let windows = self.windows_of(job, table);
-            !self.input.since_pin(table, pinned, &windows, &job.pin.gaps.left_out).is_current
+            !self.input.since_pin(table, pinned, &windows, job.pin.gaps.left_out_of(table)).is_current
         };
         job.pin.reads.iter().any(has_other_files)
             || job
@@ -60,12 +60,12 @@ impl State {
 
     fn since_reading(&self, job: &Job, table: &str, pinned: &Reading) -> SincePin {
         let windows = self.windows_of(job, table);
-        let since = self.input.since_pin(table, pinned, &windows, &job.pin.gaps.left_out);
+        let since = self.input.since_pin(table, pinned, &windows, job.pin.gaps.left_out_of(table));
         let is_outdated = match self.input.table_id(table) == Some(pinned.table) {
             true => !since.is_current,
             // A result outlives its table. Another of that name says something of it only by having other files.
             false => {
-                let now = self.input.read(table, &windows, &job.pin.gaps.left_out, self.position);
+                let now = self.input.read(table, &windows, job.pin.gaps.left_out_of(table), self.position);
                 now.is_ok_and(|now| now.read.totals.rows > 0 && now.read.digest != pinned.read.digest)
             }
         };

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use xorcast_catalog::input::Command;
 use xorcast_catalog::{Applied, Delivered, Delivery, File, Intake, Position, Stamp};
 use xorcast_model::engine::TableInfo;
-use xorcast_model::{Digest, Object};
+use xorcast_model::Digest;
 use xorcast_vault::Protection;
 
 use crate::{Error, Ingester, Result};
@@ -56,12 +56,7 @@ impl Ingester {
             };
             is_new |= delivered.is_new;
             was_reread |= delivered.was_reread;
-            // A result leaves a dark segment's files out together, even those that other segments could rebuild.
-            let is_dark = |object: &Object| !object.placement.cell.members.iter().any(|&node| self.link.is_up(node));
-            let may_stand = !delivery.replaces.is_empty() || !delivered.earlier.iter().any(is_dark);
-            if delivered.earlier.is_empty()
-                || (may_stand && self.vault.is_confirmed(&delivered.earlier, Protection::Shards).await)
-            {
+            if delivered.earlier.is_empty() || self.vault.is_confirmed(&delivered.earlier, Protection::Shards).await {
                 self.check_is_stored(Vec::from_iter(delivery.parts.iter().map(|(_, file)| file))).await?;
                 return Ok(Delivered { is_new, was_reread, ..delivered });
             }

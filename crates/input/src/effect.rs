@@ -121,7 +121,7 @@ impl FileFacts {
                 effects.push(Effect::SetAside { segment, previous, rows: self.set_aside_rows });
             }
             effects.extend(known(&parts, expiries).map(|part| Effect::Known(part.content(self.blake3))));
-            effects.extend(parts.iter().filter_map(|part| removal(part, expiries)).map(Effect::Removal));
+            effects.extend(parts.iter().filter_map(|part| removal(part, self.blake3, expiries)).map(Effect::Removal));
 
             let mut notes = self.naming(window, live.len(), &claims);
             self.add_doubts(window, live.iter().find(|part| part.rows > 0), !claims.is_empty(), &mut notes);
@@ -214,8 +214,15 @@ fn known<'a>(parts: &'a [Part<'a>], expiries: &'a Expiries) -> impl Iterator<Ite
     alike.unique_by(move |part| if is_by_time { "" } else { part.head.name.as_str() })
 }
 
-fn removal(part: &Part, expiries: &Expiries) -> Option<Removal> {
+fn removal(part: &Part, blake3: Digest, expiries: &Expiries) -> Option<Removal> {
     let head = Some(part.head).filter(|it| part.rows > 0 && (it.withdrawn_at.is_some() || it.is_written_off))?;
     let (from, until) = (head.added_at, expiries.end_of(part)?);
-    Some(Removal { from, until, segment: head.segment, rows: part.rows, withdrawn_at: head.withdrawn_at })
+    Some(Removal {
+        from,
+        until,
+        segment: head.segment,
+        rows: part.rows,
+        withdrawn_at: head.withdrawn_at,
+        digest: part.content(blake3).digest,
+    })
 }

@@ -10,9 +10,9 @@ use crate::listing::{Part, join};
 use crate::shelf::hint_of_push;
 use crate::table::TableData;
 use crate::window::SegmentPart;
-use crate::{Content, File, Input, PAGE_ITEMS_MAX, Position, Refusal, Source, TableId, Totals};
+use crate::{Content, File, Input, LeftOut, ListedFile, PAGE_ITEMS_MAX, Position, Refusal, Source, TableId, Totals};
 
-/// Some windows of a table, less some segments, as they were at a position.
+/// Some windows of a table, less what is left out, as they were at a position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Reading {
     #[n(0)]
@@ -30,7 +30,7 @@ pub struct Reading {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SincePin {
-    /// Its windows have just the content that it read, but for the segments that it left out.
+    /// Its windows have just the content that it read, but for what it left out.
     pub is_current: bool,
     /// Acknowledged for its windows since.
     pub later_rows: u64,
@@ -118,47 +118,51 @@ impl Input {
             .collect()
     }
 
-    pub fn read(
+    pub fn read<'a>(
         &self,
         table: &str,
         windows: &BTreeSet<Window>,
-        left_out: &Segments,
+        left_out: impl Into<LeftOut<'a>>,
         now: Position,
     ) -> Result<Reading, Refusal> {
         let data = self.data(table).ok_or_else(|| Refusal::NoTable(table.to_owned()))?;
-        let parts = || data.segments(windows).filter(|(segment, _)| !left_out.contains(segment)).map(|(_, part)| part);
+        let left_out = left_out.into();
+        let parts = || data.segments(windows).filter(|it| !left_out.segments.contains(it.0)).map(|(_, part)| part);
+        let mut read: Content = parts().map(|part| part.content).sum();
+        let is_kept = |file: &&ListedFile| data.expiries.after(file.window, file.added_at).is_none();
+        read -= data.still_left_out(windows, left_out).filter(is_kept).map(|file| file.content).sum();
         // A file with rows in several of the windows counts once.
         let set_aside = parts().flat_map(|part| &part.set_aside_rows);
         let set_aside = set_aside.filter(|(previous, _)| previous.is_none_or(|it| !windows.contains(&it)));
         Ok(Reading {
             table: data.table.created_at,
             position: now,
-            read: parts().map(|part| part.content).sum(),
+            read,
             rows_known: windows.iter().map(|&window| data.content(window)).sum::<Content>().totals.rows,
             set_aside_rows: set_aside.fold(0, |sum, (_, &rows)| sum.saturating_add(rows)),
         })
     }
 
-    pub fn since_pin(
+    pub fn since_pin<'a>(
         &self,
         table: &str,
         reading: &Reading,
         windows: &BTreeSet<Window>,
-        left_out: &Segments,
+        left_out: impl Into<LeftOut<'a>>,
     ) -> SincePin {
         let Some(data) = self.legacies.get(table).or(self.tables.get(table)) else { return SincePin::default() };
         let (pin, is_same_table) = (reading.position, reading.table == data.table.created_at);
         let mut content: Content = windows.iter().map(|&window| data.content(window)).sum();
         let rows = content.totals.rows;
-        data.segments(windows)
-            .filter(|(segment, _)| left_out.contains(segment))
-            .for_each(|(_, it)| content -= it.content);
+        let left_out = left_out.into();
+        data.segments(windows).filter(|it| left_out.segments.contains(it.0)).for_each(|(_, it)| content -= it.content);
+        data.still_left_out(windows, left_out).filter(|_| is_same_table).for_each(|file| content -= file.content);
 
         let (mut removed_rows, mut holds, mut may_hold_unseen) = (0_u64, false, false);
         for (&window, losses) in windows.iter().filter_map(|window| data.losses.get_key_value(window)) {
             for (removal, &count) in losses.removals.iter().filter(|(removal, _)| removal.counted_at(pin)) {
                 removed_rows = removed_rows.saturating_add(removal.rows.saturating_mul(count));
-                holds |= removal.withdrawn_at.is_some() && !left_out.contains(&removal.segment);
+                holds |= removal.withdrawn_at.is_some() && !left_out.has_removed(window, removal);
             }
             // A withdrawal from the job's own history comes with its removals.
             let is_of_a_later_history =
@@ -185,14 +189,15 @@ impl Input {
     }
 
     /// `None` if some are gone. Those that have come again since will do.
-    pub fn files_read(
+    pub fn files_read<'a>(
         &self,
         table: &str,
         reading: &Reading,
         windows: &BTreeSet<Window>,
-        left_out: &Segments,
+        left_out: impl Into<LeftOut<'a>>,
     ) -> Option<Vec<File>> {
         let data = self.data(table).filter(|data| data.table.created_at == reading.table)?;
+        let left_out = left_out.into();
         let (files, then @ Content { totals, .. }) = self.files_as_of(table, windows, reading.position, left_out);
         let is_lost =
             |window| data.losses.get(window).is_some_and(|it| it.is_lost || it.lost_pins.contains(&reading.position));
@@ -208,23 +213,26 @@ impl Input {
     }
 
     /// The files that counted just before a position, and have not expired, in order of window, box and name.
-    pub fn files_as_of(
+    pub fn files_as_of<'a>(
         &self,
         table: &str,
         windows: &BTreeSet<Window>,
         position: Position,
-        left_out: &Segments,
+        left_out: impl Into<LeftOut<'a>>,
     ) -> (Vec<File>, Content) {
         let Some(data) = self.data(table) else { return Default::default() };
+        let left_out = left_out.into();
         let counted = |part: &Part| {
             (part.head.added_at < position && part.head.ended_at.is_none_or(|at| position <= at))
-                && (windows.contains(&part.window) && !left_out.contains(&part.head.segment))
+                && (windows.contains(&part.window) && !left_out.segments.contains(&part.head.segment))
                 && !data.expiries.has_taken(part)
         };
         let (mut files, mut content) = (Vec::new(), Content::default());
         for id in data.blocks_in(windows.iter().copied(), |_| true) {
             for file in data.shelf.files(id).iter() {
-                let parts = Vec::from_iter(file.parts().filter(counted));
+                let is_read =
+                    |part: &Part| left_out.files.is_none() || !left_out.has(&ListedFile::of(part, file.blake3));
+                let parts = Vec::from_iter(file.parts().filter(counted).filter(is_read));
                 content += parts.iter().map(|part| part.content(file.blake3)).sum();
                 files.extend(parts.chunk_by(Part::leads_to).map(|run| (run[0].window, join(run, file.blake3))));
             }

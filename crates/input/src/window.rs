@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::OrdMap;
 use minicbor::{Decode, Encode};
-use xorcast_model::{NodeId, SegmentId, Window};
+use xorcast_model::{Digest, NodeId, SegmentId, Window};
 
 use crate::effect::Note;
 use crate::listing::Part;
@@ -157,6 +157,8 @@ pub struct Removal {
     pub(crate) rows: u64,
     #[n(4)]
     pub(crate) withdrawn_at: Option<Position>,
+    #[n(5)]
+    pub(crate) digest: Digest,
 }
 
 impl Removal {

@@ -88,7 +88,11 @@ impl Play {
         let window = real::index_of(*real.windows.first().expect("a job has a window"));
         ensure!(WINDOWS.contains(&window), Kind::Pin, "{id} is for a window of which nothing was said");
         let (windows, without) = (schedule.map_or(vec![window], |it| it.reads(window)), real.pin.gaps.left_out.first());
-        let (read, is_provisional) = jobs.pin(model, schedule, &windows, without.map(|it| it.0));
+        let (mut read, mut is_provisional) = jobs.pin(model, schedule, &windows, without.map(|it| it.0));
+        if !real.pin.gaps.left_out_files.is_empty() {
+            read.skip_the_oldest_file();
+            is_provisional = true;
+        }
         let pinned = state.pinned_input(id).map_err(|refusal| (Kind::Pin, format!("{id}: {refusal}")))?;
 
         match &read {
@@ -185,7 +189,9 @@ impl Play {
         let real =
             state.job(id).filter(|it| it.output().is_some()).ok_or((Kind::Served, format!("{id} has gone")))?.since_pin;
         // Of an expired window, the log knows no segments.
-        if matches!(job.read, Read::Rows { without: Some(_), .. }) && model.has_ever_expired(job.window) {
+        if matches!(job.read, Read::Rows { without: Some(_), .. } | Read::Rows { skipped: Some(_), .. })
+            && model.has_ever_expired(job.window)
+        {
             return Ok(());
         }
         let is_orphaned = self.rests_on_a_lost_successor(job);

@@ -316,6 +316,7 @@ impl Author {
             Action::Backfill(Schedule::Load, window),
             Action::RunByHand { window, without: None },
             Action::RunByHand { window, without: Some(self.rng.random_range(0..2)) },
+            Action::RunWithoutAFile(window),
         ];
         let action = self.pick(&choices);
         self.add(action);

@@ -188,6 +188,17 @@ impl Sender<'_> {
                 by,
                 ..Default::default()
             }),
+            // The model cannot tell which file an overtaken request meant.
+            Action::RunWithoutAFile(index) if self.seen.position() == self.nonce => {
+                let files = self.seen.input().listed_files(TABLE, window(index)).into_iter().map(|it| it.0);
+                let leave_out_files = [(name, [files.min_by_key(|it| it.added_at)?].into())].into();
+                let Command::Submit(whole) =
+                    self.change(&Action::RunByHand { window: index, without: None }, traits)?
+                else {
+                    return None;
+                };
+                Command::Submit(Submission { leave_out_files, ..whole })
+            }
             _ => return None,
         })
     }

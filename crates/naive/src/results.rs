@@ -23,8 +23,16 @@ pub struct Job {
 
 #[derive(Clone, Debug)]
 pub enum Read {
-    Rows { table: Option<Time>, without: Option<u16>, listings: Vec<Listing> },
+    Rows { table: Option<Time>, without: Option<u16>, skipped: Option<Listing>, listings: Vec<Listing> },
     Results(Vec<Job>),
+}
+
+impl Read {
+    pub fn skip_the_oldest_file(&mut self) {
+        if let Self::Rows { skipped, listings, .. } = self {
+            *skipped = listings.iter().position(|it| it.rows > 0).map(|at| listings.remove(at));
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -37,7 +45,8 @@ impl Job {
 
     fn would_read(&self, listing: &Listing) -> bool {
         let is_left_out = matches!(self.read, Read::Rows { without, .. } if without == Some(segment_of(listing.via)));
-        self.windows().contains(&listing.window) && !is_left_out
+        let is_skipped = matches!(self.read, Read::Rows { skipped: Some(it), .. } if it.from == listing.from);
+        self.windows().contains(&listing.window) && !is_left_out && !is_skipped
     }
 
     fn holdings(&self, model: &Model) -> Vec<Listing> {
@@ -98,7 +107,7 @@ impl Jobs {
         let is_read = |it: &&Listing| windows.contains(&it.window) && Some(segment_of(it.via)) != without;
         let listings = model.live().filter(is_read).copied().collect();
         let is_whole = windows.iter().all(|&it| model.verdict(it, schedule.is_some()).is_whole());
-        (Read::Rows { table: model.table, without, listings }, !is_whole || without.is_some())
+        (Read::Rows { table: model.table, without, skipped: None, listings }, !is_whole || without.is_some())
     }
 
     /// Just before the table is dropped.
@@ -176,9 +185,10 @@ impl Jobs {
             && self.0.iter().filter(is_successor).any(|it| it.was_restored && !it.is_committed)
     }
 
-    /// Rows that its windows have now, in files that it did not read.
+    /// Rows that its windows have now, in files that they did not have at its pin.
     pub fn later_rows(&self, model: &Model, job: &Job) -> u64 {
-        let read = job.listings();
+        let mut read = job.listings();
+        read.extend(if let Read::Rows { skipped, .. } = job.read { skipped } else { None });
         let is_new = |it: &Listing| !read.iter().any(|old| (old.file.1, old.window) == (it.file.1, it.window));
         match &job.read {
             Read::Results(results) => results.iter().map(|it| self.later_rows(model, it)).sum(),

@@ -316,6 +316,8 @@ pub enum Action {
         window: Window,
         without: Option<u16>,
     },
+    /// It leaves out the window's oldest file with rows.
+    RunWithoutAFile(Window),
     // The grid itself.
     /// The scheduler submits what is due.
     Start,

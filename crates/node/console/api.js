@@ -22,6 +22,7 @@
  * @property {string[]} missing_boxes
  * @property {{node: string, name: string, reason: string}[]} refused_files
  * @property {number[]} left_out_segments
+ * @property {{node: string, name: string}[]} left_out_files
  * @property {MissingSource[]} missing_sources
  * @property {string[]} tables_without_sources
  * @property {string[]} expired_windows

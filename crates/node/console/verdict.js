@@ -113,6 +113,7 @@ function warning(job) {
     ...expired_windows.map((window) => `Input of ${window} had expired`),
     ...tables_without_sources.map((table) => `Table ${table} has no source, so no receipt vouches for it`),
     ...left_out_segments.map((segment) => `Segment ${segment} was cut off and left out`),
+    ...(job.left_out_files.length ? [`Could not be read in time: ${names(job.left_out_files.map((it) => `${it.node}/${it.name}`))}`] : []),
     ...[...debts].map(([debt, sources]) => {
       const labels = sources.map(({ node, source }) => (source === "." ? node : source.startsWith("@") ? source : `${node}/${source}`));
       return labels.length === 1 ? `${labels[0]} ${debt}` : `Each of ${labels.length} sources ${debt}: ${labels.join(", ")}`;

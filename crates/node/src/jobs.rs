@@ -182,6 +182,14 @@ impl Node {
             name: file.name,
             reason: file.reason,
         });
+        let left_out_files = job.pin.gaps.left_out_files.iter().flat_map(|(table, files)| {
+            files.iter().map(|file| api::LeftOutFile {
+                table: table.clone(),
+                window: file.window.to_string(),
+                node: self.link.grid().name(file.node),
+                name: xorcast_catalog::Label::bare(&file.name),
+            })
+        });
         api::Job {
             job_id: job.id,
             state,
@@ -202,6 +210,7 @@ impl Node {
             given_up_boxes: self.names(&job.pin.given_up),
             refused_files: refused_files.collect(),
             left_out_segments: job.pin.gaps.left_out.iter().map(|segment| segment.0).collect(),
+            left_out_files: left_out_files.collect(),
             missing_sources,
             tables_without_sources: job.pin.gaps.sourceless.into_iter().collect(),
             expired_windows: job.pin.gaps.expired.iter().map(Window::to_string).collect(),

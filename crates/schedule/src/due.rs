@@ -16,9 +16,10 @@ use crate::arrivals::{Arrivals, Awaited};
 use crate::close::{Nearness, nearness};
 use crate::deadline::{Deadline, grace_ms};
 use crate::history::{Ending, History, Query};
-use crate::lateness::{Course, Verdicts, left_out, without};
+use crate::lateness::{Course, Verdicts, is_partial};
 use crate::pages::Pages;
 use crate::{LOOSE_WINDOWS, RECENT_WINDOWS};
+use crate::reach::Access;
 
 /// A schedule that is slower than its windows skips some, and catches them up when it can.
 const RUNNING_JOBS_MAX: usize = 4;
@@ -217,10 +218,11 @@ impl Outlook<'_> {
         let (result, is_late) = (history.result(), self.is_late(closed.of, window));
         let obstacles = self.obstacles(&query.tables, window, range);
         let skips_slow = reason != Reason::Behind && obstacles.may_skip_slow(result, is_late);
-        let leave_out = if skips_slow { obstacles.all() } else { obstacles.unreadable.clone() };
-        let is_behind = !obstacles.slow.is_subset(&leave_out) && (is_late || result.is_some());
+        let left_out_from = if skips_slow { Access::Slow } else { Access::Unreadable };
+        let leave_out = obstacles.gaps(left_out_from);
+        let is_behind = !skips_slow && obstacles.has(Access::Slow) && (is_late || result.is_some());
         let has_rows = |(table, rows): &(&String, u64)| match schedule_behind(table) {
-            _ if !leave_out.is_empty() => obstacles.leave_rows(&leave_out),
+            _ if !leave_out.is_empty() => obstacles.leave_rows(left_out_from),
             Some(_) => true,
             None => *rows > 0,
         };
@@ -228,7 +230,7 @@ impl Outlook<'_> {
             // A rerun must not lack input that the last result had.
             Some(result) => {
                 gaps.expired.is_empty()
-                    && leave_out.is_subset(&left_out(result))
+                    && obstacles.are_missing_from(result, Access::Unreadable)
                     && (history.is_backfilling() || !self.state.lacks_input_of(result))
             }
             None => (gaps.is_empty() && leave_out.is_empty()) || input.iter().any(has_rows),
@@ -251,13 +253,14 @@ impl Outlook<'_> {
             format,
             options: JobOptions { s: schedule.options.s.min(self.faults_max as u16), ..schedule.options },
             provisional: true,
-            leave_out: BTreeSet::new(),
-            unreadable_results: BTreeMap::new(),
+            leave_out: leave_out.left_out,
+            leave_out_files: leave_out.left_out_files,
+            unreadable_results: leave_out.results.into_iter().map(|(table, it)| (table, it.unreadable)).collect(),
             schedule: Some(name.clone()),
             engine: STAGE_SEMANTICS,
             by: self.stamp(),
         };
-        Some((if is_behind { Reason::Behind } else { reason }, without(submission, leave_out)))
+        Some((if is_behind { Reason::Behind } else { reason }, submission))
     }
 
     fn reason(&self, closed: &ClosedWindow, query: &Query, gaps: &Gaps) -> Option<Reason> {
@@ -273,12 +276,12 @@ impl Outlook<'_> {
             return (has_files && !self.expects_results(closed, gaps, grace_end_unix_ms)).then_some(Reason::Owed);
         };
         // A job that tried in vain to read what the result lacks is no reason to make that result again.
-        let is_partial = !history.is_backfilling() && history.result().is_some_and(|it| !left_out(it).is_empty());
+        let was_partial = !history.is_backfilling() && history.result().is_some_and(is_partial);
         match history.ending(last) {
             Ending::Running => return None,
             _ if history.is_backfill_due() => return Some(Reason::Owed),
             Ending::Unreadable(unix_ms) if !self.has_passed(unix_ms, RETRY_DELAY_MS) => return None,
-            Ending::Interrupted | Ending::Unreadable(_) if !is_partial => return Some(Reason::Owed),
+            Ending::Interrupted | Ending::Unreadable(_) if !was_partial => return Some(Reason::Owed),
             Ending::GivenUp if last.sql != query.sql && history.result().is_none() => {
                 return Some(Reason::Owed);
             }
@@ -288,16 +291,17 @@ impl Outlook<'_> {
         if self.can_shed_withdrawn_rows(last) {
             return Some(Reason::Owed);
         }
-        let (pinned, was_out) = (&last.pin.gaps, left_out(last));
-        let tables = query.tables.iter().filter(|_| !was_out.is_empty());
+        let pinned = &last.pin.gaps;
+        let tables = query.tables.iter().filter(|_| is_partial(last));
         let obstacles = self.obstacles(tables, closed.window, query.range.as_ref());
-        let still_out = was_out.intersection(&obstacles.all()).count();
-        let (is_back, is_final_now) = (still_out < was_out.len(), gaps.is_empty() && still_out == 0);
+        let is_back = pinned.leaves_out_more_than(&obstacles.gaps(Access::Slow));
+        let is_still_slow = obstacles.are_partly_among(pinned, Access::Slow);
+        let is_final_now = gaps.is_empty() && !is_still_slow && !obstacles.are_partly_among(pinned, Access::Unreadable);
         if is_final_now && last.is_provisional() {
             return Some(Reason::BecameFinal);
         }
         if !(is_back || self.state.has_other_input(last) || lacks_other_things(pinned, gaps)) {
-            return (!obstacles.slow.is_disjoint(&was_out)).then_some(Reason::Behind);
+            return is_still_slow.then_some(Reason::Behind);
         }
         if is_final_now {
             return Some(Reason::Corrected);
@@ -394,7 +398,7 @@ impl Outlook<'_> {
         let is_pressed = self.state.is_urgent(job) && self.is_within_reserve(of, window);
         is_early
             && !is_pressed
-            && left_out(job).is_empty()
+            && !is_partial(job)
             && self.state.gaps_in(&tables, &job.windows, job.pin.range.as_ref(), true).is_empty()
     }
 

@@ -3,55 +3,26 @@
 //! Unreadable input is left out at once. Slow input is left out once the window is late. The job that reads it too then
 //! comes *behind* that result, and holds nothing up. This owns no clock and no socket.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use xorcast_catalog::{Job, Position, RankedSchedule, State, Submission, schedule_behind};
-use xorcast_model::{Moment, SegmentId, Window};
+use xorcast_catalog::{Gaps, Job, Position, RankedSchedule, State, schedule_behind};
+use xorcast_model::{Moment, Window};
 
 use crate::deadline::Deadline;
 use crate::due::Outlook;
+use crate::obstacles::{Obstacles, Part, Portion};
 use crate::reach::{Access, Reach};
 
 /// Repair moves objects without changing a window's input.
 const VERDICT_AGE_MS_MAX: u64 = 10_000;
 
-/// The unit in which input is left out.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Part {
-    /// All files that it took in.
-    Segment(SegmentId),
-    /// Of a table of results.
-    Result(String, Window),
+pub(crate) fn is_partial(job: &Job) -> bool {
+    job.pin.gaps.leaves_out_more_than(&Gaps::default())
 }
 
-pub(crate) type Parts = BTreeSet<Part>;
-
-pub(crate) fn left_out(job: &Job) -> Parts {
-    let gaps = &job.pin.gaps;
-    let results =
-        gaps.results.iter().flat_map(|(table, it)| it.unreadable.iter().map(|&it| Part::Result(table.clone(), it)));
-    gaps.left_out.iter().copied().map(Part::Segment).chain(results).collect()
-}
-
-pub(crate) fn without(mut submission: Submission, parts: Parts) -> Submission {
-    for part in parts {
-        match part {
-            Part::Segment(segment) => submission.leave_out.insert(segment),
-            Part::Result(table, window) => submission.unreadable_results.entry(table).or_default().insert(window),
-        };
-    }
-    submission
-}
-
-#[derive(Clone, Copy, Default)]
-struct Portion {
-    access: Access,
-    has_rows: bool,
-}
-
-type Portions = BTreeMap<Part, Portion>;
+type Portions = Vec<Portion>;
 
 /// A table, a window, and the range that is read for it.
 type Key = (String, Window, Option<[Window; 2]>);
@@ -73,13 +44,18 @@ impl Verdicts {
 
     fn of_files(&self, state: &State, table: &str, window: Window) -> Portions {
         self.remembered((table.to_owned(), window, None), state.input().window(table, window).changed_at, || {
-            let mut portions = Portions::new();
-            for file in state.files_in(table, &[window].into()) {
-                let portion = portions.entry(Part::Segment(file.segment)).or_default();
-                portion.access = portion.access.max(self.reach.access(&file.objects));
-                portion.has_rows |= file.rows > 0;
+            let mut alike = BTreeMap::<_, Vec<_>>::new();
+            for (file, objects) in state.input().listed_files(table, window) {
+                let access = self.reach.access(&objects);
+                alike.entry((file.segment, access)).or_default().extend((access != Access::Sound).then_some(file));
             }
-            portions
+            let portion = |((segment, access), files): (_, Vec<_>)| Portion {
+                table: table.into(),
+                part: Part::Files(segment, files.into()),
+                access,
+                has_rows: true,
+            };
+            alike.into_iter().map(portion).collect()
         })
     }
 
@@ -91,7 +67,7 @@ impl Verdicts {
             || {
                 let portion = |(read, job): (Window, Job)| {
                     let access = self.reach.access(job.stored_objects());
-                    (Part::Result(table.to_owned(), read), Portion { access, has_rows: read >= window })
+                    Portion { table: table.into(), part: Part::Result(read), access, has_rows: read >= window }
                 };
                 state.results_read(table, &[window].into(), range).map(portion).collect()
             },
@@ -105,30 +81,6 @@ impl Verdicts {
             *entry = (as_of, judge());
         }
         entry.1.clone()
-    }
-}
-
-/// What is in the way of one job.
-#[derive(Default)]
-pub(crate) struct Obstacles {
-    pub unreadable: Parts,
-    pub slow: Parts,
-    /// Those with rows for the job's own window, and not only for its lookback.
-    with_rows: Parts,
-}
-
-impl Obstacles {
-    pub fn leave_rows(&self, left_out: &Parts) -> bool {
-        !self.with_rows.is_subset(left_out)
-    }
-
-    pub fn all(&self) -> Parts {
-        &self.unreadable | &self.slow
-    }
-
-    /// Whether a job without the slow input would be of use: the window is late, or its result lacks that input too.
-    pub fn may_skip_slow(&self, result: Option<&Job>, is_late: bool) -> bool {
-        result.map_or(is_late && self.leave_rows(&self.all()), |it| self.slow.is_subset(&left_out(it)))
     }
 }
 
@@ -151,11 +103,7 @@ impl Outlook<'_> {
     ) -> Obstacles {
         let mut found = Obstacles::default();
         let mut add = |portions: Portions, is_own: bool| {
-            for (part, Portion { access, has_rows }) in portions {
-                found.with_rows.extend((has_rows && is_own).then(|| part.clone()));
-                found.slow.extend((access == Access::Slow).then(|| part.clone()));
-                found.unreadable.extend((access == Access::Unreadable).then_some(part));
-            }
+            found.0.extend(portions.into_iter().map(|it| Portion { has_rows: it.has_rows && is_own, ..it }));
         };
         for table in tables.into_iter().filter(|_| !self.verdicts.reach.is_clear()) {
             if schedule_behind(table).is_some() {
@@ -166,7 +114,7 @@ impl Outlook<'_> {
                 add(self.verdicts.of_files(self.state, table, read), read >= window);
             }
         }
-        Obstacles { slow: &found.slow - &found.unreadable, ..found }
+        found
     }
 
     pub(crate) fn is_late(&self, of: &RankedSchedule, window: Window) -> bool {
@@ -182,9 +130,9 @@ impl Outlook<'_> {
     pub(crate) fn course(&self, of: &RankedSchedule, job: &Job) -> Course {
         let Some(&window) = job.windows.last() else { return Course::Clear };
         let obstacles = self.obstacles(job.pin.tables.keys(), window, job.pin.range.as_ref());
-        if !obstacles.unreadable.is_subset(&left_out(job)) || self.state.has_written_off_input(job) {
+        if !obstacles.are_missing_from(job, Access::Unreadable) || self.state.has_written_off_input(job) {
             return Course::Stuck;
-        } else if obstacles.slow.is_subset(&left_out(job)) {
+        } else if obstacles.are_missing_from(job, Access::Slow) {
             return Course::Clear;
         }
         let result = self.state.result(&of.name, window);

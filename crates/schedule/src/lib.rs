@@ -14,6 +14,7 @@ mod due;
 mod history;
 mod lateness;
 mod needs;
+mod obstacles;
 mod pace;
 mod pages;
 mod publisher;

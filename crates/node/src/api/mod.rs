@@ -203,6 +203,9 @@ pub struct Job {
     pub missing_boxes: Vec<String>,
     pub refused_files: Vec<RefusedFile>,
     pub left_out_segments: Vec<u16>,
+    /// Of other segments.
+    #[serde(default)]
+    pub left_out_files: Vec<LeftOutFile>,
     pub missing_sources: Vec<MissingSource>,
     /// Nobody vouches for these.
     pub tables_without_sources: Vec<String>,
@@ -242,6 +245,14 @@ pub struct Job {
     pub timeline: Vec<Event>,
     /// Give this as `before` to list older jobs.
     pub position: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct LeftOutFile {
+    pub table: String,
+    pub window: String,
+    pub node: String,
+    pub name: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -145,3 +145,18 @@ async fn a_small_segment_is_read_again_once_it_is_back_though_another_stays_away
     [15, 16].into_iter().for_each(|node| site.network.heal(NodeId(node)));
     assert!(site.job(-1, ".2", 30).await.left_out_segments.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_unreadable_file_takes_no_other_of_its_segment_with_it() {
+    let site = Site::start(Grid::uniform(3, 5), 2, |_| 0).await;
+    site.deliver(0..15, -1).await;
+    site.nodes.iter().for_each(|node| node.note_configured_s(1));
+    assert!(left_out_after_losing(&site, 11..12, [13, 14], &[]).await.is_empty());
+    let job = site.job(-1, "", 0).await;
+    let named = Vec::from_iter(job.left_out_files.iter().map(|it| format!("{}/{}", it.node, it.name)));
+    assert_eq!((named, &job.missing_boxes[..]), (vec!["n011/a".into()], &["n011".to_owned()][..]));
+    assert!(job.provisional && !job.outdated);
+    site.assert_output(&job, (0..15).filter(|&it| it != 11)).await;
+    [13, 14].into_iter().for_each(|node| site.network.heal(NodeId(node)));
+    assert!(site.job(-1, ".2", 30).await.left_out_files.is_empty());
+}

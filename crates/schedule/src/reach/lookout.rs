@@ -1,13 +1,14 @@
 //! Finds out, for the leader, what holds scheduled work up. It sends next to nothing until some of that is late or has failed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::Leadership;
-use xorcast_model::{NodeId, Object, SegmentId};
+use xorcast_model::{NodeId, Object, ObjectId, SegmentId};
 use xorcast_net::{Lateness, Link};
 use xorcast_vault::{Vault, margin};
 
@@ -27,6 +28,8 @@ const PING_DELAY_MAX: Duration = Duration::from_millis(150);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// Each takes half a kilobyte. One that is forgotten costs a job that fails, and finds it again.
 const WITNESSES_MAX: usize = 2_000;
+/// Each takes about 40 bytes.
+const UNREADABLE_OBJECTS_MAX: usize = 200_000;
 /// By then its window may have expired.
 const WITNESS_AGE_MAX: Duration = Duration::from_secs(3_600);
 
@@ -36,9 +39,17 @@ pub struct Lookout {
     findings: watch::Sender<Findings>,
     /// When work was last seen to be late, and how old a sounding may be for it.
     doubt: Mutex<Option<(Instant, Duration)>>,
-    /// One unreadable object leaves out its whole segment, so it stands for the others. Oldest first.
-    witnesses: Mutex<VecDeque<(Instant, Object)>>,
+    /// Oldest first.
+    witnesses: Mutex<VecDeque<Witness>>,
     behind: Mutex<BTreeSet<String>>,
+}
+
+/// An unreadable object that is checked again for all of its cell that the same keepers lack.
+struct Witness {
+    since: Instant,
+    object: Object,
+    lacking: Arc<BTreeSet<NodeId>>,
+    stands_for: Vec<ObjectId>,
 }
 
 impl Lookout {
@@ -89,21 +100,31 @@ impl Lookout {
     /// Asks the keepers whether they still have these, for work that has failed or is late.
     pub async fn check_packs(&self, objects: &[Object]) {
         let unreadable = self.unreadable(objects).await;
-        // An output's cell is one box, and it stands for no other output.
-        let stands_for =
-            |it: &Object| (it.placement.cell.clone(), (it.placement.cell.members.len() == 1).then_some(it.id));
-        let by_cell = BTreeMap::from_iter(unreadable.into_iter().map(|it| (stands_for(it.0), it)));
-        let mut witnesses = self.witnesses.lock();
-        self.update(|findings| {
-            for (object, lacking) in by_cell.into_values() {
-                if findings.unreadable.insert(object.id, lacking).is_none() {
-                    tracing::warn!(object = ?object.id, "too few boxes have some stored input");
-                    witnesses.push_back((Instant::now(), object.clone()));
-                }
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        let known = self.findings.borrow().unreadable.clone();
+        for (object, lacking) in unreadable {
+            // An output's cell is one box, and it stands for no other output.
+            let cell = &object.placement.cell;
+            if known.get(&object.id).is_none_or(|it| **it != lacking) {
+                alike.entry((cell, (cell.members.len() == 1).then_some(object.id), lacking)).or_default().push(object);
             }
-            let excess = witnesses.len().saturating_sub(WITNESSES_MAX);
-            witnesses.drain(..excess).for_each(|(_, object)| _ = findings.unreadable.remove(&object.id));
-        });
+        }
+        let mut witnesses = self.witnesses.lock();
+        for ((.., lacking), objects) in alike {
+            let (object, stands_for) = (objects[objects.len() - 1].clone(), objects.iter().map(|it| it.id).collect());
+            tracing::warn!(object = ?object.id, alike = objects.len(), "too few boxes have some stored input");
+            witnesses.push_back(Witness { since: Instant::now(), object, lacking: lacking.into(), stands_for });
+        }
+        let mut objects: usize = witnesses.iter().map(|it| it.stands_for.len()).sum();
+        while witnesses.len() > WITNESSES_MAX || (objects > UNREADABLE_OBJECTS_MAX && witnesses.len() > 1) {
+            objects -= witnesses.pop_front().map_or(0, |it| it.stands_for.len());
+        }
+        self.publish(&witnesses);
+    }
+
+    fn publish(&self, witnesses: &VecDeque<Witness>) {
+        let objects = witnesses.iter().flat_map(|it| it.stands_for.iter().map(|&id| (id, it.lacking.clone())));
+        self.update(|findings| findings.unreadable = Arc::new(objects.collect()));
     }
 
     /// Those that too few keepers on sound segments confirm, the worst last, each with the keepers that lack it.
@@ -135,22 +156,19 @@ impl Lookout {
     async fn watch_witnesses(&self) {
         loop {
             sleep(RECHECK_INTERVAL).await;
-            let objects = Vec::from_iter(self.witnesses.lock().iter().map(|(_, object)| object.clone()));
+            let objects = Vec::from_iter(self.witnesses.lock().iter().map(|it| it.object.clone()));
             let mut verdicts = BTreeMap::from_iter(objects.iter().map(|it| (it.id, None)));
             verdicts.extend(self.unreadable(&objects).await.into_iter().map(|(it, lacking)| (it.id, Some(lacking))));
             let mut witnesses = self.witnesses.lock();
-            self.update(|Findings { unreadable, .. }| {
-                witnesses.retain(|(since, object)| {
-                    match verdicts.remove(&object.id) {
-                        Some(Some(lacking)) if since.elapsed() < WITNESS_AGE_MAX => {
-                            unreadable.insert(object.id, lacking)
-                        }
-                        Some(_) => unreadable.remove(&object.id),
-                        None => None,
-                    };
-                    unreadable.contains_key(&object.id)
-                });
+            witnesses.retain_mut(|witness| match verdicts.get(&witness.object.id) {
+                Some(Some(lacking)) if witness.since.elapsed() < WITNESS_AGE_MAX => {
+                    witness.lacking = lacking.clone().into();
+                    true
+                }
+                Some(_) => false,
+                None => true,
             });
+            self.publish(&witnesses);
         }
     }
 

@@ -21,8 +21,8 @@ pub use self::lookout::Lookout;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Findings {
     pub poor: BTreeSet<SegmentId>,
-    /// Some objects that could not be read, each with the keepers that have said that they lack it.
-    pub unreadable: BTreeMap<ObjectId, BTreeSet<NodeId>>,
+    /// Objects that could not be read, each with the keepers that have said that they lack it.
+    pub unreadable: Arc<BTreeMap<ObjectId, Arc<BTreeSet<NodeId>>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{AuditEntry, Gaps, Job, JobFilter, JobState, Leadership, PAGE_ITEMS_MAX, State};
+use xorcast_catalog::{
+    AuditEntry, Gaps, Job, JobFilter, JobState, Label, Leadership, ListedFile, PAGE_ITEMS_MAX, State,
+};
 use xorcast_model::{Digest, NodeId, Window};
 use xorcast_toy::Row;
 
@@ -229,10 +231,11 @@ impl Service<'_> {
     }
 
     fn check_later_rows(&self, job: &Job, window: Window, pinned: &Input, present: &Input) -> Check {
-        let later = present.iter().filter(|(id, _)| !pinned.contains_key(id) && !self.is_left_out(id.0, &job.pin.gaps));
+        let later =
+            present.iter().filter(|(id, _)| !pinned.contains_key(id) && !self.is_left_out(id, window, &job.pin.gaps));
         let (rows, said) = (later.map(|(_, rows)| rows.len() as u64).sum::<u64>(), job.since_pin.later_rows);
         // A file that was taken out and listed again counts as later, too.
-        let is_exact = job.pin.gaps.left_out.is_empty() && !self.record.borrow().may_have_taken_back(window);
+        let is_exact = !job.pin.gaps.leaves_out_files() && !self.record.borrow().may_have_taken_back(window);
         if said < rows || is_exact && said > rows {
             return Err((Promise::Final, format!("job {} says that {said} rows came later, not {rows}", job.id)));
         }
@@ -240,8 +243,15 @@ impl Service<'_> {
     }
 
     /// A file of the named source may have come through any segment.
-    fn is_left_out(&self, node: Option<NodeId>, gaps: &Gaps) -> bool {
-        let Some(node) = node else { return !gaps.left_out.is_empty() };
+    fn is_left_out(&self, id: &FileId, window: Window, gaps: &Gaps) -> bool {
+        let is_meant = |it: &ListedFile| {
+            let name = self.record.borrow().files[id].name.clone();
+            it.window == window && id.0.is_none_or(|node| node == it.node) && Label::bare(&it.name) == name
+        };
+        if gaps.left_out_of(TABLE).files().any(is_meant) {
+            return true;
+        }
+        let Some(node) = id.0 else { return !gaps.left_out.is_empty() };
         self.world.scenario.grid.segment_of(node).is_some_and(|segment| gaps.left_out.contains(&segment))
     }
 
@@ -269,7 +279,7 @@ impl Service<'_> {
             return Err((Promise::Retention, "its input has expired, and it does not say so".into()));
         }
         for (id, file) in record.files.iter().filter(|_| !has_expired) {
-            let is_left_out = self.is_left_out(id.0, gaps);
+            let is_left_out = self.is_left_out(id, window, gaps);
             if is_past(file.acknowledged(window)) && !file.is_disowned && !is_left_out && !input.contains_key(id) {
                 return Err((Promise::Durable, format!("{} was acknowledged, and is not listed", file.name)));
             }

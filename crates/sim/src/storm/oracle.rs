@@ -71,7 +71,7 @@ impl<'a> Oracle<'a> {
             let job = self.result(window, weather).await;
             self.readable_files_lacking(&job, window, weather, |node| weather.has_wiped(node)).await.is_empty()
                 && has_all
-                && job.provisional != job.left_out_segments.is_empty()
+                && job.provisional != (job.left_out_segments.is_empty() && job.left_out_files.is_empty())
         };
         if !until(PROGRESS_LIMIT, is_settled).await {
             self.world.history.broke(Promise::Progress, format!("{window} has not caught up after the storm"));
@@ -92,8 +92,8 @@ impl<'a> Oracle<'a> {
         insist(self.world, weather.spared_box(), async |node| node.await_result(&query).await).await.job
     }
 
-    /// Checks the job's bytes and what it says that it lacks. Gives the listed files that it has not read, of the segments whose
-    /// files can all be read without the boxes that are `is_lost`.
+    /// Checks the job's bytes and what it says that it lacks. Gives the listed files with rows that it has not read, and that can be
+    /// read without the boxes that are `is_lost`.
     async fn readable_files_lacking(
         &self,
         job: &api::Job,
@@ -123,12 +123,7 @@ impl<'a> Oracle<'a> {
                 history.broke(Promise::Final, format!("{id} lacks {name}, and does not say so"));
             }
         }
-        let lost = listed.iter().filter(|file| file.objects.iter().any(|it| margin(it, &is_lost) < 0));
-        let lost = BTreeSet::from_iter(lost.map(|file| file.segment));
-        listed
-            .into_iter()
-            .filter(|it| !read.contains(&it.name) && !lost.contains(&it.segment))
-            .map(|it| it.name)
-            .collect()
+        let is_readable = |file: &xorcast_catalog::File| file.rows > 0 && file.objects.iter().all(|it| margin(it, &is_lost) >= 0);
+        listed.into_iter().filter(|it| !read.contains(&it.name) && is_readable(it)).map(|it| it.name).collect()
     }
 }

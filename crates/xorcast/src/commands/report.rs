@@ -53,6 +53,9 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
             source.table
         ))?;
     }
+    for file in job.left_out_files.iter().take(KEYS_NAMED_MAX) {
+        print(format_args!("  {:?} of {} could not be read in time", file.name, file.node))?;
+    }
     for table in &job.tables_without_sources {
         print(format_args!("  Table {table} has no source, so no receipt vouches for it"))?;
     }

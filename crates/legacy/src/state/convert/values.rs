@@ -66,7 +66,16 @@ impl From<Gaps> for book::Gaps {
         });
         let refused_files = refused_files.into_iter().map(Into::into).collect();
         let results = results.into_iter().map(|(table, gaps)| (table, gaps.into())).collect();
-        Self { missing_boxes, refused_files, left_out, shortfalls: shortfalls.collect(), expired, sourceless, results }
+        Self {
+            missing_boxes,
+            refused_files,
+            left_out,
+            shortfalls: shortfalls.collect(),
+            expired,
+            sourceless,
+            results,
+            ..Self::default()
+        }
     }
 }
 

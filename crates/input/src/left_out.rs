@@ -1,0 +1,99 @@
+//! What a provisional job does not read: whole segments, and single files of others.
+
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+use xorcast_model::{Digest, NodeId, Object, SegmentId, Window};
+
+use crate::listing::{Head, Part};
+use crate::table::TableData;
+use crate::window::Removal;
+use crate::{Content, Input, Position};
+
+/// A file's rows in one window. It says what they add to the window's sums, so leaving it out takes no look at any file.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct ListedFile {
+    #[n(0)]
+    pub window: Window,
+    #[n(1)]
+    pub added_at: Position,
+    #[n(2)]
+    pub segment: SegmentId,
+    #[n(3)]
+    pub node: NodeId,
+    #[n(4)]
+    pub name: String,
+    #[n(5)]
+    pub content: Content,
+}
+
+#[derive(Clone, Copy)]
+pub struct LeftOut<'a> {
+    pub segments: &'a BTreeSet<SegmentId>,
+    /// Of other segments.
+    pub files: Option<&'a BTreeSet<ListedFile>>,
+}
+
+impl<'a> From<&'a BTreeSet<SegmentId>> for LeftOut<'a> {
+    fn from(segments: &'a BTreeSet<SegmentId>) -> Self {
+        Self { segments, files: None }
+    }
+}
+
+impl ListedFile {
+    pub(crate) fn of(part: &Part, blake3: Digest) -> Self {
+        let Head { added_at, segment, node, ref name, .. } = *part.head;
+        Self { window: part.window, added_at, segment, node, name: name.clone(), content: part.content(blake3) }
+    }
+
+    fn is_meant_by(&self, window: Window, removal: &Removal) -> bool {
+        (self.window, self.added_at, self.segment) == (window, removal.from, removal.segment)
+            && self.content.digest == removal.digest
+    }
+}
+
+impl<'a> LeftOut<'a> {
+    pub fn is_empty(self) -> bool {
+        self.segments.is_empty() && self.files().next().is_none()
+    }
+
+    pub fn files(self) -> impl Iterator<Item = &'a ListedFile> {
+        self.files.into_iter().flatten()
+    }
+
+    pub fn has(self, file: &ListedFile) -> bool {
+        self.segments.contains(&file.segment) || self.files.is_some_and(|files| files.contains(file))
+    }
+
+    pub(crate) fn has_removed(self, window: Window, removal: &Removal) -> bool {
+        self.segments.contains(&removal.segment) || self.files().any(|file| file.is_meant_by(window, removal))
+    }
+}
+
+impl TableData {
+    /// The single files of these windows that have been neither withdrawn nor written off.
+    pub fn still_left_out<'a>(
+        &'a self,
+        windows: &'a BTreeSet<Window>,
+        left_out: LeftOut<'a>,
+    ) -> impl Iterator<Item = &'a ListedFile> {
+        left_out.files().filter(|file| {
+            let mut removals = self.losses.get(&file.window).into_iter().flat_map(|it| it.removals.keys());
+            windows.contains(&file.window) && !removals.any(|it| file.is_meant_by(file.window, it))
+        })
+    }
+}
+
+impl Input {
+    /// Those with rows that a job would read now, each with its objects.
+    pub fn listed_files(&self, table: &str, window: Window) -> Vec<(ListedFile, Vec<Object>)> {
+        let (Some(data), mut listed) = (self.data(table), Vec::new()) else { return Vec::new() };
+        for id in data.blocks_in([window], |_| true) {
+            for file in data.shelf.files(id).iter() {
+                let parts = file.live_parts(&data.expiries).filter(|part| part.window == window && part.rows > 0);
+                listed.extend(parts.map(|part| (ListedFile::of(&part, file.blake3), part.file(file.blake3).objects)));
+            }
+        }
+        listed
+    }
+}
