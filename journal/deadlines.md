@@ -41,6 +41,5 @@ A lost route is relayed by the leader's neighbours, with the code that rebuilds 
 ## Limits
 
 - Where all routes are bad alike, nothing is left out. A leader gives up the lead only if the trouble began in its term, or two other segments are known to reach each other.
-- A commit needs witnesses on most boxes that seem up. With half of all boxes behind lossy uplinks, that can outlast the deadline.
 - A revision may not leave out more than the window's result did. If a poor segment's first file comes after that result, later rows of sound segments wait for the whole job.
 - A segment that is always far thinner than the rest counts as poor whenever a job is late for any cause.

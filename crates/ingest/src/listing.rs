@@ -4,8 +4,8 @@ use std::io::{self, Read};
 
 use xorcast_catalog::input::Command;
 use xorcast_catalog::{Applied, Delivered, Delivery, File, Intake, Position, Stamp};
-use xorcast_model::engine::TableInfo;
 use xorcast_model::Digest;
+use xorcast_model::engine::TableInfo;
 use xorcast_vault::Protection;
 
 use crate::{Error, Ingester, Result};

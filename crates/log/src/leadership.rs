@@ -149,17 +149,23 @@ impl Leadership {
         }
     }
 
-    /// True once most of the boxes that are up have synced, and enough for any three quarters to include one.
+    /// True once most of the boxes that are up and not known to be late have synced, and enough for any three quarters to include one.
     pub async fn have_most_boxes_note(&self, request: impl Message) -> bool {
         let (context, (enough, is_enough)) = (self.context.clone(), oneshot::channel());
         let ask = async move {
             let boxes = context.boxes();
-            let needed = || 1 + (context.boxes_up().len() / 2).max(boxes.len() - three_quarters(boxes.len()));
+            // Half of all boxes may be behind one thin uplink.
+            let is_prompt = |node: &NodeId| !context.link.has_been_late(*node, xorcast_net::Lateness::Costly);
+            let prompt = || context.boxes_up().into_iter().filter(is_prompt).count();
+            let needed = || 1 + (prompt() / 2).max(boxes.len() - three_quarters(boxes.len()));
             let mut replies =
                 pin!(context.survey_by_segment::<()>(context.pace.stretch(WITNESS_WAIT_MAX), &boxes, &request));
             let mut noted = 0;
-            while noted < needed() && replies.next().await.is_some() {
-                noted += 1;
+            while noted < needed() {
+                match tokio::time::timeout(context.pace.heartbeat, replies.next()).await {
+                    Ok(None) => break,
+                    reply => noted += usize::from(reply.is_ok()),
+                }
             }
             _ = enough.send(noted >= needed());
             replies.count().await;

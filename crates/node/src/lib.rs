@@ -23,6 +23,7 @@ mod policy;
 mod push;
 mod push_receipt;
 mod queries;
+mod query_gate;
 mod recent_parts;
 mod retention;
 mod runner;

@@ -48,6 +48,7 @@ pub struct Node {
     pub(crate) policy: Policy,
     pub(crate) clock: Clock,
     pub(crate) copies: Arc<crate::upkeep::Reports>,
+    pub(crate) query_lines: Arc<crate::query_gate::Lines>,
     pub(crate) recent_parts: Arc<crate::recent_parts::RecentParts>,
     pub(crate) query_room: Arc<crate::small_queries::Room>,
     pub(crate) result_columns: Arc<schedule::KnownColumns>,
@@ -122,6 +123,7 @@ impl Node {
             policy,
             clock,
             copies: Arc::default(),
+            query_lines: Arc::default(),
             recent_parts: Arc::default(),
             query_room,
             result_columns: Arc::default(),
@@ -136,6 +138,7 @@ impl Node {
         };
         node.streams = Some(Streams::start(node.ingester(), disk.clone(), seed, node.stop.clone()).await?);
         runner::serve_phases(&node);
+        crate::query_gate::serve(&node);
         crate::monitor::serve(&node);
         node.spawn(runner::run(node.clone()));
         node.spawn(crate::abandoned::end_queries(node.clone()));

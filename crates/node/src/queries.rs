@@ -100,10 +100,11 @@ struct Choice {
 }
 
 impl Node {
-    /// Returns as soon as the input is pinned.
+    /// Returns as soon as it has been admitted, and its input is pinned.
     pub async fn start_query(&self, who: &str, request: api::Sql) -> Result<api::StartedQuery> {
         let prepared =
             self.prepare(who, self.study(&request.sql, request.format).await?, request, Following::Detached).await?;
+        let _turn = self.admit_query(&prepared.submission).await?;
         let job = self.pin_query(&prepared).await?;
         let (notices, provisional) = (self.notices(&prepared, &job), job.is_provisional() || prepared.is_in_doubt);
         Ok(api::StartedQuery { job: api::Job { provisional, ..self.view(job) }, notices })
@@ -119,9 +120,12 @@ impl Node {
         } else if only_if_small {
             return Err(Error::new(ErrorKind::NotNow, "the query needs a job"));
         }
+        let turn = self.admit_query(&prepared.submission).await?;
         let ((mut reply, replied), node, who) = (oneshot::channel(), self.clone(), who.to_owned());
         self.spawn_for_request(async move {
-            let outcome = match node.pin_query(&prepared).await {
+            let pinned = node.pin_query(&prepared).await;
+            drop(turn);
+            let outcome = match pinned {
                 Err(error) => Err(error),
                 Ok(job) => {
                     let answer = async {

@@ -50,6 +50,8 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
             first_seen.retain(|key, _| running.contains(key));
             running.into_iter().for_each(|key| _ = first_seen.entry(key).or_insert_with(Instant::now));
             let is_waiting = |job: &Job| started.get(&key_of(job)).is_some_and(|it| *it.is_waiting.borrow());
+            let stuck = state.running_jobs().filter(|job| is_waiting(job)).map(|job| job.id.clone()).collect();
+            *node.query_lines.stuck_jobs.lock() = stuck;
             let is_behind = |job: &Job| node.lookout.is_behind(&job.id);
             for queued in queue(state, now_unix_ms, |job| first_seen[&key_of(job)].elapsed(), is_waiting, is_behind) {
                 let Queued { job, place, is_pressing, is_admitted, .. } = queued;

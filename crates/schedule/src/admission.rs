@@ -67,6 +67,18 @@ pub fn queue<'a>(
     jobs
 }
 
+/// From just before its window closes until it has a result, unless that is overdue.
+pub fn is_first_schedule_pressed(state: &State, now_unix_ms: i64) -> bool {
+    state.ranked_schedules().first().is_some_and(|first| {
+        let is_due = |job: &Job| {
+            job.schedule.as_ref() == Some(&first.name)
+                && state.is_urgent(job)
+                && u128::from(now_unix_ms.abs_diff(job.submitted.unix_ms)) < WAIT_MAX.as_millis()
+        };
+        nearness(state, first, now_unix_ms) == Nearness::Closing || state.running_jobs().any(is_due)
+    })
+}
+
 fn admitted(jobs: &[Queued], schedules: &[RankedSchedule], closing: Option<usize>) -> Vec<usize> {
     let (scheduled, queries): (Vec<_>, Vec<_>) = (0..jobs.len()).partition(|&it| jobs[it].job.schedule.is_some());
     let best = scheduled.iter().copied().min_by_key(|&it| jobs[it].claim());

@@ -37,7 +37,7 @@ use xorcast_live::{Island, Live};
 use xorcast_model::{Digest, Shuffle, Window, wire};
 use xorcast_net::Link;
 
-pub use admission::{Queued, queue};
+pub use admission::{Queued, is_first_schedule_pressed, queue};
 pub use close::is_quiet_for;
 pub use deadline::Deadline;
 pub use due::{backlog, due_commands};

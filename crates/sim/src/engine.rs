@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use xorcast_model::engine::{Engine, Plan, Query, Result, Sink, TableInfo, TimedSink};
+use xorcast_model::engine::{Engine, Outline, Plan, Query, Result, Scan, Sink, TableInfo, TimedSink};
 use xorcast_model::writes::{Sighting, Write, Written};
 use xorcast_model::{Digest, Patience, Window};
 use xorcast_toy::{Row, TimedRow, Toy};
@@ -67,6 +67,17 @@ impl Engine for NamedFiles {
         let rows = rows_of(name);
         xorcast_toy::chunks(&rows).into_iter().try_for_each(sink)?;
         Ok(rows.len() as u64)
+    }
+
+    /// A query must name its windows.
+    fn outline(&self, query: &Query, _: &[String]) -> Result<Outline> {
+        let mut outline = Outline { sql: query.sql.clone(), ..Outline::default() };
+        for table in query.tables.iter().filter(|it| query.sql.contains(&it.name)) {
+            let window_s = self.parse_table(&table.definition)?.window_s;
+            outline.tables.push(table.name.clone());
+            outline.scans.push(Scan { table: table.name.clone(), window_s, time_column: None, times_unix_s: None });
+        }
+        Ok(outline)
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {

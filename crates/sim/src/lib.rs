@@ -26,6 +26,7 @@ use std::time::Duration;
 pub use history::{Promise, Violation};
 pub use scenario::{Regime, Scenario};
 pub use storm::islands::scenario as island_scenario;
+pub use storm::overload::scenario as overload_scenario;
 pub use storm::scenario as storm_scenario;
 pub use streams::scenario as streams_scenario;
 use tokio::runtime::{Builder, RngSeed};
@@ -78,6 +79,12 @@ pub fn run_on_islands(scenario: &Scenario) -> Outcome {
 /// Senders write to boxes that are struck, and retry through others.
 pub fn run_streams(scenario: &Scenario) -> Outcome {
     let (outcome, panic) = simulate(scenario, streams::run);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
+/// A schedule runs while every box is slow, and queries flood in.
+pub fn run_overloaded(scenario: &Scenario) -> Outcome {
+    let (outcome, panic) = simulate(scenario, storm::overload::run);
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 

@@ -35,6 +35,9 @@ struct Arguments {
     /// Write streams to boxes that are struck, and check every final result
     #[arg(long, conflicts_with_all = ["service", "storms", "islands"])]
     streams: bool,
+    /// Run a schedule while every box is slow, and queries flood in
+    #[arg(long, conflicts_with_all = ["service", "storms", "islands", "streams"])]
+    overload: bool,
     /// The time that each fsync takes, or a range to draw it from [default: by the seed]
     #[arg(long, value_name = "MIN[-MAX]", value_delimiter = '-')]
     fsync_ms: Vec<u64>,
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         Arguments { storms: true, .. } => (storm_scenario, run_in_storm),
         Arguments { islands: true, .. } => (island_scenario, run_on_islands),
         Arguments { streams: true, .. } => (streams_scenario, run_streams),
+        Arguments { overload: true, .. } => (xorcast_sim::overload_scenario, xorcast_sim::run_overloaded),
         Arguments { service: true, .. } => (Scenario::in_service, run),
         _ => (Scenario::from_seed, run),
     };

@@ -251,7 +251,7 @@ pub async fn relieve(world: &World<'_>, fault: Fault, victims: &[NodeId]) {
     join_all(victims.iter().copied().map(relieve)).await;
 }
 
-fn set_speed(world: &World<'_>, node: NodeId, cpu_cost: Duration, sync_latency: RangeInclusive<Duration>) {
+pub fn set_speed(world: &World<'_>, node: NodeId, cpu_cost: Duration, sync_latency: RangeInclusive<Duration>) {
     world.process(node).inspect(|process| process.cpu.set_simulated_cost(cpu_cost));
     world.disks[&node].set_sync_latencies(sync_latency);
 }

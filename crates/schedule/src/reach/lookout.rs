@@ -13,6 +13,7 @@ use xorcast_net::{Lateness, Link};
 use xorcast_vault::{Vault, margin};
 
 use super::routes::Routes;
+use super::unrest::Unrest;
 use super::{Findings, Reach, sounding};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,6 +43,7 @@ pub struct Lookout {
     /// Oldest first.
     witnesses: Mutex<VecDeque<Witness>>,
     behind: Mutex<BTreeSet<String>>,
+    unrest: Mutex<Unrest>,
 }
 
 /// An unreadable object that is checked again for all of its cell that the same keepers lack.
@@ -56,12 +58,15 @@ impl Lookout {
     /// From now on this box answers soundings.
     pub fn new(link: Link, vault: Vault) -> Self {
         sounding::serve(&link);
-        let (findings, doubt, witnesses, behind) = Default::default();
-        Self { link, vault, findings, doubt, witnesses, behind }
+        let (findings, doubt, witnesses, behind, unrest) = Default::default();
+        Self { link, vault, findings, doubt, witnesses, behind, unrest }
     }
 
     pub fn reach(&self, least_faults_max: usize) -> Reach {
-        let down = self.link.health().borrow().down.clone();
+        let mut down = self.link.health().borrow().down.clone();
+        if self.are_all_slow() {
+            down.retain(|&node| self.unrest.lock().is_gone(node, Instant::now()));
+        }
         Reach::new(self.link.grid(), down, self.findings.borrow().clone(), least_faults_max)
     }
 
@@ -74,6 +79,19 @@ impl Lookout {
     pub async fn far_round_trip(&self) -> Option<Duration> {
         let began = Instant::now();
         Some(sounding::far_round_trip(&self.link, self.link.id().0.into()).await?.min(began.elapsed()))
+    }
+
+    fn are_all_slow(&self) -> bool {
+        self.unrest.lock().is_general(&self.link.grid(), self.link.id(), Instant::now())
+    }
+
+    async fn watch_unrest(&self) {
+        let mut health = self.link.health();
+        loop {
+            let down = health.borrow_and_update().down.clone();
+            self.unrest.lock().note(&down, Instant::now());
+            let Ok(()) = health.changed().await else { return };
+        }
     }
 
     /// Resolves once something has been found since this call.
@@ -148,8 +166,9 @@ impl Lookout {
     /// What an earlier term found is forgotten.
     pub(crate) async fn run(&self, lead: &Leadership) {
         self.witnesses.lock().clear();
+        *self.unrest.lock() = Unrest::default();
         self.update(|findings| *findings = Findings::default());
-        tokio::join!(self.watch_own_uplink(lead), self.watch_routes(lead), self.watch_witnesses());
+        tokio::join!(self.watch_own_uplink(lead), self.watch_routes(lead), self.watch_witnesses(), self.watch_unrest());
     }
 
     /// A box may come back, or get its old disk again.
@@ -193,7 +212,7 @@ impl Lookout {
         let (elected_at, mut has_seen_calm) = (Instant::now(), false);
         loop {
             sleep(LOOK_INTERVAL).await;
-            let doubt = self.doubt.lock().filter(|(at, _)| at.elapsed() < CALM);
+            let doubt = self.doubt.lock().filter(|(at, _)| at.elapsed() < CALM && !self.are_all_slow());
             let Some((_, age_max)) = doubt else {
                 has_seen_calm |= elected_at.elapsed() >= SETTLING_TIME;
                 last_poor.clear();
@@ -206,7 +225,7 @@ impl Lookout {
             sounded_at = Some(Instant::now());
             let routes = self.sound(own).await;
             self.doubt.lock().iter_mut().for_each(|(_, age_max)| *age_max = SOUNDING_INTERVAL_MAX);
-            let Some(routes) = routes else { continue };
+            let Some(routes) = routes.filter(|_| !self.are_all_slow()) else { continue };
             let poor = routes.poor_segments(own);
             let is_poor = |node| grid.segment_of(node).is_some_and(|it| poor.contains(&it));
             if poor.contains(&own) {

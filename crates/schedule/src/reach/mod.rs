@@ -7,6 +7,7 @@
 mod lookout;
 mod routes;
 mod sounding;
+mod unrest;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

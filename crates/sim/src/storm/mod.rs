@@ -4,6 +4,7 @@
 pub mod islands;
 mod live_oracle;
 mod oracle;
+pub mod overload;
 mod weather;
 
 use std::time::Duration;
@@ -53,7 +54,8 @@ pub fn scenario(seed: u64) -> Scenario {
     }
 }
 
-pub async fn run(world: &World<'_>) {
+/// Sets the schedule. Gives its windows, and what its query does.
+async fn begin(world: &World<'_>) -> (Vec<Window>, &'static str) {
     let first = Window::containing(world.unix_ms() / 1000, WINDOW_S);
     let windows = Vec::from_iter((0..WINDOWS).map(|it| xorcast_catalog::window_after(first, it * i64::from(WINDOW_S))));
     let verb = world.pick(&["group", "group", "rekey", "combine", "sort"]);
@@ -62,7 +64,11 @@ pub async fn run(world: &World<'_>) {
     world.history.note(&schedule.sql);
     insist(world, NodeId(0), async |node| node.create_table(WHO, format!("{TABLE} {WINDOW_S}")).await).await;
     insist(world, NodeId(0), async |node| node.set_schedule(WHO, schedule.clone()).await).await;
+    (windows, verb)
+}
 
+pub async fn run(world: &World<'_>) {
+    let (windows, verb) = begin(world).await;
     let oracle = Oracle::new(world, verb);
     let collect = async |node| join_all(windows.iter().map(|&window| collect(world, &oracle, node, window))).await;
     let judge = async {

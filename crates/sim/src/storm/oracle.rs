@@ -56,7 +56,8 @@ impl<'a> Oracle<'a> {
         world.history.note(format_args!("{} after {took_ms} ms, without {:?}", job.job_id, job.left_out_segments));
         world.history.count(format!("first results within {:2} s", (took_ms / 3_000 + 1) * 3));
         world.history.count(format!("first results that leave out {} segments", job.left_out_segments.len()));
-        let lacking = self.readable_files_lacking(&job, window, weather, |node| !weather.spares(node)).await;
+        let lacking =
+            self.readable_files_lacking(&job, window, weather.spared_box(), |node| !weather.spares(node)).await;
         if let Some(name) = lacking.iter().find(|&it| self.files.borrow().get(it).is_some_and(|it| it.is_before_close))
         {
             world.history.broke(Promise::RightBytes, format!("{} lacks {name}, which could be read", job.job_id));
@@ -69,7 +70,9 @@ impl<'a> Oracle<'a> {
         let is_settled = async || {
             let has_all = self.files.borrow().values().filter(|it| it.window == window).count() == all;
             let job = self.result(window, weather).await;
-            self.readable_files_lacking(&job, window, weather, |node| weather.has_wiped(node)).await.is_empty()
+            self.readable_files_lacking(&job, window, weather.spared_box(), |node| weather.has_wiped(node))
+                .await
+                .is_empty()
                 && has_all
                 && job.provisional != (job.left_out_segments.is_empty() && job.left_out_files.is_empty())
         };
@@ -94,11 +97,11 @@ impl<'a> Oracle<'a> {
 
     /// Checks the job's bytes and what it says that it lacks. Gives the listed files with rows that it has not read, and that can be
     /// read without the boxes that are `is_lost`.
-    async fn readable_files_lacking(
+    pub async fn readable_files_lacking(
         &self,
         job: &api::Job,
         window: Window,
-        weather: &Weather<'_>,
+        via: NodeId,
         is_lost: impl Fn(NodeId) -> bool,
     ) -> Vec<String> {
         let (id, history) = (&job.job_id, &self.world.history);
@@ -109,8 +112,7 @@ impl<'a> Oracle<'a> {
             let pieces: Vec<_> = node.output(id, 0).await?.pieces.try_collect().await?;
             Ok((BTreeSet::from_iter(input.files.into_values().flatten().map(|it| it.name)), listed, pieces.concat()))
         };
-        let Ok((read, listed, output)) = timeout(REQUEST_WAIT, insist(self.world, weather.spared_box(), look)).await
-        else {
+        let Ok((read, listed, output)) = timeout(REQUEST_WAIT, insist(self.world, via, look)).await else {
             history.broke(Promise::Durable, format!("{id} cannot be read"));
             return Vec::new();
         };
@@ -123,7 +125,8 @@ impl<'a> Oracle<'a> {
                 history.broke(Promise::Final, format!("{id} lacks {name}, and does not say so"));
             }
         }
-        let is_readable = |file: &xorcast_catalog::File| file.rows > 0 && file.objects.iter().all(|it| margin(it, &is_lost) >= 0);
+        let is_readable =
+            |file: &xorcast_catalog::File| file.rows > 0 && file.objects.iter().all(|it| margin(it, &is_lost) >= 0);
         listed.into_iter().filter(|it| !read.contains(&it.name) && is_readable(it)).map(|it| it.name).collect()
     }
 }

@@ -1,0 +1,45 @@
+//! Tells when all boxes are slow, from how they come and go. It reads no clock.
+//!
+//! Any box then seems down now and again, and any route poor. To leave input out or hand over the lead would only begin the
+//! work anew. A bad uplink looks the same from behind it, but for the neighbours, which stay.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use xorcast_model::{Grid, NodeId};
+
+/// A box is restless if it has come back twice in this time. After a power cut all come back once.
+const MEMORY: Duration = Duration::from_secs(30);
+/// While most are, a box is gone only once it has been down for so long.
+const ABSENCE_MIN: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(super) struct Unrest {
+    down_since: BTreeMap<NodeId, Instant>,
+    /// The last but one, and the last.
+    returns: BTreeMap<NodeId, [Option<Instant>; 2]>,
+}
+
+impl Unrest {
+    pub fn note(&mut self, down: &BTreeSet<NodeId>, now: Instant) {
+        for (node, _) in self.down_since.extract_if(.., |node, _| !down.contains(node)) {
+            let returns = self.returns.entry(node).or_default();
+            *returns = [returns[1], Some(now)];
+        }
+        down.iter().for_each(|&node| _ = self.down_since.entry(node).or_insert(now));
+    }
+
+    /// Whether most neighbours of the box `own` are restless, and most of all boxes.
+    pub fn is_general(&self, grid: &Grid, own: NodeId, now: Instant) -> bool {
+        let is_restless =
+            |node: &&NodeId| self.returns.get(node).and_then(|it| it[0]).is_some_and(|at| now - at < MEMORY);
+        let are_most = |nodes: Vec<NodeId>| 2 * nodes.iter().filter(is_restless).count() > nodes.len();
+        grid.segment_of(own).is_some_and(|it| are_most(grid.nodes_on(it).filter(|&it| it != own).collect()))
+            && are_most(grid.nodes().collect())
+    }
+
+    pub fn is_gone(&self, node: NodeId, now: Instant) -> bool {
+        self.down_since.get(&node).is_some_and(|&since| now - since >= ABSENCE_MIN)
+    }
+}
