@@ -45,8 +45,9 @@ pub struct Meters {
 /// How a collector writes its readings down.
 #[derive(Clone, Copy, Debug)]
 pub struct Filing {
-    /// Of the 15 minutes that the readings fill.
     pub start_unix_s: i64,
+    /// The readings fill this time, at the rate that gives [`Meters::rows`] in 15 minutes.
+    pub window_s: usize,
     /// From one reading of a meter to the next. There are as many times more meters.
     pub period_s: usize,
     /// Each file has the rows that arrived in this time.
@@ -57,7 +58,7 @@ pub struct Filing {
 
 impl Default for Filing {
     fn default() -> Self {
-        Self { start_unix_s: WINDOW_START_UNIX_S, period_s: 1, file_s: 60, late_share: 0.0 }
+        Self { start_unix_s: WINDOW_START_UNIX_S, window_s: WINDOW_S, period_s: 1, file_s: 60, late_share: 0.0 }
     }
 }
 
@@ -91,7 +92,8 @@ impl Meters {
     }
 
     fn write_all(&self, has_lookup: bool, filing: Filing, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
-        require(WINDOW_S.is_multiple_of(filing.file_s), "a file's seconds must divide 900")?;
+        require((1..=WINDOW_S).contains(&filing.window_s), "a window has 1 to 900 seconds")?;
+        require(filing.window_s.is_multiple_of(filing.file_s), "a file's seconds must divide the window's")?;
         require(WINDOW_S.is_multiple_of(filing.period_s), "the period must divide 900")?;
         require((0.0..=1.0).contains(&filing.late_share), "the share of late rows must be from 0 to 1")?;
         let box_count = self.segments.saturating_mul(self.nodes_per_segment);
@@ -107,7 +109,7 @@ impl Meters {
             ),
             false => (SCHEMA_SQL, FEEDER_LOAD_SQL.to_owned()),
         };
-        let folder = Folder::create(dir, definition, &job, boxes.len() * WINDOW_S / filing.file_s, progress)?;
+        let folder = Folder::create(dir, definition, &job, boxes.len() * filing.window_s / filing.file_s, progress)?;
         let schema = Table::parse(definition).map_err(io::Error::other)?.schema();
         let heard = lay_out(self.segments, self.nodes_per_segment, meter_count as usize, self.shape, self.seed);
         if has_lookup {
@@ -122,7 +124,7 @@ impl Meters {
 
     fn write_box(
         &self,
-        Filing { start_unix_s, period_s, file_s, late_share }: Filing,
+        Filing { start_unix_s, window_s, period_s, file_s, late_share }: Filing,
         node: usize,
         sites: &[Site],
         schema: &SchemaRef,
@@ -131,13 +133,13 @@ impl Meters {
         let random = &mut random_for(self.seed, "box", node);
         let mut meters: Vec<_> = sites.iter().map(|site| Meter::new(self.seed, site.meter_number)).collect();
         let names: Vec<_> = sites.iter().map(Site::names).collect();
-        let mut arrivals: Vec<Vec<Arrival>> = (0..WINDOW_S).map(|_| Vec::new()).collect();
+        let mut arrivals: Vec<Vec<Arrival>> = (0..window_s).map(|_| Vec::new()).collect();
         let mut late_random = random_for(self.seed, "late", node);
         let mut late_s = || {
             let is_late = late_share > 0.0 && late_random.random_bool(late_share);
             if is_late { (late_random.random_range(1..=DAY_S / WINDOW_S) * WINDOW_S) as i64 } else { 0 }
         };
-        let files = WINDOW_S / file_s;
+        let files = window_s / file_s;
         for file in 0..files {
             let mut row_count = 0;
             let seconds = (file * file_s..(file + 1) * file_s).map(|second| {
@@ -200,7 +202,7 @@ fn send(
         });
         let fraction = (delay_s * 2f64.powi(32)) as u64 as u32;
         let arrival = Arrival { fraction, second: second as u16, revision, site: site as u32, values };
-        arrivals[(second + delay_s as usize).min(WINDOW_S - 1)].push(arrival);
+        arrivals[(second + delay_s as usize).min(arrivals.len() - 1)].push(arrival);
     }
 }
 

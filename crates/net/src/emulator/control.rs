@@ -23,7 +23,7 @@ pub enum Command {
     Cut(NodeId, bool),
     BlockMulticast(bool),
     DelayMs(u16),
-    Isolate(bool),
+    UplinkLossPercent(u8),
 }
 
 pub struct EmulatorControl(NetworkConfig);
@@ -43,9 +43,9 @@ impl EmulatorControl {
         self.ask(self.0.find_box(node)?.segment, &Command::Cut(node, cut)).await.map(drop)
     }
 
-    /// The boxes of a segment that is isolated hear only each other.
-    pub async fn set_isolated(&self, segment: SegmentId, isolated: bool) -> io::Result<()> {
-        self.ask(segment, &Command::Isolate(isolated)).await.map(drop)
+    /// Of the frames to and from other segments. At 100, its boxes hear only each other.
+    pub async fn set_uplink_loss(&self, segment: SegmentId, percent: u8) -> io::Result<()> {
+        self.ask(segment, &Command::UplinkLossPercent(percent)).await.map(drop)
     }
 
     pub async fn set_multicast_blocked(&self, segment: SegmentId, blocked: bool) -> io::Result<()> {

@@ -46,7 +46,7 @@ pub struct Segment {
     random: SmallRng,
     cut: BTreeSet<NodeId>,
     multicast_blocked: bool,
-    is_isolated: bool,
+    uplink_loss: f64,
     /// One for each attached box.
     pub ports: BTreeMap<NodeId, Port>,
     pub bundle_bytes_max: usize,
@@ -70,7 +70,7 @@ impl Segment {
             random,
             cut,
             multicast_blocked: false,
-            is_isolated: false,
+            uplink_loss: 0.0,
             ports,
             bundle_bytes_max: BUNDLE_BYTES_MAX,
             bundles,
@@ -83,7 +83,7 @@ impl Segment {
             Command::Cut(node, true) => _ = self.cut.insert(node),
             Command::Cut(node, false) => _ = self.cut.remove(&node),
             Command::BlockMulticast(blocked) => self.multicast_blocked = blocked,
-            Command::Isolate(isolated) => self.is_isolated = isolated,
+            Command::UplinkLossPercent(percent) => self.uplink_loss = f64::from(percent.min(100)) / 100.0,
             Command::DelayMs(ms) => self.delay = Duration::from_millis(ms.into()),
         }
         self.channel.traffic
@@ -101,7 +101,7 @@ impl Segment {
     fn enqueue(&mut self, now: Time, from: Option<NodeId>, record: Record) {
         let allowed = from.map_or(record.segment == self.id && record.to.is_some(), |node| !self.cut.contains(&node));
         if allowed
-            && (from.is_some() || !self.is_isolated)
+            && (from.is_some() || !self.random.random_bool(self.uplink_loss))
             && record.datagram.len() <= DATAGRAM_BYTES_MAX
             && let Some(leaves_at) =
                 self.channel.admit_late(self.ticks.map_or(now, |[before, _]| before), now, &record.datagram)
@@ -123,6 +123,7 @@ impl Segment {
         let last = self.ticks.map_or(now, |[_, last]| last);
         self.ticks = self.channel.is_busy(last + BUSY_TIME_MIN).then_some([last, now]);
         while let Some(Queued { from, record, .. }) = self.queue.pop_front_if(|queued| queued.leaves_at <= now) {
+            let is_lost_on_uplink = record.segment != self.id && self.random.random_bool(self.uplink_loss);
             let mut deliver = |node: NodeId, port: &mut Port, is_for_everyone: bool| {
                 let lost = self.cut.contains(&node) || self.loss > 0.0 && self.random.random_bool(self.loss);
                 if !lost {
@@ -133,7 +134,7 @@ impl Segment {
                 Some(node) if record.segment == self.id => {
                     _ = self.ports.get_mut(&node).map(|port| deliver(node, port, false))
                 }
-                Some(_) if self.is_isolated => {}
+                Some(_) if is_lost_on_uplink => {}
                 Some(_) => {
                     let bundles = self.bundles.entry(record.segment).or_default();
                     if bundles

@@ -1,16 +1,20 @@
 //! The options of `xorcast bench`, and the presets that stand for some of them.
 
 use std::ffi::OsString;
+use std::ops::Range;
 use std::path::PathBuf;
 
+use anyhow::Result;
 use clap::{Parser, ValueEnum};
 use serde::Serialize;
-use xorcast_workload::Shape;
+use xorcast_workload::{Filing, Shape};
 
 use crate::cluster::{Fault, GridArgs};
 use crate::commands::ShuffleArg;
-use crate::generate::{Workload, count};
+use crate::generate::{Recipe, Workload, count};
 
+/// 120 GB of CSV over 400 boxes.
+const ROWS_PER_BOX: u64 = 5_050_000;
 const FULL_GRID: &str = "--segments 16 --nodes-per-segment 25";
 const QUARTER_GRID: &str = "--segments 4 --nodes-per-segment 25";
 const STANDING: &str = "--clock standing --faults 12 --repeats 20";
@@ -105,6 +109,15 @@ pub struct Args {
     pub further_queries: u8,
     #[arg(long, value_enum, default_value_t)]
     pub further_kind: FurtherKind,
+    /// On the storm clock: the length of a window. --rows stays that of 15 minutes
+    #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = clap::value_parser!(u16).range(60..=900))]
+    pub window_seconds: u16,
+    /// On the storm clock: half of these segments are cut off, the leader's too, and the others dark. One more loses 80% on its uplink
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..))]
+    pub storm_segments: u16,
+    /// On the storm clock: the schedule's
+    #[arg(long, value_name = "SECONDS", default_value_t = 15.0, value_parser = seconds)]
+    pub deadline: f64,
     /// Kill and restart every box after the untimed ingest. Jobs then find their input as they would an old window
     #[arg(long)]
     pub power_cut: bool,
@@ -138,6 +151,8 @@ pub enum Clock {
     Standing,
     /// Only the cost of taking files in, through spools and into windows of 15 minutes. Each repeat has a new cluster
     Ingest,
+    /// Consecutive windows of one table by the wall clock: a calm one, one with a storm for each repeat, and the return
+    Storm,
 }
 
 #[derive(Clone, Copy, Debug, Default, ValueEnum)]
@@ -210,6 +225,8 @@ pub enum Preset {
     Fleet,
     /// As fleet, on 80 x 25 boxes, with 35 million meters and 60 faults. It takes 20 machines or more
     Large,
+    /// The fleet's load on 12 x 25 boxes by the wall clock, with three segments struck for three windows
+    Storm,
 }
 
 impl Preset {
@@ -243,6 +260,7 @@ impl Preset {
             Self::Large => {
                 &["--segments 80 --nodes-per-segment 25", STANDING, THIN_AND_SPARSE, "--rows 5.2e8 --faults 60"]
             }
+            Self::Storm => &["--segments 12 --nodes-per-segment 25 --clock storm --mbps 20 --period 60 --rows 7.8e7"],
             Self::LateRows => &[QUARTER_GRID, "--clock ingest --repeats 1 --late-share 0.01"],
         }
     }
@@ -255,6 +273,17 @@ impl Args {
         let preset = preset.options().iter().flat_map(|options| options.split(' '));
         let before = ["xorcast bench"].into_iter().chain(preset).map(OsString::from);
         Self::parse_from(before.chain(std::env::args_os().skip(2)))
+    }
+
+    pub fn filing(&self) -> Filing {
+        Filing { period_s: self.period, file_s: self.file_seconds, late_share: self.late_share, ..Filing::default() }
+    }
+
+    /// For these boxes, or else for all.
+    pub fn recipe(&self, filing: Filing, boxes: Option<Range<usize>>) -> Result<Recipe> {
+        let rows = self.rows.unwrap_or(ROWS_PER_BOX * self.grid.grid()?.members.len() as u64);
+        let Self { workload, shape, seed, compact: is_compact, .. } = *self;
+        Ok(Recipe { workload, size: self.grid.size(), rows, shape, seed, boxes, is_compact, filing })
     }
 
     pub fn seed_of_run(&self, run: usize) -> u64 {

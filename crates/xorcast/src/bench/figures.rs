@@ -59,7 +59,7 @@ pub struct Summary {
     pub runs: usize,
     pub figures: BTreeMap<String, Spread>,
     #[serde(skip)]
-    order: Vec<String>,
+    pub order: Vec<String>,
 }
 
 impl Run {

@@ -7,6 +7,7 @@ mod ingest;
 mod meeting;
 mod session;
 mod standing;
+mod storm;
 
 use std::path::Path;
 
@@ -23,13 +24,10 @@ use self::session::Session;
 use crate::config::{CONFIG_FILE, Config};
 use crate::exit::{bad_input, print};
 use crate::files::{WholeFile, sha256_of, temporary_folder, write_json};
-use crate::generate::{Recipe, Workload};
+use crate::generate::Workload;
 use crate::host::now_unix_ms;
 use crate::input::boxes_needed;
 use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs};
-
-/// 120 GB of CSV over 400 boxes.
-const ROWS_PER_BOX: u64 = 5_050_000;
 
 pub async fn bench(args: Args) -> Result<()> {
     let mut args = args.with_preset();
@@ -51,6 +49,12 @@ pub async fn bench(args: Args) -> Result<()> {
         return Err(bad_input("--clock ingest runs on one machine, without faults"));
     }
     let folder = temporary_folder()?;
+    if args.clock == Clock::Storm {
+        if args.cluster.is_some() || args.data.is_some() || args.faults > 0 || args.workload != Workload::Meters {
+            return Err(bad_input("--clock storm runs on one machine, with its own input and its own faults"));
+        }
+        return storm::run(&args, folder.path()).await;
+    }
     let output = folder.path().join("output.csv");
     let (task, expected_sha256) = prepare(&mut args, folder.path(), &output).await?;
     if args.clock == Clock::Standing {
@@ -118,11 +122,10 @@ async fn prepare(args: &mut Args, folder: &Path, output: &Path) -> Result<(Task,
         }
     }
     if args.data.is_none() {
-        let (size, boxes) = (args.grid.size(), args.grid.grid()?.members.len());
+        let size = args.grid.size();
         let first_box = |segment: &u16| usize::from(*segment) * usize::from(size.1);
         let (first, last) =
             (args.only_segment.iter().map(first_box).min(), args.only_segment.iter().map(first_box).max());
-        let rows = args.rows.unwrap_or(ROWS_PER_BOX * boxes as u64);
         let boxes = first.zip(last).map(|(first, last)| first..last + usize::from(size.1));
         let start_unix_s = match args.clock {
             // A spool takes only recent rows. But an answer that is known is for their usual time.
@@ -130,23 +133,7 @@ async fn prepare(args: &mut Args, folder: &Path, output: &Path) -> Result<(Task,
             Clock::Ingest => now_unix_ms() / 900_000 * 900,
             _ => Filing::default().start_unix_s,
         };
-        Recipe {
-            workload: args.workload,
-            size,
-            rows,
-            shape: args.shape,
-            seed: args.seed,
-            boxes,
-            is_compact: args.compact,
-            filing: Filing {
-                start_unix_s,
-                period_s: args.period,
-                file_s: args.file_seconds,
-                late_share: args.late_share,
-            },
-        }
-        .write(folder)
-        .await?;
+        args.recipe(Filing { start_unix_s, ..args.filing() }, boxes)?.write(folder).await?;
     }
     let mut files = TaskArgs::of_folder(args.data.as_deref().unwrap_or(folder));
     files.sql = args.sql.clone().unwrap_or(files.sql);

@@ -69,7 +69,8 @@ impl Cluster {
             Fault::Isolate | Fault::Rejoin => {
                 let control = EmulatorControl::new(&self.config.network);
                 for segment in positions.iter().map(|&position| self.state.nodes[position].segment) {
-                    let isolated = control.set_isolated(segment, fault == Fault::Isolate).await;
+                    let isolated =
+                        control.set_uplink_loss(segment, if fault == Fault::Isolate { 100 } else { 0 }).await;
                     isolated.with_context(|| format!("the emulator of segment {} is silent", segment.0))?;
                 }
                 Ok(())

@@ -1,0 +1,142 @@
+//! The storm clock: consecutive windows of one table, by the wall clock. One is calm, some have a storm, and then it ends.
+
+mod answers;
+mod collectors;
+mod watch;
+mod weather;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use serde_json::json;
+use tokio::time::sleep;
+use xorcast_model::{Shuffle, Window};
+use xorcast_node::api::{CreateTable, Schedule, SetSchedule, Status, Table};
+
+use self::answers::Answers;
+use self::collectors::Collectors;
+use self::watch::Watcher;
+use self::weather::Weather;
+use super::Args;
+use super::figures::{Summary, header};
+use super::standing::meter::Meter;
+use crate::cluster::TemporaryCluster;
+use crate::exit::print;
+use crate::files::write_json;
+use crate::host::now_unix_ms;
+use crate::progress::Step;
+
+const TABLE: &str = "readings";
+const SCHEDULE: &str = "load";
+/// To make the first files in.
+const SET_UP_S: i64 = 30;
+/// After the calm window's close. The storm ends as long after its last deadline.
+const LULL_S: f64 = 20.0;
+const RECOVERY_WAIT_MAX: Duration = Duration::from_secs(1800);
+
+/// The windows, numbered from the calm one.
+#[derive(Clone, Copy)]
+struct Calendar {
+    first_unix_s: i64,
+    window_s: i64,
+    file_s: i64,
+}
+
+impl Calendar {
+    fn window(self, number: usize) -> Window {
+        Window { start_unix_s: self.first_unix_s + number as i64 * self.window_s }
+    }
+
+    fn close_unix_s(self, number: usize) -> f64 {
+        self.window(number + 1).start_unix_s as f64
+    }
+
+    fn files(self) -> usize {
+        (self.window_s / self.file_s) as usize
+    }
+
+    fn landing_unix_s(self, number: usize, file: usize) -> f64 {
+        (self.window(number).start_unix_s + (file as i64 + 1) * self.file_s) as f64
+    }
+}
+
+fn now_unix_s() -> f64 {
+    now_unix_ms() as f64 / 1e3
+}
+
+fn time_until(unix_s: f64) -> Duration {
+    Duration::from_secs_f64((unix_s - now_unix_s()).max(0.0))
+}
+
+pub async fn run(args: &Args, folder: &Path) -> Result<()> {
+    let up = TemporaryCluster::up_like(None, &args.grid, &[], args.logs.as_deref());
+    let mut cluster = Step::begin("Starting the cluster").during(up).await?;
+    let (client, nodes) = (cluster.client()?, cluster.state.nodes.clone());
+    let (window_s, file_s) = (i64::from(args.window_seconds), args.file_seconds as i64);
+    let first_unix_s = ((now_unix_s() as i64 + SET_UP_S - file_s) / window_s + 1) * window_s;
+    let (calendar, stormy) = (Calendar { first_unix_s, window_s, file_s }, usize::from(args.repeats));
+
+    let statement =
+        format!("{} WITH (window_seconds = {window_s})", xorcast_workload::SCHEMA_SQL.trim_end_matches([';', '\n']));
+    client.post::<Table>("/v1/tables", &CreateTable { statement }).await?;
+    let request = SetSchedule {
+        name: SCHEDULE.into(),
+        sql: xorcast_workload::FEEDER_LOAD_SQL.into(),
+        from: Some(calendar.window(0).to_string()),
+        deadline_s: Some(args.deadline),
+        key_column: Some("feeder_id".into()),
+        ..Default::default()
+    };
+    client.post::<Schedule>("/v1/schedules", &request).await?;
+    let (collectors, answers) = (Collectors::new(args, calendar, folder, &nodes)?, Answers::default());
+    let watcher = Watcher { calendar, client: &client, nodes: &nodes, answers: &answers };
+    let mut meter = Meter::new(&cluster);
+    let before = meter.read(&cluster).await?;
+
+    let trial = async {
+        let mut windows = vec![watcher.window(0, &Weather::default()).await?];
+        sleep(time_until(calendar.close_unix_s(0) + LULL_S)).await;
+        let leader = client.get::<Status>("/v1/status", &()).await?.leader;
+        let weather = Weather::draw(args, &nodes, leader.as_deref())?;
+        (0..nodes.len()).for_each(|position| meter.update(&cluster, position));
+        weather.begin(&mut cluster).await?;
+        windows.extend(try_join_all((1..=stormy).map(|number| watcher.window(number, &weather))).await?);
+
+        sleep(time_until(calendar.close_unix_s(stormy) + args.deadline + LULL_S)).await;
+        let returned_unix_s = now_unix_s();
+        weather.end(&mut cluster).await?;
+        let finals = async {
+            let finals = (0..=stormy).map(|number| watcher.final_result(number, RECOVERY_WAIT_MAX));
+            try_join_all(finals).await.map(|_| now_unix_s() - returned_unix_s)
+        };
+        // The window that the backlog competes with must keep its slot too.
+        let mending = weather.on_the_mend();
+        let (to_final_s, next) = tokio::try_join!(finals, watcher.window(stormy + 1, &mending))?;
+        windows.push(next);
+        anyhow::Ok((weather, windows, to_final_s))
+    };
+    let (weather, windows, to_final_s) = tokio::select! {
+        outcome = trial => outcome?,
+        Err(error) = collectors.deliver_for_ever() => return Err(error),
+    };
+    let after = meter.read(&cluster).await?;
+    let used = Vec::from_iter((0..cluster.state.emulators.len()).map(|index| after.since(&before, &cluster, index)));
+    let resident_bytes = used.iter().map(|it| it.box_resident_bytes_max).max().unwrap_or(0);
+    let mut report = header(args, &cluster.config, "");
+    drop(cluster);
+    answers.check(&collectors, &folder.join("output.csv")).await?;
+
+    let mut runs = Vec::from_iter(windows.iter().map(|window| window.figures(stormy)));
+    runs.push(vec![
+        ("return_to.all_final_s".into(), to_final_s),
+        ("memory.largest_box_mib".into(), resident_bytes as f64 / f64::from(1 << 20)),
+    ]);
+    let summary = Summary { runs: windows.len(), ..Summary::new(Shuffle::Coded, runs) };
+    (report["summary"], report["weather"], report["windows"]) = (json!(summary), json!(weather), json!(windows));
+    args.json.iter().try_for_each(|path| write_json(path, &report))?;
+    print(summary.table())?;
+    ensure!(windows.iter().all(|window| window.is_served()), "some results did not come within their slots");
+    Ok(())
+}
