@@ -61,3 +61,8 @@ stage runs again without printing.
 
 A task now has up to a million rows of one feeder, which are reduced in sections. A section took a twelfth of the working memory, and the operator that drops
 duplicates gave up at a sixteenth. So every full section fell back to DataFusion.
+
+## Measured so far
+
+One window of the first query on the fleet grid, without faults, on a machine that was five times overloaded. Its rounds were lost to the handover above, so the job ran whole.
+It sent 25 MB across segments, against 284, and the output took 5.7 s of the busiest segment's air. Its bytes were DuckDB's. Neither query has been timed on an idle machine.

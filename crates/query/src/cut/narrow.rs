@@ -78,7 +78,8 @@ fn has_one_row_for_each_key(keyed: &Keyed) -> bool {
     while let LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Window(_) = node {
         node = node.inputs()[0];
     }
-    matches!(node, LogicalPlan::Aggregate(last) if last.group_expr.len() == keyed.key.len())
+    let LogicalPlan::Aggregate(last) = node else { return false };
+    last.group_expr.len() == keyed.key.len() && !matches!(last.group_expr[..], [Expr::GroupingSet(_)])
 }
 
 /// Values are equal only if their bytes are, and SQL orders them as arrow's rows do.

@@ -143,7 +143,7 @@ fn steps_that_share_a_key_take_one_stage_and_keep_their_slots_where_they_can() {
              GROUP BY ALL"
         )
     };
-    assert!(explain(&two_buckets("6 minutes")).contains("key: feeder_id, time_bucket"));
+    assert!(explain(&two_buckets("6 minutes")).contains("key: time_bucket"));
     assert!(explain(&two_buckets("5 minutes")).contains("key: feeder_id\n"));
 
     let totals = format!("SELECT feeder_id, part, sum(kw) AS kw FROM ({loads}) GROUP BY feeder_id, ROLLUP (part)");
