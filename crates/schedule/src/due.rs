@@ -18,8 +18,8 @@ use crate::deadline::{Deadline, grace_ms};
 use crate::history::{Ending, History, Query};
 use crate::lateness::{Course, Verdicts, is_partial};
 use crate::pages::Pages;
-use crate::{LOOSE_WINDOWS, RECENT_WINDOWS};
 use crate::reach::Access;
+use crate::{LOOSE_WINDOWS, RECENT_WINDOWS};
 
 /// A schedule that is slower than its windows skips some, and catches them up when it can.
 const RUNNING_JOBS_MAX: usize = 4;
