@@ -1,0 +1,62 @@
+# Gathering by segment
+
+## The problem
+
+At a window's close 2,000 boxes each list a file and a receipt. Each was a call to the leader, and an entry that it sent to 24 voters. The leader's segment carries 2.5 MB/s.
+
+All figures are bytes on that segment, in simulated time, from `cargo run --release -p xorcast-catalog --example log_traffic SEGMENTS`. Segments have 25 boxes and 20 Mbit/s, and
+the last files come evenly over 1 s. Each is one run, and includes the idle traffic: 0.1 MB/s with 16 segments, and 0.19 with 80.
+
+## The floor
+
+A listing has 56 random bytes, in three digests and an ID, and about 100 in all. A receipt has 240. So one crossing of everything is 0.7 MB, or 0.27 s, and 24 are out of the question.
+Without the receipts' digests it is 0.25 MB. Only a leader that sees no file could do better. That needs a sync on each segment before its head moves, which costs more time than it saves.
+
+## What each change gained
+
+| The close | 400 boxes | 2,000 boxes |
+|---|---|---|
+| Before | 10.0 MB, done after 4.0 s | 66 MB, 36.5 s |
+| Gatherers, batches sent ahead to the voters, and short receipts. A batch takes a sixth of the air at most | 1.33 MB, 1.06 s | not run |
+| Intervals by the square-root rule below | 1.17 MB, 1.11 s | 1.99 MB, 1.16 s |
+| One write of the leader for each round | 1.15 MB, 1.10 s | not run |
+| Batches wait while last files are to come, and a far voter sends on those of the leader's segment | 0.58 MB, 1.11 s | not run to the close |
+
+The first three changes were not measured apart. By calculation, gathering alone would leave 17 MB at 2,000 boxes, sending ahead takes that to 0.7 MB and the calls, and short receipts take off 0.45.
+
+| Other traffic, at 2,000 boxes | Before | After |
+|---|---|---|
+| An ordinary minute's files | over 8 MB, 9.3 s, and the leader changed | 1.10 MB, 1.5 s |
+| A job is witnessed | 975 kB, 174 ms | 150 kB, 23 ms |
+| Each box polls once in 10 s | 7.6 MB in 10 s | 3.7 MB in 13 s |
+| Idle, for 10 s | 2.5 MB | 1.85 MB, of which 0.86 is the link's own and 0.5 heartbeats |
+
+With 400 boxes, a close in which the leader and 3% of the boxes die took 4.4 s, and now takes 1.1.
+
+## Choices
+
+| Question | Option | Outcome |
+|---|---|---|
+| How a batch reaches the voters | From the leader | 24 crossings of its segment |
+| | Down a tree of voters | Each inner voter's segment carries it five times, and a dead one stalls its subtree |
+| | From the gatherer, while the leader only names it | Taken. Each voter's segment carries it once. It is transport alone: a voter that lacks a batch after 0.1 s is sent it whole |
+| Who gathers | An elected box | More to recover |
+| | Any box, with no state | Taken. The member names the leader, and does all retrying |
+| A slow gatherer's old copy | Rely on commands being idempotent | Wrong: a receipt that comes after `stop-feeding` starts its source again |
+| | Remember every command | 4,000 memos a close |
+| | Only a repeat leaves a memo, and a box accepts only its last attempt's answer | Taken |
+| When to turn to another | After a timeout | A slow leader would make every box send twice |
+| | When the gatherer misses pings that its neighbours answer | Taken, with a timeout of 1.5 s that doubles |
+| Who witnesses | The gatherer, for all | Saves a sync on each box, but one disk would stand for 25 files |
+| | Each box, as before | Taken. It is after the commit, so no job waits for it |
+
+A batch costs some air `c` besides its content, and waits half an interval `T`. Over a rush of length `D` that is `D c / T + T / 2`, which is least at `T = sqrt(2 D c)`.
+But a job waits only for a segment's *last* file. A receipt that names one file more than its box has sent says that this is coming, so the batch can wait for it, and then go at once.
+
+## Wrong guesses, and what is left
+
+- That content would be most of the traffic. With a batch every 23 ms the calls cost four times as much, and other segments carried more than before.
+- Openraft sends each commit in a message of its own, which is half of the leader's rounds. Answering that locally would pass for a heartbeat, and so confirm a read. It stays.
+- The leader's bytes still grow with boxes, by about 140 for each file. Its calls and entries grow with segments.
+- A voter's segment pays for every listing once: 0.2 to 0.3 s at 2,000 boxes.
+- The leader applies 4,000 commands at the close on one thread. That was not timed on an idle machine.
