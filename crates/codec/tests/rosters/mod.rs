@@ -71,7 +71,8 @@ const KNOWN_BYTES_MAX: f64 = 2.75;
 
 #[test]
 fn known_names_take_next_to_nothing_however_they_are_spelled() {
-    let spellings: [(fn(u128) -> String, f64); 5] = [
+    type Spell = fn(u128) -> String;
+    let spellings: [(Spell, f64); 5] = [
         (|n| format!("M{:09}", n % 10_u128.pow(9)), 5.7),
         (|n| format!("{:018}", n % 10_u128.pow(18)), 9.5),
         (|n| format!("eui-{:016X}", n as u64), 10.0),
