@@ -106,10 +106,10 @@ def result(index: int) -> Any:
 
 def revise(index: int) -> None:
     """Adds a meter that is new to the window."""
-    earlier = result(index)["job"]
+    earlier = result(index)
     meter = 1_000 + earlier["input"]["r"]["rows"]
     deliver(index, range(meter, meter + 1))
-    until(lambda: result(index)["job"]["job_id"] != earlier["job_id"])
+    until(lambda: result(index)["job_id"] != earlier["job_id"])
 
 
 def truth() -> Copy:
@@ -179,10 +179,7 @@ class Queries(unittest.TestCase):
 
     def test_the_column_of_missing_shares_agrees_with_the_api(self) -> None:
         own = f"FROM results.s WHERE window_start = '{window(SHORT)}'"
-        shares = [
-            f"{it['key']},{it['missing_share']}"
-            for it in result(SHORT)["missing"]["keys"]
-        ]
+        shares = [f"{it['key']},{it['missing_share']}" for it in result(SHORT)["keys"]]
         self.assertEqual(shares[:2], ["F0,0.25", "F1,0.0"])
         self.assertEqual(
             small(f"SELECT feeder, missing_share {own}").split()[1:], shares
