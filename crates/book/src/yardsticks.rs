@@ -8,7 +8,8 @@ use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
 
 use crate::{
-    Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, State, schedule_behind, window_after,
+    BASELINE_WINDOWS, Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, State,
+    schedule_behind, window_after,
 };
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -49,10 +50,16 @@ impl Yardstick {
 }
 
 impl State {
-    /// For a scheduled job that is about to commit.
+    /// For a scheduled job that is about to commit. `None` if its shares are unknown.
     pub fn yardstick(&self, id: &str) -> Option<Yardstick> {
         let job = self.job(id)?;
         let ((name, window), baselines) = (job.slot()?, self.baselines(id));
+        // Old windows run newest first. To have no results before it yet does not make a result's keys new.
+        let earlier =
+            self.schedules.get(name).into_iter().flat_map(|of| self.scheduled_windows(of, Window::EARLIEST..window));
+        if earlier.take(BASELINE_WINDOWS).map(|it| self.result(name, it).is_some()).max() == Some(false) {
+            return None;
+        }
         let coverage = self.schedules.get(name).and_then(|it| it.schedule.coverage.clone());
         let Some(coverage) = coverage.filter(|_| job.format == OutputFormat::Csv) else {
             return Some(Yardstick::Overall(baselines.share_of_rows(&job)));

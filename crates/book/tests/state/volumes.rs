@@ -126,3 +126,13 @@ fn an_expired_result_is_missed_by_a_query_that_names_its_time_and_leaves_its_rea
     assert_eq!(query(&state, Window::EARLIEST..nth(4)), ResultGaps::default());
     assert!(state.backfill_plan("load", nth(0), nth(4)).unwrap().windows.iter().eq(&[nth(3)]));
 }
+
+#[test]
+fn a_result_that_runs_before_the_windows_before_it_has_no_share() {
+    let mut state = after([load(nth(0))]);
+    (0..2).for_each(|index| apply(&mut state, vouched(nth(index), index as u64)));
+    let (later, first) = (submit(&mut state, 1, 1), submit(&mut state, 0, 1));
+    assert_eq!([&later, &first].map(|id| state.yardstick(id)), [None, Some(Yardstick::Overall(Some(0.0)))]);
+    run(&mut state, "load", nth(0));
+    assert_eq!(state.yardstick(&later), Some(Yardstick::Overall(Some(0.0))));
+}

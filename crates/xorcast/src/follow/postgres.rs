@@ -15,6 +15,7 @@ use xorcast_model::Digest;
 use super::{Delivery, Sink};
 use crate::exit::bad_input;
 
+const NAME_BYTES_MAX: usize = 63;
 const CURSORS: &str = "xorcast_cursors";
 
 pub struct Postgres {
@@ -72,6 +73,10 @@ impl Postgres {
 
     /// Columns are added as the schedule gains them, and never dropped or changed.
     async fn make_room_for(&mut self, schema: &SchemaRef) -> Result<()> {
+        if let Some(long) = schema.fields().iter().map(|it| it.name()).find(|it| it.len() > NAME_BYTES_MAX) {
+            let message = format!("PostgreSQL would cut the name of column {long:?}: give it a shorter one with AS");
+            return Err(xorcast_node::Error::invalid(message).into());
+        }
         let table = quoted(&self.name);
         let definitions = schema.fields().iter().map(|it| format!("{} {}", quoted(it.name()), type_of(it.data_type())));
         if !self.has_table().await? {
