@@ -7,6 +7,22 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 A file has the name of the tester's script, if there was one, and gives any other names under which the bug was found.
 Files and tests under `crates/catalog` that have `state` in their path are those of release 0.5.0 (d9780e5).
 
+## More boxes, thinner links, and ways in and out
+
+| Entry | Finding |
+|---|---|
+| [Gathering](gathering.md) | One box of each segment passes its files and receipts to the log, and relays reach all boxes |
+| [Exchange by cell](exchange-by-cell.md) | Delegates, imports and writers keep the leader's and each box's calls from growing with the grid |
+| [Health of many segments](health-of-many-segments.md) | A few close segments at full pace, and a rumour that makes the others look for themselves |
+| [What a small file costs](fixed-costs.md) | Packs that come together share a file, and lateness that passed for loss had doubled control traffic |
+| [Overload that ends](overload-that-ends.md) | Most elections were the leader's own stepping down. Queries wait on the box that was asked |
+| [Sparse rows](sparse-rows.md) | A run is a feeder's minute, and only the broadcast needs a list of meters, so the list is a cache and not input |
+| [Shared keys](shared-keys.md) | Keys that overlap get one shuffle, as a bet that the census judges, and tasks store their own part of the output |
+| [Live results](live-results.md) | A live result is an ordinary job that commits nothing. What an island keeps in place of the log |
+| [Leaving out files](leaving-out-files.md) | A job leaves out what cannot be read, and not its whole segment |
+| [Receipts for streams](stream-receipts.md) | The boxes report, and the log decides |
+| [Years of results](volumes.md) | Volumes by size and not by month, exact bytes without types, and small queries without the log |
+
 ## A catalog of facts
 
 | Entry | Finding |

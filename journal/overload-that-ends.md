@@ -1,0 +1,14 @@
+# Overload that ends
+
+**Problem.** In `xorcast-sim --overload`, 15 boxes each run half of the time for 90 s, under 200 panels. With stalls of up to 2.5 s, two runs had 11 and 14 elections. With 1.2 s, four windows took 27 jobs.
+The queries read no input in all runs here, so they show the log's share alone.
+
+| Change | Gain by itself |
+|---|---|
+| Voters alone learn a habit of long silences | 13 elections to 10. A wrong guess: most were the leader stepping down after 2 s, and electing itself again |
+| The leader learns it too | 25 elections in two runs to 4. Then the leader stayed long enough to cancel jobs for boxes that flapped: 25 jobs to 40 |
+| While most boxes and most neighbours keep coming back, down means 8 s, and no segment is poor | Seed 3: 23 jobs to 8, and no election |
+| Four attached queries in the log, newest first after 5 s | 200 in the log to under 16. Answered with no stalls: 85 to 154 |
+
+A queue on the leader would grow with the queries, so each box asks for one at a time. Oldest first starts each query just before its client gives up.
+**Cost.** For a minute after two long silences, a dead leader is replaced in up to 10 s.
