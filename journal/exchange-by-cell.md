@@ -67,7 +67,9 @@ With 16 x 25 boxes and a tenth of the large grid's rows:
 The first round went from 1.47 s and 26,400 pulls to 1.07 s and 1,200. Before, a round on 4, 16 and 40 segments took 159, 694 and 1,590 calls of the leader, and 36, 149 and 374 of a box.
 With reports passed on by delegates, the first round's 2,000 tasks on 80 x 25 took 86 calls of the leader. That round took 2.3 s.
 
-The simulator has not run 400 segments, and these figures are not of real boxes.
+With five boxes a segment, a round took 41 calls of the leader on 16 segments, and 193 on 80. The close on 80 x 5, with 12 faults, took 1.05 s.
+
+**Not measured:** the close on 80 x 25, any run of 400 segments, and real boxes. None of the closes above had results large enough for writers, so their gain is only calculated.
 
 ## Wrong guesses
 
