@@ -26,11 +26,13 @@ const GAP_MAX: Duration = Duration::from_millis(100);
 const ORIGIN_MEMORY: Duration = Duration::from_secs(2);
 
 type Written = Result<Place, Refusal>;
+/// A pack, and who waits for it to be written.
+type Waiting = ((PackInfo, Bytes), oneshot::Sender<Written>);
 
 /// Packs that wait for the next write. The link bounds them, as requests that are not answered yet.
 #[derive(Default)]
 pub struct Queue {
-    waiting: Mutex<Vec<((PackInfo, Bytes), oneshot::Sender<Written>)>>,
+    waiting: Mutex<Vec<Waiting>>,
     origins: Mutex<BTreeMap<NodeId, Instant>>,
     /// Whoever holds it writes for all. It has the start of the last write.
     turn: tokio::sync::Mutex<Option<Instant>>,
