@@ -11,6 +11,8 @@ use xorcast_model::Window;
 use super::result_rows::Reading;
 use crate::{Error, Node, Result};
 
+/// For a cell that is not a whole number. It outlasts sums and comparisons.
+const NO_COUNT: u64 = u64::MAX;
 const FETCHES_AT_ONCE_MAX: usize = 64;
 /// Of keys in results, which is about 50 MB.
 const COUNTS_MAX: usize = 2_000_000;
@@ -36,7 +38,7 @@ impl Counts {
             return Ok(());
         };
         for (row, (key, count)) in cells_at(text, key).zip(cells_at(text, count)).enumerate() {
-            let count = str::from_utf8(count).ok().and_then(|it| it.parse().ok()).unwrap_or(0);
+            let count = str::from_utf8(count).ok().and_then(|it| it.parse().ok()).unwrap_or(NO_COUNT);
             if !self.by_key.contains_key(key) {
                 self.by_key.insert(key.to_vec(), Vec::new());
                 self.total += 4;
@@ -93,7 +95,11 @@ impl Shares {
                 let is_blind = alike.is_empty() && !others.is_empty() && !others.iter().any(is_known);
                 if own == coverage && !is_blind && alike.iter().all(is_known) {
                     let usual = Usual { alike: most(&alike), other: most(&others) };
-                    shares[row] = counts.of(key, (window, *revision)).and_then(|count| evidence.share(count, usual));
+                    let is_counted = |&count: &u64| ![Some(count), usual.alike, usual.other].contains(&Some(NO_COUNT));
+                    shares[row] = counts
+                        .of(key, (window, *revision))
+                        .filter(is_counted)
+                        .and_then(|count| evidence.share(count, usual));
                 }
             }
         }
