@@ -46,7 +46,7 @@ pub struct StageState {
     /// What waves have brought for the updates that follow them.
     pub deferred: Mutex<BTreeMap<WaveId, (WaveOrder, oneshot::Receiver<Received>)>>,
     /// So that a second delegate gets the first one's answer.
-    pub updates: Mutex<BTreeMap<(WaveId, Reduce), Arc<OnceCell<Updated>>>>,
+    pub updates: Mutex<BTreeMap<(WaveId, Reduce), Answer>>,
     pub imports: Imports,
     /// In a stage that writes the output from them.
     pub mapped_bundles: Mutex<BTreeMap<BundleId, MappedBundle>>,
@@ -63,6 +63,7 @@ pub struct StageState {
     wanted: Mutex<Option<Arc<CancelOnDrop>>>,
 }
 
+type Answer = Arc<OnceCell<Updated>>;
 type MappedBundle = Arc<OnceCell<Vec<Arc<dyn Mapped>>>>;
 type Sides = Arc<OnceLock<Vec<Side<Blob>>>>;
 type CellState = (OnceLock<Batches>, OnceCell<CellInput>);
