@@ -101,11 +101,11 @@ class Influx(unittest.TestCase):
     def test_points_and_frames_count_once_and_close_their_window(self) -> None:
         create("points")
         points = [
-            Point("points")
+            Point("points")  # type: ignore[no-untyped-call]
             .tag("meter", meter)
             .tag("host", "x")
             .field("kw", 1.5)
-            .time((START + it) * 10**9 + 7)  # type: ignore[no-untyped-call]
+            .time((START + it) * 10**9 + 7)
             for it in range(WINDOW_S)
             for meter in ("a b", "c,d")
         ]

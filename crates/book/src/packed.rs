@@ -90,9 +90,8 @@ impl<K: Item + Ord, V: Item> Packed<K, V> {
     pub fn range<R: RangeBounds<K> + Clone>(&self, range: R) -> impl DoubleEndedIterator<Item = (K, Held<K, V>)> {
         self.blocks_over(&range).flat_map(move |(_, block)| {
             let (items, range) = (block.items(), range.clone());
-            (0..items.len()).filter_map(move |at| {
-                range.contains(&items[at].0).then(|| (items[at].0.clone(), Held(items.clone(), at)))
-            })
+            let all = (0..items.len()).map(move |at| (items[at].0.clone(), Held(items.clone(), at)));
+            all.filter(move |(key, _)| range.contains(key))
         })
     }
 

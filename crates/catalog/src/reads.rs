@@ -77,7 +77,7 @@ reads! {
     22 fn setting(0 name: String) -> Option<Setting> = |state| state.setting(&name);
     23 fn audit(0 before: Option<Position>, 1 limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);
     24 fn unlisted(0 ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
-    61 fn glance(0 submission: Submission) -> Result<Option<Glance>, Refusal> = |state| state.glance(submission);
+    61 fn glance(0 submission: Box<Submission>) -> Result<Option<Glance>, Refusal> = |state| state.glance(*submission);
     62 fn yardsticks(0 table: String, 1 results: Vec<(Edition, bool)>) -> Option<Yardsticks> =
         |state| state.yardsticks(&table, &results);
     63 fn definitions() -> (Vec<Table>, Vec<RankedSchedule>) = |state| (state.input().tables(), state.ranked_schedules());

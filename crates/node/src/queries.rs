@@ -146,7 +146,7 @@ impl Node {
 
     /// `None` leaves it to a job.
     async fn answer_if_small(&self, prepared: &Prepared) -> Result<Option<Answer>> {
-        let glance = self.catalog.glance(prepared.submission.clone(), self.deadline()).await?;
+        let glance = self.catalog.glance(prepared.submission.clone().into(), self.deadline()).await?;
         let glance = glance.map_err(|refusal| self.refusal(prepared, refusal))?;
         // Only this SQL on these tables has had its trial.
         let was_studied = |it: &QueryTable| prepared.tables.iter().any(|own| own.definition == it.definition);

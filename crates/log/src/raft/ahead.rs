@@ -1,6 +1,7 @@
 //! Proposals that their gatherers have sent to every voter. The leader then only names them, so that each crosses its
 //! segment once. This is transport alone: a voter stores whole entries, and is sent whatever it lacks.
 
+use std::collections::btree_map::Entry::Vacant;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -55,10 +56,10 @@ impl Ahead {
                 *bytes -= by_id.remove(oldest).map_or(0, |(_, it)| it.command.len());
                 order.pop_front();
             }
-            if !by_id.contains_key(&proposal.id) {
+            if let Vacant(entry) = by_id.entry(proposal.id) {
                 *bytes += proposal.command.len();
                 order.push_back(proposal.id);
-                by_id.insert(proposal.id, (Instant::now() + useful_for, proposal));
+                entry.insert((Instant::now() + useful_for, proposal));
             }
         });
     }
