@@ -12,7 +12,6 @@
 //! | `changes` | Follows a change of input to the results that it reaches |
 //! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `recovery`, `state` | The commands |
 
-mod applier;
 mod backfills;
 mod baselines;
 mod batches;
@@ -47,7 +46,6 @@ mod troubles;
 mod volumes;
 mod yardsticks;
 
-pub use applier::Applier;
 pub use backfills::BackfillPlan;
 pub use baselines::{BASELINE_WINDOWS, Baselines};
 pub use batches::{Batch, Finished};

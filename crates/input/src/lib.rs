@@ -4,8 +4,6 @@
 //! for its windows is a function of its facts (`effect`). Every change to a file goes through `TableData::edit`, which
 //! keeps the sum of that function for each window. So no command draws a conclusion that another must remember to undo,
 //! and neither `wholeness` nor `reading` looks at any file.
-//!
-//! On a large grid the files of old windows leave the voters (`manifest`, `sealing`). No rule knows of that.
 
 mod calendar;
 mod command;
@@ -14,7 +12,6 @@ mod delivery;
 mod effect;
 mod expiry;
 mod file;
-mod fingerprints;
 pub mod import;
 mod input;
 mod intake;
@@ -23,14 +20,12 @@ mod left_out;
 mod listing;
 mod live;
 mod lookup;
-mod manifest;
 mod objects;
 mod operator;
 pub mod persistent;
 mod reading;
 mod receipt;
 mod recovery;
-mod sealing;
 mod shelf;
 mod short_receipt;
 mod shortfall;
@@ -39,7 +34,6 @@ mod spans;
 mod spills;
 mod stream;
 mod table;
-mod vouchers;
 mod wholeness;
 mod window;
 mod withdrawal;
@@ -54,11 +48,9 @@ pub use label::Label;
 pub use left_out::{LeftOut, ListedFile};
 pub use live::{NamedFile, Withdrawals};
 pub use lookup::LookupVersion;
-pub use manifest::{Manifest, Mended, Sealed, Stored, needed_by};
 pub use objects::Owner;
 pub use reading::{Reading, SincePin, WindowState};
 pub use recovery::{Caution, POSITION_BITS, WithdrawnFile, was_recovered_between};
-pub use sealing::{Draft, Sealing};
 pub use short_receipt::Line;
 pub use shortfall::{Cause, Doubt, RefusedFile, Shortfall, Wholeness};
 pub use source::{Source, Whom};

@@ -111,15 +111,16 @@ impl TableData {
     }
 
     pub fn voucher(&self, source: &Source, window: Window) -> Option<Voucher> {
-        let own = self.windows.get(&window).and_then(|facts| facts.vouchers.get(source));
+        let own = self.windows.get(&window).and_then(|facts| facts.vouchers.get(source)).copied();
         own.or_else(|| standing_voucher(self.sources.get(source)?, window))
     }
 
-    /// The same for every source.
+    /// The same for every source. Both lists are sorted, so this looks nothing up.
     fn vouchers(&self, window: Window) -> impl Iterator<Item = (&Source, &SourceFacts, Option<Voucher>)> {
-        let own = self.windows.get(&window).map(|facts| &facts.vouchers);
+        let mut own = self.windows.get(&window).into_iter().flat_map(|facts| &facts.vouchers).peekable();
         self.sources.iter().map(move |(source, facts)| {
-            let own = own.and_then(|vouchers| vouchers.get(source));
+            while own.next_if(|&(it, _)| it < source).is_some() {}
+            let own = own.next_if(|&(it, _)| it == source).map(|(_, &voucher)| voucher);
             (source, facts, own.or(standing_voucher(facts, window)))
         })
     }

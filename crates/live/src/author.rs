@@ -39,9 +39,8 @@ impl Live {
                 continue;
             }
             let (heard_unix_ms, usual) = ((self.unix_ms)(), usuals.lock().clone());
-            let studied =
-                lead.study_files(move |state| (state.position(), Briefing::of(state, heard_unix_ms / 1000, &usual)));
-            let Ok((position, briefing)) = studied.await else { continue };
+            let (position, briefing) =
+                lead.study(move |state| (state.position(), Briefing::of(state, heard_unix_ms / 1000, &usual))).await;
             let is_new = written.as_ref() != Some(&briefing);
             if !(is_new || confirmed_at.elapsed() >= CONFIRMATION_INTERVAL) || lead.confirm().await.is_err() {
                 continue;

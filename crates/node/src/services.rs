@@ -16,4 +16,3 @@ pub const FREE_BYTES: Service = Service(90);
 // 100 to 107 are those of live results.
 pub const HELD_JOB: Service = Service(108);
 pub const ADMIT_QUERY: Service = Service(150);
-pub const STEWARD: Service = Service(160);

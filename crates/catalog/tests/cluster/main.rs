@@ -8,7 +8,6 @@ mod gathering;
 mod harness;
 mod identity;
 mod recovery;
-mod sealing;
 mod transfers;
 mod upgrade;
 mod upkeep;
