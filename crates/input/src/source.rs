@@ -122,7 +122,7 @@ pub enum Standing {
 }
 
 impl Standing {
-    pub const ABSENT: Self = Self::Stopped { owed_before: Window::EARLIEST };
+    const ABSENT: Self = Self::Stopped { owed_before: Window::EARLIEST };
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]

@@ -15,8 +15,6 @@ mod hosting;
 pub mod http;
 mod jobs;
 mod live;
-mod load;
-mod merge;
 pub mod monitor;
 mod node;
 mod output;

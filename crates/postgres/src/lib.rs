@@ -1,5 +1,4 @@
-//! Answers queries over the PostgreSQL protocol. Each is one query of [`xorcast_node::Node`], and the rows
-//! that a transaction adds are one load.
+//! Answers queries over the PostgreSQL protocol, read-only. Each statement is one query of [`xorcast_node::Node`].
 
 mod answer;
 mod catalog;
@@ -17,7 +16,6 @@ mod session;
 mod settings;
 mod statement;
 mod untyped;
-mod writes;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -120,7 +120,7 @@ impl Streams {
         self.take(parts, taken, &request, |_, _| Ok(())).await
     }
 
-    pub(crate) async fn take(
+    async fn take(
         &self,
         parts: Vec<(Arc<Known>, WriteFormat)>,
         mut taken: Taken,

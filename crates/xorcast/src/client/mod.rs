@@ -4,7 +4,6 @@ mod deal;
 mod ingest;
 mod jobs;
 mod live;
-mod load;
 mod queries;
 
 use std::fs;
