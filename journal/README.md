@@ -12,6 +12,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | Entry | Finding |
 |---|---|
 | [Gathering](gathering.md) | One box of each segment passes its files and receipts to the log, and relays reach all boxes |
+| [Manifests](manifests.md) | Sealed blocks on their segments would keep the rules as they are. It is built, and not yet in the program |
 | [Exchange by cell](exchange-by-cell.md) | Delegates, imports and writers keep the leader's and each box's calls from growing with the grid |
 | [Health of many segments](health-of-many-segments.md) | A few close segments at full pace, and a rumour that makes the others look for themselves |
 | [What a small file costs](fixed-costs.md) | Packs that come together share a file, and lateness that passed for loss had doubled control traffic |

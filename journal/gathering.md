@@ -58,5 +58,6 @@ But a job waits only for a segment's *last* file. A receipt that names one file 
 - That content would be most of the traffic. With a batch every 23 ms the calls cost four times as much, and other segments carried more than before.
 - Openraft sends each commit in a message of its own, which is half of the leader's rounds. Answering that locally would pass for a heartbeat, and so confirm a read. It stays.
 - The leader's bytes still grow with boxes, by about 140 for each file. Its calls and entries grow with segments.
+- At 2,000 boxes a close cost the leader's segment 66 MB and took 36.5 s. With two files a box it now takes 1.14 MB and 1.16 s, idle traffic included. That is 0.46 s of air, where the aim was 0.3.
 - A voter's segment pays for every listing once: 0.2 to 0.3 s at 2,000 boxes.
 - The leader applies 4,000 commands at the close on one thread. That was not timed on an idle machine.
