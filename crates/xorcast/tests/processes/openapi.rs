@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use crate::harness::{SUBMIT, Site, WINDOW, eventually};
 use crate::spool::File;
 
-async fn call(site: &Site, role: &str, method: &str, path: &str, body: &Value) -> (StatusCode, String) {
+pub async fn call(site: &Site, role: &str, method: &str, path: &str, body: &Value) -> (StatusCode, String) {
     let url = format!("{}{path}", site.node(0)["api"].as_str().unwrap());
     let method = Method::from_bytes(method.to_uppercase().as_bytes()).unwrap();
     let mut request = reqwest::Client::builder().no_proxy().build().unwrap().request(method, url).json(body);

@@ -84,8 +84,12 @@ fn bounds_choose_every_window_that_has_rows_of_their_time() {
     ] {
         let sql = format!("SELECT count(*), sum(v) FROM r WHERE {test}");
         let chosen = site.sql("", &sql);
-        let jobs = site.ok_json("job list --cluster c --json");
-        assert_eq!(jobs[0]["windows"].as_array().unwrap().len(), windows, "{test}");
+        // So small a query leaves no job, unless one is asked for.
+        let request = serde_json::json!({ "sql": sql });
+        let start = crate::openapi::call(&site, "analyst", "post", "/v1/queries", &request);
+        let (_, started) = tokio::runtime::Runtime::new().unwrap().block_on(start);
+        let started: serde_json::Value = serde_json::from_str(&started).unwrap();
+        assert_eq!(started["job"]["windows"].as_array().unwrap().len(), windows, "{test}");
         assert_eq!(chosen, site.sql(every_window, &sql), "{test}");
     }
     assert_eq!(site.sql("", &format!("SELECT sum(v) AS v FROM r WHERE {FIRST_HOUR}")), "v\n47\n");

@@ -87,7 +87,10 @@ pub fn assert_jobs_are_as_stored(site: &Site, but_for: &[&str]) {
         let id = stored["job_id"].as_str().unwrap();
         let job = site.ok_json(&format!("job show --cluster c --job-id {id}"));
         for (key, value) in stored.as_object().unwrap().iter().filter(|(key, _)| !but_for.contains(&key.as_str())) {
-            assert!(has_all_of(&job[key], value), "{id}: {key} was {value}, and is {}", job[key]);
+            // A schedule's old output may have moved into a volume by now, which has more keepers.
+            let count = |copies: &Value| copies.as_array().unwrap().len();
+            let has_moved = key == "output_copies" && job["schedule"].is_string() && count(&job[key]) > count(value);
+            assert!(has_moved || has_all_of(&job[key], value), "{id}: {key} was {value}, and is {}", job[key]);
         }
         if stored["state"] != "committed" {
             continue;
