@@ -122,15 +122,6 @@ impl Context {
         self.silence.lock().length(Instant::now())
     }
 
-    /// For a leader, whose voters have answered after so long.
-    pub(crate) fn note_silence_ended(&self, length: Duration) {
-        self.silence.lock().ended_well(length, Instant::now());
-    }
-
-    pub(crate) fn habitual_silence(&self) -> Duration {
-        self.silence.lock().habitual(Instant::now())
-    }
-
     pub(crate) fn patience_left(&self) -> Duration {
         let silence = self.silence.lock();
         silence.patience_left(silence.awaited().is_some_and(|node| !self.link.is_up(node)), Instant::now())

@@ -153,7 +153,7 @@ async fn start(context: &Arc<Context>, log: &Log, machine: &Machine) -> io::Resu
 /// Returns when this box leads without a quorum or has resigned, since its heartbeats would keep the voters that still hear it from
 /// electing anyone. Fails when Raft has stopped.
 async fn watch_over(context: &Context, voter: &Voter) -> io::Result<()> {
-    let (mut followed_until, mut last_acked) = (Instant::now(), None);
+    let mut followed_until = Instant::now();
     // Raft does not answer while it waits for the disk.
     while !matches!(timeout(CHECK_EVERY, voter.raft.is_initialized()).await, Ok(Err(_))) {
         let voters = Vec::from_iter(voter.raft.voter_ids());
@@ -164,16 +164,12 @@ async fn watch_over(context: &Context, voter: &Voter) -> io::Result<()> {
             return Ok(());
         }
         let acked = voter.metrics(|it| it.last_quorum_acked.map(|at| at.elapsed()));
-        if let Some(before) = std::mem::replace(&mut last_acked, acked).filter(|&it| acked.is_some_and(|now| now < it))
-        {
-            context.note_silence_ended(before);
-        }
         let has_majority = 2 * voters.iter().filter(|&&node| context.link.is_up(node)).count() > voters.len();
         // A voter's first answer may have to wait for its disk.
         let limit = if acked.is_none() && has_majority {
             campaign::CAMPAIGN_MAX
         } else {
-            context.pace.stretch(QUORUM_SILENCE_MAX).max(context.habitual_silence())
+            context.pace.stretch(QUORUM_SILENCE_MAX)
         };
         if acked.unwrap_or(Duration::MAX).min(followed_until.elapsed()) > limit {
             tracing::warn!("stepping down: most voters are silent");

@@ -90,6 +90,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // The S3 client brings a second provider, so rustls cannot choose by itself.
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but the link and the API use it already")]
+    let provider = tokio_rustls::rustls::crypto::ring::default_provider();
+    _ = provider.install_default();
     match execute(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report(&error),

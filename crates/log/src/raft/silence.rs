@@ -3,7 +3,6 @@
 //! A voter waits a little longer than the longest silence that it has lately seen end well. So it is quick on a quiet
 //! grid, and patient where load or loss delay heartbeats. Waiting for its own disk is not silence.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -19,14 +18,6 @@ const PATIENCE_IF_DOWN: f64 = 10.0;
 const PATIENCE_MAX: f64 = 50.0;
 /// A silence is remembered for one or two of these, so that each window's close teaches the next.
 const MEMORY: Duration = Duration::from_secs(16 * 60);
-/// Long silences that keep ending well are a habit: this box stalls, or all do. The link then finds boxes down that are
-/// only slow, and another leader would be no better. If the leader alone stalls, it hands over by itself.
-const LONG_SILENCE: f64 = 7.0;
-const HABIT_SILENCES: std::ops::RangeInclusive<usize> = 2..=8;
-const HABIT_TIME: Duration = Duration::from_secs(60);
-/// Times the longest of them, since the box's stall and the leader's may follow each other.
-const HABIT_SLACK: u32 = 3;
-const HABIT_PATIENCE_MAX: f64 = 100.0;
 
 #[derive(Debug)]
 pub struct Silence {
@@ -39,14 +30,12 @@ pub struct Silence {
     /// In the previous period of `MEMORY`, and in the present one.
     longest: [Duration; 2],
     period_began: Instant,
-    /// The latest long silences that ended well, oldest first: when, and after how long.
-    long_ones: VecDeque<(Instant, Duration)>,
 }
 
 impl Silence {
     pub fn new(heartbeat: Duration, now: Instant) -> Self {
-        let (requests_open, is_released, longest, long_ones) = Default::default();
-        Self { heartbeat, last: None, since: now, requests_open, is_released, longest, period_began: now, long_ones }
+        let (requests_open, is_released, longest) = Default::default();
+        Self { heartbeat, last: None, since: now, requests_open, is_released, longest, period_began: now }
     }
 
     /// The box that it waits for.
@@ -65,25 +54,9 @@ impl Silence {
             if ended > Some(self.longest[1].max(self.heartbeat * 3)) {
                 tracing::debug!(%from, ?ended, "the longest silence lately");
             }
-            self.ended_well(self.length(now), now);
             self.longest[1] = self.longest[1].max(ended.unwrap_or_default());
         }
         (self.requests_open, self.is_released) = (self.requests_open + 1, false);
-    }
-
-    /// Its leader has been heard again or, if it leads, its voters.
-    pub fn ended_well(&mut self, length: Duration, now: Instant) {
-        if (LONG_SILENCE..HABIT_PATIENCE_MAX).contains(&length.div_duration_f64(self.heartbeat)) {
-            self.long_ones.push_back((now, length));
-            self.long_ones.drain(..self.long_ones.len().saturating_sub(*HABIT_SILENCES.end()));
-        }
-    }
-
-    /// How long a silence may be without meaning anything. It is zero unless long ones are a habit.
-    pub fn habitual(&self, now: Instant) -> Duration {
-        let recent = || self.long_ones.iter().filter(|(at, _)| now - *at < HABIT_TIME).map(|&(_, length)| length);
-        let longest = recent().max().filter(|_| HABIT_SILENCES.contains(&recent().count()));
-        (longest.unwrap_or_default() * HABIT_SLACK).min(self.heartbeat.mul_f64(HABIT_PATIENCE_MAX))
     }
 
     /// Only a box that neither leads nor stands canvasses, so it is not worth waiting for, although it is up.
@@ -104,7 +77,7 @@ impl Silence {
         let most = self.heartbeat.mul_f64(if is_down { PATIENCE_IF_DOWN } else { PATIENCE_MAX });
         let least = self.heartbeat.mul_f64(PATIENCE_MIN);
         let least = if is_down || least < LINK_VERDICT { least } else { self.heartbeat.mul_f64(PATIENCE_IF_THIN) };
-        learned.clamp(least, most).max(self.habitual(now)).saturating_sub(self.length(now))
+        learned.clamp(least, most).saturating_sub(self.length(now))
     }
 
     pub fn length(&self, now: Instant) -> Duration {
@@ -128,17 +101,6 @@ mod tests {
         assert_eq!([hear(1, ms(0), false), hear(1, ms(100), false), hear(2, ms(3_000), false)], [350; 3]);
         assert_eq!([hear(2, ms(4_000), false), hear(2, ms(4_100), true)], [1_600, 1_000]);
         assert_eq!([hear(2, MEMORY * 2, false), hear(2, MEMORY * 4, false)], [1_600, 350]);
-    }
-
-    #[test]
-    fn long_silences_that_are_a_habit_outweigh_the_links_word_for_a_minute() {
-        let (began, ms) = (Instant::now(), Duration::from_millis);
-        let mut silence = Silence::new(ms(100), began);
-        for (at, patience) in [(0, 350), (2_000, 1_000), (3_000, 6_000), (90_000, 1_000)] {
-            silence.request_began(NodeId(1), began + ms(at));
-            silence.request_ended(began + ms(at));
-            assert_eq!(silence.patience_left(true, began + ms(at)), ms(patience));
-        }
     }
 
     #[test]
