@@ -11,4 +11,5 @@ The queries read no input in all runs here, so they show the log's share alone.
 | Four attached queries in the log, newest first after 5 s | 200 in the log to under 16. Answered with no stalls: 85 to 154 |
 
 A queue on the leader would grow with the queries, so each box asks for one at a time. Oldest first starts each query just before its client gives up.
-**Cost.** For a minute after two long silences, a dead leader is replaced in up to 10 s.
+**The first two changes are taken out again.** For a minute after two long silences, they made replacing a dead leader take up to 10 s. Heavy loss brings such silences too, and with them in, jobs took 16 and 20 s
+in two of four seeds of `heavy_loss`, whose limit is 15. So elections are as many as before, and the figures of the last two rows were not taken again. The habit needs evidence that boxes stall, and not only that frames are late.

@@ -10,9 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{
-    AuditEntry, Gaps, Job, JobFilter, JobState, Label, Leadership, ListedFile, PAGE_ITEMS_MAX, State,
-};
+use xorcast_catalog::{AuditEntry, Gaps, Job, JobFilter, JobState, Leadership, ListedFile, PAGE_ITEMS_MAX, State};
 use xorcast_model::{Digest, NodeId, Window};
 use xorcast_toy::Row;
 
@@ -245,8 +243,13 @@ impl Service<'_> {
     /// A file of the named source may have come through any segment.
     fn is_left_out(&self, id: &FileId, window: Window, gaps: &Gaps) -> bool {
         let is_meant = |it: &ListedFile| {
-            let name = self.record.borrow().files[id].name.clone();
-            it.window == window && id.0.is_none_or(|node| node == it.node) && Label::bare(&it.name) == name
+            let file = &self.record.borrow().files[id];
+            // Collectors reuse names in their spools, so such a file is known by the digest in its label.
+            let is_same = match it.name.rsplit_once('~') {
+                Some((_, digits)) => file.content.sha256.starts_with(digits),
+                None => it.name == file.name,
+            };
+            it.window == window && id.0.is_none_or(|node| node == it.node) && is_same
         };
         if gaps.left_out_of(TABLE).files().any(is_meant) {
             return true;
