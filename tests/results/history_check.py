@@ -325,7 +325,7 @@ class Following(unittest.TestCase):
         until(
             lambda: (
                 requests.post(
-                    f"{filer}/buckets/b/first", files={"file": b"x"}, timeout=9
+                    f"{filer}/buckets/copies/first", files={"file": b"x"}, timeout=9
                 ).ok
             )
         )
@@ -334,7 +334,7 @@ class Following(unittest.TestCase):
         def copy() -> Copy:
             folder = Path(tempfile.mkdtemp(dir=ROOT))
             listing = requests.get(
-                f"{filer}/buckets/b/a/s/?limit=999",
+                f"{filer}/buckets/copies/a/s/?limit=999",
                 headers={"Accept": "application/json"},
                 timeout=9,
             )
@@ -348,7 +348,7 @@ class Following(unittest.TestCase):
             server.start()
 
         env = {**os.environ, **KEYS, "AWS_ENDPOINT": s3, "AWS_ALLOW_HTTP": "true"}
-        self.check("--to s3://b/a/s", copy, crash, env)
+        self.check("--to s3://copies/a/s", copy, crash, env)
 
     def test_a_webhook(self) -> None:
         windows: dict[str, Any] = {}
