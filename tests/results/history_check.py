@@ -233,6 +233,9 @@ class Following(unittest.TestCase):
         follower.kill()
         revise(3)
         follower.start()
+        # A follower that cannot reach its sink at the start says so, and ends.
+        until(lambda: copy() == truth())
+        revise(3)
         crash()
         revise(WINDOWS - 1)
         until(lambda: copy() == truth())

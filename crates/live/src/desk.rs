@@ -67,7 +67,7 @@ struct Ask {
     wait_ms: u64,
     #[n(3)]
     forwards: u8,
-    /// The ID of the figures that the asker has, unless it wants only the label.
+    /// How the ID begins of the figures that the asker has, unless it wants only the label.
     #[n(4)]
     has: Option<String>,
 }
@@ -152,7 +152,7 @@ impl Shift {
         });
     }
 
-    /// The ID of the figures for these files. `rest` is all else that they depend on.
+    /// How the ID begins of the figures for these files. `rest` is all else that they depend on.
     pub async fn name(&self, files: Files, rest: Digest) -> String {
         let list = self.0.cpu.brief(move || cbor::encode_compressed(&files)).await;
         let digest = Digest::of(&[&list[..], &rest.0].concat()).to_string();
@@ -189,7 +189,7 @@ pub(crate) fn serve(live: &Live) {
         Ok(if is_wanted { figures } else { Figures { compressed: Bytes::new(), ..figures } })
     });
     live.serve(async |live: Live, WhichInput(id)| {
-        live.desk.inputs.lock().iter().find(|it| it.0 == id).map(|it| it.1.clone())
+        live.desk.inputs.lock().iter().find(|it| id.starts_with(&it.0)).map(|it| it.1.clone())
     });
 }
 

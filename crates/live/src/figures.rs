@@ -59,8 +59,10 @@ impl Figures {
                 csv = with_shares(&csv, &tally.unwrap_or_default(), coverage, usual, progress)?;
             }
             let compressed = zstd::bulk::compress(&csv, ZSTD_LEVEL)?;
+            // The same files may get other shares later, and boxes that have an ID do not fetch it again.
+            let id = format!("{}-{}", label.id, &xorcast_model::Digest::of(&csv).to_string()[..8]);
             Ok(Self {
-                label: Label { bytes: csv.len() as u64, ..label },
+                label: Label { id, bytes: csv.len() as u64, ..label },
                 compressed: Bytes::copy_from_slice(&compressed),
             })
         };

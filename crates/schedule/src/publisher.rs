@@ -126,7 +126,7 @@ impl Published {
             bytes: 0,
         };
         if let Some(Ok(figures)) = &mut self.answer
-            && figures.label.id == label.id
+            && figures.label.id.starts_with(&label.id)
         {
             (figures.label.log_heard_unix_ms, self.basis) = (label.log_heard_unix_ms, Some((change, rest, began)));
             return;
