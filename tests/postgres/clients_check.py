@@ -165,7 +165,7 @@ class Psql(unittest.TestCase):
             ("SELECT * FROM nothing", "no table nothing"),
             ("SELECT * FROM r", "which windows"),
             ("DROP TABLE r", "only reads"),
-            ("COPY (SELECT 1) TO STDOUT", "COPY is not supported: .*plain SELECT"),
+            ("COPY (SELECT 1) TO STDOUT", "the only form of COPY .*use SELECT"),
             ("SET TIME ZONE 'Europe/Paris'", "always UTC"),
             ("SET statement_timeout = soon", "whole number"),
             ("SET work_mem = 1", "no setting"),

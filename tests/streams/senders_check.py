@@ -1,9 +1,13 @@
 """Writes to a local cluster with the tools that senders use. Usage: senders_check.py PATH_TO_XORCAST"""
 
 import datetime as dt
+import getpass
 import gzip
 import io
 import json
+import os
+import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -11,10 +15,12 @@ import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
 import pandas as pd
+import psycopg
 import requests
 from influxdb_client.client.influxdb_client import InfluxDBClient
 from influxdb_client.client.write.point import Point
@@ -95,6 +101,26 @@ def csv(seconds: range) -> str:
     return "meter,ts,kw\n" + "".join(
         f"{meter},{iso(START + it)},1\n" for it in seconds for meter in "ab"
     )
+
+
+class FirstSteps(unittest.TestCase):
+    def test_a_stream_reaches_a_scheduled_result(self) -> None:
+        create("first")
+        (ROOT / "first_load.sql").write_text(
+            "SELECT meter, sum(kw) AS kw FROM first GROUP BY 1 ORDER BY 1"
+        )
+        xorcast(f"schedule set --name first --sql first_load.sql --from {iso(START)}")
+        self.assertEqual(
+            post("/v1/write?table=first&ack=box", csv(range(61))).status_code, 202
+        )
+        eventually(
+            lambda: (
+                run("schedule result --name first --output first.csv").returncode == 0
+            )
+        )
+        self.assertEqual(
+            (ROOT / "first.csv").read_text(), "meter,kw\na,60.000\nb,60.000\n"
+        )
 
 
 class Influx(unittest.TestCase):
@@ -249,6 +275,269 @@ class Http(unittest.TestCase):
         )
         eventually(lambda: totals("gaps") == "60,60.000")
         self.assertIn("give_up_after_seconds declared lost", xorcast("audit log"))
+
+
+def psql(
+    *statements: str, role: str = "write", user: str = "me"
+) -> subprocess.CompletedProcess[str]:
+    host, port = node(1)["postgres"].split(":")
+    command = [
+        "psql",
+        "-XAt",
+        "-h",
+        host,
+        "-p",
+        port,
+        "-U",
+        user,
+        *(f"--command={it}" for it in statements),
+    ]
+    environment = os.environ | {"PGPASSWORD": token(role)}
+    return subprocess.run(
+        command, cwd=ROOT, env=environment, capture_output=True, text=True, check=False
+    )
+
+
+def connect() -> psycopg.Connection[Any]:
+    host, port = node(1)["postgres"].split(":")
+    return psycopg.connect(host=host, port=port, user="me", password=token("admin"))
+
+
+def create_plain(table: str) -> None:
+    """Without a key, so that a row which is added twice shows."""
+    (ROOT / f"{table}.sql").write_text(
+        f"CREATE TABLE {table} (meter VARCHAR, ts TIMESTAMP, kw DECIMAL(9, 3)) WITH (window_seconds = {WINDOW_S})"
+    )
+    xorcast(f"table create --schema {table}.sql")
+
+
+class Loads(unittest.TestCase):
+    def test_a_load_counts_whole_and_once_and_its_windows_are_final(self) -> None:
+        create_plain("history")
+        (ROOT / "sum.sql").write_text("SELECT count(*) AS n FROM history")
+        xorcast(f"schedule set --name history --sql sum.sql --from {iso(START)}")
+        (ROOT / "now.csv").write_text(csv(range(60)))
+        (ROOT / "far.csv").write_text("meter,ts,kw\na,2001-01-01,1\na,2099-01-01,1\n")
+        (ROOT / "bad.csv").write_text("meter,ts,kw\na,2001-01-01,1\na,2001-01-02,x\n")
+        refused = run("load --table history now.csv bad.csv")
+        self.assertEqual(refused.returncode, 2)
+        self.assertIn("bad.csv, line 3", refused.stderr)
+        self.assertEqual(xorcast("table windows --table history"), "")
+        for verdict in ["122 rows of 2 files loaded", "had been loaded before"]:
+            self.assertIn(verdict, xorcast("load --table history now.csv far.csv"))
+        self.assertEqual(
+            xorcast(
+                "sql --window 2001-01-01T00:00Z --window 2099-01-01T00:00Z",
+                "SELECT count(*) AS n FROM history",
+            ),
+            "n\n2\n",
+        )
+        eventually(
+            lambda: (
+                run(
+                    f"schedule result --name history --window {iso(START)} --output n.csv"
+                ).returncode
+                == 0
+            )
+        )
+        self.assertEqual(
+            ((ROOT / "n.csv").read_text(), xorcast("table feeds --table history")),
+            ("n\n120\n", ""),
+        )
+
+        pushed = run(
+            f"ingest --node n000 --table history --window {iso(START)} far.csv"
+        )
+        self.assertIn("now owes a receipt for every window", pushed.stderr)
+        xorcast("schedule remove --name history")
+
+    def test_psql_copies_and_inserts(self) -> None:
+        create_plain("typed")
+        (ROOT / "rows.csv").write_text(csv(range(10)))
+        copy, time = r"\copy typed FROM rows.csv CSV HEADER", iso(START)
+        insert = f"INSERT INTO typed (ts, kw, meter) VALUES ('{time}', -0.5, 'it''s'), (TIMESTAMP '{time}', NULL, 'c')"
+        self.assertEqual(psql(copy, insert).stdout, "COPY 20\nINSERT 0 2\n")
+        for done, words in [
+            (psql(copy, role="analyst"), "only reads"),
+            (psql("SELECT 1"), "analyst token"),
+            (
+                psql(r"\copy typed (kw, ts, meter) FROM rows.csv CSV HEADER"),
+                "in another place",
+            ),
+            (
+                psql(
+                    "BEGIN",
+                    copy,
+                    f"INSERT INTO typed VALUES ('a', '{time}', 0.0001)",
+                    "COMMIT",
+                ),
+                'row 1, column "kw"',
+            ),
+            (psql("INSERT INTO typed SELECT * FROM typed"), "only form of INSERT"),
+        ]:
+            self.assertIn(words, done.stderr)
+        self.assertEqual(totals("typed"), "22,19.500")
+        psql(insert, "SET xorcast.request_id = 'r1'", copy, copy)
+        self.assertEqual(totals("typed"), "44,39.000")
+
+    def test_a_transaction_counts_at_its_end(self) -> None:
+        create_plain("batches")
+        when, insert = (
+            dt.datetime.fromtimestamp(START, dt.UTC),
+            "INSERT INTO batches VALUES (%s, %s, %s)",
+        )
+        with connect() as db:
+            with db.cursor().copy("COPY batches FROM STDIN") as copy:
+                for number in range(20_000):
+                    copy.write_row((f"m\t{number}", when, Decimal("0.001")))
+            db.cursor().executemany(insert, [("a", when, 1.5), ("b", when, 2)])
+            with self.assertRaises(psycopg.DataError), db.transaction():
+                db.execute(insert, ("c", when, 100))
+                db.execute(insert, ("d", "yesterday", 100))
+            self.assertEqual(xorcast("table windows --table batches"), "")
+            db.commit()
+            db.execute(insert, ("e", when, 100))
+            db.rollback()
+            db.autocommit = True
+            db.execute(insert, ("f", when, 4))
+        self.assertEqual(totals("batches"), "20003,27.500")
+
+
+class Switching(unittest.TestCase):
+    def test_a_merge_changes_only_its_own_meters(self) -> None:
+        (ROOT / "meters.sql").write_text(
+            "CREATE TABLE meters (meter VARCHAR, feeder VARCHAR) WITH (lookup = true)"
+        )
+        xorcast("table create --schema meters.sql")
+        (ROOT / "all.csv").write_text(
+            "meter,feeder\n" + "".join(f"m{it},f1\n" for it in range(1000))
+        )
+        (ROOT / "some.csv").write_text("meter,feeder\nm1,f2\nm2,f2\nnew,f2\n")
+        ingest = "ingest --node n002 --table meters"
+        xorcast(f"{ingest} all.csv")
+        self.assertIn(
+            "replaces 2 rows of meters, which now has 1001",
+            xorcast(f"{ingest} --merge-on meter some.csv"),
+        )
+        counts = xorcast(
+            "sql", "SELECT feeder, count(*) AS n FROM meters GROUP BY 1 ORDER BY 1"
+        )
+        self.assertEqual(counts, "feeder,n\nf1,998\nf2,3\n")
+        self.assertIn(
+            "replaces all 1001 rows of meters, which now has 3",
+            xorcast(f"{ingest} some.csv"),
+        )
+
+
+class Mqtt(unittest.TestCase):
+    def test_no_message_is_lost_when_the_collector_or_the_broker_is_killed(
+        self,
+    ) -> None:
+        create("broker", "lateness_seconds = 0, silence_seconds = 60")
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            port = probe.getsockname()[1]
+        (ROOT / "broker.conf").write_text(
+            f"listener {port} 127.0.0.1\nallow_anonymous true\nuser {getpass.getuser()}\n"
+            "persistence true\nautosave_on_changes true\nautosave_interval 1\n"
+        )
+
+        def start(*command: str) -> subprocess.Popen[str]:
+            process = subprocess.Popen(
+                command, cwd=ROOT, stderr=subprocess.PIPE, text=True
+            )
+            self.addCleanup(process.communicate)
+            self.addCleanup(process.kill)
+            return process
+
+        def start_collector() -> subprocess.Popen[str]:
+            words = f"collect --mqtt mqtt://127.0.0.1:{port} --topic meters/# --table broker --precision s --spool"
+            process = start(PROGRAM, *words.split(), node(2)["spool_dir"])
+            assert process.stderr and any(
+                "collecting" in line for line in process.stderr
+            )
+            return process
+
+        def publish(messages: list[str], whole: bool = False) -> None:
+            command = f"mosquitto_pub -h 127.0.0.1 -p {port} -q 1 -t meters/1 {'-s' if whole else '-l'}".split()
+            eventually(
+                lambda: (
+                    subprocess.run(
+                        command,
+                        input="\n".join(messages),
+                        text=True,
+                        capture_output=True,
+                        check=False,
+                    ).returncode
+                    == 0
+                )
+            )
+
+        mosquitto = [
+            shutil.which("mosquitto") or "/usr/sbin/mosquitto",
+            "-c",
+            "broker.conf",
+        ]
+        broker, collector = start(*mosquitto), start_collector()
+        publish(
+            [
+                json.dumps({"meter": meter, "ts": iso(START + it), "kw": 1})
+                for it in range(20)
+                for meter in "ab"
+            ]
+        )
+        collector.kill()
+        collector.wait()
+        publish(
+            [
+                "23.5",
+                *(
+                    f"broker,meter={meter} kw=1 {START + it}"
+                    for it in range(20, 40)
+                    for meter in "ab"
+                ),
+            ]
+        )
+        broker.terminate()
+        broker.wait()
+        start(*mosquitto)
+        start_collector()
+        publish([csv(range(40, 61))], whole=True)
+        eventually(lambda: totals("broker") is not None)
+        self.assertEqual(totals("broker"), "120,120.000")
+        refused = Path(node(2)["spool_dir"], ".streams/broker/box/refused")
+        self.assertIn(
+            "23.5", "".join(path.read_text() for path in refused.glob("*.why"))
+        )
+
+
+class Infer(unittest.TestCase):
+    def test_the_statement_reads_its_files_and_leaves_real_doubts_to_a_person(
+        self,
+    ) -> None:
+        (ROOT / "odd.csv").write_text(
+            "Meter ID;Read At;Sent;kWh;Code;Count;OK\n"
+            "7;13/01/2027 10:00;01/02/2027 10:00;1,5;007;1;true\n"
+            "8;01/02/2027 10:15;02/02/2027 10:00;NA;12;2;false\n"
+        )
+        (ROOT / "doubt.csv").write_text("day,kw\n01/02/2027 10:00,0.12345\n")
+        odd, doubt = (
+            subprocess.run(
+                [PROGRAM, "table", "infer", name],
+                cwd=ROOT,
+                check=True,
+                stdout=subprocess.PIPE,
+                text=True,
+            ).stdout
+            for name in ["odd.csv", "doubt.csv"]
+        )
+        self.assertIn(
+            "-- 7,2027-01-13T10:00:00Z,2027-02-01T10:00:00Z,1.500,007,1,True\n", odd
+        )
+        self.assertIn("day VARCHAR,\n  kw DECIMAL(18, 6)", doubt)
+        self.assertIn("Choose one", doubt)
+        (ROOT / "odd.sql").write_text(odd)
+        xorcast("table create --schema odd.sql")
+        self.assertIn("2 rows", xorcast("load --table readings odd.csv"))
 
 
 if __name__ == "__main__":

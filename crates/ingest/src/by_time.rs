@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use futures::channel::mpsc;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use tokio::sync::SemaphorePermit;
 use xorcast_catalog::input::Word;
 use xorcast_catalog::{Delivered, Delivery, File, Position, Refusal, Route, Source};
 use xorcast_model::engine::{EngineError, FileNotes, TableInfo, Timed};
@@ -105,7 +106,8 @@ pub struct TimedFile<'a> {
     /// The log had come this far before anything was stored.
     pub position: Position,
     pub source: Source,
-    /// The window that its sender named. A spooled file has none.
+    pub route: Route,
+    /// The window that its sender named, if it was pushed.
     pub pushed_for: Option<Window>,
     pub path: PathBuf,
     /// For messages.
@@ -123,8 +125,44 @@ impl TimedFile<'_> {
         Ok(result.map(|result| (pass, result)))
     }
 
+    /// Stores the file in whichever lane takes it, and fails if it cannot be read. Also gives its turn in that lane.
+    pub async fn store_in_turn(&self, delivery: &crate::Delivery) -> Result<(Pass, Digests, SemaphorePermit<'_>)> {
+        for lane in [Lane::Live, Lane::History] {
+            let turn = self.ingester.admit(lane).await;
+            if let Some((mut pass, digests)) = self.store(lane, self.ingester.digests_of(delivery)).await? {
+                std::mem::replace(&mut pass.outcome, Ok(()))?;
+                return Ok((pass, digests?, turn));
+            }
+        }
+        unreachable!("the second lane takes any file")
+    }
+
     /// Lists what the first pass has stored, and then stores and lists any earlier windows, newest first.
     pub async fn list(&self, listed_name: &str, digests: Digests, notes: &FileNotes, first: Pass) -> Result<Delivered> {
+        self.finish(listed_name, digests, notes, first, None).await
+    }
+
+    /// Stores all that `list` would, and gives its entries for a load.
+    pub async fn prepare(
+        &self,
+        listed_name: &str,
+        digests: Digests,
+        notes: &FileNotes,
+        first: Pass,
+    ) -> Result<Vec<Delivery>> {
+        let mut entries = Vec::new();
+        self.finish(listed_name, digests, notes, first, Some(&mut entries)).await?;
+        Ok(entries)
+    }
+
+    async fn finish(
+        &self,
+        listed_name: &str,
+        digests: Digests,
+        notes: &FileNotes,
+        first: Pass,
+        mut kept: Option<&mut Vec<Delivery>>,
+    ) -> Result<Delivered> {
         let (node, segment) = (self.ingester.link.id(), self.ingester.segment()?);
         let (Digests { sha256, blake3 }, Pass { mut wanted, tally, mut objects, word, .. }) = (digests, first);
         let (flaw, set_aside_rows) = (tally.flaw(&self.name), tally.set_aside_rows());
@@ -158,7 +196,7 @@ impl TimedFile<'_> {
                 via: node,
                 sha256,
                 blake3,
-                route: if self.pushed_for.is_some() { Route::PushedByTime } else { Route::Spooled },
+                route: self.route,
                 arrived_in: self.pushed_for.unwrap_or(Window::containing(self.now_unix_s, self.table.window_s)),
                 listed_from: std::mem::replace(&mut listed_from, parts.first().map(|&(window, _)| window)),
                 parts,
@@ -170,9 +208,16 @@ impl TimedFile<'_> {
                 replaces: BTreeSet::new(),
                 word: word.clone(),
             };
-            let delivered = self.ingester.list(self.table, delivery).await?;
+            let delivered = match &mut kept {
+                Some(entries) => {
+                    entries.push(delivery);
+                    Delivered::default()
+                }
+                None => self.ingester.list(self.table, delivery).await?,
+            };
             all.is_new |= delivered.is_new;
             all.was_reread |= delivered.was_reread;
+            all.starts_debt |= delivered.starts_debt;
             all.lagging = delivered.lagging;
             if is_complete {
                 return Ok(all);
@@ -182,6 +227,9 @@ impl TimedFile<'_> {
 
     /// A sender may name any window, however old.
     fn plausible(&self) -> RangeInclusive<Window> {
+        if self.route == Route::Loaded {
+            return Window::ALL;
+        }
         let named_unix_s = self.pushed_for.map_or(self.now_unix_s, |window| window.start_unix_s);
         let [now, then] = [self.now_unix_s, named_unix_s].map(|it| plausible_windows(it, self.table.window_s));
         *now.start().min(then.start())..=*now.end().max(then.end())
@@ -222,6 +270,8 @@ impl TimedFile<'_> {
         let (plausible, rules) = (self.plausible(), self.table.intake);
         let first_live = Moment::new(self.now_unix_s * 1000, self.table.window_s).closed;
         let mut gauge = history::Gauge::new(first_live);
+        // No round is waiting for a forecast's windows.
+        let first_live = if self.route == Route::Loaded { *Window::ALL.end() } else { first_live };
         let read = move || {
             let (mut tally, mut packers) = (Tally { rules, ..Tally::default() }, BTreeMap::new());
             let outcome = engine.read_by_window(&definition, &path, &name, plausible, wanted.clone(), &mut |piece| {

@@ -162,12 +162,16 @@ impl Command {
 
     /// Those that it would list.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        let (files, parts): (&[_], &[_]) = match self {
+        let (files, deliveries): (&[_], &[_]) = match self {
             Self::LoadLookup { files, .. } | Self::RestoreLookup { files, .. } => (files, &[]),
-            Self::Intake { intake: Intake::Deliver(delivery), .. } => (&[], &delivery.parts),
+            Self::Intake { intake: Intake::Deliver(delivery), .. } => (&[], std::slice::from_ref(delivery)),
+            Self::Intake { intake: Intake::Load { files, .. }, .. } => (&[], files),
             _ => (&[], &[]),
         };
-        files.iter().chain(parts.iter().map(|(_, file)| file)).flat_map(|file| &file.objects)
+        files
+            .iter()
+            .chain(deliveries.iter().flat_map(|it| &it.parts).map(|(_, file)| file))
+            .flat_map(|file| &file.objects)
     }
 
     pub fn opens_a_spool(&self) -> bool {

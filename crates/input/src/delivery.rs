@@ -14,15 +14,22 @@ use crate::window::Expiries;
 use crate::{Delivered, Delivery, File, Position, Refusal, Route, Source, check_name};
 
 impl TableData {
-    pub fn deliver(&mut self, delivery: Delivery, now: Position) -> Result<Delivered, Refusal> {
+    pub fn deliver(&mut self, mut delivery: Delivery, now: Position) -> Result<Delivered, Refusal> {
         self.check_delivery(&delivery, now)?;
+        let is_loaded = delivery.route == Route::Loaded;
+        if is_loaded {
+            self.note_loaded(&delivery);
+            delivery.route = Route::PushedByTime;
+        }
+        let is_owed = |data: &Self| data.sources.get(&delivery.source).is_some_and(|it| it.is_owed());
+        let was_owed = is_owed(self);
         let Delivery { ref source, ref parts, sha256, blake3, route, arrived_in, .. } = delivery;
         let home = parts.last().map_or(arrived_in, |&(window, _)| window);
         let place = self.find_or_add(source, sha256, home);
         if let Some(unnamed) = self.find(source, blake3).filter(|&it| it != place) {
             self.learn_sha256(unnamed, place);
         }
-        if source.name != Source::INGEST || self.shelf.files(place.0)[place.1].source == *source {
+        if !is_loaded && (source.name != Source::INGEST || self.shelf.files(place.0)[place.1].source == *source) {
             self.hear_from(source, Some(delivery.via), route == Route::Spooled);
         }
         parts.iter().map(|&(window, _)| window).chain([home]).for_each(|it| self.renew(it, route != Route::Pushed));
@@ -46,12 +53,14 @@ impl TableData {
         if parts.iter().any(|(_, file)| file.rows > 0) {
             self.look_for_equals(place, [sha256, blake3]);
         }
-        if let Some(word) = &delivery.word {
+        if is_loaded || delivery.word.is_some() {
             self.edit(place, |file, _| file.named_through = file.named_through.max(Some(home)));
-            if delivery.is_complete {
-                delivered.lagging = self.hear_word(source, delivery.via, word.clone(), now);
-            }
         }
+        if let Some(word) = delivery.word.clone().filter(|_| delivery.is_complete) {
+            delivered.lagging = self.hear_word(source, delivery.via, word, now);
+        }
+        delivered.starts_debt =
+            !was_owed && is_owed(self) && (self.expects_receipts() || self.loaded != Default::default());
         Ok(delivered)
     }
 

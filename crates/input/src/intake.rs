@@ -141,6 +141,14 @@ pub enum Intake {
         #[n(3)]
         seen: Position,
     },
+    /// Lists these files together. A long one comes as it would in several entries.
+    #[n(22)]
+    Load {
+        #[n(0)]
+        files: Vec<Delivery>,
+        #[n(1)]
+        by: Stamp,
+    },
     /// Stands in for every receipt and file that is still owed for the windows that start `before` a time.
     #[n(21)]
     GiveUp {
@@ -180,6 +188,9 @@ pub enum Route {
     Pushed,
     #[n(2)]
     PushedByTime,
+    /// The same, by a load.
+    #[n(3)]
+    Loaded,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -242,6 +253,9 @@ pub struct Delivered {
     /// For a stream: the boxes that may hold its rows, and do not seem to know how far it has come.
     #[n(4)]
     pub lagging: Vec<NodeId>,
+    /// With this file its source has come to owe a receipt for every window.
+    #[n(5)]
+    pub starts_debt: bool,
 }
 
 /// A file that a box could not read.
@@ -274,6 +288,10 @@ impl Intake {
                 let (whom, when) =
                     (in_full(whom), window.map_or(format!("before {before}"), |it| format!("window {it}")));
                 (by, format!("declared lost the readings that {whom} left out of table {table:?}, {when}"))
+            }
+            Self::Load { files, by } => {
+                let rows: u64 = files.iter().flat_map(|it| &it.parts).map(|(_, file)| file.rows).sum();
+                (by, format!("loaded {rows} rows into table {table:?}, as {:?}", files.first()?.source.name))
             }
             Self::GiveUp { before, by } => {
                 (by, format!("declared lost the readings that table {table:?} still lacked, before {before}"))
@@ -329,6 +347,7 @@ impl TableData {
                 let lagging = self.hear_word(&source, via, word, now);
                 Ok(Applied::Delivered(Delivered { lagging, ..Delivered::default() }))
             }
+            Intake::Load { files, .. } => self.load(files, now).map(Applied::Delivered),
             Intake::GiveUp { before, .. } => self.give_up(before, now),
             Intake::StopFeeding { whom, by } => self.stop_feeding(&whom, by.unix_ms),
             Intake::WriteOff { segment, windows, lost, .. } => self.write_off(segment, &windows, &lost, now),

@@ -122,7 +122,7 @@ pub enum Standing {
 }
 
 impl Standing {
-    const ABSENT: Self = Self::Stopped { owed_before: Window::EARLIEST };
+    pub const ABSENT: Self = Self::Stopped { owed_before: Window::EARLIEST };
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]

@@ -87,6 +87,9 @@ pub(crate) struct TableData {
     /// For dropped tables of this name that had withdrawals: when each was dropped, and its windows' digests then.
     #[cbor(n(13), with = "persistent::map")]
     pub former_digests: OrdMap<(TableId, Window), (Position, Digest)>,
+    /// From the first to the last window of each load.
+    #[n(20)]
+    pub loaded: crate::Spans,
     /// The windows that the command under way has changed.
 
     #[cbor(skip)]

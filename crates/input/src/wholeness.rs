@@ -66,7 +66,7 @@ impl TableData {
         }
         Wholeness {
             is_expired: self.is_expired(window) || self.is_lost(window),
-            is_sourceless: is_scheduled && !self.sources.values().any(SourceFacts::is_owed),
+            is_sourceless: is_scheduled && !self.is_loaded(window) && !self.sources.values().any(SourceFacts::is_owed),
             shortfalls: shortfalls.into_iter().collect(),
             refused_files: refused.into_iter().collect(),
         }

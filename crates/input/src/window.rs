@@ -39,6 +39,9 @@ pub(crate) struct WindowFacts {
     /// Where its files are, and whether to visit those when it expires.
     #[n(8)]
     pub blocks: BTreeMap<BlockId, bool>,
+    /// A load has rows of it.
+    #[n(9)]
+    pub is_loaded: bool,
 }
 
 /// Who has said that a source's files of a window are all.

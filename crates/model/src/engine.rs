@@ -13,7 +13,7 @@
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -371,6 +371,19 @@ pub trait Engine: Send + Sync {
     /// Makes a file for `read_by_window` of [`Written::rows`], which may have been read by earlier definitions.
     fn join_writes(&self, _definition: &str, _rows: &[Bytes], _file: Sink<'_>) -> Result<()> {
         Err(EngineError::Invalid("this engine takes no writes".into()))
+    }
+
+    /// Makes a file of those rows of `chunks` whose value in `column` none of `files` has, and gives their number. Each of
+    /// those comes with its name.
+    fn rows_to_keep(
+        &self,
+        _definition: &str,
+        _column: &str,
+        _files: &[(PathBuf, String)],
+        _chunks: &[Blob],
+        _file: Sink<'_>,
+    ) -> Result<u64> {
+        Err(EngineError::Invalid("this engine cannot merge".into()))
     }
 
     /// Whether [`ResultFile::lone_empty_cell`] matters to this result.

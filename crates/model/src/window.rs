@@ -20,6 +20,9 @@ impl Window {
     /// Files go under it when their rows' times do not matter.
     pub const UNTIMED: Self = Self { start_unix_s: 0 };
 
+    /// Those of any time that a table can hold.
+    pub const ALL: std::ops::RangeInclusive<Self> = Self { start_unix_s: -(1 << 40) }..=Self { start_unix_s: 1 << 40 };
+
     pub fn containing(unix_s: i64, window_s: u32) -> Self {
         Self { start_unix_s: unix_s - unix_s.rem_euclid(window_s.into()) }
     }

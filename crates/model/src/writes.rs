@@ -58,6 +58,8 @@ pub enum WriteFormat {
     File,
     /// A JSON object on each line.
     Json,
+    /// Each cell is ended by a zero byte, and an empty one is NULL. Errors count the rows from `first_row`.
+    Cells { columns: Vec<String>, first_row: u64 },
     /// InfluxDB's line protocol. Only the lines of this measurement are read.
     Lines { measurement: String, tick_ns: i64 },
 }

@@ -18,7 +18,8 @@ use crate::{Node, retention};
 impl Node {
     /// Feeds each table that has a folder of its name in `root`, from now on.
     pub fn watch_spool(&self, root: PathBuf) -> std::io::Result<()> {
-        self.watch_spool_on(Arc::new(RealDisk::open(&root)?), root);
+        self.watch_spool_on(Arc::new(RealDisk::open(&root)?), root.clone());
+        self.spawn(self.streams().clone().watch_inbox(root));
         Ok(())
     }
 

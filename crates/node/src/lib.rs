@@ -15,6 +15,8 @@ mod hosting;
 pub mod http;
 mod jobs;
 mod live;
+mod load;
+mod merge;
 pub mod monitor;
 mod node;
 mod output;

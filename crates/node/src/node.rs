@@ -59,6 +59,7 @@ pub struct Node {
     pub(crate) tallies: Arc<schedule::Tallies>,
     pub(crate) lookout: Arc<xorcast_schedule::Lookout>,
     pub(crate) spool_status: Arc<xorcast_spool::Status>,
+    pub(crate) stage: Arc<crate::load::Stage>,
     /// `None` only in the copy that the streams themselves have.
     streams: Option<Streams>,
     stop: CancellationToken,
@@ -133,6 +134,7 @@ impl Node {
             known_plan,
             tallies,
             spool_status,
+            stage: Arc::default(),
             streams: None,
             stop,
         };
@@ -144,6 +146,7 @@ impl Node {
         node.spawn(crate::abandoned::end_queries(node.clone()));
         node.spawn(crate::stalls::run(node.clone()));
         node.spawn(crate::retention::forget_queries(node.clone()));
+        crate::load::serve(&node);
         time::serve(&node);
         schedule::serve(&node);
         crate::live::unconfirmed::serve(&node, disk.clone());

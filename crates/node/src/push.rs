@@ -33,10 +33,10 @@ impl From<Delivery> for Pushed {
 }
 
 /// What became of a file's rows.
-struct Listed {
-    rows: u64,
-    set_aside_rows: u64,
-    delivered: Delivered,
+pub(crate) struct Listed {
+    pub rows: u64,
+    pub set_aside_rows: u64,
+    pub delivered: Delivered,
 }
 
 impl Node {
@@ -62,14 +62,10 @@ impl Node {
         deliveries: Vec<impl Into<Pushed>>,
     ) -> Result<Vec<Acknowledged>> {
         let deliveries = Vec::from_iter(deliveries.into_iter().map(Into::<Pushed>::into));
-        if let Some(odd) =
-            deliveries.iter().map(|it| &it.delivery).find(|it| !(1..=NAME_BYTES_MAX).contains(&it.name.len()))
-        {
-            return Err(Error::invalid(format!("{:?}: a file's name must have 1 to {NAME_BYTES_MAX} bytes", odd.name)));
-        }
+        deliveries.iter().try_for_each(|it| check_file_name(&it.delivery.name))?;
         let table = &self.table_info(self.table(table).await?.definition).await?;
         if table.is_lookup {
-            return self.load_lookup(who, table, deliveries).await;
+            return self.load_lookup(who, table, deliveries, None).await;
         }
         let window = window.ok_or_else(|| Error::invalid(format!("files of table {:?} need a window", table.name)))?;
         check_start(window, table.window_s)?;
@@ -88,7 +84,7 @@ impl Node {
     }
 
     /// Plain CSV has no end mark, so a last line without an end may be what a cut has left.
-    async fn examine(&self, table: &TableInfo, source: Option<&Source>, file: &Pushed) -> Result<FileNotes> {
+    pub(crate) async fn examine(&self, table: &TableInfo, source: Option<&Source>, file: &Pushed) -> Result<FileNotes> {
         let (ingest, Delivery { name, path, .. }) = (self.ingester(), &file.delivery);
         ingest.check_zone_rules(table).await?;
         let notes = ingest.examine(table, path.clone(), name.clone()).await?;
@@ -134,6 +130,7 @@ impl Node {
             table,
             position,
             source: source.clone(),
+            route: Route::PushedByTime,
             pushed_for: Some(window),
             path: delivery.path.clone(),
             name: delivery.name.clone(),
@@ -149,13 +146,15 @@ impl Node {
                 listed => return Ok(listed?.acknowledge(file.name, notes)),
             }
         }
-        if let Some(listed) = add_by_time(&file, delivery, &notes, Lane::Live).await? {
-            return Ok(listed.acknowledge(file.name, notes));
-        }
         drop(turn);
-        let _turn = ingester.admit(Lane::History).await;
-        let listed = add_by_time(&file, delivery, &notes, Lane::History).await?;
-        Ok(listed.expect("that lane takes any file").acknowledge(file.name, notes))
+        let (pass, digests, _turn) = file.store_in_turn(delivery).await?;
+        // Its sender is there to hear of it, so nothing need be left in doubt.
+        if let Some(flaw) = pass.tally.flaw(&file.name) {
+            return Err(Error::invalid(flaw));
+        }
+        let (rows, set_aside_rows) = (pass.tally.good_rows(), pass.tally.set_aside_rows());
+        let delivered = file.list(&file.name, digests, &notes, pass).await?;
+        Ok(Listed { rows, set_aside_rows, delivered }.acknowledge(file.name.clone(), notes))
     }
 
     /// `listed` is what the source has pushed under this name before.
@@ -204,7 +203,14 @@ impl Node {
         Ok(Listed { rows, set_aside_rows, delivered: ingester.list(file.table, delivery).await? })
     }
 
-    async fn load_lookup(&self, who: &str, table: &TableInfo, deliveries: Vec<Pushed>) -> Result<Vec<Acknowledged>> {
+    /// With `as_of`, it is refused if the table has been loaded since.
+    pub(crate) async fn load_lookup(
+        &self,
+        who: &str,
+        table: &TableInfo,
+        deliveries: Vec<Pushed>,
+        as_of: Option<Position>,
+    ) -> Result<Vec<Acknowledged>> {
         if deliveries.is_empty() {
             return Err(Error::invalid("a lookup table needs a file. To empty it, send one that has only a header"));
         }
@@ -227,7 +233,8 @@ impl Node {
         if now != *table {
             return Err(table_has_changed());
         }
-        let is_new = self.ingester().list_lookup(&table.name, &mut files, seen, self.stamp(who)).await?;
+        let is_new =
+            self.ingester().list_lookup(&table.name, &mut files, as_of.unwrap_or(seen), self.stamp(who)).await?;
         let acknowledge = |(index, file): (usize, &File)| {
             let twin = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
             let delivered = Delivered { is_new, twin, ..Delivered::default() };
@@ -260,8 +267,13 @@ impl Node {
 }
 
 impl Listed {
-    fn acknowledge(self, name: String, FileNotes { unread_columns, doubtful_titles, .. }: FileNotes) -> Acknowledged {
-        let Self { rows, set_aside_rows, delivered: Delivered { is_new, was_reread, twin: same_as, .. } } = self;
+    pub fn acknowledge(
+        self,
+        name: String,
+        FileNotes { unread_columns, doubtful_titles, .. }: FileNotes,
+    ) -> Acknowledged {
+        let Self { rows, set_aside_rows, delivered: Delivered { is_new, was_reread, twin: same_as, starts_debt, .. } } =
+            self;
         let set_aside_rows = (set_aside_rows > 0).then_some(set_aside_rows);
         Acknowledged {
             name,
@@ -272,27 +284,15 @@ impl Listed {
             doubtful_titles,
             set_aside_rows,
             replaced_rows: None,
+            kept_rows: None,
+            starts_debt,
         }
     }
 }
 
-/// `None` if it must take the other lane.
-async fn add_by_time(
-    file: &TimedFile<'_>,
-    delivery: &Delivery,
-    notes: &FileNotes,
-    lane: Lane,
-) -> Result<Option<Listed>> {
-    let Some((pass, digests)) = file.store(lane, file.ingester.digests_of(delivery)).await? else { return Ok(None) };
-    if let Err(error) = pass.outcome {
-        return Err(error.into());
-    }
-    // Its sender is there to hear of it, so nothing need be left in doubt.
-    if let Some(flaw) = pass.tally.flaw(&file.name) {
-        return Err(Error::invalid(flaw));
-    }
-    let (rows, set_aside_rows) = (pass.tally.good_rows(), pass.tally.set_aside_rows());
-    Ok(Some(Listed { rows, set_aside_rows, delivered: file.list(&file.name, digests?, notes, pass).await? }))
+pub(crate) fn check_file_name(name: &str) -> Result<()> {
+    let odd = || Error::invalid(format!("{name:?}: a file's name must have 1 to {NAME_BYTES_MAX} bytes"));
+    (1..=NAME_BYTES_MAX).contains(&name.len()).then_some(()).ok_or_else(odd)
 }
 
 fn table_has_changed() -> Error {

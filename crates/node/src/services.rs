@@ -15,4 +15,5 @@ pub const RUN_BATCH: Service = Service(141);
 pub const FREE_BYTES: Service = Service(90);
 // 100 to 107 are those of live results.
 pub const HELD_JOB: Service = Service(108);
+pub const STAGED: Service = Service(121);
 pub const ADMIT_QUERY: Service = Service(150);

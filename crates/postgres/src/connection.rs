@@ -10,9 +10,11 @@ use bytes::BytesMut;
 use futures::SinkExt;
 use pgwire::api::cancel::DefaultCancelHandler;
 use pgwire::api::store::PortalStore;
-use pgwire::api::{ClientInfo, ClientPortalStore, DefaultClient, NoopHandler, PgWireConnectionState as State};
-use pgwire::error::{PgWireError, PgWireResult};
-use pgwire::messages::{PgWireFrontendMessage as Message, SslNegotiationMetaMessage as Negotiation};
+use pgwire::api::{ClientInfo, ClientPortalStore, DefaultClient, PgWireConnectionState as State};
+use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
+use pgwire::messages::{
+    PgWireBackendMessage, PgWireFrontendMessage as Message, SslNegotiationMetaMessage as Negotiation,
+};
 use pgwire::tokio::server::{PgWireMessageServerCodec, process_error, process_message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -82,19 +84,26 @@ async fn converse(
             Ok(Some(message)) => message,
             Err(error) => return process_error(&mut socket, error, true).await,
         };
-        let (is_extended, is_last) = (message.is_extended_query(), matches!(message, Message::CancelRequest(_)));
+        let copy = if let State::CopyInProgress(is_extended) = socket.state() { Some(*is_extended) } else { None };
+        let (is_extended, is_last) =
+            (copy.unwrap_or(message.is_extended_query()), matches!(message, Message::CancelRequest(_)));
         let is_cancellable = matches!(message, Message::Query(_) | Message::Execute(_));
-        let ends_batch = matches!(message, Message::Query(_) | Message::Sync(_));
+        let ends_batch = matches!(message, Message::Query(_) | Message::Sync(_)) || copy == Some(false);
         // After an error, messages are skipped until the batch ends.
         let admitted = match socket.state() {
             State::ReadyForQuery => session.held.lock().admit(&message),
             _ => Ok(None),
         };
-        let [login, simple, extended] = [(); 3].map(|()| session.clone());
+        let [login, simple, extended, copies] = [(); 4].map(|()| session.clone());
         let work = async {
             let change = admitted?;
-            process_message(message, &mut socket, login, simple, extended, Arc::new(NoopHandler), canceller.clone())
-                .await?;
+            // The client must hear of a failure, and then that the batch has ended.
+            if let (Message::Sync(_), None) = (&message, copy)
+                && let Err(error) = session.commit_rows_unless_in_block().await
+            {
+                socket.feed(PgWireBackendMessage::ErrorResponse(ErrorInfo::from(error).into())).await?;
+            }
+            process_message(message, &mut socket, login, simple, extended, copies, canceller.clone()).await?;
             change.into_iter().for_each(|change| session.held.lock().apply(change));
             Ok(())
         };
@@ -105,6 +114,7 @@ async fn converse(
             outcome = work => outcome,
             () = hung_up(&mut reader, &mut unread), if !is_logging_in => return Ok(()),
         };
+        let ends_batch = ends_batch && !matches!(socket.state(), State::CopyInProgress(_));
         settle(&session, &mut socket, outcome.is_ok(), ends_batch);
         match outcome {
             // pgwire would take a failed login for a failed query, and be ready for the next.

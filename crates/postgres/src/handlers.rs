@@ -139,8 +139,15 @@ impl SimpleQueryHandler for Session {
                 format!("a message may have {STATEMENTS_AT_ONCE_MAX} statements at most"),
             ));
         }
+        let copy = statements.iter().position(|it| matches!(it, Statement::Copy(..)));
+        if copy.is_some_and(|at| at + 1 < statements.len()) {
+            return Err(error(code::NOT_SUPPORTED, "a COPY must be the last statement of its message"));
+        }
         for statement in &statements {
             responses.push(self.respond(client, statement, &[], &Format::UnifiedText).await?);
+        }
+        if copy.is_none() {
+            self.commit_rows_unless_in_block().await?;
         }
         responses.extend(statements.is_empty().then_some(Response::EmptyQuery));
         Ok(responses)
@@ -165,7 +172,11 @@ impl QueryParser for Parser {
     }
 
     fn get_parameter_types(&self, prepared: &Prepared) -> PgWireResult<Vec<Type>> {
-        let count = if let Statement::Query(text) = &prepared.statement { text.parameter_count() } else { 0 };
+        let count = if let Statement::Query(text) | Statement::Insert(text) = &prepared.statement {
+            text.parameter_count()
+        } else {
+            0
+        };
         Ok(vec![Type::TEXT; count])
     }
 

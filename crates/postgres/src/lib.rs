@@ -1,4 +1,5 @@
-//! Answers queries over the PostgreSQL protocol, read-only. Each statement is one query of [`xorcast_node::Node`].
+//! Answers queries over the PostgreSQL protocol. Each is one query of [`xorcast_node::Node`], and the rows
+//! that a transaction adds are one load.
 
 mod answer;
 mod catalog;
@@ -16,6 +17,7 @@ mod session;
 mod settings;
 mod statement;
 mod untyped;
+mod writes;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Transactions. Nothing is written, so all that they decide is whether a `SET` stays, and how long a portal lives.
+//! Transactions. They decide whether rows that were added count, whether a `SET` stays, and how long a portal lives.
 //!
 //! As in PostgreSQL, what is not between `BEGIN` and `COMMIT` is a transaction until its batch ends.
 
@@ -6,6 +6,7 @@ use pgwire::error::PgWireResult;
 use pgwire::messages::response::TransactionStatus;
 
 use crate::settings::Settings;
+use crate::writes::Pending;
 use crate::{code, error};
 
 const SAVEPOINTS_MAX: usize = 256;
@@ -17,8 +18,9 @@ pub struct Scopes {
     committed: Settings,
     /// After `BEGIN`.
     block: Option<Block>,
-    /// Oldest first.
-    savepoints: Vec<(String, Settings)>,
+    /// Oldest first, each with the batches of rows that had been added.
+    savepoints: Vec<(String, Settings, usize)>,
+    pub pending: Pending,
     must_close_portals: bool,
 }
 
@@ -50,6 +52,7 @@ impl Scopes {
     pub fn roll_back(&mut self) {
         (self.now, self.block, self.must_close_portals) = (self.committed.clone(), None, true);
         self.savepoints.clear();
+        self.pending = Pending::default();
     }
 
     pub fn save(&mut self, name: &str) -> PgWireResult<()> {
@@ -58,7 +61,7 @@ impl Scopes {
         } else if self.savepoints.len() >= SAVEPOINTS_MAX {
             return Err(error(code::PAST_LIMIT, format!("a transaction may have {SAVEPOINTS_MAX} savepoints at once")));
         }
-        self.savepoints.push((name.to_owned(), self.now.clone()));
+        self.savepoints.push((name.to_owned(), self.now.clone(), self.pending.batches.len()));
         Ok(())
     }
 
@@ -69,12 +72,13 @@ impl Scopes {
     pub fn roll_back_to(&mut self, name: &str) -> PgWireResult<()> {
         let at = self.find(name)?;
         self.savepoints.truncate(at + 1);
+        self.pending.batches.truncate(self.savepoints[at].2);
         (self.now, self.block) = (self.savepoints[at].1.clone(), Some(Block::Open));
         Ok(())
     }
 
     fn find(&self, savepoint: &str) -> PgWireResult<usize> {
-        let at = self.savepoints.iter().rposition(|(name, _)| name == savepoint);
+        let at = self.savepoints.iter().rposition(|(name, ..)| name == savepoint);
         at.ok_or_else(|| error(code::NO_SAVEPOINT, format!("there is no savepoint {savepoint:?}")))
     }
 
@@ -83,6 +87,16 @@ impl Scopes {
             Some(block) => *block = Block::Failed,
             None => self.roll_back(),
         }
+    }
+
+    pub fn is_in_block(&self) -> bool {
+        self.block.is_some()
+    }
+
+    /// The rows to commit, and their request's ID.
+    pub fn take_pending(&mut self) -> (Pending, Option<String>) {
+        let pending = std::mem::take(&mut self.pending);
+        (if self.has_failed() { Pending::default() } else { pending }, self.now.request_id.clone())
     }
 
     pub fn has_failed(&self) -> bool {

@@ -13,8 +13,8 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, SetOnce};
 use tokio::time::timeout;
 use xorcast_model::engine::OutputFormat;
-use xorcast_node::http::Role;
-use xorcast_node::{Answer, api};
+use xorcast_node::http::{Role, TokenDigest};
+use xorcast_node::{Answer, ErrorKind, api};
 
 use crate::held::Held;
 use crate::inference::{self, Inferred};
@@ -22,10 +22,14 @@ use crate::parameters::Value;
 use crate::scopes::Scopes;
 use crate::settings::Settings;
 use crate::statement::{Statement, Text};
+use crate::writes::Copying;
 use crate::{SESSIONS_MAX, Server, code, error, fatal, refusal, rows, untyped};
 
 pub struct Session {
-    server: Arc<Server>,
+    pub server: Arc<Server>,
+    pub copying: tokio::sync::Mutex<Option<Copying>>,
+    /// Held while rows are committed.
+    pub committing: tokio::sync::Mutex<()>,
     pub needs_tls: bool,
     pub held: Mutex<Held>,
     login: SetOnce<Login>,
@@ -34,6 +38,9 @@ pub struct Session {
 
 struct Login {
     token: String,
+    /// The least role that lets it in.
+    role: Role,
+    user: String,
     canceller: Arc<ConnectionHandle>,
     _registered: ConnectionGuard,
     _place: OwnedSemaphorePermit,
@@ -41,18 +48,32 @@ struct Login {
 
 impl Session {
     pub fn new(server: Arc<Server>, needs_tls: bool) -> Self {
-        Self { server, needs_tls, held: Mutex::default(), login: SetOnce::new(), scopes: Mutex::default() }
+        let (copying, committing) = Default::default();
+        Self {
+            server,
+            copying,
+            committing,
+            needs_tls,
+            held: Mutex::default(),
+            login: SetOnce::new(),
+            scopes: Mutex::default(),
+        }
     }
 
     pub fn log_in(&self, client: &mut impl ClientInfo, token: String) -> PgWireResult<()> {
-        self.server.tokens.admit(&token, Role::Analyst).map_err(refusal)?;
+        let is_writer = self.server.tokens.admit(&token, Role::Write).is_ok_and(|it| it.role == Role::Write);
+        let (role, user) = (
+            if is_writer { Role::Write } else { Role::Analyst },
+            client.metadata().get("user").cloned().unwrap_or_default(),
+        );
+        self.server.tokens.admit(&token, role).map_err(refusal)?;
         let full = |_| fatal(code::TOO_MANY_CONNECTIONS, format!("this box has {SESSIONS_MAX} sessions: try another"));
         let _place = self.server.sessions.clone().try_acquire_owned().map_err(full)?;
         *self.scopes.lock() = Scopes::new(Settings::at_login(client.metadata())?);
         let (pid, key) = self.server.cancel_keys.generate(client);
         client.set_pid_and_secret_key(pid, key.clone());
         let (canceller, _registered) = self.server.cancellers.register(pid, key);
-        _ = self.login.set(Login { token, canceller, _registered, _place });
+        _ = self.login.set(Login { token, role, user, canceller, _registered, _place });
         Ok(())
     }
 
@@ -60,6 +81,7 @@ impl Session {
     pub async fn cancelled(&self) {
         if let Some(login) = self.login.get()
             && login.canceller.start_query().await.await.is_ok()
+            && self.committing.try_lock().is_ok()
         {
             return;
         }
@@ -73,13 +95,26 @@ impl Session {
     /// Resolves once the token that it logged in with is no longer valid.
     pub async fn withdrawn(&self) -> PgWireError {
         let Some(login) = self.login.get() else { return std::future::pending().await };
-        refusal(self.server.tokens.clone().withdrawn(login.token.clone(), Role::Analyst).await)
+        refusal(self.server.tokens.clone().withdrawn(login.token.clone(), login.role).await)
+    }
+
+    pub fn holder(&self, role: Role) -> PgWireResult<TokenDigest> {
+        let token = self.login.get().map_or("", |login| &login.token);
+        self.server.tokens.admit(token, role).map_err(|refused| match refused.kind {
+            ErrorKind::Forbidden => error(code::NO_PRIVILEGE, refused),
+            _ => refusal(refused),
+        })
+    }
+
+    /// Of the rows that it adds.
+    pub fn source(&self) -> String {
+        format!("@{}", self.login.get().map_or("", |login| login.user.trim_start_matches('@')))
     }
 
     /// Gives the caller's name, if the statement may run now.
     pub fn admit(&self, statement: &Statement) -> PgWireResult<String> {
-        let token = self.login.get().map_or("", |login| &login.token);
-        let caller = self.server.tokens.admit(token, Role::Analyst).map_err(refusal)?;
+        let own = self.login.get().map_or(Role::Analyst, |login| login.role);
+        let caller = self.holder(if let Statement::Query(_) = statement { Role::Analyst } else { own })?;
         if self.scopes.lock().has_failed()
             && !matches!(statement, Statement::Commit | Statement::Rollback | Statement::RollbackTo(_))
         {
@@ -90,6 +125,9 @@ impl Session {
 
     pub async fn infer(&self, statement: &Statement, given: &[Option<Type>]) -> PgWireResult<Inferred> {
         self.admit(statement)?;
+        if let Statement::Insert(text) = statement {
+            return self.infer_insert(text).await;
+        }
         let Statement::Query(text) = statement else { return Ok(Inferred::new()) };
         let settings = self.scopes.lock().now.clone();
         inference::infer(text, given, &settings, &self.server.node).await
@@ -127,6 +165,8 @@ impl Session {
         let who = self.admit(statement)?;
         match statement {
             Statement::Query(text) => self.query(&who, self.sql(text, values).await?, format).await,
+            Statement::Insert(text) => self.insert(text, values).await,
+            Statement::Copy(target, layout) => Ok((self.begin_copy(target, layout).await?, Vec::new())),
             Statement::Show(name) => {
                 let value = self.scopes.lock().now.get(name)?;
                 Ok((
@@ -149,9 +189,12 @@ impl Session {
                 scopes.begin();
                 Ok(Response::TransactionStart(Tag::new("BEGIN")))
             }),
-            Statement::Commit => self.change(|scopes| {
-                Ok(Response::TransactionEnd(Tag::new(if scopes.commit() { "COMMIT" } else { "ROLLBACK" })))
-            }),
+            Statement::Commit => {
+                self.commit_rows().await.inspect_err(|_| self.scopes.lock().roll_back())?;
+                self.change(|scopes| {
+                    Ok(Response::TransactionEnd(Tag::new(if scopes.commit() { "COMMIT" } else { "ROLLBACK" })))
+                })
+            }
             Statement::Rollback => self.change(|scopes| {
                 scopes.roll_back();
                 Ok(Response::TransactionEnd(Tag::new("ROLLBACK")))

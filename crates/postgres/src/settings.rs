@@ -28,6 +28,7 @@ const FIXED: [(&str, &[&str]); 13] = [
     ("transaction_isolation", &["read committed"]),
     ("transaction_read_only", &["on"]),
 ];
+const REQUEST_ID_BYTES_MAX: usize = 255;
 /// These are only remembered.
 const IDLE: [&str; 2] = ["application_name", "extra_float_digits"];
 
@@ -36,6 +37,8 @@ pub struct Settings {
     pub provisional: bool,
     pub from: Option<String>,
     pub to: Option<String>,
+    /// Transactions with the same one and the same rows count once.
+    pub request_id: Option<String>,
     /// Zero means none.
     pub statement_timeout: Duration,
     idle: BTreeMap<String, String>,
@@ -65,6 +68,7 @@ impl Settings {
             "xorcast.provisional" => if self.provisional { "on" } else { "off" }.into(),
             "xorcast.from" => self.from.clone().unwrap_or_default(),
             "xorcast.to" => self.to.clone().unwrap_or_default(),
+            "xorcast.request_id" => self.request_id.clone().unwrap_or_default(),
             "statement_timeout" => format!("{}ms", self.statement_timeout.as_millis()),
             _ if IDLE.contains(&name) => self.idle.get(name).cloned().unwrap_or_default(),
             _ => fixed(name)?[0].into(),
@@ -85,6 +89,10 @@ impl Settings {
             }
             "xorcast.from" => self.from = window()?,
             "xorcast.to" => self.to = window()?,
+            "xorcast.request_id" if value.len() > REQUEST_ID_BYTES_MAX => {
+                return Err(invalid(format!("{name} may have {REQUEST_ID_BYTES_MAX} bytes")));
+            }
+            "xorcast.request_id" => self.request_id = Some(value.to_owned()).filter(|it| !it.is_empty()),
             "statement_timeout" => {
                 let problem = || invalid(format!("{name} is a whole number of ms, s, min or h"));
                 self.statement_timeout = duration(value).ok_or_else(problem)?;

@@ -8,14 +8,15 @@ use sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 use crate::catalog::DEFAULT_SCHEMA;
 use crate::parameters::quoted;
 use crate::settings::{SERVER_VERSION, Settings, shortened};
-use crate::{code, error};
+use crate::{code, error, writes};
 
-const WRITES: [&str; 10] =
-    ["alter", "create", "delete", "drop", "grant", "insert", "merge", "revoke", "truncate", "update"];
+const WRITES: [&str; 9] = ["alter", "create", "delete", "drop", "grant", "merge", "revoke", "truncate", "update"];
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
     Query(Text),
+    Insert(Text),
+    Copy(writes::Target, writes::Layout),
     /// Without a value, to what it was at login.
     Set(String, Option<String>),
     ResetAll,
@@ -175,12 +176,15 @@ fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
             }
         }
         ["copy", ..] => {
-            return unsupported(
-                "COPY is not supported: read with a plain SELECT, and load files with `xorcast ingest`",
-            );
+            let (target, layout) = writes::copy(tokens.iter().map(|(token, _)| token.clone()).collect())?;
+            Statement::Copy(target, layout)
         }
+        ["insert", ..] => Statement::Insert(text(tokens, &words)?),
         [verb, ..] if WRITES.contains(&verb) => {
-            return Err(error(code::READ_ONLY, format!("cannot {}: this connection only reads", verb.to_uppercase())));
+            return Err(error(
+                code::READ_ONLY,
+                format!("cannot {}: this connection only reads, and adds rows", verb.to_uppercase()),
+            ));
         }
         _ => Statement::Query(text(tokens, &words)?),
     })

@@ -10,6 +10,7 @@ mod error;
 mod explain;
 mod files;
 mod leaf;
+mod merge;
 mod outline;
 mod plan;
 mod print;
@@ -114,6 +115,17 @@ impl Engine for SqlEngine {
 
     fn join_writes(&self, definition: &str, rows: &[Bytes], file: Sink<'_>) -> Result<()> {
         Table::parse(definition)?.join_writes(rows, file)
+    }
+
+    fn rows_to_keep(
+        &self,
+        definition: &str,
+        column: &str,
+        files: &[(std::path::PathBuf, String)],
+        chunks: &[xorcast_model::Blob],
+        file: Sink<'_>,
+    ) -> Result<u64> {
+        merge::rows_to_keep(&Table::parse(definition)?, column, files, chunks, file)
     }
 
     fn has_lone_empty_cell(&self, file: &ResultFile) -> Result<bool> {

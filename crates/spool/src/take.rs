@@ -86,6 +86,7 @@ impl Taker {
             table: &self.table,
             position: self.position,
             source: self.source(),
+            route: xorcast_catalog::Route::Spooled,
             pushed_for: None,
             path: self.entry.path(),
             name: Label::bare(&self.name()),

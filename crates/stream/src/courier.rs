@@ -5,10 +5,11 @@ use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tempfile::TempPath;
 use tokio::time::sleep;
 use xorcast_catalog::input::{self, Hold, Spans, Word};
-use xorcast_catalog::{Applied, Intake, Label, Refusal};
-use xorcast_ingest::{Delivery, Error, Lane, Result, TimedFile};
+use xorcast_catalog::{Applied, Intake, Label, Refusal, Route};
+use xorcast_ingest::{Delivery, Error, Result, TimedFile};
 use xorcast_model::engine::FileNotes;
 use xorcast_model::{NodeId, Window};
 
@@ -22,9 +23,11 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(3);
 impl Stream {
     /// Nothing is given up, not even a write that was refused for taking too long: a later word would vouch without it.
     pub async fn carry(&self) -> Infallible {
+        let mut offers = crate::adrift::Offers::new();
         loop {
             let (parcel, mut delay) = (self.outbox.next().await, RETRY_DELAY_MIN);
             let outcome = loop {
+                self.offer_while_adrift(&mut offers).await;
                 match self.deliver(&parcel).await {
                     Ok(outcome) => break outcome,
                     Err(Error::Refused(Refusal::Swept)) if self.shared.tables.refresh(&self.table).await.is_ok() => {
@@ -44,6 +47,7 @@ impl Stream {
             let pages = parcel.pages.clone();
             parcel.answer(&outcome);
             for page in &pages {
+                offers.remove(&page.name);
                 self.shared.journal.remove(page).await;
             }
             self.outbox.done();
@@ -88,7 +92,22 @@ impl Stream {
     /// Gives the boxes that lag.
     async fn list(&self, known: &Known, writes: Vec<Bytes>, refused_rows: u64, word: Word) -> Result<Vec<NodeId>> {
         let ingester = &self.shared.ingester;
+        // Which windows are plausible must not depend on a wild clock.
+        ingester.host.grid_unix_ms().await?;
+        let first_unix_ms = word.spans.iter().next().map_or(word.now_unix_ms, |(first, _)| first);
+        let (_path, delivery) = self.join(known, writes, first_unix_ms).await?;
+        let (file, _hold) = (self.timed_file(known, &delivery), ingester.vault.hold_puts());
+        // Its turn ends here, so that a box's many small streams do not queue for the log behind each other.
+        let (mut pass, digests, _) = file.store_in_turn(&delivery).await?;
+        (pass.word, pass.tally.refused_rows) = (Some(word), refused_rows);
+        let label = Label::new(&file.name, digests.sha256).to_string();
+        Ok(file.list(&label, digests, &FileNotes::default(), pass).await?.lagging)
+    }
+
+    /// The file is named after a time, and lasts as long as its path.
+    pub async fn join(&self, known: &Known, writes: Vec<Bytes>, unix_ms: i64) -> Result<(TempPath, Delivery)> {
         crate::check_takes_writes(&known.info)?;
+        let ingester = &self.shared.ingester;
         let (engine, definition) = (ingester.engine.clone(), known.info.definition.clone());
         let folder = ingester.scratch.folder().to_owned();
         let join = move || {
@@ -96,32 +115,25 @@ impl Stream {
             engine.join_writes(&definition, &writes, &mut |piece| Ok(file.write_all(&piece)?))?;
             Result::Ok(file.into_temp_path())
         };
-        let path = ingester.cpu.heavy(join).await?;
-        let first_unix_ms = word.spans.iter().next().map_or(word.now_unix_ms, |(first, _)| first);
-        let name = format!("{}.rows", Window { start_unix_s: first_unix_ms.div_euclid(1000) });
-        let file = TimedFile {
-            ingester,
+        let (path, name) =
+            (ingester.cpu.heavy(join).await?, format!("{}.rows", Window { start_unix_s: unix_ms.div_euclid(1000) }));
+        let delivery = Delivery { name, path: path.to_path_buf(), content: None };
+        Ok((path, delivery))
+    }
+
+    pub fn timed_file<'a>(&'a self, known: &'a Known, delivery: &Delivery) -> TimedFile<'a> {
+        TimedFile {
+            ingester: &self.shared.ingester,
             table: &known.info,
             position: known.position,
             source: self.source.clone(),
+            route: Route::Spooled,
             pushed_for: None,
-            path: path.to_path_buf(),
-            name: name.clone(),
-            now_unix_s: ingester.host.grid_unix_ms().await? / 1000,
+            path: delivery.path.clone(),
+            name: delivery.name.clone(),
+            now_unix_s: self.shared.ingester.host.unix_ms() / 1000,
             check_is_unchanged: &|| Ok(()),
-        };
-        let (delivery, _hold) = (Delivery { name, path: file.path.clone(), content: None }, ingester.vault.hold_puts());
-        for lane in [Lane::Live, Lane::History] {
-            let turn = ingester.admit(lane).await;
-            let Some((mut pass, digests)) = file.store(lane, ingester.digests_of(&delivery)).await? else { continue };
-            // A box's many small streams must not queue for the log behind each other.
-            let _turn = (lane == Lane::History).then_some(turn);
-            std::mem::replace(&mut pass.outcome, Ok(()))?;
-            (pass.word, pass.tally.refused_rows) = (Some(word), refused_rows);
-            let (label, notes) = (Label::new(&file.name, digests.clone()?.sha256).to_string(), FileNotes::default());
-            return Ok(file.list(&label, digests?, &notes, pass).await?.lagging);
         }
-        unreachable!("the second lane takes any file")
     }
 
     pub fn word(&self, known: &Known, hold: Hold, through_unix_ms: i64) -> Word {

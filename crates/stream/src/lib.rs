@@ -10,10 +10,12 @@
 //! The table's key makes a row count once, however its sender retries. The log makes receipts of the boxes' words: see
 //! `input/src/stream.rs`. `front` and `cutter` decide what a word may say.
 
+mod adrift;
 mod courier;
 mod cutter;
 mod desk;
 mod front;
+mod inbox;
 mod journal;
 mod outbox;
 mod peers;
@@ -33,6 +35,7 @@ use xorcast_model::engine::TableInfo;
 use xorcast_model::vital;
 use xorcast_store::Disk;
 
+pub use crate::inbox::{INBOX_FILE_BYTES_MAX, INBOX_FOLDER, OWN_SOURCE};
 use crate::journal::Journal;
 pub use crate::request::{Ack, Error, Request, Taken};
 use crate::stream::{Event, Stream};
@@ -58,6 +61,8 @@ struct Shared {
     memory: Arc<Semaphore>,
     turns: [tokio::sync::Mutex<()>; WRITES_READ_AT_ONCE_MAX],
     unread_columns: Mutex<BTreeMap<String, BTreeSet<String>>>,
+    /// By folder, its table and why its files cannot be taken now.
+    inbox_errors: Mutex<BTreeMap<std::path::PathBuf, (String, String)>>,
     stop: CancellationToken,
 }
 
@@ -71,8 +76,9 @@ impl Streams {
     ) -> ingest::Result<Self> {
         let (journal, kept) = Journal::open(disk, ingester.scratch.disk_reserve().clone(), seed).await?;
         let (tables, memory) = (Tables::new(ingester.clone()), Arc::new(Semaphore::new(MEMORY_BYTES)));
-        let (streams, turns, unread_columns) = Default::default();
-        let shared = Arc::new(Shared { ingester, journal, tables, streams, memory, turns, unread_columns, stop });
+        let (streams, turns, unread_columns, inbox_errors) = Default::default();
+        let shared =
+            Arc::new(Shared { ingester, journal, tables, streams, memory, turns, unread_columns, inbox_errors, stop });
         for (head, pages) in kept {
             let (known, source) = (shared.tables.recall(head.table.clone()).await?, head.source.clone());
             let key = (known.table.name.clone(), source.clone());
@@ -87,7 +93,12 @@ impl Streams {
         let streams = self.0.streams.lock();
         let error =
             |it: Arc<Stream>| Some((it.table.clone(), format!("stream {}: {}", it.source.name, it.outbox.trouble()?)));
-        streams.values().filter_map(Weak::upgrade).filter_map(error).collect()
+        streams
+            .values()
+            .filter_map(Weak::upgrade)
+            .filter_map(error)
+            .chain(self.0.inbox_errors.lock().values().cloned())
+            .collect()
     }
 
     /// By table, the names in its writes that are no columns, since the box started or the table last changed.

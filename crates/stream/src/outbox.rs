@@ -112,9 +112,16 @@ impl Outbox {
         state.waiting.is_empty() && state.sending.is_none()
     }
 
+    /// Oldest first.
+    pub fn pages(&self) -> Vec<Page> {
+        let State { waiting, sending, .. } = &*self.state.lock();
+        sending.iter().chain(waiting.iter().map(|parcel| &parcel.pages)).flatten().cloned().collect()
+    }
+
     /// Gives the pages of all that it had.
     pub fn clear(&self) -> Vec<Page> {
-        let State { waiting, sending, .. } = std::mem::take(&mut *self.state.lock());
-        waiting.into_iter().map(|parcel| parcel.pages).chain(sending).flatten().collect()
+        let pages = self.pages();
+        *self.state.lock() = State::default();
+        pages
     }
 }

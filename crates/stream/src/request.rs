@@ -120,7 +120,7 @@ impl Streams {
         self.take(parts, taken, &request, |_, _| Ok(())).await
     }
 
-    async fn take(
+    pub(crate) async fn take(
         &self,
         parts: Vec<(Arc<Known>, WriteFormat)>,
         mut taken: Taken,

@@ -17,7 +17,7 @@ use arrow::util::display::FormatOptions;
 pub use alteration::Alteration;
 pub use definition::{Table, type_name};
 pub use key::Key;
-pub use read::{BadRows, Reader, measurements};
+pub use read::{BadRows, Reader, infer, measurements};
 pub use write::{
     ParquetWriter, csv_header, has_lone_empty_cell, read_result, result_columns, result_places, share_column,
     write_csv_rows,

@@ -3,6 +3,7 @@
 mod bench;
 mod client;
 mod cluster;
+mod collect;
 mod commands;
 mod config;
 mod deploy;
@@ -54,6 +55,10 @@ enum Command {
     Table(table::Command),
     /// Hand files to a box, and wait until they are acknowledged
     Ingest(ingest::IngestArgs),
+    /// Add history, corrections or forecasts, whole or not at all
+    Load(commands::load::Args),
+    /// Pass an MQTT broker's messages to the box on this machine
+    Collect(collect::Args),
     /// Run a job, wait for its commit, and write its output
     Submit(submit::Args),
     /// Run a query and print its answer
@@ -115,6 +120,8 @@ fn execute(command: Command) -> Result<()> {
             Command::Cluster(command) => cluster_command::execute(command).await,
             Command::Table(command) => table::execute(command).await,
             Command::Ingest(args) => ingest::ingest(args).await,
+            Command::Load(args) => commands::load::load(args).await,
+            Command::Collect(args) => collect::collect(args).await,
             Command::Submit(args) => exit::interruptible(submit::submit(args)).await,
             Command::Export(args) => exit::interruptible(commands::export::export(args)).await,
             Command::Sql(args) => sql::sql(args).await,

@@ -42,10 +42,20 @@ impl Step {
 
     /// Shows the passing time while `work` runs.
     pub async fn during<T>(&self, work: impl Future<Output = T>) -> T {
+        self.during_showing(String::new, work).await
+    }
+
+    /// With a bar for how much of a total is done.
+    pub async fn during_share<T>(&self, share: impl Fn() -> (u64, u64), work: impl Future<Output = T>) -> T {
+        let bar = |(done, total): (u64, u64)| format!("[{:<20}] ", "#".repeat((done * 20 / total.max(1)) as usize));
+        self.during_showing(|| bar(share()), work).await
+    }
+
+    async fn during_showing<T>(&self, detail: impl Fn() -> String, work: impl Future<Output = T>) -> T {
         let tick = async {
             loop {
                 tokio::time::sleep(REDRAW_PERIOD).await;
-                self.show(format_args!("{:.1} s", self.began.elapsed().as_secs_f64()));
+                self.show(format_args!("{}{:.1} s", detail(), self.began.elapsed().as_secs_f64()));
             }
         };
         tokio::select! { done = work => done, never = tick => never }

@@ -14,14 +14,24 @@ impl TimedFile<'_> {
     /// Stores the file's recent rows on the boxes in reach, for as long as their windows have live results. `None` if it has
     /// no such rows, or cannot be read. Only a failure that may pass is an error.
     pub async fn offer(&self, listed_name: &str, digests: Digests) -> Result<Option<Offer>> {
-        let Self { table, position, pushed_for, now_unix_s, check_is_unchanged, .. } = *self;
+        let Self { table, position, route, pushed_for, now_unix_s, check_is_unchanged, .. } = *self;
         if let Some(offer) = self.ingester.live.find_offer(&table.name, &self.source, digests.sha256) {
             return Ok(Some(offer));
         }
         let ingester = &Ingester { passing: Some(offer_key(now_unix_s, table.window_s)), ..self.ingester.clone() };
         let (source, path, name) = (self.source.clone(), self.path.clone(), self.name.clone());
-        let file =
-            TimedFile { ingester, table, position, source, pushed_for, path, name, now_unix_s, check_is_unchanged };
+        let file = TimedFile {
+            ingester,
+            table,
+            position,
+            source,
+            route,
+            pushed_for,
+            path,
+            name,
+            now_unix_s,
+            check_is_unchanged,
+        };
         let wanted = first_recent(now_unix_s, table.window_s)..=*self.plausible().end();
         let (pass, _) = file.store_pass(Lane::Live, wanted.clone(), async {}).await?;
         if pass.outcome.is_err() {

@@ -7,6 +7,7 @@ mod doubts;
 mod expiry;
 mod folders;
 mod late_rows;
+mod loads;
 mod lookups;
 mod receipts;
 mod recovery;

@@ -76,6 +76,9 @@ pub struct Ingest {
     /// A lookup table needs none.
     pub window: Option<String>,
     pub files: Vec<Upload>,
+    /// For a lookup table: the files replace only the rows that have one of their values in this column.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub merge_on: Option<String>,
     /// For `run` and `bench`, whose one job reads one window: all rows go there, even in a table with a key.
     #[serde(default)]
     #[schemars(skip)]
@@ -113,6 +116,36 @@ pub struct Acknowledged {
     /// For a lookup table that had a version: the rows that this load has taken the place of. Only its first file says so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_rows: Option<u64>,
+    /// Likewise after a merge, the rows that it has left as they were.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_rows: Option<u64>,
+    /// Its source has come to owe a receipt for every window.
+    #[serde(default)]
+    pub starts_debt: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Stage {
+    pub table: String,
+    /// The same bytes from one source count once. By default `@load`.
+    pub source: Option<String>,
+    pub files: Vec<Upload>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Load {
+    pub table: String,
+    pub files: Vec<StagedFile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StagedFile {
+    pub node: String,
+    /// That of its upload.
+    pub key: String,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]

@@ -7,6 +7,7 @@ mod console;
 mod feeds;
 mod inbox;
 mod live;
+mod loads;
 mod monitor;
 mod openapi;
 mod queries;
@@ -76,6 +77,7 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
         monitor::add_to,
         queries::add_to,
         schedules::add_to,
+        loads::add_to,
         writes::add_to,
     ] {
         add_to(&mut routes);
@@ -292,6 +294,9 @@ async fn ingest(
         let delivery = Delivery { name: file.name, path: claimed.0.clone(), content: None };
         crate::push::Pushed { delivery, is_whole: file.is_whole, is_unsplit: request.is_unsplit }
     });
+    if let Some(column) = request.merge_on {
+        return api.node.merge(&holder.name, table, column, Vec::from_iter(deliveries)).await.map(Json);
+    }
     api.node.ingest_as(&holder.name, table, source.as_deref(), window, Vec::from_iter(deliveries)).await.map(Json)
 }
 

@@ -81,7 +81,12 @@ impl Node {
             disk_bytes: disk.f_blocks * disk.f_frsize,
             disk_free_bytes: (disk.f_bavail * disk.f_frsize).min(self.scratch.disk_reserve().free_bytes()),
             spool_errors: self.streams().errors().into_iter().chain(self.spool_status.errors()).collect(),
-            unread_columns: self.spool_status.unread_columns(),
+            unread_columns: self
+                .streams()
+                .unread_columns()
+                .into_iter()
+                .chain(self.spool_status.unread_columns())
+                .collect(),
             doubtful_titles: self.spool_status.doubtful_titles(),
         })
     }

@@ -9,6 +9,7 @@ mod compression;
 mod csv;
 mod ending;
 mod header;
+mod infer;
 mod interval_end;
 mod interval_labels;
 mod local_time;
@@ -42,6 +43,7 @@ use xorcast_model::engine::{self, EngineError, FileNotes};
 use xorcast_model::writes::too_many_bad_rows;
 
 pub use self::bad_rows::BadRows;
+pub use self::infer::infer;
 pub use self::writes::measurements;
 use crate::Table;
 use crate::limits::FILE_BYTES_MAX;

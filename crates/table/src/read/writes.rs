@@ -1,5 +1,6 @@
 //! Reads what a sender has written to a box. Every format gives rows by the rules for files.
 
+mod cells;
 mod json;
 mod lines;
 mod records;
@@ -38,6 +39,7 @@ impl Table {
         let mut intake = Intake::new(&table, write)?;
         match &write.format {
             WriteFormat::File => read_file(&mut intake)?,
+            WriteFormat::Cells { columns, first_row } => cells::read(&mut intake, columns, *first_row)?,
             WriteFormat::Json => json::read(&mut intake)?,
             WriteFormat::Lines { measurement, tick_ns } => lines::read(&mut intake, measurement, *tick_ns)?,
         }

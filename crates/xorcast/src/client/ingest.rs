@@ -35,12 +35,7 @@ impl Client {
 
     pub async fn send_receipt(&self, name: &str, request: SendReceipt) -> Result<()> {
         let (node, request) = (self.named(name)?, SendReceipt { sent_unix_ms: Some(now_unix_ms()), ..request });
-        tokio::select! {
-            answer = json(self.request(&node, Method::POST, "/v1/receipt").json(&request)) => {
-                Ok(answer.map_err(|miss| miss.into_error(&node))?)
-            }
-            error = self.silence_of(&node) => Err(error.into()),
-        }
+        self.tell(&node, "/v1/receipt", &request).await
     }
 
     pub(super) fn named(&self, name: &str) -> Result<NodeState> {
@@ -49,7 +44,7 @@ impl Client {
     }
 
     /// A box that this machine started reads the file where it is. Any other is sent a copy.
-    async fn hand_over(&self, node: &NodeState, file: &InputFile) -> Result<Upload> {
+    pub(super) async fn hand_over(&self, node: &NodeState, file: &InputFile) -> Result<Upload> {
         let key = format!("{:032x}", rand::random::<u128>());
         // Resolved, because a path such as /dev/stdin would mean something else to the box.
         let link = |path| std::os::unix::fs::symlink(path, node.data_dir.join(INBOX_FOLDER).join(&key));
@@ -61,7 +56,7 @@ impl Client {
         Ok(Upload { name: file.name.clone(), key, is_whole: file.is_whole })
     }
 
-    async fn silence_of(&self, node: &NodeState) -> Error {
+    pub(super) async fn silence_of(&self, node: &NodeState) -> Error {
         loop {
             tokio::time::sleep(LIVENESS_PERIOD).await;
             if let Err(error) = self.probe(node, "/health").await {

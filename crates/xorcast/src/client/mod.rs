@@ -4,6 +4,7 @@ mod deal;
 mod ingest;
 mod jobs;
 mod live;
+mod load;
 mod queries;
 
 use std::fs;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::Args;
 use xorcast_model::Window;
-use xorcast_node::api::{Ingest, SendReceipt};
+use xorcast_node::api::{Acknowledged, Ingest, SendReceipt};
 use xorcast_node::{Digests, Receipt, unread_columns_advice};
 
 use super::ClusterArg;
@@ -31,6 +31,9 @@ pub struct IngestArgs {
     /// Vouch for the window: the output of `sha256sum` for all this source's files of it, or the line `none`
     #[arg(long, value_name = "FILE", requires = "window")]
     receipt: Option<PathBuf>,
+    /// For a lookup table: replace only the rows that have one of the files' values in this column
+    #[arg(long, value_name = "COLUMN", conflicts_with = "window")]
+    merge_on: Option<String>,
     #[arg(required_unless_present = "receipt", value_name = "FILE")]
     files: Vec<PathBuf>,
 }
@@ -50,29 +53,37 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
     }
     if !files.is_empty() {
         let (table, source, window) = (args.table.clone(), args.source.clone(), args.window.map(|it| it.to_string()));
-        let request = Ingest { table, source, window, ..Default::default() };
+        let request = Ingest { table, source, window, merge_on: args.merge_on, ..Default::default() };
         let acknowledged = client.ingest(&args.node, request, &files).await?;
         let rows: u64 = acknowledged.iter().map(|file| file.rows).sum();
-        let replaced_rows = acknowledged.first().and_then(|file| file.replaced_rows);
-        for file in acknowledged {
+        for file in &acknowledged {
             let verdict = if file.is_new { "acknowledged" } else { "acknowledged before" };
-            let twin = file.same_as.map(|name| format!(". It has the same bytes as {name}, and both count"));
+            let twin = file.same_as.as_ref().map(|name| format!(". It has the same bytes as {name}, and both count"));
             print(format_args!("{}: {} rows {verdict}{}", file.name, file.rows, twin.unwrap_or_default()))?;
-            if !file.unread_columns.is_empty() {
-                eprintln!("warning: {}: {}", file.name, unread_columns_advice(&file.unread_columns));
-            }
-            if let Some(rows) = file.set_aside_rows {
-                eprintln!(
-                    "warning: {}: {rows} rows were not stored, as they cannot be read or their time is in no plausible window",
-                    file.name
-                );
-            }
-            if let Some(warning) = file.doubtful_titles {
-                eprintln!("warning: {}: {warning}", file.name);
-            }
+            warn_about(file);
         }
-        if let Some(replaced) = replaced_rows {
-            print(format_args!("this load replaces all {replaced} rows of {}, which now has {rows}", args.table))?;
+        let table = &args.table;
+        match acknowledged.first().map(|file| (file.replaced_rows, file.kept_rows)) {
+            Some((Some(replaced), Some(kept))) => {
+                print(format_args!("this load replaces {replaced} rows of {table}, which now has {}", kept + rows))?
+            }
+            Some((Some(replaced), None)) => {
+                let advice = if rows < replaced {
+                    ". To change only some, load the whole table again and use --merge-on"
+                } else {
+                    ""
+                };
+                print(format_args!("this load replaces all {replaced} rows of {table}, which now has {rows}{advice}"))?
+            }
+            _ => {}
+        }
+        if acknowledged.iter().any(|file| file.starts_debt) {
+            let source = args.source.as_deref().unwrap_or(".ingest");
+            eprintln!(
+                "warning: this source now owes a receipt for every window, and results stay provisional without them. If it \
+                 will send none, run `table stop-feeding --table {table} --node {} --source {source}`. `xorcast load` starts no such debt",
+                args.node
+            );
         }
     }
     if let Some((text, window)) = receipt.zip(args.window) {
@@ -88,6 +99,18 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
         print(format_args!("the receipt for {window} is acknowledged"))?;
     }
     Ok(())
+}
+
+pub fn warn_about(Acknowledged { name, unread_columns, set_aside_rows, doubtful_titles, .. }: &Acknowledged) {
+    if !unread_columns.is_empty() {
+        eprintln!("warning: {name}: {}", unread_columns_advice(unread_columns));
+    }
+    if let Some(rows) = set_aside_rows {
+        eprintln!("warning: {name}: {rows} rows were not stored, as they cannot be read or are in no plausible window");
+    }
+    if let Some(warning) = doubtful_titles {
+        eprintln!("warning: {name}: {warning}");
+    }
 }
 
 fn modified_unix_ms(path: &Path) -> Option<i64> {

@@ -6,6 +6,7 @@ pub mod demo;
 pub mod export;
 pub mod ingest;
 pub mod job;
+pub mod load;
 pub mod reference;
 mod report;
 pub mod run;

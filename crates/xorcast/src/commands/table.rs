@@ -27,6 +27,13 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         schema: PathBuf,
     },
+    /// Print a CREATE TABLE statement that reads these files, and their first rows as it reads them
+    Infer {
+        #[arg(long, value_name = "T", default_value = "readings")]
+        table: String,
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+    },
     /// Add columns or a primary key, or change how later files are read
     Alter {
         #[command(flatten)]
@@ -161,6 +168,11 @@ pub async fn execute(command: Command) -> Result<()> {
             let request = CreateTable { statement: read_text(&schema)? };
             let table: Table = cluster.client()?.post("/v1/tables", &request).await?;
             print(format_args!("table {} is ready", table.name))
+        }
+        Command::Infer { table, files } => {
+            let found = files.iter().map(|path| crate::input::scan(path)).collect::<Result<Vec<_>>>()?;
+            let files = Vec::from_iter(found.into_iter().flatten().map(|it| (it.path, it.name)));
+            print(xorcast_table::infer(&table, &files).map_err(bad_input)?)
         }
         Command::Alter { cluster, sql } => {
             let table: Table = cluster.client()?.post("/v1/table/alter", &AlterTable { statement: sql }).await?;

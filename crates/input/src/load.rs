@@ -1,0 +1,51 @@
+//! Loads: history, corrections and forecasts. A load vouches for its own rows, and its source owes nothing for it.
+
+use xorcast_model::Window;
+
+use crate::source::Standing;
+use crate::table::TableData;
+use crate::{Delivered, Delivery, Position, Refusal, Route};
+
+/// Counting a window once for each file that has rows of it. One entry of the log lists them all.
+pub const LOAD_PARTS_MAX: usize = 40_000;
+
+impl TableData {
+    /// All of them count, or none.
+    pub fn load(&mut self, deliveries: Vec<Delivery>, now: Position) -> Result<Delivered, Refusal> {
+        let windows = || deliveries.iter().flat_map(|it| &it.parts).map(|&(window, _)| window);
+        if windows().count() > LOAD_PARTS_MAX {
+            return Err(too_large());
+        }
+        let before = self.clone();
+        if let Some((first, last)) = windows().min().zip(windows().max()) {
+            self.loaded.add((first.start_unix_s * 1000, last.close_unix_ms(self.table.window_s) - 1), 1);
+        }
+        let mut is_new = false;
+        for delivery in deliveries {
+            let delivered = self.deliver(Delivery { route: Route::Loaded, ..delivery }, now);
+            is_new |= delivered.inspect_err(|_| self.clone_from(&before))?.is_new;
+        }
+        Ok(Delivered { is_new, ..Delivered::default() })
+    }
+
+    /// Its source must be known, so that an operator can withdraw its files.
+    pub fn note_loaded(&mut self, Delivery { source, via, parts, .. }: &Delivery) {
+        if !self.sources.contains_key(source) {
+            let facts = self.source_mut(source);
+            (facts.standing, facts.via) = (Standing::ABSENT, Some(*via));
+        }
+        parts.iter().for_each(|&(window, _)| self.window_mut(window).is_loaded = true);
+    }
+
+    /// Whether a load has rows of the window, or on both sides of it.
+    pub fn is_loaded(&self, window: Window) -> bool {
+        self.windows.get(&window).is_some_and(|facts| facts.is_loaded)
+            || self.loaded.containing(window.start_unix_s.saturating_mul(1000)).is_some()
+    }
+}
+
+pub fn too_large() -> Refusal {
+    Refusal::Invalid(format!(
+        "a load may have {LOAD_PARTS_MAX} windows, counted once for each file that has rows of them: load fewer at a time"
+    ))
+}

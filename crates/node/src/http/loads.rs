@@ -1,0 +1,43 @@
+//! The routes of a load.
+
+use axum::extract::State;
+use axum::{Extension, Json};
+
+use super::{Api, Payload, Role, Routes, TokenDigest};
+use crate::push::Pushed;
+use crate::{Delivery, Result, api};
+
+pub(super) fn add_to(routes: &mut Routes) {
+    routes.post(
+        "/v1/load/stage",
+        Role::Write,
+        stage,
+        "Stores files from the inbox, which count once a load names them",
+    );
+    routes.post("/v1/load", Role::Write, load, "Makes staged files count, all or none. Answers whether any is new");
+}
+
+async fn stage(
+    State(api): State<Api>,
+    Extension(holder): Extension<TokenDigest>,
+    Payload(request): Payload<api::Stage>,
+) -> Result<Json<Vec<api::Acknowledged>>> {
+    let (table, source, mut staged) =
+        (holder.table_for(&request.table)?, holder.source_for(request.source)?, Vec::new());
+    for api::Upload { name, key, is_whole } in request.files {
+        let claimed = api.inbox.claim(&key)?;
+        let pushed = Pushed { is_whole, ..Delivery { name, path: claimed.0.clone(), content: None }.into() };
+        staged.push(api.node.stage(table, source.as_deref(), &key, pushed).await?);
+    }
+    Ok(Json(staged))
+}
+
+async fn load(
+    State(api): State<Api>,
+    Extension(holder): Extension<TokenDigest>,
+    Payload(request): Payload<api::Load>,
+) -> Result<Json<bool>> {
+    let (request, node) =
+        (api::Load { table: holder.table_for(&request.table)?.to_owned(), ..request }, api.node.clone());
+    api.node.to_the_end(async move { node.load_input(&holder.name, request).await }).await.map(Json)
+}

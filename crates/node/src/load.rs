@@ -1,0 +1,244 @@
+//! A load's files are *staged* on any boxes: stored, but not listed. One entry of the log then lists them all.
+
+use std::collections::BTreeMap;
+use std::io::Write as _;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use minicbor::{Decode, Encode};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use xorcast_catalog::{self as catalog, Applied, Intake, Refusal, Route, Source, input};
+use xorcast_ingest::{Delivery, TimedFile};
+use xorcast_model::engine::TableInfo;
+use xorcast_model::writes::{Write, WriteFormat, Written};
+use xorcast_model::{Blob, Digest, NodeId, Window, cbor};
+use xorcast_net::Class;
+
+use crate::feeds::check_source_name;
+use crate::push::{Listed, Pushed, check_file_name};
+use crate::services::STAGED;
+use crate::{Error, Node, Result, api};
+
+const DEFAULT_SOURCE: &str = "@load";
+const STAGED_FOR: Duration = Duration::from_secs(3600);
+/// On one box, counted as a load's are.
+const STAGED_PARTS_MAX: usize = 2 * input::LOAD_PARTS_MAX;
+/// Of rows as [`Node::read_cells`] gives them.
+const FILE_BYTES_MAX: usize = 16 << 20;
+
+/// By the key of each file's upload.
+#[derive(Default)]
+pub(crate) struct Stage(Mutex<BTreeMap<String, Staged>>);
+
+struct Staged {
+    table: TableInfo,
+    entries: Vec<catalog::Delivery>,
+    /// Keeps its objects from the sweep.
+    _hold: xorcast_vault::Hold,
+}
+
+#[derive(Encode, Decode)]
+struct Request {
+    #[n(0)]
+    table: String,
+    #[n(1)]
+    keys: Vec<String>,
+    /// The log lists them now. Have their keepers confirm them, and forget them.
+    #[n(2)]
+    is_committed: bool,
+}
+
+type Reply = std::result::Result<Vec<catalog::Delivery>, String>;
+
+pub(crate) fn serve(node: &Node) {
+    let own = node.clone();
+    node.link.serve(STAGED, move |_, request| {
+        let node = own.clone();
+        async move {
+            let reply = async { node.hand_out(cbor::decode(&request).map_err(Error::unavailable)?).await };
+            cbor::encode_compressed::<Reply>(&reply.await.map_err(|error| error.message))
+        }
+    });
+}
+
+fn source_of(name: Option<&str>) -> Result<Source> {
+    let name = name.unwrap_or(DEFAULT_SOURCE);
+    Ok(Source::named(check_source_name(&format!("@{}", name.strip_prefix('@').unwrap_or(name)))?))
+}
+
+impl Node {
+    /// Stores a file's rows in the windows of their times, however old or far ahead. They count once a load names `key`.
+    pub async fn stage(
+        &self,
+        table: &str,
+        source: Option<&str>,
+        key: &str,
+        pushed: Pushed,
+    ) -> Result<api::Acknowledged> {
+        let (ingester, delivery) = (&self.ingester(), &pushed.delivery);
+        check_file_name(&delivery.name)?;
+        let (position, table) = ingester.position_and_table(table).await?;
+        let table = &self.windowed(table).await?;
+        let file = TimedFile {
+            ingester,
+            table,
+            position,
+            source: source_of(source)?,
+            route: Route::Loaded,
+            pushed_for: None,
+            path: delivery.path.clone(),
+            name: delivery.name.clone(),
+            now_unix_s: self.grid_unix_ms().await? / 1000,
+            check_is_unchanged: &delivery.watch(),
+        };
+        let (notes, _hold) = (self.examine(table, None, &pushed).await?, self.vault.hold_puts());
+        let (pass, digests, _turn) = file.store_in_turn(delivery).await?;
+        if let Some(flaw) = pass.tally.flaw(&file.name) {
+            return Err(Error::invalid(flaw));
+        } else if pass.tally.rows.len() > input::LOAD_PARTS_MAX {
+            return Err(Refusal::from(input::too_large()).into());
+        }
+        let (rows, set_aside_rows) = (pass.tally.good_rows(), pass.tally.set_aside_rows());
+        let entries = file.prepare(&file.name, digests, &notes, pass).await?;
+        self.keep_staged(key, Staged { table: table.clone(), entries, _hold })?;
+        Ok(Listed { rows, set_aside_rows, delivered: Default::default() }.acknowledge(file.name.clone(), notes))
+    }
+
+    fn keep_staged(&self, key: &str, new: Staged) -> Result<()> {
+        let mut staged = self.stage.0.lock();
+        let entries = staged.values().chain([&new]).flat_map(|it| &it.entries);
+        if entries.map(|it| it.parts.len().max(1)).sum::<usize>() > STAGED_PARTS_MAX {
+            return Err(Error::unavailable("this box has too many files that wait for their load"));
+        }
+        staged.insert(key.to_owned(), new);
+        let (stage, key) = (self.stage.clone(), key.to_owned());
+        self.spawn_for_request(async move {
+            sleep(STAGED_FOR).await;
+            stage.0.lock().remove(&key);
+        });
+        Ok(())
+    }
+
+    /// Makes all these files count at once. Gives whether any of them is new.
+    pub async fn load_input(&self, who: &str, request: api::Load) -> Result<bool> {
+        let (table, grid) = (self.table(&request.table).await?.name, self.link.grid());
+        let mut keys = BTreeMap::<NodeId, Vec<String>>::new();
+        for api::StagedFile { node, key } in request.files {
+            let id = grid.find(&node).ok_or_else(|| Error::invalid(format!("there is no box {node:?}")))?;
+            keys.entry(id).or_default().push(key);
+        }
+        let ask_all = |is_committed| {
+            let request = |keys: &Vec<String>| Request { table: table.clone(), keys: keys.clone(), is_committed };
+            try_join_all(Vec::from_iter(keys.iter().map(|(&id, keys)| self.ask_for_staged(id, request(keys)))))
+        };
+        let load = Intake::Load { files: ask_all(false).await?.concat(), by: self.stamp(who) };
+        let applied = self.ingester().take_in(&table, load).await?;
+        let unconfirmed = |error| Error::unavailable(format!("the load counts, but may not be safe yet: {error}"));
+        ask_all(true).await.map_err(unconfirmed)?;
+        Ok(matches!(applied, Applied::Delivered(delivered) if delivered.is_new))
+    }
+
+    async fn ask_for_staged(&self, id: NodeId, request: Request) -> Result<Vec<catalog::Delivery>> {
+        if id == self.link.id() {
+            return self.hand_out(request).await;
+        }
+        let failed = |why: String| Error::unavailable(format!("{}: {why}", self.link.grid().name(id)));
+        let call = self.link.call(id, STAGED, Class::Control, cbor::encode(&request));
+        let mut health = self.link.health();
+        let reply = tokio::select! { biased;
+            reply = call => reply.map_err(|error| failed(error.to_string()))?,
+            _ = async { health.wait_for(|_| !self.link.is_up(id)).await.map(drop) } => return Err(failed("it is down".into())),
+        };
+        cbor::decode_compressed::<Reply>(&reply).map_err(|error| failed(error.to_string()))?.map_err(failed)
+    }
+
+    async fn hand_out(&self, Request { table, keys, is_committed }: Request) -> Result<Vec<catalog::Delivery>> {
+        let (ingester, mut all) = (self.ingester(), Vec::new());
+        for key in keys {
+            let own = self
+                .stage
+                .0
+                .lock()
+                .get(&key)
+                .filter(|it| it.table.name == table)
+                .map(|it| (it.table.clone(), it.entries.clone()));
+            let gone =
+                || Error::unavailable(format!("the file {key} is not staged, perhaps after a restart: load it again"));
+            let (info, mut entries) = own.ok_or_else(gone)?;
+            if is_committed {
+                // This lists nothing new. It is how any file's keepers are asked, and a lost copy is replaced.
+                for entry in entries {
+                    ingester.list(&info, entry).await?;
+                }
+                self.stage.0.lock().remove(&key);
+                continue;
+            }
+            let files = entries.iter_mut().flat_map(|it| &mut it.parts);
+            self.vault.secure_input(files.flat_map(|(_, file)| &mut file.objects).collect()).await?;
+            self.stage.0.lock().entry(key).and_modify(|it| it.entries.clone_from(&entries));
+            all.append(&mut entries);
+        }
+        Ok(all)
+    }
+
+    pub async fn windowed_table(&self, name: &str) -> Result<TableInfo> {
+        self.windowed(self.table(name).await?).await
+    }
+
+    async fn windowed(&self, table: catalog::Table) -> Result<TableInfo> {
+        match table.is_lookup {
+            true => Err(Error::invalid(format!("{:?} is a lookup table: load it with `xorcast ingest`", table.name))),
+            false => self.table_info(table.definition).await,
+        }
+    }
+
+    /// Reads [`WriteFormat::Cells`]. The rows are kept for [`Self::load_rows`].
+    pub async fn read_cells(&self, table: &TableInfo, format: WriteFormat, body: Bytes) -> Result<(Blob, Written)> {
+        let (engine, definition, scratch) = (self.engine.clone(), table.definition.clone(), self.scratch.clone());
+        let write = Write { format, body, plausible: Window::ALL, folder: scratch.folder().into() };
+        let read = move || {
+            let mut written = engine.read_write(&definition, &write)?;
+            Ok((scratch.keep(std::mem::take(&mut written.rows))?, written))
+        };
+        self.cpu.heavy(read).await
+    }
+
+    /// One load, through this box. The same rows count once for a `request_id`, and each time without one.
+    pub async fn load_rows(
+        &self,
+        who: &str,
+        table: &str,
+        source: &str,
+        request_id: Option<String>,
+        rows: Vec<Blob>,
+    ) -> Result<()> {
+        let (table, node) = (self.windowed_table(table).await?, self.link.grid().name(self.link.id()));
+        let (mut files, mut rest) = (Vec::new(), &rows[..]);
+        while !rest.is_empty() {
+            let sums = rest.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + it.len())));
+            let writes;
+            (writes, rest) = rest.split_at(sums.take_while(|&before| before < FILE_BYTES_MAX).count());
+            let (engine, definition, writes) = (self.engine.clone(), table.definition.clone(), writes.to_vec());
+            let mut file = tempfile::NamedTempFile::new_in(self.scratch.folder())?;
+            let join = move || {
+                let (writes, mut content) =
+                    (writes.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>()?, Vec::new());
+                engine.join_writes(&definition, &writes, &mut |piece| {
+                    content.extend(Digest::of(&piece).0);
+                    Ok(file.write_all(&piece)?)
+                })?;
+                Result::Ok((file.into_temp_path(), Digest::of(&content)))
+            };
+            let (path, content) = self.cpu.heavy(join).await?;
+            let key = Digest::of(format!("{:?}", (&node, self.best_unix_ms(), &path)).as_bytes()).to_string();
+            let content = Some(Digest::of(&cbor::encode(&(request_id.as_ref().unwrap_or(&key), files.len(), content))));
+            let name = format!("{}-{}.rows", Window { start_unix_s: self.best_unix_ms() / 1000 }, files.len() + 1);
+            self.stage(&table.name, Some(source), &key, Delivery { name, path: path.to_path_buf(), content }.into())
+                .await?;
+            files.push(api::StagedFile { node: node.clone(), key });
+        }
+        self.load_input(who, api::Load { table: table.name, files }).await.map(drop)
+    }
+}

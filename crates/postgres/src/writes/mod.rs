@@ -1,0 +1,278 @@
+//! `COPY` and `INSERT`. A statement's rows are read at once, and a transaction's become one load when it commits.
+
+mod copy_data;
+mod syntax;
+
+use std::fmt::Debug;
+
+use async_trait::async_trait;
+use futures::{Sink, SinkExt};
+use itertools::Itertools;
+use pgwire::api::ClientInfo;
+use pgwire::api::copy::CopyHandler;
+use pgwire::api::results::{CopyResponse, Response, Tag};
+use pgwire::error::{PgWireError, PgWireResult};
+use pgwire::messages::PgWireBackendMessage;
+use pgwire::messages::copy::{CopyData, CopyDone, CopyFail};
+use xorcast_model::Blob;
+use xorcast_model::engine::{Column, TableInfo};
+use xorcast_model::writes::{Refusals, WriteFormat};
+use xorcast_node::http::Role;
+
+use self::copy_data::Cutter;
+pub use self::copy_data::Layout;
+use self::syntax::Cell;
+pub use self::syntax::{Target, copy};
+use crate::inference::Inferred;
+use crate::parameters::{Value, name};
+use crate::session::Session;
+use crate::statement::Text;
+use crate::{code, error, refusal, report, rows};
+
+/// So many bytes of cells are read at a time.
+const BATCH_BYTES: usize = 256 << 10;
+/// Compressed, as they wait for the commit.
+const TRANSACTION_BYTES_MAX: usize = 1 << 30;
+const TRANSACTION_BATCHES_MAX: usize = 1 << 17;
+
+/// What a transaction has written.
+#[derive(Default)]
+pub struct Pending {
+    table: Option<(TableInfo, Vec<Column>)>,
+    pub batches: Vec<Blob>,
+}
+
+/// One statement's rows so far.
+struct Rows {
+    table: TableInfo,
+    columns: Vec<String>,
+    /// Those that have not been read yet.
+    cells: Vec<u8>,
+    read: u64,
+    count: u64,
+    bad: Refusals,
+}
+
+pub struct Copying {
+    rows: Rows,
+    cutter: Cutter,
+    awaits_header: bool,
+    /// A client hears of it only when it has sent all.
+    failure: Option<PgWireError>,
+}
+
+impl Session {
+    /// The table, and the columns that the statement gives.
+    async fn resolve(&self, target: &Target) -> PgWireResult<(TableInfo, Vec<Column>)> {
+        let only_reads = |_| error(code::READ_ONLY, "this connection only reads: rows need a write or an admin token");
+        let (holder, node) = (self.holder(Role::Write).map_err(only_reads)?, &self.server.node);
+        let forbidden = |problem| error(code::NO_PRIVILEGE, problem);
+        let table = holder.table_for(&target.table).map_err(forbidden)?;
+        holder.source_for(Some(self.source())).map_err(forbidden)?;
+        let known = self.scopes.lock().pending.table.clone().filter(|(it, _)| it.name == table);
+        let (table, all) = match known {
+            Some(known) => known,
+            None => {
+                let table = node.windowed_table(table).await.map_err(refusal)?;
+                let columns = node.columns_of(&format!("SELECT * FROM \"{}\"", table.name)).await.map_err(refusal)?;
+                (table, columns)
+            }
+        };
+        let pending = &mut self.scopes.lock().pending;
+        if !pending.batches.is_empty() && pending.table.as_ref().is_some_and(|(it, _)| it.name != table.name) {
+            return Err(error(code::NOT_SUPPORTED, "a transaction can write to one table: COMMIT first"));
+        }
+        pending.table = Some((table.clone(), all.clone()));
+        let find = |name: &String| {
+            let found = all.iter().find(|it| it.name.to_lowercase() == name.to_lowercase()).cloned();
+            found.ok_or_else(|| error(code::BAD_SQL, format!("table {:?} has no column {name:?}", table.name)))
+        };
+        let columns: Vec<_> =
+            if target.columns.is_empty() { all.clone() } else { target.columns.iter().map(find).try_collect()? };
+        let twice = columns.iter().map(|it| &it.name).duplicates().next().cloned();
+        match twice {
+            Some(twice) => Err(error(code::BAD_SQL, format!("column {twice:?} is named twice"))),
+            None => Ok((table, columns)),
+        }
+    }
+
+    async fn begin_rows(&self, target: &Target) -> PgWireResult<Rows> {
+        let (table, columns) = self.resolve(target).await?;
+        let columns = columns.into_iter().map(|it| it.name).collect();
+        Ok(Rows { table, columns, cells: Vec::new(), read: 0, count: 0, bad: Refusals::default() })
+    }
+
+    /// A parameter has the type of its column.
+    pub async fn infer_insert(&self, text: &Text) -> PgWireResult<Inferred> {
+        let names = Vec::from_iter((0..text.parameter_count()).map(name));
+        let (target, rows) = syntax::insert(&text.fill(&names, &self.scopes.lock().now)?)?;
+        let (_, columns) = self.resolve(&target).await?;
+        let typed = |(cell, column): (&Cell, &Column)| match cell {
+            Cell::Parameter(index) => Some((*index, rows::type_of(&column.sql_type))),
+            Cell::Text(_) => None,
+        };
+        Ok(rows.iter().flat_map(|row| row.iter().zip(&columns)).filter_map(typed).collect())
+    }
+
+    pub async fn insert(&self, text: &Text, values: &[Value]) -> PgWireResult<(Response, Vec<String>)> {
+        let literals = Vec::from_iter(values.iter().map(|it| it.literal.clone()));
+        let (target, lines) = syntax::insert(&text.fill(&literals, &self.scopes.lock().now)?)?;
+        let mut rows = self.begin_rows(&target).await?;
+        for line in lines {
+            let text = |cell: &Cell| if let Cell::Text(text) = cell { format!("{text}\0") } else { "\0".into() };
+            rows.add(String::from_iter(line.iter().map(text)).as_bytes(), line.len()).map_err(|it| rows.refuse(it))?;
+        }
+        let (count, notices) = self.end_rows(rows).await?;
+        Ok((Response::Execution(Tag::new("INSERT").with_oid(0).with_rows(count)), notices))
+    }
+
+    pub async fn begin_copy(&self, target: &Target, layout: &Layout) -> PgWireResult<Response> {
+        let (rows, cutter) = (self.begin_rows(target).await?, Cutter::new(layout.clone()));
+        let response = CopyResponse::new(0, rows.columns.len(), futures::stream::empty());
+        *self.copying.lock().await = Some(Copying { rows, cutter, awaits_header: layout.has_header, failure: None });
+        Ok(Response::CopyIn(response))
+    }
+
+    async fn read(&self, rows: &mut Rows) -> PgWireResult<()> {
+        let format = WriteFormat::Cells { columns: rows.columns.clone(), first_row: rows.read + 1 };
+        let read = self.server.node.read_cells(&rows.table, format, std::mem::take(&mut rows.cells).into()).await;
+        let (batch, written) = read.map_err(refusal)?;
+        rows.read = rows.count;
+        [written.bad, written.strays].into_iter().for_each(|it| rows.bad.join(it));
+        if rows.table.intake.bad_rows_ppm == 0 {
+            rows.check()?;
+        }
+        let batches = &mut self.scopes.lock().pending.batches;
+        batches.extend((!written.sightings.is_empty()).then_some(batch));
+        if batches.len() > TRANSACTION_BATCHES_MAX
+            || batches.iter().map(Blob::len).sum::<usize>() > TRANSACTION_BYTES_MAX
+        {
+            let limit = format!("{TRANSACTION_BATCHES_MAX} statements and {} GiB", TRANSACTION_BYTES_MAX >> 30);
+            return Err(error(
+                code::PAST_LIMIT,
+                format!("a transaction may write {limit}: use COPY, or `xorcast load`"),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Gives how many will count, and notices.
+    async fn end_rows(&self, mut rows: Rows) -> PgWireResult<(usize, Vec<String>)> {
+        self.read(&mut rows).await?;
+        rows.check()?;
+        Ok((
+            (rows.count - rows.bad.rows) as usize,
+            Vec::from_iter((rows.bad.rows > 0).then(|| rows.bad.describe(rows.count))),
+        ))
+    }
+
+    /// Makes the transaction's rows count. It cannot be cancelled, or nobody would know whether they do.
+    pub async fn commit_rows(&self) -> PgWireResult<()> {
+        let (Pending { table, batches }, request_id) = self.scopes.lock().take_pending();
+        let Some((table, _)) = table.filter(|_| !batches.is_empty()) else { return Ok(()) };
+        let (who, _uncancellable) = (self.holder(Role::Write)?.name, self.committing.lock().await);
+        self.server.node.load_rows(&who, &table.name, &self.source(), request_id, batches).await.map_err(refusal)
+    }
+
+    /// At the end of a batch of statements.
+    pub async fn commit_rows_unless_in_block(&self) -> PgWireResult<()> {
+        if self.scopes.lock().is_in_block() { Ok(()) } else { self.commit_rows().await }
+    }
+}
+
+impl Rows {
+    fn add(&mut self, cells: &[u8], width: usize) -> Result<(), String> {
+        if width != self.columns.len() {
+            return Err(format!("it has {width} values for {} columns", self.columns.len()));
+        }
+        self.cells.extend_from_slice(cells);
+        self.count += 1;
+        Ok(())
+    }
+
+    /// For the row that comes next.
+    fn refuse(&self, problem: String) -> PgWireError {
+        error(code::INVALID_VALUE, format!("row {}: {problem}", self.count + 1))
+    }
+
+    fn check(&self) -> PgWireResult<()> {
+        match self.bad.reasons.first() {
+            Some(reason) if !self.table.intake.allows(self.bad.rows, self.count) => {
+                Err(error(code::INVALID_VALUE, reason))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Values go by their places. A header that shows them in others would put them into the wrong columns.
+    fn check_header(&self, cells: &[u8]) -> Result<(), String> {
+        let names = cells.split(|&byte| byte == 0).map(|name| String::from_utf8_lossy(name).trim().to_lowercase());
+        let place = |name: &str| self.columns.iter().position(|it| it.to_lowercase() == name);
+        match names.enumerate().find(|(at, name)| place(name).is_some_and(|place| place != *at)) {
+            Some((_, name)) => {
+                Err(format!("the header has {name:?} in another place: list the columns in the file's order"))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Copying {
+    /// `None` is the end.
+    fn cut(&mut self, data: Option<&[u8]>) -> PgWireResult<()> {
+        let Self { rows, cutter, awaits_header, .. } = self;
+        let row = |cells: &[u8], width| {
+            if std::mem::take(awaits_header) { rows.check_header(cells) } else { rows.add(cells, width) }
+        };
+        let outcome = match data {
+            Some(data) => cutter.push(data, row),
+            None => cutter.finish(row),
+        };
+        outcome.map_err(|problem| rows.refuse(problem))
+    }
+}
+
+#[async_trait]
+impl CopyHandler for Session {
+    async fn on_copy_data<C>(&self, _: &mut C, data: CopyData) -> PgWireResult<()>
+    where
+        C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        if let Some(copying) = self.copying.lock().await.as_mut().filter(|it| it.failure.is_none()) {
+            copying.failure = match copying.cut(Some(&data.data)) {
+                Ok(()) if copying.rows.cells.len() >= BATCH_BYTES => self.read(&mut copying.rows).await.err(),
+                outcome => outcome.err(),
+            };
+        }
+        Ok(())
+    }
+
+    async fn on_copy_done<C>(&self, client: &mut C, _: CopyDone) -> PgWireResult<()>
+    where
+        C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        let copying = self.copying.lock().await.take();
+        let mut copying = copying.ok_or_else(|| error(code::PROTOCOL_VIOLATION, "no COPY is under way"))?;
+        copying.failure.take().map_or_else(|| copying.cut(None), Err)?;
+        let (count, notices) = self.end_rows(copying.rows).await?;
+        self.commit_rows_unless_in_block().await?;
+        for notice in notices {
+            client.feed(PgWireBackendMessage::NoticeResponse(report("NOTICE", code::WARNING, notice).into())).await?;
+        }
+        Ok(client.send(PgWireBackendMessage::CommandComplete(Tag::new("COPY").with_rows(count).into())).await?)
+    }
+
+    async fn on_copy_fail<C>(&self, _: &mut C, fail: CopyFail) -> PgWireError
+    where
+        C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        *self.copying.lock().await = None;
+        error(code::CANCELLED, format!("the client has broken off its COPY: {}", fail.message))
+    }
+}

@@ -1,0 +1,57 @@
+//! While the box has lost the log, it offers the rows that it holds to live results. They are listed when the log is back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::Label;
+use xorcast_ingest::{Error, Result};
+use xorcast_live::{Offer, life_s};
+
+use crate::journal::Page;
+use crate::stream::Stream;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const CHECK_INTERVAL: Duration = Duration::from_secs(15);
+/// A page is named after its first write, and is no longer than this.
+const PAGE_S_MAX: i64 = 70;
+
+/// By page. One that has nothing to offer has none.
+pub(crate) type Offers = BTreeMap<String, Option<Offer>>;
+
+impl Stream {
+    /// Returns once the log is back. Without it, each try to list a file would only broadcast it again.
+    pub async fn offer_while_adrift(&self, offers: &mut Offers) {
+        let (live, mut checked_at) = (&self.shared.ingester.live, Instant::now());
+        while live.is_adrift() {
+            self.outbox.note_trouble(&Error::unavailable("this box cannot reach the log"));
+            if checked_at.elapsed() >= CHECK_INTERVAL {
+                let objects = Vec::from_iter(offers.values().flatten().flat_map(Offer::objects).cloned());
+                let lost = live.unreadable(&objects).await;
+                offers.retain(|_, offer| !offer.iter().flat_map(Offer::objects).any(|it| lost.contains(&it.id)));
+                checked_at = Instant::now();
+            }
+            let newest = self.outbox.pages().into_iter().rfind(|page| !offers.contains_key(&page.name));
+            let outcome = if let Some(page) = &newest { Some(self.offer(page).await) } else { None };
+            match outcome.zip(newest) {
+                Some((Ok(offer), page)) => _ = offers.insert(page.name, offer),
+                Some((Err(Error::Invalid(_)), page)) => _ = offers.insert(page.name, None),
+                _ => sleep(LOOK_INTERVAL).await,
+            }
+        }
+    }
+
+    async fn offer(&self, page: &Page) -> Result<Option<Offer>> {
+        let (ingester, known) = (&self.shared.ingester, self.shared.tables.get(&self.table).await?);
+        let oldest_unix_s = ingester.host.unix_ms() / 1000 - life_s(known.info.window_s) - PAGE_S_MAX;
+        if !ingester.live.briefing().tables.contains_key(&self.table) || (page.serial() / 1000) as i64 <= oldest_unix_s
+        {
+            return Ok(None);
+        }
+        let writes = self.shared.journal.read(page).await?.records.into_iter().map(|it| it.rows).collect();
+        let (_path, delivery) = self.join(&known, writes, page.serial() as i64).await?;
+        let (file, digests) = (self.timed_file(&known, &delivery), ingester.digests_of(&delivery).await?);
+        let file = xorcast_ingest::TimedFile { position: ingester.live.briefed_position(), ..file };
+        file.offer(&Label::new(&file.name, digests.sha256).to_string(), digests).await
+    }
+}

@@ -1,0 +1,208 @@
+//! Proposes a table for some files. All guessing is here, where a person sees it: each type is one that reads every cell.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use arrow::array::{Array, AsArray, StringArray};
+use itertools::Itertools;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use xorcast_model::engine::{EngineError, Result};
+
+use super::column::{Cells, Column, Quoting};
+use super::markers::Markers;
+use super::number::Numbers;
+use super::rows::{self, Span};
+use super::{Fault, text};
+use crate::definition::{match_key, quoted};
+use crate::{Table, csv_header, literal, visible, write_csv_rows};
+
+const ROWS_SHOWN: usize = 5;
+const MARKERS: [&str; 9] = ["NA", "N/A", "n/a", "NaN", "nan", "NULL", "null", "-", "?"];
+const TIME_FORMATS: [&str; 6] = [
+    "%d/%m/%Y %H:%M",
+    "%m/%d/%Y %H:%M",
+    "%d/%m/%Y %H:%M:%S",
+    "%m/%d/%Y %H:%M:%S",
+    "%d.%m.%Y %H:%M",
+    "%d.%m.%Y %H:%M:%S",
+];
+/// By the digits of a time of these years.
+const UNIX_FORMATS: [(usize, &str); 4] = [(10, "%s"), (13, "unix_ms"), (16, "unix_us"), (19, "unix_ns")];
+
+/// One way to read a column.
+struct Candidate {
+    sql_type: String,
+    option: Option<String>,
+    table: Table,
+}
+
+struct Guess {
+    name: String,
+    /// Those that have read every cell so far, the narrowest first. It is `None` until there is a value.
+    candidates: Option<Vec<Candidate>>,
+    markers: Vec<&'static str>,
+}
+
+/// A `CREATE TABLE` statement, and then the first rows as it reads them, in a comment.
+pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
+    let (first, first_name) = files.first().ok_or_else(|| EngineError::Invalid("there are no files".into()))?;
+    let names = column_names(first).map_err(|fault| fault.in_file(first_name))?;
+    let mut guesses =
+        Vec::from_iter(names.into_iter().map(|name| Guess { name, candidates: None, markers: Vec::new() }));
+    let as_text = guesses.iter().map(|it| format!("{} VARCHAR", quoted(&it.name))).join(", ");
+    let as_text = Table::parse(&format!("CREATE TABLE t ({as_text})"))?;
+    for (path, name) in files {
+        for batch in as_text.read(path, name)? {
+            let batch = batch?;
+            guesses.iter_mut().zip(batch.columns()).try_for_each(|(guess, cells)| guess.see(cells.as_string()))?;
+        }
+    }
+    let (mut columns, mut options, mut notes) = (Vec::new(), Vec::<String>::new(), Vec::new());
+    for guess in &guesses {
+        let (candidates, name) = (guess.candidates.as_deref().unwrap_or_default(), spelled(&guess.name));
+        let clashes = |it: &&Candidate| {
+            let key = |option: &String| option.split(' ').next().map(str::to_owned);
+            it.option.iter().any(|own| options.iter().any(|other| other != own && key(other) == key(own)))
+        };
+        let chosen = match Vec::from_iter(candidates.iter().filter(|it| !clashes(it)))[..] {
+            [one, other, ..] if one.sql_type == other.sql_type && one.option.is_some() => {
+                notes.push(format!(
+                    "{name} is a TIMESTAMP with {}, or with {}. Choose one",
+                    one.option.iter().format(""),
+                    other.option.iter().format("")
+                ));
+                None
+            }
+            ref all => all.first().copied(),
+        };
+        options.extend(chosen.and_then(|it| it.option.clone()));
+        options.extend(guess.markers.iter().filter(|_| chosen.is_some()).map(|it| format!("null = {}", literal(it))));
+        columns.push((name, chosen.map_or("VARCHAR", |it| &it.sql_type)));
+    }
+    let of_type = |kind: &str| Vec::from_iter(columns.iter().filter(|it| it.1 == kind).map(|it| it.0.as_str()));
+    if let [time, ref others @ ..] = of_type("TIMESTAMP")[..] {
+        options.extend((!others.is_empty()).then(|| format!("time_column = {}", literal(time.trim_matches('"')))));
+        let key = of_type("VARCHAR").into_iter().chain([time]).join(", ");
+        notes.push(format!("If that tells every row apart, add PRIMARY KEY ({key}). Times without an offset are UTC, unless you declare time_zone"));
+    }
+    let with =
+        if options.is_empty() { String::new() } else { format!(" WITH ({})", options.iter().unique().format(", ")) };
+    let columns = columns.iter().map(|(name, kind)| format!("  {name} {kind}")).join(",\n");
+    let statement = format!("CREATE TABLE {} (\n{columns}\n){with};", spelled(name));
+
+    let table = Table::parse(&statement)?;
+    let mut shown = csv_header(&table.schema());
+    if let Some(batch) = table.read(first, first_name)?.next().transpose()? {
+        write_csv_rows(&batch.slice(0, batch.num_rows().min(ROWS_SHOWN)), &mut shown)?;
+    }
+    let shown = String::from_utf8_lossy(&shown);
+    let remarks = notes.iter().map(String::as_str).chain(["The first rows, as they are read:"]).chain(shown.lines());
+    Ok(format!(
+        "{statement}\n{}",
+        remarks.map(|line| format!("-- {}", String::from_iter(line.chars().map(visible)))).format("\n")
+    ))
+}
+
+impl Guess {
+    fn see(&mut self, cells: &StringArray) -> Result<()> {
+        let (mut text, mut spans) = (Vec::new(), Vec::with_capacity(cells.len()));
+        for cell in cells.iter().flatten().map(str::trim).filter(|it| !it.is_empty()) {
+            if let Some(marker) = MARKERS.into_iter().find(|&it| it == cell) {
+                self.markers.extend((!self.markers.contains(&marker)).then_some(marker));
+                continue;
+            }
+            let candidates = match &mut self.candidates {
+                Some(candidates) => candidates,
+                none => none.insert(candidates_for(&self.name, cell)?),
+            };
+            // It is an ID, whose zeros a number would lose.
+            if cell.len() > 1 && cell.starts_with('0') && cell.bytes().all(|it| it.is_ascii_digit()) {
+                candidates.clear();
+            }
+            spans.push(Span { start: text.len() as u32, end: (text.len() + cell.len()) as u32 });
+            text.extend_from_slice(cell.as_bytes());
+        }
+        let reads_all = |Candidate { table, .. }: &Candidate| {
+            let (schema, options) = (table.schema(), &table.options);
+            let (field, cells) =
+                (schema.field(0), Cells { text: &text, spans: &spans, position: 0, width: 1, quoting: Quoting::Csv });
+            let markers = &Markers::new(options, field.data_type());
+            Column { cells, field, options, numbers: Numbers::new(options), markers }.convert().is_ok()
+        };
+        self.candidates.iter_mut().for_each(|candidates| candidates.retain(reads_all));
+        Ok(())
+    }
+}
+
+/// A column's name and first value rule out some that would read it.
+fn candidates_for(name: &str, first: &str) -> Result<Vec<Candidate>> {
+    let (last_word, option) =
+        (name.rsplit('_').next().unwrap_or(name), |name: &str, value: &str| Some(format!("{name} = '{value}'")));
+    let mut kinds = Vec::new();
+    if ["ts", "time", "timestamp"].contains(&last_word) {
+        let unix =
+            UNIX_FORMATS.into_iter().filter(|it| first.split('.').next().is_some_and(|whole| whole.len() == it.0));
+        kinds.extend(unix.map(|(_, format)| ("TIMESTAMP".to_owned(), option("timestamp_format", format))));
+    }
+    if last_word != "id" {
+        let places = if first.contains(['.', ',']) { 3 } else { 0 };
+        let numbers =
+            ["BIGINT", "DECIMAL(18, 3)", "DECIMAL(18, 6)", "DOUBLE"].map(str::to_owned).into_iter().skip(places / 3);
+        kinds.extend(numbers.clone().map(|kind| (kind, None)));
+        kinds.extend(numbers.filter(|it| it != "BIGINT").map(|kind| (kind, option("decimal_mark", ","))));
+        let others = [
+            (!first.contains(':')).then_some("DATE"),
+            Some("TIMESTAMP"),
+            Some("TIME"),
+            (first.len() > 1).then_some("BOOLEAN"),
+        ];
+        kinds.extend(others.into_iter().flatten().map(|kind| (kind.to_owned(), None)));
+        kinds.push(("TIMESTAMP".to_owned(), option("sub_microsecond", "truncate")));
+        let patterns = TIME_FORMATS.into_iter().filter(|_| first.get(..4).is_some_and(|it| it.contains(['/', '.'])));
+        kinds.extend(patterns.map(|format| ("TIMESTAMP".to_owned(), option("timestamp_format", format))));
+    }
+    let candidate = |(sql_type, option): (String, Option<String>)| {
+        let with = option.as_ref().map(|it| format!("WITH ({it})")).unwrap_or_default();
+        Ok(Candidate { table: Table::parse(&format!("CREATE TABLE t (c {sql_type}) {with}"))?, sql_type, option })
+    };
+    kinds.into_iter().map(candidate).collect()
+}
+
+/// As match keys. A CSV file's header is its first line.
+fn column_names(path: &Path) -> std::result::Result<Vec<String>, Fault> {
+    let (mut file, mut magic) = (File::open(path)?, Vec::new());
+    file.by_ref().take(4).read_to_end(&mut magic)?;
+    let names = if magic == b"PAR1" {
+        let reader = super::parquet::guarded("its footer", || SerializedFileReader::new(file))?;
+        reader.metadata().file_metadata().schema().get_fields().iter().map(|it| it.name().to_owned()).collect()
+    } else {
+        let mut start = Vec::new();
+        text::decode(magic, file, None)?
+            .text
+            .take(crate::limits::DEFINITION_BYTES_MAX as u64)
+            .read_to_end(&mut start)?;
+        let line = start
+            .split(|byte| b"\r\n".contains(byte))
+            .find(|it| !it.is_empty() && !it.starts_with(b"#"))
+            .unwrap_or_default();
+        let delimiter = b"|\t;,".iter().max_by_key(|&it| line.iter().filter(|&byte| byte == it).count());
+        Vec::from_iter(
+            line.split(|byte| Some(byte) == delimiter)
+                .map(|cell| String::from_utf8_lossy(rows::content(cell)).into_owned()),
+        )
+    };
+    let keys = Vec::from_iter(names.iter().map(|name| match_key(name)).filter(|key| !key.is_empty()));
+    match keys.iter().find(|key| key.parse::<f64>().is_ok_and(f64::is_finite)) {
+        None if !keys.is_empty() => Ok(keys),
+        _ => Err(Fault::whole("its first line does not name its columns")),
+    }
+}
+
+/// In quotes only if it needs them.
+fn spelled(name: &str) -> String {
+    let is_plain = !name.starts_with(char::is_numeric)
+        && name.bytes().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit() || it == b'_');
+    let is_read_back = || Table::parse(&format!("CREATE TABLE t ({name} INT)")).is_ok();
+    if is_plain && is_read_back() { name.to_owned() } else { quoted(name) }
+}
