@@ -262,6 +262,27 @@ class Http(unittest.TestCase):
         eventually(lambda: totals("held") is not None)
         self.assertEqual(totals("held"), "120,120.000")
 
+    def test_a_box_that_is_put_back_on_a_copy_leaves_its_window_to_an_operator(
+        self,
+    ) -> None:
+        create("copied")
+        path, data = "/v1/write?table=copied&ack=box", Path(node(4)["data_dir"])
+        self.assertEqual(post(path, csv(range(30)), box=4).status_code, 202)
+        eventually(lambda: totals("copied", "--provisional") == "60,60.000")
+        xorcast("cluster fault pause n004")
+        shutil.copytree(data, ROOT / "copy")
+        xorcast("cluster fault resume n004")
+        # The log hears nothing of these, and they are too few to leave a gap.
+        eventually(lambda: post(path, csv(range(30, 33)), box=4).status_code == 202)
+        xorcast("cluster fault kill n004")
+        shutil.rmtree(data)
+        (ROOT / "copy").rename(data)
+        xorcast("cluster fault restart n004")
+        eventually(lambda: post(path, csv(range(33, 61)), box=4).status_code == 202)
+        eventually(lambda: totals("copied", "--provisional") == "114,114.000")
+        self.assertIsNone(totals("copied"))
+        self.assertIn("may have lost rows", xorcast("table feeds --table copied"))
+
     def test_a_gap_is_given_up_only_if_the_table_says_so(self) -> None:
         create("gaps")
         for seconds in [range(10), range(40, 61)]:

@@ -37,6 +37,7 @@ fn main() {
                 stored_after: state.position(),
                 replaces: Default::default(),
                 word: None,
+                unpacked: None,
             });
             let receipt = (minute % 15 == 14).then(|| {
                 let files = (minute - 14..=minute).map(|it| (sha256(it), format!("{it}.csv"))).collect();

@@ -68,6 +68,7 @@ fn stories() -> [Vec<Command>; 2] {
             stored_after: 99,
             replaces: [ObjectId(id)].into_iter().filter(|_| source == "a").collect(),
             word: None,
+            unpacked: None,
         }))
     };
     let output = Output { parts: vec![OutputPart { object: object(5), bytes: 1 }] };

@@ -14,7 +14,7 @@ use xorcast_catalog::input::Word;
 use xorcast_catalog::{Delivered, Delivery, File, Position, Refusal, Route, Source};
 use xorcast_model::engine::{EngineError, FileNotes, TableInfo, Timed};
 use xorcast_model::writes::too_many_bad_rows;
-use xorcast_model::{Blob, IntakeRules, Moment, Object, Window};
+use xorcast_model::{Blob, Digest, IntakeRules, Moment, Object, Window};
 
 use crate::history::{self, Lane};
 use crate::{Digests, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, late_rows, plausible_windows};
@@ -41,6 +41,7 @@ pub struct Tally {
     pub refused_rows: u64,
     /// The reading was broken off, to leave the live lane.
     is_history: bool,
+    unpacked: Option<Digest>,
 }
 
 impl Tally {
@@ -164,7 +165,7 @@ impl TimedFile<'_> {
         mut kept: Option<&mut Vec<Delivery>>,
     ) -> Result<Delivered> {
         let (node, segment) = (self.ingester.link.id(), self.ingester.segment()?);
-        let (Digests { sha256, blake3 }, Pass { mut wanted, tally, mut objects, word, .. }) = (digests, first);
+        let (Digests { sha256, blake3, .. }, Pass { mut wanted, tally, mut objects, word, .. }) = (digests, first);
         let (flaw, set_aside_rows) = (tally.flaw(&self.name), tally.set_aside_rows());
         let (mut unlisted, mut files) = (tally.rows, BTreeMap::new());
         let (mut stored_after, mut listed_from, mut all) = (self.position, None, Delivered::default());
@@ -196,6 +197,7 @@ impl TimedFile<'_> {
                 via: node,
                 sha256,
                 blake3,
+                unpacked: tally.unpacked,
                 route: self.route,
                 arrived_in: self.pushed_for.unwrap_or(Window::containing(self.now_unix_s, self.table.window_s)),
                 listed_from: std::mem::replace(&mut listed_from, parts.first().map(|&(window, _)| window)),
@@ -289,6 +291,7 @@ impl TimedFile<'_> {
                         tally.bad_value.get_or_insert(reason);
                         tally.strays.push(scratch.keep(csv)?);
                     }
+                    Timed::Unpacked(digest) => tally.unpacked = Some(digest),
                     Timed::Strays(rows, csv) => {
                         tally.stray_rows += rows;
                         tally.strays.push(scratch.keep(csv)?);

@@ -10,7 +10,7 @@ use futures::channel::mpsc;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::input::{Command, File, Spills};
-use xorcast_model::engine::TableInfo;
+use xorcast_model::engine::{FileRead, TableInfo};
 use xorcast_model::{Blob, Digest, Object, SegmentId, Window};
 use xorcast_vault::{Freshness, VaultError};
 
@@ -48,7 +48,7 @@ impl Ingester {
     pub async fn digests_of(&self, delivery: &Delivery) -> Result<Digests> {
         let Delivery { name, path, content } = delivery.clone();
         if let Some(content) = content {
-            return Ok(Digests { sha256: content, blake3: content });
+            return Ok(Digests { sha256: content, blake3: content, unpacked: None });
         }
         let hash = self.cpu.heavy(move || Digests::of(std::fs::File::open(path)?));
         hash.await.map_err(|error| match error.kind() {
@@ -70,13 +70,14 @@ impl Ingester {
                     spills.add(own)
                 }
             };
-            let rows = engine.read_noting_windows(&definition, &path, &name, &mut |it| packer.push(it), &mut note)?;
-            packer.flush().map(|()| (rows, spills))
+            let read = engine.read_noting_windows(&definition, &path, &name, &mut |it| packer.push(it), &mut note)?;
+            packer.flush().map(|()| (read, spills))
         });
         let objects = filled.map(|filled| self.put(table, filled, |_| false)).buffered(PUTS_AT_ONCE_MAX).try_concat();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
         let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
-        let ((((rows, bad_rows), spills), digests), objects) = futures::try_join!(read, objects)?;
+        let (((FileRead { rows, bad_rows, unpacked }, spills), digests), objects) = futures::try_join!(read, objects)?;
+        let digests = Digests { unpacked, ..digests };
         if !table.is_lookup && !spills.is_empty() {
             self.propose(Command::NoteSpills { table: table.name.clone(), window, spills }.into()).await?;
         }

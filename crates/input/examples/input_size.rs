@@ -70,6 +70,7 @@ fn intakes(node: u16, minute: i64, late_windows: u32) -> impl Iterator<Item = In
         stored_after: Position::MAX,
         replaces: Default::default(),
         word: None,
+        unpacked: None,
     });
     let receipt = (minute % 15 == 14).then(|| {
         let files = (minute - 14..=minute).map(|it| (sha256(it), format!("{it}.csv"))).collect();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use xorcast_model::{Digest, Window};
 
-use crate::file::{Claim, FileFacts, Progress};
+use crate::file::{Claim, FileFacts, Progress, packed_copy_of};
 use crate::listing::{Head, Listing, Part};
 use crate::recovery::check_seen;
 use crate::shelf::{Place, hint_of_bytes};
@@ -51,7 +51,7 @@ impl TableData {
         });
         grown.into_iter().for_each(|window| self.window_mut(window).grew_at = now);
         if parts.iter().any(|(_, file)| file.rows > 0) {
-            self.look_for_equals(place, [sha256, blake3]);
+            self.look_for_equals(place, [sha256, blake3].into_iter().chain(delivery.unpacked));
         }
         if is_loaded || delivery.word.is_some() {
             self.edit(place, |file, _| file.named_through = file.named_through.max(Some(home)));
@@ -122,28 +122,30 @@ impl TableData {
     fn earlier_withdrawal(&self, delivery: &Delivery, holder: &Source) -> Option<String> {
         let withdrawal =
             |digest: Digest| self.withdrawn.range((digest, Source::default())..).next().filter(|it| it.0.0 == digest);
-        let ((_, source), &table) = withdrawal(delivery.sha256).or_else(|| withdrawal(delivery.blake3))?;
+        let content = delivery.unpacked.unwrap_or(delivery.sha256);
+        let digests = [delivery.sha256, delivery.blake3, content, packed_copy_of(content)];
+        let ((_, source), &table) = digests.into_iter().find_map(withdrawal)?;
         // An operator undoes a withdrawal by pushing the file to the same box.
         let is_its_own = |digest| self.withdrawn.contains_key(&(digest, holder.clone()));
-        let undoes_it = delivery.route != Route::Spooled
-            && holder.node.is_some()
-            && [delivery.sha256, delivery.blake3].into_iter().any(is_its_own);
+        let undoes_it =
+            delivery.route != Route::Spooled && holder.node.is_some() && digests.into_iter().any(is_its_own);
         (!undoes_it).then(|| match table == self.table.created_at {
             true => format!("was withdrawn from {source} before"),
             false => "was withdrawn before the table was made again".to_owned(),
         })
     }
 
-    /// Once one file with these bytes is known to be shared, so are all others that have rows.
-    fn look_for_equals(&mut self, place: Place, digests: [Digest; 2]) {
+    /// Once one file with this content is known to be shared, so are all others that have rows.
+    fn look_for_equals(&mut self, place: Place, digests: impl Iterator<Item = Digest>) {
         for digest in digests {
-            for id in Vec::from_iter(self.shelf.blocks_with(hint_of_bytes(digest)).map(|(id, _)| id)) {
-                if self.shelf.blocks[&id].holder != self.shelf.blocks[&place.0].holder
-                    && let Some(other) = self.find_in(id, digest)
-                {
+            let is_equal = |file: &FileFacts| file.sha256 == digest || file.unpacked == Some(digest);
+            'blocks: for id in Vec::from_iter(self.shelf.blocks_with(hint_of_bytes(digest)).map(|(id, _)| id)) {
+                self.shelf.open(id);
+                let equals = Vec::from_iter(self.shelf.files(id).iter().positions(is_equal).map(|it| Place(id, it)));
+                for other in equals.into_iter().filter(|&it| it != place) {
                     self.edit(place, |file, _| file.is_shared = true);
                     if self.edit(other, |file, _| std::mem::replace(&mut file.is_shared, true)) {
-                        break;
+                        break 'blocks;
                     }
                 }
             }
@@ -180,6 +182,7 @@ impl<'a> Arrival<'a> {
         file.hear_from(source);
         parts.first().into_iter().for_each(|(_, it)| file.add_name(&it.name));
         (file.blake3, file.rejection) = (self.delivery.blake3, None);
+        file.unpacked = self.delivery.unpacked.or(file.unpacked);
         if file.progress == Progress::Withdrawn {
             // A push undoes a withdrawal. A spool's receipt then waits for the spool's copy again.
             let pushers =

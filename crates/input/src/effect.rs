@@ -88,7 +88,7 @@ pub(crate) enum Note {
         #[n(1)]
         name: String,
         #[n(2)]
-        blake3: Digest,
+        likenesses: [Digest; 2],
         #[n(3)]
         is_by_time: bool,
         #[n(4)]
@@ -189,8 +189,8 @@ impl FileFacts {
             notes.push(Note::Suspect { sha256, name: self.name(), why });
         }
         if self.is_shared {
-            let (blake3, is_by_time, is_kept) = (self.blake3, part.head.is_by_time, kept_at.is_some());
-            notes.push(Note::Shared { sha256, name: self.name(), blake3, is_by_time, is_kept });
+            let (likenesses, is_by_time, is_kept) = (self.likenesses(), part.head.is_by_time, kept_at.is_some());
+            notes.push(Note::Shared { sha256, name: self.name(), likenesses, is_by_time, is_kept });
         }
     }
 

@@ -60,7 +60,7 @@ pub struct FileFacts {
     /// Why else it is in doubt. It completes "a file, which".
     #[n(16)]
     pub suspicion: Option<String>,
-    /// Another source is known to have the same bytes, so its windows must look for equal files.
+    /// Another file is known to have the same content, so its windows must look for equal files.
     #[n(17)]
     pub is_shared: bool,
     /// An operator has said that its rows count.
@@ -69,6 +69,9 @@ pub struct FileFacts {
     /// When it came, if its bytes had been withdrawn. That goes into its digest, or it would clear the results that hold them.
     #[n(19)]
     pub suspected_at: Option<Position>,
+    /// The SHA-256 of its content, if it is compressed.
+    #[n(20)]
+    pub unpacked: Option<Digest>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -100,6 +103,11 @@ pub struct Claim {
     pub at: Position,
 }
 
+/// Stands for any compressed file with this content. It differs from the plain file's digest, which is not withdrawn with it.
+pub(crate) fn packed_copy_of(content: Digest) -> Digest {
+    Digest::of(&[b"packed", &content.0[..]].concat())
+}
+
 pub(crate) fn shortened(reason: &str) -> String {
     reason.chars().take(REASON_CHARS_MAX).collect()
 }
@@ -107,6 +115,16 @@ pub(crate) fn shortened(reason: &str) -> String {
 impl FileFacts {
     pub fn name(&self) -> String {
         self.names.first().cloned().unwrap_or_default()
+    }
+
+    /// Files are equal if they have either in common. Of those that 0.5.0 stored, only the first may be known.
+    pub fn likenesses(&self) -> [Digest; 2] {
+        [self.blake3, self.unpacked.unwrap_or(self.sha256)]
+    }
+
+    /// What the table remembers it by, once it is withdrawn.
+    pub fn tombstones(&self) -> impl Iterator<Item = Digest> + use<> {
+        [self.sha256].into_iter().chain(self.unpacked.map(packed_copy_of))
     }
 
     pub fn add_name(&mut self, label: &str) {

@@ -236,6 +236,9 @@ pub struct Delivery {
     /// For a stream's file. The box made it, so it is whole, and no receipt need name it.
     #[n(14)]
     pub word: Option<Word>,
+    /// The SHA-256 of a compressed file's content.
+    #[n(15)]
+    pub unpacked: Option<Digest>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]

@@ -24,6 +24,8 @@ impl TableData {
         for delivery in deliveries {
             let delivered = self.deliver(Delivery { route: Route::Loaded, ..delivery }, now);
             is_new |= delivered.inspect_err(|_| self.clone_from(&before))?.is_new;
+            // Only then can the next entry find this file, which may be its own or an equal one.
+            self.shelf.settle(now);
         }
         Ok(Delivered { is_new, ..Delivered::default() })
     }

@@ -94,7 +94,12 @@ fn keys_of(files: &[FileFacts]) -> Keys {
     let listings = || files.iter().flat_map(|file| &file.listings);
     let pushed = listings().filter(|it| !it.head.is_by_time).flat_map(|it| it.parts());
     let pushed = pushed.map(|part| hint_of_push(part.window, &part.head.name));
-    let hints = files.iter().map(|file| hint_of_bytes(file.sha256)).chain(pushed).collect();
+    let hints = files
+        .iter()
+        .flat_map(|file| file.unpacked.into_iter().chain([file.sha256]))
+        .map(hint_of_bytes)
+        .chain(pushed)
+        .collect();
     (hints, listings().flat_map(|it| &it.objects).map(|object| halves(object.id)).collect())
 }
 

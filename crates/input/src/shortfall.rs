@@ -96,7 +96,7 @@ impl fmt::Display for Doubt {
         write!(f, "{:?} ({:.16}), which ", self.name, self.sha256.to_string())?;
         match &self.cause {
             Cause::Flawed(_) => f.write_str("is flawed"),
-            Cause::EqualTo(source) => write!(f, "may be a copy, as {source} has the same bytes"),
+            Cause::EqualTo(source) => write!(f, "may be a copy, as {source} has the same content"),
             Cause::Other(why) => f.write_str(why),
         }
     }

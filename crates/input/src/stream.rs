@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Patience, Window};
 
 use crate::table::TableData;
-use crate::{Input, Position, Source, Spans, window_after};
+use crate::{Input, Mark, Marks, Position, Source, Spans, window_after};
 
 /// A box that answers only listed writes holds nothing that was promised. Its writes under way are waited for this long.
 const WRITES_WAIT_MS: i64 = 10_000;
@@ -29,9 +29,9 @@ pub struct Word {
     pub patience: Patience,
     #[n(1)]
     pub hold: Hold,
-    /// Drawn for the box's disk. Another shows that the rows which it held are gone.
+    /// See [`Mark`].
     #[n(2)]
-    pub journal: u64,
+    pub run: u64,
     /// The times of the rows that are listed with this.
     #[n(3)]
     pub spans: Spans,
@@ -45,6 +45,9 @@ pub struct Word {
     /// How far ahead of that some rows have lately been. If the box loses rows, they may be of such windows.
     #[n(7)]
     pub lead_ms: i64,
+    /// Those that the box's disk has of the source.
+    #[n(8)]
+    pub marks: Marks,
 }
 
 /// What a box may have of a source from now on, that the log has not.
@@ -94,7 +97,7 @@ pub struct Holder {
     #[n(1)]
     pub through_unix_ms: i64,
     #[n(2)]
-    journal: u64,
+    mark: Option<Mark>,
     #[n(3)]
     heard_at: Position,
     #[n(4)]
@@ -131,9 +134,10 @@ impl fmt::Display for Unvouched {
 
 impl Stream {
     fn hear(&mut self, via: NodeId, word: Word, now: Position) {
-        let Word { patience, hold, journal, spans, through_unix_ms, has_lost_rows, now_unix_ms, lead_ms } = word;
+        let Word { patience, hold, run, marks, spans, through_unix_ms, has_lost_rows, now_unix_ms, lead_ms } = word;
         let known = self.holders.remove(&via);
-        if has_lost_rows || known.as_ref().is_some_and(|it| it.has_rows && it.journal != journal) {
+        let mark = known.as_ref().and_then(|it| it.mark);
+        if has_lost_rows || mark.is_some_and(|it| marks.lack(it, run)) {
             self.distrust_before(now_unix_ms.saturating_add(known.as_ref().map_or(0, |it| it.lead_ms).max(lead_ms)));
         }
         let stays = match hold {
@@ -141,7 +145,7 @@ impl Stream {
             _ => Some(Holder {
                 has_rows: hold == Hold::Rows || known.as_ref().is_some_and(|it| it.has_rows),
                 through_unix_ms: known.map_or(through_unix_ms, |it| it.through_unix_ms.max(through_unix_ms)),
-                journal,
+                mark: mark.filter(|it| it.run == run).into_iter().fold(marks, Marks::with).last(),
                 heard_at: now,
                 lead_ms,
             }),

@@ -81,9 +81,9 @@ pub(crate) struct TableData {
     /// By digest and holder, the table from which each file was withdrawn. This is never forgotten.
     #[cbor(n(11), with = "persistent::map")]
     pub withdrawn: OrdMap<(Digest, Source), TableId>,
-    /// The shared files that have live rows: their BLAKE3, whether they are listed by time, and their holder.
+    /// The shared files that have live rows: each likeness, whether they are listed by time, their holder and their SHA-256.
     #[cbor(n(12), with = "persistent::set")]
-    pub shared: OrdSet<(Digest, bool, Source)>,
+    pub shared: OrdSet<(Digest, bool, Source, Digest)>,
     /// For dropped tables of this name that had withdrawals: when each was dropped, and its windows' digests then.
     #[cbor(n(13), with = "persistent::map")]
     pub former_digests: OrdMap<(TableId, Window), (Position, Digest)>,
@@ -200,18 +200,21 @@ impl TableData {
         file.catch_up(self.table.created_at, &self.expiries);
         let (old_effects, old_source, old_progress) =
             (file.effects(&self.expiries), file.source.clone(), file.progress);
+        let old_likenesses = file.likenesses();
         let outcome = change(file, &self.expiries);
         let (effects, source, progress) = (file.effects(&self.expiries), file.source.clone(), file.progress);
 
         if progress == Progress::Withdrawn {
-            self.withdrawn.insert((file.sha256, source.holder()), self.table.created_at);
+            self.withdrawn.extend(file.tombstones().map(|it| ((it, source.holder()), self.table.created_at)));
         } else if old_progress == Progress::Withdrawn {
-            self.withdrawn.remove(&(file.sha256, source.holder()));
+            file.tombstones().for_each(|it| _ = self.withdrawn.remove(&(it, source.holder())));
         }
         if file.is_shared {
             let with_rows = file.live_parts(&self.expiries).find(|part| part.rows > 0);
-            [false, true].into_iter().for_each(|it| _ = self.shared.remove(&(file.blake3, it, source.holder())));
-            self.shared.extend(with_rows.map(|part| (file.blake3, part.head.is_by_time, source.holder())));
+            let key = |(likeness, is_by_time)| (likeness, is_by_time, source.holder(), file.sha256);
+            old_likenesses.into_iter().cartesian_product([false, true]).for_each(|it| _ = self.shared.remove(&key(it)));
+            let is_by_time = with_rows.map(|part| part.head.is_by_time);
+            self.shared.extend(file.likenesses().into_iter().cartesian_product(is_by_time).map(key));
         }
         for (source, progress, sign) in [(source, progress, 1), (old_source, old_progress, -1)] {
             if progress != Progress::Awaited

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use xorcast_model::{NodeId, Window};
+use xorcast_model::{Digest, NodeId, Window};
 
 use crate::effect::Note;
 use crate::source::{SourceFacts, Standing};
@@ -77,8 +77,8 @@ impl TableData {
         let minds_equal_files = !self.table.has_key && !self.table.counts_equal_files;
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         for (source, note, _) in self.notes(window) {
-            if let (Note::Shared { blake3, .. }, true) = (note, minds_equal_files) {
-                holders.entry(blake3).or_default().push(source);
+            if let (Note::Shared { likenesses, sha256, .. }, true) = (note, minds_equal_files) {
+                likenesses.iter().for_each(|it| holders.entry(it).or_default().push((source, sha256)));
             }
         }
         // Without a key, a file that came after a flawed one was kept may be its mended copy.
@@ -89,13 +89,19 @@ impl TableData {
                     (sha256, name, Cause::Flawed(reason.clone()))
                 }
                 Note::Suspect { sha256, name, why } => (sha256, name, Cause::Other(why.clone())),
-                Note::Shared { sha256, name, blake3, is_by_time, is_kept: false } if !self.table.counts_equal_files => {
+                Note::Shared { sha256, name, likenesses, is_by_time, is_kept: false }
+                    if !self.table.counts_equal_files =>
+                {
                     // Two pushes into different windows are no pair. A push and a file that goes by time are, anywhere,
                     // and even with a key, since no one job need read both.
-                    let unlike = self.shared.range((*blake3, !is_by_time, Source::default())..).next();
-                    let unlike = unlike.filter(|it| (it.0, it.1) == (*blake3, !is_by_time)).map(|it| &it.2);
-                    let other =
-                        holders.get(blake3).into_iter().flatten().copied().find(|&it| it != source).or(unlike)?;
+                    let unlike = |&likeness: &Digest| {
+                        let mut from =
+                            self.shared.range((likeness, !is_by_time, Source::default(), Digest::default())..);
+                        from.next().filter(|it| (it.0, it.1) == (likeness, !is_by_time)).map(|it| &it.2)
+                    };
+                    let mut here = likenesses.iter().filter_map(|it| holders.get(it)).flatten();
+                    let here = here.find(|&&it| it != (source, sha256)).map(|it| it.0);
+                    let other = here.or_else(|| likenesses.iter().find_map(unlike))?;
                     (sha256, name, Cause::EqualTo(other.clone()))
                 }
                 _ => return None,

@@ -225,6 +225,18 @@ pub enum Timed {
     Strays(u64, Bytes),
     /// So many more have a value that cannot be read, the first for this reason. Their pieces go into the same file.
     Bad(u64, String, Bytes),
+    /// See [`FileRead::unpacked`].
+    Unpacked(Digest),
+}
+
+/// What a file gives besides its chunks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FileRead {
+    pub rows: u64,
+    /// Those that the table allows.
+    pub bad_rows: u64,
+    /// The SHA-256 of a compressed file's content, unless its table has a key, with which copies do no harm.
+    pub unpacked: Option<Digest>,
 }
 
 pub type TimedSink<'a> = &'a mut (dyn FnMut(Timed) -> Result<()> + Send);
@@ -332,7 +344,7 @@ pub trait Engine: Send + Sync {
     /// error, the chunks already given must be thrown away. Errors call the file `name`.
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64>;
 
-    /// Like `read_file`, and names the window of each row's time at least once. Also gives the bad rows that the table allows.
+    /// Like `read_file`, and names the window of each row's time at least once.
     fn read_noting_windows(
         &self,
         definition: &str,
@@ -340,8 +352,8 @@ pub trait Engine: Send + Sync {
         name: &str,
         chunks: Sink<'_>,
         _note: &mut dyn FnMut(Window),
-    ) -> Result<(u64, u64)> {
-        Ok((self.read_file(definition, path, name, chunks)?, 0))
+    ) -> Result<FileRead> {
+        Ok(FileRead { rows: self.read_file(definition, path, name, chunks)?, ..FileRead::default() })
     }
 
     /// Like `read_file`, with each row in the window of its time. Rows of plausible windows that are not `wanted` are

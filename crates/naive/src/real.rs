@@ -260,6 +260,7 @@ impl Sender<'_> {
                 stored_after: self.seen.position(),
                 replaces: BTreeSet::new(),
                 word: None,
+                unpacked: None,
             }
         })
     }

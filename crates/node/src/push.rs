@@ -188,6 +188,7 @@ impl Node {
             via: node,
             sha256: digests.sha256,
             blake3: digests.blake3,
+            unpacked: digests.unpacked,
             route: Route::Pushed,
             arrived_in: window,
             parts: vec![(window, stored)],

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, check_widening, read_chunk};
 use xorcast_model::Window;
-use xorcast_model::engine::{EngineError, Result, Sink, Timed, TimedSink};
+use xorcast_model::engine::{EngineError, FileRead, Result, Sink, Timed, TimedSink};
 use xorcast_table::{BadRows, ParquetWriter, Reader, Table, csv_header, write_csv_rows};
 
 use crate::{error, sql};
@@ -47,7 +47,7 @@ pub fn read(
     name: &str,
     chunks: Sink<'_>,
     note: &mut dyn FnMut(Window),
-) -> Result<(u64, u64)> {
+) -> Result<FileRead> {
     let mut reader = table.read(path, name)?;
     let stored = StoredColumns::of(table, &reader)?;
     let (mut writer, mut rows) = (ChunkWriter::new(stored.schema.clone()), 0);
@@ -65,7 +65,7 @@ pub fn read(
         writer.push(&stored.take(&batch)?, chunks)?;
     }
     writer.finish(chunks)?;
-    Ok((rows, reader.take_bad_rows().refusals.rows))
+    Ok(FileRead { rows, bad_rows: reader.take_bad_rows().refusals.rows, unpacked: reader.unpacked() })
 }
 
 /// One pass. Nearly every batch lies in one window, and is then not even copied.
@@ -113,6 +113,7 @@ pub fn read_by_window(
             finish(writers.extract_if(.., |window, _| is_other(window)).collect(), sink)?;
         }
     }
+    reader.unpacked().into_iter().try_for_each(|digest| sink(Timed::Unpacked(digest)))?;
     let mut counts = passed_over.into_iter().sorted_unstable();
     counts.try_for_each(|(start_unix_s, rows)| sink(Timed::Rows(Window { start_unix_s }, rows)))?;
     finish(writers, sink)
@@ -196,7 +197,8 @@ mod tests {
                 chunks.push(chunk);
                 Ok(())
             };
-            assert_eq!(read(&table, file.path(), "a.csv", &mut keep, &mut |_| ()).unwrap(), (1, 0));
+            let read = read(&table, file.path(), "a.csv", &mut keep, &mut |_| ()).unwrap();
+            assert_eq!((read.rows, read.bad_rows), (1, 0));
             chunks
         });
         assert_eq!(before, after);

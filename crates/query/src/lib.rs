@@ -79,7 +79,7 @@ impl Engine for SqlEngine {
     }
 
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {
-        Ok(self.read_noting_windows(definition, path, name, chunks, &mut |_| {})?.0)
+        Ok(self.read_noting_windows(definition, path, name, chunks, &mut |_| {})?.rows)
     }
 
     fn read_noting_windows(
@@ -89,7 +89,7 @@ impl Engine for SqlEngine {
         name: &str,
         chunks: Sink<'_>,
         note: &mut dyn FnMut(Window),
-    ) -> Result<(u64, u64)> {
+    ) -> Result<xorcast_model::engine::FileRead> {
         files::read(&Table::parse(definition)?, path, name, chunks, note)
     }
 

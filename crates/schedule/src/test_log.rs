@@ -74,6 +74,7 @@ impl Log {
             stored_after: Position::MAX,
             replaces: Default::default(),
             word: None,
+            unpacked: None,
         };
         self.apply(input::Command::Intake { table: table.into(), intake: Intake::Deliver(delivery) });
     }

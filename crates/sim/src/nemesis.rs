@@ -39,7 +39,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    fn loses_disk(self) -> bool {
+    pub fn loses_disk(self) -> bool {
         matches!(self, Self::Wipe | Self::RollBack | Self::Damage)
     }
 }

@@ -23,7 +23,7 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(3);
 impl Stream {
     /// Nothing is given up, not even a write that was refused for taking too long: a later word would vouch without it.
     pub async fn carry(&self) -> Infallible {
-        let mut offers = crate::adrift::Offers::new();
+        let (mut offers, mut listed) = (crate::adrift::Offers::new(), Vec::new());
         loop {
             let (parcel, mut delay) = (self.outbox.next().await, RETRY_DELAY_MIN);
             let outcome = loop {
@@ -44,12 +44,10 @@ impl Stream {
                 sleep(delay).await;
                 delay = RETRY_DELAY_MAX.min(delay * 2);
             };
-            let pages = parcel.pages.clone();
+            parcel.pages.iter().for_each(|page| _ = offers.remove(&page.name));
+            listed.extend(parcel.pages.clone());
             parcel.answer(&outcome);
-            for page in &pages {
-                offers.remove(&page.name);
-                self.shared.journal.remove(page).await;
-            }
+            self.remove_pages(&mut listed).await;
             self.outbox.done();
         }
     }
@@ -58,7 +56,7 @@ impl Stream {
     async fn deliver(&self, parcel: &Parcel) -> Result<Result<()>> {
         let known = &*self.shared.tables.get(&self.table).await?;
         let hold = if parcel.pages.is_empty() { Hold::Writes } else { Hold::Rows };
-        let mut word = Word { spans: parcel.spans.clone(), ..self.word(known, hold, parcel.through_unix_ms) };
+        let mut word = Word { spans: parcel.spans.clone(), ..self.word(known, hold, parcel.through_unix_ms).await? };
         let mut records = parcel.records.clone();
         for page in &parcel.pages {
             let contents = self.shared.journal.read(page).await?;
@@ -72,6 +70,7 @@ impl Stream {
             true => Ok(self.say(known, word.clone()).await?),
             false => self.list(known, writes, refused_rows, word.clone()).await,
         };
+        let has_lost_rows = word.has_lost_rows;
         let (lagging, outcome) = match listed {
             Ok(lagging) => (lagging, Ok(())),
             Err(Error::Refused(Refusal::Input(input::Refusal::Withdrawn))) => (self.say(known, word).await?, Ok(())),
@@ -85,6 +84,7 @@ impl Stream {
             }
             Err(error) => return Err(error),
         };
+        self.note_heard(has_lost_rows).await;
         self.lagging.send_replace((lagging, parcel.through_unix_ms));
         Ok(outcome)
     }
@@ -136,17 +136,19 @@ impl Stream {
         }
     }
 
-    pub fn word(&self, known: &Known, hold: Hold, through_unix_ms: i64) -> Word {
-        Word {
+    pub async fn word(&self, known: &Known, hold: Hold, through_unix_ms: i64) -> Result<Word> {
+        let has_lost_rows = self.is_behind().await?;
+        Ok(Word {
             patience: known.info.intake.patience,
             hold,
-            journal: self.shared.journal.id,
+            run: self.shared.run,
+            marks: self.marks.lock().clone(),
             spans: Spans::default(),
             through_unix_ms,
-            has_lost_rows: false,
+            has_lost_rows,
             lead_ms: self.lead_ms.load(std::sync::atomic::Ordering::Relaxed),
             now_unix_ms: self.shared.ingester.host.unix_ms(),
-        }
+        })
     }
 
     /// A word without rows. Gives the boxes that lag.

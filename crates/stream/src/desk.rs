@@ -37,7 +37,6 @@ pub(crate) struct Desk<'a> {
     known: Arc<Known>,
     /// The writes that the log knows this box to take, and its epoch then.
     announced: Option<(Ack, u64)>,
-    has_head: bool,
     cutter: Cutter,
     /// The next file so far.
     parcel: Parcel,
@@ -52,32 +51,17 @@ pub(crate) struct Desk<'a> {
 impl<'a> Desk<'a> {
     pub fn new(stream: &'a Stream, known: Arc<Known>, inbox: mpsc::UnboundedReceiver<Event>) -> Self {
         let cutter = Cutter::new(known.info.window_s, known.info.intake.patience);
-        let (announced, has_head, parcel, page, last_serial, unsynced, last_write) = Default::default();
+        let (announced, parcel, page, last_serial, unsynced, last_write) = Default::default();
         let release_at = Instant::now() + IDLE_MAX;
-        Self {
-            stream,
-            inbox,
-            known,
-            announced,
-            has_head,
-            cutter,
-            parcel,
-            page,
-            last_serial,
-            unsynced,
-            last_write,
-            release_at,
-        }
+        Self { stream, inbox, known, announced, cutter, parcel, page, last_serial, unsynced, last_write, release_at }
     }
 
     /// After a restart.
-    pub async fn resume(&mut self, head: Head, pages: Vec<Page>) {
-        let (shared, mut front_unix_ms) = (&self.stream.shared, None);
-        (self.has_head, self.announced) = (true, head.is_held.then(|| (Ack::Box, shared.ingester.catalog.epoch())));
-        if let Some(last) = pages.last() {
-            self.last_serial = last.serial();
-            front_unix_ms = shared.journal.read(last).await.ok().and_then(|it| it.records.last()?.front_unix_ms);
-        }
+    pub async fn resume(&mut self, head: Head, mut pages: Vec<Page>) {
+        let shared = &self.stream.shared;
+        self.announced = head.is_held.then(|| (Ack::Box, shared.ingester.catalog.epoch()));
+        self.last_serial = pages.last().map_or(0, Page::serial);
+        let front_unix_ms = self.stream.take_over(head, &mut pages).await;
         // A row takes a byte or more.
         let parcel =
             |page: Page| Parcel { rows: page.bytes.min(FILE_ROWS_MAX), pages: vec![page], ..Parcel::default() };
@@ -162,7 +146,8 @@ impl<'a> Desk<'a> {
                 self.cut(through_unix_ms).await;
             }
             let (refused_rows, front_unix_ms) = (written.bad.rows + written.strays.rows, self.cutter.front.unix_ms);
-            let record = Record { rows: written.rows, row_count, refused_rows, spans, front_unix_ms, synced_bytes: 0 };
+            let record =
+                Record { rows: written.rows, row_count, refused_rows, spans, front_unix_ms, ..Record::default() };
             self.parcel.rows += row_count;
             if ack == Ack::Box {
                 self.unsynced.push((record, waiter));
@@ -186,7 +171,7 @@ impl<'a> Desk<'a> {
         let (epoch, is_same_table) =
             (shared.ingester.catalog.epoch(), known.table.created_at == self.known.table.created_at);
         self.announced.take_if(|(_, then)| *then < epoch || !is_same_table);
-        let is_head_stale = self.has_head && known.table != self.known.table;
+        let is_head_stale = known.table != self.known.table && stream.custody.lock().await.head.is_some();
         (self.cutter.window_s, self.cutter.patience) = (known.info.window_s, known.info.intake.patience);
         self.known = known;
         if self.announced.is_some_and(|(it, _)| it == Ack::Box || ack == Ack::Grid) {
@@ -197,10 +182,10 @@ impl<'a> Desk<'a> {
             };
         }
         if ack == Ack::Box {
-            shared.journal.save_id().await?;
+            self.save_head(false).await?;
         }
         let hold = if ack == Ack::Box { Hold::Rows } else { Hold::Writes };
-        let say = async |known: &Known| stream.say(known, stream.word(known, hold, i64::MIN)).await;
+        let say = async |known: &Known| stream.say(known, stream.word(known, hold, i64::MIN).await?).await;
         match say(&self.known).await {
             Err(Error::Refused(Refusal::Swept | Refusal::NoTable(_))) => {
                 say(&*shared.tables.refresh(&stream.table).await?).await
@@ -214,10 +199,8 @@ impl<'a> Desk<'a> {
         Ok(())
     }
 
-    async fn save_head(&mut self, is_held: bool) -> Result<()> {
-        let head = Head { table: self.known.table.clone(), source: self.stream.source.name.clone(), is_held };
-        self.has_head = true;
-        Ok(self.stream.shared.journal.save_head(&head).await?)
+    async fn save_head(&self, is_held: bool) -> Result<()> {
+        Ok(self.stream.save_head(&self.known.table, is_held).await?)
     }
 
     /// Rows that cannot be synced are answered once the grid has them.
@@ -232,8 +215,13 @@ impl<'a> Desk<'a> {
             self.last_serial = (self.last_serial + 1).max(self.now_unix_ms().unsigned_abs());
             Page::new(table, &source.name, self.last_serial)
         });
-        match shared.journal.append(&mut page, records.clone()).await {
+        let mark = shared.next_mark();
+        let marks = self.stream.marks.lock().clone().with(mark);
+        match shared.journal.append(&mut page, records.clone(), marks.clone()).await {
             Ok(()) => {
+                *self.stream.marks.lock() = marks;
+                let began = self.stream.custody.lock().await.head.as_ref().map(|it| it.began);
+                OptionFuture::from(began.map(|began| shared.tell_witnesses(began, mark))).await;
                 self.page = Some(page);
                 waiters.into_iter().for_each(|waiter| _ = waiter.reply.send(Ok(())));
             }
@@ -258,17 +246,17 @@ impl<'a> Desk<'a> {
     async fn release(&mut self) -> Result<()> {
         let (stream, shared) = (self.stream, &self.stream.shared);
         self.announced = None;
-        if self.has_head {
+        if stream.custody.lock().await.head.is_some() {
             self.save_head(false).await?;
         }
         match shared.tables.refresh(&stream.table).await {
             Err(Error::Refused(Refusal::NoTable(_))) => {}
             known => {
                 let known = &*known?;
-                stream.say(known, stream.word(known, Hold::Nothing { seen: known.position }, i64::MIN)).await?;
+                stream.say(known, stream.word(known, Hold::Nothing { seen: known.position }, i64::MIN).await?).await?;
             }
         }
-        self.remove_head().await;
+        stream.remove_head().await;
         Ok(())
     }
 
@@ -277,15 +265,9 @@ impl<'a> Desk<'a> {
         for page in self.stream.outbox.clear().into_iter().chain(self.page.take()) {
             self.stream.shared.journal.remove(&page).await;
         }
-        self.remove_head().await;
+        self.stream.remove_head().await;
         (self.announced, self.parcel) = (None, Parcel::default());
         self.cutter = Cutter::new(self.cutter.window_s, self.cutter.patience);
-    }
-
-    async fn remove_head(&mut self) {
-        if std::mem::take(&mut self.has_head) {
-            _ = self.stream.shared.journal.remove_head(&self.stream.table, &self.stream.source.name).await;
-        }
     }
 
     fn now_unix_ms(&self) -> i64 {

@@ -1,7 +1,6 @@
 //! The rows that this box has answered for, until the log lists them.
 //!
 //! ```text
-//! streams/id              a number drawn for this disk
 //! streams/STREAM.head     its table and source, and whether the log knows that this box holds rows
 //! streams/STREAM.SERIAL   the writes for one file, each as: length, digest, record
 //! ```
@@ -14,13 +13,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use xorcast_catalog::Table;
-use xorcast_catalog::input::Spans;
+use xorcast_catalog::input::{Mark, Marks, Spans};
 use xorcast_model::{Digest, DiskReserve, cbor};
 use xorcast_store::{Disk, is_damage};
 
 const FOLDER: &str = "streams";
 const REFUSED_FOLDER: &str = "refused-streams";
-const ID_FILE: &str = "streams/id";
 const HEAD: &str = "head";
 /// Over three days of 17,000 meters that report each minute.
 const BYTES_MAX: u64 = 1 << 30;
@@ -29,8 +27,6 @@ const FRAME_HEAD_BYTES: usize = size_of::<u32>() + size_of::<Digest>();
 pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
     reserve: DiskReserve,
-    pub id: u64,
-    has_id_file: tokio::sync::OnceCell<()>,
     bytes: AtomicU64,
 }
 
@@ -43,6 +39,12 @@ pub(crate) struct Head {
     pub source: String,
     #[n(2)]
     pub is_held: bool,
+    /// Those of the pages that are gone.
+    #[n(3)]
+    pub marks: Marks,
+    /// The name under which neighbours remember its marks.
+    #[n(4)]
+    pub began: Mark,
 }
 
 /// One write.
@@ -61,6 +63,8 @@ pub(crate) struct Record {
     /// So much of its file had been synced before it. That tells damage from what a crash has torn.
     #[n(5)]
     pub synced_bytes: u64,
+    #[n(6)]
+    pub marks: Marks,
 }
 
 /// A file of records.
@@ -70,6 +74,8 @@ pub(crate) struct Page {
     pub bytes: u64,
     /// Those that were answered, if this run of the box wrote them.
     pub records: usize,
+    /// Those of its last record, once that is known.
+    pub marks: Marks,
 }
 
 pub(crate) struct Contents {
@@ -83,7 +89,7 @@ fn stem(table: &str, source: &str) -> String {
 
 impl Page {
     pub fn new(table: &str, source: &str, serial: u64) -> Self {
-        Self { name: format!("{}.{serial:020}", stem(table, source)), bytes: 0, records: 0 }
+        Self { name: format!("{}.{serial:020}", stem(table, source)), bytes: 0, records: 0, marks: Marks::default() }
     }
 
     pub fn serial(&self) -> u64 {
@@ -93,12 +99,8 @@ impl Page {
 
 impl Journal {
     /// Also gives each stream that it has, with its pages in order.
-    pub async fn open(
-        disk: Arc<dyn Disk>,
-        reserve: DiskReserve,
-        seed: u64,
-    ) -> io::Result<(Self, Vec<(Head, Vec<Page>)>)> {
-        let (mut heads, mut pages, mut id, mut is_damaged) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), None, false);
+    pub async fn open(disk: Arc<dyn Disk>, reserve: DiskReserve) -> io::Result<(Self, Vec<(Head, Vec<Page>)>)> {
+        let (mut heads, mut pages, mut is_damaged) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), false);
         for file in disk.list(FOLDER).await? {
             match file.name.rsplit_once('.') {
                 Some((_, HEAD)) => match read_whole::<Head>(&*disk, &file.name).await? {
@@ -109,10 +111,10 @@ impl Journal {
                     }
                 },
                 Some((stem, _)) => {
-                    let page = Page { name: file.name.clone(), bytes: file.bytes, records: 0 };
+                    let page = Page { name: file.name.clone(), bytes: file.bytes, records: 0, marks: Marks::default() };
                     pages.entry(stem.to_owned()).or_default().push(page);
                 }
-                None => id = read_whole(&*disk, ID_FILE).await?,
+                None => {}
             }
         }
         let with_pages = |head: Head| {
@@ -121,13 +123,7 @@ impl Journal {
         };
         let streams = Vec::from_iter(heads.into_iter().map(with_pages));
         let bytes = streams.iter().flat_map(|(_, pages)| pages).map(|page| page.bytes).sum();
-        // Another number tells the log that rows may be gone.
-        let (id, bytes) = (id.filter(|_| !is_damaged), AtomicU64::new(bytes));
-        let has_id_file = tokio::sync::OnceCell::new_with(id.map(drop));
-        let journal = Self { disk, reserve, id: id.unwrap_or(seed), has_id_file, bytes };
-        if is_damaged {
-            journal.save_id().await?;
-        }
+        let journal = Self { disk, reserve, bytes: AtomicU64::new(bytes) };
         // Without damage, these were listed, and a crash has undone their removal.
         for page in pages.into_values().flatten() {
             if is_damaged {
@@ -136,10 +132,6 @@ impl Journal {
             journal.disk.remove(&page.name).await?;
         }
         Ok((journal, streams))
-    }
-
-    pub async fn save_id(&self) -> io::Result<()> {
-        self.has_id_file.get_or_try_init(|| self.disk.put(ID_FILE, frame(&self.id).into())).await.copied()
     }
 
     pub async fn save_head(&self, head: &Head) -> io::Result<()> {
@@ -159,13 +151,15 @@ impl Journal {
     }
 
     /// Returns once they are synced. After an error, nothing more may be added to the page.
-    pub async fn append(&self, page: &mut Page, records: Vec<Record>) -> io::Result<()> {
+    pub async fn append(&self, page: &mut Page, records: Vec<Record>, marks: Marks) -> io::Result<()> {
         let (count, synced_bytes) = (records.len(), page.bytes);
-        let frames = Vec::from_iter(records.into_iter().map(|it| frame(&Record { synced_bytes, ..it }))).concat();
+        let frames =
+            Vec::from_iter(records.into_iter().map(|it| frame(&Record { synced_bytes, marks: marks.clone(), ..it })))
+                .concat();
         page.bytes += frames.len() as u64;
         self.bytes.fetch_add(frames.len() as u64, Ordering::Relaxed);
         self.disk.append(&page.name, frames.into()).await?;
-        self.disk.sync(&page.name).await.map(|()| page.records += count)
+        self.disk.sync(&page.name).await.map(|()| (page.records, page.marks) = (page.records + count, marks))
     }
 
     pub async fn read(&self, page: &Page) -> io::Result<Contents> {
@@ -233,10 +227,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_torn_end_loses_nothing_that_was_answered_and_damage_is_noticed() {
         let disk = MemoryDisk::new(1).mount();
-        let (journal, _) = Journal::open(disk.clone(), DiskReserve::default(), 7).await.unwrap();
+        let (journal, _) = Journal::open(disk.clone(), DiskReserve::default()).await.unwrap();
         let mut page = Page::new("t", "@s", 1);
         for row_count in 1..=3 {
-            journal.append(&mut page, vec![Record { row_count, ..Record::default() }]).await.unwrap();
+            journal.append(&mut page, vec![Record { row_count, ..Record::default() }], Marks::default()).await.unwrap();
         }
         let (whole, restarted) = (disk.read(&page.name).await.unwrap(), Page { records: 0, ..page.clone() });
         let read_with = async |at: usize, page: &Page| {

@@ -12,6 +12,7 @@
 
 mod adrift;
 mod courier;
+mod custody;
 mod cutter;
 mod desk;
 mod front;
@@ -22,13 +23,15 @@ mod peers;
 mod request;
 mod stream;
 mod tables;
+mod witness;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio_util::sync::CancellationToken;
 use xorcast_ingest::{self as ingest, Ingester, unread_columns_advice};
 use xorcast_model::engine::TableInfo;
@@ -55,6 +58,10 @@ pub struct Streams(Arc<Shared>);
 struct Shared {
     ingester: Ingester,
     journal: Journal,
+    /// For marks.
+    run: u64,
+    last_serial: AtomicU64,
+    witnessed: OnceCell<witness::Witnessed>,
     tables: Tables,
     /// By table and source. Each is owned by its task.
     streams: Mutex<BTreeMap<(String, String), Weak<Stream>>>,
@@ -74,17 +81,30 @@ impl Streams {
         seed: u64,
         stop: CancellationToken,
     ) -> ingest::Result<Self> {
-        let (journal, kept) = Journal::open(disk, ingester.scratch.disk_reserve().clone(), seed).await?;
+        let (journal, kept) = Journal::open(disk, ingester.scratch.disk_reserve().clone()).await?;
         let (tables, memory) = (Tables::new(ingester.clone()), Arc::new(Semaphore::new(MEMORY_BYTES)));
-        let (streams, turns, unread_columns, inbox_errors) = Default::default();
-        let shared =
-            Arc::new(Shared { ingester, journal, tables, streams, memory, turns, unread_columns, inbox_errors, stop });
+        let (streams, turns, unread_columns, inbox_errors, last_serial, witnessed) = Default::default();
+        let shared = Arc::new(Shared {
+            ingester,
+            journal,
+            run: seed,
+            last_serial,
+            witnessed,
+            tables,
+            streams,
+            memory,
+            turns,
+            unread_columns,
+            inbox_errors,
+            stop,
+        });
         for (head, pages) in kept {
             let (known, source) = (shared.tables.recall(head.table.clone()).await?, head.source.clone());
             let key = (known.table.name.clone(), source.clone());
             shared.streams.lock().insert(key, Stream::start(&shared, known, &source, Some((head, pages))));
         }
         peers::serve(&shared);
+        witness::serve(&shared.ingester.link);
         Ok(Self(shared))
     }
 

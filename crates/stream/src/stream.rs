@@ -4,10 +4,12 @@ use std::sync::atomic::AtomicI64;
 use std::sync::{Arc, Weak};
 
 use tokio::sync::{mpsc, watch};
+use xorcast_catalog::input::Marks;
 use xorcast_catalog::{Source, TableId};
 use xorcast_model::NodeId;
 use xorcast_model::writes::Written;
 
+use crate::custody::Custody;
 use crate::desk::{Desk, Ending};
 use crate::journal::{Head, Page};
 use crate::outbox::{Outbox, Waiter};
@@ -21,6 +23,9 @@ pub(crate) struct Stream {
     pub outbox: Outbox,
     /// For its words.
     pub lead_ms: AtomicI64,
+    /// Those that are synced.
+    pub marks: parking_lot::Mutex<Marks>,
+    pub custody: tokio::sync::Mutex<Custody>,
     /// The other boxes that should be told how far the source has come, and that time.
     pub lagging: watch::Sender<(Vec<NodeId>, i64)>,
     /// Whether to ask the log what it knows of the stream.
@@ -56,6 +61,8 @@ impl Stream {
             source: Source::named(source),
             outbox: Outbox::default(),
             lead_ms: AtomicI64::new(0),
+            marks: Default::default(),
+            custody: Default::default(),
             lagging: watch::Sender::default(),
             is_unsure: watch::Sender::new(kept.is_some()),
             events,

@@ -57,6 +57,7 @@ pub fn delivery(grid: &Grid, node: NodeId, minute: i64) -> Delivery {
         stored_after: Position::MAX,
         replaces: Default::default(),
         word: None,
+        unpacked: None,
     }
 }
 

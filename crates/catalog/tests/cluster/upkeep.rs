@@ -28,6 +28,7 @@ fn add_file(node: NodeId, minute: i64) -> Command {
         stored_after: 1,
         replaces: BTreeSet::new(),
         word: None,
+        unpacked: None,
     };
     input::Command::Intake { table: "first".into(), intake: Intake::Deliver(delivery) }.into()
 }

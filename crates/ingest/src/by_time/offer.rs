@@ -58,6 +58,7 @@ impl TimedFile<'_> {
             stored_after: position,
             replaces: BTreeSet::new(),
             word: None,
+            unpacked: None,
         };
         Ok(ingester.live.offer(table, &delivery))
     }

@@ -96,6 +96,7 @@ pub fn delivery(source: &str, parts: Vec<(Window, File)>) -> Delivery {
         stored_after: Position::MAX,
         replaces: Default::default(),
         word: None,
+        unpacked: None,
     }
 }
 

@@ -60,7 +60,7 @@ fn equal_files_wait_in_a_table_without_receipts_too() {
 #[test]
 fn equal_files_of_two_folders_are_withdrawn_by_their_source() {
     let mut state = after([sent(BOX, OWN, 1), sent(BOX, "sent", 1)].concat());
-    assert!(lacks(&state).contains("as n000/sent has the same bytes"), "{}", lacks(&state));
+    assert!(lacks(&state).contains("as n000/sent has the same content"), "{}", lacks(&state));
     assert!(state.apply(withdraw("1.csv")).unwrap_err().to_string().contains("of n000/sent"));
     let (whom, by) = (Whom::new(BOX, Some("sent")), Stamp::default());
     state.apply(intake(Intake::Withdraw { whom, window: WINDOW, file: "1.csv".into(), by })).unwrap();
@@ -232,4 +232,39 @@ fn a_table_gains_no_key_while_a_window_has_rows_of_other_times() {
 
     apply(&mut state, [age(1_000_000, None, Spared::new()), age(9_000_000, Some(1), Spared::new())]);
     state.apply(alter).unwrap();
+}
+
+/// File `id` is file `content`, compressed.
+fn packed(node: NodeId, id: u64, content: u64) -> Vec<Command> {
+    let delivery = Delivery { unpacked: Some(sha256(content)), ..spooled_on(node, OWN, id, &[WINDOW]) };
+    vec![deliver(delivery), receipt_via(node, OWN, WINDOW, &[id])]
+}
+
+#[test]
+fn files_are_equal_by_their_content_after_decompression() {
+    for node in [OTHER, BOX] {
+        let pairs = [
+            [sent(BOX, OWN, 1).to_vec(), packed(node, 2, 1)],
+            [packed(BOX, 1, 2), sent(node, OWN, 2).to_vec()],
+            [packed(BOX, 1, 3), packed(node, 2, 3)],
+        ];
+        for order in pairs.into_iter().flat_map(|pair| pair.concat().into_iter().permutations(4)) {
+            assert_is_in_doubt(&after(order));
+        }
+    }
+    assert_eq!(lacks(&after([packed(BOX, 1, 3), packed(OTHER, 2, 4)].concat())), "");
+}
+
+#[test]
+fn a_compressed_file_whose_content_was_never_noted_is_still_equal_by_its_bytes() {
+    assert_is_in_doubt(&after([sent(BOX, OWN, 1).to_vec(), packed(OTHER, 1, 2)].concat()));
+}
+
+#[test]
+fn a_withdrawn_file_does_not_come_back_unasked_in_another_compression() {
+    let [plain, gzip, zstd] = [sent(BOX, OWN, 1).to_vec(), packed(BOX, 2, 1), packed(BOX, 3, 1)];
+    for (first, name, then) in [(&plain, "1.csv", &gzip), (&gzip, "2.csv", &plain), (&gzip, "2.csv", &zstd)] {
+        let state = after(first.iter().cloned().chain([withdraw(name)]).chain(then.clone()));
+        assert!(lacks(&state).contains("was withdrawn from"), "{}", lacks(&state));
+    }
 }

@@ -23,3 +23,9 @@ fn one_file_that_is_refused_keeps_all_from_counting() {
     assert_eq!(state.apply(load(vec![spooled("@load", 1, &[WINDOW]), swept])), Err(Refusal::Swept));
     assert_eq!(state.windows(TABLE, None, 9, true), []);
 }
+
+#[test]
+fn a_file_that_a_load_has_twice_counts_once() {
+    let state = after([load(vec![spooled("@load", 1, &[WINDOW]); 2])]);
+    assert_eq!(rows(&state), [5]);
+}

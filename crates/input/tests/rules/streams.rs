@@ -10,13 +10,18 @@ const PATIENCE: Patience = Patience { lateness_s: Some(30), silence_s: 60 };
 /// [`WINDOW`] starts at 900 s.
 const DUE_S: i64 = 1_830;
 
+fn marks(runs: &[(u64, u64)]) -> Marks {
+    runs.iter().fold(Marks::default(), |marks, &(run, serial)| marks.with(Mark { run, serial }))
+}
+
 fn word(hold: Hold, first_s: i64, last_s: i64) -> Word {
     let (mut spans, unix_ms) = (Spans::default(), last_s * 1000);
     spans.add((first_s * 1000, unix_ms), 0);
     Word {
         patience: PATIENCE,
         hold,
-        journal: 1,
+        run: 1,
+        marks: marks(&[(1, last_s as u64)][..usize::from(hold != Hold::Writes)]),
         spans,
         through_unix_ms: unix_ms,
         has_lost_rows: false,
@@ -88,10 +93,23 @@ fn a_box_that_has_answered_for_nothing_is_waited_for_briefly_and_once() {
 
 #[test]
 fn a_box_that_has_lost_its_disk_vouches_only_for_later_windows() {
-    let wiped = |first_s, last_s| Word { journal: 2, ..word(Hold::Rows, first_s, last_s) };
+    let wiped =
+        |first_s, last_s| Word { run: 2, marks: marks(&[(2, last_s as u64)]), ..word(Hold::Rows, first_s, last_s) };
     let before = rows(BOX, 1, word(Hold::Rows, 900, 1_000));
     let state = after([before, say(BOX, wiped(1_001, 1_001)), rows(BOX, 2, wiped(1_001, 2_730))]);
     assert_eq!([WINDOW, NEXT].map(|it| obstacle(&state, it)), [Some(Unvouched::Untrusted), None]);
+}
+
+#[test]
+fn an_older_copy_of_a_disk_is_told_from_a_restart_however_much_it_has_written_since() {
+    for (had, expected) in [(999, Some(Unvouched::Untrusted)), (1_000, None), (1_005, None)] {
+        let marks = marks(&[(1, had), (2, 5_000), (3, 6_000)]);
+        let back = |first_s, last_s| Word { run: 3, marks: marks.clone(), ..word(Hold::Rows, first_s, last_s) };
+        let before = rows(BOX, 1, word(Hold::Rows, 900, 1_000));
+        let overtaken = say(BOX, word(Hold::Rows, 990, 990));
+        let state = after([before, overtaken, say(BOX, back(1_001, 1_001)), rows(BOX, 2, back(1_001, 2_730))]);
+        assert_eq!([WINDOW, NEXT].map(|it| obstacle(&state, it)), [expected, None]);
+    }
 }
 
 #[test]

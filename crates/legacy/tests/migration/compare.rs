@@ -299,5 +299,6 @@ fn todays(old: old::Delivery) -> input::Delivery {
         stored_after: old.stored_after,
         replaces: old.replaces,
         word: None,
+        unpacked: None,
     }
 }

@@ -109,6 +109,7 @@ impl Cluster {
             stored_after: self.position().await,
             replaces: BTreeSet::new(),
             word: None,
+            unpacked: None,
         }
     }
 

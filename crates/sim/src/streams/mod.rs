@@ -16,7 +16,7 @@ use xorcast_node::{Node, api};
 use xorcast_toy::Row;
 
 use self::sender::Sender;
-use crate::engine::STREAM;
+use crate::engine::{SILENCE_S, STREAM};
 use crate::nemesis::{Fault, Images, inflict, relieve};
 use crate::script::{self, PROGRESS_LIMIT};
 use crate::storm::{insist, until};
@@ -28,6 +28,8 @@ const SCHEDULE: &str = "rows";
 const WHO: &str = "simulator";
 const WINDOW_S: u32 = 20;
 const WINDOWS: i64 = 6;
+/// From this seed on, the first box that is struck is put back on a copy of its disk.
+const FIRST_SEED_WITH_COPIES: u64 = 1_000;
 
 pub fn scenario(seed: u64) -> Scenario {
     let storm = crate::storm::scenario(seed);
@@ -62,10 +64,14 @@ pub async fn run(world: &World<'_>) {
     tokio::select! { biased; () = judge => {}, _ = join_all(senders.iter().map(Sender::run)) => {} }
 }
 
+fn puts_back_copies(world: &World<'_>) -> bool {
+    world.scenario.seed >= FIRST_SEED_WITH_COPIES
+}
+
 /// Gives whether a disk was lost that may have had rows to itself.
 async fn strike(world: &World<'_>, senders: &[Sender<'_>], end_unix_ms: i64) -> bool {
     use Fault::*;
-    let (images, mut has_wiped) = (Images::new(), false);
+    let (mut images, mut has_wiped) = (Images::new(), false);
     let holds_rows = senders.iter().any(|it| it.ack == Ack::Box);
     while world.unix_ms() < end_unix_ms {
         // Often just as a window is due.
@@ -85,12 +91,18 @@ async fn strike(world: &World<'_>, senders: &[Sender<'_>], end_unix_ms: i64) -> 
         if !world.healthy().contains(&victim) {
             continue;
         }
-        let fault = world.pick(
+        let mut fault = world.pick(
             &[Crash, Crash, Crash, Cut, Pause, Deaf, Mute, Slow, FullDisk, Wipe][..10 - usize::from(has_lost_one)],
         );
+        // The copy is so fresh that what it lacks may leave no gap, and the log may have heard nothing since.
+        if puts_back_copies(world) && !has_lost_one {
+            images.insert(victim, world.disks[&victim].snapshot());
+            sleep(world.up_to(Duration::from_secs(SILENCE_S.into()))).await;
+            fault = RollBack;
+        }
         // A box that answers only for listed rows is not missed.
         let stays = fault == Crash && !holds_rows && !has_lost_one && world.chance(0.3);
-        has_wiped |= fault == Wipe;
+        has_wiped |= fault.loses_disk();
         inflict(world, fault, &[victim], stays, &images);
         if !stays {
             sleep(Duration::from_secs(world.pick(&[0, 1, 4, 12, 35]))).await;

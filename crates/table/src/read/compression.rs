@@ -2,8 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read};
+use std::sync::{Arc, OnceLock};
 
 use flate2::bufread::GzDecoder;
+use ring::digest::{Context, SHA256};
+use xorcast_model::Digest;
 use zstd::zstd_safe;
 
 use super::Fault;
@@ -26,6 +29,30 @@ pub fn inflate(magic: Vec<u8>, file: File) -> io::Result<(Box<dyn Read + Send>, 
         }
         _ => (Box::new(whole), false),
     })
+}
+
+/// The SHA-256 of a file's content, once all of that has been read.
+pub type Unpacked = Arc<OnceLock<Digest>>;
+
+pub fn hashing(source: Box<dyn Read + Send>, digest: Unpacked) -> Box<dyn Read + Send> {
+    Box::new(Hashing { source, so_far: Context::new(&SHA256), digest })
+}
+
+struct Hashing {
+    source: Box<dyn Read + Send>,
+    so_far: Context,
+    digest: Unpacked,
+}
+
+impl Read for Hashing {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        let count = self.source.read(out)?;
+        self.so_far.update(&out[..count]);
+        if count == 0 && !out.is_empty() {
+            _ = self.digest.set(Digest(*self.so_far.clone().finish().as_ref().first_chunk().expect("it has 32 bytes")));
+        }
+        Ok(count)
+    }
 }
 
 pub fn fault(error: &io::Error) -> Fault {

@@ -178,7 +178,7 @@ fn column_names(path: &Path) -> std::result::Result<Vec<String>, Fault> {
         reader.metadata().file_metadata().schema().get_fields().iter().map(|it| it.name().to_owned()).collect()
     } else {
         let mut start = Vec::new();
-        text::decode(magic, file, None)?
+        text::decode(magic, file, None, None)?
             .text
             .take(crate::limits::DEFINITION_BYTES_MAX as u64)
             .read_to_end(&mut start)?;

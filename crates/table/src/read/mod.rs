@@ -38,11 +38,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use arrow::array::RecordBatch;
-use xorcast_model::IntakeRules;
 use xorcast_model::engine::{self, EngineError, FileNotes};
 use xorcast_model::writes::too_many_bad_rows;
+use xorcast_model::{Digest, IntakeRules};
 
 pub use self::bad_rows::BadRows;
+use self::compression::Unpacked;
 pub use self::infer::infer;
 pub use self::writes::measurements;
 use crate::Table;
@@ -60,12 +61,18 @@ pub struct Reader {
     /// Until the caller takes it on itself to judge how many may be bad.
     allowance: Option<IntakeRules>,
     good_rows: u64,
+    unpacked: Unpacked,
 }
 
 impl Reader {
     /// Rows with a value that cannot be read are then no error. Take them after each batch, and at the end.
     pub fn setting_bad_rows_aside(self) -> Self {
         Self { bad_rows: Some(BadRows::default()), allowance: None, ..self }
+    }
+
+    /// See [`engine::FileRead::unpacked`]. It is known at the end.
+    pub fn unpacked(&self) -> Option<Digest> {
+        self.unpacked.get().copied()
     }
 
     pub fn take_bad_rows(&mut self) -> BadRows {
@@ -100,7 +107,9 @@ impl Table {
     /// Opens CSV (plain, gzip or zstd) or Parquet, going by the content. Errors call the file `name`, and folders
     /// in that name such as `day=2027-01-05/` give the columns that the file lacks.
     pub fn read(&self, path: &Path, name: &str) -> engine::Result<Reader> {
-        let mut source = open(self, path, name).map_err(|fault| fault.in_file(name))?;
+        let unpacked = Unpacked::default();
+        let hashed = self.key().is_none().then(|| unpacked.clone());
+        let mut source = open_hashing(self, path, name, hashed).map_err(|fault| fault.in_file(name))?;
         if let Some(spring_ends) = source.spring_ends().filter(|_| path.is_file()) {
             let (table, path, name) = (self.clone(), path.to_owned(), name.to_owned());
             spring_ends.look_ahead_with(move || {
@@ -118,7 +127,16 @@ impl Table {
         let (width, unread_columns) = (origin::width(self, origins), origin::unread(keys, origins));
         let allowance = Some(self.options.intake_rules()).filter(|it| it.bad_rows_ppm > 0);
         let bad_rows = allowance.map(|_| BadRows::default());
-        Ok(Reader { name: name.into(), source: Some(source), width, unread_columns, bad_rows, allowance, good_rows: 0 })
+        Ok(Reader {
+            name: name.into(),
+            source: Some(source),
+            width,
+            unread_columns,
+            bad_rows,
+            allowance,
+            good_rows: 0,
+            unpacked,
+        })
     }
 
     /// [`FileNotes::doubtful_titles`] alone. A file that cannot be read has none: reading it will say why.
@@ -175,6 +193,10 @@ impl Iterator for Reader {
 }
 
 fn open(table: &Table, path: &Path, name: &str) -> Result<Source, Fault> {
+    open_hashing(table, path, name, None)
+}
+
+fn open_hashing(table: &Table, path: &Path, name: &str, unpacked: Option<Unpacked>) -> Result<Source, Fault> {
     let mut file = File::open(path)?;
     check_size(file.metadata()?.len())?;
     let mut magic = Vec::new();
@@ -186,7 +208,7 @@ fn open(table: &Table, path: &Path, name: &str) -> Result<Source, Fault> {
             Err(Fault::whole("it is a spreadsheet or a zip archive; save or unpack it as CSV"))
         }
         _ => {
-            let decoded = text::decode(magic, file, table.options.encoding)?;
+            let decoded = text::decode(magic, file, table.options.encoding, unpacked)?;
             Ok(Source::Csv(Box::new(csv::CsvFile::open(table, decoded, name)?)))
         }
     }

@@ -21,8 +21,16 @@ pub struct Decoded {
 }
 
 /// `magic` is what has been read of the file already. A byte-order mark goes before the `declared` encoding.
-pub fn decode(magic: Vec<u8>, file: File, declared: Option<&'static Encoding>) -> Result<Decoded, Fault> {
+pub fn decode(
+    magic: Vec<u8>,
+    file: File,
+    declared: Option<&'static Encoding>,
+    unpacked: Option<compression::Unpacked>,
+) -> Result<Decoded, Fault> {
     let (mut bytes, is_compressed) = compression::inflate(magic, file)?;
+    if let Some(digest) = unpacked.filter(|_| is_compressed) {
+        bytes = compression::hashing(bytes, digest);
+    }
     let mut start = Vec::new();
     bytes.by_ref().take(3).read_to_end(&mut start)?;
     let encoding = Encoding::for_bom(&start).map(|(marked, _)| marked).or(declared).filter(|it| *it != UTF_8);

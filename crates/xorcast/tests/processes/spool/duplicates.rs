@@ -85,7 +85,7 @@ fn equal_files_of_two_sources_wait_until_an_operator_keeps_both() {
     let dismiss = format!("table dismiss --cluster c --table t --window {}", spools.window(0));
     ["\"a.csv\"", "table withdraw", "--keep-rows"].iter().for_each(|words| spools.site.fails(&dismiss, 2, words));
     spools.operate("declare-lost --all-nodes");
-    spools.waits(0, "n000/a has the same bytes");
+    spools.waits(0, "n000/a has the same content");
     let said = crate::harness::expect(spools.site.spawn(&format!("{dismiss} --keep-rows")), 0).stderr;
     assert_eq!(String::from_utf8_lossy(&said).matches("kept the rows of \"a.csv\"").count(), 2);
     spools.ends_final(0, "a,20,20\n");
@@ -95,7 +95,7 @@ fn equal_files_of_two_sources_wait_until_an_operator_keeps_both() {
 fn equal_files_that_wait_count_once_the_table_is_altered_to_say_so() {
     let spools = Spools::new(&["n000/a", "n000/b"]);
     ["n000/a", "n000/b"].iter().for_each(|source| spools.deliver_whole(source, 1, &spools.file("b.csv", "a", 10..20)));
-    spools.waits(1, "n000/a has the same bytes");
+    spools.waits(1, "n000/a has the same content");
     let mut alter = spools.site.command("table alter --cluster c --sql");
     crate::harness::expect(alter.arg("ALTER TABLE t SET (equal_files = 'count')").spawn().unwrap(), 0);
     spools.ends_final(1, "a,20,20\n");
@@ -108,8 +108,8 @@ fn a_file_that_comes_again_through_another_box_is_not_final_twice() {
     spools.deliver_whole("n000", 0, &file);
     spools.ends_final(0, "a,10,10\n");
     spools.push("n001", 0, &[&file], Some(&[&file]));
-    spools.waits(0, "n000 has the same bytes");
-    assert!(spools.site.doctor().contains("n000 has the same bytes"));
+    spools.waits(0, "n000 has the same content");
+    assert!(spools.site.doctor().contains("n000 has the same content"));
     spools.operate(&format!("withdraw --node n001 --window {} --file a.csv", spools.window(0)));
     spools.ends_final(0, "a,10,10\n");
 }
@@ -132,4 +132,21 @@ fn run_counts_equal_files_as_reference_does_and_says_so() {
     ["input/a.csv", "input/b.csv"].iter().for_each(|name| site.write(name, "v\n1\n"));
     site.fails(&format!("run {} --output out.csv --nodes-per-segment 3", crate::harness::TASK), 0, "the same bytes");
     assert_eq!(site.read("out.csv"), "v\n2\n");
+}
+
+#[test]
+fn a_compressed_copy_from_another_source_is_in_doubt_by_either_route() {
+    let spools = Spools::new(&["n000", "n001"]);
+    let [first, second] = [0..10, 10..20].map(|it| spools.file(&format!("{}.csv", it.start), "a", it));
+    let copies = [&first, &second].map(|it| it.gzipped().named("copy.csv.gz"));
+    spools.deliver_whole("n000", 0, &first);
+    spools.deliver_whole("n001", 0, &copies[0]);
+    spools.push("n001", 1, &[&copies[1]], None);
+    spools.vouch("n001", 1, &[&copies[1]]);
+    spools.deliver_whole("n000", 1, &second);
+    for window in 0..2 {
+        spools.waits(window, "has the same content");
+        spools.operate(&format!("withdraw --node n001 --window {} --file copy.csv.gz", spools.window(window)));
+        spools.ends_final(window, "a,10,10\n");
+    }
 }

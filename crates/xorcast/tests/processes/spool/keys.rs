@@ -25,7 +25,7 @@ fn rows_count_once_in_whichever_files_and_by_whichever_route_they_come() {
 fn a_key_that_is_added_settles_equal_files() {
     let spools = Spools::new(&["n000", "n001"]);
     ["n000", "n001"].iter().for_each(|source| spools.deliver_whole(source, 0, &spools.file("a.csv", "a", 0..10)));
-    spools.waits(0, "has the same bytes");
+    spools.waits(0, "has the same content");
     let mut alter = spools.site.command("table alter --cluster c --sql");
     assert!(alter.arg("ALTER TABLE t ADD PRIMARY KEY (k, ts)").status().unwrap().success());
     spools.ends_final(0, "a,10,10\n");
