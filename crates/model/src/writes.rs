@@ -44,6 +44,8 @@ pub struct IntakeRules {
     pub give_up_after_s: Option<u32>,
     /// Of a million rows in a file, so many may have a value that cannot be read.
     pub bad_rows_ppm: u32,
+    /// Its input also outlasts the loss of its segment's disks.
+    pub survives_segment: bool,
 }
 
 impl IntakeRules {

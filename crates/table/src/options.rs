@@ -225,7 +225,12 @@ impl Options {
         let usual_s = (window_s / 10).max(DEFAULT_SILENCE_S_MIN.min(window_s.div_ceil(2)));
         let silence_s = self.silence_s.unwrap_or(usual_s.saturating_add(self.interval_end_s.unwrap_or(0)));
         let patience = Patience { lateness_s: self.lateness_s, silence_s };
-        IntakeRules { patience, give_up_after_s: self.give_up_after_s, bad_rows_ppm: self.bad_rows_ppm }
+        IntakeRules {
+            patience,
+            give_up_after_s: self.give_up_after_s,
+            bad_rows_ppm: self.bad_rows_ppm,
+            survives_segment: false,
+        }
     }
 
     pub fn maps_one_way(&self) -> bool {
