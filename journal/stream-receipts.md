@@ -37,7 +37,23 @@ A fresh row covers only its own moment. At first it also let earlier rows count,
 Seed 39 made a window final without a row. A box was wiped while it held a fast meter's row for a window that had not begun, and the log distrusted only the windows up to then.
 A word now says how far ahead its rows run.
 
-A disk that is restored from an older copy is not noticed. That would take an entry in the log for each write, which is `ack=grid`.
+## A disk that is put back from a copy
+
+A box answered 202, was put back on a copy from three seconds before, and its window became final without those rows. To that box, the copy looks like a crash at the moment of the copy.
+Only something outside it can know better, and only if it was told before the answer.
+
+| Design | What it misses or costs |
+|---|---|
+| A number drawn for the disk, as at first | Every copy: it has the same number |
+| A number for each run, which the log hears before the run's first answer | A copy from the middle of a run. And a box that restarts on an island could take no writes |
+| A count of syncs in each word | A copy that goes on writing catches up with the count. And all since the last file, up to a minute |
+| Distrust after every crash | Nothing, but each power cut would need an operator |
+| An entry in the log for each write | Nothing, but that is `ack=grid` |
+| **A *mark*, the run and its count, in each word, and to two neighbours before each answer** | Chosen. It misses a copy from after the last file only if those neighbours have forgotten or never heard |
+
+The disk keeps the last mark of each run, so new writes cannot cover for lost ones. Marks replaced the disk's number: a wiped disk has none.
+The head of a stream has only the marks of pages that are gone. With the latest one, a copy that takes a page early and the head late would claim rows that it lacks.
+Neighbours keep marks in memory. On disk they would outlast a power cut, for a second sync before each answer.
 
 ## Files
 

@@ -7,6 +7,3 @@
 **Fix.** With a key it also needs the same files, by the window's digest, or `declare-lost`. Counting distinct keys would take a job.
 
 **Test.** `with_a_key_half_the_rows_sent_twice_do_not_pass_for_a_refill` in `crates/input/tests/rules/expiry.rs`. The window was whole before.
-
-**Not done.** Without a key, a compressed copy from another source still counts twice. A digest of the decompressed bytes would be a second identity for each file, with
-its own index in the log, and earlier files lack it. And it is no rule for the kind: a copy in Parquet, with other line ends or in another order would pass. The key is that rule.
