@@ -81,7 +81,3 @@ The first two rows were taken before sparse runs and rosters, which save more on
 
 A run of the first input with `ack=box` stored 125 files at 6.9 bytes a row and vouched for its window. It gave no figures for airtime: its leader was starved of CPU, and its job took 120 s.
 The time from the close to a result, and the slowest answers, have not been measured on an idle machine.
-
-## Loads
-
-Commit 4bddd64c has `load`, `COPY`, `INSERT`, `--merge-on`, `collect --mqtt` and `table infer`. They compile, but have not run on a cluster, so the next commit takes them out.

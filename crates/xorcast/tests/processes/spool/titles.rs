@@ -10,6 +10,7 @@ fn every_way_in_tells_of_a_title_that_is_as_wide_as_a_row() {
     let spools = Spools::new(&["n000"]);
     let titled = |name, title: &str| File::new(name, [title.as_bytes(), &spools.file(name, "a", 0..5).bytes].concat());
     let said = |command: &str| String::from_utf8(expect(spools.site.spawn(command), 0).stderr).unwrap();
+    assert!(said(&spools.ingest("n001", 0, &[&titled("first.csv", "")], None)).contains("now owes a receipt"));
     assert_eq!(said(&spools.ingest("n001", 0, &[&titled("a.csv", "Load report\n,,\n")], None)), "");
 
     let doubtful = titled("b.csv", ",spare,\n");
