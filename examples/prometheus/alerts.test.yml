@@ -80,3 +80,26 @@ tests:
         exp_alerts:
           - exp_labels: { job: x, severity: ticket }
             exp_annotations: { summary: "Stored data is short of copies, or the leader cannot find out" }
+  - name: two minutes without a leader do not restart the wait, and a final result ends it at once
+    interval: 1m
+    input_series:
+      - { series: 'xorcast_result_provisional{job="x", instance="a", schedule="load"}', values: 1x19 stale }
+      - { series: 'xorcast_result_provisional{job="x", instance="b", schedule="load"}', values: _x22 1x10 0x5 }
+    alert_rule_test:
+      - eval_time: 31m
+        alertname: XorcastResultsProvisional
+        exp_alerts:
+          - exp_labels: { job: x, schedule: load, severity: ticket }
+            exp_annotations: { summary: "The newest results of load keep lacking readings" }
+      - { eval_time: 33m, alertname: XorcastResultsProvisional, exp_alerts: [] }
+  - name: a missed scrape does not hide forged frames, and one burst of them is no alert
+    interval: 1m
+    input_series:
+      - { series: 'xorcast_dropped_frames_total{job="x", instance="a", cause="forged"}', values: 0+10x5 stale _ 80+10x10 }
+      - { series: 'xorcast_dropped_frames_total{job="y", instance="a", cause="forged"}', values: 0 500x20 }
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: XorcastForgedFrames
+        exp_alerts:
+          - exp_labels: { job: x, severity: ticket }
+            exp_annotations: { summary: "Something keeps sending without the current keys" }

@@ -1,4 +1,5 @@
 # Only the leader reports on slots and on the grid, so those rules drop `instance`, and outlast a change of leader.
+# While nobody leads, there is no value. The rules that wait long then go by the last one, or their wait would start again.
 groups:
   - name: xorcast
     rules:
@@ -49,19 +50,19 @@ groups:
         annotations:
           summary: "One more fault could lose stored data"
       - alert: XorcastCopiesShort
-        expr: max by (job) (xorcast_copies_confirmed) == 0
+        expr: (max by (job) (xorcast_copies_confirmed) or max by (job) (last_over_time(xorcast_copies_confirmed[5m]))) == 0
         for: 30m
         labels: { severity: ticket }
         annotations:
           summary: "Stored data is short of copies, or the leader cannot find out"
       - alert: XorcastResultsProvisional
-        expr: max by (job, schedule) (xorcast_result_provisional) == 1
+        expr: (max by (job, schedule) (xorcast_result_provisional) or max by (job, schedule) (last_over_time(xorcast_result_provisional[5m]))) == 1
         for: 30m
         labels: { severity: ticket }
         annotations:
           summary: "The newest results of {{ $labels.schedule }} keep lacking readings"
       - alert: XorcastGapInReadings
-        expr: max by (job, table) (xorcast_boxes_with_gaps) > 0
+        expr: (max by (job, table) (xorcast_boxes_with_gaps) or max by (job, table) (last_over_time(xorcast_boxes_with_gaps[5m]))) > 0
         for: 15m
         labels: { severity: ticket }
         annotations:
@@ -91,7 +92,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} loses many packets. Check its cable, switch port and card"
       - alert: XorcastForgedFrames
-        expr: sum by (job) (rate(xorcast_dropped_frames_total{cause="forged"}[2m])) > 0
+        expr: sum by (job) (rate(xorcast_dropped_frames_total{cause="forged"}[5m])) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
