@@ -66,10 +66,10 @@ test("it shows the grid, and a query only when it is chosen", async (t) => {
   await page.getByRole("link", { name: "by-hand" }).click();
   await page.locator("#feeders table").waitFor();
   assert.match(await textOf(page, "#verdict"), new RegExp(`^Query by-hand for ${WINDOW} final[^]*no schedule's result`));
-  assert.match(await textOf(page, "#job"), /^by-hand final[^]*40,001[^]*Timeline[^]*Airtime saved by coding/);
+  assert.match(await textOf(page, "#job"), /^by-hand final[^]*40,001[^]*Timeline[^]*\nplan\s+[\d.]+ s\s[^]*Airtime saved by coding/);
   await page.getByLabel("Find").fill("F17");
   const peaks = await page.locator("#feeders td:nth-child(2)").allInnerTexts();
-  assert.deepEqual([peaks.length, peaks[0], peaks.at(-1)], [11, "179.500", "17.500"]);
+  assert.deepEqual([peaks.length, peaks[0], peaks[1], peaks.at(-1)], [11, "17.500", "179.500", "170.500"]);
 });
 
 test("users' text stays text", async (t) => {
@@ -151,13 +151,46 @@ test("neither a rerun of an old window, a query nor a lesser schedule displaces 
   assert.match(await textOf(page, "#verdict .notice"), /^This is not the newest window. .* no result/);
 
   const slot = page.locator("#slots tr", { hasText: WHOLE });
-  await slot.getByRole("link", { name: "missed" }).click();
+  await slot.getByRole("link", { name: "before the schedule" }).click();
   await page.getByText("It lacks 200 rows that arrived after").waitFor();
   assert.equal(await textOf(page, "#job h2"), `${replaced} OUTDATED`);
   assert.match(await textOf(page, "#job"), /from the close[^]*This run was submitted \d+ min after the close/);
   await page.locator("#job .lane a").last().click();
   await page.getByText("It lacks 1 row set aside").waitFor();
   assert.equal(await page.getByText("arrived after").count(), 0);
+});
+
+test("a feeder's load is charted over its windows, with their times, a scale and what may be short", async (t) => {
+  const page = await open(t);
+  await page.getByLabel("Find").fill("mill");
+  await page.getByText("Highest of 3 windows").waitFor();
+  assert.equal(
+    await textOf(page, "#history-text"),
+    `Last: 30.0 at ${SHORT} (provisional, 0.42% probably missing). Highest of 3 windows: 430.0 at ${WHOLE}. Amber, as they may be short: 1.`,
+  );
+  assert.deepEqual(await page.locator("#plot .scale span").allInnerTexts(), ["600", "400", "200", "0"]);
+  assert.deepEqual(await page.locator("#plot .times span").allInnerTexts(), [OLDEST, WHOLE, SHORT].map((it) => it.replace("T", " ")));
+  assert.equal(await page.locator("#plot .line").getAttribute("d"), "M0.000 28.33h0L50.000 28.33L100.000 95.00");
+  await page.locator("#plot").press("ArrowLeft");
+  assert.match(await textOf(page, "#history-text"), new RegExp(`^430.0 at ${WHOLE}\\.`));
+
+  await page.getByLabel("Find").fill("c14");
+  assert.equal((await linesOf(page))[0]?.[0], "c14");
+  await page.getByRole("button", { name: "c149" }).click();
+  await page.getByText(`Last: 9.0 at ${SHORT}`).waitFor();
+  assert.equal(await textOf(page, "#history-title"), "c149: highest peak_kw of each window");
+});
+
+test("queries do not hide the scheduled jobs, and older jobs are a page away", async (t) => {
+  for (let index = 0; index < 13; index++) query(`many-${index}`);
+  const page = await open(t);
+  const ids = () => page.locator("#jobs td:first-child").allInnerTexts();
+  await page.getByText("Scheduled jobs before those").waitFor();
+  assert.deepEqual([(await ids()).slice(0, 12), (await ids()).includes(`load@${SHORT}`)], [Array.from({ length: 12 }, (_, it) => `many-${12 - it}`), true]);
+  await page.getByRole("button", { name: "Older" }).click();
+  await eventually(async () => assert.equal((await ids())[0], "many-0"));
+  await page.getByRole("button", { name: "Newer" }).click();
+  await eventually(async () => assert.equal((await ids())[0], "many-12"));
 });
 
 test("at 390 px nothing is cut off or broken in the middle", async (t) => {
@@ -181,6 +214,13 @@ test("the focus, the search and an open list outlast refreshes and a new result"
   await nextRefresh(page);
   assert.equal(await focused(), WHOLE);
 
+  await page.getByRole("button", { name: "Next" }).click();
+  const shown = await textOf(page, "#job h2");
+  deliver("n002/u", SHORT, readings(SHORT, meters(1, () => "c1", "0")));
+  await page.locator("#job h2").filter({ hasNotText: shown }).filter({ hasText: /Z\.\d+ / }).waitFor();
+  await page.getByText("Highest at").waitFor();
+  assert.equal(await textOf(page, "#page"), "101–153 of 153");
+
   await page.getByLabel("Find").fill("mill");
   deliver("n003/u/scada", SHORT, readings(SHORT, REST));
   await page.locator("#verdict h2", { hasText: "final" }).waitFor();
@@ -194,9 +234,9 @@ test("the focus, the search and an open list outlast refreshes and a new result"
 test("the figures of reuse and of further times show when a job has them", async (t) => {
   const page = await open(t);
   await page.locator("#feeders table").waitFor();
-  await page.route("**/v1/jobs?*", async (route) => {
+  await page.route(/\/v1\/jobs?\?/, async (route) => {
     const jobs = await (await route.fetch()).json();
-    for (const { counts, bytes, seconds } of jobs) {
+    for (const { counts, bytes, seconds } of [jobs].flat()) {
       Object.assign(counts, { results_reused: 30, results_reduced: 10 });
       Object.assign(bytes, { reused: 2500 });
       Object.assign(seconds, { some_wait: 99 });
@@ -211,8 +251,8 @@ test("the figures of reuse and of further times show when a job has them", async
 test("an output that does not come leaves no other on show, and is given up and asked for again", async (t) => {
   const page = await open(t);
   await page.locator("#feeders table").waitFor();
-  await page.route("**/v1/job/output?id=analyst*", () => {}, { times: 1 });
-  await page.getByRole("link", { name: "analyst" }).click();
+  await page.route("**/v1/job/output?id=many-12*", () => {}, { times: 1 });
+  await page.getByRole("link", { name: "many-12" }).click();
   await page.getByText("Loading the result").waitFor();
   await nextRefresh(page);
   assert.equal(await page.locator("#feeders td").count(), 0);
@@ -234,5 +274,5 @@ test("a dead box turns red, and its own console says that it is out of date", as
   await ofTheDead.locator("#feeders table").waitFor();
   xorcast("cluster fault kill n009");
   await page.getByRole("img", { name: "n009: down" }).waitFor();
-  await ofTheDead.getByText("This page is out of date").waitFor();
+  await ofTheDead.getByText("This page is out of date: the box cannot be reached").waitFor();
 });

@@ -307,3 +307,27 @@ test("a box that is cut off shows live figures of its own files, with what each 
   await shows(page, "#feeders", /mill\s+67%\s+7/);
   assert.equal(await page.locator("#jobs").isVisible(), false);
 });
+
+test("the first page says why a schedule's newest job has failed", async (t) => {
+  const [earlier, window] = [windowBack(4), windowBack(3)];
+  createTable("failing");
+  await feed("failing", "n002", earlier, LARGE);
+  await feed("failing", "n002", window, SMALL);
+  schedule("failing", earlier, "count(*) AS readings, sum(kw) / (max(kw) - 1) AS peak_kw");
+  await resultOnce("failing", earlier);
+  const page = await open(t, { address: { schedule: "failing" } });
+  await shows(page, "#verdict", new RegExp(`failing for ${earlier} final[^]*The job failing@${window}\\S* has failed: [^]*division by zero`));
+});
+
+test("on a phone, the first screen says whether the window made its slot", async (t) => {
+  write("table.sql", "CREATE TABLE timely (circuit VARCHAR, ts TIMESTAMP, kw BIGINT) WITH (window_seconds = 2)");
+  xorcast("table create --schema table.sql");
+  schedule("timely", windowBack(0));
+  const window = new Date(Math.floor(Date.now() / 2000) * 2000).toISOString().replace(".000", "");
+  deliver("n002/timely", window, `circuit,ts,kw\nmill,${window},1\n`);
+  const page = await open(t, { address: { schedule: "timely" }, width: 390 });
+  const line = page.getByText(/The window (made|missed) its slot/);
+  await line.waitFor();
+  assert.ok(((await line.boundingBox())?.y ?? Infinity) < 300);
+  xorcast("schedule remove --name timely");
+});

@@ -8,6 +8,7 @@
 /**
  * @typedef {object} Job
  * @property {string} job_id
+ * @property {number} position
  * @property {"running" | "committed" | "failed" | "cancelled"} state
  * @property {string | null} phase
  * @property {string | null} reason
@@ -62,6 +63,7 @@
  * @property {string | null} job_id
  * @property {number} elapsed_s
  * @property {number} slot_s
+ * @property {boolean} [is_backfilled]
  * @property {Run[]} runs Oldest first.
  */
 /** @typedef {{key: string, missing_share: number | null}} KeyShare */
@@ -107,7 +109,8 @@ async function respond(path, query) {
     });
     return { headers: response.headers, file: await new Response(response.body?.pipeThrough(watch)).blob() };
   } catch (error) {
-    throw abort.signal.reason ?? error;
+    // That is all that a browser tells of a connection that is refused or broken.
+    throw abort.signal.reason ?? (error instanceof TypeError ? new Error("the box cannot be reached. Open another box's console") : error);
   } finally {
     clearTimeout(timer);
   }
@@ -133,8 +136,8 @@ export const status = () => json("/v1/status");
 export const schedules = () => json("/v1/schedules");
 /** @type {() => Promise<Slot[]>} The newest window first. */
 export const slots = () => json("/v1/slots");
-/** @type {(limit: number) => Promise<Job[]>} */
-export const jobs = (limit) => json("/v1/jobs", { limit: String(limit) });
+/** @type {(limit: number, before?: number) => Promise<Job[]>} */
+export const jobs = (limit, before) => json("/v1/jobs", { limit: String(limit), ...(before && { before: String(before) }) });
 /** @type {(id: string) => Promise<Job | null>} Null if there is no such job. */
 export const job = (id) => json("/v1/job", { id }).catch(nullIfAbsent);
 /** @type {(schedule: string, window: string) => Promise<Job | null>} */
@@ -145,6 +148,8 @@ export const newestFinal = (schedule) => json("/v1/result", { schedule, shares: 
 export const missing = ({ job_id }) => json("/v1/job/missing", { id: job_id });
 /** @type {(job: Job) => Promise<Blob>} */
 export const output = ({ job_id }) => request("/v1/job/output", { id: job_id, provisional: "true" });
+/** @type {(query: Record<string, string>) => Promise<string>} */
+export const history = async (query) => (await request("/v1/result/history", query)).text();
 /** @type {() => Promise<Schedule[]>} As this box last heard of them. */
 export const liveSchedules = () => json("/v1/live/schedules");
 

@@ -2,10 +2,9 @@
 
 /** @import {Job, Missing} from "./api.js" */
 import { compareNumbers, isNumber, toNumber } from "./csv.js";
-import { alarm, el, note, table } from "./dom.js";
+import { alarm, el, note, shape, table } from "./dom.js";
 import { count, counted, legible, percent } from "./format.js";
 
-const SVG = "http://www.w3.org/2000/svg";
 /** A feeder whose value fell by more is flagged, even if it has as many readings as usual. */
 const FALL_USUAL_MAX = { provisional: 0.1, final: 0.5 };
 
@@ -120,9 +119,14 @@ export function summary(feeders, { job, missing, before }, isLive) {
 
 /**
  * @param {Feeder[]} feeders
- * @param {{keyName: string, hasValues: boolean, timeBefore: string | null, hasShares: boolean, isProvisional: boolean}} layout
+ * @param {{keyName: string, hasValues: boolean, timeBefore: string | null, hasShares: boolean, isProvisional: boolean, hasHistory: boolean, charted: string | undefined}} layout
  */
-export function feederTable(feeders, { keyName, hasValues, timeBefore, hasShares, isProvisional }) {
+export function feederTable(feeders, { keyName, hasValues, timeBefore, hasShares, isProvisional, hasHistory, charted }) {
+  /** @type {(feeder: Feeder) => HTMLElement} */
+  const label = ({ name }) =>
+    hasHistory
+      ? el("button", { class: "name", value: name, "aria-pressed": String(name === charted) }, legible(name))
+      : el("span", { class: "name" }, legible(name));
   /** @type {(feeder: Feeder) => HTMLElement} */
   const flag = ({ share, isCompared, fall, hasFallen }) => {
     const text = share === null ? "unknown" : isCompared ? percent(share) : "not compared";
@@ -131,7 +135,7 @@ export function feederTable(feeders, { keyName, hasValues, timeBefore, hasShares
   };
   /** @type {[isShown: boolean, heading: string, cell: (feeder: Feeder) => Node | string][]} */
   const columns = [
-    [true, keyName, ({ name }) => el("span", { class: "name" }, legible(name))],
+    [true, keyName, label],
     [hasShares, "Probably missing", flag],
     [hasValues, "Highest", ({ cells, peak }) => (cells ? peak : "no rows")],
     [hasValues && timeBefore !== null, `Highest at ${timeBefore}`, ({ peakBefore, wasWhole }) => peakBefore + (peakBefore && !wasWhole ? " (may be short)" : "")],
@@ -146,8 +150,5 @@ function sparkline(values) {
   const low = values.reduce((a, b) => Math.min(a, b), 0);
   const range = values.reduce((a, b) => Math.max(a, b), 0) - low || 1;
   const points = values.map((value, i) => `${(150 * i) / (values.length - 1 || 1)},${17 - (16 * (value - low)) / range}`);
-  const [svg, line] = [document.createElementNS(SVG, "svg"), document.createElementNS(SVG, "polyline")];
-  line.setAttribute("points", points.join(" "));
-  svg.append(line);
-  return svg;
+  return shape("svg", {}, shape("polyline", { points: points.join(" ") }));
 }

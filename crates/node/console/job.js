@@ -80,10 +80,11 @@ function timeline(job) {
   const update = "results_reduced" in job.counts ? starts.findIndex(({ kind }) => kind === "shuffle") : -1;
   const phases = starts.map(({ at_s, kind: phase }, index) => {
     const kind = index === update ? "shuffle and reduce" : phase;
-    const end = starts[index + 1]?.at_s ?? total;
-    const element = bar("phase", at_s / total, end / total, `${kind}: ${duration(end - at_s)}`);
-    element.append(kind);
-    return element;
+    return { kind, at_s, end_s: starts[index + 1]?.at_s ?? total };
+  });
+  const phaseLanes = [...Map.groupBy(phases, ({ kind }) => kind)].map(([kind, spells]) => {
+    const bars = spells.map(({ at_s, end_s }) => bar("phase", at_s / total, end_s / total, `From ${duration(at_s)} to ${duration(end_s)}`));
+    return lane(kind, bars, duration(Math.max(0, spells.reduce((sum, { at_s, end_s }) => sum + end_s - at_s, 0))));
   });
   /** @type {(kind: string) => (event: JobEvent) => HTMLElement} */
   const tick = (kind) => (event) =>
@@ -97,8 +98,8 @@ function timeline(job) {
   const list = el("div", { class: "scroll" }, table(["At", "What", "Boxes", "Detail"], rows));
   const others = Object.entries(job.seconds).filter(([name]) => !PHASES.has(name));
   return part(
-    "Timeline of this run",
-    lane("phases", phases, duration(total)),
+    `Timeline of this run: ${duration(total)}`,
+    ...phaseLanes,
     lane("waves", waves.map(tick("wave")), count(job.counts["waves"] ?? 0)),
     ...faultLanes,
     faults.length

@@ -4,6 +4,7 @@ import * as api from "./api.js";
 import { draw, find } from "./dom.js";
 import { timeOfDay } from "./format.js";
 import { describe } from "./job.js";
+import { fetchJobs, showJobs, turnJobsBy } from "./jobs.js";
 import { adrift, forgetLive, liveSubjectOf, liveVerdict } from "./live.js";
 import * as overview from "./overview.js";
 import { forgetResult, showLive, showResult } from "./result.js";
@@ -15,7 +16,6 @@ import { verdict } from "./verdict.js";
 const REFRESH_MS = 3000;
 /** A refresh that takes longer goes on, but the page says that it is out of date. */
 const ANSWER_MS_USUAL_MAX = 2000;
-const JOBS_SHOWN = 12;
 
 /** Answers to an earlier refresh are dropped. */
 let round = 0;
@@ -65,12 +65,12 @@ function frame(status, kind) {
 /** @type {Update} */
 async function updateCommitted(status, address, isCurrent) {
   forgetLive();
-  const [schedules, slots, jobs] = await Promise.all([api.schedules(), api.slots(), api.jobs(JOBS_SHOWN)]);
-  const subject = await subjectOf(address, schedules, slots, jobs);
+  const [schedules, slots, { recent, page }] = await Promise.all([api.schedules(), api.slots(), fetchJobs()]);
+  const subject = await subjectOf(address, schedules, slots, recent);
   if (!isCurrent()) return;
   const { job } = subject;
-  draw(find("#slots"), overview.slots(slots, jobs));
-  draw(find("#jobs"), overview.jobs(jobs, job?.job_id));
+  draw(find("#slots"), overview.slots(slots, recent));
+  showJobs(page, slots, job?.job_id);
   draw(find("#verdict"), verdict(subject, schedules));
   draw(find("#job"), job ? describe(job, subject) : []);
   find("#job").hidden = !job;
@@ -132,5 +132,6 @@ window.addEventListener("hashchange", async () => {
   await refresh();
   find("#verdict").scrollIntoView({ block: "nearest" });
 });
+turnJobsBy(refresh);
 document.addEventListener("visibilitychange", refresh);
 void refresh();

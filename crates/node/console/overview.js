@@ -1,8 +1,8 @@
-// The grid's health, the slots and the list of jobs.
+// The grid's health, and the slots.
 
 /** @import {Box, Job, Slot, Status} from "./api.js" */
 import { alarm, badge, bar, el, figures, link, note, table, track } from "./dom.js";
-import { duration, legible, names, percent, timeOfDay } from "./format.js";
+import { duration, names, percent } from "./format.js";
 import { hasResult, secondsOf, shownRun, stateOf } from "./state.js";
 
 /** What a job without a schedule is held against. */
@@ -80,32 +80,17 @@ export function slots(scheduled, recent) {
   const rows = shown.map((slot) => {
     const { schedule, window, job_id, elapsed_s, slot_s, runs } = slot;
     const state = stateOf(shownRun(slot) ?? slot);
-    const share = elapsed_s / slot_s;
-    const text = `${duration(elapsed_s)}, ${share > 1 ? "missed" : percent(share)}`;
+    const share = slot.is_backfilled ? 0 : elapsed_s / slot_s;
+    const text = slot.is_backfilled ? "before the schedule" : `${duration(elapsed_s)}, ${share > 1 ? "missed" : percent(share)}`;
     const first = runs.find(hasResult);
     return [
       job_id === null ? window : link({ job: job_id }, window),
       badge(state),
       schedule,
-      track(bar(share > 1 ? "late" : state, 0, share, `The slot is ${duration(slot_s)}`)),
+      slot.is_backfilled ? "" : track(bar(share > 1 ? "late" : state, 0, share, `The slot is ${duration(slot_s)}`)),
       el("span", { class: share > 1 ? "bad" : "" }, first ? link({ job: first.job_id }, text) : text),
     ];
   });
   const keys = shown.map((slot) => (slot.schedule ? `${slot.window} ${slot.schedule}` : String(slot.job_id)));
   return [table(["Window", "Result", "Schedule", "Slot", scheduled.length ? "From the close" : "From submission"], rows, keys)];
-}
-
-/**
- * @param {Job[]} recent
- * @param {string | undefined} chosen
- */
-export function jobs(recent, chosen) {
-  if (!recent.length) return [note("No job has been submitted yet.")];
-  const rows = recent.map((job) => [
-    link({ job: job.job_id }, legible(job.job_id), job.job_id === chosen),
-    badge(stateOf(job)),
-    `${new Date(job.submitted_unix_ms).toISOString().slice(5, 10)} ${timeOfDay(job.submitted_unix_ms)}`,
-    duration(secondsOf(job)),
-  ]);
-  return [table(["ID", "Result", "Submitted", "Took"], rows, recent.map((job) => job.job_id))];
 }

@@ -8,7 +8,8 @@ import { parseCsv } from "./csv.js";
 import { alarm, draw, el, find, note, table } from "./dom.js";
 import { feedersOf, feederTable, sheetOf, summary } from "./feeders.js";
 import { count, legible, size } from "./format.js";
-import { shownRun, stateOf } from "./state.js";
+import { showHistory } from "./history.js";
+import { hasResult, shownRun, stateOf } from "./state.js";
 import { baselineOf, earlierResults } from "./subject.js";
 
 const RESULT_BYTES_MAX = 16e6;
@@ -23,6 +24,7 @@ const measure = /** @type {HTMLSelectElement} */ (find("#measure"));
  * @typedef {object} Result
  * @property {Job} job For live figures, one that stands in.
  * @property {Live} [live]
+ * @property {Subject} [subject]
  * @property {string} keyColumn
  * @property {Sheet | null} sheet
  * @property {Missing | null} missing
@@ -38,6 +40,8 @@ let shown = null;
 let page = 0;
 /** The column that the reader chose. It outlasts a result, as the search does. */
 let chosenMeasure = "";
+/** @type {string | undefined} The feeder whose name was pressed. */
+let pressed;
 
 /** @type {(job: Job) => boolean} */
 const fits = (job) => job.format === "csv" && (job.output_bytes ?? 0) <= RESULT_BYTES_MAX;
@@ -54,12 +58,15 @@ export function showResult(subject) {
   const keyColumn = subject?.schedule?.key_column ?? "feeder_id";
   if (shown?.job.job_id !== job?.job_id || shown?.keyColumn !== keyColumn) {
     const nothing = { sheet: null, missing: null, before: undefined, judgedBy: null };
-    shown = job && { job, keyColumn, ...nothing, feeders: [], isLoading: false, failure: "" };
-    page = 0;
+    if (!job?.schedule || job.schedule !== shown?.job.schedule) {
+      [page, pressed] = [0, undefined];
+      showHistory(null);
+    }
+    shown = job && subject && { job, subject, keyColumn, ...nothing, feeders: [], isLoading: false, failure: "" };
     draw(find("#download-state"), []);
     rank();
-  } else if (shown && job && stateOf(shown.job) !== stateOf(job)) {
-    shown.job = job;
+  } else if (shown && job && subject) {
+    Object.assign(shown, { job, subject });
     redraw();
   }
   if (shown && subject && !shown.isLoading) void load(shown, subject);
@@ -158,7 +165,7 @@ function redraw() {
   find("#browse").hidden = !shown;
   if (!shown) {
     for (const part of ["#lacking", "#feeders", "#page"]) draw(find(part), []);
-    return;
+    return showHistory(null);
   }
   const { job, sheet, missing, feeders, failure } = shown;
   const limit = `The console shows CSV of up to ${size(RESULT_BYTES_MAX)}, and this is ${size(job.output_bytes ?? 0)} of ${job.format}.`;
@@ -170,16 +177,46 @@ function redraw() {
   const keyName = sheet?.header[sheet.key] ?? shown.keyColumn;
   search.placeholder = `Find a ${keyName}`;
   const wanted = search.value.trim().toLowerCase();
-  const matches = (name = "") => name.toLowerCase().includes(wanted);
   const hasShares = job.provisional || Boolean(missing?.keys.length) || feeders.some((feeder) => feeder.hasFallen);
   const hasValues = Boolean(sheet?.measures.length);
   const isByRow = sheet && (everyRow.checked || !(hasValues || missing?.keys.length));
-  const layout = { keyName, hasValues, timeBefore: timeBefore(shown), hasShares, isProvisional: job.provisional };
+  const found = matching(feeders, (feeder) => feeder.name);
+  const isSingledOut = wanted !== "" && (found.length === 1 || found[0]?.name.toLowerCase() === wanted);
+  const charted = pressed ?? (isSingledOut ? found[0]?.name : undefined);
+  const hasHistory = hasValues && Boolean(shown.subject?.schedule);
+  const layout = { keyName, hasValues, timeBefore: timeBefore(shown), hasShares, isProvisional: job.provisional, hasHistory, charted };
   const content = isByRow
-    ? table(sheet.header, turnTo(sheet.rows.filter((row) => matches(row[sheet.key]))).map((row) => row.map(legible)))
-    : feederTable(turnTo(feeders.filter((feeder) => matches(feeder.name))), layout);
+    ? table(sheet.header, turnTo(matching(sheet.rows, (row) => row[sheet.key] ?? "")).map((row) => row.map(legible)))
+    : feederTable(turnTo(found), layout);
   find("#feeders").classList.toggle("every-row", Boolean(isByRow));
   draw(find("#feeders"), [sheet || feeders.length ? content : ""]);
+  // The chart stays while the schedule's next result loads.
+  if (sheet || failure || !shown.subject?.schedule || !fits(job)) chartFeeder(shown, keyName, hasHistory ? charted : undefined);
+}
+
+/**
+ * Those whose names hold the search. One that is just that comes first.
+ * @template Item
+ * @param {Item[]} items
+ * @param {(item: Item) => string} nameOf
+ */
+function matching(items, nameOf) {
+  const wanted = search.value.trim().toLowerCase();
+  if (!wanted) return items;
+  const found = Map.groupBy(items.filter((it) => nameOf(it).toLowerCase().includes(wanted)), (it) => nameOf(it).length === wanted.length);
+  return [...(found.get(true) ?? []), ...(found.get(false) ?? [])];
+}
+
+/**
+ * @param {Result} result
+ * @param {string} keyColumn
+ * @param {string | undefined} key
+ */
+function chartFeeder({ job, subject }, keyColumn, key) {
+  const [schedule, window] = [subject?.schedule, job.windows.at(-1)];
+  if (!subject || !schedule || !window || key === undefined) return showHistory(null);
+  const basis = JSON.stringify(subject.slots.filter(hasResult).map(shownRun));
+  showHistory({ schedule, window, keyColumn, key, column: measure.value, basis });
 }
 
 /**
@@ -189,7 +226,8 @@ function redraw() {
  */
 function turnTo(items) {
   const last = Math.max(0, Math.ceil(items.length / PAGE_ROWS) - 1);
-  page = Math.max(0, Math.min(page, last));
+  // The reader's place outlasts the loading of the next result.
+  if (items.length) page = Math.max(0, Math.min(page, last));
   const [from, to] = [page * PAGE_ROWS, Math.min(items.length, (page + 1) * PAGE_ROWS)];
   draw(find("#page"), [items.length ? `${count(from + 1)}–${count(to)} of ${count(items.length)}` : "None"]);
   // A button that is really disabled would drop the focus.
@@ -224,7 +262,15 @@ async function download() {
   }
 }
 
-search.addEventListener("input", () => goTo(0));
+search.addEventListener("input", () => {
+  pressed = undefined;
+  goTo(0);
+});
+find("#feeders").addEventListener("click", ({ target }) => {
+  if (!(target instanceof HTMLButtonElement)) return;
+  pressed = target.value === pressed ? undefined : target.value;
+  redraw();
+});
 everyRow.addEventListener("change", () => goTo(0));
 measure.addEventListener("change", () => {
   chosenMeasure = measure.value;

@@ -14,6 +14,7 @@ import { closeOf, hasResult, shownRun } from "./state.js";
  * @property {Job | null} job
  * @property {string | null} resultId The job that has the result of that job's window.
  * @property {Run[]} runs Of that window, the oldest first.
+ * @property {Job | null} failed The schedule's newest job that has failed, if no later window has a result.
  */
 
 /**
@@ -32,7 +33,9 @@ export async function subjectOf(address, schedules, slots, recent) {
   const name = chosen === null ? followed : (job?.schedule ?? null);
   const [schedule, own] = [schedules.find((it) => it.name === name), slotsOf(name)];
   const ofWindow = job && schedule ? await windowOf(job, schedule, own) : { resultId: null, runs: [] };
-  return { chosen, name, schedule, slots: own, job, ...ofWindow };
+  const newest = own.find((slot) => hasResult(slot) || slot.state === "failed");
+  const failed = newest?.state === "failed" ? await jobIn(newest) : null;
+  return { chosen, name, schedule, slots: own, job, failed, ...ofWindow };
 }
 
 /**

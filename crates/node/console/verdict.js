@@ -3,7 +3,7 @@
 /** @import {Job, MissingSource, Run, Schedule} from "./api.js" */
 /** @import {Subject} from "./subject.js" */
 import { alarm, badge, el, link, note } from "./dom.js";
-import { counted, duration, legible, names } from "./format.js";
+import { counted, duration, legible, names, percent } from "./format.js";
 import { hasResult, stateOf } from "./state.js";
 
 /**
@@ -15,12 +15,14 @@ export function verdict(subject, schedules) {
   const links = schedules.map((it) => link({ schedule: it.name }, it.name, chosen === null && it.name === name));
   const toLive = subject.schedule ? el("a", { href: `#${new URLSearchParams({ live: subject.schedule.name })}`, class: "aside" }, "Live figures") : "";
   const nav = links.length ? el("nav", {}, el("span", { class: "faint" }, "Newest result of"), ...links, toLive) : "";
-  if (!job) return [nav, el("h2", {}, "No result"), whyNone(subject), overdue(subject)];
+  if (!job) return [nav, el("h2", {}, "No result"), whyNone(subject), overdue(subject), failure(subject)];
   const windows = job.windows.length ? ` for ${names(job.windows)}` : "";
   return [
     nav,
     el("h2", {}, `${name ?? `Query ${legible(job.job_id)}`}${windows} `, badge(stateOf(job))),
+    inSlot(job, subject),
     chosen === null ? overdue(subject) : standing(job, subject),
+    failure(subject),
     job.reason ? alarm(job.reason) : "",
     job.state === "committed" ? outdated(job, subject) : "",
     job.provisional ? warning(job) : "",
@@ -50,8 +52,26 @@ function overdue({ slots, job }) {
   if (!oldest) return "";
   const since = el("time", {}, oldest.window);
   const which = newer.length === 1 ? [since, " has"] : [`The ${newer.length} windows from `, since, " on have"];
-  const isBad = oldest.elapsed_s > oldest.slot_s || oldest.state === "failed";
+  const isBad = oldest.elapsed_s > oldest.slot_s || newer.some((slot) => slot.state === "failed");
   return notice(isBad, job ? "This is not the newest window. " : "", ...which, ` no result, ${duration(oldest.elapsed_s)} after the close.`);
+}
+
+/** @param {Subject} subject */
+function failure({ failed, job }) {
+  if (!failed || failed.job_id === job?.job_id) return "";
+  const what = failed.state === "cancelled" ? ` was ${failed.reason}.` : ` has failed: ${failed.reason}`;
+  return notice(true, "The job ", link({ job: failed.job_id }, legible(failed.job_id)), what);
+}
+
+/**
+ * @param {Job} job
+ * @param {Subject} subject
+ */
+function inSlot(job, { slots }) {
+  const slot = slots.find((it) => it.window === job.windows.at(-1) && hasResult(it) && !it.is_backfilled);
+  if (!slot) return "";
+  const [when, share] = [`Its first result came ${duration(slot.elapsed_s)} after the close`, slot.elapsed_s / slot.slot_s];
+  return share > 1 ? alarm(`The window missed its slot. ${when}.`) : note(`The window made its slot. ${when}, at ${percent(share)} of it.`);
 }
 
 /**

@@ -9,15 +9,18 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 16] = [
+const FILES: [(&str, &str, &str); 19] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
     ("/console/api.js", SCRIPT, include_str!("../../console/api.js")),
+    ("/console/chart.js", SCRIPT, include_str!("../../console/chart.js")),
     ("/console/csv.js", SCRIPT, include_str!("../../console/csv.js")),
     ("/console/dom.js", SCRIPT, include_str!("../../console/dom.js")),
     ("/console/feeders.js", SCRIPT, include_str!("../../console/feeders.js")),
     ("/console/format.js", SCRIPT, include_str!("../../console/format.js")),
+    ("/console/history.js", SCRIPT, include_str!("../../console/history.js")),
     ("/console/job.js", SCRIPT, include_str!("../../console/job.js")),
+    ("/console/jobs.js", SCRIPT, include_str!("../../console/jobs.js")),
     ("/console/live.js", SCRIPT, include_str!("../../console/live.js")),
     ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
     ("/console/overview.js", SCRIPT, include_str!("../../console/overview.js")),

@@ -1,0 +1,128 @@
+// Loads one feeder's history, up to the result on show, and lets the reader choose its length and read its values.
+
+/** @import {Point, Span} from "./chart.js" */
+import * as api from "./api.js";
+import { chart, inWords, mayBeShort, timeIn } from "./chart.js";
+import { compareNumbers, parseCsv } from "./csv.js";
+import { alarm, draw, find, note } from "./dom.js";
+import { count, counted, legible } from "./format.js";
+
+/**
+ * @typedef {object} Wish
+ * @property {import("./api.js").Schedule} schedule
+ * @property {string} window The last.
+ * @property {string} keyColumn
+ * @property {string} key
+ * @property {string} column
+ * @property {string} basis It changes when a result does.
+ */
+/** @typedef {{wish: Wish, span: Span, points: Point[] | null, failure: string, isLoading: boolean}} History */
+
+const USUAL_WINDOWS = 96;
+/** Each key of a search that is being typed would otherwise be a query. */
+const SETTLE_MS = 250;
+
+const length = /** @type {HTMLSelectElement} */ (find("#history-length"));
+const plot = find("#plot");
+
+/** @type {History | null} */
+let shown = null;
+/** @type {Point | undefined} */
+let chosen;
+
+/** @type {(wish: Wish) => string} */
+const subjectOf = ({ schedule, keyColumn, key, column }) => JSON.stringify([schedule.name, keyColumn, key, column]);
+
+/** @type {(wish: Wish) => Span} */
+function spanOf({ schedule, window }) {
+  const [windowMs, toUnixMs] = [1000 * schedule.window_s, Date.parse(window)];
+  const windows = Math.max(2, Math.ceil((Number(length.value) * 86_400_000) / windowMs) || USUAL_WINDOWS);
+  return { fromUnixMs: toUnixMs - (windows - 1) * windowMs, toUnixMs, windowMs };
+}
+
+/**
+ * What failed is tried again at the next call.
+ * @param {Wish | null} wish
+ */
+export function showHistory(wish) {
+  const span = wish && spanOf(wish);
+  const isSame = JSON.stringify([wish, span]) === JSON.stringify([shown?.wish ?? null, shown?.span ?? null]);
+  if (isSame && (!shown?.failure || shown.isLoading)) return;
+  // The same feeder's line stays while its next window is fetched.
+  const points = wish && shown && subjectOf(wish) === subjectOf(shown.wish) ? shown.points : null;
+  shown = wish && span && { wish, span, points, failure: isSame ? (shown?.failure ?? "") : "", isLoading: true };
+  if (shown) void load(shown);
+  redraw();
+}
+
+/** @param {History} history */
+async function load(history) {
+  await new Promise((resolve) => setTimeout(resolve, SETTLE_MS));
+  if (history !== shown) return;
+  const { wish, span } = history;
+  const [from, to] = [timeIn(span.fromUnixMs, span), timeIn(span.toUnixMs + span.windowMs, span)];
+  try {
+    const [, ...rows] = parseCsv(await api.history({ schedule: wish.schedule.name, key_column: wish.keyColumn, key: wish.key, column: wish.column, from, to }));
+    history.points = rows.map(([start = "", cell = "", provisional, share]) => {
+      return { unixMs: Date.parse(start), cell, isProvisional: provisional === "True", share: share ? Number(share) : null };
+    });
+    history.failure = "";
+  } catch (error) {
+    Object.assign(history, { points: null, failure: /** @type {Error} */ (error).message });
+  }
+  history.isLoading = false;
+  if (history === shown) redraw();
+}
+
+/** @type {(history: History) => Point[]} */
+const pointsOf = ({ points, span }) => points?.filter(({ unixMs }) => span.fromUnixMs <= unixMs && unixMs <= span.toUnixMs) ?? [];
+
+/** @type {(history: History) => Span} It starts no earlier than the feeder does. */
+const drawnSpan = (history) => ({ ...history.span, fromUnixMs: pointsOf(history)[0]?.unixMs ?? history.span.fromUnixMs });
+
+function redraw() {
+  find("#history").hidden = !shown;
+  const points = shown ? pointsOf(shown) : [];
+  plot.hidden = !points.length;
+  chosen = points.find((it) => it.unixMs === chosen?.unixMs);
+  draw(plot, shown && points.length ? chart(points, drawnSpan(shown), chosen) : []);
+  draw(find("#history-title"), shown ? [`${legible(shown.wish.key)}: highest ${shown.wish.column} of each window`] : []);
+  draw(find("#history-text"), shown ? [caption(shown, points)] : []);
+}
+
+/**
+ * @param {History} history
+ * @param {Point[]} points
+ */
+function caption(history, points) {
+  const [{ failure, isLoading }, span, last] = [history, drawnSpan(history), points.at(-1)];
+  if (failure) return alarm(`Its history cannot be loaded: ${failure}`);
+  if (!last) return note(isLoading ? "Loading its history…" : "No result of that time has it.");
+  const peak = points.reduce((best, it) => (compareNumbers(it.cell, best.cell) >= 0 ? it : best));
+  const [short, absent] = [points.filter(mayBeShort).length, Math.round((span.toUnixMs - span.fromUnixMs) / span.windowMs) + 1 - points.length];
+  return note(
+    chosen ? `${inWords(chosen, span)}.` : `Last: ${inWords(last, span)}.`,
+    ` Highest of ${counted(points.length, "window")}: ${inWords(peak, span)}.`,
+    short ? ` Amber, as they may be short: ${count(short)}.` : "",
+    absent > 0 && !isLoading ? ` Without a value: ${count(absent)}.` : "",
+  );
+}
+
+length.addEventListener("change", () => showHistory(shown?.wish ?? null));
+plot.addEventListener("pointermove", ({ clientX }) => {
+  const frame = plot.querySelector("svg")?.getBoundingClientRect();
+  if (!shown || !frame) return;
+  const { fromUnixMs, toUnixMs } = drawnSpan(shown);
+  const at = fromUnixMs + ((clientX - frame.left) / frame.width) * (toUnixMs - fromUnixMs);
+  const nearest = pointsOf(shown).reduce((best, it) => (Math.abs(it.unixMs - at) < Math.abs(best.unixMs - at) ? it : best));
+  if (nearest === chosen) return;
+  chosen = nearest;
+  redraw();
+});
+plot.addEventListener("keydown", ({ key }) => {
+  const step = Number(key === "ArrowRight") - Number(key === "ArrowLeft");
+  if (!shown || !step) return;
+  const points = pointsOf(shown);
+  chosen = points[(chosen ? points.indexOf(chosen) : points.length - 1) + step] ?? chosen;
+  redraw();
+});
