@@ -49,9 +49,9 @@ def xorcast(words: str, env: dict[str, str] | None = None) -> str:
     return subprocess.check_output(command(words), cwd=ROOT, env=env, text=True)
 
 
-def call(method: str, path: str, **more: Any) -> requests.Response:
+def call(method: str, path: str, role: str = "admin", **more: Any) -> requests.Response:
     api = json.loads((ROOT / "c/cluster.json").read_text())["nodes"][1]["api"]
-    token = (ROOT / "c/admin.token").read_text().strip()
+    token = (ROOT / f"c/{role}.token").read_text().strip()
     headers = {"Authorization": f"Bearer {token}"}
     answer = requests.request(method, api + path, headers=headers, timeout=120, **more)
     assert answer.ok, answer.text
@@ -62,12 +62,12 @@ def window(index: int) -> str:
     return f"{START + dt.timedelta(minutes=15 * index):%Y-%m-%dT%H:%MZ}"
 
 
-def deliver(index: int, meters: range) -> None:
+def deliver(index: int, meters: range, table: str = "r") -> None:
     ts = window(index).replace("Z", ":00Z")
     lines = (f"F{it % 5},{it},{ts},{it * index / 8}\n" for it in meters)
     text, key = "feeder,meter,ts,kw\n" + "".join(lines), uuid.uuid4().hex
     call("PUT", "/v1/upload", params={"key": key}, data=text)
-    place = {"table": "r", "window": window(index)}
+    place = {"table": table, "window": window(index)}
     receipt = f"{hashlib.sha256(text.encode()).hexdigest()}  {key}.csv\n"
     call("POST", "/v1/receipt", json={**place, "text": receipt})
     files = [{"name": f"{key}.csv", "key": key}]
@@ -99,8 +99,8 @@ def as_job(sql: str) -> str:
     return call("GET", "/v1/job/output", params=job).text
 
 
-def result(index: int) -> Any:
-    asked = {"schedule": "s", "window": window(index), "shares": "true"}
+def result(index: int, name: str = "s") -> Any:
+    asked = {"schedule": name, "window": window(index), "shares": "true"}
     return call("GET", "/v1/result", params=asked).json()
 
 
@@ -187,6 +187,54 @@ class Queries(unittest.TestCase):
         self.assertEqual(
             small(f"SELECT missing_share {own} AND feeder = 'F0'").split()[1], "0.25"
         )
+
+    def test_parquet_results_have_the_same_shares_by_key(self) -> None:
+        xorcast(
+            f"schedule set --name p --sql s.sql --from {window(0)} --key feeder --count n --format parquet"
+        )
+        self.addCleanup(xorcast, "schedule remove --name p")
+        shares = f"SELECT feeder, missing_share FROM results.{{}} WHERE window_start IN ('{window(SHORT)}', '{window(SHORT + 1)}')"
+        until(lambda: small("SELECT count(*) FROM results.p"))
+        self.assertIn("F0,0.25", small(shares.format("p")))
+        self.assertEqual(small(shares.format("p")), small(shares.format("s")))
+        self.assertEqual(as_job(shares.format("p")), small(shares.format("s")))
+        self.assertEqual(result(SHORT, "p")["keys"], result(SHORT)["keys"])
+
+    def test_a_limit_alone_needs_no_bounds(self) -> None:
+        def rows(sql: str) -> list[str]:
+            return call("POST", "/v1/sql", json={"sql": sql}).text.split()[1:]
+
+        newest = window(WINDOWS - 1).replace("Z", ":00Z")
+        self.assertEqual(rows("SELECT ts FROM r LIMIT 3"), [newest] * 3)
+        self.assertEqual(len(set(rows("SELECT * FROM r LIMIT 90 OFFSET 9"))), 90)
+        for sql in [
+            "FROM r",
+            "FROM r ORDER BY kw LIMIT 3",
+            "FROM r WHERE kw = 0 LIMIT 3",
+        ]:
+            with self.assertRaisesRegex(AssertionError, "does not say which windows"):
+                rows(f"SELECT * {sql}")
+        # The newest window has stored 8 rows, and counts 4.
+        (ROOT / "twice.sql").write_text(SCHEMA.replace(" r ", " twice "))
+        xorcast("table create --schema twice.sql")
+        for index, meters in [(0, range(4)), (1, range(4)), (1, range(3, -1, -1))]:
+            deliver(index, meters, "twice")
+        # All of the table would take in the windows that its source still owes.
+        with self.assertRaisesRegex(AssertionError, "not complete"):
+            rows("SELECT * FROM twice LIMIT 9")
+
+    def test_a_read_token_gets_the_history_of_any_key(self) -> None:
+        def history(key: str, column: str = "n") -> list[str]:
+            span = {"from": window(SHORT), "to": window(SHORT + 2)}
+            asked = {"schedule": "s", "key": key, "column": column, **span}
+            answer = call("GET", "/v1/result/history", "read", params=asked)
+            return [it.partition(",")[2] for it in answer.text.split()[1:]]
+
+        self.assertEqual(history("F0"), ["3,False,0.25", "4,False,0.0"])
+        for key in ["", "' OR ''='", "\\' OR true --", "$1"]:
+            self.assertEqual(history(key), [])
+        with self.assertRaisesRegex(AssertionError, "column"):
+            history("F0", 'n") FROM r --')
 
     def test_readings_are_exported_by_window(self) -> None:
         xorcast(

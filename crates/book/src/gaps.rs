@@ -10,6 +10,8 @@ use xorcast_model::{NodeId, SegmentId, Window};
 
 /// A job keeps its gaps for ever. `missing_boxes` is whole even so.
 const SHORTFALLS_MAX: usize = 1_000;
+/// Of those whose results are missing, and of those whose results have expired.
+pub const GAP_WINDOWS_MAX: usize = 10_000;
 
 /// What is known to be missing from a job's input, or not known to be there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]

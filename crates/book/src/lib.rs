@@ -52,7 +52,7 @@ pub use batches::{Batch, Finished};
 pub use bundles::{Bundle, Bundled, Edition, Store};
 pub use changes::{Change, Changes, Cursor};
 pub use command::{Applied, Command, RecoveryChange, Refusal, ScheduleChange};
-pub use gaps::{Gaps, ResultGaps, WindowShortfalls};
+pub use gaps::{GAP_WINDOWS_MAX, Gaps, ResultGaps, WindowShortfalls};
 pub use glance::Glance;
 pub use import::{Import, ImportedJob};
 pub use job::*;

@@ -10,8 +10,8 @@ use xorcast_model::{Object, OwnWindow, Window};
 
 use crate::ranges::{Asker, Extent};
 use crate::{
-    Bundle, Gaps, Job, Pin, RANGE_WINDOWS_MAX, Refusal, Schedule, State, Submission, is_query_id, results_definition,
-    schedule_behind, window_after,
+    Bundle, Gaps, Job, Pin, Refusal, Schedule, State, Submission, is_query_id, results_definition, schedule_behind,
+    window_after,
 };
 
 /// A job's pinned input, with its objects where they are now. Tables and files always come in the same order.
@@ -121,6 +121,7 @@ impl State {
             Some(_) => Asker::Schedule,
             None => Asker::Job,
         };
+        self.check_window_count(submission)?;
         let gaps = Gaps {
             left_out: leave_out.clone(),
             left_out_files: submission.leave_out_files.clone(),
@@ -152,6 +153,19 @@ impl State {
         }
     }
 
+    /// Before any window is looked at.
+    fn check_window_count(&self, Submission { id, tables, windows, range, .. }: &Submission) -> Result<(), Refusal> {
+        for table in tables.iter().filter(|it| self.input.table(it).is_some_and(|it| !it.is_lookup)) {
+            let most = self.input.range_windows_max(table);
+            if self.windows_read(table, windows, range.as_ref().filter(|_| !is_query_id(id))).len() > most {
+                return Err(Refusal::Invalid(format!(
+                    "a range may have {most} windows of table {table:?} at most: take it in parts"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     fn pin_lookup(&self, pin: &mut Pin, submission: &Submission, table: &str) -> Result<(), Refusal> {
         let wanted = submission.lookups.get(table).copied();
         let (version, loaded) = self.input.lookup_version(table, wanted).ok_or_else(|| match wanted {
@@ -166,9 +180,6 @@ impl State {
     fn pin_readings(&self, pin: &mut Pin, submission: &Submission, table: &str) -> Result<(), Refusal> {
         let Submission { id, windows, range, leave_out, .. } = submission;
         let read = self.windows_read(table, windows, range.as_ref().filter(|_| !is_query_id(id)));
-        if range.is_some() && read.len() > RANGE_WINDOWS_MAX {
-            return Err(Refusal::Invalid(format!("a range may have {RANGE_WINDOWS_MAX} windows at most")));
-        }
         let reading = self.input.read(table, &read, pin.gaps.left_out_of(table), self.position)?;
         pin.gaps.missing_boxes.extend(submission.leave_out_files.get(table).into_iter().flatten().map(|it| it.node));
         for &window in read.iter().filter(|_| !is_query_id(id)) {

@@ -13,7 +13,7 @@ use crate::ranges::{ALL_TIME, Asker, Extent, all_steps};
 use crate::series::{HeldSlot, Summary};
 use crate::staleness::Comparison;
 use crate::{
-    Gaps, Job, Pin, PinnedResults, RANGE_WINDOWS_MAX, RankedSchedule, ResultGaps, State, Submission, has_no_start,
+    GAP_WINDOWS_MAX, Gaps, Job, Pin, PinnedResults, RankedSchedule, ResultGaps, State, Submission, has_no_start,
 };
 
 pub(crate) fn results_table(schedule: &str) -> String {
@@ -89,7 +89,7 @@ impl State {
             let (window, result, is_settled) = (it.window, it.result(), it.is_settled);
             given.insert(window);
             if it.has_expired {
-                gaps.expired.extend((gaps.expired.len() < RANGE_WINDOWS_MAX).then_some(window));
+                gaps.expired.extend((gaps.expired.len() < GAP_WINDOWS_MAX).then_some(window));
             } else if result.is_provisional || !is_settled {
                 let job = self.jobs.at(result.position);
                 lacking.provisional.extend((!comparison.is_final(&job)).then_some(window));
@@ -107,7 +107,7 @@ impl State {
                 Either::Right(all_steps(kept.as_ref().map_or(first, |it| it.start.max(first))..range.end, window_s))
             }
         };
-        lacking.missing = owed.filter(|window| !given.contains(window)).take(RANGE_WINDOWS_MAX).collect();
+        lacking.missing = owed.filter(|window| !given.contains(window)).take(GAP_WINDOWS_MAX).collect();
         gaps.results.extend((lacking != ResultGaps::default()).then(|| (table.to_owned(), lacking)));
     }
 

@@ -60,6 +60,9 @@ pub struct Rank {
     pub priority: i32,
     #[n(1)]
     pub made_at: Position,
+    /// Unknown for a schedule of release 0.5.0 or before.
+    #[n(2)]
+    pub made_unix_ms: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -38,7 +38,8 @@ impl State {
             ScheduleChange::Submit { submission, .. } => return self.submit(submission),
             ScheduleChange::Set { name, schedule, priority, reach, columns, by } => {
                 let earlier = self.schedules.get(&name);
-                let rank = earlier.map_or(Rank { priority: 0, made_at: self.position }, |it| it.rank);
+                let new = Rank { priority: 0, made_at: self.position, made_unix_ms: Some(by.unix_ms) };
+                let rank = earlier.map_or(new, |it| it.rank);
                 let rank = Rank { priority: priority.unwrap_or(rank.priority), ..rank };
                 let set = RankedSchedule { name: name.clone(), schedule, rank, reach };
                 self.check_fit(&set, &columns)?;

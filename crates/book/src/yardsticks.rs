@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use xorcast_model::Window;
-use xorcast_model::engine::OutputFormat;
 
 use crate::{
     BASELINE_WINDOWS, Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, State,
@@ -60,8 +59,7 @@ impl State {
         if earlier.take(BASELINE_WINDOWS).map(|it| self.result(name, it).is_some()).max() == Some(false) {
             return None;
         }
-        let coverage = self.schedules.get(name).and_then(|it| it.schedule.coverage.clone());
-        let Some(coverage) = coverage.filter(|_| job.format == OutputFormat::Csv) else {
+        let Some(coverage) = self.schedules.get(name).and_then(|it| it.schedule.coverage.clone()) else {
             return Some(Yardstick::Overall(baselines.share_of_rows(&job)));
         };
         let (alike, others): (Vec<_>, Vec<_>) =

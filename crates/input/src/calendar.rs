@@ -14,8 +14,12 @@ use crate::table::TableData;
 use crate::window::Voucher;
 use crate::{DEFAULT_RETENTION_S, Input, PAGE_ITEMS_MAX, Position, Refusal, Shortfall, Source, Totals};
 
-/// A range may have this many windows of one table. That is a hundred days of quarter hours.
-pub const RANGE_WINDOWS_MAX: usize = 10_000;
+/// A range may have this many windows of one table. That is ten years of quarter hours.
+pub const RANGE_WINDOWS_MAX: usize = 360_000;
+/// So many it may have with any number of sources.
+const RANGE_WINDOWS_ALWAYS: usize = 10_000;
+/// Of windows times sources. The log's thread looks at each.
+const RANGE_VOUCHERS_MAX: usize = 4_000_000;
 /// More would only repeat that a source is silent.
 const SHORTFALLS_PER_FEED_MAX: usize = 100;
 /// Years of windows may have expired. The newest show where to start instead.
@@ -168,6 +172,12 @@ impl Input {
     /// The first and the last window that a table has or has had.
     pub fn recorded(&self, table: &str) -> Option<(Window, Window)> {
         self.data(table)?.recorded()
+    }
+
+    /// How many windows of a table one job may read.
+    pub fn range_windows_max(&self, table: &str) -> usize {
+        let sources = self.data(table).map_or(0, |data| data.sources.len());
+        (RANGE_VOUCHERS_MAX / sources.max(1)).clamp(RANGE_WINDOWS_ALWAYS, RANGE_WINDOWS_MAX)
     }
 
     /// The first window in a range that has had a file, or has expired.

@@ -194,6 +194,8 @@ pub struct Outline {
     pub tables: Vec<String>,
     /// One for each time that it reads a table which has windows.
     pub scans: Vec<Scan>,
+    /// It has one scan, of which any so many rows will do.
+    pub any_rows: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -401,6 +403,11 @@ pub trait Engine: Send + Sync {
     /// Whether [`ResultFile::lone_empty_cell`] matters to this result.
     fn has_lone_empty_cell(&self, _file: &ResultFile) -> Result<bool> {
         Ok(false)
+    }
+
+    /// Some columns of a Parquet output. `None` if it lacks one, or they take more than `bytes_max`.
+    fn columns_as_csv(&self, _parquet: Bytes, _names: &[&str], _bytes_max: usize) -> Result<Option<Vec<u8>>> {
+        Ok(None)
     }
 
     /// Turns a result into chunks of a table that has some plan's [`Plan::result_columns`].

@@ -29,6 +29,7 @@ mod query_gate;
 mod recent_parts;
 mod retention;
 mod runner;
+mod samples;
 mod schedule;
 mod services;
 mod small_queries;

@@ -97,6 +97,8 @@ struct Choice {
     unvouched: BTreeMap<String, Window>,
     /// Boxes that are down, and could have rows of such a time, which the query takes in only because it has no start.
     in_doubt: BTreeSet<NodeId>,
+    /// Any others with as many rows would have done.
+    is_sample: bool,
 }
 
 impl Node {
@@ -276,8 +278,9 @@ impl Node {
     }
 
     async fn prepare(&self, who: &str, study: Study, request: api::Sql, following: Following) -> Result<Prepared> {
-        let Choice { windows, of_results, passed_over, unvouched, in_doubt } =
-            self.choose_windows(&request, &study).await?;
+        let Choice { windows, of_results, passed_over, unvouched, in_doubt, is_sample } =
+            self.choose_windows(who, &request, &study).await?;
+        let first_sampled = windows.first().copied().filter(|_| is_sample);
         let open: BTreeMap<_, _> =
             study.outline.scans.iter().map(|it| (it.table.clone(), study.open_window(it.window_s))).collect();
         let Study { outline: Outline { sql, columns, tables: names, .. }, tables, now_unix_ms, results, .. } = study;
@@ -298,7 +301,9 @@ impl Node {
             by,
             ..Submission::default()
         };
-        let mut notices = Vec::new();
+        let mut notices = Vec::from_iter(first_sampled.map(|first| {
+            format!("the query has no bounds, so its rows are of the newest whole windows, from {first} on")
+        }));
         if !in_doubt.is_empty() {
             notices.push(format!(
                 "the answer is provisional: boxes that are down ({}) may have rows from before the first receipt; give the \
@@ -321,12 +326,16 @@ impl Node {
         Ok(Prepared { submission, columns, tables, open, notices, is_in_doubt: !in_doubt.is_empty() })
     }
 
-    async fn choose_windows(&self, request: &api::Sql, study: &Study) -> Result<Choice> {
+    async fn choose_windows(&self, who: &str, request: &api::Sql, study: &Study) -> Result<Choice> {
         let (named, given) = (parse_windows(&request.windows)?, parse_range(&request.from, &request.to)?);
         if !named.is_empty() && given.is_some() {
             return Err(Error::invalid("give either windows or a range, not both"));
         } else if !named.is_empty() {
             return self.needed_among(named, study).await;
+        } else if given.is_none()
+            && let Some(windows) = self.sample(who, study).await?
+        {
+            return Ok(Choice { windows, is_sample: true, ..Choice::default() });
         }
         let mut choice = Choice::default();
         let (mut result_ranges, mut spilling, mut unguarded) = (Vec::new(), BTreeSet::new(), Vec::new());
@@ -338,7 +347,7 @@ impl Node {
             let range = given
                 .clone()
                 .or(bounded.clone())
-                .or(result_window_s.map(|_| ALL_TIME))
+                .or((result_window_s.is_some() || study.outline.any_rows.is_some()).then_some(ALL_TIME))
                 .ok_or_else(|| unbounded(scan))?;
             let open = study.open_window(result_window_s.unwrap_or(scan.window_s));
             if result_window_s.is_some() {
@@ -363,6 +372,16 @@ impl Node {
         choice.of_results = (!study.results.is_empty()).then(|| hull.unwrap_or(NO_TIME));
         choice.passed_over.retain(|window| !choice.windows.contains(window));
         check_count(choice.windows.len()).map(|()| choice)
+    }
+
+    async fn sample(&self, who: &str, study: &Study) -> Result<Option<BTreeSet<Window>>> {
+        let (Some(rows), [scan], true) = (study.outline.any_rows, &study.outline.scans[..], study.results.is_empty())
+        else {
+            return Ok(None);
+        };
+        let Some(table) = study.tables.iter().find(|it| it.name == scan.table) else { return Ok(None) };
+        let has_key = self.table_info(table.definition.clone()).await?.has_key;
+        self.windows_with_rows(who, &scan.table, has_key, rows, study.open_window(scan.window_s)).await
     }
 
     /// A job reads the same windows of all its tables, so those that one scan adds must mean nothing to this one.

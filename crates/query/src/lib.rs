@@ -132,6 +132,10 @@ impl Engine for SqlEngine {
         xorcast_table::has_lone_empty_cell(file)
     }
 
+    fn columns_as_csv(&self, parquet: Bytes, names: &[&str], bytes_max: usize) -> Result<Option<Vec<u8>>> {
+        xorcast_table::columns_as_csv(parquet, names, bytes_max)
+    }
+
     fn read_result(&self, definition: &str, file: &ResultFile, chunks: Sink<'_>) -> Result<()> {
         results::read(&Table::parse(definition)?, file, None, chunks)
     }

@@ -19,8 +19,8 @@ pub use definition::{Table, type_name};
 pub use key::Key;
 pub use read::{BadRows, Reader, infer, measurements};
 pub use write::{
-    ParquetWriter, csv_header, has_lone_empty_cell, read_result, result_columns, result_places, share_column,
-    write_csv_rows,
+    ParquetWriter, columns_as_csv, csv_header, has_lone_empty_cell, read_result, result_columns, result_places,
+    share_column, write_csv_rows,
 };
 
 const SECOND_US: i64 = 1_000_000;

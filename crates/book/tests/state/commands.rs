@@ -2,7 +2,7 @@
 
 use xorcast_book::*;
 pub use xorcast_input::{
-    Command as InputCommand, Delivery, File, Intake, Position, RANGE_WINDOWS_MAX, Route, Source, Stamp, Traits, Whom,
+    Command as InputCommand, Delivery, File, Intake, Position, Route, Source, Stamp, Traits, Whom,
 };
 use xorcast_model::*;
 

@@ -159,7 +159,7 @@ fn a_schedule_that_is_set_again_lacks_the_windows_between_and_still_corrects_its
 
 #[test]
 fn a_gap_is_found_after_any_number_of_results() {
-    let (mut state, count) = (after([load(nth(0))]), RANGE_WINDOWS_MAX as i64 + 10);
+    let (mut state, count) = (after([load(nth(0))]), GAP_WINDOWS_MAX as i64 + 10);
     for index in 0..count {
         let source = Source::new(NodeId(0), Source::INGEST);
         state

@@ -7,6 +7,21 @@ use xorcast_model::engine::OutputFormat;
 
 use super::Job;
 
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct History {
+    pub schedule: String,
+    /// By default the schedule's own, or else the first.
+    pub key_column: Option<String>,
+    pub key: String,
+    /// The column whose highest value in each window is wanted.
+    pub column: String,
+    /// The first window.
+    pub from: Option<String>,
+    /// The first window that is left out.
+    pub to: Option<String>,
+}
+
 /// A schedule that is set again keeps what is left out.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

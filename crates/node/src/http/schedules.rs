@@ -5,7 +5,7 @@ use axum::http::HeaderValue;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 
-use super::{Api, Caller, JobParams, OutputParams, Params, Payload, Role, Routes, WAIT_MAX};
+use super::{Api, Caller, JobParams, OutputParams, Params, Payload, Role, Routes, WAIT_MAX, send_file};
 use crate::{Error, Result, api};
 
 pub(super) fn add_to(routes: &mut Routes) {
@@ -18,6 +18,7 @@ pub(super) fn add_to(routes: &mut Routes) {
         result_output,
         "That result's file. The header Xorcast-Job-Id names its job",
     );
+    routes.get("/v1/result/history", Role::Read, history, "One key's highest value in each window, as CSV");
     routes.get(
         "/v1/changes",
         Role::Read,
@@ -96,6 +97,14 @@ async fn result_output(api: State<Api>, Params(query): Params<api::ResultQuery>)
     ];
     let params = OutputParams { id: job.job_id, offset: 0, provisional: job.provisional };
     Ok(([("xorcast-job-id", id)], headers, super::send_output(&api, params).await?).into_response())
+}
+
+async fn history(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Params(request): Params<api::History>,
+) -> Result<Response> {
+    send_file(api.node.history(&caller.0, request).await?).await
 }
 
 async fn missing(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Json<api::Missing>> {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use xorcast_catalog::{Job, JobState, RankedSchedule, Schedule, State};
+use xorcast_catalog::{Job, JobState, RankedSchedule, State};
 use xorcast_model::Window;
 
 const WINDOWS_MAX: usize = 24;
@@ -19,6 +19,9 @@ pub struct Slot {
     /// From the close to the first result, or to now if there is none.
     pub elapsed_s: f64,
     pub slot_s: u32,
+    /// It had closed when its schedule was made, so it had no slot to miss.
+    #[serde(default)]
+    pub is_backfilled: bool,
     /// Oldest first.
     pub runs: Vec<Run>,
 }
@@ -63,19 +66,20 @@ impl Slot {
 
 pub(super) fn recent(state: &State, now_unix_ms: i64) -> Vec<Slot> {
     let mut slots = Vec::new();
-    for RankedSchedule { name, schedule, .. } in state.ranked_schedules() {
+    for of @ RankedSchedule { schedule, .. } in &state.ranked_schedules() {
         let length_s = i64::from(schedule.window_s.max(1));
         let closed = (now_unix_ms / 1000 - schedule.from.start_unix_s).div_euclid(length_s);
         for index in (0..closed).rev().take(WINDOWS_MAX) {
             let window = Window { start_unix_s: schedule.from.start_unix_s + index * length_s };
-            slots.push((window, slot(state, &name, &schedule, window, now_unix_ms)));
+            slots.push((window, slot(state, of, window, now_unix_ms)));
         }
     }
     slots.sort_by_key(|&(window, _)| Reverse(window));
     slots.into_iter().map(|(_, slot)| slot).collect()
 }
 
-fn slot(state: &State, name: &str, schedule: &Schedule, window: Window, now_unix_ms: i64) -> Slot {
+fn slot(state: &State, of: &RankedSchedule, window: Window, now_unix_ms: i64) -> Slot {
+    let RankedSchedule { name, schedule, rank, .. } = of;
     let since_close_s = |unix_ms: i64| unix_ms.saturating_sub(window.close_unix_ms(schedule.window_s)) as f64 / 1e3;
     let run = |job: &Job| {
         let since_pin = state.since_pin(job);
@@ -105,6 +109,7 @@ fn slot(state: &State, name: &str, schedule: &Schedule, window: Window, now_unix
         job_id: shown.map(|run| run.job_id),
         elapsed_s: elapsed_s.max(0.0),
         slot_s: schedule.window_s,
+        is_backfilled: rank.made_unix_ms.is_some_and(|it| since_close_s(it) > 0.0),
         runs: jobs.iter().rev().map(|job| run(job)).collect(),
     }
 }

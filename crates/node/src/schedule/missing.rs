@@ -8,12 +8,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::{join_all, join3, try_join};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{BASELINE_WINDOWS, Baseline, Baselines, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Usual};
 use xorcast_live::Tally;
+use xorcast_model::engine::{Engine, OutputFormat};
 use xorcast_vault::margin;
 
 use crate::{Error, Node, Result, api};
@@ -115,13 +117,25 @@ impl Node {
             return Err(Error::invalid(format!("the output is over the limit of {} MiB", COUNTED_BYTES_MAX >> 20)));
         }
         let (pieces, columns) = (file.pieces.try_collect::<Vec<_>>().await?, coverage.clone());
-        let tally = Arc::new(self.cpu.brief(move || tally(&pieces.concat(), &columns)).await?);
+        let (engine, format) = (self.engine.clone(), file.format);
+        let count = move || match format {
+            OutputFormat::Csv => tally(&pieces.concat(), &columns),
+            OutputFormat::Parquet => {
+                let text = counts_as_csv(&*engine, pieces.concat().into(), &columns)?;
+                tally(&text.ok_or_else(|| Error::invalid("its keys cannot be counted"))?, &columns)
+            }
+        };
+        let tally = Arc::new(self.cpu.brief(count).await?);
         let mut kept = self.tallies.0.lock();
         kept.truncate(TALLIES_KEPT_MAX - 1);
         let (job_id, coverage) = (job.id.clone(), coverage.clone());
         kept.push_front(KeptTally { job_id, coverage, tally: tally.clone(), used_at: Instant::now() });
         Ok(tally)
     }
+}
+
+pub(super) fn counts_as_csv(engine: &dyn Engine, parquet: Bytes, coverage: &Coverage) -> Result<Option<Vec<u8>>> {
+    Ok(engine.columns_as_csv(parquet, &[&coverage.key, &coverage.count], COUNTED_BYTES_MAX as usize)?)
 }
 
 pub(super) fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally> {

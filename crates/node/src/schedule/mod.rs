@@ -2,6 +2,7 @@
 
 mod changes;
 mod empty_cells;
+mod history;
 mod lookback;
 mod missing;
 mod result_columns;
@@ -16,8 +17,8 @@ mod watch;
 use std::collections::BTreeSet;
 
 use xorcast_catalog::{
-    Command, Coverage, DEFAULT_RETENTION_S, JobOptions, RANGE_WINDOWS_MAX, Rank, RankedSchedule, Reach, Schedule,
-    ScheduleChange, schedule_behind, window_after,
+    Command, Coverage, DEFAULT_RETENTION_S, JobOptions, Rank, RankedSchedule, Reach, Schedule, ScheduleChange,
+    schedule_behind, window_after,
 };
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
@@ -32,6 +33,8 @@ const NAME_BYTES_MAX: usize = 100;
 /// Late rows revise the newest two.
 const KEPT_WINDOWS_MIN: u64 = 2;
 const DEFAULT_GRACE_S: f64 = 3.0;
+/// The scheduler looks at them all, for every window.
+const READ_WINDOWS_MAX: u64 = 10_000;
 
 pub(crate) fn serve(node: &Node) {
     watch::serve::<results::Wanted>(node);
@@ -86,15 +89,16 @@ impl Node {
         let lookback_s = lookback_s.max(self.needed_lookback_s(&sql, window_s).await?);
         let (window_s, step_s) = self.window_lengths(&tables, every_s, lookback_s).await?;
         let reach = Reach { lookback_s, step_s: Some(step_s).filter(|&it| it != window_s), results };
-        let coverage = match (key_column, count_column, format) {
-            (None, None, OutputFormat::Csv) => {
-                kept.and_then(|it| it.coverage.clone()).filter(|it| missing::tally(&plan.output_header, it).is_ok())
-            }
-            (None, None, _) => None,
-            (Some(key), Some(count), OutputFormat::Csv) => Some(Coverage { key, count }),
-            _ => return Err(Error::invalid("missing shares need a key column, a count column and CSV output")),
+        let header = match format {
+            OutputFormat::Csv => plan.output_header,
+            OutputFormat::Parquet => self.plan_sql(&sql, OutputFormat::Csv).await?.0.output_header,
         };
-        coverage.iter().try_for_each(|coverage| missing::tally(&plan.output_header, coverage).map(drop))?;
+        let coverage = match (key_column, count_column) {
+            (None, None) => kept.and_then(|it| it.coverage.clone()).filter(|it| missing::tally(&header, it).is_ok()),
+            (Some(key), Some(count)) => Some(Coverage { key, count }),
+            _ => return Err(Error::invalid("missing shares need a key column and a count column")),
+        };
+        coverage.iter().try_for_each(|coverage| missing::tally(&header, coverage).map(drop))?;
         let from = match (from, &earlier) {
             (Some(from), _) => from.parse().map_err(Error::invalid)?,
             (None, Some(earlier)) => earlier.schedule.from,
@@ -117,7 +121,7 @@ impl Node {
         };
         let schedule =
             Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms, keep_s };
-        let rank = Rank { priority: priority.or(earlier.map(|it| it.rank.priority)).unwrap_or(0), made_at: 0 };
+        let rank = Rank { priority: priority.or(earlier.map(|it| it.rank.priority)).unwrap_or(0), ..Rank::default() };
         let set = RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() };
         let (columns, by) = (plan.result_columns, self.stamp(who));
         let change = ScheduleChange::Set { name, schedule, priority, reach, columns, by };
@@ -206,8 +210,10 @@ impl Node {
             return Err(Error::invalid(reason));
         }
         let read_s = u64::from(window_s) + u64::from(lookback_s);
-        if read_s / u64::from(step_s) > RANGE_WINDOWS_MAX as u64 {
-            return Err(Error::invalid(format!("a job may read {RANGE_WINDOWS_MAX} windows of a table at most")));
+        if read_s / u64::from(step_s) > READ_WINDOWS_MAX {
+            return Err(Error::invalid(format!(
+                "a scheduled job may read {READ_WINDOWS_MAX} windows of a table at most"
+            )));
         }
         if read_s > step_s.into() && read_s > retention_s {
             return Err(Error::invalid(format!(

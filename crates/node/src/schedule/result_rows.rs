@@ -87,7 +87,7 @@ impl Fetched {
         let edition = |it: &Bundled| (it.window, it.revision);
         Ok(match self {
             Self::File(file, result) => {
-                (vec![edition(result)], header_of(&text_of(file)?.unwrap_or_default()).to_vec())
+                (vec![edition(result)], header_of(&bytes_of(file, OutputFormat::Csv)?.unwrap_or_default()).to_vec())
             }
             Self::Blocks(index, it) => {
                 (it.members.values().map(edition).collect(), index.tables()[it.table].header.clone())
@@ -96,10 +96,10 @@ impl Fetched {
     }
 }
 
-fn text_of(file: &ResultFile) -> Result<Option<Vec<u8>>> {
-    let is_text =
-        file.format == OutputFormat::Csv && file.pieces.iter().map(Blob::len).sum::<usize>() <= TEXT_BYTES_MAX;
-    let pieces = is_text.then(|| file.pieces.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>());
+/// `None` if it has another format, or is too long.
+pub(super) fn bytes_of(file: &ResultFile, format: OutputFormat) -> Result<Option<Vec<u8>>> {
+    let fits = file.format == format && file.pieces.iter().map(Blob::len).sum::<usize>() <= TEXT_BYTES_MAX;
+    let pieces = fits.then(|| file.pieces.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>());
     Ok(pieces.transpose()?.map(|pieces| pieces.concat()))
 }
 
@@ -183,7 +183,9 @@ impl Reading {
     pub(super) fn texts(&self, fetched: Fetched, take: TextSink<'_>) -> Result<Option<ResultFile>> {
         match fetched {
             Fetched::File(file, result) => {
-                let Some(text) = text_of(&file)?.filter(|_| file.lone_empty_cell == EmptyCell::Either) else {
+                let Some(text) =
+                    bytes_of(&file, OutputFormat::Csv)?.filter(|_| file.lone_empty_cell == EmptyCell::Either)
+                else {
                     return Ok(Some(file));
                 };
                 // To pass over a line is far quicker than to parse it.
@@ -240,11 +242,11 @@ impl Reading {
                 all.extend_from_slice(&text[header.len()..]);
                 Ok(())
             })?;
-            let with_share = |file: ResultFile| ResultFile {
-                missing_share: self.shares.get().and_then(|it| it.overall(file.window)),
-                ..file
+            let rest = match (rest, self.shares.get()) {
+                (Some(file), Some(shares)) => Some(shares.add_to(file)?),
+                (rest, _) => rest,
             };
-            flush(rest.map(|file| (Vec::new(), with_share(file))))?;
+            flush(rest.map(|file| (Vec::new(), file)))?;
         }
         flush(joined)
     }

@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use xorcast_archive::{cells_at, place_of};
 use xorcast_catalog::{Bundle, Coverage, Edition, Usual, Yardstick, Yardsticks};
-use xorcast_model::Window;
+use xorcast_model::engine::{Engine, OutputFormat, ResultFile, RowNote};
+use xorcast_model::{Scratch, Window};
 
-use super::result_rows::Reading;
+use super::missing::counts_as_csv;
+use super::result_rows::{Fetched, Reading, bytes_of};
 use crate::{Error, Node, Result};
 
 /// For a cell that is not a whole number. It outlasts sums and comparisons.
@@ -17,8 +19,8 @@ const FETCHES_AT_ONCE_MAX: usize = 64;
 /// Of keys in results, which is about 50 MB.
 const COUNTS_MAX: usize = 2_000_000;
 
-#[derive(Default)]
 pub(super) struct Shares {
+    engine: Arc<dyn Engine>,
     yardsticks: BTreeMap<Window, (u32, Arc<Yardstick>)>,
     counts: Vec<(Coverage, Counts)>,
 }
@@ -75,8 +77,20 @@ impl Shares {
     }
 
     /// That of a result which has no keys.
-    pub fn overall(&self, window: Window) -> Option<f64> {
+    fn overall(&self, window: Window) -> Option<f64> {
         if let Yardstick::Overall(share) = *self.yardsticks.get(&window)?.1 { share } else { None }
+    }
+
+    /// For a file that is read whole.
+    pub fn add_to(&self, file: ResultFile) -> Result<ResultFile> {
+        let ResultFile { window, is_provisional, .. } = file;
+        let counts = match self.yardsticks.get(&window).map(|(_, it)| &**it) {
+            Some(Yardstick::ByKey { coverage, .. }) => counts_in_parquet(&*self.engine, &file, coverage)?,
+            _ => None,
+        };
+        let shares = counts.into_iter().flat_map(|text| self.of_rows(&text, |_| window));
+        let row_notes = shares.map(|missing_share| RowNote { window, is_provisional, missing_share }).collect();
+        Ok(ResultFile { missing_share: self.overall(window), row_notes, ..file })
     }
 
     /// One for each row of a CSV file.
@@ -107,6 +121,11 @@ impl Shares {
     }
 }
 
+fn counts_in_parquet(engine: &dyn Engine, file: &ResultFile, coverage: &Coverage) -> Result<Option<Vec<u8>>> {
+    let parquet = bytes_of(file, OutputFormat::Parquet)?;
+    parquet.map_or(Ok(None), |parquet| counts_as_csv(engine, parquet.into(), coverage))
+}
+
 impl Node {
     /// It must come before the rows are read, and does nothing unless the query reads the column.
     pub(crate) async fn add_shares(&self, reading: &Arc<Reading>, bundles: &[Bundle]) -> Result<()> {
@@ -119,7 +138,8 @@ impl Node {
         let asked = self.catalog.yardsticks(reading.table.name.clone(), results.clone(), self.deadline());
         let Yardsticks { runs, bundles } =
             asked.await?.ok_or_else(|| Error::unavailable("the results have expired"))?;
-        let (mut shares, mut results) = (Shares::default(), results.into_iter());
+        let mut shares = Shares { engine: self.engine.clone(), yardsticks: BTreeMap::new(), counts: Vec::new() };
+        let mut results = results.into_iter();
         for (count, yardstick) in runs {
             let (own, yardstick) = (Vec::from_iter(results.by_ref().take(count)), yardstick.map(Arc::new));
             let Some(yardstick) = yardstick else { continue };
@@ -140,9 +160,15 @@ impl Node {
         let (counting, coverage) = (Arc::new(reading.for_counts(coverage.clone())), coverage.clone());
         let needs = self.all_needs(&counting, bundles, FETCHES_AT_ONCE_MAX).await?;
         let fetched = self.fetch_needs(&counting, needs, FETCHES_AT_ONCE_MAX).await?;
+        let engine = self.engine.clone();
         let count = move || {
             let mut counts = Counts::default();
-            for one in fetched {
+            for mut one in fetched {
+                if let Fetched::File(file, _) = &mut one
+                    && let Some(text) = counts_in_parquet(&*engine, file, &coverage)?
+                {
+                    (file.pieces, file.format) = (vec![Scratch::unlimited().keep(text)?], OutputFormat::Csv);
+                }
                 let (editions, header) = one.editions_and_header()?;
                 if [&coverage.key, &coverage.count].iter().all(|name| place_of(&header, name).is_some()) {
                     counts.counted.extend(editions);

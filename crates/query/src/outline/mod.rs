@@ -1,6 +1,7 @@
 //! What a statement would read and give. `DESCRIBE` and `SHOW TABLES` become SELECTs, so that they run like any other.
 
 mod bounds;
+mod sample;
 
 use arrow::datatypes::{FieldRef, Schema};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
@@ -45,10 +46,14 @@ pub fn of(query: &Query, all_tables: &[String]) -> Result<Outline> {
         is_nullable: planned.is_nullable(),
     };
     let named = query.tables.iter().map(|table| table.name.as_str()).zip(&tables).collect();
+    let scans = bounds::scans(&compiled.plan, &named).map_err(invalid)?;
+    let reads_one = scans.len() == 1 && compiled.tables.len() == 1;
+    let is_unordered = tokens.iter().all(|token| keyword(token) != Keyword::ORDER);
     Ok(Outline {
         sql,
         columns: output.fields().iter().zip(compiled.plan.schema().fields()).map(column).collect(),
-        scans: bounds::scans(&compiled.plan, &named).map_err(invalid)?,
+        any_rows: sample::rows_needed(&compiled.plan).filter(|_| is_unordered && reads_one),
+        scans,
         tables: compiled.tables,
     })
 }

@@ -1,5 +1,6 @@
 //! The output formats. Their bytes depend only on the rows and their order.
 
+mod as_csv;
 mod csv;
 mod csv_records;
 mod end_of_day;
@@ -12,6 +13,7 @@ use std::collections::BTreeSet;
 use arrow::datatypes::DataType;
 use xorcast_model::engine::EngineError;
 
+pub use self::as_csv::columns_as_csv;
 pub use self::csv::{csv_header, write_csv_rows};
 pub use self::parquet::ParquetWriter;
 pub use self::read_back::{has_lone_empty_cell, read_result, result_columns, result_places, share_column};

@@ -156,7 +156,7 @@ pub async fn execute(command: Command) -> Result<()> {
             print(format_args!("schedule {name} runs every {window_s} s, from window {from} on"))?;
             if key_column.is_none() && earlier.iter().any(|it| it.name == name && it.key_column.is_some()) {
                 print(
-                    "It no longer gives missing shares by key: that needs CSV output with the --key and --count columns",
+                    "It no longer gives missing shares by key: that needs output with the --key and --count columns",
                 )?;
             }
             Ok(())

@@ -79,6 +79,7 @@ async fn the_description_matches_the_router_and_its_answers() {
         "part" => json!("0"),
         "retention_s" => json!(86_400),
         "key" => json!("k"),
+        "column" => json!("v"),
         "statement" if path.ends_with("/alter") => json!("ALTER TABLE t ADD COLUMN w BIGINT"),
         "created_at" => json!(0),
         "statement" => json!(site.read("t.sql")),

@@ -30,7 +30,7 @@ alike! {
     Cancelled => book::Cancelled { by }
     ResultGaps => book::ResultGaps { provisional, missing; unreadable: Default::default() }
     Coverage => book::Coverage { key, count }
-    Rank => book::Rank { priority, made_at }
+    Rank => book::Rank { priority, made_at; made_unix_ms: None }
     Reach => book::Reach { lookback_s, step_s, results }
     RankedSchedule => book::RankedSchedule { name, schedule, rank, reach }
 }
