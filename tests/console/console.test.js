@@ -54,7 +54,7 @@ test("a wrong token shows nothing, and signing out forgets a right one", async (
   await page.reload();
   await page.locator("#feeders table").waitFor();
   await page.getByRole("button", { name: "Sign out" }).click();
-  assert.equal(await page.locator(".box, td, option").count(), 0);
+  assert.equal(await page.locator(".box, td, #plot *, select:not(#history-length) option").count(), 0);
   assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length + document.cookie.length), 0);
 });
 
@@ -251,12 +251,15 @@ test("the figures of reuse and of further times show when a job has them", async
 test("an output that does not come leaves no other on show, and is given up and asked for again", async (t) => {
   const page = await open(t);
   await page.locator("#feeders table").waitFor();
+  // The second try waits until the failure has been seen, since its success takes that away.
+  const hasFailed = page.getByText("The result cannot be loaded: the box does not answer").waitFor();
+  await page.route("**/v1/job/output?id=many-12*", (route) => hasFailed.then(() => route.continue()));
   await page.route("**/v1/job/output?id=many-12*", () => {}, { times: 1 });
   await page.getByRole("link", { name: "many-12" }).click();
   await page.getByText("Loading the result").waitFor();
   await nextRefresh(page);
   assert.equal(await page.locator("#feeders td").count(), 0);
-  await page.getByText("The result cannot be loaded: the box does not answer").waitFor();
+  await hasFailed;
   await page.locator("#feeders").getByText(MARKUP).waitFor();
 });
 

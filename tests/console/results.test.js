@@ -261,7 +261,7 @@ test("the job of a window that was fed while it was open says what was reused, a
   await page.route("**/v1/jobs?*", (route) => route.fulfill({ json: [{ ...job, ...figures, timeline }] }));
   await page.evaluate((id) => void (location.hash = `job=${id}`), job.job_id);
   await shows(page, "#job", /Work reused: 90% of the shuffle, 0% of the reduce[^]*Airtime saved by coding: no figure\s+.*earlier rounds/);
-  assert.equal(await page.locator('.phase[title="shuffle and reduce: 1.7 s"]').count(), 1);
+  await shows(page, "#job", /\nshuffle and reduce\s+1\.7 s/);
 });
 
 test("at 1,280 px the slots table is whole", async (t) => {
