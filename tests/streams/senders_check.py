@@ -53,7 +53,7 @@ def xorcast(words: str, *more: str) -> str:
 
 def setUpModule() -> None:
     unittest.addModuleCleanup(xorcast, "cluster down")
-    xorcast("cluster up --segments 1 --nodes-per-segment 5")
+    xorcast("cluster up --segments 3 --nodes-per-segment 3 -s 1")
 
 
 def eventually(holds: Callable[[], object]) -> None:
@@ -104,6 +104,18 @@ def csv(seconds: range) -> str:
 
 
 class FirstSteps(unittest.TestCase):
+    def test_the_five_commands_of_the_readme(self) -> None:
+        project = Path(__file__).resolve().parents[2]
+        text = (project / "README.md").read_text().split("Five commands")[1]
+        commands = text.split("```")[1].removeprefix("sh")
+        (ROOT / "examples").symlink_to(project / "examples")
+        (ROOT / "xorcast").symlink_to(PROGRAM)
+        start = "PATH=$PWD:$PATH; trap 'xorcast cluster down --cluster grid' EXIT"
+        subprocess.run(["bash", "-ec", start + commands], cwd=ROOT, check=True)
+        self.assertEqual(
+            (ROOT / "peaks.csv").read_text(), "meter_id,peak_kw\nM1,1.500\n"
+        )
+
     def test_a_stream_reaches_a_scheduled_result(self) -> None:
         create("first")
         (ROOT / "first_load.sql").write_text(
@@ -282,6 +294,41 @@ class Http(unittest.TestCase):
         eventually(lambda: totals("copied", "--provisional") == "114,114.000")
         self.assertIsNone(totals("copied"))
         self.assertIn("may have lost rows", xorcast("table feeds --table copied"))
+
+    def test_rows_that_a_box_holds_on_an_island_reach_its_live_result(self) -> None:
+        create("island")
+        (ROOT / "count.sql").write_text("SELECT count(*) AS n FROM island")
+        first = (int(time.time()) - START) // WINDOW_S * WINDOW_S - WINDOW_S
+        window, path = iso(START + first), "/v1/write?table=island&ack=box"
+        xorcast(f"schedule set --name island --sql count.sql --from {window}")
+
+        def is_live(rows: int) -> bool:
+            done = run(
+                f"schedule live --name island --window {window} --node n008 --output live.csv"
+            )
+            return (
+                done.returncode == 0
+                and (ROOT / "live.csv").read_text() == f"n\n{rows}\n"
+            )
+
+        self.assertEqual(
+            post(path, csv(range(first, first + 30)), box=7).status_code, 202
+        )
+        eventually(lambda: is_live(60))
+        xorcast("cluster fault isolate 2")
+        try:
+            rest = csv(range(first + 30, first + 61))
+            self.assertEqual(post(path, rest, box=7).status_code, 202)
+            eventually(lambda: is_live(120))
+        finally:
+            xorcast("cluster fault rejoin 2")
+        eventually(
+            lambda: (
+                run(f"sql --window {window}", "SELECT count(*) AS n FROM island").stdout
+                == "n\n120\n"
+            )
+        )
+        xorcast("schedule remove --name island")
 
     def test_a_gap_is_given_up_only_if_the_table_says_so(self) -> None:
         create("gaps")
