@@ -1,4 +1,4 @@
-"""Checks the records of the three recorders against each promise. It needs the program only for reference runs."""
+"""Checks the records of the recorders against each promise. It needs the program only for reference runs."""
 
 import argparse
 import tempfile
@@ -13,6 +13,7 @@ from check.service import promises as service_promises
 from check.service.forgeries import SERVICE_FORGERIES
 from check.standing import promises as standing_promises
 from check.standing.forgeries import STANDING_FORGERIES
+from check.streams import promises as stream_promises
 
 COMPLAINTS_SHOWN_MAX = 5
 
@@ -63,6 +64,7 @@ def summarize(evidence: Evidence) -> str | None:
 
 # By a kind of operation that marks the record.
 JUDGES = {
+    "streams": (stream_promises.PROMISES, stream_promises.summarize, stream_promises.STREAM_FORGERIES),
     "standing": (standing_promises.PROMISES, standing_promises.summarize, STANDING_FORGERIES),
     "schedule": (service_promises.PROMISES, service_promises.summarize, SERVICE_FORGERIES),
     "grid": (PROMISES, summarize, FORGERIES),

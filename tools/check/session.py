@@ -28,6 +28,10 @@ def check_standing() -> None:
     record_and_judge("record-standing", 180, "--segments 2 --nodes-per-segment 6 -s 3")
 
 
+def check_streams() -> None:
+    record_and_judge("record-streams", 120, "--segments 2 --nodes-per-segment 5 -s 3")
+
+
 def record_and_judge(recorder: str, seconds: int, grid: str) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path)

@@ -1,0 +1,1 @@
+"""Senders, a broker and loads, while all of them and the boxes fail."""
