@@ -64,7 +64,7 @@ InfluxDB's senders drop a batch after a 400 or a 422. So the good lines of a bat
 
 ## Measured
 
-`tools/stream_bench.py`, one run each, in a quick build on a machine that was several times overloaded. Stored bytes can be trusted, and airtime and CPU roughly.
+`tools/stream_bench.py` of commit 9738c6a8, which `xorcast bench --preset streams` has since replaced. One run each, in a quick build on a machine that was several times overloaded. Stored bytes can be trusted, and airtime and CPU roughly.
 
 | Input | Route | Files | Stored bytes a row | Airtime, MB | CPU, s |
 |---|---|---|---|---|---|
@@ -81,3 +81,8 @@ The first two rows were taken before sparse runs and rosters, which save more on
 
 A run of the first input with `ack=box` stored 125 files at 6.9 bytes a row and vouched for its window. It gave no figures for airtime: its leader was starved of CPU, and its job took 120 s.
 The time from the close to a result, and the slowest answers, have not been measured on an idle machine.
+
+## Under faults
+
+`tools/check/run streams` ran for 100 s on each of three seeds, on 2 x 5 boxes. Of 1,049 writes, 145 failed or were broken off, and the broker or its collector was ended 77 times.
+All 897 reads of a final result had every row once. Every window ended final, except that in one run a wiped box excused the table with `ack=box`.

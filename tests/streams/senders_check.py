@@ -496,6 +496,27 @@ class Switching(unittest.TestCase):
             xorcast(f"{ingest} some.csv"),
         )
 
+    def test_a_switch_holds_from_its_very_second(self) -> None:
+        (ROOT / "wiring.sql").write_text(
+            "CREATE TABLE wiring (meter VARCHAR, feeder VARCHAR, valid_from TIMESTAMP, valid_to TIMESTAMP) WITH (lookup = true)"
+        )
+        xorcast("table create --schema wiring.sql")
+        switch = iso(START + 20)
+        for rows in [
+            "a,f1,2000-01-01,9999-01-01\nb,f1,2000-01-01,9999-01-01\n",
+            f"a,f1,2000-01-01,{switch}\na,f2,{switch},9999-01-01\n",
+        ]:
+            (ROOT / "w.csv").write_text("meter,feeder,valid_from,valid_to\n" + rows)
+            xorcast("ingest --node n000 --table wiring --merge-on meter w.csv")
+        create("wired")
+        self.assertEqual(post("/v1/write?table=wired", csv(range(61))).status_code, 204)
+        sums = xorcast(
+            f"sql --window {iso(START)}",
+            "SELECT feeder, sum(kw) AS kw FROM wired r JOIN wiring w "
+            "ON r.meter = w.meter AND ts >= valid_from AND ts < valid_to GROUP BY 1 ORDER BY 1",
+        )
+        self.assertEqual(sums, "feeder,kw\nf1,80.000\nf2,40.000\n")
+
 
 class Mqtt(unittest.TestCase):
     def test_no_message_is_lost_when_the_collector_or_the_broker_is_killed(

@@ -9,6 +9,7 @@ use clap::{Parser, ValueEnum};
 use serde::Serialize;
 use xorcast_workload::{Filing, Shape};
 
+use super::streams::Ack;
 use crate::cluster::{Fault, GridArgs};
 use crate::commands::ShuffleArg;
 use crate::generate::{Recipe, Workload, count};
@@ -109,7 +110,7 @@ pub struct Args {
     pub further_queries: u8,
     #[arg(long, value_enum, default_value_t)]
     pub further_kind: FurtherKind,
-    /// On the storm clock: the length of a window. --rows stays that of 15 minutes
+    /// On the storm and streams clocks: the length of a window. --rows stays that of 15 minutes
     #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = clap::value_parser!(u16).range(60..=900))]
     pub window_seconds: u16,
     /// On the storm clock: half of these segments are cut off, the leader's too, and the others dark. One more loses 80% on its uplink
@@ -118,6 +119,12 @@ pub struct Args {
     /// On the storm clock: the schedule's
     #[arg(long, value_name = "SECONDS", default_value_t = 15.0, value_parser = seconds)]
     pub deadline: f64,
+    /// On the streams clock: from one write of a box to its next. It must divide 60
+    #[arg(long, value_name = "SECONDS", default_value_t = 1)]
+    pub write_seconds: usize,
+    /// On the streams clock: who has the rows when a write is answered
+    #[arg(long, value_enum, default_value_t)]
+    pub ack: Ack,
     /// Kill and restart every box after the untimed ingest. Jobs then find their input as they would an old window
     #[arg(long)]
     pub power_cut: bool,
@@ -153,6 +160,8 @@ pub enum Clock {
     Ingest,
     /// Consecutive windows of one table by the wall clock: a calm one, one with a storm for each repeat, and the return
     Storm,
+    /// By the wall clock: a window of writes for each repeat, and then as many with the same rows as files
+    Streams,
 }
 
 #[derive(Clone, Copy, Debug, Default, ValueEnum)]
@@ -227,6 +236,10 @@ pub enum Preset {
     Large,
     /// The fleet's load on 12 x 25 boxes by the wall clock, with three segments struck for three windows
     Storm,
+    /// The main job's rows on 4 x 25 boxes, written each second with ack=box, against a file a minute
+    Streams,
+    /// The fleet's rows, written every 5 s with ack=grid, against a file a minute
+    FleetStreams,
 }
 
 impl Preset {
@@ -261,6 +274,10 @@ impl Preset {
                 &["--segments 80 --nodes-per-segment 25", STANDING, THIN_AND_SPARSE, "--rows 5.2e8 --faults 60"]
             }
             Self::Storm => &["--segments 12 --nodes-per-segment 25 --clock storm --mbps 20 --period 60 --rows 7.8e7"],
+            Self::Streams => &[QUARTER_GRID, "--clock streams --ack box --repeats 2"],
+            Self::FleetStreams => {
+                &[QUARTER_GRID, THIN_AND_SPARSE, "--rows 2.6e7 --clock streams --write-seconds 5 --repeats 2"]
+            }
             Self::LateRows => &[QUARTER_GRID, "--clock ingest --repeats 1 --late-share 0.01"],
         }
     }

@@ -83,7 +83,7 @@ async fn deliver(args: &Args, task: &Task, cluster: &Cluster) -> Result<()> {
 }
 
 /// Names end in their unit.
-fn figures(segments: &[Used]) -> Vec<(String, f64)> {
+pub fn figures(segments: &[Used]) -> Vec<(String, f64)> {
     let megabytes = |bytes: u64| bytes as f64 / 1e6;
     let max = |figure: fn(&Used) -> f64| segments.iter().map(figure).fold(0.0, f64::max);
     let busiest = segments.iter().map(|it| it.airtime).max_by_key(Airtime::total).unwrap_or_default();

@@ -8,6 +8,7 @@ mod meeting;
 mod session;
 mod standing;
 mod storm;
+mod streams;
 
 use std::path::Path;
 
@@ -49,11 +50,14 @@ pub async fn bench(args: Args) -> Result<()> {
         return Err(bad_input("--clock ingest runs on one machine, without faults"));
     }
     let folder = temporary_folder()?;
-    if args.clock == Clock::Storm {
+    if matches!(args.clock, Clock::Storm | Clock::Streams) {
         if args.cluster.is_some() || args.data.is_some() || args.faults > 0 || args.workload != Workload::Meters {
-            return Err(bad_input("--clock storm runs on one machine, with its own input and its own faults"));
+            return Err(bad_input("this clock runs on one machine, with its own input and without --faults"));
         }
-        return storm::run(&args, folder.path()).await;
+        return match args.clock {
+            Clock::Storm => storm::run(&args, folder.path()).await,
+            _ => streams::run(&args, folder.path()).await,
+        };
     }
     let output = folder.path().join("output.csv");
     let (task, expected_sha256) = prepare(&mut args, folder.path(), &output).await?;

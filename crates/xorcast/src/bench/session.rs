@@ -83,7 +83,7 @@ impl<'a> Session<'a> {
             timed_files.push(files.split_off(match args.clock {
                 Clock::Cold | Clock::Standing | Clock::Ingest => 0,
                 Clock::Warm => files.len().saturating_sub(1),
-                Clock::Placed | Clock::Storm => files.len(),
+                Clock::Placed | Clock::Storm | Clock::Streams => files.len(),
             }));
         }
         let step = Step::begin("Ingesting before the clock starts");

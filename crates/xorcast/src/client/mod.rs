@@ -112,6 +112,12 @@ impl Client {
         })
     }
 
+    /// Writes a stream's rows to one box, once.
+    pub async fn write(&self, node: &NodeState, path: &str, rows: Bytes) -> Result<(), Error> {
+        let request = self.request(node, Method::POST, path).body(rows).timeout(PATIENCE);
+        send(request).await.map(drop).map_err(|miss| miss.into_error(node))
+    }
+
     /// Asks one box, without a token.
     pub async fn probe(&self, node: &NodeState, path: &str) -> Result<(), Error> {
         let request = self.http.get(format!("{}{path}", node.api)).timeout(ANSWER_WAIT_MAX);

@@ -62,11 +62,11 @@ impl Calendar {
     }
 }
 
-fn now_unix_s() -> f64 {
+pub fn now_unix_s() -> f64 {
     now_unix_ms() as f64 / 1e3
 }
 
-fn time_until(unix_s: f64) -> Duration {
+pub fn time_until(unix_s: f64) -> Duration {
     Duration::from_secs_f64((unix_s - now_unix_s()).max(0.0))
 }
 
