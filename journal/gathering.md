@@ -10,7 +10,7 @@ the last files come evenly over 1 s. Each is one run, and includes the idle traf
 ## The floor
 
 A listing has 56 random bytes, in three digests and an ID, and about 100 in all. A receipt has 240. So one crossing of everything is 0.7 MB, or 0.27 s, and 24 are out of the question.
-Without the receipts' digests it is 0.25 MB. Only a leader that sees no file could do better. That needs a sync on each segment before its head moves, which costs more time than it saves.
+Without the receipts' digests it is 0.25 MB. Only a leader that sees no file could do better. [Manifests](manifests.md) says why that was not built.
 
 ## What each change gained
 
@@ -20,7 +20,7 @@ Without the receipts' digests it is 0.25 MB. Only a leader that sees no file cou
 | Gatherers, batches sent ahead to the voters, and short receipts. A batch takes a sixth of the air at most | 1.33 MB, 1.06 s | not run |
 | Intervals by the square-root rule below | 1.17 MB, 1.11 s | 1.99 MB, 1.16 s |
 | One write of the leader for each round | 1.15 MB, 1.10 s | not run |
-| Batches wait while last files are to come, and a far voter sends on those of the leader's segment | 0.58 MB, 1.11 s | not run to the close |
+| Batches wait while last files are to come, and a far voter sends on those of the leader's segment | 0.58 MB, 1.11 s | 1.14 MB, 1.16 s, with two files a box in the window and the link's cheaper health |
 
 The first three changes were not measured apart. By calculation, gathering alone would leave 17 MB at 2,000 boxes, sending ahead takes that to 0.7 MB and the calls, and short receipts take off 0.45.
 

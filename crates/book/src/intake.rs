@@ -39,7 +39,7 @@ impl State {
     }
 
     pub(crate) fn take_in(&mut self, mut command: Command) -> Verdict {
-        self.condemned.check(command.objects())?;
+        self.condemned.check_ids(command.object_ids())?;
         let (deed, subject) = (command.describe(), command.subject());
         let (mut altered, mut dropped) = (None, None);
         let sets_retention = matches!(command, Command::SetRetention { .. });

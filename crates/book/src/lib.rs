@@ -12,6 +12,7 @@
 //! | `changes` | Follows a change of input to the results that it reaches |
 //! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `recovery`, `state` | The commands |
 
+mod applier;
 mod backfills;
 mod baselines;
 mod batches;
@@ -46,6 +47,7 @@ mod troubles;
 mod volumes;
 mod yardsticks;
 
+pub use applier::Applier;
 pub use backfills::BackfillPlan;
 pub use baselines::{BASELINE_WINDOWS, Baselines};
 pub use batches::{Batch, Finished};

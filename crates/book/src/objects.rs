@@ -42,6 +42,13 @@ pub enum Owner {
         #[n(0)]
         id: Position,
     },
+    #[n(9)]
+    Manifest {
+        #[n(0)]
+        id: Position,
+        #[n(1)]
+        name: String,
+    },
 }
 
 impl From<input::Owner> for Owner {
@@ -49,6 +56,7 @@ impl From<input::Owner> for Owner {
         match owner {
             input::Owner::File { table, window, node, name } => Self::File { table, window, node, name },
             input::Owner::Lookup { table, version } => Self::Lookup { table, version },
+            input::Owner::Manifest { id, name } => Self::Manifest { id, name },
         }
     }
 }
@@ -89,7 +97,11 @@ impl Condemned {
     const IDS_MAX: usize = 65_536;
 
     pub fn check<'a>(&self, objects: impl IntoIterator<Item = &'a Object>) -> Result<(), Refusal> {
-        if objects.into_iter().any(|object| self.ids.contains_key(&object.id)) { Err(Refusal::Swept) } else { Ok(()) }
+        self.check_ids(objects.into_iter().map(|object| object.id))
+    }
+
+    pub fn check_ids(&self, mut ids: impl Iterator<Item = ObjectId>) -> Result<(), Refusal> {
+        if ids.any(|id| self.ids.contains_key(&id)) { Err(Refusal::Swept) } else { Ok(()) }
     }
 
     pub fn add(&mut self, id: ObjectId) {
@@ -146,6 +158,7 @@ impl State {
             Owner::File { table, .. } | Owner::Lookup { table, .. } => {
                 Ok(self.input.replace_object(&table, old, new, self.position)?.into())
             }
+            Owner::Manifest { id, .. } => Ok(self.input.move_manifest(id, old, new, self.position)?.into()),
             Owner::Volume { id } => changed(self.move_volume(id, old, new).ok_or(Refusal::ObjectMoved)?),
             Owner::Output { job } => changed(self.move_output(&job, old, new).ok_or(Refusal::ObjectMoved)? > 0),
         }

@@ -1,6 +1,7 @@
 //! Measures what the log costs the leader's segment on a large grid of 20 Mbit/s, in simulated time.
 //!
-//! `log_traffic [SEGMENTS [SPREAD_MS]]`: a minute's files are stored over SPREAD_MS. Receipts come with the first of them.
+//! `log_traffic [SEGMENTS [SPREAD_MS [FILES]]]`: a minute's files are stored over SPREAD_MS, and receipts come with the first
+//! of them. Each box has so many FILES in a window.
 
 #[path = "../tests/cluster/collector.rs"]
 mod collector;
@@ -23,6 +24,7 @@ const BYTES_PER_S: u64 = 2_500_000;
 async fn main() {
     let number = |place| std::env::args().nth(place).map(|word| word.parse::<u16>().expect("a number"));
     let (segments, spread) = (number(1).unwrap_or(80), Duration::from_millis(number(2).unwrap_or(1_000).into()));
+    let files = i64::from(number(3).unwrap_or(15));
     let mut cluster = Cluster::with_rate(segments, 25, Config::new(12, 1), 8 * BYTES_PER_S).founded().await;
     cluster.network.set_round_trip_between_segments(Duration::from_millis(10));
     cluster.client().propose(create_readings(), within(60)).await.unwrap();
@@ -37,15 +39,15 @@ async fn main() {
     };
     let close = async |cluster: &Cluster, first: i64| {
         let each = cluster.running.iter().map(async |(&node, it)| {
-            let receipt = it.propose(receipt(node, first..first + 15), within(300));
-            join(receipt, file(node, it, first + 14)).await.0.unwrap();
+            let receipt = it.propose(receipt(node, first..first + files), within(300));
+            join(receipt, file(node, it, first + files - 1)).await.0.unwrap();
         });
         join_all(each).await;
     };
 
     measure(&cluster, "10 s idle", wait(10)).await;
     measure(&cluster, "a minute's files", minute(&cluster, 0)).await;
-    for number in 1..14 {
+    for number in 1..files - 1 {
         minute(&cluster, number).await;
     }
     wait(1).await;
@@ -59,7 +61,7 @@ async fn main() {
     };
     measure(&cluster, "each box polls once in 10 s", join_all(cluster.running.iter().map(poll))).await;
 
-    for number in 15..29 {
+    for number in 15..14 + files {
         minute(&cluster, number).await;
     }
     cluster.crash(&[cluster.leader()]);

@@ -25,13 +25,13 @@ pub struct Hooks {
 #[async_trait]
 impl Application for Hooks {
     fn new_state(&self) -> Box<dyn StateMachine> {
-        Box::new(Machine(State::default()))
+        Box::new(Machine::new(State::default()))
     }
 
     fn load_state(&self, saved: &[u8]) -> io::Result<Box<dyn StateMachine>> {
         let state: State = cbor::decode(saved)?;
         state.input().check()?;
-        Ok(Box::new(Machine(state)))
+        Ok(Box::new(Machine::new(state)))
     }
 
     fn load_unversioned(&self, snapshot: Option<&[u8]>) -> io::Result<Box<dyn Unversioned>> {
@@ -42,7 +42,10 @@ impl Application for Hooks {
     /// Has boxes hold the command's caution, if it has one.
     async fn before_answer(&self, leadership: &Leadership, command: &[u8], verdict: &[u8]) -> Result<(), NoAnswer> {
         let (Ok(command), Ok(Ok(_))) = (cbor::decode(command), cbor::decode::<Verdict>(verdict)) else { return Ok(()) };
-        let Some(caution) = leadership.state(|Machine(state)| state.caution_after(&command)) else { return Ok(()) };
+        let (caution, missed) =
+            leadership.state(|Machine(state, _)| crate::needed_by(|| state.caution_after(&command)));
+        // The command has just had these files brought back, so this is a retry that comes minutes late.
+        let Some(caution) = missed.is_empty().then_some(caution).ok_or(NoAnswer::TimedOut)? else { return Ok(()) };
         let (context, only_keeper) = (&leadership.context, caution.only_keeper());
         let request = Request::HoldCaution(HeldCaution { entry: leadership.applied(), caution });
         let Some(keeper) = only_keeper else {

@@ -3,7 +3,6 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
@@ -18,7 +17,8 @@ use xorcast_store::Disk;
 use crate::application::Hooks;
 use crate::listed::Listed;
 use crate::machine::{Machine, Verdict};
-use crate::message::Request;
+use crate::manifests::{Manifests, needed_for};
+use crate::message::{Reply, Request};
 use crate::reads::Read;
 use crate::{
     Applied, Command, Config, Error, Interest, Job, Leadership, Owner, Refusal, Result, holders, input, service,
@@ -40,15 +40,16 @@ pub(crate) struct Shared {
     /// Of the latest term in which this box served.
     interest: Mutex<Option<(u128, Arc<Interest>)>>,
     listed: Mutex<Listed>,
+    pub manifests: Arc<Manifests>,
 }
 
 impl Shared {
     pub fn serving(&self, log: xorcast_log::Leadership) -> Leadership {
         let latest = &mut *self.interest.lock();
         latest.take_if(|(term, _)| *term < log.term());
-        let at_opening = || (log.term(), Arc::new(log.state(|Machine(state)| Interest::at_opening(state))));
+        let at_opening = || (log.term(), Arc::new(log.state(|Machine(state, _)| Interest::at_opening(state))));
         let interest = latest.get_or_insert_with(at_opening).1.clone();
-        Leadership { log, changed_results: self.changed_results.clone(), interest }
+        Leadership { log, changed_results: self.changed_results.clone(), interest, manifests: self.manifests.clone() }
     }
 
     async fn tend_holders(self: Arc<Self>, mut changed: mpsc::Receiver<Owner>) {
@@ -75,11 +76,16 @@ impl Catalog {
     pub fn start(link: Link, disk: Arc<dyn Disk>, cpu: Cpu, config: Config) -> Self {
         let log = ReplicatedLog::start(link, disk, cpu, config, Arc::new(Hooks::default()));
         let (stop, (changed_results, changed)) = (log.context.stop.clone(), mpsc::channel(CHANGED_RESULTS_MAX));
-        let shared = Arc::new(Shared { log, changed_results, interest: Mutex::default(), listed: Mutex::default() });
+        let (interest, listed, manifests) = Default::default();
+        let shared = Arc::new(Shared { log, changed_results, interest, listed, manifests });
         let served = shared.clone();
         shared.log.serve(move |_, request| service::answer(served.clone(), request));
         tokio::spawn(stop.clone().run_until_cancelled_owned(vital::task(shared.clone().tend_holders(changed))));
         Self { shared, haste: Haste::Prompt, _stop: Arc::new(stop.drop_guard()) }
+    }
+
+    pub fn manifests(&self) -> &Manifests {
+        &self.shared.manifests
     }
 
     /// For reads that every box makes again and again. They are as fresh as any, but may wait a few seconds for company.
@@ -103,11 +109,16 @@ impl Catalog {
 
     async fn propose_as_it_is(&self, command: &Command, haste: Haste, mut deadline: Instant) -> Result<Applied> {
         let (log, encoded) = (&self.shared.log, cbor::encode(command));
-        let (verdict, entry) = match comes_from_every_box(command) {
-            true => log.propose_gathered(encoded, haste, &mut deadline).await?,
-            false => log.propose(encoded, &mut deadline).await?,
+        let (applied, entry) = loop {
+            let (verdict, entry) = match comes_from_every_box(command) {
+                true => log.propose_gathered(encoded.clone(), haste, &mut deadline).await?,
+                false => log.propose(encoded.clone(), &mut deadline).await?,
+            };
+            let verdict: Verdict = cbor::decode(&verdict)?;
+            let Some(ids) = needed_for(&verdict) else { break (verdict?, entry) };
+            let unsealed: Result<(), String> = self.ask_leader(&Request::Unseal(ids.to_vec()), deadline).await?;
+            unsealed.map_err(Error::Unavailable)?;
         };
-        let applied = cbor::decode::<Verdict>(&verdict)??;
         self.secure(entry, command.is_input(), deadline).await?;
         Ok(applied)
     }
@@ -154,12 +165,13 @@ impl Catalog {
         let (mut met, request) = (self.met(), Request::Read(read));
         loop {
             let met_before = *met.borrow_and_update();
-            let (Coded::<Bytes>(answer), Coded(leader)) = match is_gathered {
+            let (answer, Coded(leader)): (Reply, _) = match is_gathered {
                 true => self.ask_gathered(&request, self.haste, deadline).await?,
                 false => self.ask_leader(&request, deadline).await?,
             };
             // A box sweeps what is unlisted. So the log must first have had all the results that this box holds.
             if met_before == Some(leader) || !matches!(request, Request::Read(Read::unlisted { .. })) {
+                let Coded(answer) = answer.map_err(Error::Unavailable)??;
                 return Ok(cbor::decode_compressed(&answer)?);
             }
             if timeout_at(deadline, met.changed()).await.is_err() {

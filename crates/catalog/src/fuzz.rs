@@ -10,13 +10,13 @@ use xorcast_store::MemoryDisk;
 
 use crate::application::Hooks;
 use crate::reads::Read;
-use crate::{Command, Intake, JobFilter, PAGE_ITEMS_MAX, State, held_results, input};
+use crate::{Applier, Command, Intake, JobFilter, PAGE_ITEMS_MAX, State, held_results, input, needed_by};
 
 pub fn run(bytes: &[u8]) {
     load_records(bytes);
     let parts = || bytes.split(|&byte| byte == SEPARATOR);
     let state = apply(parts().filter_map(|part| cbor::decode(part).ok()));
-    parts().filter_map(|part| cbor::decode::<Read>(part).ok()).for_each(|read| drop(read.answer(&state)));
+    parts().filter_map(|part| cbor::decode::<Read>(part).ok()).for_each(|read| drop(needed_by(|| read.answer(&state))));
 }
 
 /// The input as a snapshot, as a held result and as a witness's file, each time with the right digests.
@@ -46,14 +46,15 @@ fn apply(commands: impl Iterator<Item = Command>) -> State {
     let mut state = State::default();
     let digests = |output: &Output| Vec::from_iter(output.parts.iter().map(|part| part.object.digest));
     let contents = |state: &State, id: &str| {
-        let files = state.pinned_input(id).ok()?.files;
+        let (input, missed) = needed_by(|| state.pinned_input(id));
+        let files = input.ok().filter(|_| missed.is_empty())?.files;
         Some(Vec::from_iter(files.values().flatten().map(|file| file.content)))
     };
     for command in commands {
         let (before, is_forgetting) = (state.clone(), matches!(command, Command::ForgetQueries { .. }));
         // A lost file that comes again may be stored in other bytes. A job that pinned the lost one then fails.
         let replaces = matches!(&command, Command::Input(input::Command::Intake { intake: Intake::Deliver(it), .. }) if !it.replaces.is_empty());
-        _ = state.apply(command.clone());
+        _ = Applier::default().apply(&mut state, command.clone());
         for job in before.jobs(&JobFilter::default(), None, PAGE_ITEMS_MAX) {
             let Some(now) = state.job(&job.id) else {
                 assert!(is_forgetting && !job.is_running(), "only a query that has ended is ever forgotten");
@@ -64,6 +65,7 @@ fn apply(commands: impl Iterator<Item = Command>) -> State {
             let pinned = contents(&before, &job.id);
             assert!(
                 input == pinned
+                    || before.input().manifests().chain(state.input().manifests()).next().is_some()
                     || input.is_none() && !now.is_running()
                     || replaces && input.is_none() != pinned.is_none(),
                 "{command:?}: {pinned:?} became {input:?}"

@@ -7,6 +7,7 @@ use tokio::sync::mpsc;
 use xorcast_model::cbor;
 
 use crate::machine::{Machine, Verdict};
+use crate::manifests::{Manifests, needed_for};
 use crate::{Applied, Command, Interest, Owner, RecoveryChange, Result, State, is_query_id};
 
 /// Given by [`crate::Catalog::lead`]. It is of no use once lost, even if the box leads again.
@@ -16,6 +17,7 @@ pub struct Leadership {
     /// For `holders`, which finds later what does not fit in here.
     pub(crate) changed_results: mpsc::Sender<Owner>,
     pub interest: Arc<Interest>,
+    pub manifests: Arc<Manifests>,
 }
 
 impl Deref for Leadership {
@@ -35,10 +37,11 @@ impl DerefMut for Leadership {
 impl Leadership {
     /// Everything committed so far, unless another box has taken over unnoticed. The log waits for `read`.
     pub fn state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
-        self.log.state(|Machine(state)| read(state))
+        self.log.state(|Machine(state, _)| read(state))
     }
 
-    /// The same on a copy and on another thread, for a read that grows with files, windows or results.
+    /// The same on a copy and on another thread, for a read that grows with files, windows or results. One that may
+    /// look at the files of any but the open window needs [`Self::study_files`].
     pub async fn study<T: Send + 'static>(&self, read: impl FnOnce(&State) -> T + Send + 'static) -> T {
         let state = self.state(State::clone);
         self.context.cpu.planning(move || read(&state)).await
@@ -50,7 +53,13 @@ impl Leadership {
         if let Command::Commit { job, .. } = &command {
             _ = self.changed_results.try_send(Owner::Output { job: job.clone() });
         }
-        let applied = cbor::decode::<Verdict>(&self.log.propose(cbor::encode(&command)).await?)??;
+        let applied = loop {
+            let verdict: Verdict = cbor::decode(&self.log.propose(cbor::encode(&command)).await?)?;
+            match needed_for(&verdict) {
+                Some(ids) => self.unseal(ids).await?,
+                None => break verdict?,
+            }
+        };
         match (command, &applied) {
             (Command::ReplaceObject { owner: owner @ (Owner::Output { .. } | Owner::Volume { .. }), .. }, _) => {
                 _ = self.changed_results.try_send(owner);
@@ -62,7 +71,14 @@ impl Leadership {
     }
 
     pub(crate) async fn record(&self, change: RecoveryChange) -> Result<Applied> {
-        Ok(cbor::decode::<Verdict>(&self.log.record(cbor::encode(&Command::Recovery(change))).await?)??)
+        let command = cbor::encode(&Command::Recovery(change));
+        loop {
+            let verdict: Verdict = cbor::decode(&self.log.record(command.clone()).await?)?;
+            match needed_for(&verdict) {
+                Some(ids) => self.unseal_or_give_up(ids).await?,
+                None => return Ok(verdict?),
+            }
+        }
     }
 
     /// Has every box note a running job's ID. It must end before the job's commit.

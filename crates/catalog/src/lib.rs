@@ -8,7 +8,7 @@
 //! | `held_cautions`, `held_results`, `holders` | What boxes hold in case the log is lost |
 //! | `hand_in`, `restoring` | How that comes back after a forced recovery |
 //! | `message`, `service`, `reads` | What boxes ask of each other |
-//! | `catalog`, `leadership`, `listed`, `interest`, `error` | The handles that the rest of a box uses |
+//! | `catalog`, `leadership`, `listed`, `manifests`, `interest`, `error` | The handles that the rest of a box uses |
 
 mod application;
 mod catalog;
@@ -23,6 +23,7 @@ mod interest;
 mod leadership;
 mod listed;
 mod machine;
+mod manifests;
 mod message;
 mod reads;
 mod restoring;
@@ -32,6 +33,7 @@ pub use catalog::Catalog;
 pub use error::{Error, Result};
 pub use interest::Interest;
 pub use leadership::Leadership;
+pub use manifests::Manifests;
 pub use xorcast_book::*;
 // `input` has these names too, for its own part.
 pub use xorcast_book::{Applied, Caution, Command, Owner, Refusal, SincePin};

@@ -6,17 +6,23 @@ use bytes::Bytes;
 use xorcast_log::{LogIdentity, Opening, Outcome, SnapshotMeta, StateMachine, Terms, Unversioned};
 use xorcast_model::cbor;
 
-use crate::{Applied, Command, Refusal, State};
+use crate::{Applied, Applier, Command, Refusal, State};
 
 pub type Verdict = Result<Applied, Refusal>;
 
-pub struct Machine(pub State);
+pub struct Machine(pub State, pub Applier);
+
+impl Machine {
+    pub fn new(state: State) -> Self {
+        Self(state, Applier::default())
+    }
+}
 
 impl StateMachine for Machine {
     fn apply(&mut self, command: &[u8]) -> io::Result<Outcome> {
         let command: Command = cbor::decode(command)?;
         let is_idempotent = command.is_idempotent();
-        let applied = self.0.apply(command);
+        let applied = self.1.apply(&mut self.0, command);
         let verdict = cbor::encode(&applied);
         // A job is looked up again, so that thousands are not kept twice.
         let memo = if matches!(applied, Ok(Applied::Job(_))) { Bytes::new() } else { verdict.clone() };
@@ -33,10 +39,11 @@ impl StateMachine for Machine {
 
     fn begin_epoch(&mut self, epoch: u64) {
         self.0.begin_epoch(epoch);
+        self.1 = Applier::default();
     }
 
     fn fork(&self) -> Box<dyn StateMachine> {
-        Box::new(Self(self.0.clone()))
+        Box::new(Self::new(self.0.clone()))
     }
 
     fn save(&self, snapshot: &mut Vec<u8>) {
@@ -68,6 +75,6 @@ impl Unversioned for Legacy {
     }
 
     fn convert(self: Box<Self>) -> Box<dyn StateMachine> {
-        Box::new(Machine(self.0.convert()))
+        Box::new(Machine::new(self.0.convert()))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use xorcast_log::{LogId, Message, foreign};
 use xorcast_model::Digest;
@@ -10,11 +11,12 @@ use xorcast_net::Service;
 use crate::Holding;
 use crate::held_cautions::HeldCaution;
 use crate::reads::Read;
+use crate::{Position, Refusal};
 
 #[derive(Encode, Decode)]
 #[cbor(flat)]
 pub enum Request {
-    /// `(Bytes, LeaderId)`: the answer, compressed, and who gave it.
+    /// `(Reply, LeaderId)`: the answer, and who gave it.
     #[n(0)]
     Read(#[n(0)] Read),
     /// `Option<Job>`, once the job has ended, or after a while.
@@ -56,7 +58,13 @@ pub enum Request {
         #[n(1)]
         cautions: Vec<(Digest, HeldCaution)>,
     },
+    /// `Result<(), String>`, once the voters have these manifests' files back.
+    #[n(20)]
+    Unseal(#[n(0)] Vec<Position>),
 }
+
+/// A read's answer, compressed. It may need manifests that are too many, or out of reach.
+pub type Reply = Result<Result<foreign::Coded<Bytes>, Refusal>, String>;
 
 impl Message for Request {
     const SERVICE: Service = Service(17);

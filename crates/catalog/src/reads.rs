@@ -14,7 +14,7 @@ use crate::*;
 macro_rules! reads {
     ($($n:tt fn $name:ident($($at:tt $argument:ident: $type:ty),*) -> $answer:ty = |$state:ident| $body:expr;)*) => {
         #[expect(non_camel_case_types)]
-        #[derive(Encode, Decode)]
+        #[derive(Clone, Encode, Decode)]
         #[cbor(flat)]
         pub enum Read {
             $(#[n($n)] $name { $(#[n($at)] $argument: $type),* }),*
@@ -87,6 +87,13 @@ reads! {
         |state| sources.iter().any(|source| state.input().is_feeding(&table, source));
     26 fn troubles() -> Vec<Trouble> = |state| state.troubles();
     40 fn stream(0 table: String, 1 source: Source) -> Option<input::Stream> = |state| state.input().stream(&table, &source);
+    90 fn manifests_in(0 table: String, 1 window: Window) -> Vec<Manifest> = |state| state.input().manifests_in(&table, window);
+    91 fn manifests_listing(0 ids: Vec<ObjectId>) -> Vec<Option<Position>> =
+        |state| ids.into_iter().map(|id| state.input().manifest_listing(id)).collect();
+    92 fn listing_manifests(0 among: Vec<Position>) -> Option<Vec<Position>> = |state| {
+        let is_listing = |&id: &Position| state.input().manifest(id).is_some_and(|it| it.objects > 0);
+        state.input().manifests().next().map(|_| among.into_iter().filter(is_listing).collect())
+    };
 }
 
 impl Read {

@@ -11,7 +11,7 @@ use xorcast_model::Digest;
 
 use crate::catalog::Shared;
 use crate::held_cautions::{self, HeldCaution};
-use crate::message::Request;
+use crate::message::{Reply, Request};
 use crate::reads::Read;
 use crate::{Holding, Job, Leadership, held_results, restoring};
 
@@ -22,9 +22,15 @@ type Answer<T> = Result<T, NoAnswer>;
 
 pub async fn answer(shared: Arc<Shared>, request: Request) -> Bytes {
     let shared = &*shared;
-    let opening = |log| Leadership { log, changed_results: shared.changed_results.clone(), interest: Arc::default() };
+    let opening = |log| Leadership {
+        log,
+        changed_results: shared.changed_results.clone(),
+        interest: Arc::default(),
+        manifests: shared.manifests.clone(),
+    };
     match request {
         Request::Read(query) => reply(read(shared, query).await),
+        Request::Unseal(ids) => reply(unseal(shared, &ids).await),
         Request::WaitForJob(id) => reply(wait_for_job(shared, &id).await),
         Request::ListResults { unless } => reply(list_results(shared, unless).await),
         Request::HoldResults { entry, keep, discard } => reply(hold_results(shared, entry, keep, discard).await),
@@ -42,18 +48,33 @@ fn leadership(shared: &Shared) -> Answer<Leadership> {
     Ok(shared.serving(shared.log.leadership().ok_or(NoAnswer::NotLeader)?))
 }
 
-async fn read(shared: &Shared, query: Read) -> Answer<(Coded<Bytes>, Coded<LeaderId>)> {
+async fn read(shared: &Shared, query: Read) -> Answer<(Reply, Coded<LeaderId>)> {
     let leadership = leadership(shared)?;
     if let Read::job { id } = &query {
         leadership.state(|state| leadership.interest.note(state, id));
     }
     leadership.confirm().await?;
     let leader = leadership.applied().leader_id;
-    let answer = match query.is_one_lookup() {
-        true => leadership.state(|state| query.answer(state)),
-        false => leadership.study(|state| query.answer(state)).await,
+    let at_once =
+        query.is_one_lookup().then(|| leadership.state(|state| crate::needed_by(|| query.clone().answer(state))));
+    let answer = match at_once.filter(|(_, missed)| missed.is_empty()) {
+        Some((answer, _)) => Ok(answer),
+        None => leadership.study_files(move |state| query.clone().answer(state)).await,
     };
-    Ok((Coded(answer), Coded(leader)))
+    let reply = match answer {
+        Ok(answer) => Ok(Ok(Coded(answer))),
+        Err(crate::Error::Refused(refusal)) => Ok(Err(refusal)),
+        Err(error) => Err(error.to_string()),
+    };
+    Ok((reply, Coded(leader)))
+}
+
+async fn unseal(shared: &Shared, ids: &[crate::Position]) -> Answer<Result<(), String>> {
+    let leadership = leadership(shared)?;
+    tokio::select! { biased;
+        () = leadership.lost() => Err(NoAnswer::NotLeader),
+        outcome = leadership.unseal(ids) => Ok(outcome.map_err(|error| error.to_string())),
+    }
 }
 
 /// It compares each of the job's windows with what the job read.

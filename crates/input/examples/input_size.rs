@@ -1,7 +1,7 @@
 //! Measures the input's state on the full grid: 400 boxes, a file a minute each, 25 keepers a file.
 //!
 //! `input_size [BOXES [LATE [HOURS]]]`: with LATE, each file also has about 35 rows for each of so many earlier windows.
-//! Past 24 hours, input expires.
+//! Past 24 hours, input expires. Windows are sealed as a leader would, and the manifests' bytes are only counted.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -15,26 +15,46 @@ fn main() {
         (number(1).unwrap_or(400), number(2).unwrap_or(0), number(3).map_or(24, i64::from));
     let (mut input, mut position, mut log_bytes) = (Input::default(), 0, 0);
     let (mut total, mut slowest) = (Duration::ZERO, Duration::ZERO);
-    let mut apply = |command: Command| {
+    let (mut manifest_bytes, mut misses) = (0, 0);
+    let mut apply = |input: &mut Input, command: Command| {
         log_bytes += cbor::encode(&command).len();
         position += 1;
         let began = Instant::now();
-        input.apply(command, position).unwrap();
+        misses += needed_by(|| input.apply(command, position).unwrap()).1.len();
         (total, slowest) = (total + began.elapsed(), slowest.max(began.elapsed()));
+        position
     };
     let traits = Traits { window_s: 900, ..Traits::default() };
-    apply(Command::CreateTable { name: "t".into(), definition: "t".into(), traits, by: Stamp::default() });
+    apply(&mut input, Command::CreateTable { name: "t".into(), definition: "t".into(), traits, by: Stamp::default() });
     for minute in 0..hours * 60 {
         let intakes = (0..boxes).flat_map(|node| intakes(node, minute, late_windows.into()));
-        intakes.for_each(|intake| apply(Command::Intake { table: "t".into(), intake }));
+        intakes.for_each(|intake| _ = apply(&mut input, Command::Intake { table: "t".into(), intake }));
         let (agreed_unix_ms, default_retention_s, (spared, spared_versions)) =
             (minute * 60_000, Some(DEFAULT_RETENTION_S), Default::default());
-        apply(Command::Age { agreed_unix_ms, default_retention_s, spared, spared_versions });
+        let seen = apply(&mut input, Command::Age { agreed_unix_ms, default_retention_s, spared, spared_versions });
+        if input.unsealed_files() > 1 << 16 {
+            for draft in Vec::from_iter(input.drafts(agreed_unix_ms - 20 * 60_000, seen, seen).take(128)) {
+                let bytes = input.contents_of(&draft).to_bytes();
+                manifest_bytes += bytes.len();
+                let mut object = file(draft.segment.0 * 25, -minute).objects.remove(0);
+                object.placement.keepers.truncate(13);
+                apply(
+                    &mut input,
+                    Command::Sealing(Sealing::Seal(draft, Stored { object, digest: Digest::of(&bytes) })),
+                );
+            }
+        }
     }
     println!(
         "{} files: {} MB of commands in {total:?}, the slowest {slowest:?}",
         i64::from(boxes) * hours * 60,
         log_bytes / 1_000_000
+    );
+    println!(
+        "{} manifests of {} MB, {} files unsealed, {misses} false matches",
+        input.manifests().count(),
+        manifest_bytes / 1_000_000,
+        input.unsealed_files()
     );
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     status.lines().filter(|line| line.starts_with("VmRSS")).for_each(|line| println!("{line}"));
@@ -44,7 +64,7 @@ fn main() {
         let windows = BTreeSet::from_iter((hours * 4 - count..hours * 4).map(|it| Window { start_unix_s: it * 900 }));
         timed("whole windows", || windows.iter().filter(|&&it| input.wholeness("t", it, true).is_whole()).count());
         timed("files pinned", || input.read("t", &windows, &none, now).unwrap().read.totals.files as usize);
-        timed("files listed", || input.files_as_of("t", &windows, now, &none).0.len());
+        timed("files listed", || needed_by(|| input.files_as_of("t", &windows, now, &none).0.len()).0);
     }
     timed("tables of a clone", || input.clone().tables().len());
     timed("bytes of snapshot", || cbor::encode(&input).len());

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use xorcast_model::{Digest, NodeId, Object, Window, cbor};
+use xorcast_model::{Digest, NodeId, Object, ObjectId, Window, cbor};
 
-use crate::{Delivered, Doubt, File, Intake, Position, Source, Spared, Spills, TableId, Traits, Whom};
+use crate::{Delivered, Doubt, File, Intake, Position, Sealing, Source, Spared, Spills, TableId, Traits, Whom};
 
 /// Who asked, and when by the clock of the box that they asked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -121,6 +121,8 @@ pub enum Command {
         #[n(3)]
         spared_versions: BTreeSet<Position>,
     },
+    #[n(20)]
+    Sealing(#[n(0)] Sealing),
 }
 
 impl Command {
@@ -136,7 +138,7 @@ impl Command {
             }
             Self::LoadLookup { table, by, .. } => (by, format!("loaded a new version of table {table:?}")),
             Self::Intake { table, intake } => intake.describe(table)?,
-            Self::RestoreLookup { .. } | Self::NoteSpills { .. } | Self::Age { .. } => return None,
+            Self::Sealing(_) | Self::RestoreLookup { .. } | Self::NoteSpills { .. } | Self::Age { .. } => return None,
         };
         Some((by.clone(), what))
     }
@@ -168,10 +170,15 @@ impl Command {
             Self::Intake { intake: Intake::Load { files, .. }, .. } => (&[], files),
             _ => (&[], &[]),
         };
-        files
-            .iter()
-            .chain(deliveries.iter().flat_map(|it| &it.parts).map(|(_, file)| file))
-            .flat_map(|file| &file.objects)
+        let manifest = if let Self::Sealing(change) = self { change.object() } else { None };
+        let parts = deliveries.iter().flat_map(|it| &it.parts);
+        files.iter().chain(parts.map(|(_, file)| file)).flat_map(|file| &file.objects).chain(manifest)
+    }
+
+    /// The same, with those in a mended manifest.
+    pub fn object_ids(&self) -> impl Iterator<Item = ObjectId> {
+        let mended = if let Self::Sealing(Sealing::Mend(it)) = self { it.objects.as_deref() } else { None };
+        self.objects().map(|object| object.id).chain(mended.into_iter().flatten().copied())
     }
 
     pub fn opens_a_spool(&self) -> bool {
@@ -270,6 +277,10 @@ pub enum Refusal {
     #[error("the files that this receipt leaves out are not those that are listed")]
     #[n(20)]
     NeedsWholeReceipt,
+    /// It can be applied once these manifests have been unsealed.
+    #[error("the lists of some old files have yet to be fetched: try again")]
+    #[n(21)]
+    Sealed(#[n(0)] Vec<Position>),
 }
 
 fn list_doubts(files: &[(Source, Doubt)]) -> String {

@@ -15,7 +15,7 @@ pub const DEFAULT_RETENTION_S: u64 = 24 * 3600;
 /// Of one table's files that have expired. Each takes about 100 bytes.
 const FILES_REMEMBERED_MAX: usize = 1 << 17;
 /// Of a file that is pushed into every window.
-const EXPIRED_LISTINGS_MAX: usize = 128;
+pub(crate) const EXPIRED_LISTINGS_MAX: usize = 128;
 
 /// Windows by table.
 pub type Spared = BTreeMap<String, BTreeSet<Window>>;
@@ -93,12 +93,24 @@ impl TableData {
         for id in Vec::from_iter(forgotten) {
             self.spent.remove(&id);
             visited.remove(&id);
-            self.shelf.remove(id).iter().for_each(|file| self.forget(&file.listings, now));
+            self.forget_block(id, now);
         }
         visited.into_iter().for_each(|id| self.visit(id, now));
     }
 
-    fn visit(&mut self, id: BlockId, now: Position) {
+    pub fn forget_block(&mut self, id: BlockId, now: Position) {
+        let Some(manifest) = self.shelf.blocks[&id].manifest else {
+            return self.shelf.remove(id).iter().for_each(|file| self.forget(&file.listings, now));
+        };
+        for (window, listed_at) in self.shelf.drop_manifest(manifest).summary().listed_at {
+            self.note_forgotten(window, self.expiries.after(window, listed_at), now);
+        }
+    }
+
+    pub fn visit(&mut self, id: BlockId, now: Position) {
+        if let Some(manifest) = self.shelf.blocks[&id].manifest {
+            return self.shelf.release_objects_of(manifest);
+        }
         for index in 0..self.shelf.blocks[&id].files as usize {
             self.edit(Place(id, index), |_, _| {});
             let listings = &mut self.shelf.files_mut(id)[index].listings;
@@ -116,10 +128,13 @@ impl TableData {
 
     fn forget(&mut self, listings: &[Listing], now: Position) {
         for part in listings.iter().flat_map(Listing::parts).filter(|part| part.rows > 0) {
-            let end = self.expiries.end_of(&part).unwrap_or(now);
-            if let Some(expiry) = self.expiries.0.get_mut(&part.window) {
-                expiry.forgotten = Some(expiry.forgotten.map_or((now, end), |(at, through)| (at, through.max(end))));
-            }
+            self.note_forgotten(part.window, self.expiries.end_of(&part), now);
+        }
+    }
+
+    fn note_forgotten(&mut self, window: Window, counted_until: Option<Position>, now: Position) {
+        if let (Some(expiry), end) = (self.expiries.0.get_mut(&window), counted_until.unwrap_or(now)) {
+            expiry.forgotten = Some(expiry.forgotten.map_or((now, end), |(at, through)| (at, through.max(end))));
         }
     }
 }

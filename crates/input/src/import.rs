@@ -58,7 +58,8 @@ impl Input {
         data.sources.extend(facts.sources);
         for (window, known) in facts.windows {
             let own = data.window_mut(window);
-            (own.vouchers, own.changed_at) = (known.vouchers, known.changed_at);
+            known.vouchers.into_iter().for_each(|(source, voucher)| _ = own.vouchers.insert(source, voucher));
+            own.changed_at = known.changed_at;
             (own.keep_from_unix_ms, own.is_dated) = (known.keep_from_unix_ms, known.is_dated);
             own.is_called_refilled = known.is_called_refilled;
         }

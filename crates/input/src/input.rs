@@ -58,6 +58,7 @@ impl Input {
                 spills.0.into_iter().for_each(|run| known.add_run(run));
                 changed(true)
             }
+            Command::Sealing(change) => self.change_sealing(change, now),
             Command::Intake { table, intake } => self.windowed_mut(&table)?.take_in(intake, now),
             Command::Age { agreed_unix_ms, default_retention_s, spared, spared_versions } => {
                 let did_date = self.date(agreed_unix_ms);

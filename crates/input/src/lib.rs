@@ -4,6 +4,8 @@
 //! for its windows is a function of its facts (`effect`). Every change to a file goes through `TableData::edit`, which
 //! keeps the sum of that function for each window. So no command draws a conclusion that another must remember to undo,
 //! and neither `wholeness` nor `reading` looks at any file.
+//!
+//! On a large grid the files of old windows leave the voters (`manifest`, `sealing`). No rule knows of that.
 
 mod calendar;
 mod command;
@@ -12,6 +14,7 @@ mod delivery;
 mod effect;
 mod expiry;
 mod file;
+mod fingerprints;
 pub mod import;
 mod input;
 mod intake;
@@ -21,6 +24,7 @@ mod listing;
 mod live;
 mod load;
 mod lookup;
+mod manifest;
 mod marks;
 mod objects;
 mod operator;
@@ -28,6 +32,7 @@ pub mod persistent;
 mod reading;
 mod receipt;
 mod recovery;
+mod sealing;
 mod shelf;
 mod short_receipt;
 mod shortfall;
@@ -36,6 +41,7 @@ mod spans;
 mod spills;
 mod stream;
 mod table;
+mod vouchers;
 mod wholeness;
 mod window;
 mod withdrawal;
@@ -51,10 +57,12 @@ pub use left_out::{LeftOut, ListedFile};
 pub use live::{NamedFile, Withdrawals};
 pub use load::{LOAD_PARTS_MAX, too_large};
 pub use lookup::LookupVersion;
+pub use manifest::{Manifest, Mended, Sealed, Stored, needed_by};
 pub use marks::{Mark, Marks};
 pub use objects::Owner;
 pub use reading::{Reading, SincePin, WindowState};
 pub use recovery::{Caution, POSITION_BITS, WithdrawnFile, was_recovered_between};
+pub use sealing::{Draft, Sealing};
 pub use short_receipt::Line;
 pub use shortfall::{Cause, Doubt, RefusedFile, Shortfall, Wholeness};
 pub use source::{Source, Whom};

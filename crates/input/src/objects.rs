@@ -6,6 +6,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Object, ObjectId, Window};
 
+use crate::file::FileFacts;
 use crate::listing::Listing;
 use crate::table::TableData;
 use crate::{Applied, Input, Position, Refusal, changed};
@@ -31,6 +32,13 @@ pub enum Owner {
         #[n(1)]
         version: Position,
     },
+    #[n(2)]
+    Manifest {
+        #[n(0)]
+        id: Position,
+        #[n(1)]
+        name: String,
+    },
 }
 
 impl TableData {
@@ -44,26 +52,35 @@ impl TableData {
         let table = || self.table.name.clone();
         let lookups =
             self.lookup_objects().map(move |(version, it)| (Owner::Lookup { table: table(), version }, it.clone()));
-        let blocks =
-            self.shelf.blocks.iter().rev().filter(move |(_, block)| block.windows > 0 && block.changed_at >= since);
-        let listings = self.files_in(blocks.map(|(&id, _)| id)).flat_map(|(_, file)| file.listings);
-        let listings = listings.filter(|listing| !listing.head.is_written_off);
-        lookups.chain(listings.flat_map(move |listing| {
-            let mut last_windows = BTreeMap::new();
-            listing.parts().for_each(|part| last_windows.extend(part.wholes().map(|object| (object.id, part.window))));
-            let Listing { head, objects, .. } = listing;
-            objects.into_iter().filter_map(move |object| {
-                let window = *last_windows.get(&object.id)?;
-                Some((Owner::File { table: table(), window, node: head.node, name: head.name.clone() }, object))
-            })
-        }))
+        let blocks = self.shelf.blocks.iter().rev().filter(move |(_, it)| it.is_in_use() && it.changed_at >= since);
+        let files = self.files_in(blocks.map(|(&id, _)| id));
+        lookups.chain(files.flat_map(|(_, file)| objects_of(&self.table.name, file)))
     }
 }
 
+/// Each is whole, and none was written off.
+pub(crate) fn objects_of(table: &str, file: FileFacts) -> impl Iterator<Item = (Owner, Object)> {
+    file.listings.into_iter().filter(|listing| !listing.head.is_written_off).flat_map(move |listing| {
+        let mut last_windows = BTreeMap::new();
+        listing.parts().for_each(|part| last_windows.extend(part.wholes().map(|object| (object.id, part.window))));
+        let Listing { head, objects, .. } = listing;
+        objects.into_iter().filter_map(move |object| {
+            let window = *last_windows.get(&object.id)?;
+            Some((Owner::File { table: table.to_owned(), window, node: head.node, name: head.name.clone() }, object))
+        })
+    })
+}
+
 impl Input {
+    /// Where there are manifests, it is also true of about one in a thousand others.
     pub fn lists(&self, id: ObjectId) -> bool {
-        self.tables.values().any(|data| data.shelf.blocks_listing(id).next().is_some())
+        self.shelves().any(|shelf| shelf.may_list(id))
             || self.tables.values().flat_map(|data| data.lookup_objects()).any(|(_, object)| object.id == id)
+    }
+
+    /// While that manifest [has objects](crate::Manifest::objects), [`Self::lists`] stays true of this one.
+    pub fn manifest_listing(&self, id: ObjectId) -> Option<Position> {
+        self.shelves().find_map(|shelf| shelf.manifests_listing(id).next())
     }
 
     pub fn object_count(&self) -> usize {
@@ -71,9 +88,27 @@ impl Input {
     }
 
     /// Those of lookup tables, and at least those of the files that have changed from `since` on, newest first. Each is
-    /// whole, and none was written off. This unpacks files, so walk a clone.
+    /// whole, and none was written off. This unpacks files, so walk a clone. A manifest stands for its files.
     pub fn objects_since(&self, since: Position) -> impl Iterator<Item = (Owner, Object)> {
-        self.tables.values().flat_map(move |data| data.objects_since(since))
+        let manifests = self.shelves().flat_map(move |shelf| {
+            let changed = shelf.manifests.values().filter(move |it| shelf.blocks[&it.block].changed_at >= since);
+            changed.map(|it| (Owner::Manifest { id: it.id, name: it.to_string() }, it.stored.object.clone()))
+        });
+        manifests.chain(self.tables.values().flat_map(move |data| data.objects_since(since)))
+    }
+
+    /// Moves a manifest after repair, if it is still where `old` says.
+    pub fn move_manifest(
+        &mut self,
+        id: Position,
+        old: &Object,
+        new: &Object,
+        now: Position,
+    ) -> Result<Applied, Refusal> {
+        let manifest = self.manifest(id).filter(|it| [old, new].contains(&&it.stored.object));
+        let manifest = manifest.ok_or(Refusal::ObjectMoved)?.clone();
+        self.home_of(&manifest).shelf.move_manifest(id, new.clone(), now);
+        changed(manifest.stored.object != *new)
     }
 
     /// Moves an object after repair, if it is still where `old` says. All excerpts of it go together.

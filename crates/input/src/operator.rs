@@ -105,7 +105,9 @@ impl TableData {
                 if !self.windows.contains_key(&window) {
                     self.renew(window, true);
                 }
-                self.window_mut(window).vouchers.entry(source).or_insert(Voucher::Operator);
+                let vouchers = &mut self.window_mut(window).vouchers;
+                let voucher = vouchers.get(&source).unwrap_or(Voucher::Operator);
+                vouchers.insert(source, voucher);
             } else if only.is_none() {
                 self.source_mut(&source).excused_before = facts.excused_before.max(Some(before));
             }

@@ -57,6 +57,12 @@ pub mod set {
 #[cbor(transparent)]
 pub struct Shared<T: Cbor>(#[cbor(n(0), with = "cbor::shared")] Arc<T>);
 
+impl<T: Cbor> Shared<T> {
+    pub fn new(value: T) -> Self {
+        Self(Arc::new(value))
+    }
+}
+
 impl<T: Cbor> Deref for Shared<T> {
     type Target = T;
 

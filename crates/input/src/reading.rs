@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, SegmentId, Window};
 
 use crate::listing::{Part, join};
-use crate::shelf::hint_of_push;
+use crate::shelf::{BlockId, hint_of_push};
 use crate::table::TableData;
 use crate::window::SegmentPart;
-use crate::{Content, File, Input, LeftOut, ListedFile, PAGE_ITEMS_MAX, Position, Refusal, Source, TableId, Totals};
+use crate::{
+    Content, File, Input, LeftOut, ListedFile, Manifest, PAGE_ITEMS_MAX, Position, Refusal, Source, TableId, Totals,
+};
 
 /// Some windows of a table, less what is left out, as they were at a position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -80,9 +82,16 @@ impl TableData {
         windows.iter().filter_map(|window| self.windows.get(window)).flat_map(|facts| &facts.segments)
     }
 
+    /// A segment that is left out may be dark, and its manifests out of reach.
+    fn blocks_outside(&self, windows: &BTreeSet<Window>, left_out: &Segments) -> BTreeSet<BlockId> {
+        let (blocks, missed) = crate::needed_by(|| self.blocks_in(windows.iter().copied(), |_| true));
+        missed.iter().filter(|it| !it.segments.iter().all(|it| left_out.contains(it))).for_each(Manifest::miss);
+        blocks
+    }
+
     pub fn pushed_file(&self, window: Window, source: &Source, name: &str) -> Option<File> {
-        let (holder, blocks) = (source.holder(), self.shelf.blocks_with(hint_of_push(window, name)));
-        self.files_in(blocks.filter(|(_, it)| **it == holder).map(|(id, _)| id)).find_map(|(_, file)| {
+        let blocks = self.shelf.blocks_of_holders(hint_of_push(window, name), |it| *it == source.holder());
+        self.files_in(blocks.map(|(id, _)| id)).find_map(|(_, file)| {
             let part = file.live_parts(&self.expiries).find(|part| part.window == window && part.head.name == name)?;
             Some(part.file(file.blake3))
         })
@@ -228,7 +237,7 @@ impl Input {
                 && !data.expiries.has_taken(part)
         };
         let (mut files, mut content) = (Vec::new(), Content::default());
-        for id in data.blocks_in(windows.iter().copied(), |_| true) {
+        for id in data.blocks_outside(windows, left_out.segments) {
             for file in data.shelf.files(id).iter() {
                 let is_read =
                     |part: &Part| left_out.files.is_none() || !left_out.has(&ListedFile::of(part, file.blake3));

@@ -163,7 +163,7 @@ impl TableData {
             });
             // Its source owes those receipts again, so that an operator can stand in for one that is gone.
             for &window in listed.range(first..) {
-                self.window_mut(window).vouchers.retain(|it, _| it.holder() != source.holder());
+                self.window_mut(window).vouchers.remove_of(&source.holder());
             }
         }
         windows.iter().for_each(|window| self.windows.get_mut(window).into_iter().for_each(|it| it.vouchers.clear()));

@@ -13,7 +13,11 @@ use xorcast_model::wire::Malformed;
 use xorcast_model::{Digest, ObjectId, Window, cbor};
 
 use crate::file::FileFacts;
-use crate::{Position, Source, persistent};
+use crate::fingerprints::Fingerprints;
+use crate::persistent::{self, Shared};
+use crate::{Manifest, Position, Source};
+
+mod sealed;
 
 const BLOCK_FILES_MAX: usize = 16;
 /// A long history must not slow down the files that follow it.
@@ -22,7 +26,7 @@ const OPEN_BLOCKS_MAX: usize = 256;
 
 pub(crate) type BlockId = u32;
 /// A short hash by which to look for a file. Others may have it too.
-pub(crate) type Hint = u32;
+pub(crate) type Hint = u64;
 
 /// A file's block, and its place in that. It stays there until the whole block is forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +37,7 @@ pub(crate) struct Shelf {
     #[cbor(n(0), with = "persistent::map")]
     pub blocks: OrdMap<BlockId, Block>,
     #[cbor(n(1), with = "persistent::set")]
-    hints: OrdSet<(Hint, BlockId)>,
+    hints: OrdSet<(u32, BlockId)>,
     /// An ID is in two halves, which saves a quarter of the room.
     #[cbor(n(2), with = "persistent::set")]
     objects: OrdSet<([u32; 2], BlockId)>,
@@ -45,6 +49,17 @@ pub(crate) struct Shelf {
     /// The entries of `objects` that are not the first of their ID.
     #[cbor(n(5), default)]
     repeated_objects: usize,
+    #[cbor(n(6), with = "persistent::map")]
+    pub manifests: OrdMap<Position, Shared<Manifest>>,
+    /// A false match costs a manifest's trip through the log. With three million files, that is 15 a day.
+    #[n(7)]
+    sealed_hints: Fingerprints<5>,
+    /// A false match keeps a pack until that manifest's windows expire.
+    #[n(8)]
+    sealed_objects: Fingerprints<4>,
+    /// Those that hold the manifests.
+    #[cbor(n(9), with = "persistent::set")]
+    manifest_objects: OrdSet<ObjectId>,
     /// Empty between commands.
 
     #[cbor(skip)]
@@ -67,6 +82,29 @@ pub(crate) struct Block {
     pub changed_at: Position,
     #[cbor(n(4), with = "cbor::shared")]
     packed: Bytes,
+    /// Then it stands for all of that manifest's blocks, and has no holder and no bytes.
+    #[n(5)]
+    pub manifest: Option<Position>,
+}
+
+impl Block {
+    /// It is here, and of a kept window.
+    pub fn is_in_use(&self) -> bool {
+        self.manifest.is_none() && self.windows > 0
+    }
+
+    pub fn check(&self) -> Result<(), Malformed> {
+        cbor::decode_compressed::<Vec<FileFacts>>(&self.packed).map(drop)
+    }
+
+    pub fn unpack(&self) -> Vec<FileFacts> {
+        cbor::decode_compressed(&self.packed).expect("it was packed here, or checked")
+    }
+
+    pub fn pack(&mut self, files: &[FileFacts]) {
+        // A compressor leaves room for the worst case, which would stay allocated.
+        self.packed = Bytes::copy_from_slice(&cbor::encode_compressed(files));
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -76,31 +114,38 @@ struct OpenBlock {
     indexed: Option<Keys>,
 }
 
-type Keys = (BTreeSet<Hint>, BTreeSet<[u32; 2]>);
+type Keys = (BTreeSet<u32>, BTreeSet<[u32; 2]>);
 
 pub(crate) fn hint_of_bytes(digest: Digest) -> Hint {
-    xxhash_rust::xxh3::xxh3_64(&digest.0) as Hint
+    xxhash_rust::xxh3::xxh3_64(&digest.0)
 }
 
 pub(crate) fn hint_of_push(window: Window, name: &str) -> Hint {
-    xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), window.start_unix_s as u64) as Hint
+    xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), window.start_unix_s as u64)
 }
 
 fn halves(ObjectId(id): ObjectId) -> [u32; 2] {
     [(id >> 32) as u32, id as u32]
 }
 
-fn keys_of(files: &[FileFacts]) -> Keys {
-    let listings = || files.iter().flat_map(|file| &file.listings);
-    let pushed = listings().filter(|it| !it.head.is_by_time).flat_map(|it| it.parts());
+/// Tests number their objects.
+fn hash_of(ObjectId(id): ObjectId) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&id.to_le_bytes())
+}
+
+fn hints_of(files: &[FileFacts]) -> impl Iterator<Item = Hint> {
+    let pushed =
+        files.iter().flat_map(|file| &file.listings).filter(|it| !it.head.is_by_time).flat_map(|it| it.parts());
     let pushed = pushed.map(|part| hint_of_push(part.window, &part.head.name));
-    let hints = files
-        .iter()
-        .flat_map(|file| file.unpacked.into_iter().chain([file.sha256]))
-        .map(hint_of_bytes)
-        .chain(pushed)
-        .collect();
-    (hints, listings().flat_map(|it| &it.objects).map(|object| halves(object.id)).collect())
+    files.iter().flat_map(|file| file.unpacked.into_iter().chain([file.sha256])).map(hint_of_bytes).chain(pushed)
+}
+
+fn objects_of(files: &[FileFacts]) -> impl Iterator<Item = ObjectId> {
+    files.iter().flat_map(|file| &file.listings).flat_map(|it| &it.objects).map(|object| object.id)
+}
+
+fn keys_of(files: &[FileFacts]) -> Keys {
+    (hints_of(files).map(|hint| hint as u32).collect(), objects_of(files).map(halves).collect())
 }
 
 fn reindex<K: Ord + Copy>(index: &mut OrdSet<(K, BlockId)>, id: BlockId, old: &BTreeSet<K>, new: &BTreeSet<K>) {
@@ -112,27 +157,66 @@ impl Shelf {
     pub fn files(&self, id: BlockId) -> Cow<'_, [FileFacts]> {
         match self.open.get(&id) {
             Some(open) => Cow::Borrowed(&open.files),
-            None => {
-                Cow::Owned(cbor::decode_compressed(&self.blocks[&id].packed).expect("it was packed here, or checked"))
-            }
+            None => Cow::Owned(self.blocks[&id].unpack()),
         }
     }
 
     pub fn check(&self) -> Result<(), Malformed> {
-        self.blocks.values().try_for_each(|it| cbor::decode_compressed::<Vec<FileFacts>>(&it.packed).map(drop))
+        self.blocks.values().filter(|it| it.manifest.is_none()).try_for_each(Block::check)
+    }
+
+    /// Whether a block is of a holder that is meant. A manifest that has such a block is missed.
+    pub fn is_of(&self, id: BlockId, is_meant: impl Fn(&Source) -> bool) -> bool {
+        let block = &self.blocks[&id];
+        let Some(manifest) = block.manifest.map(|it| &self.manifests[&it]) else { return is_meant(&block.holder) };
+        if manifest.summary().holders.iter().any(is_meant) {
+            manifest.miss();
+        }
+        false
     }
 
     /// Each with its holder.
     pub fn blocks_with(&self, hint: Hint) -> impl Iterator<Item = (BlockId, &Source)> {
+        self.blocks_of_holders(hint, |_| true)
+    }
+
+    pub fn blocks_of_holders(
+        &self,
+        hint: Hint,
+        is_meant: impl Fn(&Source) -> bool,
+    ) -> impl Iterator<Item = (BlockId, &Source)> {
+        self.sealed_hints.find(hint).for_each(|it| _ = self.is_of(self.manifests[&it].block, &is_meant));
+        self.unsealed_blocks_with(hint).filter(move |(_, holder)| is_meant(holder))
+    }
+
+    pub fn unsealed_blocks_with(&self, hint: Hint) -> impl Iterator<Item = (BlockId, &Source)> {
+        let hint = hint as u32;
         self.hints.range((hint, 0)..=(hint, BlockId::MAX)).map(|&(_, id)| (id, &self.blocks[&id].holder))
     }
 
     pub fn blocks_listing(&self, object: ObjectId) -> impl Iterator<Item = BlockId> {
+        self.manifests_listing(object).for_each(|it| self.manifests[&it].miss());
+        self.unsealed_blocks_listing(object)
+    }
+
+    fn unsealed_blocks_listing(&self, object: ObjectId) -> impl Iterator<Item = BlockId> {
         self.objects.range((halves(object), 0)..=(halves(object), BlockId::MAX)).map(|&(_, id)| id)
     }
 
+    /// Some may not.
+    pub fn manifests_listing(&self, object: ObjectId) -> impl Iterator<Item = Position> {
+        self.sealed_objects.find(hash_of(object))
+    }
+
+    pub fn may_list(&self, object: ObjectId) -> bool {
+        self.unsealed_blocks_listing(object).next().is_some()
+            || self.manifest_objects.contains(&object)
+            || self.manifests_listing(object).next().is_some()
+    }
+
     pub fn object_count(&self) -> usize {
-        self.objects.len().saturating_sub(self.repeated_objects)
+        let sealed: usize = self.manifests.values().map(|it| 1 + it.objects as usize).sum();
+        self.objects.len().saturating_sub(self.repeated_objects) + sealed
     }
 
     /// Keeps a block unpacked for the rest of the command.
@@ -179,6 +263,11 @@ impl Shelf {
         begun.filter(|id| self.blocks.contains_key(id)).collect()
     }
 
+    pub fn all_begun_in(&self, window: Window) -> impl Iterator<Item = BlockId> {
+        let own = self.begun.range((window, Source::default())..).take_while(move |(key, _)| key.0 == window);
+        own.flat_map(|(_, ids)| ids).copied().filter(|id| self.blocks.get(id).is_some_and(Block::is_in_use))
+    }
+
     /// The window's next file begins a new block.
     pub fn close(&mut self, window: Window) {
         let own = self.begun.range((window, Source::default())..).take_while(|(key, _)| key.0 == window);
@@ -203,8 +292,7 @@ impl Shelf {
                 [new.1.difference(&old.1), old.1.difference(&new.1)].map(|it| it.filter(is_shared).count());
             self.repeated_objects = (self.repeated_objects + added).saturating_sub(removed);
             reindex(&mut self.objects, id, &old.1, &new.1);
-            // A compressor leaves room for the worst case, which would stay allocated.
-            self.blocks[&id].packed = Bytes::copy_from_slice(&cbor::encode_compressed(&files));
+            self.blocks[&id].pack(&files);
             self.changed.insert(id);
         }
     }

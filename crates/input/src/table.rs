@@ -131,12 +131,16 @@ impl TableData {
     pub fn blocks_of(&self, source: &Source, hint: Hint) -> Vec<BlockId> {
         let own = source.holder();
         let is_meant = |holder: &Source| *holder == own || (source.name == Source::INGEST && holder.node == own.node);
-        let blocks = self.shelf.blocks_with(hint).filter(|(_, holder)| is_meant(holder));
+        let blocks = self.shelf.blocks_of_holders(hint, is_meant);
         blocks.sorted_by_key(|&(_, holder)| (*holder != own, holder)).map(|(id, _)| id).collect()
     }
 
     pub fn find(&mut self, source: &Source, sha256: Digest) -> Option<Place> {
-        self.blocks_of(source, hint_of_bytes(sha256)).into_iter().find_map(|id| self.find_in(id, sha256))
+        // What a receipt names is nearly always here, so that costs no search of the manifests.
+        let (hint, own) = (hint_of_bytes(sha256), source.holder());
+        let near = self.shelf.unsealed_blocks_with(hint).find(|(_, holder)| **holder == own).map(|(id, _)| id);
+        near.and_then(|id| self.find_in(id, sha256))
+            .or_else(|| self.blocks_of(source, hint).into_iter().find_map(|id| self.find_in(id, sha256)))
     }
 
     pub fn find_in(&mut self, id: BlockId, sha256: Digest) -> Option<Place> {
@@ -190,7 +194,7 @@ impl TableData {
     ) -> BTreeSet<BlockId> {
         let mut blocks = BTreeSet::new();
         windows.into_iter().filter_map(|it| self.windows.get(&it)).for_each(|facts| blocks.extend(facts.blocks.keys()));
-        blocks.retain(|id| is_meant(&self.shelf.blocks[id].holder));
+        blocks.retain(|&id| self.shelf.is_of(id, &is_meant));
         blocks
     }
 
@@ -233,7 +237,7 @@ impl TableData {
         outcome
     }
 
-    fn tally(&mut self, window: Window, block: BlockId, effect: Effect, is_added: bool) {
+    pub fn tally(&mut self, window: Window, block: BlockId, effect: Effect, is_added: bool) {
         let add = |sum: &mut Content, content| if is_added { *sum += content } else { *sum -= content };
         self.touched.insert(window);
         match effect {

@@ -117,16 +117,15 @@ impl TableData {
     }
 
     pub fn voucher(&self, source: &Source, window: Window) -> Option<Voucher> {
-        let own = self.windows.get(&window).and_then(|facts| facts.vouchers.get(source)).copied();
+        let own = self.windows.get(&window).and_then(|facts| facts.vouchers.get(source));
         own.or_else(|| standing_voucher(self.sources.get(source)?, window))
     }
 
-    /// The same for every source. Both lists are sorted, so this looks nothing up.
+    /// The same for every source.
     fn vouchers(&self, window: Window) -> impl Iterator<Item = (&Source, &SourceFacts, Option<Voucher>)> {
-        let mut own = self.windows.get(&window).into_iter().flat_map(|facts| &facts.vouchers).peekable();
+        let own = self.windows.get(&window).map(|facts| &facts.vouchers);
         self.sources.iter().map(move |(source, facts)| {
-            while own.next_if(|&(it, _)| it < source).is_some() {}
-            let own = own.next_if(|&(it, _)| it == source).map(|(_, &voucher)| voucher);
+            let own = own.and_then(|vouchers| vouchers.get(source));
             (source, facts, own.or(standing_voucher(facts, window)))
         })
     }

@@ -9,13 +9,14 @@ use xorcast_model::{Digest, NodeId, SegmentId, Window};
 use crate::effect::Note;
 use crate::listing::Part;
 use crate::shelf::BlockId;
+use crate::vouchers::Vouchers;
 use crate::{Content, Position, Source, persistent, was_recovered_between};
 
 /// A window that is kept. All of this goes when it expires.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub(crate) struct WindowFacts {
     #[n(0)]
-    pub vouchers: BTreeMap<Source, Voucher>,
+    pub vouchers: Vouchers,
     /// When a listing last began or ended.
     #[n(1)]
     pub changed_at: Position,

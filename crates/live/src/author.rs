@@ -39,8 +39,9 @@ impl Live {
                 continue;
             }
             let (heard_unix_ms, usual) = ((self.unix_ms)(), usuals.lock().clone());
-            let (position, briefing) =
-                lead.study(move |state| (state.position(), Briefing::of(state, heard_unix_ms / 1000, &usual))).await;
+            let studied =
+                lead.study_files(move |state| (state.position(), Briefing::of(state, heard_unix_ms / 1000, &usual)));
+            let Ok((position, briefing)) = studied.await else { continue };
             let is_new = written.as_ref() != Some(&briefing);
             if !(is_new || confirmed_at.elapsed() >= CONFIRMATION_INTERVAL) || lead.confirm().await.is_err() {
                 continue;

@@ -17,6 +17,9 @@ pub struct Config {
     /// The fewest entries between two snapshots, and how many are kept behind one for followers that lag.
     pub compaction_entries: u64,
     pub command_bytes_max: usize,
+    /// Past this many files, those of windows that have been quiet for a while leave the voters for manifests.
+    pub unsealed_files_max: usize,
+    pub seal_after: Duration,
 }
 
 impl Config {
@@ -30,6 +33,8 @@ impl Config {
             replace_after: Duration::from_secs(20),
             compaction_entries: 2_000,
             command_bytes_max: 8 << 20,
+            unsealed_files_max: 1 << 16,
+            seal_after: Duration::from_secs(20 * 60),
         }
     }
 }

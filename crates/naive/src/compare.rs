@@ -51,10 +51,11 @@ impl Play {
 
     /// A sweep may delete no object of a file that counts, and every object of a window that has expired since.
     fn check_objects(&mut self) -> Check {
-        let Log { state, model, objects, .. } = &mut self.log;
+        let Log { state, sealed, model, objects, .. } = &mut self.log;
         for window in WINDOWS {
             let ids = Vec::from_iter(real::files(state, window).iter().flat_map(|file| &file.objects).map(|it| it.id));
-            ensure!(state.unlisted(&ids).is_empty(), Kind::Objects, "a sweep would delete rows of window {window}");
+            let voters = sealed.as_ref().map_or(&*state, |it| &it.state);
+            ensure!(voters.unlisted(&ids).is_empty(), Kind::Objects, "a sweep would delete rows of window {window}");
             ids.into_iter().for_each(|id| _ = objects.entry(id).or_insert((window, model.now)));
         }
         let gone = Vec::from_iter(objects.iter().filter(|(_, it)| model.was_emptied_since(it.0, it.1)).map(|it| *it.0));

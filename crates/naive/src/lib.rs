@@ -12,6 +12,7 @@ mod play;
 mod promise;
 mod real;
 mod results;
+mod sealing;
 mod step;
 mod waiting;
 
@@ -24,6 +25,9 @@ use step::Step;
 
 /// How often each kind of outcome came up.
 pub type Counts = BTreeMap<&'static str, u64>;
+/// These histories take several times as long.
+const SEALED_EVERY: u64 = 16;
+
 type Check<T = ()> = Result<T, (Kind, String)>;
 
 /// What the real state got wrong.
@@ -69,7 +73,7 @@ pub fn play_seed(seed: u64) -> Result<Counts, Failure> {
 }
 
 fn play(seed: u64, history: &[Step]) -> Result<Counts, Failure> {
-    let mut play = Play::new(history);
+    let mut play = Play::new(history, seed.is_multiple_of(SEALED_EVERY));
     for (index, step) in history.iter().enumerate() {
         let checked =
             catch_unwind(AssertUnwindSafe(|| play.step(step))).unwrap_or(Err((Kind::Panic, "see above".into())));

@@ -14,6 +14,7 @@ use crate::model::Model;
 use crate::promise::Told;
 use crate::real::{self, Sender, TABLE};
 use crate::results::{Job, Jobs, Read};
+use crate::sealing::SealedState;
 use crate::step::*;
 use crate::{Check, Counts, Kind, ensure};
 
@@ -26,12 +27,27 @@ const TURNS_MAX: usize = 40;
 #[derive(Clone, Default)]
 pub struct Log {
     pub state: State,
+    /// If there is one, `state` is only a copy of it that has all its files back.
+    pub sealed: Option<SealedState>,
     pub model: Model,
     pub jobs: Jobs,
     /// Where and when each was first seen.
     pub objects: BTreeMap<ObjectId, (Window, Time)>,
     told: usize,
     cautions: usize,
+}
+
+impl Log {
+    fn apply(&mut self, command: Command) -> Result<Applied, Refusal> {
+        let Some(sealed) = &mut self.sealed else { return self.state.apply(command) };
+        let verdict = sealed.apply(command);
+        self.state = sealed.unsealed();
+        verdict
+    }
+
+    fn states(&mut self) -> impl Iterator<Item = &mut State> {
+        [&mut self.state].into_iter().chain(self.sealed.as_mut().map(|it| &mut it.state))
+    }
 }
 
 #[derive(Default)]
@@ -52,10 +68,11 @@ pub struct Play {
 }
 
 impl Play {
-    pub fn new(history: &[Step]) -> Self {
+    pub fn new(history: &[Step], is_sealed: bool) -> Self {
         let now_unix_ms = real::window(WINDOWS.end).start_unix_s * 1000 + PAUSE_MS;
         let mut play = Self { now_unix_ms, digests: real::digests(history), ..Self::default() };
-        play.log.state.apply(real::lookup_table()).expect("the state is empty");
+        play.log.sealed = is_sealed.then(SealedState::default);
+        play.log.apply(real::lookup_table()).expect("the state is empty");
         play.past.push(play.log.clone());
         play.request(&Action::LoadLookup, 0).expect("the table is there");
         play.past.clear();
@@ -125,8 +142,7 @@ impl Play {
     }
 
     fn apply(&mut self, command: Command) -> Result<Applied, Refusal> {
-        let applied =
-            self.log.state.apply(cbor::decode(&cbor::encode(&command)).expect("a command can be read back"))?;
+        let applied = self.log.apply(cbor::decode(&cbor::encode(&command)).expect("a command can be read back"))?;
         self.cautions.extend(self.log.state.caution_after(&command));
         Ok(applied)
     }
@@ -146,7 +162,8 @@ impl Play {
     }
 
     fn commit(&mut self) {
-        for job in self.log.jobs.0.iter_mut() {
+        let mut jobs = std::mem::take(&mut self.log.jobs);
+        for job in jobs.0.iter_mut() {
             if self.log.state.is_running(&job.id) {
                 let (output, stats) = (Output { parts: Vec::new() }, Default::default());
                 let commit = Command::Commit {
@@ -157,15 +174,11 @@ impl Play {
                     unix_ms: self.now_unix_ms,
                     yardstick: None,
                 };
-                job.is_committed = self
-                    .log
-                    .state
-                    .apply(commit)
-                    .ok()
-                    .and_then(Applied::into_job)
-                    .is_some_and(|it| it.output().is_some());
+                job.is_committed =
+                    self.log.apply(commit).ok().and_then(Applied::into_job).is_some_and(|it| it.output().is_some());
             }
         }
+        self.log.jobs = jobs;
     }
 
     fn catch_up(&mut self) -> Check {
@@ -179,7 +192,7 @@ impl Play {
     }
 
     fn expire(&mut self, window: Window) {
-        let Log { state, model, jobs, .. } = &mut self.log;
+        let Log { state, jobs, .. } = &self.log;
         let reads_rows = |schedule: Option<Schedule>| schedule.and_then(Schedule::below).is_none();
         let is_read = jobs
             .0
@@ -187,18 +200,21 @@ impl Play {
             .any(|it| state.is_running(&it.id) && reads_rows(it.schedule) && it.windows().contains(&window));
         for expiring in [None, Some(window)] {
             self.now_unix_ms += PAUSE_MS;
-            state.apply(real::aging(self.now_unix_ms, expiring)).expect("input can always age");
+            self.log.apply(real::aging(self.now_unix_ms, expiring)).expect("input can always age");
         }
         if !is_read {
+            let model = &mut self.log.model;
             model.apply(&Action::Expire(window), model.now, model.traits());
             self.tell(&Action::Expire(window), true);
         }
     }
 
     fn restart(&mut self) -> Check {
-        let snapshot = cbor::encode(&self.log.state);
-        self.log.state = cbor::decode(&snapshot).map_err(|error| (Kind::Snapshot, error.to_string()))?;
-        ensure!(cbor::encode(&self.log.state) == snapshot, Kind::Snapshot, "it is written otherwise than it was read");
+        for state in self.log.states() {
+            let snapshot = cbor::encode(state);
+            *state = cbor::decode(&snapshot).map_err(|error| (Kind::Snapshot, error.to_string()))?;
+            ensure!(cbor::encode(state) == snapshot, Kind::Snapshot, "it is written otherwise than it was read");
+        }
         Ok(())
     }
 
@@ -206,7 +222,7 @@ impl Play {
         let kept = self.past[(self.past.len() - 1).saturating_sub(lost_steps).max(self.recovered_at)].clone();
         let lost = std::mem::replace(&mut self.log, kept);
         (self.recovered_at, self.epoch) = (self.past.len(), self.epoch + 1);
-        self.log.state.begin_epoch(self.epoch);
+        self.log.states().for_each(|state| state.begin_epoch(self.epoch));
         for change in self.handed_in(&lost.state, shuffle) {
             self.apply(Command::Recovery(change)).map_err(|refusal| (Kind::Answer, refusal.to_string()))?;
         }

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::try_join3;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, Job, Leadership, Refusal, State, Yardstick};
+use xorcast_catalog::{Command, Job, Leadership, PinnedInput, Refusal, State, Yardstick};
 use xorcast_model::{Digest, JobError, JobStats, Output, wire};
 
 use crate::Node;
@@ -90,6 +90,25 @@ async fn have_witnessed(lead: &Leadership, job: &Job) -> Result<(), JobError> {
     Ok(())
 }
 
+/// The manifests that list old files may be out of reach for a while.
+async fn input_of(lead: &Leadership, job: &Job) -> Result<PinnedInput, JobError> {
+    let mut deadline = None;
+    loop {
+        let id = job.id.clone();
+        let reason = match lead.study_files(move |state| state.pinned_input(&id)).await {
+            Ok(Ok(input)) => return Ok(input),
+            Ok(Err(refusal)) | Err(xorcast_catalog::Error::Refused(refusal)) => {
+                return Err(JobError::Query(refusal.to_string()));
+            }
+            Err(error) => error.to_string(),
+        };
+        if Instant::now() >= *deadline.get_or_insert(Instant::now() + Duration::from_millis(job.options.deadline_ms)) {
+            return Err(JobError::Unavailable { reason, nodes: Vec::new() });
+        }
+        sleep(RETRY_DELAY_MAX).await;
+    }
+}
+
 /// Tries until the job's deadline, which counts from the first failure, so that a long job gets its tries too. Each try
 /// reads the placements anew, because repair may have moved objects.
 async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Result<(Output, JobStats), JobError> {
@@ -97,9 +116,7 @@ async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Resu
     let mut may_reuse_output = true;
     loop {
         // On the job's own threads, so that the first schedule never waits behind a query over a day.
-        let (state, id) = (lead.state(State::clone), job.id.clone());
-        let input = node.cpu.planning(move || state.pinned_input(&id)).await;
-        let input = input.map_err(|refusal| JobError::Query(refusal.to_string()))?;
+        let input = input_of(lead, job).await?;
         let scheduled = job.schedule.as_deref().zip(job.windows.last().copied()).filter(|_| job.pin.range.is_none());
         let pinned_results = input.results.clone();
         let hindrance = Hindrance::watch(node, lead, job, &input);

@@ -73,6 +73,6 @@ impl<'a> Hindrance<'a> {
     /// It is large and seldom needed, so it is read anew each time.
     async fn input(&self) -> Option<PinnedInput> {
         let id = self.job.id.clone();
-        self.lead.study(move |state| state.pinned_input(&id)).await.ok()
+        self.lead.study_files(move |state| state.pinned_input(&id)).await.ok()?.ok()
     }
 }

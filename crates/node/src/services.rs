@@ -17,3 +17,4 @@ pub const FREE_BYTES: Service = Service(90);
 pub const HELD_JOB: Service = Service(108);
 pub const STAGED: Service = Service(121);
 pub const ADMIT_QUERY: Service = Service(150);
+pub const STEWARD: Service = Service(160);

@@ -55,6 +55,7 @@ impl Node {
         answer: &mut api::WrittenOff,
     ) -> Result<()> {
         let (table, segment, window) = (&request.table, SegmentId(request.segment), summary.window);
+        self.give_up_manifests(request, window, answer).await?;
         let (files, grid) = (self.files_on(table, window, segment).await?, self.link.grid());
         let up = BTreeSet::from_iter(grid.nodes().filter(|&node| self.link.is_up(node)));
         let packs = files.iter().flat_map(|file| &file.objects).flat_map(packs_of);
@@ -86,6 +87,26 @@ impl Node {
         }
         answer.windows.push(window.to_string());
         self.take_in(table, Intake::WriteOff { segment, windows: [window].into(), lost, by: self.stamp(who) }).await
+    }
+
+    /// Files cannot be read without the manifest that lists them.
+    async fn give_up_manifests(
+        &self,
+        request: &api::WriteOff,
+        window: Window,
+        answer: &mut api::WrittenOff,
+    ) -> Result<()> {
+        let manifests = self.catalog.manifests_in(request.table.clone(), window, self.deadline()).await?;
+        for manifest in manifests.into_iter().filter(|it| it.segment() == SegmentId(request.segment)) {
+            let (object, grid) = (&manifest.stored.object, self.link.grid());
+            let audit = self.vault.audit(packs_of(object)).await;
+            let has_lost = |node| grid.segment_of(node).is_none() || audit.lost.contains(&(object.id, node));
+            if margin(object, |node| has_lost(node) || (request.accept_loss && audit.silent.contains(&node))) < 0 {
+                self.propose(input::Command::Sealing(input::Sealing::GiveUp(manifest.id)).into()).await?;
+                answer.windows.push(window.to_string());
+            }
+        }
+        Ok(())
     }
 
     async fn give_up_receipts(&self, who: &str, table: &str, node: NodeId, window: Window) -> Result<()> {

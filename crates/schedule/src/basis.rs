@@ -90,7 +90,7 @@ impl Basis<'_> {
             let files = schedule.tables.iter().filter(|it| !is_lookup(it)).map(|it| (it.clone(), named(it)));
             Some(Gathered { input, files: BTreeMap::from_iter(files) })
         };
-        let Gathered { mut input, mut files } = lead.study(gather).await?;
+        let Gathered { mut input, mut files } = lead.study_files(gather).await.ok()??;
         // Lookup tables are always read whole.
         let mut readings = Vec::from_iter(input.files.iter_mut().filter(|it| files.contains_key(it.0)).map(|it| it.1));
         let reach = scheduler.lookout.reach(scheduler.host.least_faults_max());

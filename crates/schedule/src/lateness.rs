@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use xorcast_catalog::{Gaps, Job, Position, RankedSchedule, State, schedule_behind};
+use xorcast_catalog::{Gaps, Job, Manifests, Position, RankedSchedule, State, schedule_behind};
 use xorcast_model::{Moment, Window};
 
 use crate::deadline::Deadline;
@@ -31,6 +32,7 @@ type Key = (String, Window, Option<[Window; 2]>);
 #[derive(Default)]
 pub(crate) struct Verdicts {
     pub reach: Reach,
+    pub manifests: Arc<Manifests>,
     since_unix_ms: i64,
     known: Mutex<BTreeMap<Key, (Position, Portions)>>,
 }
@@ -38,15 +40,24 @@ pub(crate) struct Verdicts {
 impl Verdicts {
     pub fn note(&mut self, reach: Reach, now_unix_ms: i64) {
         if reach != self.reach || now_unix_ms.abs_diff(self.since_unix_ms) > VERDICT_AGE_MS_MAX {
-            *self = Self { reach, since_unix_ms: now_unix_ms, known: Mutex::default() };
+            (self.reach, self.since_unix_ms, self.known) = (reach, now_unix_ms, Mutex::default());
         }
     }
 
     fn of_files(&self, state: &State, table: &str, window: Window) -> Portions {
         self.remembered((table.to_owned(), window, None), state.input().window(table, window).changed_at, || {
             let mut alike = BTreeMap::<_, Vec<_>>::new();
-            for (file, objects) in state.input().listed_files(table, window) {
-                let access = self.reach.access(&objects);
+            // A job fetches the others if it can, and then the next verdict has them.
+            let (files, missed) = self.manifests.read_at_once(state, |it| it.input().listed_files(table, window));
+            // Files that cannot be named can be left out only with their whole segment.
+            let mut least = BTreeMap::<_, Access>::new();
+            for manifest in missed {
+                let own = least.entry(manifest.segment()).or_default();
+                *own = self.reach.access([&manifest.stored.object]).max(*own);
+            }
+            alike.extend(least.iter().map(|(&segment, &access)| ((segment, access), Vec::new())));
+            for (file, objects) in files {
+                let access = self.reach.access(&objects).max(least.get(&file.segment).copied().unwrap_or_default());
                 alike.entry((file.segment, access)).or_default().extend((access != Access::Sound).then_some(file));
             }
             let portion = |((segment, access), files): (_, Vec<_>)| Portion {

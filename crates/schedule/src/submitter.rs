@@ -33,6 +33,7 @@ struct Memory {
 
 pub(crate) async fn run(scheduler: &Scheduler, mut lead: Leadership) {
     let (mut refused, mut memory) = (BTreeMap::new(), Memory::default());
+    memory.verdicts.manifests = lead.manifests.clone();
     loop {
         let has_schedules = lead.state(|state| !state.schedules().is_empty());
         let mut is_closing = false;

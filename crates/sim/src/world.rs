@@ -26,6 +26,8 @@ use crate::scenario::pick;
 use crate::service::Premises;
 use crate::{Promise, Scenario};
 
+/// With these seeds, files leave the voters for manifests within seconds, as those of a large grid do in time.
+const SEALING_EVERY: u64 = 3;
 pub const JOB_SERVICES: Range<u8> = 48..64;
 const START_UNIX_MS: i64 = 1_800_000_000_000;
 
@@ -139,6 +141,9 @@ impl<'a> World<'a> {
                 ..Config::new(scenario.policy.faults_max.into(), seed)
             },
         };
+        if scenario.seed % SEALING_EVERY == 1 {
+            (parts.log.unsealed_files_max, parts.log.seal_after) = (0, Duration::from_secs(30));
+        }
         self.premises.get(&id).inspect(|premises| premises.equip(&mut parts));
         match Node::start(parts).await {
             Ok(node) => {

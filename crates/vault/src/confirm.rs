@@ -137,8 +137,12 @@ pub fn packs_of(object: &Object) -> impl Iterator<Item = (ObjectId, Keeper)> {
 impl Vault {
     /// The generation of every box that answers in time.
     pub async fn roll_call(&self, look: Look) -> BTreeMap<NodeId, Generation> {
+        self.roll_call_of(self.0.link.grid().nodes(), look).await
+    }
+
+    pub async fn roll_call_of(&self, boxes: impl Iterator<Item = NodeId>, look: Look) -> BTreeMap<NodeId, Generation> {
         let link = &self.0.link;
-        let mut awaited = BTreeSet::from_iter(link.grid().nodes().filter(|&node| link.is_up(node)));
+        let mut awaited = BTreeSet::from_iter(boxes.filter(|&node| link.is_up(node)));
         let asked = Vec::from_iter(awaited.iter().copied());
         let mut answers = link.multicall_by_segment(&asked, ROLL_CALL, Class::Control, wire::encode(&look));
         let (mut generations, mut last_answer) = (BTreeMap::new(), Instant::now());

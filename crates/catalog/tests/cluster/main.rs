@@ -8,6 +8,7 @@ mod gathering;
 mod harness;
 mod identity;
 mod recovery;
+mod sealing;
 mod transfers;
 mod upgrade;
 mod upkeep;

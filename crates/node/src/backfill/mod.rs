@@ -113,7 +113,8 @@ impl Node {
     ) -> Result<(Vec<Finished>, Option<xorcast_catalog::Volume>, Vec<String>)> {
         self.until_quiet(lead, BATCH_AIRTIME_MAX).await;
         let own = self.clone();
-        let (order, mut jobs, mut unfit) = lead.study(move |state| own.order_of(state, submissions)).await;
+        let (order, mut jobs, mut unfit) =
+            lead.study_files(move |state| own.order_of(state, submissions.clone())).await?;
         if jobs.is_empty() {
             return Ok((jobs, None, unfit));
         }

@@ -48,6 +48,20 @@ impl Redundancy {
         harm
     }
 
+    /// What a segment's steward has found.
+    pub(crate) fn add_harm(&mut self, other: Self) {
+        self.margin = self.margin.min(other.margin);
+        self.exposed += other.exposed;
+        self.unreadable += other.unreadable;
+        self.lost += other.lost;
+        for (own, more) in
+            [(&mut self.unreadable_names, other.unreadable_names), (&mut self.lost_names, other.lost_names)]
+        {
+            own.extend(more);
+            own.truncate(NAMES_MAX);
+        }
+    }
+
     /// Once for each exposed object.
     pub(crate) fn count(&mut self, harm: Harm) {
         self.exposed += 1;
@@ -69,6 +83,7 @@ fn name(owner: &Owner, grid: &Grid) -> String {
             format!("file {name:?} of table {table}, window {window}, from {}", grid.name(*node))
         }
         Owner::Lookup { table, version } => format!("version {version} of lookup table {table}"),
+        Owner::Manifest { name, .. } => name.clone(),
         Owner::Output { job } => format!("the output of job {job:?}"),
         Owner::Volume { id } => format!("volume {id} of old results"),
     }

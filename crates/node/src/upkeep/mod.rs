@@ -1,7 +1,11 @@
-//! Background care of stored data. The leader surveys and repairs, and every box sweeps and scrubs its own disk.
+//! Background care of stored data. The leader surveys and repairs, but for the files in manifests, which it leaves to a
+//! steward on each segment. Every box sweeps and scrubs its own disk.
 
 mod queue;
 mod repair;
+mod sealing;
+mod segment_survey;
+mod steward;
 mod survey;
 mod sweep;
 mod urgency;
@@ -29,6 +33,7 @@ const VOTERS_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) fn start(node: &Node, disk: Arc<dyn Disk>) {
     node.vault.keep_to(node.scratch.disk_reserve().clone());
     node.spawn(keep_room_for_log(node.clone(), disk.clone()));
+    steward::serve(node);
     node.spawn(watch::run(node.clone()));
     node.spawn(sweep::free_ended_jobs(node.clone()));
     node.spawn(sweep::remove_orphans(node.clone(), disk));
@@ -87,5 +92,5 @@ fn has_running_jobs(lead: &Leadership) -> bool {
 }
 
 fn protection_of(owner: &Owner) -> Protection {
-    if matches!(owner, Owner::Output { .. }) { Protection::Copies } else { Protection::Shards }
+    if matches!(owner, Owner::Output { .. } | Owner::Manifest { .. }) { Protection::Copies } else { Protection::Shards }
 }

@@ -19,7 +19,8 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(3600);
 pub(super) struct Task {
     pub owner: Owner,
     pub object: Object,
-    pub lost: BTreeSet<NodeId>,
+    /// The keepers to do without. `None` if the object is a manifest, and it is its files that are short.
+    pub lost: Option<BTreeSet<NodeId>>,
     pub segment: Option<SegmentId>,
     /// What the restore costs its segment.
     pub airtime: Duration,
@@ -79,6 +80,10 @@ impl Queue {
         }
     }
 
+    pub fn ask_for_survey(&mut self) {
+        self.has_run_dry = true;
+    }
+
     /// Whether a lane has done what it was given, so that a survey may find more for it, or better health.
     pub fn has_run_dry(&self) -> bool {
         self.has_run_dry
@@ -134,7 +139,7 @@ mod tests {
             let object =
                 Object { id: ObjectId(id), digest: Digest::of(b""), chunks: 0, bytes: 0, placement, excerpt: None };
             let owner = Owner::Lookup { table: "t".into(), version: 0 };
-            let task = Task { owner, object, lost: BTreeSet::new(), segment: None, airtime: AIRTIME };
+            let task = Task { owner, object, lost: None, segment: None, airtime: AIRTIME };
             queue.add(Urgency::of_short(margin, Protection::Shards, 12), margin, task, now);
         }
         queue.end_survey();

@@ -7,8 +7,8 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
-use xorcast_catalog::{Command, Leadership, Owner};
-use xorcast_model::Object;
+use xorcast_catalog::{Command, Leadership, Owner, Sealing, input};
+use xorcast_model::{Object, SegmentId};
 
 use super::queue::{Queue, Task};
 use crate::{Node, Result};
@@ -19,6 +19,7 @@ const JOB_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct Repairs {
     pub queue: Mutex<Queue>,
     pub surveyed: Notify,
+    pub lost_manifests: super::sealing::Lost,
 }
 
 pub(super) async fn run(node: &Node, lead: &Leadership, repairs: &Repairs) {
@@ -47,11 +48,21 @@ pub(super) async fn run(node: &Node, lead: &Leadership, repairs: &Repairs) {
     }
 }
 
-async fn restore(node: &Node, lead: &Leadership, Task { owner, object, lost, .. }: &Task) -> Result<()> {
+/// A keeper fetches the object, and then sends packs that add up to no more than it.
+pub(super) fn airtime(node: &Node, segment: Option<SegmentId>, object: &Object) -> Duration {
+    node.link.airtime(segment, 2 * object.bytes)
+}
+
+async fn restore(node: &Node, lead: &Leadership, Task { owner, object, lost, segment, .. }: &Task) -> Result<()> {
     // It may have expired since the survey.
     if !lead.state(|state| state.unlisted(&[object.id]).is_empty()) {
         return Ok(());
     }
+    let Some(lost) = lost else {
+        let (&Owner::Manifest { id, .. }, &Some(segment)) = (owner, segment) else { return Ok(()) };
+        let mended = super::steward::mend_on(node, segment, id).await?;
+        return Ok(lead.propose(input::Command::Sealing(Sealing::Mend(mended)).into()).await.map(drop)?);
+    };
     let restored =
         node.vault.restore_by_keeper(object, super::protection_of(owner), node.least_faults_max(), lost).await?;
     relist(lead, owner, object, &restored).await?;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use xorcast_catalog::{Owner, Position, State};
+use xorcast_catalog::{Owner, Position};
 use xorcast_model::{NodeId, Object};
 use xorcast_vault::{Generation, Vault, margin, packs_of};
 
@@ -23,6 +23,13 @@ pub(super) struct Confirmed {
     objects: Vec<u64>,
     /// The log's position, if no object had a shortfall.
     sound_at: Option<Position>,
+}
+
+/// What is to be surveyed.
+pub(super) struct Extent {
+    pub objects: usize,
+    /// Whatever changes afterwards does so at this position or a later one.
+    pub position: Position,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,7 +73,7 @@ impl<'a> Survey<'a> {
     pub fn begin(
         vault: &'a Vault,
         s: u8,
-        state: &State,
+        extent: Extent,
         earlier: Confirmed,
         generations: BTreeMap<NodeId, Generation>,
         away: &BTreeMap<NodeId, Duration>,
@@ -79,10 +86,10 @@ impl<'a> Survey<'a> {
         };
         let standings = (0..=last).map(NodeId).map(standing).collect();
         // Only a walk of everything drops the fingerprints of expired objects.
-        let is_compact = earlier.objects.len() <= 2 * state.object_count();
+        let is_compact = earlier.objects.len() <= 2 * extent.objects;
         let since = earlier.sound_at.filter(|_| is_compact && generations == earlier.generations);
         let objects = if since.is_some() { earlier.objects.clone() } else { Vec::new() };
-        let confirmed = Confirmed { generations, objects, sound_at: Some(state.position()) };
+        let confirmed = Confirmed { generations, objects, sound_at: Some(extent.position) };
         Self {
             vault,
             s,
@@ -129,6 +136,11 @@ impl<'a> Survey<'a> {
         shortfalls
     }
 
+    /// Some objects could not be checked, so the next survey must look at all.
+    pub fn note_left_out(&mut self) {
+        self.confirmed.sound_at = None;
+    }
+
     /// Also says whether the findings are complete. They are not if a box fell silent, and windows were left out.
     pub fn end(mut self) -> (Confirmed, bool) {
         let is_complete = self.since == 0 || !self.has_box_fallen_silent;
@@ -156,7 +168,7 @@ impl<'a> Survey<'a> {
         let is_long_lost = |node| is_lost(node, Urgency::Idle.patience());
         let is_too_near = match owner {
             Owner::Lookup { .. } => self.vault.lacks_far_shards(&object, is_long_lost),
-            Owner::Output { .. } => {
+            Owner::Output { .. } | Owner::Manifest { .. } => {
                 !is_exposed && !self.vault.is_in_place(&object, protection, boxes_needed, is_long_lost)
             }
             _ => false,

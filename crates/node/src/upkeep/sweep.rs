@@ -1,11 +1,11 @@
 //! Frees this box's packs that nothing needs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
-use xorcast_catalog::{Applied, Command, JobFilter, PAGE_ITEMS_MAX};
+use xorcast_catalog::{Applied, Command, JobFilter, PAGE_ITEMS_MAX, Position};
 use xorcast_model::{Digest, ObjectId, wire};
 use xorcast_store::Disk;
 use xorcast_vault::PackInfo;
@@ -61,12 +61,14 @@ struct Sweeper {
     /// Packs that the log has listed at some time. Once it drops them, no put can still be on its way there.
     once_listed: BTreeSet<ObjectId>,
     running_last_time: BTreeSet<Digest>,
+    /// The packs that each manifest lists. One question about the manifest stands for those about them.
+    sealed: BTreeMap<Position, Vec<ObjectId>>,
 }
 
 pub(super) async fn remove_orphans(node: Node, disk: Arc<dyn Disk>) {
     let stored = disk.read(ONCE_LISTED_FILE).await.unwrap_or_default();
     let once_listed = wire::decode(&stored).unwrap_or_default();
-    let mut sweeper = Sweeper { disk, once_listed, running_last_time: BTreeSet::new() };
+    let mut sweeper = Sweeper { disk, once_listed, running_last_time: BTreeSet::new(), sealed: BTreeMap::new() };
     // Boxes that start together ask the leader at different times.
     let mut share = f64::from(node.link.id().0.reverse_bits()) / f64::from(1 << u16::BITS);
     loop {
@@ -95,6 +97,26 @@ async fn wait(node: &Node, share: f64) -> Duration {
 }
 
 impl Sweeper {
+    async fn not_in_manifests(&mut self, node: &Node, ids: &[ObjectId]) -> Result<Vec<ObjectId>> {
+        let (catalog, known) = (node.catalog.unhurried(), self.sealed.keys().copied().collect());
+        let listing = catalog.listing_manifests(known, node.deadline()).await?;
+        self.sealed.retain(|id, _| listing.as_ref().is_some_and(|it| it.binary_search(id).is_ok()));
+        let sealed = BTreeSet::from_iter(self.sealed.values().flatten());
+        let others = Vec::from_iter(ids.iter().copied().filter(|id| !sealed.contains(id)));
+        if listing.is_none() {
+            return Ok(others);
+        }
+        // A new pack has not been sealed yet.
+        let (old, mut left): (Vec<_>, Vec<_>) = others.into_iter().partition(|id| self.once_listed.contains(id));
+        for ids in old.chunks(IDS_PER_READ_MAX) {
+            for (&id, manifest) in ids.iter().zip(node.catalog.manifests_listing(ids.to_vec(), node.deadline()).await?)
+            {
+                manifest.map_or(&mut left, |it| self.sealed.entry(it).or_default()).push(id);
+            }
+        }
+        Ok(left)
+    }
+
     async fn sweep(&mut self, node: &Node, interval: Duration) -> Result<()> {
         let ids: Vec<_> =
             node.vault.packs().into_iter().filter(|pack| pack.job.is_none()).map(|pack| pack.id).collect();
@@ -102,7 +124,7 @@ impl Sweeper {
             return Ok(());
         }
         let mut unlisted = BTreeSet::new();
-        for ids in ids.chunks(IDS_PER_READ_MAX) {
+        for ids in self.not_in_manifests(node, &ids).await?.chunks(IDS_PER_READ_MAX) {
             unlisted.extend(node.catalog.unlisted(ids.to_vec(), node.deadline()).await?);
         }
         let is_or_was_listed = |id: &ObjectId| !unlisted.contains(id) || self.once_listed.contains(id);

@@ -2,18 +2,24 @@
 
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use xorcast_vault::Protection;
 
 /// The most urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
 pub(super) enum Urgency {
     /// One more loss would be the last.
+    #[n(0)]
     Critical,
     /// Half of the margin or more is used up, or little is left, or it is an output that is short.
+    #[n(1)]
     Low,
     /// Input that is short, but has most of its margin.
+    #[n(2)]
     Dented,
     /// No promise depends on the repair: the object has its margin, or is probably past saving.
+    #[n(3)]
     Idle,
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -12,7 +13,9 @@ use xorcast_vault::Look;
 
 use super::queue::Task;
 use super::repair::{self, Repairs};
-use super::survey::{Confirmed, Shortfall, Survey};
+use super::segment_survey::Findings;
+use super::steward;
+use super::survey::{Confirmed, Extent, Shortfall, Survey};
 use super::urgency::Urgency;
 use crate::Node;
 use crate::monitor::Redundancy;
@@ -115,6 +118,7 @@ pub(super) async fn run(node: Node) {
             () = lead.lost() => {}
             () = watcher.run() => {}
             () = repair::run(&node, &lead, &repairs) => {}
+            () = super::sealing::run(&node, &lead, &repairs.lost_manifests) => {}
         }
         node.copies.latest.send_replace(None);
     }
@@ -164,14 +168,15 @@ impl Watcher<'_> {
         let length = |node| self.absences.length(node, began);
         let away = grid.nodes().filter(|node| !generations.contains_key(node)).map(|it| (it, length(it))).collect();
         let state = self.lead.state(State::clone);
-        let mut survey = Survey::begin(vault, s, &state, std::mem::take(confirmed), generations, &away);
+        let extent = Extent { objects: state.object_count(), position: state.position() };
+        let mut survey = Survey::begin(vault, s, extent, std::mem::take(confirmed), generations, &away);
         let (objects, margin) = (state.object_count() as u64, s.into());
         let box_numbers = grid.nodes().map(|node| node.0).collect();
         let mut redundancy = Redundancy { objects, margin, box_numbers, ..Redundancy::default() };
         // One window's excerpt may have all its copies while the object's other chunks are lost.
         let whole = |(owner, object): (Owner, Object)| (owner, object.whole().into_owned());
         let mut listed = state.objects_since(survey.since()).map(whole).peekable();
-        let mut harms = BTreeMap::new();
+        let (mut harms, mut lost_manifests) = (BTreeMap::new(), Vec::new());
         while listed.peek().is_some() {
             let (page_began, page) = (Instant::now(), Vec::from_iter(listed.by_ref().take(OBJECTS_PER_PAGE)));
             for shortfall in survey.check(page, length).await {
@@ -180,6 +185,9 @@ impl Watcher<'_> {
                     let worst = harms.entry(shortfall.object.id).or_insert(harm);
                     *worst = harm.max(*worst);
                 }
+                if let (&Owner::Manifest { id, .. }, true) = (&shortfall.owner, shortfall.is_lost) {
+                    lost_manifests.push(id);
+                }
                 self.queue(shortfall);
             }
             if listed.peek().is_some() {
@@ -187,6 +195,8 @@ impl Watcher<'_> {
             }
         }
         harms.into_values().for_each(|harm| redundancy.count(harm));
+        self.repairs.lost_manifests.set(lost_manifests);
+        self.hear_stewards(&state, &away, &mut redundancy).await;
         let is_complete;
         (*confirmed, is_complete) = survey.end();
         let silent: Vec<_> = grid.nodes().filter(|node| !confirmed.generations.contains_key(node)).collect();
@@ -199,14 +209,38 @@ impl Watcher<'_> {
         is_complete.then_some(redundancy)
     }
 
+    async fn hear_stewards(&self, state: &State, away: &BTreeMap<NodeId, Duration>, redundancy: &mut Redundancy) {
+        let mut by_segment = BTreeMap::<_, Vec<_>>::new();
+        let listing = state.input().manifests().filter(|it| it.objects > 0);
+        listing.for_each(|it| by_segment.entry(it.segment()).or_default().push(it));
+        let surveys = by_segment.values().map(|manifests| steward::survey(self.node, manifests, away));
+        for ((&segment, manifests), findings) in by_segment.iter().zip(join_all(surveys).await) {
+            let Some((harm, Findings { mends, unread, .. })) = findings.ok().and_then(|it| Some((it.harm()?, it)))
+            else {
+                // Nothing confirms these objects.
+                redundancy.exposed += manifests.iter().map(|it| u64::from(it.objects)).sum::<u64>();
+                self.repairs.queue.lock().ask_for_survey();
+                continue;
+            };
+            redundancy.add_harm(harm);
+            let manifest = |id| state.input().manifest(id);
+            redundancy.exposed += unread.into_iter().filter_map(manifest).map(|it| u64::from(it.objects)).sum::<u64>();
+            for (mend, manifest) in mends.into_iter().filter_map(|it| manifest(it.manifest).map(|own| (it, own))) {
+                let owner = Owner::Manifest { id: manifest.id, name: manifest.to_string() };
+                let object = manifest.stored.object.clone();
+                let task = Task { owner, object, lost: None, segment: Some(segment), airtime: mend.airtime };
+                self.repairs.queue.lock().add(mend.urgency, mend.margin, task, Instant::now());
+            }
+        }
+    }
+
     fn queue(&self, Shortfall { owner, object, margin, repair, .. }: Shortfall) {
         let Some((urgency, lost)) = repair else { return };
         let grid = self.node.link.grid();
         let keepers = object.placement.keepers.iter().map(|keeper| &keeper.node);
         let segment = object.placement.cell.members.iter().chain(keepers).find_map(|&node| grid.segment_of(node));
-        // A keeper fetches the object, and then sends packs that add up to no more than it.
-        let airtime = self.node.link.airtime(segment, 2 * object.bytes);
-        let task = Task { owner, object, lost, segment, airtime };
+        let airtime = repair::airtime(self.node, segment, &object);
+        let task = Task { owner, object, lost: Some(lost), segment, airtime };
         self.repairs.queue.lock().add(urgency, margin, task, Instant::now());
     }
 

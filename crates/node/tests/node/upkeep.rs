@@ -1,6 +1,7 @@
 //! Boxes look after their data by themselves.
 
 mod lookups;
+mod manifests;
 mod slow_files;
 
 use std::collections::BTreeSet;
@@ -33,6 +34,7 @@ struct Cluster {
     nodes: Vec<Node>,
     boots: u64,
     s: u8,
+    unsealed_files_max: usize,
 }
 
 impl Cluster {
@@ -46,9 +48,13 @@ impl Cluster {
     }
 
     async fn on(network: Network, s: u8) -> Self {
+        Self::with_unsealed_files(network, s, LogConfig::new(0, 0).unsealed_files_max).await
+    }
+
+    async fn with_unsealed_files(network: Network, s: u8, unsealed_files_max: usize) -> Self {
         let boxes = network.grid().members.len();
         let disks = (0..boxes as u64).map(MemoryDisk::new).collect();
-        let mut cluster = Self { network, disks, nodes: Vec::new(), boots: 0, s };
+        let mut cluster = Self { network, disks, nodes: Vec::new(), boots: 0, s, unsealed_files_max };
         for node in 0..boxes {
             let node = cluster.boot(node).await;
             cluster.nodes.push(node);
@@ -62,6 +68,7 @@ impl Cluster {
     async fn boot(&mut self, node: usize) -> Node {
         self.boots += 1;
         let (disk, log) = (self.disks[node].mount(), LogConfig::new(self.s.into(), self.boots));
+        let log = LogConfig { unsealed_files_max: self.unsealed_files_max, seal_after: 2 * MINUTE, ..log };
         Node::start(Parts { disk, log, ..parts(&self.network, NodeId(node as u16), self.s) }).await.unwrap()
     }
 

@@ -38,6 +38,7 @@ pub struct Oracle {
     had_source: bool,
     pub jobs: BTreeMap<String, Pinned>,
     pub expired: BTreeSet<Window>,
+    manifests: BTreeMap<xorcast_model::Digest, bytes::Bytes>,
     /// The windows that the log has, each with its number of files and the time that this last grew, if that was seen.
     growth: BTreeMap<Window, (u64, Option<Instant>)>,
 }
@@ -56,7 +57,8 @@ impl Service<'_> {
     pub(super) async fn watch_for_ever(&self) {
         let follow = |mut lead: Leadership| async move {
             loop {
-                lead.state(|state| self.judge(self.observe(state)));
+                let state = lead.state(State::clone);
+                self.unsealed(state).inspect(|state| self.judge(self.observe(state)));
                 lead.changed().await;
             }
         };
@@ -85,6 +87,20 @@ impl Service<'_> {
         self.plot.windows.iter().for_each(|&window| record.forget_window(window));
 
         (record.known, record.established, record.expected, record.first_receipt) = Default::default();
+    }
+
+    /// Whoever has made a manifest has it in memory. `None` if that box has gone since.
+    fn unsealed(&self, mut state: State) -> Option<State> {
+        for manifest in Vec::from_iter(state.input().manifests().cloned()) {
+            let (digest, known) = (manifest.stored.digest, &mut self.oracle.borrow_mut().manifests);
+            if !known.contains_key(&digest) {
+                let kept = |id| self.world.process(id)?.node.catalog.manifests().kept(digest);
+                known.insert(digest, self.world.scenario.grid.nodes().find_map(kept)?);
+                self.world.history.count("manifests sealed");
+            }
+            state.unseal(&manifest, xorcast_catalog::Sealed::open(&manifest.stored, &known[&digest]).ok()?);
+        }
+        Some(state)
     }
 
     fn observe(&self, state: &State) -> Check {

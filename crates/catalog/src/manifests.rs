@@ -1,0 +1,162 @@
+//! Fetches the manifests that a read or a command needs.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use xorcast_model::{Digest, Object, cbor};
+
+use crate::machine::Verdict;
+use crate::{Command, Error, Leadership, Manifest, Position, Refusal, Result, Sealed, Sealing, State, input};
+
+/// About three windows of 2,000 boxes, or three days of one segment.
+const KEPT_BYTES_MAX: usize = 12 << 20;
+/// About 600,000 files, which take a quarter of a box's memory once they are unpacked.
+const BYTES_PER_READ_MAX: u64 = 64 << 20;
+const FETCHES_AT_ONCE_MAX: usize = 8;
+/// Before a forced recovery does without a manifest. It gives up on a box after twice as long.
+const RECOVERY_WAIT_MAX: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+type Fetch = dyn Fn(Object) -> BoxFuture<'static, Result<Bytes, String>> + Send + Sync;
+
+/// One box's access to the bytes of manifests.
+#[derive(Default)]
+pub struct Manifests {
+    fetch: OnceLock<Box<Fetch>>,
+    /// The latest first.
+    kept: Mutex<VecDeque<(Digest, Bytes)>>,
+    /// So that all boxes of a segment, which need the same manifest, have it go into the log once.
+    unsealing: tokio::sync::Mutex<()>,
+}
+
+impl Manifests {
+    /// Call it once, before the log can have any.
+    pub fn fetch_with<F>(&self, fetch: impl Fn(Object) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<Bytes, String>> + Send + 'static,
+    {
+        _ = self.fetch.set(Box::new(move |object| fetch(object).boxed()));
+    }
+
+    pub fn keep(&self, bytes: Bytes) -> Digest {
+        let (digest, kept) = (Digest::of(&bytes), &mut *self.kept.lock());
+        kept.retain(|it| it.0 != digest);
+        kept.push_front((digest, bytes));
+        let mut total = 0;
+        kept.retain(|(_, bytes)| {
+            total += bytes.len();
+            total <= KEPT_BYTES_MAX
+        });
+        digest
+    }
+
+    pub fn kept(&self, digest: Digest) -> Option<Bytes> {
+        self.kept.lock().iter().find(|it| it.0 == digest).map(|(_, bytes)| bytes.clone())
+    }
+
+    /// A read that cannot wait. It also gives the manifests that it has missed, since this box does not have them.
+    pub fn read_at_once<T>(&self, state: &State, read: impl Fn(&State) -> T) -> (T, Vec<Manifest>) {
+        let (answer, missed) = input::needed_by(|| read(state));
+        let open = |it: &Manifest| Sealed::open(&it.stored, &self.kept(it.stored.digest)?).ok();
+        let mut unsealed = None;
+        for (manifest, sealed) in missed.iter().filter_map(|it| Some((it, open(it)?))) {
+            unsealed.get_or_insert_with(|| state.clone()).unseal(manifest, sealed);
+        }
+        unsealed.map_or((answer, missed), |state| input::needed_by(|| read(&state)))
+    }
+
+    async fn bytes(&self, manifest: &Manifest) -> Result<Bytes> {
+        if let Some(bytes) = self.kept(manifest.stored.digest) {
+            return Ok(bytes);
+        }
+        let fetch = self.fetch.get().ok_or_else(|| unreadable(manifest, "this box has yet to start"))?;
+        let bytes = fetch(manifest.stored.object.clone()).await.map_err(|why| unreadable(manifest, why))?;
+        self.keep(bytes.clone());
+        Ok(bytes)
+    }
+
+    pub async fn open(&self, manifest: &Manifest) -> Result<Sealed> {
+        Sealed::open(&manifest.stored, &self.bytes(manifest).await?).map_err(|why| unreadable(manifest, why))
+    }
+}
+
+fn unreadable(manifest: &Manifest, why: impl std::fmt::Display) -> Error {
+    Error::Unavailable(format!("{manifest} cannot be read: {why}"))
+}
+
+/// The manifests that must come back before this command can be applied.
+pub(crate) fn needed_for(verdict: &Verdict) -> Option<&[Position]> {
+    if let Err(Refusal::Input(input::Refusal::Sealed(ids))) = verdict { Some(ids) } else { None }
+}
+
+fn command(change: Sealing) -> Bytes {
+    cbor::encode(&Command::from(input::Command::Sealing(change)))
+}
+
+impl Leadership {
+    /// [`Self::study`], for a read that may look at files. It runs again once it has the manifests that it missed.
+    pub async fn study_files<T: Send + 'static>(
+        &self,
+        read: impl Fn(&State) -> T + Send + Sync + 'static,
+    ) -> Result<T> {
+        let (mut state, read, mut fetched, mut bytes) = (self.state(State::clone), Arc::new(read), Vec::new(), 0);
+        loop {
+            let read = read.clone();
+            let run = move || {
+                fetched.into_iter().for_each(|(manifest, sealed)| state.unseal(&manifest, sealed));
+                (input::needed_by(|| read(&state)), state)
+            };
+            let ((answer, needed), unsealed) = self.context.cpu.planning(run).await;
+            if needed.is_empty() {
+                return Ok(answer);
+            }
+            bytes += needed.iter().map(|it| it.stored.object.bytes).sum::<u64>();
+            if bytes > BYTES_PER_READ_MAX {
+                let why = "these windows have too many files for one job: read fewer at a time";
+                return Err(Refusal::Invalid(why.into()).into());
+            }
+            let fetch = |manifest| {
+                let manifests = self.manifests.clone();
+                async move { manifests.open(&manifest).await.map(|sealed| (manifest, sealed)) }
+            };
+            let fetches = Vec::from_iter(needed.into_iter().map(fetch));
+            (state, fetched) = (unsealed, stream::iter(fetches).buffered(FETCHES_AT_ONCE_MAX).try_collect().await?);
+        }
+    }
+
+    /// Brings these manifests' files back to the voters.
+    pub async fn unseal(&self, ids: &[Position]) -> Result<()> {
+        for &id in ids {
+            let manifest = || self.state(|state| state.input().manifest(id).cloned());
+            let Some(known) = manifest() else { continue };
+            let bytes = self.manifests.bytes(&known).await?;
+            let _alone = self.manifests.unsealing.lock().await;
+            if manifest().is_some() {
+                cbor::decode::<Verdict>(&self.log.record(command(Sealing::Unseal(id, bytes.into()))).await?)??;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a forced recovery, which must end even if the log that it chose lists manifests that are gone.
+    pub(crate) async fn unseal_or_give_up(&self, ids: &[Position]) -> Result<()> {
+        let deadline = Instant::now() + self.context.pace.stretch(RECOVERY_WAIT_MAX);
+        for &id in ids {
+            while let Err(error) = self.unseal(&[id]).await {
+                if Instant::now() >= deadline {
+                    tracing::error!(%error, "a forced recovery gives up a manifest's files");
+                    self.log.record(command(Sealing::GiveUp(id))).await?;
+                    break;
+                }
+                sleep(RETRY_DELAY).await;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,143 @@
+//! The files of old windows leave the voters, and are looked after by their segments.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{File, Intake, Manifest, Source, Stamp, Whom, input};
+use xorcast_model::{Grid, NodeId, SegmentId};
+use xorcast_net::sim::Network;
+use xorcast_node::api::{Submit, WriteOff};
+use xorcast_vault::margin;
+
+use super::{Cluster, MINUTE, S, WINDOW};
+
+fn soon() -> Instant {
+    Instant::now() + MINUTE
+}
+
+impl Cluster {
+    /// Each box of the last two segments has pushed a file, and no voter lists any.
+    async fn sealed() -> Self {
+        let cluster = Self::with_unsealed_files(Network::new(Grid::uniform(3, 6), 0), S, 0).await;
+        for node in 6..18 {
+            assert!(cluster.push(node, node as u64).await);
+        }
+        sleep(MINUTE).await;
+        assert_eq!(cluster.manifests().await.len(), 2);
+        let lead = cluster.nodes[cluster.leader()].catalog.lead().await;
+        assert_eq!(lead.state(|state| state.input().unsealed_files()), 0);
+        cluster
+    }
+
+    async fn push(&self, node: usize, value: u64) -> bool {
+        crate::ingest(&self.nodes[node], WINDOW, "a", &[(1, value)]).await.unwrap().is_new
+    }
+
+    async fn manifests(&self) -> Vec<Manifest> {
+        self.nodes[0].catalog.manifests_in("t".into(), WINDOW, soon()).await.unwrap()
+    }
+
+    async fn files(&self) -> xorcast_catalog::Result<Vec<File>> {
+        self.nodes[0].catalog.files("t".into(), WINDOW, None, 99, soon()).await
+    }
+
+    /// Boxes keep the manifests that they have seen in memory.
+    async fn restart_all(&mut self) {
+        for node in 0..self.nodes.len() {
+            self.restart(node).await;
+            sleep(Duration::from_secs(3)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sealed_files_are_read_known_when_they_come_again_and_withdrawn_after_s_losses() {
+    let mut cluster = Cluster::sealed().await;
+    let keepers = cluster.manifests().await.remove(0).stored.object.placement.keepers;
+    let wiped = keepers.iter().rev().take(S.into()).map(|it| usize::from(it.node.0));
+    for node in wiped {
+        cluster.reimage(node).await;
+    }
+    cluster.restart_all().await;
+    assert!(!cluster.push(7, 7).await);
+    let whom = Whom::Source(Source::new(NodeId(13), Source::INGEST));
+    let intake = Intake::Withdraw { whom, window: WINDOW, file: "a".into(), by: Stamp::default() };
+    cluster.nodes[0]
+        .catalog
+        .propose(input::Command::Intake { table: "t".into(), intake }.into(), soon())
+        .await
+        .unwrap();
+    sleep(MINUTE).await;
+    assert_eq!(cluster.manifests().await.len(), 2, "both are sealed again");
+
+    let job =
+        Submit { job_id: "j".into(), sql: "group t".into(), windows: vec![WINDOW.to_string()], ..Submit::default() };
+    cluster.nodes[0].submit("test", job).await.unwrap();
+    cluster.nodes[0].job("j", MINUTE).await.unwrap();
+    let rows = Vec::from_iter((6..18).filter(|&it| it != 13).map(|value| (1, value)));
+    assert_eq!(crate::output(&cluster.nodes[0], "j", 0).await, xorcast_toy::reference("group", &rows));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_repairs_its_sealed_files_by_itself_and_sweeps_them_only_once_they_expire() {
+    let mut cluster = Cluster::sealed().await;
+    let before = cluster.manifests().await;
+    // So that boxes sweep every minute.
+    let retention = input::Command::SetRetention { table: "t".into(), retention_s: Some(480), by: Stamp::default() };
+    cluster.nodes[0].catalog.propose(retention.into(), soon()).await.unwrap();
+    cluster.reimage(14).await;
+    cluster.kill(15);
+    let redundancy = cluster.redundancy().await;
+    assert!(redundancy.exposed > 0 && redundancy.margin < S.into(), "{redundancy:?}");
+    sleep(5 * MINUTE).await;
+    assert_eq!(cluster.redundancy().await.exposed, 0);
+    let after = cluster.manifests().await;
+    assert!(after.len() == 2 && after[1].id > before[1].id && after[1].segment() == SegmentId(2));
+    for object in cluster.files().await.unwrap().iter().flat_map(|file| &file.objects) {
+        let lacks = |node: NodeId| node.0 == 15 || !cluster.nodes[usize::from(node.0)].vault.has(object.id);
+        assert!(margin(object, lacks) >= S.into());
+    }
+    cluster.restart(15).await;
+    cluster.expire().await;
+    sleep(4 * MINUTE).await;
+    let packs = cluster.nodes.iter().flat_map(|node| node.vault.packs());
+    // The manifests stay, so that a file which comes again is known.
+    assert!(packs.into_iter().all(|pack| after.iter().any(|it| it.stored.object.id == pack.id)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_whose_keepers_are_away_fails_reads_and_one_that_is_lost_is_given_up() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::sealed().await;
+        let lost = cluster.manifests().await.into_iter().find(|it| it.segment() == SegmentId(2)).unwrap().stored.object;
+        let keepers = Vec::from_iter(lost.placement.keepers.iter().map(|it| usize::from(it.node.0)));
+        // Only the leader, which sealed it, and the steward have its bytes in memory.
+        let others = Vec::from_iter([cluster.leader(), 16].into_iter().filter(|it| !keepers.contains(it)));
+        keepers.iter().chain(&others).for_each(|&node| cluster.kill(node));
+        for node in others {
+            cluster.restart(node).await;
+        }
+        for &node in keepers.iter().filter(|_| is_wiped) {
+            cluster.reimage(node).await;
+        }
+        let asker = &cluster.nodes[(0..18).find(|it| !keepers.contains(it)).unwrap()];
+        let files = async || asker.catalog.files("t".into(), WINDOW, None, 99, soon()).await.map(|it| it.len());
+        sleep(2 * MINUTE).await;
+        if !is_wiped {
+            let error = files().await.unwrap_err().to_string();
+            assert!(error.contains("the list of segment 2's files"), "{error}");
+            let (window, before) = (Some(WINDOW.to_string()), None);
+            asker
+                .write_off("test", WriteOff { table: "t".into(), segment: 2, window, before, accept_loss: true })
+                .await
+                .unwrap();
+        }
+        assert_eq!(files().await.unwrap(), 6);
+        let node = (12..18).find(|it| !keepers.contains(it)).unwrap();
+        assert!(cluster.push(node, node as u64).await);
+        let lead = cluster.nodes[usize::from(asker.catalog.status().leader.unwrap().0)].catalog.lead().await;
+        let input = lead.state(|state| state.input().clone());
+        assert!(input.is_lost("t", WINDOW) && input.window("t", WINDOW).stored.rows == 7);
+        cluster.nodes.iter().for_each(xorcast_node::Node::shut_down);
+    }
+}
