@@ -5,7 +5,7 @@ use xorcast_input::Totals;
 use xorcast_model::{Digest, cbor};
 
 use crate::ranges::ALL_TIME;
-use crate::{Job, Pin, PinnedInput, Refusal, State, Submission, schedule_behind};
+use crate::{Job, Pin, PinnedInput, Refusal, State, Submission, WithFiles, schedule_behind};
 
 /// Of readings and lookup tables together. More are better read where they lie.
 const FILES_MAX: u64 = 200;
@@ -33,10 +33,10 @@ impl Glance {
     }
 }
 
-impl State {
+impl WithFiles<'_> {
     /// It refuses what `Submit` would. `None` if the input is too large for one box.
     pub fn glance(&self, submission: Submission) -> Result<Option<Glance>, Refusal> {
-        let mut state = Self { position: self.position + 1, ..self.clone() };
+        let mut state = State { position: self.position + 1, ..self.state.clone() };
         let in_full = submission.tables.iter().filter(|it| it.starts_with(xorcast_model::engine::RESULTS_PREFIX));
         for name in in_full.filter_map(|table| schedule_behind(table)) {
             state.series_mut(name).slots.unpack(submission.range.clone().unwrap_or(ALL_TIME.end..ALL_TIME.end));
@@ -50,7 +50,8 @@ impl State {
         }
         let (read, mut job) = (Glance::digest(&pin), Job::new(submission, pin));
         job.since_pin = state.since_pin(&job);
-        let input = state.input_of(&job).filter(|it| it.results.values().map(Vec::len).sum::<usize>() <= BUNDLES_MAX);
+        let input = WithFiles { state: &state, files: self.files }.input_of(&job);
+        let input = input.filter(|it| it.results.values().map(Vec::len).sum::<usize>() <= BUNDLES_MAX);
         job.pin.results.values_mut().for_each(|it| it.read = Vec::new());
         Ok(input.map(|input| Glance { job, input, read }))
     }

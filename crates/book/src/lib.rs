@@ -45,6 +45,7 @@ mod state;
 mod stored;
 mod troubles;
 mod volumes;
+mod with_files;
 mod yardsticks;
 
 pub use applier::Applier;
@@ -70,5 +71,6 @@ pub use shares::{Baseline, COUNTED_BYTES_MAX, Evidence, Usual};
 pub use state::{AuditEntry, Setting, State};
 pub use troubles::{Trouble, TroubleKind};
 pub use volumes::Volume;
+pub use with_files::WithFiles;
 use xorcast_input::{PAGE_ITEMS_MAX, RANGE_WINDOWS_MAX, window_after};
 pub use yardsticks::{Yardstick, Yardsticks};

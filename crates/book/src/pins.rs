@@ -10,8 +10,8 @@ use xorcast_model::{Object, OwnWindow, Window};
 
 use crate::ranges::{Asker, Extent};
 use crate::{
-    Bundle, Gaps, Job, Pin, Refusal, Schedule, State, Submission, is_query_id, results_definition, schedule_behind,
-    window_after,
+    Bundle, Gaps, Job, Pin, Refusal, Schedule, State, Submission, WithFiles, is_query_id, results_definition,
+    schedule_behind, window_after,
 };
 
 /// A job's pinned input, with its objects where they are now. Tables and files always come in the same order.
@@ -33,7 +33,7 @@ impl PinnedInput {
     }
 }
 
-impl State {
+impl WithFiles<'_> {
     /// This walks every file of the job.
     pub fn pinned_input(&self, id: &str) -> Result<PinnedInput, Refusal> {
         let job = self.jobs.get(id).ok_or_else(|| Refusal::NoJob(id.to_owned()))?;
@@ -54,7 +54,7 @@ impl State {
                 let windows = self.windows_of(job, name);
                 files.insert(
                     name.clone(),
-                    self.input.files_read(name, reading, &windows, job.pin.gaps.left_out_of(name))?,
+                    self.files.files_read(name, reading, &windows, job.pin.gaps.left_out_of(name))?,
                 );
                 self.input.definition_at(name, reading.position)?.to_owned()
             };
@@ -67,30 +67,9 @@ impl State {
         Some(PinnedInput { query, files, results })
     }
 
-    /// Whether it is plain, without walking its files, that a job cannot be tried again.
-    pub(crate) fn has_lost_its_input(&self, job: &Job) -> bool {
-        let has_lost = |(table, reading): (&String, &Reading)| {
-            let has_expired =
-                |window: Window| self.input.window(table, window).is_expired && !job.pin.gaps.expired.contains(&window);
-            self.input.table_id(table) != Some(reading.table)
-                || self.windows_of(job, table).into_iter().any(has_expired)
-        };
-        job.pin.reads.iter().any(has_lost)
-            || job.pin.versions.iter().any(|(table, &it)| !self.has_lookup_version(table, it))
-    }
-
-    /// When a window's input or its lookup tables last changed, and the window's bytes.
-    pub fn last_change(&self, tables: &BTreeSet<String>, window: Window) -> (Position, u64) {
-        tables.iter().fold((0, 0), |(changed_at, bytes), table| {
-            let (own, version) =
-                (self.input.window(table, window), self.input.lookup_version(table, None).map_or(0, |it| it.0));
-            (changed_at.max(version).max(own.changed_at), bytes + own.stored.bytes)
-        })
-    }
-
     /// The files that a table has now in these windows.
     pub fn files_in(&self, table: &str, windows: &BTreeSet<Window>) -> Vec<File> {
-        self.input.files_as_of(table, windows, self.position + 1, &BTreeSet::new()).0
+        self.files.files_as_of(table, windows, self.position + 1, &BTreeSet::new()).0
     }
 
     /// What the schedule's job for this window would pin now.
@@ -112,6 +91,29 @@ impl State {
         let window = Some(OwnWindow::Between(window..window_after(window, schedule.window_s.into())));
         let query = Query { sql: schedule.sql.clone(), window, tables, now_unix_ms, format: schedule.format };
         Ok(PinnedInput { query, files, results: BTreeMap::new() })
+    }
+}
+
+impl State {
+    /// Whether it is plain, without walking its files, that a job cannot be tried again.
+    pub(crate) fn has_lost_its_input(&self, job: &Job) -> bool {
+        let has_lost = |(table, reading): (&String, &Reading)| {
+            let has_expired =
+                |window: Window| self.input.window(table, window).is_expired && !job.pin.gaps.expired.contains(&window);
+            self.input.table_id(table) != Some(reading.table)
+                || self.windows_of(job, table).into_iter().any(has_expired)
+        };
+        job.pin.reads.iter().any(has_lost)
+            || job.pin.versions.iter().any(|(table, &it)| !self.has_lookup_version(table, it))
+    }
+
+    /// When a window's input or its lookup tables last changed, and the window's bytes.
+    pub fn last_change(&self, tables: &BTreeSet<String>, window: Window) -> (Position, u64) {
+        tables.iter().fold((0, 0), |(changed_at, bytes), table| {
+            let (own, version) =
+                (self.input.window(table, window), self.input.lookup_version(table, None).map_or(0, |it| it.0));
+            (changed_at.max(version).max(own.changed_at), bytes + own.stored.bytes)
+        })
     }
 
     pub(crate) fn pin(&self, submission: &Submission) -> Result<Pin, Refusal> {

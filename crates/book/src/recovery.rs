@@ -42,20 +42,22 @@ impl Caution {
     }
 }
 
-impl State {
-    /// After a forced recovery. Every position of the history that was given up is before all that follow.
-    pub fn begin_epoch(&mut self, epoch: u64) {
-        self.position = self.position.max(epoch.min(u16::MAX.into()) << input::POSITION_BITS);
-    }
-
+impl crate::WithFiles<'_> {
     /// For a command that has been applied, be it as a repeat.
     pub fn caution_after(&self, command: &Command) -> Option<Caution> {
         let Command::Input(command) = command.change() else { return None };
         Some(Caution {
-            input: Some(self.input.caution_after(command)?),
+            input: Some(self.files.caution_after(command)?),
             deed: command.describe(),
             void_jobs: Vec::new(),
         })
+    }
+}
+
+impl State {
+    /// After a forced recovery. Every position of the history that was given up is before all that follow.
+    pub fn begin_epoch(&mut self, epoch: u64) {
+        self.position = self.position.max(epoch.min(u16::MAX.into()) << input::POSITION_BITS);
     }
 
     /// Each is taken back once, so that a box that returns late does not overrule what an operator has done since.

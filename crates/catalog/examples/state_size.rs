@@ -71,7 +71,7 @@ fn main() {
             ..Default::default()
         }))
         .unwrap();
-    timed("files pinned", || state.pinned_input("j").unwrap().files["t"].len());
+    timed("files pinned", || state.unsealed().unwrap().pinned_input("j").unwrap().files["t"].len());
     timed("a clone at position", || state.clone().position() as usize);
     timed("bytes of snapshot", || cbor::encode(&state).len());
     let snapshot = cbor::encode(&state);

@@ -10,13 +10,13 @@ use xorcast_store::MemoryDisk;
 
 use crate::application::Hooks;
 use crate::reads::Read;
-use crate::{Applier, Command, Intake, JobFilter, PAGE_ITEMS_MAX, State, held_results, input, needed_by};
+use crate::{Applier, Command, Intake, JobFilter, PAGE_ITEMS_MAX, State, held_results, input};
 
 pub fn run(bytes: &[u8]) {
     load_records(bytes);
     let parts = || bytes.split(|&byte| byte == SEPARATOR);
     let state = apply(parts().filter_map(|part| cbor::decode(part).ok()));
-    parts().filter_map(|part| cbor::decode::<Read>(part).ok()).for_each(|read| drop(needed_by(|| read.answer(&state))));
+    parts().filter_map(|part| cbor::decode::<Read>(part).ok()).for_each(|read| drop(state.with_files(|it| read.answer(it))));
 }
 
 /// The input as a snapshot, as a held result and as a witness's file, each time with the right digests.
@@ -46,7 +46,7 @@ fn apply(commands: impl Iterator<Item = Command>) -> State {
     let mut state = State::default();
     let digests = |output: &Output| Vec::from_iter(output.parts.iter().map(|part| part.object.digest));
     let contents = |state: &State, id: &str| {
-        let (input, missed) = needed_by(|| state.pinned_input(id));
+        let (input, missed) = state.with_files(|it| it.pinned_input(id));
         let files = input.ok().filter(|_| missed.is_empty())?.files;
         Some(Vec::from_iter(files.values().flatten().map(|file| file.content)))
     };

@@ -40,8 +40,8 @@ impl Leadership {
         self.log.state(|Machine(state, _)| read(state))
     }
 
-    /// The same on a copy and on another thread, for a read that grows with files, windows or results. One that may
-    /// look at the files of any but the open window needs [`Self::study_files`].
+    /// The same on a copy and on another thread, for a read that grows with files, windows or results. One that
+    /// looks at files needs [`Self::study_files`].
     pub async fn study<T: Send + 'static>(&self, read: impl FnOnce(&State) -> T + Send + 'static) -> T {
         let state = self.state(State::clone);
         self.context.cpu.planning(move || read(&state)).await

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use xorcast_model::{Digest, Object, cbor};
 
 use crate::machine::Verdict;
-use crate::{Command, Error, Leadership, Manifest, Position, Refusal, Result, Sealed, Sealing, State, input};
+use crate::{Command, Error, Leadership, Manifest, Position, Refusal, Result, Sealed, Sealing, State, WithFiles, input};
 
 /// About three windows of 2,000 boxes, or three days of one segment.
 const KEPT_BYTES_MAX: usize = 12 << 20;
@@ -61,14 +61,14 @@ impl Manifests {
     }
 
     /// A read that cannot wait. It also gives the manifests that it has missed, since this box does not have them.
-    pub fn read_at_once<T>(&self, state: &State, read: impl Fn(&State) -> T) -> (T, Vec<Manifest>) {
-        let (answer, missed) = input::needed_by(|| read(state));
+    pub fn read_at_once<T>(&self, state: &State, read: impl Fn(&WithFiles<'_>) -> T) -> (T, Vec<Manifest>) {
+        let (answer, missed) = state.with_files(&read);
         let open = |it: &Manifest| Sealed::open(&it.stored, &self.kept(it.stored.digest)?).ok();
         let mut unsealed = None;
         for (manifest, sealed) in missed.iter().filter_map(|it| Some((it, open(it)?))) {
             unsealed.get_or_insert_with(|| state.clone()).unseal(manifest, sealed);
         }
-        unsealed.map_or((answer, missed), |state| input::needed_by(|| read(&state)))
+        unsealed.map_or((answer, missed), |state| state.with_files(read))
     }
 
     async fn bytes(&self, manifest: &Manifest) -> Result<Bytes> {
@@ -103,14 +103,14 @@ impl Leadership {
     /// [`Self::study`], for a read that may look at files. It runs again once it has the manifests that it missed.
     pub async fn study_files<T: Send + 'static>(
         &self,
-        read: impl Fn(&State) -> T + Send + Sync + 'static,
+        read: impl Fn(&WithFiles<'_>) -> T + Send + Sync + 'static,
     ) -> Result<T> {
         let (mut state, read, mut fetched, mut bytes) = (self.state(State::clone), Arc::new(read), Vec::new(), 0);
         loop {
             let read = read.clone();
             let run = move || {
                 fetched.into_iter().for_each(|(manifest, sealed)| state.unseal(&manifest, sealed));
-                (input::needed_by(|| read(&state)), state)
+                (state.with_files(&*read), state)
             };
             let ((answer, needed), unsealed) = self.context.cpu.planning(run).await;
             if needed.is_empty() {

@@ -21,7 +21,7 @@ macro_rules! reads {
         }
 
         impl Read {
-            pub fn answer(self, state: &State) -> Bytes {
+            pub fn answer(self, state: &WithFiles<'_>) -> Bytes {
                 match self {
                     $(Self::$name { $($argument),* } => {
                         let $state = state;

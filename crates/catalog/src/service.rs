@@ -56,7 +56,7 @@ async fn read(shared: &Shared, query: Read) -> Answer<(Reply, Coded<LeaderId>)> 
     leadership.confirm().await?;
     let leader = leadership.applied().leader_id;
     let at_once =
-        query.is_one_lookup().then(|| leadership.state(|state| crate::needed_by(|| query.clone().answer(state))));
+        query.is_one_lookup().then(|| leadership.state(|state| state.with_files(|it| query.clone().answer(it))));
     let answer = match at_once.filter(|(_, missed)| missed.is_empty()) {
         Some((answer, _)) => Ok(answer),
         None => leadership.study_files(move |state| query.clone().answer(state)).await,

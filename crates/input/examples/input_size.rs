@@ -64,7 +64,7 @@ fn main() {
         let windows = BTreeSet::from_iter((hours * 4 - count..hours * 4).map(|it| Window { start_unix_s: it * 900 }));
         timed("whole windows", || windows.iter().filter(|&&it| input.wholeness("t", it, true).is_whole()).count());
         timed("files pinned", || input.read("t", &windows, &none, now).unwrap().read.totals.files as usize);
-        timed("files listed", || needed_by(|| input.files_as_of("t", &windows, now, &none).0.len()).0);
+        timed("files listed", || input.with_files(|it| it.files_as_of("t", &windows, now, &none).0.len()).0);
     }
     timed("tables of a clone", || input.clone().tables().len());
     timed("bytes of snapshot", || cbor::encode(&input).len());

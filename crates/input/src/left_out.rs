@@ -8,7 +8,7 @@ use xorcast_model::{Digest, NodeId, Object, SegmentId, Window};
 use crate::listing::{Head, Part};
 use crate::table::TableData;
 use crate::window::Removal;
-use crate::{Content, Input, Position};
+use crate::{Content, Files, Position};
 
 /// A file's rows in one window. It says what they add to the window's sums, so leaving it out takes no look at any file.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -84,7 +84,7 @@ impl TableData {
     }
 }
 
-impl Input {
+impl Files<'_> {
     /// Those with rows that a job would read now, each with its objects.
     pub fn listed_files(&self, table: &str, window: Window) -> Vec<(ListedFile, Vec<Object>)> {
         let (Some(data), mut listed) = (self.data(table), Vec::new()) else { return Vec::new() };

@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use xorcast_model::{Digest, NodeId, SegmentId, Window};
 
 use crate::listing::Part;
-use crate::{Input, Source};
+use crate::{Files, Source};
 
 /// A file's rows in one window, as its collector would name it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -35,7 +35,7 @@ pub struct Withdrawals {
     pub parts: BTreeSet<(Window, Digest, Source)>,
 }
 
-impl Input {
+impl Files<'_> {
     /// Those that a job would read now.
     pub fn named_files(&self, table: &str, window: Window) -> Vec<NamedFile> {
         let Some(data) = self.data(table) else { return Vec::new() };

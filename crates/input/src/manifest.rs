@@ -87,7 +87,7 @@ impl Manifest {
     /// Says that what is under way has not seen this manifest's files.
     pub(crate) fn miss(&self) {
         MISSED.with_borrow_mut(|missed| {
-            let missed = missed.as_mut().expect("whatever may look at old files runs in `needed_by`");
+            let missed = missed.as_mut().expect("reads have `Files`, and commands run in `needed_by`");
             missed.entry(self.id).or_insert_with(|| self.clone());
         });
     }

@@ -11,7 +11,7 @@ use crate::shelf::{BlockId, hint_of_push};
 use crate::table::TableData;
 use crate::window::SegmentPart;
 use crate::{
-    Content, File, Input, LeftOut, ListedFile, Manifest, PAGE_ITEMS_MAX, Position, Refusal, Source, TableId, Totals,
+    Content, File, Files, Input, LeftOut, ListedFile, Manifest, PAGE_ITEMS_MAX, Position, Refusal, Source, TableId, Totals,
 };
 
 /// Some windows of a table, less what is left out, as they were at a position.
@@ -196,7 +196,9 @@ impl Input {
             has_withdrawn_input: may_hold_unseen || (holds && !has_same_content && !had_same_content),
         }
     }
+}
 
+impl Files<'_> {
     /// `None` if some are gone. Those that have come again since will do.
     pub fn files_read<'a>(
         &self,

@@ -10,7 +10,7 @@ use crate::file::{Claim, Progress, shortened};
 use crate::shelf::hint_of_bytes;
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{Input, Position, Rejection, Source, Verdict, changed};
+use crate::{Files, Position, Rejection, Source, Verdict, changed};
 
 /// Every source may have sent the same unreadable bytes, such as none.
 const HOLDERS_SEARCHED_MAX: usize = 16;
@@ -80,7 +80,7 @@ impl TableData {
     }
 }
 
-impl Input {
+impl Files<'_> {
     /// Whether a receipt of this source has named these bytes.
     pub fn is_named(&self, table: &str, source: &Source, sha256: Digest) -> bool {
         self.data(table).is_some_and(|data| {

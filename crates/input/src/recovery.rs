@@ -187,7 +187,7 @@ impl TableData {
     }
 }
 
-impl Input {
+impl crate::Files<'_> {
     /// For a command that has been applied, be it as a repeat.
     pub fn caution_after(&self, command: &Command) -> Option<Caution> {
         if let Command::AlterTable { name, .. } = command {
@@ -213,7 +213,9 @@ impl Input {
             _ => None,
         }
     }
+}
 
+impl Input {
     /// The table with windows of this name, or what one will start with once it is made again.
     fn heir_mut(&mut self, table: &str) -> &mut TableData {
         if let Some(data) = self.tables.get_mut(table).filter(|data| !data.table.is_lookup) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use xorcast_catalog::{File, Position, RankedSchedule, State, Table, Withdrawals};
+use xorcast_catalog::{File, Position, RankedSchedule, Table, WithFiles, Withdrawals};
 use xorcast_log::record::{self, Content};
 use xorcast_model::{Object, Window, cbor};
 use xorcast_store::Disk;
@@ -61,7 +61,7 @@ pub(crate) struct Held {
 }
 
 impl Briefing {
-    pub(crate) fn of(state: &State, now_unix_s: i64, usual: &BTreeMap<String, Arc<Usual>>) -> Self {
+    pub(crate) fn of(state: &WithFiles<'_>, now_unix_s: i64, usual: &BTreeMap<String, Arc<Usual>>) -> Self {
         let mut briefing = Self { schedules: state.ranked_schedules(), ..Self::default() };
         briefing.schedules.retain(|it| it.range(it.schedule.from).is_none());
         for RankedSchedule { name, schedule, .. } in &briefing.schedules {

@@ -94,7 +94,7 @@ impl Play {
             read.skip_the_oldest_file();
             is_provisional = true;
         }
-        let pinned = state.pinned_input(id).map_err(|refusal| (Kind::Pin, format!("{id}: {refusal}")))?;
+        let pinned = real::with_files(state).pinned_input(id).map_err(|refusal| (Kind::Pin, format!("{id}: {refusal}")))?;
 
         match &read {
             Read::Rows { listings, .. } => {

@@ -143,7 +143,7 @@ impl Play {
 
     fn apply(&mut self, command: Command) -> Result<Applied, Refusal> {
         let applied = self.log.apply(cbor::decode(&cbor::encode(&command)).expect("a command can be read back"))?;
-        self.cautions.extend(self.log.state.caution_after(&command));
+        self.cautions.extend(real::with_files(&self.log.state).caution_after(&command));
         Ok(applied)
     }
 

@@ -190,7 +190,7 @@ impl Sender<'_> {
             }),
             // The model cannot tell which file an overtaken request meant.
             Action::RunWithoutAFile(index) if self.seen.position() == self.nonce => {
-                let files = self.seen.input().listed_files(TABLE, window(index)).into_iter().map(|it| it.0);
+                let files = with_files(self.seen).input().listed_files(TABLE, window(index)).into_iter().map(|it| it.0);
                 let leave_out_files = [(name, [files.min_by_key(|it| it.added_at)?].into())].into();
                 let Command::Submit(whole) =
                     self.change(&Action::RunByHand { window: index, without: None }, traits)?
@@ -299,7 +299,7 @@ pub fn aging(agreed_unix_ms: i64, expiring: Option<Window>) -> Command {
 }
 
 pub fn files(state: &State, index: Window) -> Vec<input::File> {
-    state.input().files(TABLE, window(index), None, input::PAGE_ITEMS_MAX)
+    with_files(state).input().files(TABLE, window(index), None, input::PAGE_ITEMS_MAX)
 }
 
 /// Sorted, and without those that have no rows.
@@ -329,4 +329,8 @@ pub fn verdict(wholeness: &input::Wholeness, known: &BTreeMap<Digest, Bytes>) ->
         .sorted()
         .collect();
     Verdict { is_expired, is_sourceless, lacks, in_doubt }
+}
+
+pub fn with_files(state: &State) -> xorcast_book::WithFiles<'_> {
+    state.unsealed().expect("only a copy that has all its files back is read")
 }

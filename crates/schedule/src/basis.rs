@@ -83,7 +83,7 @@ impl Basis<'_> {
                 return Some(Input { gathered: island.input(schedule, window, now_unix_ms).await?, unfit: [].into() });
             }
         };
-        let gather = move |state: &State| {
+        let gather = move |state: &xorcast_catalog::WithFiles<'_>| {
             let input = state.input_so_far(&schedule, window, now_unix_ms).ok()?;
             let is_lookup = |name: &&String| state.input().table(name).is_some_and(|it| it.is_lookup);
             let named = |name: &String| if needs_names { state.input().named_files(name, window) } else { Vec::new() };

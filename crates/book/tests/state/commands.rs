@@ -107,7 +107,7 @@ pub fn job(state: &mut State, command: Command) -> Job {
 }
 
 pub fn pinned(state: &State, job: &str, table: &str) -> Vec<u64> {
-    state.pinned_input(job).unwrap().objects(table).map(|object| object.id.0).collect()
+    state.unsealed().unwrap().pinned_input(job).unwrap().objects(table).map(|object| object.id.0).collect()
 }
 
 pub fn create(name: &str, is_lookup: bool) -> Command {

@@ -64,7 +64,7 @@ fn a_job_over_many_windows_has_a_late_file_once() {
     let windows = (1..96).filter(|&index| index != 50).map(nth).collect();
     state.apply(Command::Submit(Submission { windows, provisional: true, ..submission("j") })).unwrap();
     let expected = [object(1).excerpt(1, 49, 49 * 9), object(1).excerpt(51, 45, 45 * 9)];
-    assert!(state.pinned_input("j").unwrap().objects(TABLE).eq(&expected));
+    assert!(state.unsealed().unwrap().pinned_input("j").unwrap().objects(TABLE).eq(&expected));
 }
 
 #[test]

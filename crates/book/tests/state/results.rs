@@ -108,7 +108,7 @@ fn a_final_result_with_a_withdrawn_file_does_not_come_back_when_its_window_expir
     apply(&mut state, [withdraw(1), add(file(0, 2)), add(file(0, 3))]);
     assert_eq!(run(&mut state, scheduled("more")), ["more", ""]);
     apply(&mut state, [expire(1 << 42), expire(1 << 43)]);
-    assert!(state.input().files(TABLE, WINDOW, None, 1).is_empty());
+    assert!(state.input().unsealed().unwrap().files(TABLE, WINDOW, None, 1).is_empty());
     assert!(state.results("s", None, true, 1).is_empty());
 }
 

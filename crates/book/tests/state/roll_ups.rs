@@ -109,7 +109,7 @@ fn no_result_that_holds_a_withdrawn_file_passes_for_final_from_that_moment_on() 
     }
     let early = run(&mut state, "sum", nth(0));
     assert!(early.is_provisional() && early.since_pin.has_withdrawn_input);
-    assert!(state.pinned_input(&early.id).unwrap().results[RESULTS][0].results[0].is_provisional);
+    assert!(state.unsealed().unwrap().pinned_input(&early.id).unwrap().results[RESULTS][0].results[0].is_provisional);
     for (name, index) in [("load", 1), ("sum", 0), ("total", 0)] {
         let id = run(&mut state, name, nth(index)).id;
         assert_eq!(final_result(&state, name, nth(index)).unwrap().id, id);

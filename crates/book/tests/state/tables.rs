@@ -18,7 +18,7 @@ fn a_change_is_for_one_table_and_shuts_out_files_that_were_read_before_it() {
     let alter = |to| alter(TABLE, created_at, to);
     state.apply(alter("wider")).unwrap();
     assert!(matches!(state.apply(alter("other")), Err(Refusal::Invalid(_))));
-    assert_eq!(state.pinned_input("j").unwrap().query.tables[0].definition, TABLE);
+    assert_eq!(state.unsealed().unwrap().pinned_input("j").unwrap().query.tables[0].definition, TABLE);
     let stale = Delivery { stored_after, ..delivery(Source::SPOOL, vec![(WINDOW, file(0, 2))]) };
     assert_eq!(state.apply(intake(Intake::Deliver(stale))), Err(Refusal::Swept));
 
@@ -68,13 +68,13 @@ fn packed_windows_read_the_same_and_take_little_room() {
         push(window, file(id as u16 % 400, id))
     };
     let mut state = after((0..6_000).map(in_window).chain([Command::Submit(submission("j"))]));
-    let input = state.pinned_input("j").unwrap();
+    let input = state.unsealed().unwrap().pinned_input("j").unwrap();
     for id in 6_000..120_000 {
         state.apply(in_window(id)).unwrap();
     }
     let snapshot = cbor::encode(&state);
     assert!(snapshot.len() < 95 * 120_000, "120,000 files take {} bytes", snapshot.len());
-    assert_eq!(cbor::decode::<State>(&snapshot).unwrap().pinned_input("j").unwrap(), input);
+    assert_eq!(cbor::decode::<State>(&snapshot).unwrap().unsealed().unwrap().pinned_input("j").unwrap(), input);
     assert!(!is_new(&mut state, in_window(5)));
 }
 

@@ -77,7 +77,7 @@ fn a_revised_or_withdrawn_result_is_not_served_from_its_volume() {
     let (windows, range) = (Default::default(), Some(nth(0)..nth(3)));
     let reader = Submission { tables, results, windows, range, provisional: true, ..submission("reader") };
     job(&mut state, Command::Submit(reader));
-    let bundles = &state.pinned_input("reader").unwrap().results["results.load"];
+    let bundles = &state.unsealed().unwrap().pinned_input("reader").unwrap().results["results.load"];
     let read =
         bundles.iter().flat_map(|it| &it.results).map(|it| (it.window, it.revision, it.member, it.is_provisional));
     assert!(read.eq([(nth(1), revised.revision, 0, false), (nth(0), 1, 0, true), (nth(2), 1, 2, false)]));

@@ -292,7 +292,7 @@ impl Pin {
     }
 
     pub fn files(&self, state: &State) -> Option<Vec<File>> {
-        state.files_read(TABLE, &self.reading, &self.windows, &self.left_out)
+        state.unsealed().unwrap().files_read(TABLE, &self.reading, &self.windows, &self.left_out)
     }
 
     pub fn objects(&self, state: &State) -> Vec<u64> {

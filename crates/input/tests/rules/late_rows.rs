@@ -93,15 +93,15 @@ fn one_repair_moves_every_window_and_a_withdrawal_leaves_earlier_pins_whole() {
     assert_eq!(before.objects(&state), Vec::from_iter((0..40).filter(|&id| id != 7).chain([777])));
     assert_eq!(after.objects(&state), Vec::from_iter((0..41).filter(|&id| id != 7 && id != 8).chain([777])));
     assert_eq!(before.since(&state).later_rows, 30);
-    let first = state.files(TABLE, window(9), None, 25);
-    let rest = state.files(TABLE, window(9), Some((BOX, first[24].name.clone())), 25);
+    let first = state.unsealed().unwrap().files(TABLE, window(9), None, 25);
+    let rest = state.unsealed().unwrap().files(TABLE, window(9), Some((BOX, first[24].name.clone())), 25);
     assert_eq!((rest.len(), BTreeSet::from_iter(first.iter().chain(&rest).map(|file| &file.name)).len()), (15, 40));
 }
 
 #[test]
 fn a_window_that_expires_and_is_filled_again_has_only_the_new_rows() {
     let mut state = after((0..3).map(late).chain(expire_all_but_the_first()).chain([late(3)]));
-    let names = |window| Vec::from_iter(state.files(TABLE, window, None, 10).into_iter().map(|file| file.name));
+    let names = |window| Vec::from_iter(state.unsealed().unwrap().files(TABLE, window, None, 10).into_iter().map(|file| file.name));
     assert_eq!((names(window(0)).len(), names(window(1))), (4, vec!["3.csv".to_owned()]));
     apply(&mut state, [expire(1 << 32), expire(1 << 33)]);
     assert_eq!(state.object_count(), 0);

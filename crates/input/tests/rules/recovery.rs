@@ -12,7 +12,7 @@ fn recovered(state: &State) -> State {
 fn recall(state: &mut State, lost: &mut State, command: Command) {
     lost.apply(command.clone()).unwrap();
     let now = state.advance();
-    state.input.recall(lost.caution_after(&command).unwrap(), now);
+    state.input.recall(lost.unsealed().unwrap().caution_after(&command).unwrap(), now);
 }
 
 fn lose(state: &mut State, job: Option<&Pin>) {
@@ -55,7 +55,7 @@ fn a_withdrawal_that_is_recalled_takes_out_its_file_and_no_twin() {
         let mut lost = after([add(file(0, 1))].into_iter().chain(others));
         let mut state = recovered(&lost);
         recall(&mut state, &mut lost, withdraw("1.csv"));
-        assert_eq!(Vec::from_iter(state.files(TABLE, WINDOW, None, 9).into_iter().map(|it| it.name)), left);
+        assert_eq!(Vec::from_iter(state.unsealed().unwrap().files(TABLE, WINDOW, None, 9).into_iter().map(|it| it.name)), left);
         assert!(by_hand(&state).is_expired);
     }
 }
@@ -152,7 +152,7 @@ fn a_key_comes_back_with_the_latest_definition_in_any_order_and_only_to_its_own_
         let (traits, statement, by) = (Traits { has_key: true, ..PLAIN }, String::new(), Stamp::default());
         let alter = Command::AlterTable { name, id, from, to: to.into(), traits, statement, by };
         lost.apply(alter.clone()).unwrap();
-        lost.caution_after(&alter).unwrap()
+        lost.unsealed().unwrap().caution_after(&alter).unwrap()
     });
     for order in [[0, 1], [1, 0]] {
         let (mut state, mut remade) = (recovered(&after([])), recovered(&after([])));

@@ -68,7 +68,7 @@ impl Pair {
         let input = self.new.input();
         for (table, window) in self.windows() {
             let files = sorted(self.old.files(&table, window, None, 1_000));
-            ensure!(files == sorted(input.files(&table, window, None, 1_000)), "{window} has other files");
+            ensure!(files == sorted(input.unsealed().unwrap().files(&table, window, None, 1_000)), "{window} has other files");
             ensure!(files.iter().flat_map(|it| &it.objects).all(|it| input.lists(it.id)), "{window} would be swept");
             for is_scheduled in [false, true] {
                 let then = self.old.gaps_in(&[table.clone()].into(), &[window].into(), None, is_scheduled);
@@ -105,7 +105,7 @@ impl Pair {
                 || (now.has_withdrawn_input && self.has_restored(""));
             ensure!(is_as_void, "{id} was {then:?}, and is {now:?}");
             ensure!(then.later_rows <= now.later_rows, "{id} lacked more rows: {then:?}, {now:?}");
-            match (self.old.pinned_input(id), self.new.pinned_input(id)) {
+            match (self.old.pinned_input(id), self.new.unsealed().unwrap().pinned_input(id)) {
                 (Ok(then), Ok(mut now)) => {
                     ensure!(then.query == engine::Query { window: None, ..now.query }, "{id} has another query");
                     for (table, files) in then.files {
@@ -222,7 +222,7 @@ impl Pair {
             for &(window, _) in first.parts.iter().filter(|(it, _)| new.input().wholeness(table, *it, true).is_whole())
             {
                 let then = rows_by_content(sorted(old.files(table, window, None, 1_000)));
-                let now = rows_by_content(new.input().files(table, window, None, 1_000));
+                let now = rows_by_content(new.input().unsealed().unwrap().files(table, window, None, 1_000));
                 ensure!(
                     then == now,
                     "{} sends {} again, and {window} has {now:?} for {then:?}",

@@ -43,6 +43,12 @@ pub struct Oracle {
     growth: BTreeMap<Window, (u64, Option<Instant>)>,
 }
 
+impl Oracle {
+    fn files(&self, window: Window) -> Vec<xorcast_catalog::File> {
+        with_files(&self.state).input().files(TABLE, window, None, PAGE_ITEMS_MAX)
+    }
+}
+
 pub struct Pinned {
     pub job: Job,
     pub at: Instant,
@@ -165,7 +171,7 @@ impl Service<'_> {
     fn check_pin(&self, state: &State, job: Job) -> Check {
         let (id, window) = (&job.id, job.windows.first().copied().expect("it has a window"));
         self.note(format_args!("{id} is pinned ({}) and lacks [{}]", job.sql, job.pin.gaps));
-        let files = state.pinned_input(id).map_err(|error| (Promise::Retention, format!("{id}: {error}")))?.files;
+        let files = with_files(state).pinned_input(id).map_err(|error| (Promise::Retention, format!("{id}: {error}")))?.files;
         let is_vouched_for_by_hand = job.schedule.is_none() && !is_past(self.record.borrow().first_receipt);
         let input = self.check_input(window, &files[TABLE], &job.pin.gaps, is_vouched_for_by_hand);
         let input = input.map_err(|(promise, what)| (promise, format!("job {id}: {what}")))?;
@@ -238,7 +244,7 @@ impl Service<'_> {
 
     /// What a job would read now.
     pub(super) fn present_input(&self, window: Window) -> Check<Input> {
-        let files = self.oracle.borrow().state.input().files(TABLE, window, None, PAGE_ITEMS_MAX);
+        let files = self.oracle.borrow().files(window);
         let has_no_table = self.oracle.borrow().state.input().table(TABLE).is_none();
         let input = self.check_input(window, &files, &self.present_gaps(window), has_no_table);
         input.map_err(|(promise, what)| (promise, format!("window {window}: {what}")))
@@ -424,11 +430,7 @@ impl Service<'_> {
         let file = record.files.get_mut(&id).expect("it was just learnt");
         // What an earlier try set aside stays there when a later one succeeds.
         let is_listed = |&window: &Window| {
-            self.oracle
-                .borrow()
-                .state
-                .input()
-                .files(TABLE, window, None, PAGE_ITEMS_MAX)
+            self.oracle.borrow().files(window)
                 .iter()
                 .any(|it| it.content == id.1 && id.0.is_none_or(|node| node == it.node))
         };
@@ -448,7 +450,7 @@ impl Service<'_> {
         let (oracle, oldest) =
             (self.oracle.borrow(), file.content.rows.keys().next().filter(|it| **it < self.plot.windows[0]));
         let is_lacking = |window: &&Window| {
-            !oracle.state.input().files(TABLE, **window, None, PAGE_ITEMS_MAX).iter().any(|it| it.content == id.1)
+            !oracle.files(**window).iter().any(|it| it.content == id.1)
         };
         match oldest.filter(|_| self.plot.retention_s.is_none() && !file.is_wrong()).filter(is_lacking) {
             Some(window) => Err((Promise::Durable, format!("{} left its spool, and {window} lacks it", file.name))),
@@ -476,6 +478,10 @@ impl Service<'_> {
         });
         id
     }
+}
+
+fn with_files(state: &State) -> xorcast_catalog::WithFiles<'_> {
+    state.unsealed().expect("the oracle's copy has all its files back")
 }
 
 fn has_source(state: &State) -> bool {
