@@ -52,7 +52,7 @@ async fn stand_when_leaderless(context: &Context, voter: &Voter) -> ! {
     loop {
         // The first voter to wake has the others to itself. After a while there is no hurry.
         let spread = heartbeat * (1 + rounds / POLITE_ROUNDS).min(10);
-        sleep(context.patience_left().min(heartbeat * 4) + spread.mul_f64(context.random_share())).await;
+        context.link.nap(context.patience_left().min(heartbeat * 4) + spread.mul_f64(context.random_share())).await;
         if !is_leaderless(context, voter) || voter.is_campaigning() || !may_stand(context, voter) {
             rounds = if context.patience_left().is_zero() { rounds } else { 0 };
             continue;
@@ -67,7 +67,7 @@ async fn stand_when_leaderless(context: &Context, voter: &Voter) -> ! {
             continue;
         }
         tracing::debug!(silence = ?context.silence(), "canvassing");
-        let tally = canvass(context, voter).await;
+        let Some(tally) = canvass(context, voter).await else { continue };
         // Two that began at once have heard of each other by now, and the lesser drops out.
         if has_rival(&|rival| rival > own) || !is_leaderless(context, voter) {
             continue;
@@ -82,16 +82,19 @@ async fn stand_when_leaderless(context: &Context, voter: &Voter) -> ! {
     }
 }
 
-async fn canvass(context: &Context, voter: &Voter) -> Tally {
+/// `None` if most who answer are stalling too. Any other leader would then be as silent, and would begin all work anew.
+async fn canvass(context: &Context, voter: &Voter) -> Option<Tally> {
     let (me, last) = (context.link.id(), voter.log.last());
     let others = Vec::from_iter(voter.raft.voter_ids().filter(|&node| node != me));
     let mut tally = Tally::new(voter.configurations(), None, me, context.standing.lock().support());
     let mut replies = pin!(context.survey::<Leaning>(&others, &Request::Canvass { last }));
     // After a refusal, or once it needs only a mandate, it does not wait long for the rest.
     let mut give_up = Instant::now() + context.pace.survey;
+    let (mut heard, mut excusing) = (1, usize::from(context.excuses_silence()));
     while !tally.is_granted()
         && let Ok(Some((node, leaning))) = timeout_at(give_up, replies.next()).await
     {
+        (heard, excusing) = (heard + 1, excusing + usize::from(leaning.excuses_silence));
         if leaning.last > last {
             tally.saw_newer_log();
         } else if leaning.is_leaderless {
@@ -102,7 +105,7 @@ async fn canvass(context: &Context, voter: &Voter) -> Tally {
         }
     }
     tally.waited();
-    tally
+    (2 * excusing <= heard).then_some(tally)
 }
 
 pub fn answer_canvass(parts: &Parts, from: NodeId, last: Option<LogId>) -> Result<Leaning, NoAnswer> {
@@ -110,10 +113,10 @@ pub fn answer_canvass(parts: &Parts, from: NodeId, last: Option<LogId>) -> Resul
     context.note_canvass(from);
     // Nothing repairs a replaced voter's log, so in time a whole set of former voters could have old disks.
     if last < parts.witness.entry() {
-        return Ok(Leaning { is_leaderless: false, last: None, support: Support::Blank });
+        return Ok(Leaning { is_leaderless: false, last: None, support: Support::Blank, excuses_silence: false });
     }
     if parts.log.is_blank() {
-        return Ok(Leaning { is_leaderless: true, last: None, support: Support::Blank });
+        return Ok(Leaning { is_leaderless: true, last: None, support: Support::Blank, excuses_silence: false });
     }
     let voter = voter.filter(|voter| !voter.log.is_failing()).ok_or(NoAnswer::NotVoting)?;
     if context.link.is_up(from) {
@@ -123,7 +126,8 @@ pub fn answer_canvass(parts: &Parts, from: NodeId, last: Option<LogId>) -> Resul
         }
     }
     let support = context.standing.lock().support();
-    Ok(Leaning { is_leaderless: is_leaderless(context, &voter), last: voter.log.last(), support })
+    let (is_leaderless, excuses_silence) = (is_leaderless(context, &voter), context.excuses_silence());
+    Ok(Leaning { is_leaderless, last: voter.log.last(), support, excuses_silence })
 }
 
 /// From this box's vote for itself until its heartbeats are answered, or it has lost.

@@ -28,6 +28,9 @@ use crate::{Application, Config, Obstacle, voters};
 
 /// Longer than the most patient voter waits for a leader.
 const ABSTENTION: Duration = Duration::from_secs(6);
+/// The leader's stall and a voter's may follow each other, and the longest is yet to come.
+const STALLS_PER_SILENCE: u32 = 3;
+const EXCUSABLE_SILENCE_MAX: Duration = Duration::from_secs(10);
 
 pub struct Context {
     pub link: Link,
@@ -120,6 +123,16 @@ impl Context {
     /// Of the box that it waits for.
     pub(crate) fn silence(&self) -> Duration {
         self.silence.lock().length(Instant::now())
+    }
+
+    /// How long a silence may be if other boxes stall as this one does. Zero for a box that keeps running.
+    pub(crate) fn excusable_silence(&self) -> Duration {
+        (self.link.usual_stall() * STALLS_PER_SILENCE).min(EXCUSABLE_SILENCE_MAX)
+    }
+
+    pub(crate) fn excuses_silence(&self) -> bool {
+        let silence = self.silence.lock();
+        silence.awaited().is_some() && silence.length(Instant::now()) < self.excusable_silence()
     }
 
     pub(crate) fn patience_left(&self) -> Duration {

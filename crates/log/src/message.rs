@@ -252,6 +252,9 @@ pub struct Leaning {
     pub last: Option<LogId>,
     #[n(2)]
     pub support: Support,
+    /// The voter itself keeps stalling, for so long that the leader's silence may be no more than that.
+    #[cbor(n(3), default)]
+    pub excuses_silence: bool,
 }
 
 #[derive(Encode, Decode)]

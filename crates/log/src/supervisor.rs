@@ -169,7 +169,7 @@ async fn watch_over(context: &Context, voter: &Voter) -> io::Result<()> {
         let limit = if acked.is_none() && has_majority {
             campaign::CAMPAIGN_MAX
         } else {
-            context.pace.stretch(QUORUM_SILENCE_MAX)
+            context.pace.stretch(QUORUM_SILENCE_MAX).max(context.excusable_silence())
         };
         if acked.unwrap_or(Duration::MAX).min(followed_until.elapsed()) > limit {
             tracing::warn!("stepping down: most voters are silent");

@@ -12,6 +12,7 @@ mod inbox;
 mod lateness;
 mod link;
 mod naps;
+mod own_stalls;
 mod protocol;
 mod pump;
 mod relay;

@@ -82,7 +82,7 @@ impl Link {
         &self.0.paces
     }
 
-    fn shared(&self) -> &Arc<Shared> {
+    pub(crate) fn shared(&self) -> &Arc<Shared> {
         &self.0.shared.0
     }
 

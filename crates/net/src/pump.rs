@@ -15,6 +15,7 @@ use xorcast_model::NodeId;
 
 use crate::driver::Driver;
 use crate::inbox::{IDLE_ROOM_FRAMES, Inbox};
+use crate::own_stalls::OwnStalls;
 use crate::protocol::{Endpoint, Event, Header, Identity, RequestId, Ticket, Topology};
 use crate::{CallError, ConfigError, Health, KeyRing, MESSAGE_BYTES_MAX, Service};
 
@@ -46,6 +47,7 @@ pub struct Shared {
     pub health: watch::Sender<Arc<Health>>,
     pub stop: CancellationToken,
     pub endpoint: Mutex<Endpoint>,
+    pub own_stalls: Mutex<OwnStalls>,
     running: Mutex<BTreeMap<RequestId, AbortHandle>>,
     /// Where handlers run.
     runtime: Handle,
@@ -63,6 +65,7 @@ impl Shared {
             tickets: Mutex::default(),
             health: watch::Sender::default(),
             stop: CancellationToken::new(),
+            own_stalls: Mutex::default(),
             running: Mutex::default(),
             runtime: Handle::current(),
             started: Instant::now(),
@@ -105,6 +108,7 @@ impl Shared {
                 }
                 driver.receive(&mut arrived).await;
                 let now = self.started.elapsed();
+                self.own_stalls.lock().note(alarm.deadline(), self.started + now);
                 // It holds until the frames that came with the flood have been opened.
                 is_swamped = is_swamped && !inbox.is_empty() || may_have_filled_multicast_socket(&arrived);
                 arrived.drain(..).for_each(|datagram| inbox.push(now, datagram));
@@ -123,7 +127,7 @@ impl Shared {
                     self.wake.notify_one();
                 }
 
-                alarm.as_mut().reset(self.started + output.deadline);
+                alarm.as_mut().reset(self.started + output.deadline.max(now));
                 if output.is_deaf {
                     driver.rejoin();
                 }
