@@ -21,8 +21,8 @@ impl Deref for WithFiles<'_> {
 }
 
 impl<'a> WithFiles<'a> {
-    pub fn input(&self) -> Files<'a> {
-        self.files
+    pub fn input(&self) -> &Files<'a> {
+        &self.files
     }
 }
 

@@ -42,8 +42,7 @@ impl Application for Hooks {
     /// Has boxes hold the command's caution, if it has one.
     async fn before_answer(&self, leadership: &Leadership, command: &[u8], verdict: &[u8]) -> Result<(), NoAnswer> {
         let (Ok(command), Ok(Ok(_))) = (cbor::decode(command), cbor::decode::<Verdict>(verdict)) else { return Ok(()) };
-        let (caution, missed) =
-            leadership.state(|Machine(state, _)| state.with_files(|it| it.caution_after(&command)));
+        let (caution, missed) = leadership.state(|Machine(state, _)| state.with_files(|it| it.caution_after(&command)));
         // The command has just had these files brought back, so this is a retry that comes minutes late.
         let Some(caution) = missed.is_empty().then_some(caution).ok_or(NoAnswer::TimedOut)? else { return Ok(()) };
         let (context, only_keeper) = (&leadership.context, caution.only_keeper());

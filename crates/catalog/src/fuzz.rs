@@ -16,7 +16,9 @@ pub fn run(bytes: &[u8]) {
     load_records(bytes);
     let parts = || bytes.split(|&byte| byte == SEPARATOR);
     let state = apply(parts().filter_map(|part| cbor::decode(part).ok()));
-    parts().filter_map(|part| cbor::decode::<Read>(part).ok()).for_each(|read| drop(state.with_files(|it| read.answer(it))));
+    parts()
+        .filter_map(|part| cbor::decode::<Read>(part).ok())
+        .for_each(|read| drop(state.with_files(|it| read.answer(it))));
 }
 
 /// The input as a snapshot, as a held result and as a witness's file, each time with the right digests.

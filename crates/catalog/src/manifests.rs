@@ -12,7 +12,9 @@ use tokio::time::{Instant, sleep};
 use xorcast_model::{Digest, Object, cbor};
 
 use crate::machine::Verdict;
-use crate::{Command, Error, Leadership, Manifest, Position, Refusal, Result, Sealed, Sealing, State, WithFiles, input};
+use crate::{
+    Command, Error, Leadership, Manifest, Position, Refusal, Result, Sealed, Sealing, State, WithFiles, input,
+};
 
 /// About three windows of 2,000 boxes, or three days of one segment.
 const KEPT_BYTES_MAX: usize = 12 << 20;

@@ -51,6 +51,7 @@ pub use calendar::{Feed, RANGE_WINDOWS_MAX, WindowSummary, WindowsNeeded, starts
 pub use command::{Applied, Command, Refusal, Stamp};
 pub use content::{Content, File, Totals};
 pub use expiry::{DEFAULT_RETENTION_S, Spared};
+pub use files::Files;
 pub use input::{Input, Touched};
 pub use intake::{Delivered, Delivery, Folder, Intake, Rejection, Route};
 pub use label::Label;
@@ -58,7 +59,6 @@ pub use left_out::{LeftOut, ListedFile};
 pub use live::{NamedFile, Withdrawals};
 pub use load::{LOAD_PARTS_MAX, too_large};
 pub use lookup::LookupVersion;
-pub use files::Files;
 pub use manifest::{Manifest, Mended, Sealed, Stored, needed_by};
 pub use marks::{Mark, Marks};
 pub use objects::Owner;

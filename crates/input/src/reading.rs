@@ -11,7 +11,8 @@ use crate::shelf::{BlockId, hint_of_push};
 use crate::table::TableData;
 use crate::window::SegmentPart;
 use crate::{
-    Content, File, Files, Input, LeftOut, ListedFile, Manifest, PAGE_ITEMS_MAX, Position, Refusal, Source, TableId, Totals,
+    Content, File, Files, Input, LeftOut, ListedFile, Manifest, PAGE_ITEMS_MAX, Position, Refusal, Source, TableId,
+    Totals,
 };
 
 /// Some windows of a table, less what is left out, as they were at a position.

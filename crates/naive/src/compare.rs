@@ -83,18 +83,32 @@ impl Play {
         Ok(())
     }
 
-    pub fn compare_pin(&mut self, real: &book::Job) -> Check {
+    /// Only the step that has `asked` for the job can have it leave anything out.
+    pub fn compare_pin(&mut self, real: &book::Job, asked: &Action) -> Check {
         let (Log { state, model, jobs, .. }, id) = (&self.log, &real.id);
         let schedule = Schedule::ALL.into_iter().find(|it| real.schedule.as_deref() == Some(it.name()));
         let window = real::index_of(*real.windows.first().expect("a job has a window"));
         ensure!(WINDOWS.contains(&window), Kind::Pin, "{id} is for a window of which nothing was said");
-        let (windows, without) = (schedule.map_or(vec![window], |it| it.reads(window)), real.pin.gaps.left_out.first());
-        let (mut read, mut is_provisional) = jobs.pin(model, schedule, &windows, without.map(|it| it.0));
-        if !real.pin.gaps.left_out_files.is_empty() {
+        let windows = schedule.map_or(vec![window], |it| it.reads(window));
+        let without = if let Action::RunByHand { without, .. } = *asked { without } else { None };
+        let skips_a_file = matches!(asked, Action::RunWithoutAFile(_));
+        let said = (
+            Vec::from_iter(real.pin.gaps.left_out.iter().map(|it| it.0)),
+            real.pin.gaps.left_out_of(TABLE).files().count(),
+        );
+        agree!(
+            Kind::Pin,
+            said,
+            (Vec::from_iter(without), usize::from(skips_a_file)),
+            "what {id} says that it leaves out"
+        );
+        let (mut read, mut is_provisional) = jobs.pin(model, schedule, &windows, without);
+        if skips_a_file {
             read.skip_the_oldest_file();
             is_provisional = true;
         }
-        let pinned = real::with_files(state).pinned_input(id).map_err(|refusal| (Kind::Pin, format!("{id}: {refusal}")))?;
+        let pinned =
+            real::with_files(state).pinned_input(id).map_err(|refusal| (Kind::Pin, format!("{id}: {refusal}")))?;
 
         match &read {
             Read::Rows { listings, .. } => {

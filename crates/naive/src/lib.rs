@@ -27,6 +27,9 @@ use step::Step;
 pub type Counts = BTreeMap<&'static str, u64>;
 /// These histories take several times as long.
 const SEALED_EVERY: u64 = 16;
+pub const ENDED_EARLY: &str = "histories that end early, where the rules leave it open";
+/// Of all histories. More would mean that the model shuns some kind of them.
+pub const ENDED_EARLY_SHARE_MAX: f64 = 0.01;
 
 type Check<T = ()> = Result<T, (Kind, String)>;
 
@@ -80,7 +83,7 @@ fn play(seed: u64, history: &[Step]) -> Result<Counts, Failure> {
         checked.map_err(|(kind, what)| Failure { seed, kind, what, history: history[..=index].to_vec() })?;
         play.count("steps");
         if play.log.model.is_left_open {
-            play.count("histories that end early, where the rules leave it open");
+            play.count(ENDED_EARLY);
             break;
         }
     }

@@ -138,7 +138,7 @@ impl Play {
         if let Action::Backfill(schedule, window) = *action {
             self.backfills.push((self.log.model.tick(), schedule, window));
         }
-        applied.into_job().map_or(Ok(()), |job| self.compare_pin(&job))
+        applied.into_job().map_or(Ok(()), |job| self.compare_pin(&job, action))
     }
 
     fn apply(&mut self, command: Command) -> Result<Applied, Refusal> {
@@ -155,7 +155,7 @@ impl Play {
             if let Some(job) =
                 self.apply(command.clone()).ok().and_then(Applied::into_job).filter(book::Job::is_running)
             {
-                self.compare_pin(&job)?;
+                self.compare_pin(&job, &Action::Start)?;
             }
         }
         Ok(!due.is_empty())

@@ -14,4 +14,6 @@ fn the_state_agrees_with_the_model_and_keeps_its_promise() {
         let times: u64 = counts.iter().filter_map(|counts| counts.get(outcome)).sum();
         assert!(times > SEEDS / 50, "{outcome}: {times}");
     }
+    let ended_early = counts.iter().filter(|counts| counts.contains_key(xorcast_naive::ENDED_EARLY)).count();
+    assert!(ended_early as f64 <= SEEDS as f64 * xorcast_naive::ENDED_EARLY_SHARE_MAX, "{ended_early} ended early");
 }

@@ -20,7 +20,10 @@ fn an_id_keeps_its_query_its_input_and_its_first_commit() {
     let mut state = after([add(file(0, 1)), Command::Submit(submission("j")), add(file(0, 2)), cancel()]);
     let later = Submission { by: Stamp { who: "other".into(), unix_ms: 99 }, ..submission("j") };
     assert_eq!(job(&mut state, Command::Submit(later.clone())).attempt, 2);
-    assert_eq!((pinned(&state, "j", TABLE), state.unsealed().unwrap().pinned_input("j").unwrap().query.now_unix_ms), (vec![1], 7));
+    assert_eq!(
+        (pinned(&state, "j", TABLE), state.unsealed().unwrap().pinned_input("j").unwrap().query.now_unix_ms),
+        (vec![1], 7)
+    );
 
     assert!(job(&mut state, commit(1, 10)).is_running(), "the cancelled attempt is too late");
     let committed = job(&mut state, commit(2, 11));
@@ -121,7 +124,12 @@ fn pages_cover_every_item_once() {
     }
     assert_eq!(ids, ["6", "5", "4", "3", "2", "1", "0"]);
     let first = state.input().unsealed().unwrap().files(TABLE, WINDOW, None, 4);
-    let rest = state.input().unsealed().unwrap().files(TABLE, WINDOW, first.last().map(|file| (file.node, file.name.clone())), 4);
+    let rest = state.input().unsealed().unwrap().files(
+        TABLE,
+        WINDOW,
+        first.last().map(|file| (file.node, file.name.clone())),
+        4,
+    );
     assert_eq!((rest.len(), first.iter().chain(&rest).map(|it| &it.name).collect::<BTreeSet<_>>().len()), (3, 7));
     let newest = &state.audit(None, 1)[0];
     assert_eq!((&*newest.by.who, &*newest.what), ("ops", "submitted job \"6\", attempt 1"));

@@ -91,7 +91,8 @@ fn a_file_that_was_stored_by_a_history_that_was_given_up_is_not_listed() {
 /// What a box would hand in of a command that was applied to `lost`.
 fn recalled(lost: &mut State, command: Command) -> Command {
     lost.apply(command.clone()).unwrap();
-    let (key, caution) = (Digest::of(&lost.position().to_le_bytes()), lost.unsealed().unwrap().caution_after(&command).unwrap());
+    let (key, caution) =
+        (Digest::of(&lost.position().to_le_bytes()), lost.unsealed().unwrap().caution_after(&command).unwrap());
     Command::Recovery(RecoveryChange::Recall { key, caution })
 }
 
@@ -100,8 +101,11 @@ fn a_withdrawal_that_is_recalled_takes_out_its_file_and_no_twin_and_only_once() 
     let twin = File { name: "twin.csv".into(), objects: vec![object(9)], ..file(0, 1) };
     for (others, left) in [(vec![], vec![]), (vec![add(twin)], vec!["twin.csv"])] {
         let mut state = after([add(file(0, 1))].into_iter().chain(others));
-        let names =
-            |state: &State| Vec::from_iter(state.input().unsealed().unwrap().files(TABLE, WINDOW, None, 9).into_iter().map(|it| it.name));
+        let names = |state: &State| {
+            Vec::from_iter(
+                state.input().unsealed().unwrap().files(TABLE, WINDOW, None, 9).into_iter().map(|it| it.name),
+            )
+        };
         let recall = recalled(&mut state.clone(), withdraw(1));
         apply(&mut state, [recall.clone()]);
         assert_eq!(names(&state), left);
@@ -120,7 +124,14 @@ fn a_spooled_file_that_came_and_was_withdrawn_in_lost_entries_is_not_taken_again
         apply(&mut state, [recalled(&mut lost, withdraw(1))]);
         let again = Delivery { stored_after: Position::MAX, ..delivery(Source::SPOOL, vec![(nth(2), file(0, 1))]) };
         assert_eq!(state.apply(intake(Intake::Deliver(again))), Err(xorcast_input::Refusal::Withdrawn.into()));
-        assert!([WINDOW, nth(2)].iter().all(|&window| state.input().unsealed().unwrap().files(TABLE, window, None, 1).is_empty()));
+        assert!(
+            [WINDOW, nth(2)].iter().all(|&window| state
+                .input()
+                .unsealed()
+                .unwrap()
+                .files(TABLE, window, None, 1)
+                .is_empty())
+        );
     }
 }
 

@@ -101,7 +101,9 @@ fn one_repair_moves_every_window_and_a_withdrawal_leaves_earlier_pins_whole() {
 #[test]
 fn a_window_that_expires_and_is_filled_again_has_only_the_new_rows() {
     let mut state = after((0..3).map(late).chain(expire_all_but_the_first()).chain([late(3)]));
-    let names = |window| Vec::from_iter(state.unsealed().unwrap().files(TABLE, window, None, 10).into_iter().map(|file| file.name));
+    let names = |window| {
+        Vec::from_iter(state.unsealed().unwrap().files(TABLE, window, None, 10).into_iter().map(|file| file.name))
+    };
     assert_eq!((names(window(0)).len(), names(window(1))), (4, vec!["3.csv".to_owned()]));
     apply(&mut state, [expire(1 << 32), expire(1 << 33)]);
     assert_eq!(state.object_count(), 0);

@@ -55,7 +55,10 @@ fn a_withdrawal_that_is_recalled_takes_out_its_file_and_no_twin() {
         let mut lost = after([add(file(0, 1))].into_iter().chain(others));
         let mut state = recovered(&lost);
         recall(&mut state, &mut lost, withdraw("1.csv"));
-        assert_eq!(Vec::from_iter(state.unsealed().unwrap().files(TABLE, WINDOW, None, 9).into_iter().map(|it| it.name)), left);
+        assert_eq!(
+            Vec::from_iter(state.unsealed().unwrap().files(TABLE, WINDOW, None, 9).into_iter().map(|it| it.name)),
+            left
+        );
         assert!(by_hand(&state).is_expired);
     }
 }

@@ -68,7 +68,10 @@ impl Pair {
         let input = self.new.input();
         for (table, window) in self.windows() {
             let files = sorted(self.old.files(&table, window, None, 1_000));
-            ensure!(files == sorted(input.unsealed().unwrap().files(&table, window, None, 1_000)), "{window} has other files");
+            ensure!(
+                files == sorted(input.unsealed().unwrap().files(&table, window, None, 1_000)),
+                "{window} has other files"
+            );
             ensure!(files.iter().flat_map(|it| &it.objects).all(|it| input.lists(it.id)), "{window} would be swept");
             for is_scheduled in [false, true] {
                 let then = self.old.gaps_in(&[table.clone()].into(), &[window].into(), None, is_scheduled);

@@ -138,7 +138,11 @@ impl Node {
         Ok((jobs, volume, unfit))
     }
 
-    fn order_of(&self, state: &xorcast_catalog::WithFiles<'_>, submissions: Vec<Submission>) -> (Order, Vec<Finished>, Vec<String>) {
+    fn order_of(
+        &self,
+        state: &xorcast_catalog::WithFiles<'_>,
+        submissions: Vec<Submission>,
+    ) -> (Order, Vec<Finished>, Vec<String>) {
         let schedule = submissions.first().and_then(|it| it.schedule.clone()).unwrap_or_default();
         let key = state.schedules().remove(&schedule).and_then(|it| Some(it.coverage?.key));
         let mut order = Order { engine: self.engine_version(), schedule, key, jobs: Vec::new() };

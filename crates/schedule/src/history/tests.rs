@@ -92,7 +92,9 @@ fn a_roll_up_that_has_moved_on_needs_its_columns_only_of_results_with_other_sql(
         log.commit(revision);
         let roll_up = log.start(NOW_UNIX_MS).unwrap();
         assert_eq!(
-            log.0.unsealed().unwrap().pinned_input(&roll_up).unwrap().results["results.load"][0].results[0].dropped_columns.len(),
+            log.0.unsealed().unwrap().pinned_input(&roll_up).unwrap().results["results.load"][0].results[0]
+                .dropped_columns
+                .len(),
             dropped
         );
         log.commit(roll_up);

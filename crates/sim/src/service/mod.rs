@@ -7,6 +7,7 @@ mod collector;
 mod faults;
 mod first_start;
 mod forecaster;
+mod left_out;
 mod operator;
 mod oracle;
 mod plot;

@@ -171,11 +171,13 @@ impl Service<'_> {
     fn check_pin(&self, state: &State, job: Job) -> Check {
         let (id, window) = (&job.id, job.windows.first().copied().expect("it has a window"));
         self.note(format_args!("{id} is pinned ({}) and lacks [{}]", job.sql, job.pin.gaps));
-        let files = with_files(state).pinned_input(id).map_err(|error| (Promise::Retention, format!("{id}: {error}")))?.files;
+        let files =
+            with_files(state).pinned_input(id).map_err(|error| (Promise::Retention, format!("{id}: {error}")))?.files;
         let is_vouched_for_by_hand = job.schedule.is_none() && !is_past(self.record.borrow().first_receipt);
         let input = self.check_input(window, &files[TABLE], &job.pin.gaps, is_vouched_for_by_hand);
         let input = input.map_err(|(promise, what)| (promise, format!("job {id}: {what}")))?;
         self.check_query(state, &job, window)?;
+        self.check_left_out(state, &job, window).map_err(|why| (Promise::Final, format!("job {id} {why}")))?;
         let is_stop_since_pin = |it: &AuditEntry| it.position > job.pin.position && it.what.starts_with("stopped ");
         let may_have_had_source =
             self.oracle.borrow().had_source && state.audit(None, usize::MAX).iter().any(is_stop_since_pin);
@@ -430,7 +432,9 @@ impl Service<'_> {
         let file = record.files.get_mut(&id).expect("it was just learnt");
         // What an earlier try set aside stays there when a later one succeeds.
         let is_listed = |&window: &Window| {
-            self.oracle.borrow().files(window)
+            self.oracle
+                .borrow()
+                .files(window)
                 .iter()
                 .any(|it| it.content == id.1 && id.0.is_none_or(|node| node == it.node))
         };
@@ -449,9 +453,7 @@ impl Service<'_> {
         // The audit looks only at the plot's windows.
         let (oracle, oldest) =
             (self.oracle.borrow(), file.content.rows.keys().next().filter(|it| **it < self.plot.windows[0]));
-        let is_lacking = |window: &&Window| {
-            !oracle.files(**window).iter().any(|it| it.content == id.1)
-        };
+        let is_lacking = |window: &&Window| !oracle.files(**window).iter().any(|it| it.content == id.1);
         match oldest.filter(|_| self.plot.retention_s.is_none() && !file.is_wrong()).filter(is_lacking) {
             Some(window) => Err((Promise::Durable, format!("{} left its spool, and {window} lacks it", file.name))),
             None => Ok(()),
@@ -480,7 +482,7 @@ impl Service<'_> {
     }
 }
 
-fn with_files(state: &State) -> xorcast_catalog::WithFiles<'_> {
+pub(super) fn with_files(state: &State) -> xorcast_catalog::WithFiles<'_> {
     state.unsealed().expect("the oracle's copy has all its files back")
 }
 

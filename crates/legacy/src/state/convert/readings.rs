@@ -32,7 +32,8 @@ impl State {
         let has_changed =
             windows.iter().filter_map(|it| data.windows.get(it)).any(|it| it.changed_at >= job.pin.position);
         let now = input.read(table, &windows, left_out, self.position).map(|it| it.read).unwrap_or_default();
-        let then = if has_changed { input.files_as_of(table, &windows, job.pin.position, left_out).1 } else { now };
+        let files = input.unsealed().expect("earlier releases had no manifests");
+        let then = if has_changed { files.files_as_of(table, &windows, job.pin.position, left_out).1 } else { now };
         let is_lost = windows.iter().any(|&window| self.has_lost_input(table, window));
         let is_all_there = (then.totals.files, then.totals.rows) == (pinned.files, pinned.rows)
             && (!is_lost || then.totals.bytes == pinned.bytes);
