@@ -41,6 +41,8 @@ pub struct Oracle {
     manifests: BTreeMap<xorcast_model::Digest, bytes::Bytes>,
     /// The windows that the log has, each with its number of files and the time that this last grew, if that was seen.
     growth: BTreeMap<Window, (u64, Option<Instant>)>,
+    /// The log has listed one that none of its keepers had.
+    has_lost_a_manifest: bool,
 }
 
 impl Oracle {
@@ -98,6 +100,9 @@ impl Service<'_> {
     /// Whoever has made a manifest has it in memory. `None` if that box has gone since.
     fn unsealed(&self, mut state: State) -> Option<State> {
         for manifest in Vec::from_iter(state.input().manifests().cloned()) {
+            let object = &manifest.stored.object;
+            let lacks = |id| self.world.process(id).is_some_and(|it| !it.node.vault.has(object.id));
+            self.oracle.borrow_mut().has_lost_a_manifest |= object.placement.keepers.iter().all(|it| lacks(it.node));
             let (digest, known) = (manifest.stored.digest, &mut self.oracle.borrow_mut().manifests);
             if !known.contains_key(&digest) {
                 let kept = |id| self.world.process(id)?.node.catalog.manifests().kept(digest);
@@ -392,6 +397,11 @@ impl Service<'_> {
         let may_have_recovered =
             self.world.scenario.regime == Regime::Amnesia && self.world.history.has_counted("forced recoveries");
         if !has_gone && may_have_recovered && oracle.jobs.values().any(is_scheduled) {
+            return Ok(());
+        }
+        // So does a leader that gives up a manifest, which takes more than s lost disks.
+        let may_have_given_up = self.world.scenario.regime == Regime::Amnesia && oracle.has_lost_a_manifest;
+        if !has_gone && may_have_given_up && state.input().is_lost(TABLE, window) {
             return Ok(());
         }
         let retention = self.plot.retention_s.map_or(FOR_EVER, Duration::from_secs);

@@ -1,15 +1,21 @@
 //! The files of old windows leave the voters, and are looked after by their segments.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use futures::FutureExt;
+use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_catalog::{File, Intake, Manifest, Source, Stamp, Whom, input};
 use xorcast_model::{Grid, NodeId, SegmentId};
+use xorcast_net::Service;
 use xorcast_net::sim::Network;
 use xorcast_node::api::{Submit, WriteOff};
 use xorcast_vault::margin;
 
 use super::{Cluster, MINUTE, S, WINDOW};
+
+const LOG: Service = Service(16);
+const STEWARD: Service = Service(160);
 
 fn soon() -> Instant {
     Instant::now() + MINUTE
@@ -30,7 +36,27 @@ impl Cluster {
     }
 
     async fn push(&self, node: usize, value: u64) -> bool {
-        crate::ingest(&self.nodes[node], WINDOW, "a", &[(1, value)]).await.unwrap().is_new
+        self.push_as(None, node, value).await
+    }
+
+    async fn push_as(&self, source: Option<&str>, node: usize, value: u64) -> bool {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, xorcast_toy::file(&[(1, value)])).unwrap();
+        let delivery = xorcast_node::Delivery { name: value.to_string(), path: file.path().into(), content: None };
+        self.nodes[node].ingest_as("test", "t", source, Some(WINDOW), vec![delivery]).await.unwrap()[0].is_new
+    }
+
+    async fn check_job(&self, values: impl Iterator<Item = u64>) {
+        let job = Submit {
+            job_id: "j".into(),
+            sql: "group t".into(),
+            windows: vec![WINDOW.to_string()],
+            ..Submit::default()
+        };
+        self.nodes[0].submit("test", job).await.unwrap();
+        self.nodes[0].job("j", MINUTE).await.unwrap();
+        let rows = Vec::from_iter(values.map(|value| (1, value)));
+        assert_eq!(crate::output(&self.nodes[0], "j", 0).await, xorcast_toy::reference("group", &rows));
     }
 
     async fn manifests(&self) -> Vec<Manifest> {
@@ -61,7 +87,7 @@ async fn sealed_files_are_read_known_when_they_come_again_and_withdrawn_after_s_
     cluster.restart_all().await;
     assert!(!cluster.push(7, 7).await);
     let whom = Whom::Source(Source::new(NodeId(13), Source::INGEST));
-    let intake = Intake::Withdraw { whom, window: WINDOW, file: "a".into(), by: Stamp::default() };
+    let intake = Intake::Withdraw { whom, window: WINDOW, file: "13".into(), by: Stamp::default() };
     cluster.nodes[0]
         .catalog
         .propose(input::Command::Intake { table: "t".into(), intake }.into(), soon())
@@ -70,12 +96,7 @@ async fn sealed_files_are_read_known_when_they_come_again_and_withdrawn_after_s_
     sleep(MINUTE).await;
     assert_eq!(cluster.manifests().await.len(), 2, "both are sealed again");
 
-    let job =
-        Submit { job_id: "j".into(), sql: "group t".into(), windows: vec![WINDOW.to_string()], ..Submit::default() };
-    cluster.nodes[0].submit("test", job).await.unwrap();
-    cluster.nodes[0].job("j", MINUTE).await.unwrap();
-    let rows = Vec::from_iter((6..18).filter(|&it| it != 13).map(|value| (1, value)));
-    assert_eq!(crate::output(&cluster.nodes[0], "j", 0).await, xorcast_toy::reference("group", &rows));
+    cluster.check_job((6..18).filter(|&it| it != 13)).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -140,4 +161,63 @@ async fn a_manifest_whose_keepers_are_away_fails_reads_and_one_that_is_lost_is_g
         assert!(input.is_lost("t", WINDOW) && input.window("t", WINDOW).stored.rows == 7);
         cluster.nodes.iter().for_each(xorcast_node::Node::shut_down);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_that_is_swept_on_its_way_to_the_log_is_not_listed() {
+    let mut cluster = Cluster::with_unsealed_files(Network::new(Grid::uniform(3, 6), 0), S, 0).await;
+    // So that boxes sweep every 10 s.
+    cluster.nodes[0].create_table("test", "u".into()).await.unwrap();
+    let retention = input::Command::SetRetention { table: "u".into(), retention_s: Some(80), by: Stamp::default() };
+    cluster.nodes[0].catalog.propose(retention.into(), soon()).await.unwrap();
+    sleep(2 * MINUTE).await;
+    let slow_until = Instant::now() + 2 * MINUTE;
+    cluster.network.intercept(NodeId(16), |service, handler| {
+        Arc::new(move |from, request| {
+            let delay = Duration::from_secs(if service == STEWARD && Instant::now() < slow_until { 50 } else { 0 });
+            handler(from, request).then(move |reply| sleep(delay).map(|()| reply)).boxed()
+        })
+    });
+    assert!(cluster.push(12, 1).await);
+    sleep(Duration::from_secs(15)).await;
+    let with_manifest = cluster.packs();
+    sleep(Duration::from_secs(40)).await;
+    assert!(cluster.packs() < with_manifest);
+    sleep_until(slow_until).await;
+    assert_eq!(cluster.manifests().await, []);
+    sleep(2 * MINUTE).await;
+    cluster.restart_all().await;
+    assert_eq!(cluster.manifests().await.len(), 1);
+    cluster.check_job(1..2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sealed_file_counts_once_after_a_rival_gatherer_old_disks_and_a_move_to_another_segment() {
+    let mut cluster = Cluster::sealed().await;
+    let old = Vec::from_iter(cluster.disks.iter().map(|disk| disk.snapshot()));
+    cluster.network.intercept(NodeId(17), |service, handler| {
+        Arc::new(move |from, request| {
+            let (handler, is_late) = (handler.clone(), service == LOG && from == NodeId(14));
+            let late = sleep(MINUTE * is_late.into()).then(move |()| handler(from, request));
+            tokio::spawn(late).map(Result::unwrap_or_default).boxed()
+        })
+    });
+    assert!(cluster.push_as(Some("@a"), 14, 18).await);
+    sleep(MINUTE / 2).await;
+    let sealed = cluster.manifests().await;
+    sleep(MINUTE).await;
+    let again = cluster.manifests().await;
+    assert!(sealed.len() == 3 && again.len() == 3 && again != sealed, "the first gatherer's copy has unsealed it");
+
+    for node in [cluster.leader(), again[2].stored.object.placement.keepers[0].node.0.into()] {
+        cluster.kill(node);
+        cluster.disks[node].roll_back(&old[node]);
+        cluster.restart(node).await;
+    }
+    cluster.restart_all().await;
+    assert!(!cluster.push_as(Some("@a"), 8, 18).await && cluster.push_as(Some("@a"), 8, 19).await);
+    sleep(MINUTE).await;
+    assert!(cluster.manifests().await.iter().any(|it| it.segments.len() == 2));
+    cluster.check_job(6..20).await;
+    assert_eq!(cluster.redundancy().await.exposed, 0);
 }
