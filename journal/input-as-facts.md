@@ -42,7 +42,7 @@ A window's expiry does not visit each file with late rows in it: that is every f
 
 ## Figures
 
-A day of 400 boxes, 576,000 files, by `cargo run --release -p xorcast-input --example input_size`. Each is one run on a busy machine.
+A day of 400 boxes, 576,000 files, by the example `input_size`, which has since gone into `state_size`. Each is one run on a busy machine.
 
 | | 0.5.0 | Now |
 |---|---|---|

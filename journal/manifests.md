@@ -1,8 +1,5 @@
 # Manifests
 
-**This is not in the program.** Commit 6e8693e7 has it, and the next takes it out. It passed 3,000 histories and 51 simulated seeds, but service seed 1 never came to rest, and the fix for that has not been compiled.
-Code that reads a sealed file outside `study_files`, `read_at_once` or `needed_by` panics, and `schedule::backlog` and `State::batch` have yet to be checked for that.
-
 ## The problem
 
 A voter held every file of a day: 170 bytes each, or 490 MB for 2,000 boxes. A new voter needed a snapshot of 320 MB, which is 130 s of the leader's segment. All else is calculated too:
@@ -35,6 +32,8 @@ A manifest stands on the shelf as one block, so expiry and forgetting treat it a
 |---|---|---|
 | Which manifests a command needs | A function of each command | Every new rule would have to remember it |
 | | Run it, and undo it if it missed any | Taken. A copy of the state for each command would copy a window's 2,000 notes, so one is kept for 256, which are applied again |
+| How a read learns that it missed one | A panic outside the three functions that listen | The first trial had this, and was taken out: no test could show that every caller was right |
+| | Files are read only through a view, which those functions give out | Taken. A careless read does not compile |
 | How they get to it | Carried in the command | Each of a segment's 25 boxes would send the same 40 kB to 25 voters |
 | | An entry of their own, checked against the digest | Taken. It costs the leader's segment 1 MB |
 | How a seal is checked | Each voter packs the blocks and compares digests | Two versions of zstd would disagree, and the voters with them |
@@ -45,6 +44,7 @@ A manifest stands on the shelf as one block, so expiry and forgetting treat it a
 | | The voters keep 4 bytes of each ID, and a box remembers which manifest spoke for a pack | Taken. A sweep asks about 96 manifests and its newest packs. The first after a restart asks about all |
 
 The naive twin plays one history in 16 with every file sealed after every command. One seed in three of the simulator seals within seconds.
+Two simulated stories in `node/tests/node/upkeep/manifests.rs` force the rare races: a sweep that overtakes a seal, a rival gatherer's late copy, old disks, and a source that changes segments.
 
 ## Figures
 
@@ -56,6 +56,7 @@ The heap for a whole day is only calculated: 32 MB of fingerprints, 12 of unseal
 - That a lost manifest could wait for an operator. In the simulator three of five boxes were wiped. A collector then sent its files again for ever, and each needed the manifest that listed its first copy.
   The leader now gives such a manifest up by itself, and its windows stay provisional.
 - That giving one up need only take its rows out of the sums. Its note of a file that no receipt named then kept the window provisional for good.
+- That the simulator's oracle needed no new rule. In service seed 70 all three keepers of a manifest lose their disks, with s = 1. The leader gives it up, and the oracle took that for an early expiry.
 - That the listings were all of the memory. Each window's vouchers, with a string for each source, and a record for each block were 50 MB more, by calculation.
 
 ## What is left

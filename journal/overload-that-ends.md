@@ -1,7 +1,7 @@
 # Overload that ends
 
 **Problem.** In `xorcast-sim --overload`, 15 boxes each run half of the time for 90 s, under 200 panels. With stalls of up to 2.5 s, two runs had 11 and 14 elections. With 1.2 s, four windows took 27 jobs.
-The queries read no input in all runs here, so they show the log's share alone.
+The queries read no input in the runs of the first table, so they show the log's share alone.
 
 | Change | Gain by itself |
 |---|---|
@@ -12,4 +12,16 @@ The queries read no input in all runs here, so they show the log's share alone.
 
 A queue on the leader would grow with the queries, so each box asks for one at a time. Oldest first starts each query just before its client gives up.
 **The first two changes are taken out again.** For a minute after two long silences, they made replacing a dead leader take up to 10 s. Heavy loss brings such silences too, and with them in, jobs took 16 and 20 s
-in two of four seeds of `heavy_loss`, whose limit is 15. So elections are as many as before, and the figures of the last two rows were not taken again. The habit needs evidence that boxes stall, and not only that frames are late.
+in two of four seeds of `heavy_loss`, whose limit is 15. The habit needs evidence that boxes stall, and not only that frames are late.
+
+**So each box watches its own timers** (`net/src/own_stalls.rs`), which loss cannot delay. A voter that has woken 150 ms late twice in 20 s excuses a silence of three times its longest stall, and
+there is no election while most voters do. `heavy_loss` passes. These are seeds 0 to 3, one run each, in which nine panels in ten read 210 files:
+
+| Longest stall | Elections | Jobs for four windows | Of three results, by the deadline | Large queries answered |
+|---|---|---|---|---|
+| None | 0 | 4 | 3 | 137 |
+| 0.5 s | 1 | 8 | 2 | 12 |
+| 1.2 s | 1 | 7 | 1 | 2 |
+| 2.5 s | 0 | 8 | 1 | 4 |
+
+Every window was final within a minute of the load's end. The price is that a leader which dies in such an overload may be replaced only after 10 s.
