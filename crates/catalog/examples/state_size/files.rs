@@ -29,7 +29,7 @@ pub fn intakes(node: u16, minute: i64, late_windows: u32, named: i64) -> impl It
         let files = (minute + 1 - named..=minute).map(|it| (sha256(it), format!("{it}.csv"))).collect();
         Intake::Receipt { source, via, window, files, is_pushed: false, seen: 1 }
     });
-    [deliver].into_iter().chain(receipt)
+    (named > 0).then_some(deliver).into_iter().chain(receipt)
 }
 
 fn late_parts(file: &File, own: Window, windows: u32) -> impl Iterator<Item = (Window, File)> {

@@ -35,9 +35,9 @@ fn main() {
     let number = |place, default| std::env::args().nth(place).map_or(default, |it| it.parse().expect("a number"));
     let [boxes, late_windows, hours, days]: [i64; 4] = [number(1, 400), number(2, 0), number(3, 24), number(4, 0)];
     let (mut voter, first) = (Voter::new(), days * 24 * 60);
-    // What stays of an expired window does not depend on how many files it had.
+    // These windows have no files. Years of single ones would be remembered, where a large grid remembers an hour's.
     let last_minutes = (WINDOW_MINUTES - 1..first).step_by(WINDOW_MINUTES as usize);
-    measure("results", || last_minutes.for_each(|minute| voter.play(minute, 1, 0, 1)));
+    measure("results", || last_minutes.for_each(|minute| voter.play(minute, 1, 0, 0)));
     let minutes = first..first + hours * 60;
     measure("files", || minutes.for_each(|it| voter.play(it, boxes as u16, late_windows as u32, WINDOW_MINUTES)));
 

@@ -95,6 +95,26 @@ impl<'a> Oracle<'a> {
         insist(self.world, weather.spared_box(), async |node| node.await_result(&query).await).await.job
     }
 
+    /// A manifest whose keepers are all lost takes its files out of reach, and the job must name its segment.
+    async fn files_in_reach(
+        &self,
+        node: &Node,
+        job: &api::Job,
+        window: Window,
+        is_lost: impl Fn(NodeId) -> bool,
+    ) -> Option<Vec<xorcast_catalog::File>> {
+        let leader = self.world.process(node.catalog.status().leader?)?.node;
+        let mut state = leader.catalog.lead().await.state(Clone::clone);
+        for manifest in state.input().manifests_in(TABLE, window) {
+            let mut boxes = self.world.scenario.grid.nodes_on(manifest.segment());
+            let is_named = job.provisional && boxes.any(|it| job.missing_boxes.contains(&it.to_string()));
+            if !(is_named && manifest.stored.object.placement.keepers.iter().all(|it| is_lost(it.node))) {
+                state.unseal(&manifest, leader.catalog.manifests().open(&manifest).await.ok()?);
+            }
+        }
+        Some(state.with_files(|it| it.input().files(TABLE, window, None, 1_000)).0)
+    }
+
     /// Checks the job's bytes and what it says that it lacks. Gives the listed files with rows that it has not read, and that can be
     /// read without the boxes that are `is_lost`.
     pub async fn readable_files_lacking(
@@ -108,7 +128,10 @@ impl<'a> Oracle<'a> {
         let look = async |node: &Node| {
             let deadline = Instant::now() + REQUEST_WAIT;
             let input = node.catalog.pinned_input(id.clone(), deadline).await??;
-            let listed = node.catalog.files(TABLE.into(), window, None, 1_000, deadline).await?;
+            let listed = match node.catalog.files(TABLE.into(), window, None, 1_000, deadline).await {
+                Ok(files) => files,
+                Err(error) => self.files_in_reach(node, job, window, &is_lost).await.ok_or(error)?,
+            };
             let pieces: Vec<_> = node.output(id, 0).await?.pieces.try_collect().await?;
             Ok((BTreeSet::from_iter(input.files.into_values().flatten().map(|it| it.name)), listed, pieces.concat()))
         };

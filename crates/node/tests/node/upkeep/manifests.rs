@@ -190,3 +190,38 @@ async fn a_manifest_that_is_swept_on_its_way_to_the_log_is_not_listed() {
     assert_eq!(cluster.manifests().await.len(), 1);
     cluster.check_job(1..2).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sealed_file_counts_once_after_a_rival_gatherer_old_disks_and_a_move_to_another_segment() {
+    let mut cluster = Cluster::sealed().await;
+    let old = Vec::from_iter(cluster.disks.iter().map(|disk| disk.snapshot()));
+    // The leader gathers for its own segment.
+    let (home, away) = if (6..12).contains(&cluster.leader()) { (14, 8) } else { (8, 14) };
+    cluster.network.intercept(NodeId(home + 3), |service, handler| {
+        Arc::new(move |from, request| {
+            let (handler, is_late) = (handler.clone(), service == LOG && from == NodeId(home));
+            let late = sleep(MINUTE * is_late.into()).then(move |()| handler(from, request));
+            tokio::spawn(late).map(Result::unwrap_or_default).boxed()
+        })
+    });
+    let began = Instant::now();
+    assert!(cluster.push_as(Some("@a"), home.into(), 18).await);
+    assert!((1..20).contains(&began.elapsed().as_secs()), "it has turned to a second gatherer");
+    sleep(MINUTE / 2).await;
+    let sealed = cluster.manifests().await;
+    sleep(MINUTE).await;
+    let again = cluster.manifests().await;
+    assert_eq!((again.len(), &again), (3, &sealed), "the first gatherer's copy changes nothing");
+
+    for node in [cluster.leader(), again[2].stored.object.placement.keepers[0].node.0.into()] {
+        cluster.kill(node);
+        cluster.disks[node].roll_back(&old[node]);
+        cluster.restart(node).await;
+    }
+    cluster.restart_all().await;
+    assert!(!cluster.push_as(Some("@a"), away, 18).await && cluster.push_as(Some("@a"), away, 19).await);
+    sleep(MINUTE).await;
+    assert!(cluster.manifests().await.iter().any(|it| it.segments.len() == 2));
+    cluster.check_job(6..20).await;
+    assert_eq!(cluster.redundancy().await.exposed, 0);
+}
