@@ -35,6 +35,7 @@ mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::watch;
 use xorcast_model::engine::{Engine, Query, Resources};
@@ -72,6 +73,8 @@ pub struct JobSpec {
     pub series: Option<Series>,
     /// Of the result that this job revises. Its output may have parts in common with that one.
     pub earlier_output: Vec<OutputPart>,
+    /// The longest that it can expect to run between two suspensions. Its waves are cut to fit.
+    pub turn_max: Option<Duration>,
     /// Their boxes get no work, as if they were down. Others rebuild their input from shards.
     pub shunned: BTreeSet<SegmentId>,
 }

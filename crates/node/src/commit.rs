@@ -35,6 +35,8 @@ pub(crate) struct Turn {
     pub is_suspended: watch::Receiver<bool>,
     /// Set in the longer pauses between two tries, when others may have the job's place.
     pub is_waiting: watch::Sender<bool>,
+    /// The shortest window of the schedules whose closes suspend it.
+    pub length_max: Option<Duration>,
 }
 
 /// Dropped once the job has ended, or the lead is lost.
@@ -121,7 +123,7 @@ async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Resu
         let pinned_results = input.results.clone();
         let hindrance = Hindrance::watch(node, lead, job, &input);
         let mut spec = node.job_spec(key_of(job), input, scheduled, job.options.shuffle, turn.is_suspended.clone());
-        spec.shunned = hindrance.shunned.clone();
+        (spec.shunned, spec.turn_max) = (hindrance.shunned.clone(), turn.length_max);
         if let Some((schedule, window)) = job.schedule.as_deref().zip(job.windows.last()).filter(|_| may_reuse_output) {
             let newest = |state: &State| state.revisions(schedule, *window).find_map(|it| it.output().cloned());
             spec.earlier_output = lead.state(newest).map(|output| output.parts).unwrap_or_default();

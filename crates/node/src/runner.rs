@@ -63,7 +63,9 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
                     it.is_suspended.send_if_modified(|it| std::mem::replace(it, !is_admitted) == is_admitted);
                 } else if is_admitted {
                     let is_background = has_schedules && !(place == 0 && is_pressing);
-                    started.insert(key, start(node.clone(), lead.clone(), job.clone(), is_background));
+                    let ahead = state.ranked_schedules().into_iter().take(if is_pressing { place } else { usize::MAX });
+                    let turn = ahead.map(|it| Duration::from_secs(it.schedule.window_s.into())).min();
+                    started.insert(key, start(node.clone(), lead.clone(), job.clone(), is_background, turn));
                 }
             }
         });
@@ -74,12 +76,12 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
     }
 }
 
-fn start(mut node: Node, lead: Leadership, job: Job, is_background: bool) -> Started {
+fn start(mut node: Node, lead: Leadership, job: Job, is_background: bool, length_max: Option<Duration>) -> Started {
     if is_background {
         (node.worker, node.cpu) = (node.worker.in_background(), node.cpu.in_background());
     }
     let ((is_suspended, watched), (waits, is_waiting)) = (watch::channel(false), watch::channel(false));
-    let turn = Turn { is_suspended: watched, is_waiting: waits };
+    let turn = Turn { is_suspended: watched, is_waiting: waits, length_max };
     let _task = AbortOnDropHandle::new(tokio::spawn(async move {
         abandoned::until_wanted(&node, &lead, &job, &turn).await;
         run_job(node, lead, job, turn).await;

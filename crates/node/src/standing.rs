@@ -46,6 +46,7 @@ impl Node {
             is_suspended,
             series,
             earlier_output: Vec::new(),
+            turn_max: None,
             shunned: BTreeSet::new(),
         }
     }

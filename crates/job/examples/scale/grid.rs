@@ -105,6 +105,7 @@ impl Boxes {
             is_suspended: self.is_suspended.subscribe(),
             series: Some(series),
             earlier_output: Vec::new(),
+            turn_max: None,
             shunned: Default::default(),
         }
     }

@@ -20,20 +20,29 @@ use crate::protocol::*;
 /// To send a smaller spec again costs less than to ask whether a cell has it.
 pub const UNASKED_SPEC_BYTES_MAX: usize = 32 << 10;
 
+/// What the coordinator has kept from before a suspension, which need not cross the air again.
+#[derive(Default)]
+pub struct Known {
+    /// The first token of each, in order.
+    pub results: Vec<Token>,
+    /// By cell. With many keys, these can take a tenth of the air that the rows do.
+    pub censuses: BTreeMap<usize, Census>,
+}
+
 pub async fn prepare(
     link: &Link,
     stage: StageRef,
     outlined: &Outlined,
     counts: bool,
-    known_results: &[Token],
+    known: &Known,
 ) -> Outcome<Vec<Prepared>> {
-    let prepare = |cell| prepare_cell(link, stage, outlined, cell, counts, known_results);
+    let prepare = |cell| prepare_cell(link, stage, outlined, cell, counts, known);
     try_join_all((0..outlined.cells.len()).map(prepare)).await
 }
 
 /// Tells the boxes of a stage before any task needs it. One that does not hear asks for it then.
 pub async fn announce(link: Link, outlined: Arc<Outlined>) {
-    _ = prepare(&link, StageRef::new(outlined.key(), link.id()), &outlined, false, &[]).await;
+    _ = prepare(&link, StageRef::new(outlined.key(), link.id()), &outlined, false, &Known::default()).await;
 }
 
 async fn prepare_cell(
@@ -42,7 +51,7 @@ async fn prepare_cell(
     outlined: &Outlined,
     cell: usize,
     counts: bool,
-    known_results: &[Token],
+    known: &Known,
 ) -> Outcome<Prepared> {
     let outline = &outlined.cells[cell];
     let (mut failed, mut excuse): (Mask, _) = (0, None);
@@ -52,8 +61,16 @@ async fn prepare_cell(
         // The first boxes of a segment are the likeliest to be voters, with other work to do.
         let Some(delegate) = members_of(usable).last() else { break };
         let (spec, manifest) = (sends_spec.then(|| outlined.spec.clone()), outlined.manifests[cell].clone());
-        let request =
-            Prepare { stage, spec, cell: cell as u16, manifest, usable, counts, known_results: known_results.to_vec() };
+        let request = Prepare {
+            stage,
+            spec,
+            cell: cell as u16,
+            manifest,
+            usable,
+            counts,
+            known_results: known.results.clone(),
+            knows_census: known.censuses.contains_key(&cell),
+        };
         match call(link, outline.node(delegate), request.class(), &PrepareCell(request)).await {
             Ok(prepared) if prepared.ready == 0 => {
                 excuse = prepared.excuse;
@@ -61,7 +78,13 @@ async fn prepare_cell(
             }
             Err(Failure::Box(_)) if !sends_spec => sends_spec = true,
             Err(Failure::Box(reason)) => (failed, excuse) = (failed | 1 << delegate, Some(reason)),
-            outcome => return outcome,
+            Err(failure) => return Err(failure),
+            Ok(prepared) => {
+                return Ok(Prepared {
+                    census: known.censuses.get(&cell).cloned().unwrap_or(prepared.census),
+                    ..prepared
+                });
+            }
         }
     }
     Ok(Prepared { census: Census::light(outline.input_bytes), excuse, ..Default::default() })

@@ -285,6 +285,8 @@ pub struct Prepare {
     pub counts: bool,
     /// The first token of each result that the coordinator has kept from before a suspension, in order.
     pub known_results: Vec<Token>,
+    /// The coordinator has kept the cell's census too, so the answer has an empty one.
+    pub knows_census: bool,
 }
 
 impl Prepare {

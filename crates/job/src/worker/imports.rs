@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use xorcast_coding::Layout;
@@ -28,7 +29,8 @@ use crate::protocol::*;
 const BYTES_PER_PULL_MAX: u64 = 1 << 10;
 /// Until an increment has shown it.
 const FOREIGN_SHARE_GUESSED: f64 = 0.25;
-const CELLS_MIN: usize = 3;
+/// A segment has a cell for each design that its input was placed with, so cells say little about a grid's width.
+const SEGMENTS_MIN: usize = 3;
 /// Every member may have to hold the rows of all tasks.
 const FOREIGN_BYTES_MAX: u64 = 8 << 20;
 const CELLS_PER_IMPORTER: usize = 8;
@@ -86,7 +88,8 @@ pub fn pay(stage: &StageState, tasks: usize, foreign_bytes: u64, maps_once: bool
         _ => outline.cell.members.len().div_ceil(Layout::of(&outline.cell).map_or(1, |it| it.r().into())),
     };
     let pulls = (tasks * stage.spec.cells.iter().map(servers).sum::<usize>()) as u64;
-    stage.spec.cells.len() >= CELLS_MIN
+    let segments = stage.spec.cells.iter().map(|outline| stage.env.link.grid().segment_of(outline.node(0)));
+    segments.unique().count() >= SEGMENTS_MIN
         && tasks > 1
         && foreign_bytes <= FOREIGN_BYTES_MAX.min(pulls * BYTES_PER_PULL_MAX)
 }

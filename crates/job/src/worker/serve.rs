@@ -61,6 +61,7 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     drop(timeout(EARLIER_TASKS_WAIT_MAX, settling).await);
     let is_news = |result: &&TaskResult| request.known_results.binary_search(&result.ranges[0].first).is_err();
     let finished = stage.finished.lock().iter().filter(is_news).cloned().collect();
+    let census = if request.knows_census { Census::default() } else { census };
     Ok(Prepared { ready: 1 << member, census, counted_bytes: input_bytes, finished, excuse: None })
 }
 

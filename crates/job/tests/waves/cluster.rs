@@ -145,6 +145,7 @@ impl Cluster {
             shunned: Default::default(),
             series: None,
             earlier_output: Vec::new(),
+            turn_max: None,
             key: Digest::of(verb.as_bytes()),
             query,
             tables: [("t".to_owned(), self.objects.clone())].into(),

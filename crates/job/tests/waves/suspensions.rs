@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use futures::future::join;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use xorcast_job::{JobSpec, Phase};
-use xorcast_model::{Digest, JobStats, SegmentId, Shuffle};
+use xorcast_model::{Design, Digest, JobStats, SegmentId, Shuffle, Window};
+use xorcast_vault::Purpose;
 
 use crate::cluster::{Cluster, SMALL, Setup};
 
@@ -188,4 +192,48 @@ async fn tasks_longer_than_the_time_between_suspensions_end_and_leave_room_for_o
         sleep(Duration::from_secs(1)).await;
         assert!(cluster.boxes.iter().all(|it| it.worker.jobs_kept().is_empty() && it.budget.used_bytes() == 0));
     }
+}
+
+/// Two jobs whose keys have no home, on two segments whose design has changed.
+#[tokio::test(start_paused = true)]
+async fn frequent_suspensions_on_thin_links_waste_little_air() {
+    let (verb, turn) = ("group", Duration::from_secs(9));
+    let mut cluster = Cluster::start(Setup { s: 3, rows_per_box: 1, bits_per_second: 10_000_000, ..SMALL }).await;
+    let mut rng = StdRng::seed_from_u64(1);
+    for (origin, r) in (0..16).flat_map(|origin| [(origin, 2), (origin, 4)]) {
+        let rows = Vec::from_iter(
+            (0..if r == 2 { 50_000 } else { 10_000 }).map(|_| (rng.random_range(0..20_000), rng.random())),
+        );
+        let purpose = Purpose::Input { window: Window { start_unix_s: 0 } };
+        let put = cluster.boxes[origin].vault.put_by(
+            xorcast_toy::chunks(&rows),
+            purpose,
+            Some(Design::Subsets { r }),
+            None,
+            false,
+        );
+        cluster.objects.push(put.await.unwrap());
+        cluster.rows.extend(rows);
+    }
+    cluster.boxes[0].worker = cluster.boxes[0].worker.in_background();
+    let sent = || cluster.network.traffic(SegmentId(0)).bytes;
+    let before = sent();
+    let interrupt = async {
+        loop {
+            sleep(turn).await;
+            cluster.is_suspended.send_replace(true);
+            sleep(Duration::from_millis(900)).await;
+            cluster.is_suspended.send_replace(false);
+        }
+    };
+    let run = |key: u8| {
+        cluster.check(
+            0,
+            verb,
+            JobSpec { key: Digest::of(&[key]), turn_max: Some(turn), ..cluster.job(verb, Shuffle::Coded) },
+        )
+    };
+    tokio::select! { biased; _ = join(run(0), run(1)) => {}, () = interrupt => unreachable!() };
+    // Left alone, they take 25 MB.
+    assert!(sent() - before < 31_000_000, "{}", sent() - before);
 }

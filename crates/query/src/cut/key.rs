@@ -125,6 +125,10 @@ pub fn holds_whole(coarser: &Expr, finer: &Expr) -> bool {
     time == same && wide % narrow == 0
 }
 
+pub fn is_minute(expr: &Expr) -> bool {
+    bucket_of_day(expr).is_some_and(|(_, width_ns)| width_ns == 60 * SECOND_NS)
+}
+
 /// The time and the width, if `expr` rounds down to a whole part of a day. Whatever their origin, such buckets start at midnight.
 fn bucket_of_day(expr: &Expr) -> Option<(&Expr, i64)> {
     let Expr::ScalarFunction(call) = expr else { return None };

@@ -132,14 +132,15 @@ impl Grain {
     }
 }
 
-/// Chunks hold runs of one series' minute. A key with a name and an instant in it is fine enough without its seconds
-/// and its measurements, and then leaves those runs whole.
+/// Chunks hold runs of one series' minute. A key with a name and an instant or a minute in it is fine enough without
+/// its seconds and its measurements, and then leaves those runs whole.
 fn run_keeping_shape(key: &[Expr], plan: &LogicalPlan) -> Vec<Grain> {
     let types = key.iter().map(|part| part.get_type(plan.schema()).unwrap_or(DataType::Null)).collect_vec();
     let written = key_below(plan, key).unwrap_or_else(|| key.to_vec());
     let is_instant =
         |index: usize| matches!(types[index], DataType::Timestamp(_, None)) && !is_whole_minutes(&written[index]);
-    let has_series = (0..key.len()).any(is_instant) && types.iter().any(DataType::is_string);
+    let has_time = (0..key.len()).any(is_instant) || written.iter().any(key::is_minute);
+    let has_series = has_time && types.iter().any(DataType::is_string);
     let grain = |index: usize| match &types[index] {
         _ if has_series && is_instant(index) => Grain::Minute,
         measure if has_series && (measure.is_floating() || measure.is_decimal()) => Grain::Dropped,

@@ -173,3 +173,13 @@ fn a_writer_with_splitters_from_any_sample_gives_the_same_bytes() {
     let Ok(Step::Run(first)) = plan.next_step(&[]) else { panic!("the main job has a stage") };
     assert!(plan.writer_after(&first).is_some());
 }
+
+#[test]
+fn a_measurement_leaves_a_key_that_has_a_name_and_a_minute() {
+    let key = |unit: &str| {
+        let window = format!("PARTITION BY meter_id, date_trunc('{unit}', ts), kw ORDER BY ts");
+        let plan = explain(&format!("SELECT max(n) FROM (SELECT rank() OVER ({window}) AS n FROM readings)"));
+        plan.lines().find(|line| line.contains("key: ")).unwrap().to_owned()
+    };
+    assert!(!key("minute").contains("kw") && key("day").contains("kw"), "{}", key("minute"));
+}

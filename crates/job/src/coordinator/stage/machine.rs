@@ -51,6 +51,8 @@ pub struct Settings {
     pub writes_output: bool,
     /// The first waves have the smallest tasks, so that a suspension loses little.
     pub starts_small: bool,
+    /// Of all tasks of one wave.
+    pub wave_bytes_max: u64,
 }
 
 impl Settings {
@@ -151,7 +153,7 @@ impl Machine {
     ) -> Self {
         let cell_run = |(cell, ((outline, batches), ready))| {
             let bytes = ledger.waiting(cell).iter().map(|bucket| bucket.bytes).sum();
-            CellRun::new(outline, batches, ready, bytes, settings.starts_small)
+            CellRun::new(outline, batches, ready, bytes, settings)
         };
         Self {
             settings,

@@ -24,7 +24,7 @@ use self::waves::reducers;
 use super::bets::Room;
 use super::ledger::{Kept, TaskId};
 use super::outline::Outlined;
-use super::prepare::{Shape, keep, no_reducers, open_ledger, prepare};
+use super::prepare::{Known, Shape, keep, no_reducers, open_ledger, prepare};
 use super::registry::Phase;
 use super::suspension::Headway;
 use super::timeline::Timeline;
@@ -36,6 +36,8 @@ use crate::worker::Shared;
 
 /// How often the machine looks at the boxes' health and at the tasks' times.
 const TICK: Duration = Duration::from_millis(50);
+/// A suspension loses the waves under way, but smaller ones spend more on their pulls. See journal/short-turns.md.
+const WAVES_PER_TURN_MIN: u32 = 16;
 
 /// One try at a stage, which lasts until its end or a suspension.
 pub struct Try<'a> {
@@ -51,14 +53,14 @@ pub struct Try<'a> {
 
 /// What a try leaves for the next. Results would otherwise cross the air again after every suspension.
 #[derive(Default)]
-pub struct Remains(Option<Machine>);
+pub struct Remains(Option<Machine>, Known);
 
 /// The outputs for all tokens that are not `covered`, in token order.
 pub async fn run(
     worker: &Arc<Shared>,
     job: &JobSpec,
     info: &StageInfo,
-    Try { outlined, covered, starts_small, room, headway, remains: Remains(slot) }: Try<'_>,
+    Try { outlined, covered, starts_small, room, headway, remains: Remains(slot, known) }: Try<'_>,
     scratch: &Scratch,
     timeline: &mut Timeline<'_>,
 ) -> Outcome<Vec<Kept>> {
@@ -67,8 +69,11 @@ pub async fn run(
     let mut reports = worker.registry.open_inbox(stage.key);
     timeline.enter(Phase::Map);
     let began = Instant::now();
-    let known_results = slot.as_ref().map(|it| it.ledger.settled_tokens()).unwrap_or_default();
-    let prepared = prepare(link, stage, &outlined, true, &known_results).await?;
+    known.results = slot.as_ref().map(|it| it.ledger.settled_tokens()).unwrap_or_default();
+    let prepared = prepare(link, stage, &outlined, true, known).await?;
+    for (cell, prepared) in prepared.iter().enumerate().filter(|(_, it)| it.counted_bytes > 0) {
+        known.censuses.entry(cell).or_insert_with(|| prepared.census.clone());
+    }
 
     timeline.enter(Phase::Plan);
     let mut left_out = Vec::new();
@@ -102,8 +107,16 @@ pub async fn run(
     }
 
     let attempt = worker.registry.next_attempt(link, stage.key);
-    let settings =
-        Settings { stage, attempt, shuffle: job.shuffle, maps_once, writes_output: info.writes_output, starts_small };
+    let wave_bytes_max = job.turn_max.map_or(u64::MAX, |turn| bytes_in(turn / WAVES_PER_TURN_MIN, link, &outlined));
+    let settings = Settings {
+        stage,
+        attempt,
+        shuffle: job.shuffle,
+        maps_once,
+        writes_output: info.writes_output,
+        starts_small,
+        wave_bytes_max,
+    };
     let machine = slot.insert(Machine::new(settings, outlined.cells.iter().cloned().zip(batches).zip(ready), ledger));
     let mut driver = Driver {
         worker,
@@ -134,6 +147,12 @@ pub async fn run(
         };
         machine.handle(event, began.elapsed(), link)?;
     }
+}
+
+/// What the thinnest of the stage's segments carries in that time.
+fn bytes_in(time: Duration, link: &Link, outlined: &Outlined) -> u64 {
+    let rates = outlined.cells.iter().filter_map(|it| link.share_bits_per_second(link.grid().segment_of(it.node(0))?));
+    rates.min().map_or(u64::MAX, |rate| (rate as f64 / 8.0 * time.as_secs_f64()) as u64)
 }
 
 fn task_ended(node: NodeId, TaskEnded { wave, outcome, .. }: TaskEnded, scratch: &Scratch) -> Outcome<Event> {

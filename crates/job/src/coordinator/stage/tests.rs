@@ -78,6 +78,7 @@ impl Rig {
             maps_once: false,
             writes_output: false,
             starts_small: false,
+            wave_bytes_max: u64::MAX,
         };
         let cells = [((outline.clone(), Batches::of(&outline)), 0xff)].into_iter();
         let machine = Machine::new(settings, cells, Ledger::new(1, buckets, Vec::new()));

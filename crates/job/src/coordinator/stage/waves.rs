@@ -30,15 +30,29 @@ pub struct CellRun {
     /// Of the next wave's tasks. It grows to the full one.
     quota: u64,
     full_quota: u64,
+    tasks_per_box_max: usize,
     has_had_wave: bool,
     has_fallen_back: bool,
 }
 
 impl CellRun {
-    pub fn new(outline: CellOutline, batches: Batches, ready: Mask, bytes: u64, starts_small: bool) -> Self {
-        let full_quota = deal::quota(&batches, bytes / u64::from(reducers(&batches, ready).count_ones().max(1)));
-        let quota = if starts_small { deal::TASK_BYTES_MIN } else { full_quota };
-        Self { outline, batches, ready, quota, full_quota, has_had_wave: false, has_fallen_back: false }
+    pub fn new(outline: CellOutline, batches: Batches, ready: Mask, bytes: u64, settings: Settings) -> Self {
+        let reducers = u64::from(reducers(&batches, ready).count_ones().max(1));
+        let fitting = (settings.wave_bytes_max / reducers).max(deal::TASK_BYTES_MIN);
+        let full_quota = deal::quota(&batches, bytes / reducers).min(fitting);
+        let quota = if settings.starts_small { deal::TASK_BYTES_MIN } else { full_quota };
+        // On a full segment a box's tasks tend to end together, so a suspension loses all that it has begun.
+        let tasks_per_box_max = ((fitting / full_quota) as usize).saturating_mul(WAVES_AT_ONCE).min(TASKS_PER_BOX_MAX);
+        Self {
+            outline,
+            batches,
+            ready,
+            quota,
+            full_quota,
+            tasks_per_box_max,
+            has_had_wave: false,
+            has_fallen_back: false,
+        }
     }
 }
 
@@ -118,7 +132,8 @@ impl Machine {
         self.ledger.running().for_each(|task| *backlogs.entry(task.id.node).or_default() += 1);
         let backlog = |member| backlogs.get(&run.outline.node(member)).copied().unwrap_or(0);
         let candidates = reducers(&run.batches, invited);
-        let mut free: Vec<_> = members_of(candidates).filter(|&member| backlog(member) < TASKS_PER_BOX_MAX).collect();
+        let mut free: Vec<_> =
+            members_of(candidates).filter(|&member| backlog(member) < run.tasks_per_box_max).collect();
         if free.len() * 4 < candidates.count_ones() as usize * 3 {
             return;
         }
