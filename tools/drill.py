@@ -45,6 +45,7 @@ class Drill:
     def __init__(self, program: Path, segments: Segments, user: str, work: Path) -> None:
         self.program, self.segments, self.user, self.work = str(program), segments, user, work
         self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.installed: dict[str, str] = {}
         self.collecting = set(BOXES)
         self.windows: list[int] = []
         self.sends_receipts = True
@@ -72,7 +73,7 @@ class Drill:
         node = "node --config box.toml --data-dir data --spool-dir spool --json-logs"
         enter = self.segments.inside(BOXES.index(name), f"{as_the_unit} {lease}")
         with (self.work / f"{name}.log").open("a") as log:
-            command = [*enter, self.program, *node.split()]
+            command = [*enter, self.installed.get(name, self.program), *node.split()]
             self.running[name] = subprocess.Popen(command, cwd=self.work / name, stderr=log)
 
     def stop(self, name: str) -> None:

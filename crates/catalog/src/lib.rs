@@ -38,4 +38,6 @@ pub use xorcast_book::*;
 // `input` has these names too, for its own part.
 pub use xorcast_book::{Applied, Caution, Command, Owner, Refusal, SincePin};
 pub use xorcast_input::{self as input, *};
-pub use xorcast_log::{ClusterVersion, Config, LogIdentity, Obstacle, Release, Role, Status, check_data_folder};
+pub use xorcast_log::{
+    ClusterVersion, Config, LogIdentity, Obstacle, Release, Role, Status, check_data_folder, check_version_of_folder,
+};

@@ -6,7 +6,7 @@ use std::io;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{Context, LeaderId, Leadership, LogId, NoAnswer, Opening, SnapshotMeta, Terms};
+use crate::{ClusterVersion, Context, LeaderId, Leadership, LogId, NoAnswer, Opening, SnapshotMeta, Terms};
 
 /// A pure function of the commands applied to it. It fails only on bytes that it cannot read, and that stops the voter.
 pub trait StateMachine: Any + Send + Sync {
@@ -17,6 +17,9 @@ pub trait StateMachine: Any + Send + Sync {
 
     /// A forced recovery has ended. Entries of earlier epochs may have been given up.
     fn begin_epoch(&mut self, epoch: u64);
+
+    /// Later commands are of this cluster version. It is also told after it has been loaded.
+    fn begin_version(&mut self, _: ClusterVersion) {}
 
     /// A copy, which must be cheap: the log waits for it.
     fn fork(&self) -> Box<dyn StateMachine>;

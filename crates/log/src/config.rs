@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use crate::LogIdentity;
+use crate::{LogIdentity, Release};
 
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The same on every box of a cluster, and on no other.
     pub identity: LogIdentity,
+    pub release: Release,
     /// The faults to survive. There are 2s+1 voters.
     pub s: u16,
     /// Must differ each time the box starts.
@@ -28,6 +29,7 @@ impl Config {
         let identity = LogIdentity::default();
         Self {
             identity,
+            release: Release::own(),
             s,
             seed,
             replace_after: Duration::from_secs(20),

@@ -24,7 +24,7 @@ use crate::pace::Pace;
 use crate::raft::ahead::Ahead;
 use crate::raft::silence::Silence;
 use crate::raft::standing::Standing;
-use crate::{Application, Config, Obstacle, voters};
+use crate::{Application, ClusterVersion, Config, Obstacle, voters};
 
 /// Longer than the most patient voter waits for a leader.
 const ABSTENTION: Duration = Duration::from_secs(6);
@@ -51,6 +51,8 @@ pub struct Context {
     pub(crate) leader: watch::Sender<Option<NodeId>>,
     /// The last leader heard of, even if it has gone.
     pub(crate) last_leader: watch::Sender<Option<LeaderInfo>>,
+    /// The highest that this box has heard of, or 0.
+    pub(crate) version: watch::Sender<ClusterVersion>,
     /// Why there is no leader: as this box found for itself, if it is one that looks, and as it last heard.
     pub(crate) obstacle_found: Mutex<Option<Obstacle>>,
     pub(crate) obstacle_heard: Mutex<Option<Obstacle>>,
@@ -83,11 +85,21 @@ impl Context {
             resigned_at: Mutex::new(None),
             leader: watch::Sender::new(None),
             last_leader: watch::Sender::new(None),
+            version: watch::Sender::new(0),
             obstacle_found: Mutex::new(None),
             obstacle_heard: Mutex::new(None),
             lanes: Lanes::default(),
             ahead: Ahead::default(),
         }
+    }
+
+    /// It may lag behind the log's for a moment. Whatever a version adds may be sent or stored once this has reached it.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        *self.version.borrow()
+    }
+
+    pub(crate) fn raise_version(&self, to: ClusterVersion) {
+        self.version.send_if_modified(|version| std::mem::replace(version, to.max(*version)) < to);
     }
 
     pub fn random(&self) -> u64 {
@@ -221,7 +233,7 @@ impl Context {
     }
 
     fn address<M: Message>(&self, request: &M) -> (Service, Bytes) {
-        (M::SERVICE, seal(request, self.config.identity))
+        (M::SERVICE, seal(request, &self.config))
     }
 }
 

@@ -11,6 +11,7 @@ use xorcast_net::Class;
 
 use crate::context::Context;
 use crate::message::{LeaderInfo, Report, Request};
+use crate::releases;
 
 /// For boxes that missed the first announcement, and have had no reason to ask.
 pub const ANNOUNCE_EVERY: Duration = Duration::from_secs(10);
@@ -27,6 +28,7 @@ pub fn accept(context: &Context, info: LeaderInfo) {
         if !is_latest && context.leader.borrow().is_some() {
             return false;
         }
+        releases::follow(context, &info);
         let serving = info.obstacle().is_none().then_some(info.leader);
         context.leader.send_if_modified(|leader| std::mem::replace(leader, serving) != serving);
         *context.obstacle_found.lock() = None;

@@ -97,7 +97,7 @@ impl Errand {
     }
 
     pub fn ask<M: Message>(context: &Context, request: &M, haste: Haste) -> Self {
-        Self::Ask(Question { service: M::SERVICE.0, request: seal(request, context.config.identity) }, haste)
+        Self::Ask(Question { service: M::SERVICE.0, request: seal(request, &context.config) }, haste)
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -23,9 +24,10 @@ use crate::raft::GatheredCommand;
 use crate::raft::election::three_quarters;
 use crate::raft::foreign::Coded;
 use crate::{Application, ClusterVersion, Config, Error, LeaderId, Leadership, LogId, Obstacle, Release, Result};
-use crate::{cold_start, finder, founding, service, supervisor, witness};
+use crate::{cold_start, finder, founding, releases, service, supervisor, witness};
 
 const RETRY: Duration = Duration::from_millis(20);
+const RELEASES_WAIT_MAX: Duration = Duration::from_secs(3);
 /// It leaves time for an election or two.
 const USUAL_WAIT: Duration = Duration::from_secs(10);
 
@@ -48,7 +50,7 @@ pub struct Status {
     /// Why there is no leader, if it is more than an election or absent voters.
     pub obstacle: Option<Obstacle>,
     pub disk_is_failing: bool,
-    /// As a leader last announced it.
+    /// The highest that this box has heard of.
     pub cluster_version: Option<ClusterVersion>,
 }
 
@@ -69,7 +71,7 @@ impl ReplicatedLog {
         tokio::spawn(vital::task(supervisor::run(parts.clone())));
         tokio::spawn(context.stop.clone().run_until_cancelled_owned(vital::task(async move {
             let Parts { context, witness, .. } = &*watched;
-            tokio::join!(biased; finder::follow(context), gather::run(context), service::write_rounds(&watched), witness.meet_leaders(context), cold_start::run(&watched));
+            tokio::join!(biased; finder::follow(context), gather::run(context), service::write_rounds(&watched), witness.meet_leaders(context), cold_start::run(&watched), releases::keep_version(context), releases::correct_leaders(context));
         })));
         Self { context, parts }
     }
@@ -158,7 +160,21 @@ impl ReplicatedLog {
 
     /// What each box in reach runs.
     pub async fn releases(&self) -> BTreeMap<NodeId, Release> {
-        cold_start::survey_all(&self.context).await.into_iter().map(|(node, report)| (node, report.release)).collect()
+        let (context, limit) = (&self.context, self.context.pace.stretch(RELEASES_WAIT_MAX));
+        context.survey_by_segment(limit, &context.boxes_up(), &Request::Release).collect().await
+    }
+
+    /// Raises the cluster version for good. A box that does not know it stops.
+    pub async fn upgrade(&self, to: ClusterVersion, deadline: Instant) -> Result<()> {
+        self.ask_leader(&Request::Upgrade(to), deadline).await.inspect(|()| self.context.raise_version(to))
+    }
+
+    /// Resolves, with the reason, once this box has found that it is too old or too new for the grid.
+    pub async fn misfit(&self) -> String {
+        let (release, mut versions) = (&self.context.config.release, self.context.version.subscribe());
+        let misfit = |&version: &_| release.misfit(version, "the grid").filter(|_| version > 0);
+        let version = versions.wait_for(|it| misfit(it).is_some()).await.expect("the context holds the sender");
+        misfit(&version).unwrap_or_default()
     }
 
     /// Who this box believes to lead.
@@ -198,7 +214,7 @@ impl ReplicatedLog {
             voters,
             obstacle: found.or_else(|| context.obstacle_heard.lock().clone()).filter(|_| leader.is_none()),
             disk_is_failing: context.disk.is_stuck() || voter.is_some_and(|voter| voter.log.is_stuck()),
-            cluster_version: context.last_leader.borrow().as_ref().map(|info| info.cluster_version),
+            cluster_version: Some(context.cluster_version()).filter(|&version| version > 0),
         }
     }
 

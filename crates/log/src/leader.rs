@@ -16,13 +16,15 @@ use crate::message::{Finding, NoAnswer, Request};
 use crate::parts::Parts;
 use crate::raft::{LeaderId, LogId, Replica, Vote};
 use crate::voter::Voter;
-use crate::{CLUSTER_VERSIONS, Error, Leadership, finder, fitness, membership, term};
+use crate::{Error, Leadership, finder, fitness, membership, term};
 
 /// One box at a time is told of the latest entry. So the whole grid writes four notes a second at most.
 const WITNESS_EVERY: Duration = Duration::from_millis(250);
 /// A forced recovery gives up on boxes that are up once none has handed in anything for this long. What they hand in
 /// later is still taken.
 const HAND_IN_PAUSE_MAX: Duration = Duration::from_secs(60);
+/// Of the announcements that an upgrade causes, at most.
+const NEWS_EVERY: Duration = Duration::from_millis(250);
 const RETRY: Duration = Duration::from_millis(100);
 
 /// Does the leader's work whenever Raft makes this box the leader.
@@ -62,8 +64,9 @@ async fn lead(parts: &Parts, voter: &Arc<Voter>, vote: Option<Vote>) -> ! {
     _ = voter.machine.replica.subscribe().wait_for(is_own).await;
     let leadership = Leadership::new(context.clone(), voter.clone(), vote);
     // Before all else, since nothing that this program writes may land among the entries of an earlier version.
-    let version = *CLUSTER_VERSIONS.start();
-    if leadership.cluster_version() < version && leadership.turn(Turn::Upgrade(version)).await.is_err() {
+    let (first, last) = context.config.release.cluster_versions.clone().into_inner();
+    let version = if voter.machine.replica.borrow().unversioned.is_some() { first } else { last };
+    if leadership.cluster_version() == 0 && leadership.upgrade(version).await.is_err() {
         std::future::pending().await
     }
     tracing::info!(term = vote.leader_id.term, "this box leads");
@@ -160,12 +163,17 @@ async fn hear_witnesses(context: &Context, leadership: &Leadership) {
 }
 
 async fn announce(context: &Context, leadership: &Leadership) -> ! {
+    let mut news = leadership.engines.subscribe();
     loop {
+        news.mark_unchanged();
         finder::accept(context, leadership.info());
         let others: Vec<NodeId> = context.link.grid().nodes().filter(|&node| node != context.link.id()).collect();
         let interval = context.pace.stretch(finder::ANNOUNCE_EVERY);
         let told = context.survey_by_segment::<()>(interval, &others, &Request::Announce(leadership.info()));
-        tokio::join!(biased; told.count(), sleep(interval));
+        tokio::select! { biased;
+            _ = async { tokio::join!(biased; told.count(), sleep(interval)) } => {}
+            _ = async { tokio::join!(biased; news.changed(), sleep(context.pace.stretch(NEWS_EVERY))) } => {}
+        }
     }
 }
 

@@ -22,6 +22,7 @@ use crate::lineage::{Opening, Turn};
 use crate::message::{LeaderInfo, Message, NoAnswer, Request};
 use crate::raft::election::three_quarters;
 use crate::raft::{Kind, LogId, Proposal, Replica, Vote};
+use crate::version::Engines;
 use crate::voter::Voter;
 use crate::{ClusterVersion, Error, Result, StateMachine};
 
@@ -45,6 +46,8 @@ pub struct Leadership {
     room: Arc<Semaphore>,
     /// The boxes that a forced recovery waits for.
     pub(crate) awaited: Arc<Mutex<BTreeSet<NodeId>>>,
+    /// Marked whenever there is something to announce.
+    pub(crate) engines: watch::Sender<Engines>,
 }
 
 /// The rounds in which a majority confirms the leader, one at a time.
@@ -58,7 +61,11 @@ struct Confirmations {
 impl Leadership {
     pub(crate) fn new(context: Arc<Context>, voter: Arc<Voter>, vote: Vote) -> Self {
         let replica = voter.machine.replica.subscribe();
+        let own = context.config.release.engine_kind();
+        let mut engines = context.last_leader.borrow().as_ref().map_or(Engines::all(own), |it| it.engines.clone());
+        engines.set(&context.link.grid(), context.link.id(), own);
         Self {
+            engines: watch::Sender::new(engines),
             room: Arc::new(Semaphore::new(room_bytes(&context))),
             awaited: Arc::default(),
             context,
@@ -88,6 +95,25 @@ impl Leadership {
 
     pub fn cluster_version(&self) -> ClusterVersion {
         self.replica.borrow().lineage.version
+    }
+
+    pub(crate) async fn upgrade(&self, to: ClusterVersion) -> Result<()> {
+        if self.cluster_version() < to {
+            self.turn(Turn::Upgrade(to)).await?;
+            self.engines.send_modify(|_| {});
+        }
+        Ok(())
+    }
+
+    pub(crate) fn note_engine(&self, node: NodeId, kind: xorcast_net::Kind) {
+        self.engines.send_if_modified(|engines| engines.set(&self.context.link.grid(), node, kind));
+    }
+
+    /// Jobs run on the boxes of the leader's engine. These voters have one that more boxes run.
+    pub fn voters_of_commoner_engine(&self) -> Vec<NodeId> {
+        let own = self.context.config.release.engine_kind();
+        let commoner = self.engines.borrow().commoner_than(own, &self.context.boxes_up());
+        self.voters().into_iter().filter(|node| commoner.contains(node)).collect()
     }
 
     pub(crate) fn opening(&self) -> Opening {
@@ -222,6 +248,7 @@ impl Leadership {
             halted_by,
             awaited,
             cluster_version: self.cluster_version(),
+            engines: self.engines.borrow().clone(),
         }
     }
 

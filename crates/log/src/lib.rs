@@ -10,7 +10,7 @@
 //! |---|---|
 //! | `config`, `error`, `voters`, `term`, `obstacle`, `pace`, `version`, `lineage`, `lane` | Values and pure rules |
 //! | `application`, `message`, `context`, `raft` | What a box says and knows, and what openraft needs |
-//! | `finder`, `gather`, `voter`, `old_job_ids`, `witness`, `compaction` | A box's parts |
+//! | `releases`, `finder`, `gather`, `voter`, `old_job_ids`, `witness`, `compaction` | A box's parts |
 //! | `leadership`, `membership`, `fitness` | The leader's handle and its chores |
 //! | `parts`, `campaign`, `leader`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
 //! | `handle` | What the rest of a box uses |
@@ -38,6 +38,7 @@ pub mod old_job_ids;
 mod pace;
 mod parts;
 mod raft;
+mod releases;
 mod service;
 mod succession;
 mod supervisor;
@@ -62,6 +63,7 @@ pub use obstacle::Obstacle;
 #[doc(hidden)]
 pub use raft::fuzz;
 pub use raft::{LeaderId, LogId, SnapshotMeta, foreign, record};
+pub use releases::check_version_of_folder;
 pub use term::epoch_of;
 pub use version::{CLUSTER_VERSIONS, ClusterVersion, Release};
 pub use witness::check_data_folder;

@@ -31,7 +31,7 @@ pub struct Lineage {
     pub opening: Opening,
     #[n(2)]
     pub terms: Terms,
-    /// The index of the entry at which the state was last converted.
+    /// The index of the entry at which the state was last converted, or its rules changed.
     #[n(3)]
     pub converted_at: Option<u64>,
 }

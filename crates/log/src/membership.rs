@@ -62,9 +62,10 @@ pub async fn tend(context: &Context, voter: &Voter) -> ! {
         let configurations = membership.get_joint_config();
         let current = configurations.last().cloned().unwrap_or_default();
         let learners: BTreeSet<_> = membership.non_write_voter_ids().collect();
+        let makes_room = room_for_commoner_engine(context, current.clone());
         let is_fit = |node| {
             let is_present = attendance.away_since.get(&node).is_none_or(|since| since.elapsed() < replace_after);
-            is_present && (current.contains(&node) || context.link.is_up(node))
+            is_present && (current.contains(&node) || context.link.is_up(node)) && makes_room(node)
         };
         let wanted = voters::choose(&context.link.grid(), context.config.s, &current, is_fit);
         let newcomers: Vec<_> = wanted.difference(&current).copied().collect();
@@ -85,6 +86,22 @@ pub async fn tend(context: &Context, voter: &Voter) -> ! {
             tracing::warn!(%error, "could not change the voters");
         }
     }
+}
+
+/// Jobs run on the leader's engine, so some voter must have that of most boxes. If none has, this accepts only such
+/// newcomers, and all voters but one.
+fn room_for_commoner_engine(context: &Context, voters: BTreeSet<NodeId>) -> impl Fn(NodeId) -> bool + use<> {
+    let (own, up) = (context.config.release.engine_kind(), context.boxes_up());
+    let mut wanted = context.last_leader.borrow().as_ref().map_or(Vec::new(), |it| it.engines.commoner_than(own, &up));
+    if wanted.iter().any(|node| voters.contains(node)) {
+        wanted.clear();
+    }
+    // From a segment that has such a box, so that the spread does not bring it back.
+    let grid = context.link.grid();
+    let segments = BTreeSet::from_iter(wanted.iter().map(|&node| grid.segment_of(node)));
+    let others = voters.iter().copied().filter(|&node| node != context.link.id());
+    let leaving = others.max_by_key(|&node| segments.contains(&grid.segment_of(node)));
+    move |node| wanted.is_empty() || wanted.contains(&node) || voters.contains(&node) && Some(node) != leaving
 }
 
 async fn have_caught_up(context: &Context, learners: &[NodeId]) -> bool {

@@ -9,34 +9,42 @@ use openraft::raft::{
 };
 use xorcast_model::NodeId;
 use xorcast_model::cbor::{self, Cbor};
-use xorcast_net::{CallError, Service};
+use xorcast_net::{CallError, Kind, Service};
 
 use crate::gather::{Errand, Haste};
 use crate::raft::ahead::ShortAppend;
 use crate::raft::election::Support;
 use crate::raft::parcel::Part;
 use crate::raft::{LeaderId, LogId, Proposal, SnapshotMeta, Types, Vote, foreign};
-use crate::{CLUSTER_VERSIONS, ClusterVersion, LogIdentity, Obstacle, Release};
+use crate::version::Engines;
+use crate::{ClusterVersion, Config, Obstacle};
 
-/// The requests of one service. Each travels behind the cluster version that it needs, and the log's identity.
+/// The requests of one service. Each travels behind its sender's cluster versions, and the log's identity.
 pub trait Message: Cbor + Send + Sync + 'static {
     const SERVICE: Service;
+
+    /// Whether it is among the few by which a box finds out that it is too old or too new.
+    fn is_for_any_release(&self) -> bool {
+        false
+    }
 }
 
-pub fn seal(request: &impl Message, identity: LogIdentity) -> Bytes {
-    cbor::encode(&(CLUSTER_VERSIONS.start(), identity, request))
+pub fn seal(request: &impl Message, config: &Config) -> Bytes {
+    let versions = &config.release.cluster_versions;
+    cbor::encode(&(versions.start(), versions.end(), config.identity, request))
 }
 
-pub fn unseal<M: Message>(bytes: &[u8], own: LogIdentity) -> Result<M, NoAnswer> {
+/// `version` is the cluster's, as far as this box knows.
+pub fn unseal<M: Message>(bytes: &[u8], own: &Config, version: ClusterVersion) -> Result<M, NoAnswer> {
     let (mut decoder, malformed) = (Decoder::new(bytes), |_| NoAnswer::Malformed);
     decoder.array().map_err(malformed)?;
-    if !CLUSTER_VERSIONS.contains(&decoder.u32().map_err(malformed)?) {
-        return Err(NoAnswer::OtherVersion);
-    }
-    if own != decoder.decode().map_err(malformed)? {
+    let (first, last) = (decoder.u32().map_err(malformed)?, decoder.u32().map_err(malformed)?);
+    if own.identity != decoder.decode().map_err(malformed)? {
         return Err(NoAnswer::OtherLog);
     }
-    decoder.decode().map_err(malformed)
+    let request = decoder.decode().map_err(malformed);
+    let fits = first.max(version) <= last.min(*own.release.cluster_versions.end());
+    if fits || request.as_ref().is_ok_and(M::is_for_any_release) { request } else { Err(NoAnswer::OtherVersion) }
 }
 
 pub fn reply<T: Cbor>(answer: Result<T, NoAnswer>) -> Bytes {
@@ -152,6 +160,15 @@ pub enum Request {
     /// `()`. The receiver does not lead or stand for a while.
     #[n(19)]
     Abstain,
+    /// [`crate::Release`]
+    #[n(20)]
+    Release,
+    /// `()`. The sender tells the leader.
+    #[n(21)]
+    RunsEngine(#[n(0)] Kind),
+    /// `()`, once the log has this cluster version.
+    #[n(22)]
+    Upgrade(#[n(0)] ClusterVersion),
     /// What the errand says. The receiver takes it to the leader, with others.
     #[n(30)]
     Gather {
@@ -195,6 +212,10 @@ pub enum Request {
 
 impl Message for Request {
     const SERVICE: Service = Service(16);
+
+    fn is_for_any_release(&self) -> bool {
+        matches!(self, Self::Report | Self::Announce(_) | Self::Release)
+    }
 }
 
 /// What a leader makes of a witness's entry.
@@ -292,6 +313,8 @@ pub struct LeaderInfo {
     pub awaited: Option<BTreeSet<NodeId>>,
     #[n(5)]
     pub cluster_version: ClusterVersion,
+    #[n(6)]
+    pub engines: Engines,
 }
 
 impl LeaderInfo {
@@ -333,8 +356,6 @@ pub struct Report {
     /// The request by which it founded the log, if it has not restarted since.
     #[n(10)]
     pub founding_key: Option<u64>,
-    #[n(11)]
-    pub release: Release,
 }
 
 pub type Reports = BTreeMap<NodeId, Report>;

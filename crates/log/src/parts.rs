@@ -7,13 +7,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::Leadership;
 use crate::context::Context;
 use crate::lane::{Gate, Lane};
 use crate::message::{NoAnswer, Report};
 use crate::raft::Proposal;
 use crate::voter::{LocalLog, LogState, Voter};
 use crate::witness::Witness;
-use crate::{Leadership, Release};
 
 pub struct Parts {
     pub context: Arc<Context>,
@@ -80,7 +80,6 @@ impl Parts {
             is_proven,
             obstacle: context.obstacle_found.lock().clone(),
             founding_key: *self.founding_key.lock(),
-            release: Release::own(),
         })
     }
 }

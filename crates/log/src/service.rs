@@ -21,7 +21,7 @@ use crate::raft::standing::Admission;
 use crate::raft::{GatheredCommand, Kind, LeaderId, LogId, Proposal, Snapshot, SnapshotMeta, Types, Vote};
 use crate::voter::{Order, Voter};
 use crate::witness::Way;
-use crate::{campaign, finder, fitness, founding, leader, witness};
+use crate::{ClusterVersion, campaign, finder, fitness, founding, leader, witness};
 
 type Answer<T> = Result<T, NoAnswer>;
 
@@ -30,11 +30,12 @@ pub fn serve<M: Message, F>(context: &Context, answer: impl Fn(NodeId, M) -> F +
 where
     F: Future<Output = Bytes> + Send + 'static,
 {
-    let (identity, stop, answer) = (context.config.identity, context.stop.clone(), Arc::new(answer));
+    let (config, version) = (Arc::new(context.config.clone()), context.version.subscribe());
+    let (stop, answer) = (context.stop.clone(), Arc::new(answer));
     context.link.serve(M::SERVICE, move |from, request| {
-        let (stop, answer) = (stop.clone(), answer.clone());
+        let (stop, answer, config, version) = (stop.clone(), answer.clone(), config.clone(), *version.borrow());
         async move {
-            let answered = match unseal(&request, identity) {
+            let answered = match unseal(&request, &config, version) {
                 Ok(request) => stop.run_until_cancelled(answer(from, request)).await.ok_or(NoAnswer::NotVoting),
                 Err(refusal) => Err(refusal),
             };
@@ -69,6 +70,11 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
             *parts.context.resigned_at.lock() = Some(tokio::time::Instant::now());
             reply(Ok(()))
         }
+        Request::Release => reply(Ok(parts.context.config.release.clone())),
+        Request::RunsEngine(kind) => {
+            reply(parts.leading.lock().as_ref().map(|it| it.note_engine(from, kind)).ok_or(NoAnswer::NotLeader))
+        }
+        Request::Upgrade(version) => reply(upgrade(parts, version).await),
         Request::Announce(info) => {
             finder::accept(&parts.context, info);
             reply(Ok(()))
@@ -90,6 +96,14 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
         }
         Request::ShortAppend(short) => reply(append_short(parts, from, short).await),
     }
+}
+
+async fn upgrade(parts: &Parts, version: ClusterVersion) -> Answer<()> {
+    let leadership = parts.leading.lock().clone().ok_or(NoAnswer::NotLeader)?;
+    if version > *parts.context.config.release.cluster_versions.end() {
+        return Err(NoAnswer::OtherVersion);
+    }
+    leadership.upgrade(version).await.map_err(|_| NoAnswer::NotLeader)
 }
 
 async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Coded<Bytes>, Coded<LogId>)> {

@@ -11,12 +11,13 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::AbortHandle;
 use xorcast_model::{Grid, NodeId, SegmentId};
 
 use crate::driver::{self, Addresses};
+use crate::kin::{self, Kind};
 use crate::protocol::{Endpoint, Identity, Order, Spray, Ticket, Topology};
 use crate::pump::{Reply, Shared, ShutDownOnDrop};
 use crate::stragglers::{self, Paces};
@@ -30,9 +31,10 @@ const NICENESS: i32 = -10;
 
 /// One box's connection to all others. Clones are cheap, and the link stops when the last one is dropped.
 #[derive(Clone)]
-pub struct Link(Arc<Owner>);
+pub struct Link(pub(crate) Arc<Owner>, pub(crate) Option<Kind>);
 
-struct Owner {
+pub(crate) struct Owner {
+    pub strangers: RwLock<BTreeSet<NodeId>>,
     shared: ShutDownOnDrop,
     addresses: Addresses,
     paces: Mutex<Paces>,
@@ -66,7 +68,8 @@ impl Link {
     }
 
     pub(crate) fn new(shared: Arc<Shared>, addresses: Addresses) -> Self {
-        let link = Self(Arc::new(Owner { shared: ShutDownOnDrop(shared), addresses, paces: Mutex::default() }));
+        let (shared, strangers) = (ShutDownOnDrop(shared), RwLock::default());
+        let link = Self(Arc::new(Owner { strangers, shared, addresses, paces: Mutex::default() }), None);
         stragglers::serve(&link);
         crate::relay::serve(&link);
         link
@@ -75,7 +78,7 @@ impl Link {
     /// For the link's own handlers, which must not keep it running.
     pub(crate) fn downgrade(&self) -> impl Fn() -> Option<Self> + Send + Sync + use<> {
         let owner = Arc::downgrade(&self.0);
-        move || owner.upgrade().map(Self)
+        move || owner.upgrade().map(|owner| Self(owner, None))
     }
 
     pub(crate) fn paces(&self) -> &Mutex<Paces> {
@@ -154,7 +157,7 @@ impl Link {
     }
 
     fn start_calls(&self, awaited: BTreeSet<NodeId>, service: Service, class: Class, request: Bytes) -> Replies {
-        let (me, (sender, channel)) = (self.id(), mpsc::unbounded_channel());
+        let (me, (sender, channel), request) = (self.id(), mpsc::unbounded_channel(), self.tagged(request));
         let mut replies = Replies { link: self.clone(), ticket: None, channel, awaited, own_handler: None };
         if request.len() > MESSAGE_BYTES_MAX {
             replies.awaited.iter().for_each(|&peer| _ = sender.send((peer, Err(CallError::TooLarge))));
@@ -238,12 +241,19 @@ impl Link {
     {
         let mut handlers = self.shared().handlers.write();
         if !self.shared().stop.is_cancelled() {
-            handlers.calls.insert(service, Arc::new(move |from, request| handler(from, request).boxed()));
+            let kind = self.1;
+            let answer = move |from, request| match kin::untagged(kind, request) {
+                Some(request) => handler(from, request).boxed(),
+                None => std::future::ready(Bytes::new()).boxed(),
+            };
+            handlers.calls.insert(service, Arc::new(answer));
         }
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
-        self.grid().members.contains_key(&node) && !self.shared().health.borrow().down.contains(&node)
+        self.grid().members.contains_key(&node)
+            && !self.shared().health.borrow().down.contains(&node)
+            && !(self.1.is_some() && self.is_stranger(node))
     }
 
     pub fn health(&self) -> watch::Receiver<Arc<Health>> {

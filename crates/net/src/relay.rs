@@ -83,9 +83,10 @@ impl Link {
                 grid.segment_of(node).filter(|&it| Some(it) != grid.segment_of(self.id()) && self.is_up(node));
             far.entry(segment).or_default().push(node);
         }
-        let near = self.multicall(&far.remove(&None).unwrap_or_default(), service, class, request.clone());
+        let (link, request) = (self.whole(), self.tagged(request));
+        let near = link.multicall(&far.remove(&None).unwrap_or_default(), service, class, request.clone());
         let order = |boxes| Order { boxes, service: service.0, class };
-        let far = far.into_values().map(|boxes| ask(self.clone(), order(boxes), request.clone()));
+        let far = far.into_values().map(|boxes| ask(link.clone(), order(boxes), request.clone()));
         stream::select_all(far.chain([near])).boxed()
     }
 }

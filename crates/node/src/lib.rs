@@ -39,12 +39,13 @@ mod status;
 mod tables;
 mod time;
 pub mod trial;
+mod upgrade;
 mod upkeep;
 mod write_off;
 
 pub use audit::Change;
 pub use error::{Error, ErrorKind, Result};
-pub use node::{Clock, Node, Parts};
+pub use node::{Clock, Node, Parts, check_data_folder};
 pub use output::OutputFile;
 pub use policy::{DesignKind, Policy};
 pub use queries::Answer;

@@ -65,6 +65,18 @@ pub struct Node {
     stop: CancellationToken,
 }
 
+/// Fails if the disk is another cluster's, or this release is too old or too new for it.
+pub async fn check_data_folder(disk: &dyn Disk, log: &xorcast_catalog::Config) -> Result<()> {
+    let check = async {
+        xorcast_catalog::check_version_of_folder(disk, &log.release).await?;
+        xorcast_catalog::check_data_folder(disk, log.identity).await
+    };
+    check.await.map_err(|error| match error.kind() {
+        std::io::ErrorKind::InvalidData => Error::invalid(error),
+        _ => error.into(),
+    })
+}
+
 impl Node {
     /// Without a sandbox, as under simulation, trials run in this process.
     pub async fn start(parts: Parts) -> Result<Self> {
@@ -73,12 +85,11 @@ impl Node {
 
     /// Does not wait for other boxes.
     pub async fn start_with(parts: Parts, sandbox: Option<Arc<dyn Sandbox>>) -> Result<Self> {
-        let Parts { link, disk, cpu, engine, resources, policy, clock, log } = parts;
+        let Parts { link, disk, cpu, engine, resources, policy, clock, mut log } = parts;
         assert_eq!(log.s, u16::from(policy.faults_max));
-        xorcast_catalog::check_data_folder(&*disk, log.identity).await.map_err(|error| match error.kind() {
-            std::io::ErrorKind::InvalidData => Error::invalid(error),
-            _ => error.into(),
-        })?;
+        check_data_folder(&*disk, &log).await?;
+        log.release.zone_rules = engine.zone_rules().map(str::to_owned);
+        let own_engine = link.among(log.release.engine_kind());
         let config = VaultConfig {
             s: policy.faults_max,
             r: policy.r,
@@ -95,7 +106,7 @@ impl Node {
         vault.yield_memory_to(&scratch);
         vault.abridge_with(engine.clone());
         let query_room = Arc::new(crate::small_queries::Room::new(resources.clone()));
-        let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
+        let env = Env { link: own_engine, vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
         let (worker, stop) = (Worker::start(env), CancellationToken::new());
         let (grid_time, known_plan, tallies, spool_status) = Default::default();
         let (known_time, own_clock): (Arc<time::GridTime>, _) = (Arc::clone(&grid_time), clock.clone());
@@ -156,6 +167,7 @@ impl Node {
         node.spawn(hosting::run_schedules(node.clone()));
         node.spawn(node.live.clone().run());
         node.spawn(placement::run(node.clone()));
+        node.spawn(crate::upgrade::follow_most_boxes(node.clone()));
         crate::upkeep::start(&node, disk);
         Ok(node)
     }

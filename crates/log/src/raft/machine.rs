@@ -160,6 +160,7 @@ impl Machine {
             return Err(io::Error::other("another instance of Raft has taken over"));
         }
         let (LogId { leader_id, index }, mut verdict) = (entry.log_id, Bytes::new());
+        let version = replica.lineage.version;
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(proposal) => {
@@ -170,10 +171,14 @@ impl Machine {
                 replica.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
             }
         }
-        if let Some(state) = converted {
-            (replica.state, replica.unversioned, replica.lineage.converted_at) = (state, None, Some(index));
+        if converted.is_some() || version > 0 && version < replica.lineage.version {
+            replica.lineage.converted_at = Some(index);
             // The next snapshot is worthwhile at once.
             self.snapshot_bytes.store(0, Ordering::Relaxed);
+        }
+        if let Some(state) = converted {
+            (replica.state, replica.unversioned) = (state, None);
+            replica.state.begin_version(replica.lineage.version);
         }
         replica.lineage.terms.note_entry(index, (leader_id.term, leader_id.node_id));
         replica.meta.last_log_id = Some(entry.log_id);

@@ -112,10 +112,11 @@ impl Replica {
             return Ok(Self { meta, lineage, unversioned: Some(state), ..Self::new(application) });
         };
         version::check_is_known(lineage.version)?;
-        let (state, unversioned) = match is_unversioned {
+        let (mut state, unversioned) = match is_unversioned {
             true => (application.new_state(), Some(application.load_unversioned(Some(saved))?)),
             false => (application.load_state(saved)?, None),
         };
+        state.begin_version(lineage.version);
         Ok(Self { meta, lineage, memos, gathered_memos, state, unversioned })
     }
 
@@ -166,6 +167,7 @@ impl Replica {
             Turn::Upgrade(to) => {
                 version::check_is_known(to)?;
                 *version = to.max(*version);
+                self.state.begin_version(*version);
             }
         }
         Ok(())

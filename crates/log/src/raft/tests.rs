@@ -18,7 +18,7 @@ use super::machine::Machine;
 use super::*;
 use crate::lineage::Turn;
 use crate::message::{self, NoAnswer, Request};
-use crate::{CLUSTER_VERSIONS, LogIdentity};
+use crate::{CLUSTER_VERSIONS, Config, LogIdentity};
 
 async fn open(disk: &MemoryDisk) -> (AbortOnDropHandle<()>, Log) {
     let disk = disk.mount();
@@ -155,8 +155,22 @@ fn an_entry_a_snapshot_and_a_message_of_a_later_cluster_version_are_refused() {
     assert!(replica.apply(&Diary::default(), &upgrade).unwrap_err().to_string().contains("cluster version"));
     replica.lineage.version = later;
     assert!(Replica::from_snapshot(&Diary::default(), &replica.to_snapshot()).is_err());
-    let request = cbor::encode(&(later, LogIdentity::default(), "of a kind that is yet to come"));
-    assert_eq!(message::unseal::<Request>(&request, LogIdentity::default()).err(), Some(NoAnswer::OtherVersion));
+    let request = cbor::encode(&(later, later, LogIdentity::default(), "of a kind that is yet to come"));
+    assert_eq!(message::unseal::<Request>(&request, &Config::new(0, 0), 0).err(), Some(NoAnswer::OtherVersion));
+}
+
+#[test]
+fn a_box_that_is_too_old_may_only_ask_how_things_stand() {
+    let (old, mut new) = (Config::new(0, 0), Config::new(0, 0));
+    let version = *CLUSTER_VERSIONS.end();
+    new.release.cluster_versions = version..=version + 1;
+    let refusal =
+        |request, from, to, version| message::unseal::<Request>(&message::seal(&request, from), to, version).err();
+    for (from, to) in [(&old, &new), (&new, &old)] {
+        assert_eq!(refusal(Request::Support, from, to, version), None);
+        assert_eq!(refusal(Request::Support, from, to, version + 1), Some(NoAnswer::OtherVersion));
+        assert_eq!(refusal(Request::Report, from, to, version + 1), None);
+    }
 }
 
 #[tokio::test(start_paused = true)]

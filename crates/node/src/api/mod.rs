@@ -4,6 +4,7 @@ mod audit;
 mod feeds;
 mod live;
 mod schedules;
+mod upgrade;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,7 @@ pub use self::audit::*;
 pub use self::feeds::*;
 pub use self::live::*;
 pub use self::schedules::*;
+pub use self::upgrade::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

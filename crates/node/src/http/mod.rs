@@ -14,6 +14,7 @@ mod queries;
 mod routes;
 mod schedules;
 mod socket;
+mod upgrade;
 mod writes;
 
 use std::io;
@@ -78,6 +79,7 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
         queries::add_to,
         schedules::add_to,
         loads::add_to,
+        upgrade::add_to,
         writes::add_to,
     ] {
         add_to(&mut routes);

@@ -20,6 +20,7 @@ mod site;
 mod sources;
 mod spool_refusals;
 mod spool_syncs;
+mod upgrade;
 mod upkeep;
 
 use std::sync::Arc;

@@ -12,7 +12,7 @@ use super::ClusterArg;
 use crate::cluster::process::Lifetime;
 use crate::cluster::{self, Cluster, Fault, GridArgs, founding};
 use crate::config::CONFIG_FILE;
-use crate::deploy::inventory;
+use crate::deploy::{inventory, upgrade};
 use crate::exit::{bad_input, print};
 
 #[derive(Subcommand)]
@@ -49,6 +49,8 @@ pub enum Command {
         #[arg(long, required = true)]
         accept_loss: bool,
     },
+    /// Show each box's release, or end the way back to the one before
+    Upgrade(upgrade::UpgradeArgs),
     /// Write the configuration and credentials of a grid that spans machines, and start nothing
     Init(InitArgs),
     #[command(flatten)]
@@ -100,6 +102,7 @@ pub async fn execute(command: Command) -> Result<()> {
             print("The cluster's log has started.")
         }
         Command::Recover { cluster, .. } => founding::recover(&cluster.client()?).await,
+        Command::Upgrade(args) => upgrade::execute(args).await,
         Command::Init(args) => init(args),
         Command::Deploy(command) => crate::deploy::commands::execute(command).await,
     }

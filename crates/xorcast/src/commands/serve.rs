@@ -103,6 +103,9 @@ async fn run_node(args: NodeArgs) -> Result<()> {
     let data_dir = args.data_dir.unwrap_or_else(|| config.data_dir(&name));
     let _lock = lock(&data_dir)?;
     let identity = file.as_ref().map_or_else(|| config.log_identity(), |file| Ok(file.log_identity()))?;
+    // Before anything is written, since the folder may be of a release that this one does not know.
+    let disk = Arc::new(RealDisk::open(&data_dir).map_err(unusable(&data_dir))?);
+    xorcast_node::check_data_folder(&*disk, &LogConfig { identity, ..LogConfig::new(0, 0) }).await?;
     let (config, keys, member) = match file {
         Some(file) => {
             let member = Member::join(file, &data_dir).await?;
@@ -129,7 +132,7 @@ async fn run_node(args: NodeArgs) -> Result<()> {
     heap::keep_within(config.node.memory_mib << 20, resources.scratch.budget().clone())?;
     let parts = Parts {
         link: Link::open(&config.network, &keys, id).await.context("cannot join the network")?,
-        disk: Arc::new(RealDisk::open(&data_dir).map_err(unusable(&data_dir))?),
+        disk,
         cpu: Cpu::with_threads(threads),
         engine: xorcast_query::engine(),
         resources,
@@ -149,11 +152,20 @@ async fn run_node(args: NodeArgs) -> Result<()> {
         // Another program may have that port. Readings and forecasts must not stop for it.
         Err(error) => tracing::error!(%error, "cannot serve the PostgreSQL protocol: see api.postgres_port"),
     };
-    match member {
-        Some(member) => member.serve(node, router, tokens, listener, serve_postgres).await,
-        None => {
-            serve_postgres(None);
-            serve_http(listener.tap_io(|stream| _ = xorcast_node::http::tune(stream)), router).await
+    let serve = async {
+        match member {
+            Some(member) => member.serve(node.clone(), router, tokens, listener, serve_postgres).await,
+            None => {
+                serve_postgres(None);
+                serve_http(listener.tap_io(|stream| _ = xorcast_node::http::tune(stream)), router).await
+            }
+        }
+    };
+    tokio::select! {
+        stopped = serve => stopped,
+        reason = node.catalog.misfit() => {
+            node.shut_down();
+            Err(bad_input(reason))
         }
     }
 }

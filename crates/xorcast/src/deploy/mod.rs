@@ -15,6 +15,7 @@ mod member;
 mod peers;
 mod roster;
 mod roster_file;
+pub mod upgrade;
 
 pub use self::authority::Authority;
 pub use self::connections::{IDLE_MAX, serve_http};

@@ -1,0 +1,92 @@
+//! Two releases at once: who runs which, who should lead meanwhile, and the end of the way back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Command, Leadership, Release};
+
+use crate::{Error, ErrorKind, Node, Result, api};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A job that runs is not started anew on other boxes, unless there are always some.
+const JOBS_WAIT_MAX: Duration = Duration::from_secs(30);
+const HAND_OVER_PAUSE: Duration = Duration::from_secs(5);
+const NAMED_MAX: usize = 20;
+
+/// Keeps the lead, and so the jobs, with the engine that most boxes have.
+pub(crate) async fn follow_most_boxes(node: Node) {
+    let duty = async |lead: Leadership| {
+        let mut content_at = Instant::now();
+        loop {
+            sleep(LOOK_EVERY).await;
+            let voters = lead.voters_of_commoner_engine();
+            let is_busy = || lead.state(|state| state.running_jobs().next().is_some());
+            if voters.is_empty() {
+                content_at = Instant::now();
+            } else if !is_busy() || content_at.elapsed() > JOBS_WAIT_MAX {
+                tracing::info!("handing over, since most boxes have another engine");
+                lead.hand_over(voters[lead.context.random() as usize % voters.len()]).await;
+                sleep(HAND_OVER_PAUSE).await;
+            }
+        }
+    };
+    node.catalog.while_leading(duty).await;
+}
+
+impl Node {
+    pub async fn upgrade(&self) -> Result<api::Upgrade> {
+        // This waits out an election, or says who is away.
+        self.catalog.position(self.deadline()).await?;
+        let (grid, found) = (self.link.grid(), self.catalog.releases().await);
+        let mut releases = BTreeMap::<_, Vec<_>>::new();
+        for (&node, Release { name, cluster_versions, engine, zone_rules }) in &found {
+            let (first, last) = cluster_versions.clone().into_inner();
+            releases.entry((last, first, *engine, zone_rules.clone(), name.clone())).or_default().push(grid.name(node));
+        }
+        let release = |((last_cluster_version, first_cluster_version, engine, time_zone_rules, name), boxes)| {
+            api::Release { name, first_cluster_version, last_cluster_version, engine, time_zone_rules, boxes }
+        };
+        let log = self.catalog.status();
+        Ok(api::Upgrade {
+            cluster_version: log.cluster_version.unwrap_or_default(),
+            leader: log.leader.map(|node| grid.name(node)),
+            releases: releases.into_iter().map(release).collect(),
+            silent: grid.nodes().filter(|node| !found.contains_key(node)).map(|node| grid.name(node)).collect(),
+        })
+    }
+
+    /// A repeat changes nothing.
+    pub async fn finalize(&self, who: &str, request: api::Finalize) -> Result<api::Upgrade> {
+        let found = self.upgrade().await?;
+        let refuse = |why: String| Err(Error::new(ErrorKind::NotNow, format!("nothing was finalized: {why}")));
+        let Some((newest, older)) = found.releases.split_last() else { return refuse("no box answers".into()) };
+        if !older.is_empty() {
+            let boxes = some_of(&Vec::from_iter(older.iter().flat_map(|it| it.boxes.clone())));
+            return refuse(format!("release {} is not on {boxes}", newest.name));
+        }
+        let (version, s) = (newest.last_cluster_version, usize::from(self.policy.faults_max));
+        if version <= found.cluster_version {
+            return Ok(found);
+        }
+        if found.silent.len() > if request.leave_behind { s } else { 0 } {
+            let boxes = some_of(&found.silent);
+            return refuse(format!("no answer from {boxes}. Bring them back, or leave up to {s} behind"));
+        }
+        let what = format!("finalized release {}: the cluster version is {version}", newest.name);
+        let (node, by) = (self.clone(), self.stamp(who));
+        self.to_the_end(async move {
+            node.catalog.upgrade(version, node.deadline()).await.map_err(Error::unavailable)?;
+            node.propose(Command::Note { what, by }).await
+        })
+        .await?;
+        Ok(api::Upgrade { cluster_version: version, ..found })
+    }
+}
+
+fn some_of(names: &[String]) -> String {
+    match names.split_at_checked(NAMED_MAX) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(" "), rest.len()),
+        _ => names.join(" "),
+    }
+}

@@ -1,0 +1,178 @@
+#!/usr/bin/env python3
+"""Takes a running grid of 2 x 8 boxes to the next release, back, and there again, two boxes at a time. Then it finalizes.
+
+Collectors, a schedule and an analyst go on meanwhile, leaders are killed, and a disk is wiped. Each window must have a
+result within its slot, and every answer must be right. Needs root and iproute2. next_release.py builds the second program.
+"""
+
+import argparse
+import json
+import random
+import shutil
+import ssl
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from http import HTTPStatus
+from http.client import HTTPSConnection
+from pathlib import Path
+from typing import Any
+
+from drill import BOXES, HOSTS, SEGMENTS, Drill, stamp, wait
+from namespaces import Segments
+from next_release import AUDIT_MARK, RECORD_MARK
+
+AT_A_TIME = 2
+ACROSS_SEGMENTS = sorted(BOXES, key=lambda name: BOXES.index(name) % HOSTS)
+BY_METER = "SELECT meter_id, count(*) AS n, sum(kw) AS kw FROM readings GROUP BY meter_id ORDER BY meter_id"
+FINALIZE = "cluster upgrade --cluster grid --finalize"
+
+
+def expect(holds: object, what: str) -> None:
+    if not holds:
+        sys.exit(f"it is not true that {what}")
+
+
+class Rolling(Drill):
+    def ask(self, words: str) -> Any:
+        return json.loads(self.xorcast(f"{words} --cluster grid --json"))
+
+    def is_ready(self, name: str) -> bool:
+        tls = ssl.create_default_context(cafile=self.work / "grid/api.crt")
+        with closing(HTTPSConnection(self.segments.address(BOXES.index(name)), 7300, context=tls)) as connection:
+            try:
+                connection.request("GET", "/ready")
+                return connection.getresponse().status == HTTPStatus.OK
+            except OSError:
+                return False
+
+    def wait_for(self, boxes: list[str]) -> None:
+        wait(f"{boxes} are ready", lambda: all(map(self.is_ready, boxes)))
+
+    def kill(self, name: str) -> None:
+        self.running[name].kill()
+        self.stop(name)
+
+    def roll(self, program: str, order: list[str], wiped: str | None = None) -> None:
+        began = time.monotonic()
+        for done in range(0, len(order), AT_A_TIME):
+            if done == len(BOXES) // 2:
+                self.stay_half_way()
+            batch = order[done : done + AT_A_TIME]
+            for name in batch:
+                self.stop(name)
+                if name == wiped:
+                    shutil.rmtree(self.work / name / "data")
+                self.installed[name] = program
+                self.start(name)
+            self.wait_for(batch)
+        print(f"{len(order)} boxes took {Path(program).name} in {time.monotonic() - began:.0f} s.")
+
+    def stay_half_way(self) -> None:
+        found = self.ask("cluster upgrade")
+        expect([len(it["boxes"]) for it in found["releases"]] == [len(BOXES) // 2] * 2, f"half have each: {found}")
+        expect(len({it["engine"] for it in found["releases"]}) == 2, "the engines differ")
+        expect("is not on" in self.attempt(FINALIZE).stderr, "it is too early to finalize")
+        self.kill(found["leader"])
+        self.let_pass(1)
+        self.start(found["leader"])
+        self.wait_for([found["leader"]])
+
+    def analyse(self) -> int:
+        """One job after the other, over the newest window."""
+        (self.work / "by_meter.sql").write_text(BY_METER)
+        jobs = 0
+        while not self.is_over.wait(1):
+            for start in self.windows[-1:]:
+                jobs += 1
+                submit = f"submit --cluster grid --job-id analyst-{jobs} --window {stamp(start)} --sql by_meter.sql"
+                self.xorcast(f"{submit} --provisional --output analyst.csv")
+        return jobs
+
+    def marks(self) -> tuple[list[bool], list[bool]]:
+        """Which lines of the audit log follow the new rule, oldest first, and which boxes have the new record."""
+        lines = [it["what"].startswith(AUDIT_MARK) for it in reversed(self.ask("audit log --limit 1000"))]
+        files = [(self.work / name / "data/catalog/witness").read_bytes() for name in self.running]
+        return lines, [RECORD_MARK.encode() in it for it in files]
+
+    def files_of(self, name: str) -> dict[Path, bytes]:
+        return {it: it.read_bytes() for it in (self.work / name / "data").rglob("*") if it.is_file()}
+
+    def check_is_too_old(self, name: str, why: str) -> None:
+        self.installed[name] = self.program
+        self.start(name)
+        expect(self.running.pop(name).wait(60) == 2, f"{name} stops for good")
+        expect(f"too old: {why}" in (self.work / f"{name}.log").read_text().splitlines()[-1], f"{name} says why")
+
+    def finalize(self, next_program: str) -> None:
+        expect(not any(any(it) for it in self.marks()), "nothing new is in use before the upgrade is finalized")
+        *_, away, tried = BOXES
+        self.stop(away)
+        wait("it waits for that box", lambda: f"no answer from {away}" in self.attempt(FINALIZE).stderr)
+        self.xorcast(f"{FINALIZE} --leave-behind")
+        expect(self.ask("cluster upgrade")["cluster_version"] == 2, "the version has risen")
+        wait("all boxes store the new record", lambda: all(self.marks()[1]))
+
+        self.check_is_too_old(away, "the grid")
+        self.stop(tried)
+        before = self.files_of(tried)
+        self.check_is_too_old(tried, "this data folder")
+        expect(self.files_of(tried) == before, "a box that is too old touches nothing")
+        for name in [away, tried]:
+            self.installed[name] = next_program
+            self.start(name)
+        self.wait_for([away, tried])
+
+        lines, leader = self.marks()[0], self.ask("cluster upgrade")["leader"]
+        expect(lines == sorted(lines) and lines[-1] and not lines[0], "the rule has changed once")
+        self.kill(leader)
+        self.start(leader)
+        self.wait_for([leader])
+        expect(self.marks()[0][: len(lines)] == lines, "it changed at the same entry for the next leader")
+
+    def verify_all_jobs(self) -> int:
+        jobs = self.ask("job list --limit 1000")
+        expect(all(it["state"] != "failed" for it in jobs), "no job has failed")
+        verify = [f"audit verify --cluster grid --job-id {it['job_id']}" for it in jobs if it["state"] == "committed"]
+        with ThreadPoolExecutor(4) as pool:
+            return len(list(pool.map(self.xorcast, verify)))
+
+    def run(self, next_program: str) -> None:
+        self.deploy()
+        self.let_pass(1)
+        with ThreadPoolExecutor(1) as pool:
+            analyst = pool.submit(self.analyse)
+            try:
+                self.roll(next_program, ACROSS_SEGMENTS)
+                self.roll(self.program, BOXES, wiped=BOXES[-3])
+                self.roll(next_program, BOXES[::-1])
+                self.finalize(next_program)
+                self.let_pass(1)
+            finally:
+                self.is_over.set()
+            print(f"The analyst ran {analyst.result()} jobs.")
+        self.judge()
+        print(f"All {self.verify_all_jobs()} committed jobs equal the reference run on their input.")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path)
+    parser.add_argument("next_program", type=Path)
+    parser.add_argument("--keep", type=Path, metavar="DIR", help="work here, and leave the logs")
+    args = parser.parse_args()
+    with ExitStack() as cleanup:
+        work = args.keep or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        work.mkdir(exist_ok=True)
+        segments = Segments(f"rolling{random.randrange(10**6)}", SEGMENTS, HOSTS)
+        segments.make(cleanup)
+        segments.enter("fabric")
+        drill = Rolling(args.program.resolve(), segments, "root", work.resolve())
+        cleanup.callback(drill.stop_all)
+        drill.run(str(args.next_program.resolve()))
+
+
+if __name__ == "__main__":
+    main()
