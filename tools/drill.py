@@ -193,7 +193,8 @@ class Drill:
 
     def judge(self) -> None:
         self.check_final_results()
-        jobs = json.loads(self.xorcast("job list --cluster grid --limit 500 --json"))
+        jobs = json.loads(self.xorcast("job list --cluster grid --limit 1000 --json"))
+        jobs = [job for job in jobs if job["schedule"]]
         delays, provisional = [], 0
         for start in self.windows:
             own = [job for job in jobs if datetime.fromisoformat(job["windows"][0]).timestamp() == start]

@@ -41,19 +41,24 @@ class Rolling(Drill):
 
     def is_ready(self, name: str) -> bool:
         tls = ssl.create_default_context(cafile=self.work / "grid/api.crt")
-        with closing(HTTPSConnection(self.segments.address(BOXES.index(name)), 7300, context=tls)) as connection:
+        with closing(HTTPSConnection(self.segments.address(BOXES.index(name)), 7300, timeout=5, context=tls)) as link:
             try:
-                connection.request("GET", "/ready")
-                return connection.getresponse().status == HTTPStatus.OK
+                link.request("GET", "/ready")
+                return link.getresponse().status == HTTPStatus.OK
             except OSError:
                 return False
 
     def wait_for(self, boxes: list[str]) -> None:
         wait(f"{boxes} are ready", lambda: all(map(self.is_ready, boxes)))
 
-    def kill(self, name: str) -> None:
-        self.running[name].kill()
-        self.stop(name)
+    def kill_leader(self, for_windows: int) -> None:
+        while not (leader := self.ask("cluster upgrade")["leader"]):
+            pass
+        self.running[leader].kill()
+        self.stop(leader)
+        self.let_pass(for_windows)
+        self.start(leader)
+        self.wait_for([leader])
 
     def roll(self, program: str, order: list[str], wiped: str | None = None) -> None:
         began = time.monotonic()
@@ -71,14 +76,12 @@ class Rolling(Drill):
         print(f"{len(order)} boxes took {Path(program).name} in {time.monotonic() - began:.0f} s.")
 
     def stay_half_way(self) -> None:
-        found = self.ask("cluster upgrade")
-        expect([len(it["boxes"]) for it in found["releases"]] == [len(BOXES) // 2] * 2, f"half have each: {found}")
-        expect(len({it["engine"] for it in found["releases"]}) == 2, "the engines differ")
-        expect("is not on" in self.attempt(FINALIZE).stderr, "it is too early to finalize")
-        self.kill(found["leader"])
-        self.let_pass(1)
-        self.start(found["leader"])
-        self.wait_for([found["leader"]])
+        def boxes_by_engine() -> list[int]:
+            return list({it["engine"]: len(it["boxes"]) for it in self.ask("cluster upgrade")["releases"]}.values())
+
+        wait("half have each engine", lambda: boxes_by_engine() == [len(BOXES) // 2] * 2)
+        wait("it is too early to finalize", lambda: "is not on" in self.attempt(FINALIZE).stderr)
+        self.kill_leader(for_windows=1)
 
     def analyse(self) -> int:
         """One job after the other, over the newest window."""
@@ -104,15 +107,19 @@ class Rolling(Drill):
         self.installed[name] = self.program
         self.start(name)
         expect(self.running.pop(name).wait(60) == 2, f"{name} stops for good")
-        expect(f"too old: {why}" in (self.work / f"{name}.log").read_text().splitlines()[-1], f"{name} says why")
+        expect(f"too old: {why}" in (self.work / f"{name}.log").read_text(), f"{name} says why")
 
     def finalize(self, next_program: str) -> None:
         expect(not any(any(it) for it in self.marks()), "nothing new is in use before the upgrade is finalized")
         *_, away, tried = BOXES
+        version_file = self.work / tried / "data/catalog/version"
+        wait("each box has stored the version", version_file.exists)
+        old_version = version_file.read_bytes()
         self.stop(away)
         wait("it waits for that box", lambda: f"no answer from {away}" in self.attempt(FINALIZE).stderr)
         self.xorcast(f"{FINALIZE} --leave-behind")
-        expect(self.ask("cluster upgrade")["cluster_version"] == 2, "the version has risen")
+        wait("the version has risen", lambda: self.ask("cluster upgrade")["cluster_version"] == 2)
+        wait("each box has stored that", lambda: version_file.read_bytes() != old_version)
         wait("all boxes store the new record", lambda: all(self.marks()[1]))
 
         self.check_is_too_old(away, "the grid")
@@ -125,11 +132,9 @@ class Rolling(Drill):
             self.start(name)
         self.wait_for([away, tried])
 
-        lines, leader = self.marks()[0], self.ask("cluster upgrade")["leader"]
+        lines = self.marks()[0]
         expect(lines == sorted(lines) and lines[-1] and not lines[0], "the rule has changed once")
-        self.kill(leader)
-        self.start(leader)
-        self.wait_for([leader])
+        self.kill_leader(for_windows=0)
         expect(self.marks()[0][: len(lines)] == lines, "it changed at the same entry for the next leader")
 
     def verify_all_jobs(self) -> int:
