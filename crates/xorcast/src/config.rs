@@ -51,6 +51,9 @@ pub struct NodeConfig {
     /// The least and the most that each fsync is made to take. Only for an emulated grid.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fsync_ms: Option<(u16, u16)>,
+    /// Added to the machine's clock, to play another day. Only for an emulated grid.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_offset_s: Option<i32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,6 +143,9 @@ impl Config {
         }
         if self.node.memory_mib > usize::MAX >> 20 {
             return Err(bad_input(format!("this processor can address {} MiB at most", usize::MAX >> 20)));
+        }
+        if self.node.clock_offset_s.is_some() && !self.is_emulated() {
+            return Err(bad_input("a clock's offset is for emulated grids"));
         }
         if self.node.fsync_ms.is_some_and(|(least, most)| least > most || !self.is_emulated()) {
             return Err(bad_input("slow fsyncs are for emulated grids, and need the shorter time first"));

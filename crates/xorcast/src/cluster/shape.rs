@@ -158,6 +158,7 @@ impl GridArgs {
             memory_mib,
             threads: self.threads,
             fsync_ms: self.fsync_ms,
+            clock_offset_s: None,
         };
         Config::create(dir, policy, node, network, API_PORT)
     }

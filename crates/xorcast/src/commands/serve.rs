@@ -130,6 +130,7 @@ async fn run_node(args: NodeArgs) -> Result<()> {
     heap::suit_to(threads);
     let resources = resources(config.node.memory_mib << 20, &data_dir)?;
     heap::keep_within(config.node.memory_mib << 20, resources.scratch.budget().clone())?;
+    let clock_offset_ms = 1000 * i64::from(config.node.clock_offset_s.unwrap_or(0));
     let parts = Parts {
         link: Link::open(&config.network, &keys, id).await.context("cannot join the network")?,
         disk,
@@ -137,7 +138,7 @@ async fn run_node(args: NodeArgs) -> Result<()> {
         engine: xorcast_query::engine(),
         resources,
         policy: config.policy,
-        clock: Arc::new(now_unix_ms),
+        clock: Arc::new(move || now_unix_ms() + clock_offset_ms),
         log: LogConfig { identity, ..LogConfig::new(config.policy.faults_max.into(), rand::random()) },
     };
     let node = Node::start_with(parts, Some(Arc::new(Children::new(config.node.memory_mib << 20)))).await?;

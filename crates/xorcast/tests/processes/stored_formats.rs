@@ -2,11 +2,14 @@
 
 use std::process::Command;
 
+use chrono::{DateTime, Utc};
 use serde_json::Value;
 
 use crate::harness::{SUBMIT, Site, WINDOW, eventually};
 
 const JOBS: [&str; 3] = ["job", "lookup", "sum"];
+/// After the last of them was stored, and before any input expires or its rows are too old.
+const WAKES_AT: &str = "2027-01-08T09:00:00Z";
 
 pub fn unpack(name: &str) -> Site {
     let site = Site::new();
@@ -14,7 +17,10 @@ pub fn unpack(name: &str) -> Site {
     assert!(Command::new("tar").args(["-xzf", &archive]).current_dir(site.path("")).status().unwrap().success());
     // Another copy may be running on this machine.
     let address = format!("127.77.{}.{}:", rand::random_range(2..255), rand::random_range(1..255));
-    site.write("c/grid.toml", &site.read("c/grid.toml").replace("127.77.1.1:", &address));
+    let mut config: toml::Table = site.read("c/grid.toml").replace("127.77.1.1:", &address).parse().unwrap();
+    let offset_s = (WAKES_AT.parse::<DateTime<Utc>>().unwrap() - Utc::now()).num_seconds();
+    config["node"].as_table_mut().unwrap().insert("clock_offset_s".into(), offset_s.into());
+    site.write("c/grid.toml", &config.to_string());
     site
 }
 
