@@ -6,13 +6,16 @@ how a release keeps such changes back until the upgrade is finalized.
 """
 
 import argparse
+import os
 import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 PROGRAM = "xorcast-next"
+SELDOM_BUSY = ["xorcast", "xorcast-legacy", "xorcast-postgres"]
 # What the next release puts before each line of the audit log, and into each box's catalog/witness.
 AUDIT_MARK, RECORD_MARK = "[next] ", "a record of the next release"
 
@@ -40,8 +43,8 @@ CHANGES = [
      '§\n    #[n(99)]\n    WitnessNext(#[cbor(n(0), with = "foreign")] LogId, #[n(1)] Vec<String>),'),
     ("log/src/service.rs", "Request::Witness { entry, jobs } =>", "Request::WitnessNext(entry, jobs) | §"),
     ("log/src/leadership.rs", "self.have_most_boxes_note(Request::Witness { entry: self.applied(), jobs })",
-     "self.have_most_boxes_note(match self.cluster_version() { 1 => Request::Witness { entry: self.applied(), jobs }, "
-     "_ => Request::WitnessNext(self.applied(), jobs) })"),
+     ("self.have_most_boxes_note(match self.cluster_version() { 1 => Request::Witness { entry: self.applied(), jobs }, "
+     "_ => Request::WitnessNext(self.applied(), jobs) })")),
     ("log/src/witness.rs", "    Voters(#[cbor(n(0), with = \"foreign\")] LogId, #[n(1)] BTreeSet<NodeId>),", "§\n    #[n(99)]\n    Next(#[n(0)] String),"),
     ("log/src/witness.rs", "Record::JobStarted(id) => self.job_ids.push(id),", "§ Record::Next(_) => {}"),
     ("log/src/witness.rs", "let identity = Record::Identity(context.config.identity);",
@@ -59,8 +62,8 @@ def change(tree: Path) -> None:
 
 
 def build() -> Path:
-    """In this tree's target folder, whose libraries it uses. Our own crates are not optimized."""
-    tree = ROOT / "target/next-release"
+    """In this tree's target folder, whose libraries it uses. Our own crates get other settings, and so other files."""
+    tree = TARGET / "next-release"
     shutil.rmtree(tree, ignore_errors=True)
     for name in subprocess.check_output(["git", "ls-files"], cwd=ROOT, text=True).splitlines():
         (tree / name).parent.mkdir(parents=True, exist_ok=True)
@@ -72,12 +75,12 @@ def build() -> Path:
     settings = [
         f"--config=profile.release.package.{package}.{setting}"
         for package in packages
-        for setting in ["opt-level=0", "codegen-units=64"]
+        for setting in ["opt-level=0" if package in SELDOM_BUSY else "opt-level=1", "codegen-units=256"]
     ]
     # With an example, the libraries get the features that `cargo test --workspace` gave them.
-    targets = ["--workspace", "--bin", PROGRAM, "--example", "make", "--target-dir", str(ROOT / "target")]
+    targets = ["--workspace", "--bin", PROGRAM, "--example", "make", "--target-dir", str(TARGET)]
     subprocess.run(["cargo", "build", "--quiet", "--locked", "--release", *targets, *settings], cwd=tree, check=True)
-    return ROOT / "target/release" / PROGRAM
+    return TARGET / "release" / PROGRAM
 
 
 def main() -> None:

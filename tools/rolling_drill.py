@@ -13,7 +13,7 @@ import ssl
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from http import HTTPStatus
 from http.client import HTTPSConnection
@@ -36,6 +36,9 @@ def expect(holds: object, what: str) -> None:
 
 
 class Rolling(Drill):
+    analyst: Future[None]
+    jobs_done = 0
+
     def ask(self, words: str) -> Any:
         return json.loads(self.xorcast(f"{words} --cluster grid --json"))
 
@@ -50,6 +53,12 @@ class Rolling(Drill):
 
     def wait_for(self, boxes: list[str]) -> None:
         wait(f"{boxes} are ready", lambda: all(map(self.is_ready, boxes)))
+
+    def wait_for_a_job(self) -> None:
+        before = self.jobs_done
+        wait("the analyst gets an answer", lambda: self.jobs_done > before or self.analyst.done())
+        if self.analyst.done():
+            self.analyst.result()
 
     def kill_leader(self, for_windows: int) -> None:
         while not (leader := self.ask("cluster upgrade")["leader"]):
@@ -73,6 +82,7 @@ class Rolling(Drill):
                 self.installed[name] = program
                 self.start(name)
             self.wait_for(batch)
+            self.wait_for_a_job()
         print(f"{len(order)} boxes took {Path(program).name} in {time.monotonic() - began:.0f} s.")
 
     def stay_half_way(self) -> None:
@@ -83,16 +93,14 @@ class Rolling(Drill):
         wait("it is too early to finalize", lambda: "is not on" in self.attempt(FINALIZE).stderr)
         self.kill_leader(for_windows=1)
 
-    def analyse(self) -> int:
+    def analyse(self) -> None:
         """One job after the other, over the newest window."""
         (self.work / "by_meter.sql").write_text(BY_METER)
-        jobs = 0
-        while not self.is_over.wait(1):
+        while not self.is_over.wait(0.5):
             for start in self.windows[-1:]:
-                jobs += 1
-                submit = f"submit --cluster grid --job-id analyst-{jobs} --window {stamp(start)} --sql by_meter.sql"
-                self.xorcast(f"{submit} --provisional --output analyst.csv")
-        return jobs
+                submit = f"submit --cluster grid --job-id analyst-{self.jobs_done} --window {stamp(start)}"
+                self.xorcast(f"{submit} --sql by_meter.sql --provisional --output analyst.csv")
+                self.jobs_done += 1
 
     def marks(self) -> tuple[list[bool], list[bool]]:
         """Which lines of the audit log follow the new rule, oldest first, and which boxes have the new record."""
@@ -148,7 +156,7 @@ class Rolling(Drill):
         self.deploy()
         self.let_pass(1)
         with ThreadPoolExecutor(1) as pool:
-            analyst = pool.submit(self.analyse)
+            self.analyst = pool.submit(self.analyse)
             try:
                 self.roll(next_program, ACROSS_SEGMENTS)
                 self.roll(self.program, BOXES, wiped=BOXES[-3])
@@ -157,7 +165,8 @@ class Rolling(Drill):
                 self.let_pass(1)
             finally:
                 self.is_over.set()
-            print(f"The analyst ran {analyst.result()} jobs.")
+            self.analyst.result()
+        print(f"The analyst ran {self.jobs_done} jobs.")
         self.judge()
         print(f"All {self.verify_all_jobs()} committed jobs equal the reference run on their input.")
 
