@@ -59,5 +59,7 @@ But a job waits only for a segment's *last* file. A receipt that names one file 
 - Openraft sends each commit in a message of its own, which is half of the leader's rounds. Answering that locally would pass for a heartbeat, and so confirm a read. It stays.
 - The leader's bytes still grow with boxes, by about 140 for each file. Its calls and entries grow with segments.
 - At 2,000 boxes a close cost the leader's segment 66 MB and took 36.5 s. With two files a box it now takes 1.14 MB and 1.16 s, idle traffic included. That is 0.46 s of air, where the aim was 0.3.
+- With two files a box, a close takes 435 kB in 2,834 frames of the leader's segment at 400 boxes, and 1,145 kB in 7,072 at 2,000. As the leader and 3% of the boxes die, it takes 612 and 1,959 kB.
+  **10,000 boxes are not measured:** after 12 minutes of CPU the run had not finished its first step. Early on, over half of its time went to `Grid::segment_of`. A straight line gives 4.7 MB, or 1.9 s of air.
 - A voter's segment pays for every listing once: 0.2 to 0.3 s at 2,000 boxes.
 - The leader applies 4,000 commands at the close on one thread. That was not timed on an idle machine.

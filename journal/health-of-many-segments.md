@@ -30,6 +30,8 @@ Times run until every box has the whole picture.
 
 So a dark segment costs 0.4 s more. Grids of up to 17 segments are as before.
 
+**400 x 25 is not shown.** The run was stopped after 10 minutes of CPU and over 5 GB, with no verdict.
+
 ## A wrong guess
 
 A monitor first doubted all segments only once most of its close ones were silent. In the middle of 13 cut-off segments, half of them still answer, so the island took 3.8 s to see that it was one. Two silent ones now suffice.

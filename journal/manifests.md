@@ -48,8 +48,18 @@ Two simulated stories in `node/tests/node/upkeep/manifests.rs` force the rare ra
 
 ## Figures
 
-The heap for a whole day is only calculated: 32 MB of fingerprints, 12 of unsealed files, 5 of heads and 5 of the windows' sums. The log's entries and the leader's 12 MB of manifests come on top.
-`cargo run --release -p xorcast-input --example input_size 2000` measures it. One run was cut short after 18 minutes of CPU, at 65 MB resident, and it is not known how much of the day it had played.
+One run each, of the state alone: the log's entries and the leader's 12 MB of manifests come on top.
+`cargo run --release -p xorcast-catalog --example state_size -- 2000 0 24 1826` plays both parts.
+
+| | Heap | Resident | Snapshot |
+|---|---|---|---|
+| Six hours of 2,000 boxes | 22 MB | 37 MB | 15 MB |
+| A day: 2.9 million files, nearly all in 7,520 manifests of 219 MB. An earlier form of the example | about 53, from the resident size | 69 | 42 |
+| A year of results | 19 | 28 | 6 |
+| Five years | 71, or 45 after a restart | 83 | 21 |
+
+**The aim of 64 MB for both is missed: they take about 125.** The results are the larger part, at 380 bytes a window. Their windows had no files, so real digests add a little.
+Half of the files' part is fingerprints, which a search for equal files on the segments would save.
 
 ## Wrong guesses
 
@@ -63,5 +73,6 @@ The heap for a whole day is only calculated: 32 MB of fingerprints, 12 of unseal
 
 - A job's files still pass through the leader, so one job can read about 600,000.
 - Late rows keep every window of a day from being quiet. Such a grid is sealed only past 650,000 files, and each revision then fetches the manifests of all later windows.
+- A storm that takes all s + 1 keepers of a manifest stops its window's files from being listed, and the review of r. Scheduled jobs leave the segment out, and go on.
 - The leader still surveys the newest 70,000 files itself: 16 MB when it is elected.
 - The scheduler does not wait for manifests. It judges a segment's sealed files by the manifest's own copies, until a job has fetched it.

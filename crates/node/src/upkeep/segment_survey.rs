@@ -1,5 +1,6 @@
 //! A steward's survey of the files in its segment's manifests. It outlasts leaders, and its questions stay on the segment.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use crate::monitor::Redundancy;
 const MEND_AIRTIME_MAX: Duration = Duration::from_secs(2);
 
 /// Objects to restore, each without some keepers.
-pub(super) type Due = (Manifest, Vec<(Object, BTreeSet<NodeId>)>);
+pub(super) type Due = (Manifest, Short);
 
 #[derive(Default)]
 pub(super) struct SegmentSurvey {
@@ -80,13 +81,13 @@ impl SegmentSurvey {
         }
         let mut unread = Vec::new();
         for (&id, manifest) in &self.heads {
-            if !self.keepers.contains_key(&id) {
+            if let Entry::Vacant(entry) = self.keepers.entry(id) {
                 let Some(objects) = objects_of(node, manifest).await else {
                     unread.push(id);
                     continue;
                 };
                 let keepers = objects.iter().flat_map(|(_, it)| &it.placement.keepers).map(|it| it.node);
-                self.keepers.insert(id, keepers.collect());
+                entry.insert(keepers.collect());
             }
         }
         loop {
@@ -144,12 +145,11 @@ async fn objects_of(node: &Node, manifest: &Manifest) -> Option<Vec<(Owner, Obje
     Some(node.cpu.brief(move || sealed.objects(&table).map(|(owner, it)| (owner.into(), it)).collect()).await)
 }
 
+/// Objects, each with the keepers that count as lost.
+type Short = Vec<(Object, BTreeSet<NodeId>)>;
+
 /// The most urgent objects. Equals come in another order each time, so that one which fails keeps no other waiting.
-fn plan(
-    node: &Node,
-    manifest: &Manifest,
-    shortfalls: Vec<Shortfall>,
-) -> Option<(Mend, Vec<(Object, BTreeSet<NodeId>)>)> {
+fn plan(node: &Node, manifest: &Manifest, shortfalls: Vec<Shortfall>) -> Option<(Mend, Short)> {
     let mut due = Vec::from_iter(shortfalls.into_iter().filter_map(|it| Some((it.repair?, it.margin, it.object))));
     due.sort_by_cached_key(|&((urgency, _), margin, _)| (urgency, margin < 0, margin, node.catalog.context.random()));
     let &((urgency, _), margin, _) = due.first()?;
