@@ -4,6 +4,7 @@
 //! looked, so whatever was acknowledged at an earlier instant is in that state, and in any pin that is new in it.
 
 use std::borrow::Cow;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
@@ -104,9 +105,9 @@ impl Service<'_> {
             let lacks = |id| self.world.process(id).is_some_and(|it| !it.node.vault.has(object.id));
             self.oracle.borrow_mut().has_lost_a_manifest |= object.placement.keepers.iter().all(|it| lacks(it.node));
             let (digest, known) = (manifest.stored.digest, &mut self.oracle.borrow_mut().manifests);
-            if !known.contains_key(&digest) {
+            if let Entry::Vacant(entry) = known.entry(digest) {
                 let kept = |id| self.world.process(id)?.node.catalog.manifests().kept(digest);
-                known.insert(digest, self.world.scenario.grid.nodes().find_map(kept)?);
+                entry.insert(self.world.scenario.grid.nodes().find_map(kept)?);
                 self.world.history.count("manifests sealed");
             }
             state.unseal(&manifest, xorcast_catalog::Sealed::open(&manifest.stored, &known[&digest]).ok()?);
