@@ -6,17 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use futures::stream::{BoxStream, FuturesUnordered};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_model::{Cpu, Keeper, NodeId, Object, ObjectId, wire};
+use xorcast_model::{Keeper, NodeId, Object, ObjectId, wire};
 use xorcast_net::{Class, Incarnation, Lateness, Link};
 
 use crate::keeper::{reply, serve_typed};
 use crate::shelf::Shelf;
-use crate::{AUDIT, AUDIT_ALL, Protection, ROLL_CALL, Vault, VaultError, margin};
+use crate::{Protection, ROLL_CALL, Vault, VaultError, margin};
 
 /// Longer than the link takes to see that a paused box is down.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(1);
@@ -26,19 +26,11 @@ const PUT_CONFIRMS_FOR: Duration = Duration::from_millis(300);
 const LAGGARD_GRACE: Duration = Duration::from_millis(100);
 /// What was put more lately is asked about only once it is listed.
 const SLOW_FILE_TIME: Duration = Duration::from_secs(5);
-/// A question and its answer may be as long as each other, and get half of the air.
-const AIRTIMES_TO_ASK: u32 = 4;
-/// So that a keeper with many packs, or a slow disk, shows that it is getting on.
-const PACKS_PER_AUDIT_MAX: usize = 1024;
 const AUDIT_WAIT: Duration = Duration::from_secs(5);
 /// On a thin link, more at once would hold up the log's heartbeats.
 pub const ROLL_CALLS_MAX: usize = 32;
 /// How often a wait looks whether its box is down.
-const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
-const AUDIT_CALLS_MAX: usize = 128;
-/// The keepers of so few objects are asked in one multicast.
-const OBJECTS_PER_MULTICAST_MAX: usize = 8;
-const HEADERS_PER_TURN: usize = 16;
+pub const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
 const RESTORES_AT_ONCE: usize = 4;
 
 /// Changes whenever a box may have lost a pack. While it stays the same, what the box has confirmed still holds.
@@ -63,24 +55,10 @@ pub struct Audit {
     pub silent: BTreeSet<NodeId>,
 }
 
-/// An object's ID and a shard's number. IDs are random, so bytes are shorter on the wire than a varint.
-type Pack = ([u8; 8], u8);
-
 /// Whether a keeper has each of its packs.
 type Words = Vec<((ObjectId, NodeId), bool)>;
 
-fn id_of(pack: Pack) -> ObjectId {
-    ObjectId(u64::from_le_bytes(pack.0))
-}
-
-pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu) {
-    let (me, own, own_cpu) = (link.id(), shelf.clone(), cpu.clone());
-    serve_typed(link, AUDIT_ALL, move |(objects, look): (Vec<(ObjectId, Vec<Keeper>)>, Look)| {
-        let packs = objects.into_iter().flat_map(|(id, keepers)| keepers.into_iter().map(move |it| (id, it)));
-        lacking(own.clone(), own_cpu.clone(), by_keeper(packs).remove(&me).unwrap_or_default(), look)
-    });
-    let (own, cpu) = (shelf.clone(), cpu.clone());
-    serve_typed(link, AUDIT, move |(packs, look)| lacking(own.clone(), cpu.clone(), packs, look));
+pub fn serve(link: &Link, shelf: &Arc<Shelf>) {
     let (shelf, run) = (shelf.clone(), link.incarnation(link.id()));
     serve_typed(link, ROLL_CALL, move |look: Look| {
         let shelf = shelf.clone();
@@ -91,37 +69,6 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu) {
             (!shelf.is_unlistable()).then(|| Generation { run, losses: shelf.losses() })
         }
     });
-}
-
-/// Those of `packs` that are not here with a sound header and length, and without known damage.
-async fn lacking(shelf: Arc<Shelf>, cpu: Cpu, mut packs: Vec<Pack>, look: Look) -> Vec<Pack> {
-    packs.retain(|&pack| look == Look::Disk || shelf.known_shard(id_of(pack)) != Some(pack.1));
-    let (present, mut lacking): (Vec<_>, Vec<_>) = packs.into_iter().partition(|&pack| shelf.has(id_of(pack)));
-    // Behind a job's heavy work, a sound box would seem silent.
-    for turn in present.chunks(HEADERS_PER_TURN) {
-        let (shelf, mut turn) = (shelf.clone(), turn.to_vec());
-        let read = move || {
-            turn.retain(|&pack| {
-                shelf.read_index(id_of(pack)).is_none() || shelf.known_shard(id_of(pack)) != Some(pack.1)
-            });
-            turn
-        };
-        lacking.extend(cpu.brief(read).await);
-    }
-    lacking
-}
-
-fn by_keeper(packs: impl IntoIterator<Item = (ObjectId, Keeper)>) -> BTreeMap<NodeId, Vec<Pack>> {
-    let mut listed = BTreeMap::<_, Vec<_>>::new();
-    for (id, keeper) in packs {
-        listed.entry(keeper.node).or_default().push((id.0.to_le_bytes(), keeper.shard));
-    }
-    // Excerpts share their packs.
-    for packs in listed.values_mut() {
-        packs.sort_unstable();
-        packs.dedup();
-    }
-    listed
 }
 
 /// An excerpt's few chunks say nothing of the others in its packs.
@@ -159,36 +106,11 @@ impl Vault {
     /// Asks keepers whether they still have these packs. A keeper reads each header once in a run. Damage inside a
     /// pack shows once a read or the keeper's `scrub` has met it.
     pub async fn audit(&self, packs: impl IntoIterator<Item = (ObjectId, Keeper)>) -> Audit {
-        let listed = by_keeper(packs);
-        let sizes = listed.values().map(|packs| packs.len().min(PACKS_PER_AUDIT_MAX));
-        let packs_at_once = sizes.sorted().rev().take(AUDIT_CALLS_MAX).sum();
-        // A thin link is not shared evenly, so a box is not silent while the answers of others still come.
-        let last_answer = parking_lot::Mutex::new(Instant::now());
-        let ask = async |(node, packs): (NodeId, Vec<Pack>)| {
-            let (wait, mut lacking) = (AUDIT_WAIT + self.time_to_ask(node, packs_at_once), Vec::new());
-            for packs in packs.chunks(PACKS_PER_AUDIT_MAX) {
-                let (mut answer, mut patience) =
-                    (pin!(self.ask(node, packs, Look::Memory, Class::Repair, Duration::MAX)), wait);
-                let more = loop {
-                    match timeout(patience, &mut answer).await {
-                        Ok(Some(more)) => break more,
-                        Ok(None) => return (node, None),
-                        Err(_) => patience = wait.saturating_sub(last_answer.lock().elapsed()),
-                    }
-                    if patience.is_zero() {
-                        return (node, None);
-                    }
-                };
-                *last_answer.lock() = Instant::now();
-                lacking.extend(more);
-            }
-            (node, Some(lacking))
-        };
-        let calls: Vec<_> = listed.into_iter().map(ask).collect();
-        let (mut answers, mut audit) = (stream::iter(calls).buffer_unordered(AUDIT_CALLS_MAX), Audit::default());
-        while let Some((node, lacking)) = answers.next().await {
-            match lacking {
-                Some(lacking) => audit.lost.extend(lacking.into_iter().map(|pack| (id_of(pack), node))),
+        let (mut answers, mut audit) =
+            (self.ask_keepers(packs, Look::Memory, Class::Repair, AUDIT_WAIT), Audit::default());
+        while let Some((node, words)) = answers.next().await {
+            match words {
+                Some(words) => audit.lost.extend(words.into_iter().filter(|(_, has)| !has).map(|(id, _)| (id, node))),
                 None => _ = audit.silent.insert(node),
             }
         }
@@ -197,7 +119,7 @@ impl Vault {
 
     /// Whether each keeper has its pack of each object, as far as the keepers say so within a second or so.
     pub async fn words_of_keepers(&self, objects: &[Object]) -> BTreeMap<(ObjectId, NodeId), bool> {
-        self.ask_keepers(objects, Look::Memory, CONFIRMATION_WAIT).concat().await.into_iter().collect()
+        self.words(objects, Look::Memory, CONFIRMATION_WAIT).concat().await.into_iter().collect()
     }
 
     /// Whether every object can be read from keepers that confirm their packs now, and lacks nothing of the margin
@@ -222,7 +144,7 @@ impl Vault {
             objects.iter().map(|object| margin(object, |node| is_lost((object.id, node)))).min().unwrap_or(i32::MAX)
         };
         let (began, s) = (Instant::now(), i32::from(self.0.config.s));
-        let mut answers = self.ask_keepers(&objects, Look::Memory, AUDIT_WAIT);
+        let mut answers = self.words(&objects, Look::Memory, AUDIT_WAIT);
         let (mut words, mut confirmed_margin) = (BTreeMap::new(), least_margin(&|_| true));
         let mut grace = pin!(OptionFuture::from(None));
         while confirmed_margin < s {
@@ -296,7 +218,7 @@ impl Vault {
         look: Look,
         is_enough: impl Fn(&Object, &dyn Fn(NodeId) -> bool) -> bool,
     ) -> Vec<(usize, BTreeSet<NodeId>)> {
-        let mut answers = self.ask_keepers(objects, look, CONFIRMATION_WAIT);
+        let mut answers = self.words(objects, look, CONFIRMATION_WAIT);
         let (mut confirmed, mut short) = (BTreeSet::new(), Vec::from_iter(0..objects.len()));
         while !short.is_empty()
             && let Some(words) = answers.next().await
@@ -312,44 +234,9 @@ impl Vault {
     }
 
     /// For each keeper, whether it has each of its packs. One that is silent for `wait` says nothing.
-    fn ask_keepers(&self, objects: &[Object], look: Look, wait: Duration) -> BoxStream<'_, Words> {
-        let listed = by_keeper(objects.iter().flat_map(packs_of));
-        let packs_at_once = listed.values().map(Vec::len).sum();
-        let words = |node, packs: &[Pack], lacking: Option<BTreeSet<Pack>>| {
-            let word = |pack| Some(((id_of(pack), node), !lacking.as_ref()?.contains(&pack)));
-            packs.iter().copied().filter_map(word).collect()
-        };
-        if objects.len() <= OBJECTS_PER_MULTICAST_MAX {
-            let nodes = Vec::from_iter(listed.keys().copied().filter(|&node| self.0.link.is_up(node)));
-            let wait = wait + nodes.iter().map(|&node| self.time_to_ask(node, packs_at_once)).max().unwrap_or_default();
-            let request = wire::encode(&(objects.iter().map(|it| (it.id, &it.placement.keepers)).collect_vec(), look));
-            let answers = self.0.link.multicall(&nodes, AUDIT_ALL, Class::Control, request).take_until(sleep(wait));
-            return answers.map(move |(node, answer)| words(node, &listed[&node], reply(answer).ok())).boxed();
-        }
-        let ask = |(node, packs): (NodeId, Vec<Pack>)| async move {
-            let wait = wait + self.time_to_ask(node, packs_at_once);
-            words(node, &packs, self.ask(node, &packs, look, Class::Control, wait).await)
-        };
-        FuturesUnordered::from_iter(listed.into_iter().map(ask)).boxed()
-    }
-
-    /// The packs that `node` lacks.
-    async fn ask(
-        &self,
-        node: NodeId,
-        packs: &[Pack],
-        look: Look,
-        class: Class,
-        wait: Duration,
-    ) -> Option<BTreeSet<Pack>> {
-        let call = self.0.link.call(node, AUDIT, class, wire::encode(&(packs, look)));
-        reply(self.while_up(node, wait, call).await?).ok()
-    }
-
-    /// Questions that are asked at once share the air, and so end together.
-    fn time_to_ask(&self, node: NodeId, packs_at_once: usize) -> Duration {
-        let (link, bytes) = (&self.0.link, (packs_at_once * size_of::<Pack>()) as u64);
-        AIRTIMES_TO_ASK * self.airtime(bytes).max(link.airtime(link.grid().segment_of(node), bytes))
+    fn words(&self, objects: &[Object], look: Look, wait: Duration) -> BoxStream<'_, Words> {
+        let answers = self.ask_keepers(objects.iter().flat_map(packs_of), look, Class::Control, wait);
+        answers.map(|(node, words)| words.into_iter().flatten().map(|(id, has)| ((id, node), has)).collect()).boxed()
     }
 
     /// `None` if the box is down, goes down, or takes longer than `wait`.

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use itertools::Itertools;
 use tokio::time::{Instant, timeout_at};
@@ -62,18 +61,15 @@ impl Vault {
         let link = &self.0.link;
         let request = wire::encode(&Vec::from_iter(ids.iter().map(|id| id.0.to_le_bytes())));
         let class = if ids.len() <= URGENT_OBJECTS_MAX { Class::Control } else { Class::Repair };
-        let mut calls = FuturesUnordered::new();
-        for (member, &node) in members.iter().enumerate().filter(|&(_, &node)| link.is_up(node)) {
-            let call = self.while_up(node, WAIT_MAX, link.call(node, LACKING_COPIES, class, request.clone()));
-            calls.push(async move { Some((member, reply::<Vec<usize>>(call.await?).ok()?)) });
-        }
-        let (asked, began) = (calls.len(), Instant::now());
+        let asked = Vec::from_iter(members.iter().copied().filter(|&node| link.is_up(node)));
+        let (mut calls, began) = (link.multicall_by_segment(&asked, LACKING_COPIES, class, request), Instant::now());
         let (mut lacking, mut answered, mut deadline) = (vec![0; ids.len()], 0, began + WAIT_MAX);
-        while let Ok(Some(answer)) = timeout_at(deadline, calls.next()).await {
-            let Some((member, objects)) = answer else { continue };
+        while let Ok(Some((node, answer))) = timeout_at(deadline, calls.next()).await {
+            let member = members.iter().position(|&it| it == node);
+            let Some((member, objects)) = member.zip(reply::<Vec<usize>>(answer).ok()) else { continue };
             objects.into_iter().filter(|&object| object < ids.len()).for_each(|object| lacking[object] |= 1 << member);
             answered += 1;
-            if answered as usize * 2 >= asked {
+            if answered as usize * 2 >= asked.len() {
                 deadline = deadline.min(Instant::now() + began.elapsed() + GRACE);
             }
         }

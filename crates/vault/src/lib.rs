@@ -5,6 +5,7 @@
 
 mod abridged;
 mod asker;
+mod asking;
 mod confirm;
 mod damage;
 mod far;
@@ -77,7 +78,6 @@ const ROLL_CALL: Service = Service(38);
 const LACKING_COPIES: Service = Service(39);
 const HELD: Service = Service(40);
 const RELAY: Service = Service(41);
-const AUDIT_ALL: Service = Service(130);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VaultConfig {
@@ -161,7 +161,8 @@ impl Vault {
         let listener = listener::Listener::default();
         let rosters = Arc::<abridged::Rosters>::default();
         keeper::serve(&link, &shelf, &cpu, listener.clone(), rosters.clone());
-        confirm::serve(&link, &shelf, &cpu);
+        confirm::serve(&link, &shelf);
+        asking::serve(&link, &shelf, &cpu);
         holders::serve(&link, &shelf);
         slots::serve(&link);
         let holds = holds::Holds::default();
