@@ -1,4 +1,4 @@
-//! Times every route: one box of each segment has a sample echoed by each other segment.
+//! Times routes: one box of each segment has a sample echoed by other segments.
 
 use std::time::Duration;
 
@@ -24,6 +24,10 @@ const REPORT_WAIT_MAX: Duration = Duration::from_millis(1_200);
 /// Of one segment. Each may be faulty by itself.
 const BOXES_ASKED_MAX: u32 = 5;
 const PINGS: usize = 3;
+/// With more, the samples for every route would fill the air, and make sound routes look poor.
+const FULLY_SOUNDED_SEGMENTS_MAX: usize = 16;
+/// Each segment then sounds those that are so many places away, on either side.
+const STRIDES: [usize; 3] = [1, 4, 15];
 
 pub fn serve(link: &Link) {
     link.serve(ECHO, |_, sample| ready(sample));
@@ -68,7 +72,7 @@ pub async fn far_round_trip(link: &Link, turn: usize) -> Option<Duration> {
 }
 
 async fn time_routes_from_here(link: &Link) -> Vec<(SegmentId, Duration)> {
-    let segments = link.grid().segments();
+    let segments = partners(link);
     let sample = Bytes::from(vec![0; sample_bytes(link, &segments)]);
     let echo = |node| {
         let began = Instant::now();
@@ -76,6 +80,20 @@ async fn time_routes_from_here(link: &Link) -> Vec<(SegmentId, Duration)> {
     };
     let time = async |segment| (segment, first_answer(link, segment, echo).await.unwrap_or(NEVER));
     join_all(Vec::from_iter(segments.into_iter().map(time))).await
+}
+
+/// A poor uplink shows on any of its routes. A route that is lost by itself makes its far end seem dark, and takes no air.
+fn partners(link: &Link) -> Vec<SegmentId> {
+    let grid = link.grid();
+    let all = grid.segments();
+    let own = all.iter().position(|&it| Some(it) == grid.segment_of(link.id())).unwrap_or(0);
+    let is_partner = |&(place, segment): &(usize, SegmentId)| {
+        let distance = place.abs_diff(own);
+        all.len() <= FULLY_SOUNDED_SEGMENTS_MAX
+            || [distance, all.len() - distance].iter().any(|it| STRIDES.contains(it))
+            || !grid.nodes_on(segment).any(|node| link.is_up(node))
+    };
+    all.iter().copied().enumerate().filter(is_partner).map(|(_, segment)| segment).collect()
 }
 
 fn sample_bytes(link: &Link, segments: &[SegmentId]) -> usize {
@@ -103,4 +121,31 @@ async fn first_answer<T, F: Future<Output = Option<T>>>(
     };
     let asked = FuturesUnordered::from_iter((0..BOXES_ASKED_MAX).zip(boxes).map(in_turn));
     timeout(wait, asked.filter_map(ready).next()).await.ok()?
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_model::Grid;
+    use xorcast_net::sim::Network;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sounding_of_many_thin_segments_blames_only_the_poor_ones() {
+        let network = Network::with_rate(Grid::uniform(80, 2), 1, 20_000_000);
+        let links = Vec::from_iter(network.grid().nodes().map(|node| network.attach(node)).inspect(serve));
+        let (own, lossy, unrouted) = (SegmentId(0), SegmentId(30), SegmentId(50));
+        let poor = async || Vec::from_iter(sound(&links[0], own).await.unwrap().poor_segments(own));
+        sleep(Duration::from_secs(1)).await;
+        let before = network.traffic(lossy).bytes;
+        assert_eq!(poor().await, []);
+        assert!(network.traffic(lossy).bytes - before < 150_000);
+
+        (0..80).filter(|&it| it != lossy.0).for_each(|it| network.set_route_loss(lossy, SegmentId(it), 0.8));
+        network.set_route_loss(own, unrouted, 1.0);
+        sleep(Duration::from_secs(6)).await;
+        let found = poor().await;
+        // It may just then seem dark, which leaves it out as well.
+        assert!(found == [lossy, unrouted] || found == [unrouted] && !links[0].is_up(NodeId(60)), "{found:?}");
+    }
 }
