@@ -48,7 +48,10 @@ pub async fn follow(context: &Context) -> ! {
     loop {
         let known = *leader.borrow_and_update();
         match known {
-            Some(node) if node != context.link.id() && !context.link.is_up(node) => forget(context, node),
+            Some(node) if node != context.link.id() && !context.link.is_up(node) => {
+                forget(context, node);
+                _ = timeout(context.pace.search, leader.wait_for(Option::is_some)).await;
+            }
             Some(node) => {
                 pause = FIRST_PAUSE;
                 tokio::select! { biased;

@@ -15,6 +15,8 @@ const SURVEY_BYTES_PER_BOX: u64 = 200;
 /// Several boxes of one segment may survey at once.
 const SURVEY_SLACK: u32 = 8;
 const SURVEY_MIN: Duration = Duration::from_secs(1);
+/// A box's question to a new leader, and its answer, which get half of the air.
+const SEARCH_BYTES: u64 = 2_000;
 /// One replication message takes about this much airtime.
 const BATCH_AIRTIME: Duration = Duration::from_millis(10);
 const BATCH_BYTES: std::ops::RangeInclusive<usize> = 4 << 10..=256 << 10;
@@ -32,6 +34,8 @@ pub struct Pace {
     pub heartbeat: Duration,
     /// A survey goes ahead without the rest once no reply has come for this long.
     pub survey: Duration,
+    /// What it would take all boxes to find a new leader by themselves. For so long they leave it to tell them.
+    pub search: Duration,
     /// Reads that come closer together than this share one round of heartbeats.
     pub read_interval: Duration,
     /// Between a gatherer's batches, and between the leader's rounds for those of all.
@@ -66,6 +70,7 @@ impl Pace {
             poll_round_interval: round * POLL_SHARE_DIVISOR,
             heartbeat: HEARTBEAT_MIN.max(airtime(voters as u64 * HEARTBEAT_BYTES) * HEARTBEAT_SHARE_DIVISOR),
             survey: SURVEY_MIN + airtime(grid.members.len() as u64 * SURVEY_BYTES_PER_BOX) * SURVEY_SLACK,
+            search: airtime(grid.members.len() as u64 * SEARCH_BYTES),
             read_interval: airtime(voters as u64 * HEARTBEAT_BYTES) * READ_SHARE_DIVISOR,
             batch_bytes: (fitting as usize).clamp(*BATCH_BYTES.start(), *BATCH_BYTES.end()),
             megabyte_airtime: airtime(1_000_000),

@@ -10,6 +10,7 @@ use xorcast_model::NodeId;
 
 /// A change of leader is over long before this.
 pub(crate) const CLOSE_DISTANCE_MS_MIN: i64 = 15_000;
+pub(crate) const EARLY_FILES_PER_BOX_MAX: usize = 3;
 /// A smaller gain is within the noise of the collectors' timing.
 const GAIN_DIVISOR: u32 = 8;
 /// With less input than this, the air is not what a result waits for.

@@ -15,7 +15,7 @@ use xorcast_net::Link;
 use crate::basis::{Basis, Input};
 use crate::pace::{Outlook, Pace};
 use crate::publisher::{Publisher, Rounds};
-use crate::relocation::{CLOSE_DISTANCE_MS_MIN, better_leader};
+use crate::relocation::{CLOSE_DISTANCE_MS_MIN, EARLY_FILES_PER_BOX_MAX, better_leader};
 use crate::turn::Turn;
 use crate::{RECENT_WINDOWS, Scheduler};
 
@@ -137,11 +137,16 @@ async fn round_if_due(
     (is_watched && has_more == Some(false)).then_some(input)
 }
 
-/// Only once most boxes have delivered, and while no job would have to start again.
+/// Only once most boxes have delivered, and while no job would have to start again. A leader that is elected later in
+/// the window stays, or a box that had to give up the lead would get it straight back.
 fn successor(link: &Link, lead: &Leadership, input: &PinnedInput) -> Option<NodeId> {
     let (grid, files) = (link.grid(), || input.files.values().flatten());
     let origins = BTreeSet::from_iter(files().map(|file| file.node));
-    if origins.len() * 4 < grid.members.len() * 3 || lead.state(|state| state.running_jobs().next().is_some()) {
+    let is_early = files().count() <= origins.len() * EARLY_FILES_PER_BOX_MAX;
+    if !is_early
+        || origins.len() * 4 < grid.members.len() * 3
+        || lead.state(|state| state.running_jobs().next().is_some())
+    {
         return None;
     }
     let mut bytes = BTreeMap::new();
