@@ -144,7 +144,11 @@ impl Shared {
             Event::Request { id, service, request } => {
                 tracing::trace!(service = service.0, from = id.from.0, bytes = request.len(), "request");
                 let responder = Responder { shared: self.clone(), id, reply: Err(CallError::NotServed) };
-                let task = self.spawn_handler(id.from, service, request, move |reply| responder.finish(reply));
+                let task = self.spawn_handler(id.from, service, request, move |reply| {
+                    let bytes = reply.as_ref().map_or(0, Bytes::len);
+                    tracing::trace!(service = service.0, to = id.from.0, bytes, "reply");
+                    responder.finish(reply)
+                });
                 self.running.lock().insert(id, task);
             }
             Event::Abandoned(id) => _ = self.running.lock().remove(&id).inspect(AbortHandle::abort),

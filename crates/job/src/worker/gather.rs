@@ -21,6 +21,7 @@ use xorcast_net::Class;
 
 use super::seal::Seal;
 use super::stage::StageState;
+use super::suspects::Suspects;
 use super::window::{PULLS_MAX, PULLS_MIN};
 use crate::batches::{Dealing, Servers, rendezvous};
 use crate::protocol::*;
@@ -45,6 +46,8 @@ const PINGS_BYTES: u64 = 125 << 10;
 const PINGS_AIRTIME_MAX: Duration = Duration::from_millis(10);
 /// As much goes out as comes in, and there are headers.
 const AIRTIME_PER_PULLED_BYTE: f64 = 2.5;
+/// For a late server in a cell that has too many. One that is down fails by itself.
+const SLOW_CELL_PATIENCE: Duration = Duration::from_secs(8);
 const SERVERS_TRIED_MAX: usize = 40;
 /// If so many have not overheard a file, it is quicker to shuffle it.
 const OVERHEARERS_TRIED_MAX: usize = 6;
@@ -104,6 +107,7 @@ pub struct Gatherer<'a> {
     progress: Mutex<(Instant, usize)>,
     permits_max: usize,
     began: Instant,
+    suspects: Mutex<Suspects>,
 }
 
 impl<'a> Gatherer<'a> {
@@ -122,6 +126,7 @@ impl<'a> Gatherer<'a> {
             progress: Mutex::new((Instant::now(), 0)),
             permits_max,
             began: Instant::now(),
+            suspects: Mutex::new(Suspects::among(stage.spec.cells.len())),
         }
     }
 
@@ -161,10 +166,16 @@ impl<'a> Gatherer<'a> {
         let mut asked = FuturesUnordered::new();
         for (tried, server) in servers.into_iter().enumerate().take(OVERHEARERS_TRIED_MAX) {
             asked.push(ask(server));
+            let late = async {
+                tokio::select! { biased;
+                    () = link.straggles(server), if self.wanted.is_urgent => {}
+                    () = self.stall(Instant::now(), PATIENCE * (1 << tried)) => {}
+                }
+                self.until_suspect(cell, server).await;
+            };
             tokio::select! { biased;
                 Some(answer) = asked.next() => if let Ok(rows) = answer { return Some(rows) },
-                () = link.straggles(server), if self.wanted.is_urgent => {}
-                () = self.stall(Instant::now(), PATIENCE * (1 << tried)), if server != link.id() => {}
+                () = late, if server != link.id() => {}
             }
         }
         None
@@ -272,7 +283,8 @@ impl<'a> Gatherer<'a> {
             false => pending().right_future(),
         };
         let (stalling, straggling) = (pin!(self.stall(asked_at, patience)), pin!(straggling));
-        let early = match select(pulling.as_mut(), select(stalling, straggling)).await {
+        let late = pin!(select(stalling, straggling).then(|_| self.until_suspect(cell, server)));
+        let early = match select(pulling.as_mut(), late).await {
             Either::Left((outcome, _)) => Some(outcome),
             Either::Right(_) => None,
         };
@@ -290,6 +302,12 @@ impl<'a> Gatherer<'a> {
                 Either::Right((Err(failure), pulling)) => pulling.await.map_err(|_| failure),
                 Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
             },
+        }
+    }
+
+    async fn until_suspect(&self, cell: u16, server: NodeId) {
+        if self.stage.env.link.is_up(server) && !self.suspects.lock().admit(cell, server) {
+            sleep(SLOW_CELL_PATIENCE).await;
         }
     }
 

@@ -13,6 +13,7 @@ mod serve;
 mod stage;
 mod standing;
 mod streams;
+mod suspects;
 mod suspension;
 mod task;
 mod wave;
