@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
@@ -11,7 +12,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use xorcast_model::{Cpu, Keeper, NodeId, ObjectId, SegmentId, wire};
-use xorcast_net::{Class, Link};
+use xorcast_net::{CallError, Class, Link, Service};
 
 use crate::confirm::{HEALTH_INTERVAL, Look};
 use crate::keeper::reply;
@@ -31,6 +32,7 @@ type WireId = [u8; 8];
 /// With a shard's number.
 type Pack = (WireId, u8);
 type Question = Vec<(WireId, BTreeSet<Keeper>)>;
+type Replies = BoxStream<'static, (NodeId, Result<Bytes, CallError>)>;
 
 /// Whether a keeper has its packs of each of some objects. `None` if it has not said.
 pub type Answer = (NodeId, Option<Vec<(ObjectId, bool)>>);
@@ -54,6 +56,21 @@ fn id_of(pack: Pack) -> ObjectId {
 fn packs_on(node: NodeId, question: &Question) -> impl Iterator<Item = Pack> {
     let own = move |keeper: &&Keeper| keeper.node == node;
     question.iter().flat_map(move |(id, keepers)| keepers.iter().filter(own).map(|keeper| (*id, keeper.shard)))
+}
+
+/// Sends the boxes of one segment a question about so many packs.
+pub fn ask_about(
+    link: &Link,
+    packs: usize,
+    boxes: &[NodeId],
+    service: Service,
+    class: Class,
+    request: Bytes,
+) -> Replies {
+    match packs <= UNRELAYED_PACKS_MAX {
+        true => link.multicall(boxes, service, class, request),
+        false => link.multicall_by_segment(boxes, service, class, request),
+    }
 }
 
 pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu) {
@@ -119,14 +136,11 @@ impl Vault {
         let awaited = &BTreeSet::from_iter(keepers()) - &*inquiry.silent.lock();
         let asked = Vec::from_iter(awaited.iter().copied().filter(|&node| link.is_up(node)));
         let (packs, request) = (keepers().count(), wire::encode_compressed(&(&question, inquiry.look)));
-        let replies = match packs <= UNRELAYED_PACKS_MAX {
-            true => link.multicall(&asked, AUDIT, inquiry.class, request),
-            false => link.multicall_by_segment(&asked, AUDIT, inquiry.class, request),
-        };
+        let replies = ask_about(link, packs, &asked, AUDIT, inquiry.class, request);
         let bytes = ((packs + inquiry.objects_at_once) * size_of::<Pack>()) as u64;
         let wait = inquiry.wait + AIRTIMES_TO_ASK * self.airtime(bytes).max(link.airtime(segment, bytes));
         let (began, shared) = (Instant::now(), Arc::new((question, asked, inquiry)));
-        let next = move |(mut replies, mut awaited): (BoxStream<'static, _>, BTreeSet<NodeId>)| {
+        let next = move |(mut replies, mut awaited): (Replies, BTreeSet<NodeId>)| {
             let shared = shared.clone();
             async move {
                 let (question, asked, inquiry) = &*shared;

@@ -11,6 +11,7 @@ use xorcast_coding::Mask;
 use xorcast_model::{NodeId, Object, ObjectId, wire};
 use xorcast_net::{Class, Link};
 
+use crate::asking::ask_about;
 use crate::keeper::{reply, serve_typed};
 use crate::plan::{may_be_lean, with_one_holder};
 use crate::shelf::Shelf;
@@ -62,7 +63,8 @@ impl Vault {
         let request = wire::encode(&Vec::from_iter(ids.iter().map(|id| id.0.to_le_bytes())));
         let class = if ids.len() <= URGENT_OBJECTS_MAX { Class::Control } else { Class::Repair };
         let asked = Vec::from_iter(members.iter().copied().filter(|&node| link.is_up(node)));
-        let (mut calls, began) = (link.multicall_by_segment(&asked, LACKING_COPIES, class, request), Instant::now());
+        let (mut calls, began) =
+            (ask_about(link, ids.len() * asked.len(), &asked, LACKING_COPIES, class, request), Instant::now());
         let (mut lacking, mut answered, mut deadline) = (vec![0; ids.len()], 0, began + WAIT_MAX);
         while let Ok(Some((node, answer))) = timeout_at(deadline, calls.next()).await {
             let member = members.iter().position(|&it| it == node);
