@@ -119,6 +119,8 @@ pub enum Command {
     },
     #[n(22)]
     CommitBatch(#[n(0)] Batch),
+    #[n(30)]
+    Restore(#[n(0)] crate::RestoreStep),
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

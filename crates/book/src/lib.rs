@@ -10,7 +10,8 @@
 //! | `ranges`, `staleness`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
 //! | `results`, `baselines`, `shares`, `yardsticks`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
 //! | `changes` | Follows a change of input to the results that it reaches |
-//! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `recovery`, `state` | The commands |
+//! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `recovery`, `restoring`, `state` | The commands |
+//! | `transplant` | Fits a backup's state to a new grid |
 
 mod applier;
 mod backfills;
@@ -33,6 +34,7 @@ mod ranges;
 mod recovery;
 mod requests;
 mod reruns;
+mod restoring;
 mod result_tables;
 mod results;
 mod schedule;
@@ -43,6 +45,7 @@ mod shelf;
 mod staleness;
 mod state;
 mod stored;
+mod transplant;
 mod troubles;
 mod volumes;
 mod with_files;
@@ -64,6 +67,7 @@ pub use pins::PinnedInput;
 pub use queries::{QUERY_ID_PREFIX, has_no_start, is_query_id};
 pub use recovery::{Caution, Holding};
 pub use reruns::ScheduledQuery;
+pub use restoring::RestoreStep;
 pub use result_tables::{results_definition, schedule_behind};
 pub use schedule::*;
 pub use series::Standing;

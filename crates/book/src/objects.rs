@@ -119,6 +119,7 @@ impl Condemned {
 impl State {
     /// Those of `ids` that no file or output uses.
     pub fn unlisted(&self, ids: &[ObjectId]) -> Vec<ObjectId> {
+        let ids = if self.is_being_restored() { &[] } else { ids };
         ids.iter().copied().filter(|&id| !self.outputs.0.contains_key(&id) && !self.input.lists(id)).collect()
     }
 

@@ -57,6 +57,7 @@ impl crate::WithFiles<'_> {
 impl State {
     /// After a forced recovery. Every position of the history that was given up is before all that follow.
     pub fn begin_epoch(&mut self, epoch: u64) {
+        let epoch = epoch.saturating_add(self.restores.epochs);
         self.position = self.position.max(epoch.min(u16::MAX.into()) << input::POSITION_BITS);
     }
 

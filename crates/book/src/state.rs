@@ -78,6 +78,8 @@ pub struct State {
     pub(crate) audit: List<AuditEntry>,
     #[n(20)]
     pub(crate) volumes: Packed<Position, Volume>,
+    #[cbor(n(30), default)]
+    pub(crate) restores: crate::restoring::Restores,
 }
 
 impl State {
@@ -107,6 +109,7 @@ impl State {
 
     pub fn apply(&mut self, command: Command) -> Result<Applied, Refusal> {
         self.position += 1;
+        self.drop_overtaken_restore();
         self.execute(command)
     }
 
@@ -138,6 +141,7 @@ impl State {
                 self.record(by, what);
                 Ok(Applied::Changed)
             }
+            Command::Restore(step) => self.take_restore_step(step),
             Command::Recovery(change) => self.recover(change),
             Command::AsOf { seen, change } => {
                 self.check_not_overtaken(seen, &change)?;

@@ -13,7 +13,7 @@ use crate::{Input, Position};
 
 pub const DEFAULT_RETENTION_S: u64 = 24 * 3600;
 /// Of one table's files that have expired. Each takes about 100 bytes.
-const FILES_REMEMBERED_MAX: usize = 1 << 17;
+pub(crate) const FILES_REMEMBERED_MAX: usize = 1 << 17;
 /// Of a file that is pushed into every window.
 pub(crate) const EXPIRED_LISTINGS_MAX: usize = 128;
 

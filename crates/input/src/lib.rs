@@ -42,6 +42,7 @@ mod spans;
 mod spills;
 mod stream;
 mod table;
+mod transplant;
 mod vouchers;
 mod wholeness;
 mod window;
@@ -72,6 +73,7 @@ pub use spans::Spans;
 pub use spills::Spills;
 pub use stream::{Hold, Stream, Unvouched, Word};
 pub use table::{Table, Traits};
+pub use transplant::Transplant;
 pub use window::Removal;
 
 /// The most items in one page of a listing.

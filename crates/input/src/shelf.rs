@@ -18,6 +18,7 @@ use crate::persistent::{self, Shared};
 use crate::{Manifest, Position, Source};
 
 mod sealed;
+mod transplant;
 
 const BLOCK_FILES_MAX: usize = 16;
 /// A long history must not slow down the files that follow it.

@@ -31,6 +31,12 @@ impl Vouchers {
         });
     }
 
+    pub fn renumber(&mut self, number: impl Fn(NodeId) -> NodeId) {
+        for by_box in self.0.values_mut() {
+            *by_box = by_box.iter().map(|(node, &voucher)| (node.map(&number), voucher)).collect();
+        }
+    }
+
     pub fn values(&self) -> impl Iterator<Item = &Voucher> {
         self.0.values().flat_map(BTreeMap::values)
     }

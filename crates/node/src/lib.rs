@@ -5,6 +5,7 @@ pub mod api;
 mod archive;
 mod audit;
 mod backfill;
+mod backup;
 mod commit;
 mod error;
 mod explain;

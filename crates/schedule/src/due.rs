@@ -235,11 +235,11 @@ impl Outlook<'_> {
             }
             None => (gaps.is_empty() && leave_out.is_empty()) || input.iter().any(has_rows),
         };
-        if !would_be_a_result {
+        if !would_be_a_result || (result.is_none() && self.state.may_have_lost_all_rows(&query.tables, &own)) {
             return None;
         }
         // Someone may have taken an ID by hand.
-        let revisions = history.jobs.first().map_or(1, |last| last.revision)..u32::MAX;
+        let revisions = history.jobs.first().map_or(1, |last| last.revision).max(self.state.first_revision())..u32::MAX;
         let id = revisions.map(|it| scheduled_id(name, window, it)).find(|id| !self.state.has_job(id))?;
         let Query { sql, format, tables, lookups, range, results } = query;
         let submission = Submission {

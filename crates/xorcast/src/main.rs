@@ -1,5 +1,6 @@
 //! The `xorcast` program: a box, a segment's emulator, and the commands that drive them.
 
+mod backup;
 mod bench;
 mod client;
 mod cluster;
@@ -76,6 +77,10 @@ enum Command {
     /// Show who did what, and reproduce a job from its pinned input
     #[command(subcommand)]
     Audit(audit::Command),
+    /// Copy a running grid's tables, schedules and results to a folder or a bucket
+    Backup(backup::BackupArgs),
+    /// Put a backup into a new, empty grid
+    Restore(backup::RestoreArgs),
     /// Show the leader, and which boxes are up
     Status(cluster_command::StatusArgs),
     /// Check every box, the log, the copies, the sources and the schedules, and say what to mend
@@ -129,6 +134,8 @@ fn execute(command: Command) -> Result<()> {
             Command::Job(command) => exit::interruptible(job::execute(command)).await,
             Command::Schedule(command) => exit::interruptible(schedule::execute(command)).await,
             Command::Audit(command) => exit::interruptible(audit::execute(command)).await,
+            Command::Backup(args) => exit::interruptible(backup::backup(args)).await,
+            Command::Restore(args) => exit::interruptible(backup::restore(args)).await,
             Command::Status(args) => cluster_command::status(args).await,
             Command::Doctor(cluster) => deploy::doctor::doctor(cluster).await,
             Command::Node(args) => serve::node(args).await,

@@ -18,7 +18,7 @@ pub(crate) enum Of {
 }
 
 impl Of {
-    fn setting(self) -> String {
+    pub fn setting(self) -> String {
         match self {
             Self::ZoneRules => "time-zone rules (format 1)".into(),
             Self::Program => "release (format 1)".into(),

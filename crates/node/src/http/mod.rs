@@ -2,6 +2,7 @@
 
 mod audit;
 mod auth;
+mod backup;
 mod bodies;
 mod console;
 mod feeds;
@@ -73,6 +74,7 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
     for add_to in [
         add_to,
         audit::add_to,
+        backup::add_to,
         feeds::add_to,
         live::add_to,
         monitor::add_to,

@@ -2,6 +2,7 @@
 
 mod archive;
 mod backfills;
+mod backups;
 mod changes;
 mod lowered_s;
 mod monitoring;

@@ -1,5 +1,6 @@
 //! Talks to a cluster through whichever of its boxes answers first.
 
+mod backup;
 mod deal;
 mod ingest;
 mod jobs;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use xorcast_node::http::Role;
 use xorcast_node::{Error, ErrorKind};
 
+pub use self::backup::BackupClient;
 pub use self::jobs::Report;
 use crate::cluster::{NodeState, State};
 use crate::config::token_path;

@@ -25,6 +25,7 @@ use xorcast_node::ErrorKind;
 use xorcast_node::api::{Change, ChangeKind, Changes, ChangesQuery, Job, Schedule, Sql};
 
 pub use self::folder::Folder;
+pub use self::s3::Bucket;
 use crate::client::Client;
 use crate::commands::ClusterArg;
 use crate::exit::{bad_input, print};
@@ -143,7 +144,7 @@ async fn open(args: &Args) -> Result<Box<dyn Sink>> {
             Box::new(postgres::Postgres::connect(to, args.table.as_ref().unwrap_or(&args.name)).await?)
         }
         _ if args.table.is_some() => return Err(bad_input("--table is for PostgreSQL")),
-        (_, Some("s3")) => Box::new(s3::Bucket::new(to)?),
+        (_, Some("s3")) => Box::new(Bucket::new(to)?),
         (_, Some(_)) => return Err(bad_input("--to takes a folder, s3://... or postgresql://...")),
         (_, None) => Box::new(Folder::create(to.into())?),
     };

@@ -12,7 +12,7 @@ use super::{Delivery, Sink, file_name};
 use crate::exit::bad_input;
 
 pub struct Bucket {
-    store: AmazonS3,
+    pub store: AmazonS3,
     prefix: Path,
 }
 
@@ -32,8 +32,8 @@ impl Bucket {
         })
     }
 
-    fn path(&self, name: &str) -> Path {
-        self.prefix.parts().chain([name.into()]).collect()
+    pub fn path(&self, name: &str) -> Path {
+        self.prefix.parts().chain(name.split('/').map(Into::into)).collect()
     }
 }
 

@@ -119,6 +119,10 @@ async fn the_description_matches_the_router_and_its_answers() {
                 assert_eq!(status, StatusCode::CONFLICT, "a running cluster was founded again: {answer}");
                 continue;
             }
+            // Only the leader answers these, or they take the backup's own format. Its drill asks them.
+            if path.starts_with("/v1/backup/") || path.starts_with("/v1/restore/") {
+                continue;
+            }
             // These take rows, and the example is none.
             let expected = match path.as_str() {
                 "/v1/write" => StatusCode::BAD_REQUEST,

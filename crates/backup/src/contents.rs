@@ -1,0 +1,53 @@
+//! Which objects a state needs.
+
+use itertools::Itertools;
+use xorcast_book::{Owner, State, is_query_id};
+use xorcast_input::{Manifest, Sealed};
+use xorcast_model::Object;
+
+use crate::format::{damaged, object_file};
+use crate::{Content, Result, Store};
+
+/// What is moved at once, and so what is in memory.
+const BATCH_BYTES: u64 = 4 << 20;
+const BATCH_OBJECTS_MAX: usize = 256;
+pub const REQUESTS_AT_ONCE_MAX: usize = 8;
+
+pub type Item = (Owner, Object);
+
+/// A manifest stands for its files.
+pub fn items(state: &State, with_input: bool) -> Vec<Item> {
+    let is_kept = |(owner, _): &Item| match owner {
+        Owner::File { .. } => with_input,
+        Owner::Output { job } => !is_query_id(job),
+        _ => true,
+    };
+    state.objects().filter(is_kept).unique_by(|(_, object)| object.id).collect()
+}
+
+pub fn batches(items: &[Item]) -> impl Iterator<Item = &[Item]> {
+    let (mut bytes, mut objects) = (0, 0);
+    items.chunk_by(move |(_, last), (_, next)| {
+        (bytes, objects) = (bytes + last.bytes, objects + 1);
+        let has_room = bytes + next.bytes <= BATCH_BYTES && objects < BATCH_OBJECTS_MAX;
+        if !has_room {
+            (bytes, objects) = (0, 0);
+        }
+        has_room
+    })
+}
+
+pub async fn read_manifest(store: &impl Store, Manifest { stored, .. }: &Manifest) -> Result<Sealed> {
+    let bytes = Content::read(store, &stored.object).await?.chunks.concat();
+    Sealed::open(stored, &bytes).map_err(|_| damaged(&object_file(stored.object.digest), "is not a list of files"))
+}
+
+pub fn describe(owner: &Owner) -> String {
+    match owner {
+        Owner::File { table, window, name, .. } => format!("file {name:?} of table {table:?}, window {window}"),
+        Owner::Lookup { table, version } => format!("version {version} of lookup table {table:?}"),
+        Owner::Output { job } => format!("the output of job {job:?}"),
+        Owner::Volume { id } => format!("volume {id} of old results"),
+        Owner::Manifest { name, .. } => name.clone(),
+    }
+}

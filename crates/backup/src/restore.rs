@@ -1,0 +1,175 @@
+//! Restores a backup: checks all of it, stores its objects anew, fits its state to the new grid, and hands that to the log.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use xorcast_book::{Owner, RestoreStep, State};
+use xorcast_input::{Command, Sealing, Source, Stamp, Stored, Transplant};
+use xorcast_model::{Digest, Grid, NodeId, SegmentId, Window, cbor};
+
+use crate::contents::{Item, REQUESTS_AT_ONCE_MAX, batches, describe, items, read_manifest};
+use crate::format::{Point, damaged, object_file};
+use crate::successors::successors;
+use crate::{Content, Error, Kind, Placing, Remote, Result, Store, Terms};
+
+/// The leader sends each to every voter.
+const PIECE_BYTES: usize = 128 << 10;
+const MANIFEST_CHUNK_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub struct RestoreOptions {
+    /// The newest, if none is named.
+    pub point: Option<String>,
+    /// Old and new names of boxes.
+    pub renames: Vec<(String, String)>,
+    /// Tells this run from any other.
+    pub key: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Restored {
+    pub point: String,
+    pub taken_unix_ms: i64,
+    pub has_input: bool,
+    /// An earlier run had finished, so this one did nothing.
+    pub was_done: bool,
+    pub objects: usize,
+    pub bytes: u64,
+    /// What the backup did without.
+    pub lost: Vec<String>,
+    /// The old boxes that have sources and no successor: each one's table, old name, and name in the new grid.
+    pub orphans: Vec<(String, String, String)>,
+}
+
+pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreOptions) -> Result<Restored> {
+    let (point, terms) = (Point::read(store, options.point.as_deref()).await?, remote.terms().await?);
+    let (old, key) = (&point.snapshot.terms, options.key);
+    if old.cluster_version > terms.cluster_version {
+        return Err(Error::Invalid(format!(
+            "the backup has cluster version {}, and this grid only {}: upgrade it first",
+            old.cluster_version, terms.cluster_version
+        )));
+    }
+    let mut state = point.snapshot.state()?;
+    let boxes = successors(&old.grid, state.input().boxes(), &terms.grid, &options.renames)?;
+    let mut lost = unseal(store, &point, &mut state).await?;
+    state.wind_up(terms.unix_ms);
+    if !point.has_input {
+        state.shed_readings();
+    }
+    let (gone, items): (Vec<_>, Vec<_>) =
+        items(&state, true).into_iter().partition(|(_, object)| point.lost.contains(&object.digest));
+    lost.extend(gone.iter().map(|(owner, _)| describe(owner)).unique());
+    for_each(&items, async |(_, object)| Content::read(store, object).await.map(drop)).await?;
+
+    let mut to = Transplant { boxes, objects: BTreeMap::new() };
+    let restored = Restored {
+        point: point.name.clone(),
+        taken_unix_ms: old.unix_ms,
+        has_input: point.has_input,
+        was_done: !remote.step(RestoreStep::Begin { key, point: point.name.clone() }).await?,
+        objects: items.len(),
+        bytes: items.iter().map(|(_, object)| object.bytes).sum(),
+        lost,
+        orphans: orphans(&state, &to, &old.grid, &terms.grid),
+    };
+    if restored.was_done {
+        return Ok(restored);
+    }
+    let placed = for_each(&items, async |(owner, object)| {
+        let placing = Placing { kind: kind_of(&state, owner), chunks: Content::read(store, object).await?.chunks };
+        let home = if let Owner::File { node, .. } = owner { old.grid.segment_of(*node) } else { None };
+        let new = remote.place(&terms.grid, &takers(&terms.grid, home, object.id.0), &placing).await?;
+        match (new.digest, new.chunks, new.bytes) == (object.digest, object.chunks, object.bytes) {
+            true => Ok((object.id, new)),
+            false => Err(damaged(&object_file(object.digest), "has another object's bytes")),
+        }
+    });
+    to.objects.extend(placed.await?);
+    state.transplant(&to, &old.grid, &terms.grid, terms.unix_ms);
+    seal_again(remote, &terms, &mut state).await?;
+
+    let bytes = cbor::encode(&state);
+    for (index, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
+        remote.step(RestoreStep::Piece { key, index, bytes: bytes.slice_ref(piece) }).await?;
+    }
+    // The leader fills in the settings and the stamp.
+    let (digest, taken_unix_ms, settings, by) = (Digest::of(&bytes), old.unix_ms, Default::default(), Stamp::default());
+    remote.step(RestoreStep::Finish { key, point: point.name, digest, taken_unix_ms, settings, by }).await?;
+    Ok(restored)
+}
+
+async fn for_each<T>(items: &[Item], work: impl AsyncFn(&Item) -> Result<T>) -> Result<Vec<T>> {
+    let mut outcomes = Vec::new();
+    for batch in batches(items) {
+        let own = stream::iter(batch).map(|it| work(it)).buffer_unordered(REQUESTS_AT_ONCE_MAX);
+        outcomes.extend(own.try_collect::<Vec<_>>().await?);
+    }
+    Ok(outcomes)
+}
+
+/// Brings every file into the state, and gives the manifests that the backup did without.
+async fn unseal(store: &impl Store, point: &Point, state: &mut State) -> Result<Vec<String>> {
+    let mut lost = Vec::new();
+    while let Some(manifest) = { state.input().manifests().next().cloned() } {
+        if point.lost.contains(&manifest.stored.object.digest) {
+            change_sealing(state, Sealing::GiveUp(manifest.id))?;
+            lost.push(manifest.to_string());
+        } else {
+            state.unseal(&manifest, read_manifest(store, &manifest).await?);
+        }
+    }
+    Ok(lost)
+}
+
+/// The voters have no room for all files of a large grid.
+async fn seal_again(remote: &impl Remote, terms: &Terms, state: &mut State) -> Result<()> {
+    let (whole, mut files) = (state.clone(), state.input().unsealed_files());
+    for draft in whole.input().drafts(i64::MAX, whole.position(), whole.position()) {
+        if files <= terms.unsealed_files_max {
+            break;
+        }
+        let sealed = state.input().contents_of(&draft);
+        let bytes = sealed.to_bytes();
+        let chunks = bytes.chunks(MANIFEST_CHUNK_BYTES).map(|chunk| bytes.slice_ref(chunk)).collect();
+        let boxes = takers(&terms.grid, Some(draft.segment), state.position());
+        let object = remote.place(&terms.grid, &boxes, &Placing { kind: Kind::Copies, chunks }).await?;
+        change_sealing(state, Sealing::Seal(draft, Stored { object, digest: Digest::of(&bytes) }))?;
+        files = files.saturating_sub(sealed.file_count());
+    }
+    Ok(())
+}
+
+fn change_sealing(state: &mut State, change: Sealing) -> Result<()> {
+    state.apply(Command::Sealing(change).into()).map(drop).map_err(|refusal| Error::Failed(refusal.to_string()))
+}
+
+fn kind_of(state: &State, owner: &Owner) -> Kind {
+    let input = |table: &str, window| Kind::Input {
+        definition: state.input().table(table).map(|it| it.definition).unwrap_or_default(),
+        window,
+    };
+    match owner {
+        Owner::File { table, window, .. } => input(table, *window),
+        Owner::Lookup { table, .. } => input(table, Window { start_unix_s: 0 }),
+        Owner::Volume { .. } => Kind::Volume,
+        Owner::Output { .. } | Owner::Manifest { .. } => Kind::Copies,
+    }
+}
+
+/// The boxes to ask, best first. Input goes to the segment of its old number if there is one, and all else is dealt out.
+fn takers(grid: &Grid, home: Option<SegmentId>, turn: u64) -> Vec<NodeId> {
+    let (segments, mut boxes) = (grid.segments(), grid.nodes().collect_vec());
+    let home = home.map(|it| if segments.contains(&it) { it } else { segments[usize::from(it.0) % segments.len()] });
+    boxes.sort_by_key(|&it| home.is_some() && grid.segment_of(it) != home);
+    let near = home.map_or(boxes.len(), |it| grid.nodes_on(it).count());
+    boxes[..near].rotate_left(turn as usize % near);
+    boxes
+}
+
+fn orphans(state: &State, to: &Transplant, old: &Grid, new: &Grid) -> Vec<(String, String, String)> {
+    let boxes = state.input().sources_of_boxes().filter_map(|(table, &Source { node, .. })| Some((table, node?)));
+    let left = boxes.dedup().filter(|(_, node)| !new.members.contains_key(&to.node(*node)));
+    left.map(|(table, node)| (table.to_owned(), old.name(node), new.name(to.node(node)))).collect()
+}

@@ -1,0 +1,174 @@
+//! How an empty grid takes in the state of a backup: in pieces that change nothing, and then all at once.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use xorcast_input::{POSITION_BITS, Stamp};
+use xorcast_model::{Digest, Window, cbor};
+
+use crate::command::{Verdict, changed};
+use crate::ranges::steps;
+use crate::stored::List;
+use crate::{Refusal, State, is_query_id, schedule_behind};
+
+/// Each may be sent again.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(flat)]
+pub enum RestoreStep {
+    /// It takes the place of any other restore. It is `Unchanged` if this point has been restored already.
+    #[n(0)]
+    Begin {
+        #[n(0)]
+        key: u64,
+        #[n(1)]
+        point: String,
+    },
+    #[n(1)]
+    Piece {
+        #[n(0)]
+        key: u64,
+        #[n(1)]
+        index: usize,
+        #[cbor(n(2), with = "cbor::shared")]
+        bytes: Bytes,
+    },
+    #[n(2)]
+    Finish {
+        #[n(0)]
+        key: u64,
+        #[n(1)]
+        point: String,
+        /// Of the pieces, end to end.
+        #[n(2)]
+        digest: Digest,
+        #[n(3)]
+        taken_unix_ms: i64,
+        /// The settings to take from the backup. The others are about the grid itself.
+        #[n(4)]
+        settings: BTreeSet<String>,
+        #[n(5)]
+        by: Stamp,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct Restores {
+    #[n(0)]
+    under_way: Option<(u64, List<Piece>)>,
+    /// The last that was restored.
+    #[n(1)]
+    point: Option<String>,
+    #[n(2)]
+    first_revision: u32,
+    /// From each backup to its restore. A former grid may have had input and results then.
+    #[n(3)]
+    unknown_times: Vec<Range<Window>>,
+    /// The forced recoveries of former grids, which positions count too.
+    #[n(4)]
+    pub epochs: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(transparent)]
+struct Piece(#[cbor(n(0), with = "cbor::shared")] Bytes);
+
+impl State {
+    /// Whether it has nothing that a restore would destroy.
+    pub fn is_empty(&self) -> bool {
+        self.input.tables().is_empty() && self.series.is_empty() && self.latest_jobs().all(|job| is_query_id(&job.id))
+    }
+
+    /// Its objects are stored long before the log lists them, so nothing is swept meanwhile.
+    pub(crate) fn is_being_restored(&self) -> bool {
+        self.restores.under_way.is_some()
+    }
+
+    /// A grid that is put to other use gives its restore up.
+    pub(crate) fn drop_overtaken_restore(&mut self) {
+        if self.is_being_restored() && !self.is_empty() {
+            self.restores.under_way = None;
+        }
+    }
+
+    /// The least revision of a new scheduled job. After a restore it is the Unix time of that, so that no ID is one that
+    /// the old grid has used, or another grid that was restored from the same backup.
+    pub fn first_revision(&self) -> u32 {
+        self.restores.first_revision.max(1)
+    }
+
+    /// Whether the rows that some tables had in this time may all have gone with a former grid. An operator may give them
+    /// up, but an empty result would then take the place of a real one wherever that was copied to.
+    pub fn may_have_lost_all_rows(&self, tables: &BTreeSet<String>, own: &Range<Window>) -> bool {
+        let readings = || tables.iter().filter(|it| schedule_behind(it).is_none() && self.input.window_s(it) > 0);
+        let is_vouched_for = |table: &String| {
+            steps(own.clone(), self.input.window_s(table))
+                .all(|it| self.input.has_every_receipt(table, it) && self.input.given_up(table, it).is_empty())
+        };
+        self.restores.unknown_times.iter().any(|it| own.start <= it.end && it.start < own.end)
+            && readings().all(|table| self.rows_in(table, own.clone()).unwrap_or(0) == 0)
+            && !readings().all(is_vouched_for)
+    }
+
+    pub(crate) fn take_restore_step(&mut self, step: RestoreStep) -> Verdict {
+        match step {
+            RestoreStep::Begin { point, .. } | RestoreStep::Finish { point, .. }
+                if self.restores.point.as_ref() == Some(&point) =>
+            {
+                return changed(false);
+            }
+            _ if !self.is_empty() => {
+                return Err(Refusal::Invalid(
+                    "this grid has tables, schedules or jobs: restore into a new, empty one".into(),
+                ));
+            }
+            RestoreStep::Begin { key, .. } => {
+                self.restores.under_way.take_if(|(own, _)| *own != key);
+                self.restores.under_way.get_or_insert((key, List::default()));
+            }
+            RestoreStep::Piece { key, index, bytes } => {
+                let pieces = self.pieces_of(key)?;
+                if index == pieces.len() {
+                    pieces.push_back(Piece(bytes));
+                }
+            }
+            RestoreStep::Finish { key, point, digest, taken_unix_ms, settings, by } => {
+                let bytes = Vec::from_iter(self.pieces_of(key)?.iter().map(|it| &it.0[..])).concat();
+                let state = Some(&bytes).filter(|it| Digest::of(it) == digest).and_then(|it| cbor::decode(it).ok());
+                let state = state.filter(|it: &Self| it.input.check().is_ok());
+                let state = state.ok_or_else(|| Refusal::Invalid("the restored catalog did not arrive whole".into()))?;
+                self.become_restored(state, &settings);
+                let [start, end] = [taken_unix_ms, by.unix_ms].map(|it| Window { start_unix_s: it.div_euclid(1000) });
+                let restores = &mut self.restores;
+                let unix_s = u32::try_from(end.start_unix_s).unwrap_or(0);
+                restores.first_revision = unix_s.max(restores.first_revision.saturating_add(1));
+                restores.unknown_times.push(start..end.max(start));
+                restores.point = Some(point.clone());
+                self.record(by, format!("restored backup {point:?}"));
+            }
+        }
+        changed(true)
+    }
+
+    fn pieces_of(&mut self, key: u64) -> Result<&mut List<Piece>, Refusal> {
+        let own = self.restores.under_way.as_mut().filter(|(own, _)| *own == key).map(|(_, pieces)| pieces);
+        own.ok_or_else(|| Refusal::Invalid("another restore has taken the place of this one".into()))
+    }
+
+    fn become_restored(&mut self, state: Self, settings: &BTreeSet<String>) {
+        let own = std::mem::replace(self, state);
+        self.position = self.position.max(own.position);
+        let epochs = own.restores.epochs + (self.position >> POSITION_BITS) - (own.position >> POSITION_BITS);
+        (self.restores.under_way, self.restores.epochs) = (None, epochs);
+        (self.condemned, self.recalled) = (own.condemned, own.recalled);
+        let old = std::mem::replace(&mut self.settings, own.settings);
+        self.settings.extend(old.0.into_iter().filter(|(name, _)| settings.contains(name)));
+        for entry in own.audit.0 {
+            self.position += 1;
+            self.record(entry.by, entry.what);
+        }
+        self.position += 1;
+        self.plans_changed_at = self.position;
+    }
+}

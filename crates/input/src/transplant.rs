@@ -1,0 +1,142 @@
+//! Fits a copy of the input to another grid, whose boxes have other numbers and keep its objects elsewhere.
+//!
+//! No digest covers a box or a place, so every result is as current as it was. A file keeps the number of the segment
+//! that took it in, as it does when that segment leaves a grid: jobs that left it out go by that number.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use xorcast_model::{NodeId, Object, ObjectId};
+
+use crate::expiry::FILES_REMEMBERED_MAX;
+use crate::file::FileFacts;
+use crate::source::{SourceFacts, Standing};
+use crate::table::TableData;
+use crate::{Cause, Input, Position, Shortfall, Source, Touched, Unvouched};
+
+#[derive(Default)]
+pub struct Transplant {
+    /// Other boxes keep their numbers. No two may end with the same.
+    pub boxes: BTreeMap<NodeId, NodeId>,
+    /// Each is whole. Others are lost.
+    pub objects: BTreeMap<ObjectId, Object>,
+}
+
+impl Transplant {
+    pub fn node(&self, old: NodeId) -> NodeId {
+        self.boxes.get(&old).copied().unwrap_or(old)
+    }
+
+    pub fn source(&self, old: Source) -> Source {
+        Source { node: old.node.map(|it| self.node(it)), ..old }
+    }
+
+    pub fn object(&self, slot: &mut Object) {
+        match self.objects.get(&slot.id) {
+            Some(whole) => *slot = slot.within(whole),
+            None => slot.placement.keepers.clear(),
+        }
+    }
+
+    pub fn shortfall(&self, shortfall: &mut Shortfall) {
+        shortfall.via = shortfall.via.map(|it| self.node(it));
+        if let Some(Unvouched::HeldBy(node)) = &mut shortfall.unvouched {
+            *node = self.node(*node);
+        }
+        for doubt in &mut shortfall.doubts {
+            if let Cause::EqualTo(source) = &mut doubt.cause {
+                *source = self.source(take(source));
+            }
+        }
+    }
+
+    pub(crate) fn file(&self, file: &mut FileFacts) {
+        let claimants = file.claims.iter_mut().map(|claim| &mut claim.source);
+        claimants.chain([&mut file.source]).for_each(|source| *source = self.source(take(source)));
+        for listing in &mut file.listings {
+            listing.head.node = self.node(listing.head.node);
+            listing.objects.iter_mut().for_each(|object| self.object(object));
+        }
+    }
+
+    fn by_box<T>(&self, map: &mut BTreeMap<NodeId, T>) {
+        *map = take(map).into_iter().map(|(node, it)| (self.node(node), it)).collect();
+    }
+
+    fn source_facts(&self, mut facts: SourceFacts, unix_ms: i64) -> SourceFacts {
+        facts.via = facts.via.map(|it| self.node(it));
+        if let Standing::Undecided(boxes) = &mut facts.standing {
+            self.by_box(boxes);
+        }
+        // The rows that boxes held of a stream went with them.
+        if let Some(stream) = &mut facts.stream {
+            Vec::from_iter(stream.holders.keys().copied()).into_iter().for_each(|it| _ = stream.drop_holder(it, unix_ms));
+        }
+        facts
+    }
+}
+
+impl TableData {
+    fn transplant(&mut self, to: &Transplant, unix_ms: i64) {
+        self.shelf.transplant(to);
+        let sources = take(&mut self.sources).into_iter();
+        self.sources = sources.map(|(source, facts)| (to.source(source), to.source_facts(facts, unix_ms))).collect();
+        let withdrawn = take(&mut self.withdrawn).into_iter();
+        self.withdrawn = withdrawn.map(|((digest, holder), table)| ((digest, to.source(holder)), table)).collect();
+        let shared = take(&mut self.shared).into_iter();
+        self.shared = shared.map(|(digest, is_by_time, holder)| (digest, is_by_time, to.source(holder))).collect();
+        for window in Vec::from_iter(self.windows.keys().copied()) {
+            let facts = &mut *self.windows[&window];
+            facts.vouchers.renumber(|node| to.node(node));
+            facts.segments.values_mut().for_each(|part| to.by_box(&mut part.files_by_box));
+            facts.notes = take(&mut facts.notes).into_iter().map(|((it, note), n)| ((to.source(it), note), n)).collect();
+            // Retention starts again, or the input of an old backup would go as soon as it had come.
+            facts.is_dated = false;
+        }
+        for version in Vec::from_iter(self.versions.keys().copied()) {
+            for file in &mut self.versions[&version].loaded.files {
+                file.node = to.node(file.node);
+                file.objects.iter_mut().for_each(|object| to.object(object));
+            }
+        }
+    }
+}
+
+impl Input {
+    /// Every box that a table, or a dropped one, has a source on or has heard one through.
+    pub fn boxes(&self) -> BTreeSet<NodeId> {
+        let sources = self.tables.values().chain(self.legacies.values()).flat_map(|data| &data.sources);
+        sources.flat_map(|(source, facts)| [source.node, facts.via]).flatten().collect()
+    }
+
+    /// The sources that owe receipts and belong to a box, each with its table.
+    pub fn sources_of_boxes(&self) -> impl Iterator<Item = (&str, &Source)> {
+        self.tables.iter().flat_map(|(table, data)| {
+            let owed = data.sources.iter().filter(|(source, facts)| source.node.is_some() && facts.is_owed());
+            owed.map(|(source, _)| (table.as_str(), source))
+        })
+    }
+
+    /// Expires every window that has had a file. Nothing may be sealed.
+    pub fn shed_readings(&mut self, now: Position) -> Touched {
+        for name in self.names_where(|data| !data.table.is_lookup) {
+            let data = &mut *self.tables[&name];
+            let filled = data.windows.iter().filter(|(_, facts)| facts.changed_at > 0).map(|(&window, _)| window);
+            data.expire(&filled.collect(), FILES_REMEMBERED_MAX, now);
+        }
+        self.settle(now)
+    }
+
+    /// Nothing may be sealed. Each box of the `grid` is then counted on, until it has said which sources it has.
+    pub fn transplant(&mut self, to: &Transplant, grid: &BTreeSet<NodeId>, unix_ms: i64, now: Position) {
+        for tables in [&mut self.tables, &mut self.legacies] {
+            for name in Vec::from_iter(tables.keys().cloned()) {
+                tables[&name].transplant(to, unix_ms);
+                tables[&name].settle(now);
+            }
+        }
+        self.call_the_roll(grid);
+        // It is for tables that a forced recovery has lost.
+        self.roll.clear();
+    }
+}

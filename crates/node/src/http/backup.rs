@@ -1,0 +1,73 @@
+//! The routes of `xorcast backup` and `xorcast restore`. Their bodies are in the backup's own format.
+
+use axum::body::{Body, Bytes, to_bytes};
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use schemars::JsonSchema;
+use serde::Deserialize;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use xorcast_backup::{open, seal};
+use xorcast_model::cbor::Cbor;
+
+use super::{Api, Caller, Params, Role, Routes};
+use crate::{Error, Result};
+
+/// The largest object, with its framing.
+const OBJECT_BODY_BYTES_MAX: usize = 49 << 20;
+const BODY_BYTES_MAX: usize = 1 << 20;
+
+/// Bounds the memory that objects take on their way through this box.
+static TURNS: Semaphore = Semaphore::const_new(2);
+
+pub(super) fn add_to(routes: &mut Routes) {
+    routes.get("/v1/backup/terms", Role::Admin, terms, "The grid's boxes, version and time. Ask the leader");
+    routes.get("/v1/backup/turn", Role::Admin, turn, "Whether the schedules can spare the air now. Ask the leader");
+    routes.post("/v1/backup/catalog", Role::Admin, catalog, "The whole catalog at one point. Ask the leader");
+    routes.post("/v1/backup/object", Role::Admin, object, "The bytes of an object that the catalog lists");
+    routes.put("/v1/restore/object", Role::Admin, place, "Stores an object of a backup, and says where");
+    routes.put("/v1/restore/step", Role::Admin, step, "Begins, goes on with or ends a restore. Ask the leader");
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct TurnParams {
+    /// Those that are to be copied.
+    #[serde(default)]
+    bytes: u64,
+}
+
+async fn read<T: Cbor>(body: Body, bytes_max: usize) -> Result<T> {
+    open(&to_bytes(body, bytes_max).await.map_err(Error::unavailable)?).map_err(Error::invalid)
+}
+
+async fn take_turn() -> SemaphorePermit<'static> {
+    TURNS.acquire().await.expect("it is never closed")
+}
+
+async fn terms(State(api): State<Api>) -> Result<Response> {
+    Ok(seal(&api.node.backup_terms().await?).into_response())
+}
+
+async fn turn(State(api): State<Api>, Params(params): Params<TurnParams>) -> Result<Json<bool>> {
+    api.node.backup_turn(params.bytes).await.map(Json)
+}
+
+async fn catalog(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Result<Response> {
+    api.node.backup_snapshot(&caller.0).await.map(Bytes::into_response)
+}
+
+async fn object(State(api): State<Api>, body: Body) -> Result<Response> {
+    let (object, _turn) = (read(body, BODY_BYTES_MAX).await?, take_turn().await);
+    api.node.backup_object(&object).await.map(Bytes::into_response)
+}
+
+async fn place(State(api): State<Api>, body: Body) -> Result<Response> {
+    let _turn = take_turn().await;
+    Ok(seal(&api.node.restore_object(read(body, OBJECT_BODY_BYTES_MAX).await?).await?).into_response())
+}
+
+async fn step(State(api): State<Api>, Extension(caller): Extension<Caller>, body: Body) -> Result<Json<bool>> {
+    let (node, step) = (api.node.clone(), read(body, BODY_BYTES_MAX).await?);
+    api.node.to_the_end(async move { node.restore_step(&caller.0, step).await }).await.map(Json)
+}

@@ -1,0 +1,214 @@
+//! Backups and restores in simulated time, where they can take hours and meet expiry, sweeps and sealed manifests.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use xorcast_backup::{
+    Error, Placing, Remote, RestoreOptions, RestoreStep, Restored, Result, Snapshot, Store, TakeOptions, Terms, open,
+    restore, take,
+};
+use xorcast_catalog::{Intake, Stamp, State, Whom, input};
+use xorcast_model::{Grid, NodeId, Object};
+use xorcast_net::sim::Network;
+use xorcast_node::api::Submit;
+use xorcast_node::{LogConfig, Node, Parts};
+
+use crate::site::{CLOSE_UNIX_MS, LEAD_MS, Site, rows, window};
+use crate::{ingest, parts};
+
+const MINUTE: Duration = Duration::from_secs(60);
+const WITH_INPUT: TakeOptions = TakeOptions { with_input: true, trusts_store: false, accepts_loss: false };
+
+#[derive(Default)]
+struct Files(Mutex<BTreeMap<String, Bytes>>);
+
+impl Store for Files {
+    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        Ok(self.0.lock().get(name).cloned())
+    }
+
+    async fn has(&self, name: &str) -> Result<bool> {
+        Ok(self.0.lock().contains_key(name))
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.0.lock().insert(name.to_owned(), bytes);
+        Ok(())
+    }
+}
+
+/// It stalls once: after its first snapshot, or before a restore's first piece.
+struct Operator<'a>(&'a Site, Mutex<Duration>);
+
+impl Operator<'_> {
+    async fn stall(&self) {
+        let time = std::mem::take(&mut *self.1.lock());
+        sleep(time).await;
+    }
+}
+
+fn failed(error: xorcast_node::Error) -> Error {
+    Error::Failed(error.message)
+}
+
+impl Remote for Operator<'_> {
+    async fn terms(&self) -> Result<Terms> {
+        self.0.leader().backup_terms().await.map_err(failed)
+    }
+
+    async fn wait_for_turn(&self, bytes: u64) -> Result<()> {
+        while !self.0.leader().backup_turn(bytes).await.map_err(failed)? {}
+        Ok(())
+    }
+
+    async fn snapshot(&self) -> Result<Snapshot> {
+        let sealed = self.0.leader().backup_snapshot("ops").await.map_err(failed)?;
+        self.stall().await;
+        Ok(open(&sealed).unwrap())
+    }
+
+    async fn step(&self, step: RestoreStep) -> Result<bool> {
+        if matches!(step, RestoreStep::Piece { .. }) {
+            self.stall().await;
+        }
+        self.0.leader().restore_step("ops", step).await.map_err(failed)
+    }
+
+    async fn fetch(&self, _: &Grid, boxes: &[NodeId], object: &Object) -> Result<Bytes> {
+        self.0.nodes[usize::from(boxes[0].0)].backup_object(object).await.map_err(failed)
+    }
+
+    async fn place(&self, _: &Grid, boxes: &[NodeId], Placing { kind, chunks }: &Placing) -> Result<Object> {
+        let placing = Placing { kind: kind.clone(), chunks: chunks.clone() };
+        self.0.nodes[usize::from(boxes[0].0)].restore_object(placing).await.map_err(failed)
+    }
+}
+
+impl Site {
+    /// It has no table, and seals every file that it can.
+    async fn empty(grid: Grid, started: Instant) -> Self {
+        let network = Network::new(grid.clone(), 0);
+        let clock = Arc::new(move || CLOSE_UNIX_MS - LEAD_MS + started.elapsed().as_millis() as i64);
+        let start = |id: NodeId| {
+            let log = LogConfig::new(1, started.elapsed().as_millis() as u64 + u64::from(id.0));
+            let log = LogConfig { unsealed_files_max: 0, seal_after: 2 * MINUTE, ..log };
+            Node::start(Parts { log, clock: clock.clone(), ..parts(&network, id, 1) })
+        };
+        let nodes = Vec::from_iter(join_all(grid.nodes().map(start)).await.into_iter().map(|it| it.unwrap()));
+        nodes[0].found(None).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        Self { network, nodes, cpus: Vec::new(), started }
+    }
+
+    /// Boxes 2 and 3, of the second segment, have delivered windows -1 and 0, which have results, and box 3 window 1.
+    async fn in_service() -> Self {
+        let site = Self::empty(Grid::uniform(2, 2), Instant::now()).await;
+        site.nodes[0].create_table("test", "t".into()).await.unwrap();
+        site.deliver(2..4, -1).await;
+        site.deliver(2..4, 0).await;
+        site.deliver(3..4, 1).await;
+        site.schedule(-1).await;
+        sleep(3 * MINUTE).await;
+        site
+    }
+
+    fn leader(&self) -> &Node {
+        &self.nodes[usize::from(self.nodes[0].catalog.status().leader.unwrap().0)]
+    }
+
+    async fn state(&self) -> State {
+        self.leader().catalog.lead().await.state(State::clone)
+    }
+
+    fn operator(&self, stall: Duration) -> Operator<'_> {
+        Operator(self, Mutex::new(stall))
+    }
+
+    /// Stops this grid. Box 0 of the new one stands for box 3.
+    async fn replaced(self, files: &Files, stall: Duration) -> (Self, Restored) {
+        self.nodes.iter().for_each(Node::shut_down);
+        let new = Self::empty(Grid::uniform(1, 3), self.started).await;
+        let options = RestoreOptions { renames: vec![("n003".into(), "n000".into())], ..Default::default() };
+        let restored = restore(files, &new.operator(stall), options).await.unwrap();
+        (new, restored)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sealed_input_outlasts_a_restore_of_an_hour_and_its_sources_go_on_through_other_boxes() {
+    let (old, files) = (Site::in_service().await, Files::default());
+    let before = old.state().await;
+    assert_eq!((before.input().manifests().count(), before.input().unsealed_files()), (3, 0));
+    let first = take(&files, &old.operator(Duration::ZERO), WITH_INPUT).await.unwrap();
+    let second = take(&files, &old.operator(Duration::ZERO), WITH_INPUT).await.unwrap();
+    assert_eq!((first.objects, second.objects, second.new_objects), (10, 10, 0));
+
+    let (new, restored) = old.replaced(&files, 60 * MINUTE).await;
+    assert!(restored.orphans.is_empty(), "{restored:?}");
+    let after = new.state().await;
+    assert_eq!((after.input().manifests().count(), after.input().unsealed_files()), (3, 0));
+    for index in [-1, 0] {
+        new.assert_output(&new.job(index, "", 0).await, [2, 3]).await;
+    }
+    assert!(!ingest(&new.nodes[0], window(1), "a", &rows(3)).await.unwrap().is_new, "box 3 had pushed it");
+    new.deliver(2..3, 1).await;
+    sleep(40 * MINUTE).await;
+    let state = new.state().await;
+    let last = state.result("s", window(1)).unwrap();
+    assert!(!last.is_provisional() && i64::from(last.revision) > CLOSE_UNIX_MS / 1000, "{last:?}");
+    new.assert_output(&new.ended(&last.id, 0).await, [2, 3]).await;
+    assert_eq!(state.revisions("s", window(0)).count(), 1, "a current result ran again");
+
+    let job = Submit { job_id: "j".into(), sql: "sort t".into(), windows: vec![window(0).to_string()], ..Default::default() };
+    new.nodes[0].submit("test", job).await.unwrap();
+    new.assert_output(&new.ended("j", 60).await, [2, 3]).await;
+    assert_eq!(new.nodes[0].redundancy().await.unwrap().exposed, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_whose_input_the_backup_lacks_keeps_its_result_and_gets_no_empty_one() {
+    let (old, files) = (Site::in_service().await, Files::default());
+    take(&files, &old.operator(Duration::ZERO), TakeOptions::default()).await.unwrap();
+    // Windows 1 to 3 close meanwhile.
+    sleep(50 * MINUTE).await;
+    let (new, _) = old.replaced(&files, Duration::ZERO).await;
+    sleep(11 * MINUTE).await;
+    for node in [0, 2] {
+        new.ingest(node, 4, "a").await;
+        new.vouch(node, 4, &rows(node)).await;
+        let (whom, by) = (Whom::Box(NodeId(node as u16)), Stamp::default());
+        let intake = Intake::DeclareLost { whom, window: None, before: window(4), by };
+        new.propose(input::Command::Intake { table: "t".into(), intake }).await;
+    }
+    new.ingest(0, 0, "straggler").await;
+    sleep(5 * MINUTE).await;
+    let state = new.state().await;
+    assert_eq!(Vec::from_iter(state.windows_run("s")), [4, 0, -1].map(window));
+    assert_eq!(state.revisions("s", window(0)).count(), 1);
+    new.assert_output(&new.job(0, "", 0).await, [2, 3]).await;
+    let last = state.result("s", window(4)).unwrap();
+    assert!(!last.is_provisional());
+    new.assert_output(&new.ended(&last.id, 0).await, [0, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_goes_on_from_a_later_point_when_its_input_expires_and_keeps_off_a_close() {
+    let (site, files) = (Site::in_service().await, Files::default());
+    site.deliver(2..3, 1).await;
+    site.until_after_close(890_000).await;
+    site.operator(Duration::ZERO).wait_for_turn(0).await.unwrap();
+    assert!(site.state().await.result("s", window(1)).is_some(), "it did not wait for the window's job");
+
+    let by = Stamp::default();
+    site.propose(input::Command::SetRetention { table: "t".into(), retention_s: Some(1_800), by }).await;
+    let taken = take(&files, &site.operator(60 * MINUTE), WITH_INPUT).await.unwrap();
+    assert!(taken.lost.is_empty());
+    let (new, restored) = site.replaced(&files, Duration::ZERO).await;
+    assert_eq!(restored.objects, 3, "only the outputs are left");
+    new.assert_output(&new.job(1, "", 0).await, [2, 3]).await;
+}

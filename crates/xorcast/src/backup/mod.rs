@@ -1,0 +1,102 @@
+//! `xorcast backup` and `xorcast restore`.
+
+mod store;
+
+use anyhow::Result;
+use chrono::DateTime;
+use clap::Args;
+use xorcast_backup::{RestoreOptions, Restored, TakeOptions, Taken};
+use xorcast_node::Error;
+
+use self::store::Place;
+use crate::client::BackupClient;
+use crate::commands::ClusterArg;
+use crate::exit::print;
+
+const LOSSES_NAMED_MAX: usize = 20;
+
+#[derive(Args)]
+pub struct BackupArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// A folder, or s3://BUCKET/PREFIX. What it has from earlier backups is not copied again
+    #[arg(long, value_name = "PLACE")]
+    to: String,
+    /// Also copy the readings that have not expired
+    #[arg(long)]
+    with_input: bool,
+    /// Do not read and check what earlier backups have left there
+    #[arg(long)]
+    quick: bool,
+    /// Do without what the grid cannot read now
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+#[derive(Args)]
+pub struct RestoreArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// A folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    from: String,
+    /// One of the names in its folder `points` [default: the newest]
+    #[arg(long, value_name = "NAME")]
+    point: Option<String>,
+    /// This box of the new grid takes over the old one's sources [default: the box of the same name]
+    #[arg(long, value_name = "OLD_BOX=NEW_BOX", value_parser = parse_rename)]
+    rename: Vec<(String, String)>,
+}
+
+fn parse_rename(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(old, new)| (old.to_owned(), new.to_owned())).ok_or("write it as OLD_BOX=NEW_BOX")
+}
+
+fn with_exit_code(error: xorcast_backup::Error) -> Error {
+    match error {
+        xorcast_backup::Error::Invalid(message) => Error::invalid(message),
+        xorcast_backup::Error::Failed(message) => Error::unavailable(message),
+    }
+}
+
+fn warn_of(lost: &[String]) {
+    lost.iter().take(LOSSES_NAMED_MAX).for_each(|it| eprintln!("xorcast: the backup lacks {it}"));
+    if lost.len() > LOSSES_NAMED_MAX {
+        eprintln!("xorcast: it lacks {} more", lost.len() - LOSSES_NAMED_MAX);
+    }
+}
+
+pub async fn backup(args: BackupArgs) -> Result<()> {
+    let (remote, place) = (BackupClient::new(args.cluster.client()?), Place::create(&args.to)?);
+    let options = TakeOptions { with_input: args.with_input, trusts_store: args.quick, accepts_loss: args.accept_loss };
+    let Taken { point, objects, new_objects, new_bytes, catalog_bytes, mended_objects, lost } =
+        xorcast_backup::take(&place, &remote, options).await.map_err(with_exit_code)?;
+    if mended_objects > 0 {
+        eprintln!("xorcast: {mended_objects} objects of earlier backups were damaged, and have been copied again");
+    }
+    warn_of(&lost);
+    print(format_args!(
+        "backed up {point}: {objects} objects, of which {new_objects} are new with {new_bytes} bytes, \
+         and a catalog of {catalog_bytes} bytes"
+    ))
+}
+
+pub async fn restore(args: RestoreArgs) -> Result<()> {
+    let (remote, place) = (BackupClient::new(args.cluster.client()?), Place::open(&args.from)?);
+    let options = RestoreOptions { point: args.point, renames: args.rename, key: rand::random() };
+    let Restored { point, taken_unix_ms, has_input, was_done, objects, bytes, lost, orphans } =
+        xorcast_backup::restore(&place, &remote, options).await.map_err(with_exit_code)?;
+    if was_done {
+        return print(format_args!("{point} has been restored into this grid already, so nothing was changed"));
+    }
+    warn_of(&lost);
+    for (table, old, new) in orphans {
+        eprintln!(
+            "xorcast: no box stands for {old}, which fed table {table:?}. Results stay provisional until \
+             `table stop-feeding --table {table} --node {new}`"
+        );
+    }
+    let time = DateTime::from_timestamp_millis(taken_unix_ms).unwrap_or_default().format("%Y-%m-%dT%H:%M:%SZ");
+    let readings = if has_input { "with" } else { "without" };
+    print(format_args!("restored {point}: the grid as of {time}, {readings} its readings, in {objects} objects of {bytes} bytes"))
+}

@@ -1,0 +1,154 @@
+//! The requests of a backup and a restore.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reqwest::Method;
+use tokio::time::{Instant, sleep};
+use xorcast_backup::{self as backup, Placing, Remote, RestoreStep, Snapshot, Terms, open, seal};
+use xorcast_model::cbor::Cbor;
+use xorcast_model::{Grid, NodeId, Object};
+use xorcast_node::{Error, ErrorKind, api};
+
+use super::{Client, Miss, send};
+
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// It outlasts elections, and a restart of most boxes.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// A schedule that cannot keep up would otherwise keep every backup from being made.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(600);
+/// For a large object, or a large catalog, on a thin link. A box that has stalled is given up sooner.
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3600);
+const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_secs(5);
+/// If so many boxes say that an object cannot be read or stored, the others would too.
+const REFUSALS_MAX: usize = 2;
+/// A box that gave no answer is asked last for this long.
+const DOUBT_TIME: Duration = Duration::from_secs(60);
+
+pub struct BackupClient {
+    client: Client,
+    silent_at: Mutex<BTreeMap<String, Instant>>,
+}
+
+fn failed(error: Error) -> backup::Error {
+    match error.kind {
+        ErrorKind::Unavailable | ErrorKind::NotNow => backup::Error::Failed(error.message),
+        _ => backup::Error::Invalid(error.message),
+    }
+}
+
+fn opened<T: Cbor>(sealed: Bytes) -> backup::Result<T> {
+    open(&sealed).map_err(|error| backup::Error::Failed(error.to_string()))
+}
+
+impl BackupClient {
+    pub fn new(client: Client) -> Self {
+        Self { client, silent_at: Mutex::default() }
+    }
+
+    /// An error comes with whether the box itself gave it.
+    async fn ask(&self, name: &str, method: Method, path: &str, body: Bytes) -> Result<Bytes, (bool, Error)> {
+        let node = self.client.nodes.lock().iter().find(|it| it.name == name).cloned();
+        let node = node.ok_or_else(|| (false, Error::unavailable(format!("the cluster's folder has no box {name}"))))?;
+        let request = self.client.request(&node, method, path).body(body).timeout(ANSWER_WAIT_MAX);
+        let stalls = async {
+            loop {
+                sleep(SIGN_OF_LIFE_INTERVAL).await;
+                if self.client.probe(&node, "/health").await.is_err() {
+                    return Miss::Silent("timed out".into());
+                }
+            }
+        };
+        let answer = tokio::select! {
+            answer = async { Ok::<_, Miss>(send(request).await?.bytes().await?) } => answer,
+            miss = stalls => Err(miss),
+        };
+        answer.map_err(|miss| (matches!(miss, Miss::Said(_)), miss.into_error(&node)))
+    }
+
+    async fn ask_leader(&self, method: Method, path: &str, body: Bytes) -> backup::Result<Bytes> {
+        let mut give_up = None;
+        loop {
+            // A box that is cut off knows no leader, or an old one.
+            self.client.nodes.lock().rotate_left(usize::from(give_up.is_some()));
+            let status: api::Status = self.client.get("/v1/status", &()).await.map_err(failed)?;
+            let answer = match status.leader {
+                Some(leader) => self.ask(&leader, method.clone(), path, body.clone()).await.map_err(|(_, it)| it),
+                None => Err(Error::unavailable("the cluster has no leader")),
+            };
+            let give_up = *give_up.get_or_insert(Instant::now() + PATIENCE);
+            match answer {
+                Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < give_up => {
+                    sleep(RETRY_DELAY).await
+                }
+                answer => return answer.map_err(failed),
+            }
+        }
+    }
+
+    async fn ask_in_turn(
+        &self,
+        grid: &Grid,
+        boxes: &[NodeId],
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Bytes, Error> {
+        let mut names = Vec::from_iter(boxes.iter().map(|&node| grid.name(node)));
+        names.sort_by_key(|name| self.silent_at.lock().get(name).is_some_and(|at| at.elapsed() < DOUBT_TIME));
+        let (mut refusals, mut reason) = (0, Error::unavailable("no box has it"));
+        for name in names {
+            match self.ask(&name, method.clone(), path, body.clone()).await {
+                Ok(answer) => return Ok(answer),
+                Err((_, error)) if error.kind != ErrorKind::Unavailable => return Err(error),
+                Err((true, error)) => (refusals, reason) = (refusals + 1, error),
+                Err((false, error)) => {
+                    self.silent_at.lock().insert(name, Instant::now());
+                    reason = if refusals > 0 { reason } else { error };
+                }
+            }
+            if refusals == REFUSALS_MAX {
+                break;
+            }
+        }
+        Err(reason)
+    }
+}
+
+impl Remote for BackupClient {
+    async fn terms(&self) -> backup::Result<Terms> {
+        opened(self.ask_leader(Method::GET, "/v1/backup/terms", Bytes::new()).await?)
+    }
+
+    async fn wait_for_turn(&self, bytes: u64) -> backup::Result<()> {
+        let (give_up, path) = (Instant::now() + TURN_WAIT_MAX, format!("/v1/backup/turn?bytes={bytes}"));
+        while self.ask_leader(Method::GET, &path, Bytes::new()).await? != "true" && Instant::now() < give_up {}
+        Ok(())
+    }
+
+    async fn snapshot(&self) -> backup::Result<Snapshot> {
+        opened(self.ask_leader(Method::POST, "/v1/backup/catalog", Bytes::new()).await?)
+    }
+
+    async fn step(&self, step: RestoreStep) -> backup::Result<bool> {
+        Ok(self.ask_leader(Method::PUT, "/v1/restore/step", seal(&step)).await? == "true")
+    }
+
+    async fn fetch(&self, grid: &Grid, boxes: &[NodeId], object: &Object) -> backup::Result<Bytes> {
+        self.ask_in_turn(grid, boxes, Method::POST, "/v1/backup/object", seal(object)).await.map_err(failed)
+    }
+
+    async fn place(&self, grid: &Grid, boxes: &[NodeId], placing: &Placing) -> backup::Result<Object> {
+        let (give_up, body) = (Instant::now() + PATIENCE, seal(placing));
+        loop {
+            match self.ask_in_turn(grid, boxes, Method::PUT, "/v1/restore/object", body.clone()).await {
+                Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < give_up => {
+                    sleep(RETRY_DELAY).await
+                }
+                answer => return opened(answer.map_err(failed)?),
+            }
+        }
+    }
+}
