@@ -295,5 +295,29 @@ class Drill(unittest.TestCase):
         new.ok("cluster down")
 
 
+class LostSegment(unittest.TestCase):
+    def test_input_that_is_declared_to_outlasts_the_disks_of_its_segment(self) -> None:
+        grid = Grid("--segments 3 --nodes-per-segment 3")
+        (ROOT / "r.sql").write_text(FILES["r.sql"])
+        (ROOT / "sum.sql").write_text("SELECT sum(kw) AS kw FROM r")
+        grid.ok("table create --schema r.sql")
+        grid.deliver(7, 0, 1)
+        # Repair spreads the first file. The second is spread when it is acknowledged.
+        far = {"statement": "ALTER TABLE r SET (survive = 'segment')"}
+        grid.call("POST", "/v1/table/alter", json=far)
+        until(lambda: not grid.get("/v1/redundancy")["unspread"])
+        grid.deliver(8, 0, 10)
+        submit = f"submit --sql sum.sql --window {window(0)} --output sum.csv --job-id"
+        grid.ok("cluster fault wipe n006 n007 n008")
+        grid.ok(f"{submit} dead")
+        self.assertEqual((ROOT / "sum.csv").read_text(), "kw\n33\n")
+        self.assertIn("2 objects of table r would not yet outlast", grid.ends(4, "doctor"))
+        grid.ok("cluster fault restart n006 n007 n008")
+        grid.ok(f"{submit} empty")
+        self.assertEqual((ROOT / "sum.csv").read_text(), "kw\n33\n")
+        until(lambda: grid.ok("doctor"))
+        grid.ok("cluster down")
+
+
 if __name__ == "__main__":
     unittest.main()

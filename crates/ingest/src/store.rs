@@ -141,13 +141,11 @@ impl Ingester {
         // A segment that stalls for a second makes all its boxes look dead, and then they are back.
         let deadline = self.catalog.deadline();
         loop {
-            let outcome = if table.is_lookup {
-                self.vault.put_lookup(Vec::clone(&chunks), window, design).await
-            } else if let Some(job) = self.passing {
+            let outcome = if let Some(job) = self.passing.filter(|_| !table.is_lookup) {
                 let (purpose, topic) = (xorcast_vault::Purpose::Intermediate { job }, fresh.map(|it| it.topic));
                 self.vault.put_by(Vec::clone(&chunks), purpose, design, topic, false).await
             } else {
-                self.vault.put_input(Vec::clone(&chunks), &table.definition, window, design, fresh, is_urgent).await
+                self.vault.put_rows(Vec::clone(&chunks), table, window, design, fresh, is_urgent).await
             };
             match outcome {
                 Err(VaultError::Unavailable { .. }) if Instant::now() < deadline => sleep(PUT_RETRY_DELAY).await,

@@ -61,10 +61,7 @@ impl Node {
             Kind::Volume => self.vault.put_volume(chunks).await?,
             Kind::Input { definition, window } => {
                 let (table, design) = (self.table_info(definition).await?, self.design_for(window).await?);
-                match table.is_lookup {
-                    true => self.vault.put_lookup(chunks, window, design).await?,
-                    false => self.vault.put_input(chunks, &table.definition, window, design, None, false).await?,
-                }
+                self.vault.put_rows(chunks, &table, window, design, None, false).await?
             }
         })
     }

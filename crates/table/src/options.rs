@@ -71,6 +71,7 @@ pub(crate) struct Options {
     pub lateness_s: Option<u32>,
     pub silence_s: Option<u32>,
     pub give_up_after_s: Option<u32>,
+    pub survives_segment: bool,
 }
 
 /// An option whose value is one of a few words.
@@ -229,7 +230,7 @@ impl Options {
             patience,
             give_up_after_s: self.give_up_after_s,
             bad_rows_ppm: self.bad_rows_ppm,
-            survives_segment: false,
+            survives_segment: self.survives_segment,
         }
     }
 
@@ -289,6 +290,10 @@ impl Options {
                 self.bad_rows_ppm =
                     f64::round(percent.ok_or("expected a number from 0 to 100")? * PPM_PER_PERCENT) as u32;
             }
+            "survive" => {
+                let word = ["boxes", "segment"].iter().position(|it| *it == value);
+                self.survives_segment = word.ok_or("expected 'boxes' or 'segment'")? == 1;
+            }
             "lateness_seconds" => self.lateness_s = Some(value.parse().map_err(|_| "expected a whole number")?),
             "silence_seconds" => self.silence_s = Some(seconds()?),
             "give_up_after_seconds" => self.give_up_after_s = Some(seconds()?),
@@ -299,7 +304,7 @@ impl Options {
                             timestamp_columns, interval_end_seconds, decimal_mark, thousands_mark, delimiter, encoding, \
                             header, comment, footer, trailing_delimiter, require_line_end, trust_last_line, optional, \
                             lookup, time_column, window_seconds, version_column, equal_files, bad_rows_percent, \
-                            lateness_seconds, silence_seconds and give_up_after_seconds"
+                            lateness_seconds, silence_seconds, give_up_after_seconds and survive"
                     .into());
             }
         }
@@ -340,6 +345,7 @@ impl Options {
             ("lateness_seconds", self.lateness_s.map(|seconds| seconds.to_string())),
             ("silence_seconds", self.silence_s.map(|seconds| seconds.to_string())),
             ("give_up_after_seconds", self.give_up_after_s.map(|seconds| seconds.to_string())),
+            ("survive", self.survives_segment.then(|| "segment".into())),
         ];
         let lists = [
             ("series", &self.series),

@@ -136,10 +136,11 @@ fn decode_all(blobs: &[Blob]) -> Result<Vec<Row>> {
 
 impl Engine for Toy {
     fn parse_table(&self, definition: &str) -> Result<TableInfo> {
-        let invalid = |_| EngineError::Invalid("a table is a name, and `lookup` or a window's seconds".to_owned());
+        let invalid = |_| EngineError::Invalid("a table is a name, and `lookup`, `far` or a window's seconds".to_owned());
         let (name, is_lookup, window_s) = match definition.split_once(' ') {
             None => (definition, false, DEFAULT_WINDOW_S),
             Some((name, "lookup")) => (name, true, DEFAULT_WINDOW_S),
+            Some((name, "far")) => (name, false, DEFAULT_WINDOW_S),
             Some((name, seconds)) => (name, false, seconds.parse().map_err(invalid)?),
         };
         Ok(TableInfo {
@@ -149,7 +150,7 @@ impl Engine for Toy {
             window_s,
             has_key: false,
             counts_equal_files: false,
-            intake: Default::default(),
+            intake: xorcast_model::IntakeRules { survives_segment: definition.ends_with(" far"), ..Default::default() },
         })
     }
 

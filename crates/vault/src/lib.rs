@@ -48,6 +48,7 @@ use xorcast_net::{Link, Service};
 use xorcast_store::Disk;
 
 pub use confirm::{Audit, Generation, Look, packs_of};
+pub use far::Far;
 pub use fresh::Freshness;
 pub use holds::Hold;
 pub use listener::Broadcast;

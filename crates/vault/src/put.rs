@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use itertools::Itertools;
 use xorcast_coding::Layout;
+use xorcast_model::engine::TableInfo;
 use xorcast_model::{Cell, Design, Digest, NodeId, Object, ObjectId, Placement, Window};
 use xorcast_net::{Class, Lateness};
 
@@ -15,7 +16,7 @@ use crate::lean::Copies;
 use crate::pack::Manifest;
 use crate::plan::{Code, K_MAX, Supply, choose_code};
 use crate::spread::Spread;
-use crate::{Freshness, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError, bytes_max, outputs};
+use crate::{Far, Freshness, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError, bytes_max, outputs};
 
 /// An output this small goes to a spare box on another segment at once: that costs less than waiting to see.
 const SMALL_OUTPUT_BYTES_MAX: u64 = 256 << 10;
@@ -53,9 +54,17 @@ struct Terms {
     topic: Option<Digest>,
     copies: Copies,
     is_urgent: bool,
-    k_max: usize,
+    far: Option<Far>,
     /// Of the table whose rows they are, if their multicast may be [abridged](crate::abridged).
     definition: Option<String>,
+}
+
+impl Terms {
+    fn of_input(definition: &str, window: Window, design: Option<Design>, fresh: Option<Freshness>, is_urgent: bool) -> Self {
+        let (topic, copies) = (fresh.map(|it| it.topic), fresh.map_or(Copies::Unwanted, Copies::Fresh));
+        let (purpose, definition) = (Purpose::Input { window }, Some(definition.to_owned()));
+        Self { purpose, design, topic, copies, is_urgent, far: None, definition }
+    }
 }
 
 /// Boxes that have failed this object, and are not asked again.
@@ -77,9 +86,8 @@ impl Vault {
         topic: Option<Digest>,
         is_urgent: bool,
     ) -> Result<Object, VaultError> {
-        let terms =
-            Terms { purpose, design, topic, copies: Copies::OnFlash, is_urgent, k_max: K_MAX, definition: None };
-        Ok(self.put_with(chunks, terms).await?.0)
+        let terms = Terms { purpose, design, topic, copies: Copies::OnFlash, is_urgent, far: None, definition: None };
+        self.put_with(chunks, terms).await
     }
 
     /// `put_by` for a window's input, whose copies may stay off the flash. Without `fresh`, no job is waiting for them.
@@ -92,12 +100,25 @@ impl Vault {
         fresh: Option<Freshness>,
         is_urgent: bool,
     ) -> Result<Object, VaultError> {
-        let (topic, copies) = (fresh.map(|it| it.topic), fresh.map_or(Copies::Unwanted, Copies::Fresh));
-        let (purpose, definition) = (Purpose::Input { window }, Some(definition.to_owned()));
-        Ok(self
-            .put_with(chunks, Terms { purpose, design, topic, copies, is_urgent, k_max: K_MAX, definition })
-            .await?
-            .0)
+        self.put_with(chunks, Terms::of_input(definition, window, design, fresh, is_urgent)).await
+    }
+
+    /// `put_input` or, for a lookup table, `put_lookup`. If the table asks for it, input gets shards on another segment
+    /// too. Repair makes up for those that cannot be placed now.
+    pub async fn put_rows(
+        &self,
+        chunks: Vec<Bytes>,
+        table: &TableInfo,
+        window: Window,
+        design: Option<Design>,
+        fresh: Option<Freshness>,
+        is_urgent: bool,
+    ) -> Result<Object, VaultError> {
+        if table.is_lookup {
+            return self.put_lookup(chunks, window, design).await;
+        }
+        let far = table.intake.survives_segment.then_some(Far::Input);
+        self.put_with(chunks, Terms { far, ..Terms::of_input(&table.definition, window, design, fresh, is_urgent) }).await
     }
 
     /// `put_by` for a lookup table, with shards on other segments. It is read for as long as it lasts, so its copies belong on flash.
@@ -107,18 +128,17 @@ impl Vault {
         window: Window,
         design: Option<Design>,
     ) -> Result<Object, VaultError> {
-        let (purpose, k_max) = (Purpose::Input { window }, self.lookup_k_max());
+        let (purpose, far) = (Purpose::Input { window }, Some(Far::Lookup));
         let terms =
-            Terms { purpose, design, topic: None, copies: Copies::OnFlash, is_urgent: false, k_max, definition: None };
-        let (object, content) = self.put_with(chunks, terms).await?;
-        Ok(self.add_far_shards(&content, object).await)
+            Terms { purpose, design, topic: None, copies: Copies::OnFlash, is_urgent: false, far, definition: None };
+        self.put_with(chunks, terms).await
     }
 
     async fn put_with(
         &self,
         chunks: Vec<Bytes>,
-        Terms { purpose, design, topic, copies, is_urgent, k_max, definition }: Terms,
-    ) -> Result<(Object, Arc<Content>), VaultError> {
+        Terms { purpose, design, topic, copies, is_urgent, far, definition }: Terms,
+    ) -> Result<Object, VaultError> {
         let (bytes, count) = (chunks.iter().map(Bytes::len).sum::<usize>(), chunks.len());
         if bytes > bytes_max(count) || count > OBJECT_CHUNKS_MAX {
             return Err(VaultError::TooLarge { bytes: bytes as u64, chunks: count as u64 });
@@ -156,7 +176,7 @@ impl Vault {
             takes_turns: purpose == Purpose::Result,
             protection,
             boxes_needed,
-            k_max,
+            k_max: far.map_or(K_MAX, |far| self.far_k_max(far)),
             class,
         });
         let began = tokio::time::Instant::now();
@@ -164,7 +184,10 @@ impl Vault {
         if protection == Protection::Copies {
             *self.0.last_output.lock() = Some((object.id, began));
         }
-        Ok((object, content))
+        Ok(match far {
+            Some(far) => self.add_far_shards(&content, object, far).await,
+            None => object,
+        })
     }
 
     pub(crate) async fn place(

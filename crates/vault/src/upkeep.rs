@@ -16,7 +16,7 @@ use crate::pack::Manifest;
 use crate::plan::K_MAX;
 use crate::put::{Content, Failures};
 use crate::spread::Spread;
-use crate::{PackInfo, RESTORE, Vault, VaultError, margin, outputs};
+use crate::{Far, PackInfo, RESTORE, Vault, VaultError, margin, outputs};
 
 const RESTORE_WAIT_MAX: Duration = Duration::from_secs(150);
 /// A restore moves its object twice, beside three others and whatever else the segment carries.
@@ -33,15 +33,15 @@ pub enum Protection {
 }
 
 /// With the boxes that the asker's s needs, which may be more or fewer than the keeper's while s is being lowered.
-type Restore = (Object, Protection, usize, BTreeSet<NodeId>);
+type Restore = (Object, Protection, Option<Far>, usize, BTreeSet<NodeId>);
 
 pub fn serve(vault: &Vault) {
     let inner = Arc::downgrade(&vault.0);
-    serve_typed(&vault.0.link, RESTORE, move |(object, protection, boxes_needed, lost): Restore| {
+    serve_typed(&vault.0.link, RESTORE, move |(object, protection, far, boxes_needed, lost): Restore| {
         let vault = inner.upgrade().map(Vault);
         async move {
             let (vault, whole) = (vault?, object.whole());
-            let restored = vault.restore_whole(&whole, protection, boxes_needed, |node| lost.contains(&node)).await;
+            let restored = vault.restore_whole(&whole, protection, far, boxes_needed, |node| lost.contains(&node)).await;
             Some(restored.map(|whole| object.within(&whole)))
         }
     });
@@ -101,7 +101,7 @@ impl Vault {
         is_lost: impl Fn(NodeId) -> bool,
     ) -> Result<Object, VaultError> {
         // A pack with less than the whole would pass for a keeper of the other excerpts too.
-        let whole = self.restore_whole(&object.whole(), protection, self.boxes_needed(protection), is_lost).await?;
+        let whole = self.restore_whole(&object.whole(), protection, None, self.boxes_needed(protection), is_lost).await?;
         Ok(object.within(&whole))
     }
 
@@ -109,6 +109,7 @@ impl Vault {
         &self,
         object: &Object,
         protection: Protection,
+        far: Option<Far>,
         boxes_needed: usize,
         is_lost: impl Fn(NodeId) -> bool,
     ) -> Result<Object, VaultError> {
@@ -119,20 +120,27 @@ impl Vault {
         let is_wanted =
             |&node: &NodeId| protection == Protection::Shards && self.0.link.is_up(node) && !is_keeper(node);
         let members: Vec<_> = cell.members.iter().copied().filter(is_wanted).collect();
-        if members.is_empty() && self.is_in_place(&left, protection, boxes_needed, |_| false) {
+        let is_sound = members.is_empty() && self.is_in_place(&left, protection, boxes_needed, |_| false);
+        let is_too_near = |object: &Object| far.filter(|&far| self.lacks_far_shards(object, far, |_| false));
+        if is_sound && is_too_near(&left).is_none() {
             return Ok(left);
         }
-        let content = Arc::new(self.content_to_restore(object, protection, boxes_needed).await?);
-        match Spread::new(self, &content, left, Failures::new()).run(&members).await {
-            Ok(restored) => Ok(restored),
+        let content = self.content_to_restore(object, protection, boxes_needed).await?;
+        let content = Arc::new(far.into_iter().fold(content, |content, far| self.far_content(content, far)));
+        let restored = match Spread::new(self, &content, left, Failures::new()).run(&members).await {
+            Ok(restored) => restored,
             Err(mut failures) => {
                 failures.retain(|_, refusal| *refusal != Refusal::Missing);
-                self.place(&content, cell, object.placement.first_slot, failures).await
+                self.place(&content, cell, object.placement.first_slot, failures).await?
             }
-        }
+        };
+        let Some(far) = is_too_near(&restored) else { return Ok(restored) };
+        // What has been mended is listed even so.
+        let spread = self.restore_far_shards(&content, restored.clone(), far).await;
+        spread.or_else(|error| if is_sound { Err(error) } else { Ok(restored) })
     }
 
-    pub(crate) async fn content_to_restore(
+    async fn content_to_restore(
         &self,
         object: &Object,
         protection: Protection,
@@ -158,10 +166,12 @@ impl Vault {
     }
 
     /// `restore` for the loss of `s` boxes, done by one of the object's keepers, so that its bytes stay on their segment.
+    /// With `far`, it also gets the shards that it lacks on other segments.
     pub async fn restore_by_keeper(
         &self,
         object: &Object,
         protection: Protection,
+        far: Option<Far>,
         s: u8,
         lost: &BTreeSet<NodeId>,
     ) -> Result<Object, VaultError> {
@@ -171,7 +181,7 @@ impl Vault {
             (self.0.link.has_been_late(*node, Lateness::Costly), !placement.cell.members.contains(node), self.random())
         };
         if let Some(node) = keepers.filter(|node| link.is_up(*node) && !lost.contains(node)).min_by_key(rank) {
-            let call = link.call(node, RESTORE, Class::Repair, wire::encode(&(object, protection, boxes_needed, lost)));
+            let call = link.call(node, RESTORE, Class::Repair, wire::encode(&(object, protection, far, boxes_needed, lost)));
             let airtime = link.airtime(link.grid().segment_of(node), object.whole().bytes);
             match timeout(RESTORE_WAIT_MAX + RESTORE_AIRTIMES_MAX * airtime, call)
                 .await
@@ -183,7 +193,7 @@ impl Vault {
                 None => self.0.link.note_late(node, Lateness::Costly),
             }
         }
-        let whole = self.restore_whole(&object.whole(), protection, boxes_needed, |node| lost.contains(&node)).await?;
+        let whole = self.restore_whole(&object.whole(), protection, far, boxes_needed, |node| lost.contains(&node)).await?;
         Ok(object.within(&whole))
     }
 

@@ -1,5 +1,7 @@
 //! Whether what is stored would still survive s more faults, by the packs that boxes confirm.
 
+use std::collections::BTreeMap;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use xorcast_catalog::Owner;
@@ -20,6 +22,9 @@ pub struct Redundancy {
     /// The same for those that cannot be read even then.
     pub lost: u64,
     pub lost_names: Vec<String>,
+    /// The objects that should outlast the loss of any one segment, and would not now, by what they are part of.
+    #[serde(default)]
+    pub unspread: BTreeMap<String, u64>,
     /// Boxes that did not answer, so that their copies do not count.
     pub silent_boxes: Vec<String>,
     /// Voters that are silent or gone, and whose place no other box has taken yet.
@@ -48,12 +53,21 @@ impl Redundancy {
         harm
     }
 
+    pub(crate) fn note_unspread(&mut self, owner: &Owner) {
+        let whole = match owner {
+            Owner::File { table, .. } | Owner::Lookup { table, .. } => format!("table {table}"),
+            _ => "old results".to_owned(),
+        };
+        *self.unspread.entry(whole).or_default() += 1;
+    }
+
     /// What a segment's steward has found.
     pub(crate) fn add_harm(&mut self, other: Self) {
         self.margin = self.margin.min(other.margin);
         self.exposed += other.exposed;
         self.unreadable += other.unreadable;
         self.lost += other.lost;
+        other.unspread.into_iter().for_each(|(whole, count)| *self.unspread.entry(whole).or_default() += count);
         for (own, more) in
             [(&mut self.unreadable_names, other.unreadable_names), (&mut self.lost_names, other.lost_names)]
         {

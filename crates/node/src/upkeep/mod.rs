@@ -11,13 +11,14 @@ mod sweep;
 mod urgency;
 mod watch;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xorcast_catalog::{Leadership, Owner};
+use xorcast_catalog::{Leadership, Owner, State};
 use xorcast_store::Disk;
-use xorcast_vault::{PackInfo, Protection};
+use xorcast_vault::{Far, PackInfo, Protection};
 
 pub(crate) use self::watch::Reports;
 use crate::Node;
@@ -93,4 +94,23 @@ fn has_running_jobs(lead: &Leadership) -> bool {
 
 fn protection_of(owner: &Owner) -> Protection {
     if matches!(owner, Owner::Output { .. } | Owner::Manifest { .. }) { Protection::Copies } else { Protection::Shards }
+}
+
+/// `far_tables` are those that are declared `survive = 'segment'`.
+fn far_of(owner: &Owner, far_tables: &BTreeSet<String>) -> Option<Far> {
+    match owner {
+        Owner::File { table, .. } => far_tables.contains(table).then_some(Far::Input),
+        Owner::Lookup { .. } => Some(Far::Lookup),
+        Owner::Volume { .. } => Some(Far::Volume),
+        Owner::Output { .. } | Owner::Manifest { .. } => None,
+    }
+}
+
+async fn far_tables(node: &Node, state: &State) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    for table in state.input().tables() {
+        let is_far = node.table_info(table.definition).await.is_ok_and(|it| it.intake.survives_segment);
+        names.extend(is_far.then_some(table.name));
+    }
+    names
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use xorcast_catalog::Owner;
 use xorcast_model::{NodeId, Object, ObjectId, SegmentId};
+use xorcast_vault::Far;
 
 use super::urgency::Urgency;
 
@@ -21,6 +22,7 @@ pub(super) struct Task {
     pub object: Object,
     /// The keepers to do without. `None` if the object is a manifest, and it is its files that are short.
     pub lost: Option<BTreeSet<NodeId>>,
+    pub far: Option<Far>,
     pub segment: Option<SegmentId>,
     /// What the restore costs its segment.
     pub airtime: Duration,
@@ -139,7 +141,7 @@ mod tests {
             let object =
                 Object { id: ObjectId(id), digest: Digest::of(b""), chunks: 0, bytes: 0, placement, excerpt: None };
             let owner = Owner::Lookup { table: "t".into(), version: 0 };
-            let task = Task { owner, object, lost: None, segment: None, airtime: AIRTIME };
+            let task = Task { owner, object, lost: None, far: None, segment: None, airtime: AIRTIME };
             queue.add(Urgency::of_short(margin, Protection::Shards, 12), margin, task, now);
         }
         queue.end_survey();

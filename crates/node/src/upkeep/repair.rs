@@ -53,7 +53,7 @@ pub(super) fn airtime(node: &Node, segment: Option<SegmentId>, object: &Object) 
     node.link.airtime(segment, 2 * object.bytes)
 }
 
-async fn restore(node: &Node, lead: &Leadership, Task { owner, object, lost, segment, .. }: &Task) -> Result<()> {
+async fn restore(node: &Node, lead: &Leadership, Task { owner, object, lost, far, segment, .. }: &Task) -> Result<()> {
     // It may have expired since the survey.
     if !lead.state(|state| state.unlisted(&[object.id]).is_empty()) {
         return Ok(());
@@ -63,19 +63,11 @@ async fn restore(node: &Node, lead: &Leadership, Task { owner, object, lost, seg
         let mended = super::steward::mend_on(node, segment, id).await?;
         return Ok(lead.propose(input::Command::Sealing(Sealing::Mend(mended)).into()).await.map(drop)?);
     };
-    let restored =
-        node.vault.restore_by_keeper(object, super::protection_of(owner), node.least_faults_max(), lost).await?;
-    relist(lead, owner, object, &restored).await?;
-    if matches!(owner, Owner::Lookup { .. }) {
-        relist(lead, owner, &restored, &node.vault.restore_far_shards(restored.clone()).await?).await?;
-    }
-    Ok(())
-}
-
-async fn relist(lead: &Leadership, owner: &Owner, old: &Object, new: &Object) -> Result<()> {
-    tracing::debug!(?owner, has_moved = new != old, "restored");
-    if new != old {
-        lead.propose(Command::ReplaceObject { owner: owner.clone(), old: old.clone(), new: new.clone() }).await?;
+    let (protection, s) = (super::protection_of(owner), node.least_faults_max());
+    let new = node.vault.restore_by_keeper(object, protection, *far, s, lost).await?;
+    tracing::debug!(?owner, has_moved = new != *object, "restored");
+    if new != *object {
+        lead.propose(Command::ReplaceObject { owner: owner.clone(), old: object.clone(), new }).await?;
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use xorcast_catalog::{Manifest, Owner, Position};
 use xorcast_model::{Digest, NodeId, Object, cbor, wire};
-use xorcast_vault::Look;
+use xorcast_vault::{Far, Look};
 
 use super::steward::Order;
 use super::survey::{Confirmed, Extent, Shortfall, Survey};
@@ -20,6 +20,7 @@ const MEND_AIRTIME_MAX: Duration = Duration::from_secs(2);
 
 /// Objects to restore, each without some keepers.
 pub(super) type Due = (Manifest, Short);
+type Short = Vec<(Object, Option<Far>, BTreeSet<NodeId>)>;
 
 #[derive(Default)]
 pub(super) struct SegmentSurvey {
@@ -72,7 +73,7 @@ impl SegmentSurvey {
 
     /// Fails with the manifests whose heads it lacks.
     pub async fn run(&mut self, node: &Node, order: Order) -> Result<Findings, BTreeSet<Position>> {
-        let Order { s, away, manifests, heads } = order;
+        let Order { s, away, manifests, heads, far_tables } = order;
         self.heads.extend(heads.into_iter().map(|it| (it.id, it)));
         self.heads.retain(|id, it| manifests.get(id) == Some(&mark_of(it)));
         self.keepers.retain(|id, _| manifests.contains_key(id));
@@ -91,7 +92,7 @@ impl SegmentSurvey {
             }
         }
         loop {
-            if let Some(findings) = self.survey(node, s, &away, unread.clone()).await {
+            if let Some(findings) = self.survey(node, s, &far_tables, &away, unread.clone()).await {
                 return Ok(findings);
             }
         }
@@ -102,6 +103,7 @@ impl SegmentSurvey {
         &mut self,
         node: &Node,
         s: u8,
+        far_tables: &BTreeSet<String>,
         away: &BTreeMap<NodeId, Duration>,
         mut unread: Vec<Position>,
     ) -> Option<Findings> {
@@ -112,7 +114,7 @@ impl SegmentSurvey {
         let generations = node.vault.roll_call_of(keepers.iter().copied(), Look::Memory).await;
         let away = keepers.into_iter().filter(|it| !generations.contains_key(it)).map(|it| (it, length(it))).collect();
         let objects = self.heads.values().map(|it| it.objects as usize).sum();
-        let extent = Extent { objects, position: self.heads.keys().next_back().map_or(0, |last| last + 1) };
+        let extent = Extent { objects, position: self.heads.keys().next_back().map_or(0, |last| last + 1), far_tables: far_tables.clone() };
         let mut survey = Survey::begin(&node.vault, s, extent, std::mem::take(&mut self.confirmed), generations, &away);
         let (mut harm, mut mends, mut due) =
             (Redundancy { margin: s.into(), ..Redundancy::default() }, Vec::new(), BTreeMap::new());
@@ -126,6 +128,7 @@ impl SegmentSurvey {
                 let own = harm.note_exposed(&it.owner, it.margin, it.is_lost, &grid);
                 harm.count(own);
             }
+            shortfalls.iter().filter(|it| it.is_unspread).for_each(|it| harm.note_unspread(&it.owner));
             if let Some((mend, objects)) = plan(node, manifest, shortfalls) {
                 mends.push(mend);
                 due.insert(id, (manifest.clone(), objects));
@@ -145,20 +148,21 @@ async fn objects_of(node: &Node, manifest: &Manifest) -> Option<Vec<(Owner, Obje
     Some(node.cpu.brief(move || sealed.objects(&table).map(|(owner, it)| (owner.into(), it)).collect()).await)
 }
 
-/// Objects, each with the keepers that count as lost.
-type Short = Vec<(Object, BTreeSet<NodeId>)>;
-
 /// The most urgent objects. Equals come in another order each time, so that one which fails keeps no other waiting.
-fn plan(node: &Node, manifest: &Manifest, shortfalls: Vec<Shortfall>) -> Option<(Mend, Short)> {
-    let mut due = Vec::from_iter(shortfalls.into_iter().filter_map(|it| Some((it.repair?, it.margin, it.object))));
+fn plan(
+    node: &Node,
+    manifest: &Manifest,
+    shortfalls: Vec<Shortfall>,
+) -> Option<(Mend, Short)> {
+    let mut due = Vec::from_iter(shortfalls.into_iter().filter_map(|it| Some((it.repair?, it.margin, (it.object, it.far)))));
     due.sort_by_cached_key(|&((urgency, _), margin, _)| (urgency, margin < 0, margin, node.catalog.context.random()));
     let &((urgency, _), margin, _) = due.first()?;
     let (mut mend, mut objects) =
         (Mend { manifest: manifest.id, urgency, margin, airtime: Duration::ZERO }, Vec::new());
-    for ((_, lost), _, object) in due.into_iter().take_while(|it| it.0.0 == urgency) {
+    for ((_, lost), _, (object, far)) in due.into_iter().take_while(|it| it.0.0 == urgency) {
         if mend.airtime < MEND_AIRTIME_MAX {
             mend.airtime += super::repair::airtime(node, Some(manifest.segment()), &object);
-            objects.push((object, lost));
+            objects.push((object, far, lost));
         }
     }
     Some((mend, objects))

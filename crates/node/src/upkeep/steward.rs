@@ -52,6 +52,8 @@ pub(super) struct Order {
     pub manifests: BTreeMap<Position, u32>,
     #[n(3)]
     pub heads: Vec<Manifest>,
+    #[n(10)]
+    pub far_tables: BTreeSet<String>,
 }
 
 /// By segment. A box stands in for those that are dark.
@@ -104,8 +106,8 @@ async fn mend(node: &Node, due: Option<super::segment_survey::Due>, s: u8) -> Re
     let (manifest, short) = due.ok_or_else(|| Error::unavailable("the steward has yet to survey the manifest"))?;
     let (mut sealed, _hold) = (node.catalog.manifests().open(&manifest).await?, node.vault.hold_puts());
     let (mut moved, mut failure) = (BTreeMap::new(), None);
-    for (object, lost) in short {
-        match node.vault.restore_by_keeper(&object, Protection::Shards, s, &lost).await {
+    for (object, far, lost) in short {
+        match node.vault.restore_by_keeper(&object, Protection::Shards, far, s, &lost).await {
             Ok(restored) => _ = moved.insert(object.id, restored),
             Err(error) => failure = Some(error),
         }
@@ -145,11 +147,12 @@ pub(super) async fn store_on(node: &Node, segment: SegmentId, bytes: &[u8]) -> R
 pub(super) async fn survey(
     node: &Node,
     manifests: &[&Manifest],
+    far_tables: &BTreeSet<String>,
     away: &BTreeMap<NodeId, Duration>,
 ) -> Result<Findings> {
     let (segment, s) = (manifests[0].segment(), node.least_faults_max());
     let ids = manifests.iter().map(|it| (it.id, super::segment_survey::mark_of(it))).collect();
-    let mut order = Order { s, away: away.clone(), manifests: ids, heads: Vec::new() };
+    let mut order = Order { s, away: away.clone(), manifests: ids, heads: Vec::new(), far_tables: far_tables.clone() };
     let unknown: BTreeSet<Position> = match ask(node, segment, Request::Survey(segment, order.clone())).await? {
         Ok(findings) => return Ok(findings),
         Err(unknown) => unknown,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use xorcast_catalog::{Owner, Position};
 use xorcast_model::{NodeId, Object};
-use xorcast_vault::{Generation, Vault, margin, packs_of};
+use xorcast_vault::{Far, Generation, Protection, Vault, margin, packs_of};
 
 use super::urgency::Urgency;
 
@@ -23,6 +23,7 @@ pub(super) struct Confirmed {
     objects: Vec<u64>,
     /// The log's position, if no object had a shortfall.
     sound_at: Option<Position>,
+    far_tables: BTreeSet<String>,
 }
 
 /// What is to be surveyed.
@@ -30,6 +31,8 @@ pub(super) struct Extent {
     pub objects: usize,
     /// Whatever changes afterwards does so at this position or a later one.
     pub position: Position,
+    /// Those whose input must outlast a segment.
+    pub far_tables: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -55,13 +58,16 @@ pub(super) struct Survey<'a> {
     has_box_fallen_silent: bool,
 }
 
-/// An object that lacks a pack, or a lookup's or an output's that has too few on other segments.
+/// An object that lacks a pack, or has too few on other segments.
 pub(super) struct Shortfall {
     pub owner: Owner,
     pub object: Object,
     /// By the keepers that confirm their packs. Negative if they are too few to read it.
     pub margin: i32,
     pub is_exposed: bool,
+    pub far: Option<Far>,
+    /// It should outlast the loss of any one segment, and can be read, but would not.
+    pub is_unspread: bool,
     /// It could not be read even if the boxes that are away came back.
     pub is_lost: bool,
     /// If it is to be restored now: how urgently, and without which keepers.
@@ -87,9 +93,10 @@ impl<'a> Survey<'a> {
         let standings = (0..=last).map(NodeId).map(standing).collect();
         // Only a walk of everything drops the fingerprints of expired objects.
         let is_compact = earlier.objects.len() <= 2 * extent.objects;
-        let since = earlier.sound_at.filter(|_| is_compact && generations == earlier.generations);
+        let is_same = generations == earlier.generations && extent.far_tables == earlier.far_tables;
+        let since = earlier.sound_at.filter(|_| is_compact && is_same);
         let objects = if since.is_some() { earlier.objects.clone() } else { Vec::new() };
-        let confirmed = Confirmed { generations, objects, sound_at: Some(extent.position) };
+        let confirmed = Confirmed { generations, objects, sound_at: Some(extent.position), far_tables: extent.far_tables };
         Self {
             vault,
             s,
@@ -166,14 +173,17 @@ impl<'a> Survey<'a> {
         let boxes_needed = self.vault.boxes_needed_for(self.s, protection);
         let is_exposed = !self.vault.is_protected_on(&object, protection, boxes_needed, is_unconfirmed);
         let is_long_lost = |node| is_lost(node, Urgency::Idle.patience());
-        let is_too_near = match owner {
-            Owner::Lookup { .. } => self.vault.lacks_far_shards(&object, is_long_lost),
-            Owner::Output { .. } | Owner::Manifest { .. } => {
-                !is_exposed && !self.vault.is_in_place(&object, protection, boxes_needed, is_long_lost)
+        let far = super::far_of(&owner, &self.confirmed.far_tables);
+        let is_too_near = match far {
+            Some(far) => self.vault.lacks_far_shards(&object, far, is_long_lost),
+            None => {
+                protection == Protection::Copies
+                    && !is_exposed
+                    && !self.vault.is_in_place(&object, protection, boxes_needed, is_long_lost)
             }
-            _ => false,
         };
-        if !is_exposed && lacking.is_empty() && !is_too_near {
+        let is_unspread = far.is_some_and(|far| self.vault.is_unspread(&object, far, is_unconfirmed));
+        if !is_exposed && lacking.is_empty() && !is_too_near && !is_unspread {
             return None;
         }
         let left = margin(&object, is_unconfirmed);
@@ -187,7 +197,7 @@ impl<'a> Survey<'a> {
         let keepers = object.placement.keepers.iter().map(|keeper| keeper.node);
         let repair = (may_be_readable && is_due).then(|| (urgency, keepers.filter(|&it| is_given_up(it)).collect()));
         let is_lost = margin(&object, |node| is_lost(node, Duration::MAX)) < 0;
-        Some(Shortfall { owner, object, margin: left, is_exposed, is_lost, repair })
+        Some(Shortfall { owner, object, margin: left, is_exposed, far, is_unspread, is_lost, repair })
     }
 }
 

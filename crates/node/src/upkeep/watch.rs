@@ -1,6 +1,6 @@
 //! The leader surveys what is stored whenever the answer may have changed, reports it, and queues the repairs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -168,7 +168,8 @@ impl Watcher<'_> {
         let length = |node| self.absences.length(node, began);
         let away = grid.nodes().filter(|node| !generations.contains_key(node)).map(|it| (it, length(it))).collect();
         let state = self.lead.state(State::clone);
-        let extent = Extent { objects: state.object_count(), position: state.position() };
+        let far_tables = super::far_tables(self.node, &state).await;
+        let extent = Extent { objects: state.object_count(), position: state.position(), far_tables: far_tables.clone() };
         let mut survey = Survey::begin(vault, s, extent, std::mem::take(confirmed), generations, &away);
         let (objects, margin) = (state.object_count() as u64, s.into());
         let box_numbers = grid.nodes().map(|node| node.0).collect();
@@ -185,6 +186,9 @@ impl Watcher<'_> {
                     let worst = harms.entry(shortfall.object.id).or_insert(harm);
                     *worst = harm.max(*worst);
                 }
+                if shortfall.is_unspread {
+                    redundancy.note_unspread(&shortfall.owner);
+                }
                 if let (&Owner::Manifest { id, .. }, true) = (&shortfall.owner, shortfall.is_lost) {
                     lost_manifests.push(id);
                 }
@@ -196,7 +200,7 @@ impl Watcher<'_> {
         }
         harms.into_values().for_each(|harm| redundancy.count(harm));
         self.repairs.lost_manifests.set(lost_manifests);
-        self.hear_stewards(&state, &away, &mut redundancy).await;
+        self.hear_stewards(&state, &far_tables, &away, &mut redundancy).await;
         let is_complete;
         (*confirmed, is_complete) = survey.end();
         let silent: Vec<_> = grid.nodes().filter(|node| !confirmed.generations.contains_key(node)).collect();
@@ -209,11 +213,11 @@ impl Watcher<'_> {
         is_complete.then_some(redundancy)
     }
 
-    async fn hear_stewards(&self, state: &State, away: &BTreeMap<NodeId, Duration>, redundancy: &mut Redundancy) {
+    async fn hear_stewards(&self, state: &State, far_tables: &BTreeSet<String>, away: &BTreeMap<NodeId, Duration>, redundancy: &mut Redundancy) {
         let mut by_segment = BTreeMap::<_, Vec<_>>::new();
         let listing = state.input().manifests().filter(|it| it.objects > 0);
         listing.for_each(|it| by_segment.entry(it.segment()).or_default().push(it));
-        let surveys = by_segment.values().map(|manifests| steward::survey(self.node, manifests, away));
+        let surveys = by_segment.values().map(|manifests| steward::survey(self.node, manifests, far_tables, away));
         for ((&segment, manifests), findings) in by_segment.iter().zip(join_all(surveys).await) {
             let Some((harm, Findings { mends, unread, .. })) = findings.ok().and_then(|it| Some((it.harm()?, it)))
             else {
@@ -228,19 +232,19 @@ impl Watcher<'_> {
             for (mend, manifest) in mends.into_iter().filter_map(|it| manifest(it.manifest).map(|own| (it, own))) {
                 let owner = Owner::Manifest { id: manifest.id, name: manifest.to_string() };
                 let object = manifest.stored.object.clone();
-                let task = Task { owner, object, lost: None, segment: Some(segment), airtime: mend.airtime };
+                let task = Task { owner, object, lost: None, far: None, segment: Some(segment), airtime: mend.airtime };
                 self.repairs.queue.lock().add(mend.urgency, mend.margin, task, Instant::now());
             }
         }
     }
 
-    fn queue(&self, Shortfall { owner, object, margin, repair, .. }: Shortfall) {
+    fn queue(&self, Shortfall { owner, object, margin, far, repair, .. }: Shortfall) {
         let Some((urgency, lost)) = repair else { return };
         let grid = self.node.link.grid();
         let keepers = object.placement.keepers.iter().map(|keeper| &keeper.node);
         let segment = object.placement.cell.members.iter().chain(keepers).find_map(|&node| grid.segment_of(node));
         let airtime = repair::airtime(self.node, segment, &object);
-        let task = Task { owner, object, lost: Some(lost), segment, airtime };
+        let task = Task { owner, object, lost: Some(lost), far, segment, airtime };
         self.repairs.queue.lock().add(urgency, margin, task, Instant::now());
     }
 

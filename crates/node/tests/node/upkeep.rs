@@ -1,5 +1,6 @@
 //! Boxes look after their data by themselves.
 
+mod far;
 mod lookups;
 mod manifests;
 mod slow_files;

@@ -90,7 +90,7 @@ async fn a_keeper_with_a_lower_s_repairs_to_that_of_the_box_that_asks() {
         settle().await;
         let vault = &cluster.vaults[asker];
         assert!(!vault.is_protected(&object, protection, |_| false));
-        let restored = vault.restore_by_keeper(&object, protection, 4, &[].into()).await.unwrap();
+        let restored = vault.restore_by_keeper(&object, protection, None, 4, &[].into()).await.unwrap();
         assert!(vault.is_protected(&restored, protection, |_| false));
     }
 }

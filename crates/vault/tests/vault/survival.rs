@@ -1,5 +1,6 @@
 //! The promise: whatever happened during a put, any s later losses leave every acknowledged chunk readable.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use xorcast_model::Object;
 use xorcast_net::Class;
 use xorcast_net::sim::Conditions;
 use xorcast_store::DiskImage;
-use xorcast_vault::{Purpose, margin};
+use xorcast_vault::{Far, Protection, Purpose, margin};
 
 use crate::cluster::{Cluster, INPUT, chunks, id, keepers, settle};
 
@@ -114,4 +115,22 @@ async fn a_lookup_table_outlasts_the_segment_that_loaded_it() {
     let object = cluster.vaults[0].put_lookup(chunks(1, 30), window, None).await.unwrap();
     cluster.kill(0..5);
     assert_eq!(cluster.vaults[7].fetch_all(Class::Repair, &object).await.unwrap(), chunks(1, 30));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_volume_that_would_no_longer_outlast_a_segment_is_spread_again() {
+    let cluster = Cluster::start(5, 4, 1, 2).await;
+    let vault = &cluster.vaults[0];
+    let object = vault.put_volume(chunks(1, 30)).await.unwrap();
+    let lost = BTreeSet::from_iter(keepers(&object).into_iter().filter(|&node| node >= 16).take(3).map(id));
+    let is_lost = |node| lost.contains(&node);
+    assert!(margin(&object, is_lost) >= 1 && vault.is_unspread(&object, Far::Volume, is_lost));
+    cluster.kill(lost.iter().map(|node| usize::from(node.0)));
+    settle().await;
+    let restored = vault.restore_by_keeper(&object, Protection::Shards, Some(Far::Volume), 1, &lost).await.unwrap();
+    for segment in 0..5 {
+        assert!(margin(&restored, |node| is_lost(node) || node.0 / 4 == segment) >= 0, "without segment {segment}");
+    }
+    cluster.kill(4..8);
+    assert_eq!(vault.fetch_all(Class::Repair, &restored).await.unwrap(), chunks(1, 30));
 }

@@ -49,7 +49,7 @@ async fn lost_boxes_are_made_up_for_elsewhere_or_by_a_lower_k() {
             .vaults
             .last()
             .unwrap()
-            .restore_by_keeper(&object, Protection::Shards, cluster.config.s, &(0..6).map(id).collect())
+            .restore_by_keeper(&object, Protection::Shards, None, cluster.config.s, &(0..6).map(id).collect())
             .await
             .unwrap();
         assert_eq!((restored.digest, restored.id == object.id), (object.digest, segments == 2));

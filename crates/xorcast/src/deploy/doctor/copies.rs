@@ -27,7 +27,11 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
         let advice = "Wait for repair before you wipe or stop another box";
         findings.push(format!("{short} of {objects} objects are short of copies{worst}. {advice}"));
     }
-    if exposed > 0 {
+    for (whole, count) in found.unspread.iter().take(NAMED_MAX) {
+        let advice = "Wait for repair, which needs boxes on two segments or more";
+        findings.push(format!("{count} objects of {whole} would not yet outlast the loss of a segment. {advice}"));
+    }
+    if exposed > 0 || !found.unspread.is_empty() {
         findings.extend(about(&found.silent_boxes, "silent, so the copies there do not count"));
     }
     if voters_away > 0 {
