@@ -142,7 +142,8 @@ impl Point {
         let name = match name {
             Some(name) => name.to_owned(),
             None => {
-                let none = || Error::Invalid(format!("there is no finished backup here: the file {LATEST:?} is missing"));
+                let none =
+                    || Error::Invalid(format!("there is no finished backup here: the file {LATEST:?} is missing"));
                 String::from_utf8_lossy(&store.get(LATEST).await?.ok_or_else(none)?).trim().to_owned()
             }
         };

@@ -8,7 +8,7 @@ use xorcast_book::{Owner, RestoreStep, State};
 use xorcast_input::{Command, Sealing, Source, Stamp, Stored, Transplant};
 use xorcast_model::{Digest, Grid, NodeId, SegmentId, Window, cbor};
 
-use crate::contents::{Item, REQUESTS_AT_ONCE_MAX, batches, describe, items, read_manifest};
+use crate::contents::{Item, REQUESTS_AT_ONCE_MAX, describe, in_batches, items, read_manifest};
 use crate::format::{Point, damaged, object_file};
 use crate::successors::successors;
 use crate::{Content, Error, Kind, Placing, Remote, Result, Store, Terms};
@@ -61,7 +61,12 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
     let (gone, items): (Vec<_>, Vec<_>) =
         items(&state, true).into_iter().partition(|(_, object)| point.lost.contains(&object.digest));
     lost.extend(gone.iter().map(|(owner, _)| describe(owner)).unique());
-    for_each(&items, async |(_, object)| Content::read(store, object).await.map(drop)).await?;
+    let takers_of = |(owner, object): &Item| {
+        let home = if let Owner::File { node, .. } = owner { old.grid.segment_of(*node) } else { None };
+        takers(&terms.grid, home, object.id.0)
+    };
+    let segment_of = |item: &Item| terms.grid.segment_of(takers_of(item)[0]);
+    for_each(&items, segment_of, async |(_, object)| Content::read(store, object).await.map(drop)).await?;
 
     let mut to = Transplant { boxes, objects: BTreeMap::new() };
     let restored = Restored {
@@ -77,10 +82,9 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
     if restored.was_done {
         return Ok(restored);
     }
-    let placed = for_each(&items, async |(owner, object)| {
+    let placed = for_each(&items, segment_of, async |item @ (owner, object)| {
         let placing = Placing { kind: kind_of(&state, owner), chunks: Content::read(store, object).await?.chunks };
-        let home = if let Owner::File { node, .. } = owner { old.grid.segment_of(*node) } else { None };
-        let new = remote.place(&terms.grid, &takers(&terms.grid, home, object.id.0), &placing).await?;
+        let new = remote.place(&terms.grid, &takers_of(item), &placing).await?;
         match (new.digest, new.chunks, new.bytes) == (object.digest, object.chunks, object.bytes) {
             true => Ok((object.id, new)),
             false => Err(damaged(&object_file(object.digest), "has another object's bytes")),
@@ -100,13 +104,15 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
     Ok(restored)
 }
 
-async fn for_each<T>(items: &[Item], work: impl AsyncFn(&Item) -> Result<T>) -> Result<Vec<T>> {
-    let mut outcomes = Vec::new();
-    for batch in batches(items) {
-        let own = stream::iter(batch).map(|it| work(it)).buffer_unordered(REQUESTS_AT_ONCE_MAX);
-        outcomes.extend(own.try_collect::<Vec<_>>().await?);
-    }
-    Ok(outcomes)
+async fn for_each<T>(
+    items: &[Item],
+    segment_of: impl Fn(&Item) -> Option<SegmentId>,
+    work: impl AsyncFn(&Item) -> Result<T>,
+) -> Result<Vec<T>> {
+    in_batches(items, segment_of, async |batch| {
+        stream::iter(batch).map(|it| work(it)).buffer_unordered(REQUESTS_AT_ONCE_MAX).try_collect().await
+    })
+    .await
 }
 
 /// Brings every file into the state, and gives the manifests that the backup did without.

@@ -6,9 +6,10 @@ use chrono::DateTime;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use xorcast_book::State;
-use xorcast_model::{Digest, Grid, Object};
+use xorcast_input::Manifest;
+use xorcast_model::{Digest, Grid, NodeId, Object};
 
-use crate::contents::{Item, REQUESTS_AT_ONCE_MAX, batches, describe, items, read_manifest};
+use crate::contents::{Item, REQUESTS_AT_ONCE_MAX, describe, in_batches, items, read_manifest};
 use crate::format::{LATEST, Point, object_file, point_file};
 use crate::{Content, Error, Remote, Result, Store, seal};
 
@@ -17,6 +18,8 @@ const TRIES_MAX: u32 = 3;
 /// Each pass takes a fraction of the time of the one before, unless the grid drops input faster than it can be copied.
 const PASSES_MAX: usize = 20;
 const NAMED_MAX: usize = 5;
+/// Their files are in memory. They are of a few windows, and so of all segments.
+const MANIFESTS_AT_ONCE_MAX: usize = 256;
 
 #[derive(Clone, Copy, Default)]
 pub struct TakeOptions {
@@ -37,6 +40,12 @@ pub struct Taken {
     pub mended_objects: usize,
     /// What it had to do without.
     pub lost: Vec<String>,
+}
+
+enum Outcome {
+    WasThere,
+    Copied { bytes: u64, was_damaged: bool },
+    Unreadable(String),
 }
 
 struct Copier<'a, S, R> {
@@ -91,12 +100,15 @@ impl<S: Store, R: Remote> Copier<'_, S, R> {
     async fn copy_state(&mut self, state: &State, grid: &Grid) -> Result<Vec<Item>> {
         self.taken.objects = 0;
         let mut missing = self.copy_all(items(state, self.options.with_input), grid).await?;
-        for manifest in state.input().manifests().filter(|it| it.objects > 0) {
-            if self.options.with_input && self.stored.contains(&manifest.stored.object.digest) {
+        let manifests = state.input().manifests().filter(|it| self.options.with_input && it.objects > 0);
+        let manifests = manifests.filter(|it| self.stored.contains(&it.stored.object.digest)).collect_vec();
+        for group in manifests.chunks(MANIFESTS_AT_ONCE_MAX) {
+            let files_of = async |manifest: &Manifest| {
                 let sealed = read_manifest(self.store, manifest).await?;
-                let files = sealed.objects(&manifest.table).map(|(owner, object)| (owner.into(), object));
-                missing.extend(self.copy_all(files.collect(), grid).await?);
-            }
+                Ok(sealed.objects(&manifest.table).map(|(owner, object)| (owner.into(), object)).collect_vec())
+            };
+            let files = stream::iter(group).map(|it| files_of(it)).buffered(REQUESTS_AT_ONCE_MAX).try_concat().await?;
+            missing.extend(self.copy_all(files, grid).await?);
         }
         Ok(missing)
     }
@@ -106,61 +118,73 @@ impl<S: Store, R: Remote> Copier<'_, S, R> {
         items.retain(|(_, object)| !self.stored.contains(&object.digest));
         let is_given_up = |it: &Object| self.failures.get(&it.digest).is_some_and(|(tries, _)| *tries >= TRIES_MAX);
         let due = items.iter().filter(|(_, it)| !is_given_up(it)).unique_by(|(_, it)| it.digest).cloned().collect_vec();
-        for batch in batches(&due) {
-            self.copy_batch(batch, grid).await?;
+        let segment_of = |(_, object): &Item| grid.segment_of(*givers(object).first()?);
+        for (digest, outcome) in in_batches(&due, segment_of, async |batch| self.copy_batch(batch, grid).await).await? {
+            match outcome {
+                Outcome::WasThere => _ = self.stored.insert(digest),
+                Outcome::Copied { bytes, was_damaged } => {
+                    self.stored.insert(digest);
+                    self.taken.new_objects += 1;
+                    self.taken.new_bytes += bytes;
+                    self.taken.mended_objects += usize::from(was_damaged);
+                }
+                Outcome::Unreadable(reason) => {
+                    let known = self.failures.entry(digest).or_default();
+                    *known = (known.0 + 1, reason);
+                }
+            }
         }
         items.retain(|(_, object)| !self.stored.contains(&object.digest));
         Ok(items)
     }
 
-    async fn copy_batch(&mut self, batch: &[Item], grid: &Grid) -> Result<()> {
-        let Self { store, remote, options, .. } = *self;
-        // `None` if it is not there.
-        let is_whole = async |object: &Object| match options.trusts_store {
-            true => Ok::<_, Error>(store.has(&object_file(object.digest)).await?.then_some(true)),
-            false => Ok(store.get(&object_file(object.digest)).await?.map(|it| Content::of(object, &it).is_some())),
-        };
-        let looks = stream::iter(batch).map(|(_, object)| is_whole(object)).buffered(REQUESTS_AT_ONCE_MAX);
-        let mut due = Vec::new();
+    async fn copy_batch(&self, batch: &[&Item], grid: &Grid) -> Result<Vec<(Digest, Outcome)>> {
+        let looks = stream::iter(batch).map(|(_, object)| self.is_whole(object)).buffered(REQUESTS_AT_ONCE_MAX);
+        let (mut outcomes, mut due) = (Vec::new(), Vec::new());
         for ((_, object), is_whole) in batch.iter().zip(looks.try_collect::<Vec<_>>().await?) {
             match is_whole {
-                Some(true) => _ = self.stored.insert(object.digest),
+                Some(true) => outcomes.push((object.digest, Outcome::WasThere)),
                 found => due.push((object, found.is_some())),
             }
         }
         if !due.is_empty() {
-            remote.wait_for_turn(due.iter().map(|(object, _)| object.bytes).sum()).await?;
+            self.remote.wait_for_turn(due.iter().map(|(object, _)| object.bytes).sum()).await?;
         }
-        let copy = async |(object, was_damaged)| Ok((object, was_damaged, copy(store, remote, grid, object).await?));
-        let mut copies = stream::iter(due).map(copy).buffer_unordered(REQUESTS_AT_ONCE_MAX);
-        while let Some((object, was_damaged, failure)) = copies.try_next().await? {
-            if let Some(reason) = failure {
-                let known = self.failures.entry(object.digest).or_default();
-                *known = (known.0 + 1, reason);
-            } else {
-                self.stored.insert(object.digest);
-                self.taken.new_objects += 1;
-                self.taken.new_bytes += object.bytes;
-                self.taken.mended_objects += usize::from(was_damaged);
+        let copy = async |(object, was_damaged): (&Object, _)| {
+            Ok((object.digest, self.copy(grid, object, was_damaged).await?))
+        };
+        let copies = stream::iter(due).map(copy).buffer_unordered(REQUESTS_AT_ONCE_MAX);
+        outcomes.extend(copies.try_collect::<Vec<_>>().await?);
+        Ok(outcomes)
+    }
+
+    /// `None` if the store does not have it.
+    async fn is_whole(&self, object: &Object) -> Result<Option<bool>> {
+        let file = object_file(object.digest);
+        match self.options.trusts_store {
+            true => Ok(self.store.has(&file).await?.then_some(true)),
+            false => Ok(self.store.get(&file).await?.map(|it| Content::of(object, &it).is_some())),
+        }
+    }
+
+    async fn copy(&self, grid: &Grid, object: &Object, was_damaged: bool) -> Result<Outcome> {
+        match self.remote.fetch(grid, &givers(object), object).await {
+            Ok(sealed) if Content::of(object, &sealed).is_some() => {
+                self.store.put(&object_file(object.digest), sealed).await?;
+                Ok(Outcome::Copied { bytes: object.bytes, was_damaged })
             }
+            Ok(_) => Ok(Outcome::Unreadable("it was damaged on the way".into())),
+            Err(Error::Failed(reason)) => Ok(Outcome::Unreadable(reason)),
+            Err(error) => Err(error),
         }
-        Ok(())
     }
 }
 
-/// Gives why the grid could not read it. It fails only if the store does.
-async fn copy(store: &impl Store, remote: &impl Remote, grid: &Grid, object: &Object) -> Result<Option<String>> {
-    // A keeper has some or all of it, and the rest is near.
+/// The boxes to ask, best first. A keeper has some or all of it, and the rest is near.
+fn givers(object: &Object) -> Vec<NodeId> {
     let mut boxes = object.placement.keepers.iter().map(|it| it.node).collect_vec();
     let first = object.id.0 as usize % boxes.len().max(1);
     boxes.rotate_left(first);
     boxes.sort_by_key(|it| !object.placement.cell.members.contains(it));
-    match remote.fetch(grid, &boxes, object).await {
-        Ok(sealed) if Content::of(object, &sealed).is_some() => {
-            store.put(&object_file(object.digest), sealed).await.map(|()| None)
-        }
-        Ok(_) => Ok(Some("it was damaged on the way".into())),
-        Err(Error::Failed(reason)) => Ok(Some(reason)),
-        Err(error) => Err(error),
-    }
+    boxes
 }

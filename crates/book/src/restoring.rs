@@ -137,7 +137,8 @@ impl State {
                 let bytes = Vec::from_iter(self.pieces_of(key)?.iter().map(|it| &it.0[..])).concat();
                 let state = Some(&bytes).filter(|it| Digest::of(it) == digest).and_then(|it| cbor::decode(it).ok());
                 let state = state.filter(|it: &Self| it.input.check().is_ok());
-                let state = state.ok_or_else(|| Refusal::Invalid("the restored catalog did not arrive whole".into()))?;
+                let state =
+                    state.ok_or_else(|| Refusal::Invalid("the restored catalog did not arrive whole".into()))?;
                 self.become_restored(state, &settings);
                 let [start, end] = [taken_unix_ms, by.unix_ms].map(|it| Window { start_unix_s: it.div_euclid(1000) });
                 let restores = &mut self.restores;

@@ -70,7 +70,9 @@ impl Transplant {
         }
         // The rows that boxes held of a stream went with them.
         if let Some(stream) = &mut facts.stream {
-            Vec::from_iter(stream.holders.keys().copied()).into_iter().for_each(|it| _ = stream.drop_holder(it, unix_ms));
+            Vec::from_iter(stream.holders.keys().copied())
+                .into_iter()
+                .for_each(|it| _ = stream.drop_holder(it, unix_ms));
         }
         facts
     }
@@ -89,7 +91,8 @@ impl TableData {
             let facts = &mut *self.windows[&window];
             facts.vouchers.renumber(|node| to.node(node));
             facts.segments.values_mut().for_each(|part| to.by_box(&mut part.files_by_box));
-            facts.notes = take(&mut facts.notes).into_iter().map(|((it, note), n)| ((to.source(it), note), n)).collect();
+            facts.notes =
+                take(&mut facts.notes).into_iter().map(|((it, note), n)| ((to.source(it), note), n)).collect();
             // Retention starts again, or the input of an old backup would go as soon as it had come.
             facts.is_dated = false;
         }

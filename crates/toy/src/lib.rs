@@ -136,7 +136,8 @@ fn decode_all(blobs: &[Blob]) -> Result<Vec<Row>> {
 
 impl Engine for Toy {
     fn parse_table(&self, definition: &str) -> Result<TableInfo> {
-        let invalid = |_| EngineError::Invalid("a table is a name, and `lookup`, `far` or a window's seconds".to_owned());
+        let invalid =
+            |_| EngineError::Invalid("a table is a name, and `lookup`, `far` or a window's seconds".to_owned());
         let (name, is_lookup, window_s) = match definition.split_once(' ') {
             None => (definition, false, DEFAULT_WINDOW_S),
             Some((name, "lookup")) => (name, true, DEFAULT_WINDOW_S),

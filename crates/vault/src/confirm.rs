@@ -200,7 +200,8 @@ impl Vault {
         };
         let restore = async |(index, lost): (usize, BTreeSet<NodeId>)| {
             lost.iter().for_each(|&node| self.0.link.note_late(node, Lateness::Costly));
-            let restored = self.restore_whole(&objects[index], protection, None, boxes_needed, |node| lost.contains(&node));
+            let restored =
+                self.restore_whole(&objects[index], protection, None, boxes_needed, |node| lost.contains(&node));
             Ok::<_, VaultError>((index, restored.await?))
         };
         let restores: Vec<_> = self.shortfalls(&objects, look, is_enough).await.into_iter().map(restore).collect();

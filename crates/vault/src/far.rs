@@ -12,7 +12,7 @@ use crate::outputs::far_copies;
 use crate::plan::K_MAX;
 use crate::put::{Content, Failures};
 use crate::spread::Spread;
-use crate::{Protection, Vault, VaultError, margin};
+use crate::{Vault, VaultError, margin};
 
 /// Beyond the `k` shards that it takes to read it.
 const FAR_SPARES: usize = 2;
@@ -111,7 +111,8 @@ impl Vault {
         if self.lacking_far_shards(object, far, &segments) == 0 {
             return targets;
         }
-        let mut candidates = self.candidates(&placement.cell, |node| placement.keepers.iter().any(|it| it.node == node));
+        let mut candidates =
+            self.candidates(&placement.cell, |node| placement.keepers.iter().any(|it| it.node == node));
         if far == Far::Input {
             let partners = partners(&grid, placement.cell.members.first().and_then(|&it| grid.segment_of(it)));
             let rank = |node| partners.iter().position(|&it| Some(it) == grid.segment_of(node));

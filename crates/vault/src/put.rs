@@ -60,7 +60,13 @@ struct Terms {
 }
 
 impl Terms {
-    fn of_input(definition: &str, window: Window, design: Option<Design>, fresh: Option<Freshness>, is_urgent: bool) -> Self {
+    fn of_input(
+        definition: &str,
+        window: Window,
+        design: Option<Design>,
+        fresh: Option<Freshness>,
+        is_urgent: bool,
+    ) -> Self {
         let (topic, copies) = (fresh.map(|it| it.topic), fresh.map_or(Copies::Unwanted, Copies::Fresh));
         let (purpose, definition) = (Purpose::Input { window }, Some(definition.to_owned()));
         Self { purpose, design, topic, copies, is_urgent, far: None, definition }
@@ -118,7 +124,8 @@ impl Vault {
             return self.put_lookup(chunks, window, design).await;
         }
         let far = table.intake.survives_segment.then_some(Far::Input);
-        self.put_with(chunks, Terms { far, ..Terms::of_input(&table.definition, window, design, fresh, is_urgent) }).await
+        self.put_with(chunks, Terms { far, ..Terms::of_input(&table.definition, window, design, fresh, is_urgent) })
+            .await
     }
 
     /// `put_by` for a lookup table, with shards on other segments. It is read for as long as it lasts, so its copies belong on flash.

@@ -41,7 +41,8 @@ pub fn serve(vault: &Vault) {
         let vault = inner.upgrade().map(Vault);
         async move {
             let (vault, whole) = (vault?, object.whole());
-            let restored = vault.restore_whole(&whole, protection, far, boxes_needed, |node| lost.contains(&node)).await;
+            let restored =
+                vault.restore_whole(&whole, protection, far, boxes_needed, |node| lost.contains(&node)).await;
             Some(restored.map(|whole| object.within(&whole)))
         }
     });
@@ -101,7 +102,8 @@ impl Vault {
         is_lost: impl Fn(NodeId) -> bool,
     ) -> Result<Object, VaultError> {
         // A pack with less than the whole would pass for a keeper of the other excerpts too.
-        let whole = self.restore_whole(&object.whole(), protection, None, self.boxes_needed(protection), is_lost).await?;
+        let whole =
+            self.restore_whole(&object.whole(), protection, None, self.boxes_needed(protection), is_lost).await?;
         Ok(object.within(&whole))
     }
 
@@ -181,7 +183,8 @@ impl Vault {
             (self.0.link.has_been_late(*node, Lateness::Costly), !placement.cell.members.contains(node), self.random())
         };
         if let Some(node) = keepers.filter(|node| link.is_up(*node) && !lost.contains(node)).min_by_key(rank) {
-            let call = link.call(node, RESTORE, Class::Repair, wire::encode(&(object, protection, far, boxes_needed, lost)));
+            let call =
+                link.call(node, RESTORE, Class::Repair, wire::encode(&(object, protection, far, boxes_needed, lost)));
             let airtime = link.airtime(link.grid().segment_of(node), object.whole().bytes);
             match timeout(RESTORE_WAIT_MAX + RESTORE_AIRTIMES_MAX * airtime, call)
                 .await
@@ -193,7 +196,8 @@ impl Vault {
                 None => self.0.link.note_late(node, Lateness::Costly),
             }
         }
-        let whole = self.restore_whole(&object.whole(), protection, far, boxes_needed, |node| lost.contains(&node)).await?;
+        let whole =
+            self.restore_whole(&object.whole(), protection, far, boxes_needed, |node| lost.contains(&node)).await?;
         Ok(object.within(&whole))
     }
 

@@ -102,7 +102,11 @@ impl Node {
         page.single("objects_exposed", "Those that are short of copies.", found.exposed);
         page.single("objects_unreadable", "Those that cannot be read until boxes come back.", found.unreadable);
         page.single("objects_lost", "Those that cannot be read even then.", found.lost);
-        page.single("objects_unspread", "Those that should outlast a segment, and would not.", found.unspread.values().sum());
+        page.single(
+            "objects_unspread",
+            "Those that should outlast a segment, and would not.",
+            found.unspread.values().sum(),
+        );
         page.family("copies_margin", "Further faults that every object survives.", "", [("", found.margin.into())]);
     }
 

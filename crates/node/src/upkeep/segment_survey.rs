@@ -114,7 +114,11 @@ impl SegmentSurvey {
         let generations = node.vault.roll_call_of(keepers.iter().copied(), Look::Memory).await;
         let away = keepers.into_iter().filter(|it| !generations.contains_key(it)).map(|it| (it, length(it))).collect();
         let objects = self.heads.values().map(|it| it.objects as usize).sum();
-        let extent = Extent { objects, position: self.heads.keys().next_back().map_or(0, |last| last + 1), far_tables: far_tables.clone() };
+        let extent = Extent {
+            objects,
+            position: self.heads.keys().next_back().map_or(0, |last| last + 1),
+            far_tables: far_tables.clone(),
+        };
         let mut survey = Survey::begin(&node.vault, s, extent, std::mem::take(&mut self.confirmed), generations, &away);
         let (mut harm, mut mends, mut due) =
             (Redundancy { margin: s.into(), ..Redundancy::default() }, Vec::new(), BTreeMap::new());
@@ -149,12 +153,9 @@ async fn objects_of(node: &Node, manifest: &Manifest) -> Option<Vec<(Owner, Obje
 }
 
 /// The most urgent objects. Equals come in another order each time, so that one which fails keeps no other waiting.
-fn plan(
-    node: &Node,
-    manifest: &Manifest,
-    shortfalls: Vec<Shortfall>,
-) -> Option<(Mend, Short)> {
-    let mut due = Vec::from_iter(shortfalls.into_iter().filter_map(|it| Some((it.repair?, it.margin, (it.object, it.far)))));
+fn plan(node: &Node, manifest: &Manifest, shortfalls: Vec<Shortfall>) -> Option<(Mend, Short)> {
+    let mut due =
+        Vec::from_iter(shortfalls.into_iter().filter_map(|it| Some((it.repair?, it.margin, (it.object, it.far)))));
     due.sort_by_cached_key(|&((urgency, _), margin, _)| (urgency, margin < 0, margin, node.catalog.context.random()));
     let &((urgency, _), margin, _) = due.first()?;
     let (mut mend, mut objects) =

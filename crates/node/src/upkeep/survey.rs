@@ -96,7 +96,8 @@ impl<'a> Survey<'a> {
         let is_same = generations == earlier.generations && extent.far_tables == earlier.far_tables;
         let since = earlier.sound_at.filter(|_| is_compact && is_same);
         let objects = if since.is_some() { earlier.objects.clone() } else { Vec::new() };
-        let confirmed = Confirmed { generations, objects, sound_at: Some(extent.position), far_tables: extent.far_tables };
+        let confirmed =
+            Confirmed { generations, objects, sound_at: Some(extent.position), far_tables: extent.far_tables };
         Self {
             vault,
             s,

@@ -169,7 +169,8 @@ impl Watcher<'_> {
         let away = grid.nodes().filter(|node| !generations.contains_key(node)).map(|it| (it, length(it))).collect();
         let state = self.lead.state(State::clone);
         let far_tables = super::far_tables(self.node, &state).await;
-        let extent = Extent { objects: state.object_count(), position: state.position(), far_tables: far_tables.clone() };
+        let extent =
+            Extent { objects: state.object_count(), position: state.position(), far_tables: far_tables.clone() };
         let mut survey = Survey::begin(vault, s, extent, std::mem::take(confirmed), generations, &away);
         let (objects, margin) = (state.object_count() as u64, s.into());
         let box_numbers = grid.nodes().map(|node| node.0).collect();
@@ -213,7 +214,13 @@ impl Watcher<'_> {
         is_complete.then_some(redundancy)
     }
 
-    async fn hear_stewards(&self, state: &State, far_tables: &BTreeSet<String>, away: &BTreeMap<NodeId, Duration>, redundancy: &mut Redundancy) {
+    async fn hear_stewards(
+        &self,
+        state: &State,
+        far_tables: &BTreeSet<String>,
+        away: &BTreeMap<NodeId, Duration>,
+        redundancy: &mut Redundancy,
+    ) {
         let mut by_segment = BTreeMap::<_, Vec<_>>::new();
         let listing = state.input().manifests().filter(|it| it.objects > 0);
         listing.for_each(|it| by_segment.entry(it.segment()).or_default().push(it));

@@ -1,6 +1,6 @@
 //! Backups and restores in simulated time, where they can take hours and meet expiry, sweeps and sealed manifests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -135,6 +135,10 @@ impl Site {
         let new = Self::empty(Grid::uniform(1, 3), self.started).await;
         let options = RestoreOptions { renames: vec![("n003".into(), "n000".into())], ..Default::default() };
         let restored = restore(files, &new.operator(stall), options).await.unwrap();
+        // As their spools would.
+        let boxes = BTreeSet::from([0, 1, 2].map(NodeId));
+        let intake = Intake::RollCall { presumed: boxes.clone(), without: boxes };
+        new.propose(input::Command::Intake { table: "t".into(), intake }).await;
         (new, restored)
     }
 }
@@ -143,7 +147,7 @@ impl Site {
 async fn sealed_input_outlasts_a_restore_of_an_hour_and_its_sources_go_on_through_other_boxes() {
     let (old, files) = (Site::in_service().await, Files::default());
     let before = old.state().await;
-    assert_eq!((before.input().manifests().count(), before.input().unsealed_files()), (3, 0));
+    assert_eq!((before.input().manifests().count(), before.input().unsealed_files()), (1, 0));
     let first = take(&files, &old.operator(Duration::ZERO), WITH_INPUT).await.unwrap();
     let second = take(&files, &old.operator(Duration::ZERO), WITH_INPUT).await.unwrap();
     assert_eq!((first.objects, second.objects, second.new_objects), (10, 10, 0));
@@ -151,7 +155,7 @@ async fn sealed_input_outlasts_a_restore_of_an_hour_and_its_sources_go_on_throug
     let (new, restored) = old.replaced(&files, 60 * MINUTE).await;
     assert!(restored.orphans.is_empty(), "{restored:?}");
     let after = new.state().await;
-    assert_eq!((after.input().manifests().count(), after.input().unsealed_files()), (3, 0));
+    assert_eq!((after.input().manifests().count(), after.input().unsealed_files()), (1, 0));
     for index in [-1, 0] {
         new.assert_output(&new.job(index, "", 0).await, [2, 3]).await;
     }
@@ -164,7 +168,8 @@ async fn sealed_input_outlasts_a_restore_of_an_hour_and_its_sources_go_on_throug
     new.assert_output(&new.ended(&last.id, 0).await, [2, 3]).await;
     assert_eq!(state.revisions("s", window(0)).count(), 1, "a current result ran again");
 
-    let job = Submit { job_id: "j".into(), sql: "sort t".into(), windows: vec![window(0).to_string()], ..Default::default() };
+    let job =
+        Submit { job_id: "j".into(), sql: "sort t".into(), windows: vec![window(0).to_string()], ..Default::default() };
     new.nodes[0].submit("test", job).await.unwrap();
     new.assert_output(&new.ended("j", 60).await, [2, 3]).await;
     assert_eq!(new.nodes[0].redundancy().await.unwrap().exposed, 0);
@@ -209,6 +214,6 @@ async fn a_backup_goes_on_from_a_later_point_when_its_input_expires_and_keeps_of
     let taken = take(&files, &site.operator(60 * MINUTE), WITH_INPUT).await.unwrap();
     assert!(taken.lost.is_empty());
     let (new, restored) = site.replaced(&files, Duration::ZERO).await;
-    assert_eq!(restored.objects, 3, "only the outputs are left");
+    assert_eq!(restored.objects, 3 * 2, "only the outputs are left, each with its header");
     new.assert_output(&new.job(1, "", 0).await, [2, 3]).await;
 }

@@ -98,5 +98,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     }
     let time = DateTime::from_timestamp_millis(taken_unix_ms).unwrap_or_default().format("%Y-%m-%dT%H:%M:%SZ");
     let readings = if has_input { "with" } else { "without" };
-    print(format_args!("restored {point}: the grid as of {time}, {readings} its readings, in {objects} objects of {bytes} bytes"))
+    print(format_args!(
+        "restored {point}: the grid as of {time}, {readings} its readings, in {objects} objects of {bytes} bytes"
+    ))
 }

@@ -30,6 +30,8 @@ const DOUBT_TIME: Duration = Duration::from_secs(60);
 pub struct BackupClient {
     client: Client,
     silent_at: Mutex<BTreeMap<String, Instant>>,
+    /// The last that answered. A status grows with the grid, so it is not fetched for every batch.
+    leader: Mutex<Option<String>>,
 }
 
 fn failed(error: Error) -> backup::Error {
@@ -45,13 +47,14 @@ fn opened<T: Cbor>(sealed: Bytes) -> backup::Result<T> {
 
 impl BackupClient {
     pub fn new(client: Client) -> Self {
-        Self { client, silent_at: Mutex::default() }
+        Self { client, silent_at: Mutex::default(), leader: Mutex::default() }
     }
 
     /// An error comes with whether the box itself gave it.
     async fn ask(&self, name: &str, method: Method, path: &str, body: Bytes) -> Result<Bytes, (bool, Error)> {
         let node = self.client.nodes.lock().iter().find(|it| it.name == name).cloned();
-        let node = node.ok_or_else(|| (false, Error::unavailable(format!("the cluster's folder has no box {name}"))))?;
+        let node =
+            node.ok_or_else(|| (false, Error::unavailable(format!("the cluster's folder has no box {name}"))))?;
         let request = self.client.request(&node, method, path).body(body).timeout(ANSWER_WAIT_MAX);
         let stalls = async {
             loop {
@@ -71,10 +74,14 @@ impl BackupClient {
     async fn ask_leader(&self, method: Method, path: &str, body: Bytes) -> backup::Result<Bytes> {
         let mut give_up = None;
         loop {
-            // A box that is cut off knows no leader, or an old one.
-            self.client.nodes.lock().rotate_left(usize::from(give_up.is_some()));
-            let status: api::Status = self.client.get("/v1/status", &()).await.map_err(failed)?;
-            let answer = match status.leader {
+            if give_up.is_some() || self.leader.lock().is_none() {
+                // A box that is cut off knows no leader, or an old one.
+                self.client.nodes.lock().rotate_left(usize::from(give_up.is_some()));
+                let status: api::Status = self.client.get("/v1/status", &()).await.map_err(failed)?;
+                *self.leader.lock() = status.leader;
+            }
+            let leader = self.leader.lock().clone();
+            let answer = match leader {
                 Some(leader) => self.ask(&leader, method.clone(), path, body.clone()).await.map_err(|(_, it)| it),
                 None => Err(Error::unavailable("the cluster has no leader")),
             };

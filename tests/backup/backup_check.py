@@ -1,6 +1,6 @@
 """Backs a grid up while its boxes fail, loses it, and restores it into others.
 
-Usage: drill.py PATH_TO_XORCAST. It needs SeaweedFS's `weed` on the PATH.
+Usage: backup_check.py PATH_TO_XORCAST. It needs SeaweedFS's `weed` on the PATH.
 """
 
 import datetime as dt
@@ -49,7 +49,9 @@ def readings(index: int, kw: int) -> str:
 
 def load(feeders: str, files: int, kw: int) -> str:
     """The result over so many files, whose values add up to `kw` for each meter."""
-    return f"feeder,n,kw\n{feeders[0]},{2 * files},{2 * kw}\n{feeders[1]},{files},{kw}\n"
+    return (
+        f"feeder,n,kw\n{feeders[0]},{2 * files},{2 * kw}\n{feeders[1]},{files},{kw}\n"
+    )
 
 
 def until(holds: Callable[[], object]) -> None:
@@ -91,11 +93,18 @@ class Grid:
         return self.ends(0, words)
 
     def node(self, number: int) -> Any:
-        return json.loads((ROOT / self.name / "cluster.json").read_text())["nodes"][number]
+        return json.loads((ROOT / self.name / "cluster.json").read_text())["nodes"][
+            number
+        ]
 
-    def call(self, method: str, path: str, via: int = 0, **more: Any) -> requests.Response:
+    def call(
+        self, method: str, path: str, via: int = 0, **more: Any
+    ) -> requests.Response:
         token = (ROOT / self.name / "admin.token").read_text().strip()
-        url, headers = self.node(via)["api"] + path, {"Authorization": f"Bearer {token}"}
+        url, headers = (
+            self.node(via)["api"] + path,
+            {"Authorization": f"Bearer {token}"},
+        )
         answer = requests.request(method, url, headers=headers, timeout=120, **more)
         assert answer.ok, answer.text
         return answer
@@ -110,7 +119,9 @@ class Grid:
         receipt = f"{hashlib.sha256(text.encode()).hexdigest()}  {kw}.csv\n"
         self.call("POST", "/v1/receipt", via, json={**place, "text": receipt})
         files = [{"name": f"{kw}.csv", "key": key}]
-        return self.call("POST", "/v1/ingest", via, json={**place, "files": files}).json()[0]
+        return self.call(
+            "POST", "/v1/ingest", via, json={**place, "files": files}
+        ).json()[0]
 
     def result(self, index: int, **more: object) -> tuple[str, str]:
         params = {"schedule": "s", "window": window(index), **more}
@@ -121,10 +132,15 @@ class Grid:
         jobs = self.get("/v1/jobs", limit=1000)
         ids = [it["job_id"] for it in jobs if it["state"] == "committed"]
         asked = {it: {"id": it, "provisional": "true"} for it in ids if it[0] != "."}
-        return {id: self.call("GET", "/v1/job/output", params=it).text for id, it in asked.items()}
+        return {
+            id: self.call("GET", "/v1/job/output", params=it).text
+            for id, it in asked.items()
+        }
 
     def history(self) -> str:
-        return self.call("POST", "/v1/sql", json={"sql": HISTORY, "to": window(WINDOWS)}).text
+        return self.call(
+            "POST", "/v1/sql", json={"sql": HISTORY, "to": window(WINDOWS - 1)}
+        ).text
 
     def audit(self) -> list[str]:
         return [it["what"] for it in self.get("/v1/audit", limit=1000)]
@@ -150,11 +166,16 @@ def start_bucket() -> Callable[[], object]:
     words += [f"-{it}.localSocket={ROOT}/{it}.sock" for it in ["filer", "s3"]]
     filer, s3 = (f"http://127.0.0.1:{ports[it]}" for it in ["filer", "s3"])
     os.environ.update(KEYS, AWS_ENDPOINT=s3, AWS_ALLOW_HTTP="true")
-    server = subprocess.Popen(words, cwd=ROOT, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    server = subprocess.Popen(
+        words, cwd=ROOT, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    )
     unittest.addModuleCleanup(server.wait)
     unittest.addModuleCleanup(server.kill)
     first = f"{filer}/buckets/copies/first"
-    return lambda: requests.post(first, files={"file": b"x"}, timeout=9).ok and requests.get(s3, timeout=9).status_code
+    return lambda: (
+        requests.post(first, files={"file": b"x"}, timeout=9).ok
+        and requests.get(s3, timeout=9).status_code
+    )
 
 
 def objects(folder: str) -> list[Path]:
@@ -168,6 +189,7 @@ class Drill(unittest.TestCase):
     history: str
     audit: list[str]
     later_id: str
+    old_disk: Path
     cursors: list[str]
 
     @classmethod
@@ -185,7 +207,9 @@ class Drill(unittest.TestCase):
         old.deliver(5, 2, 666)
         old.ok(f"schedule set --name s --sql s.sql --from {window(0)}")
         until(lambda: all(old.result(it, provisional="true") for it in range(WINDOWS)))
-        old.ok(f"table withdraw --table r --node n005 --window {window(2)} --file 666.csv")
+        old.ok(
+            f"table withdraw --table r --node n005 --window {window(2)} --file 666.csv"
+        )
         until(lambda: old.result(2)[1] == load("ab", 2, 102))
         old.ok("ingest --node n004 --table m m2.csv")
         old.ok(f"submit --job-id j --sql s.sql --window {window(1)} --output j.csv")
@@ -218,7 +242,9 @@ class Drill(unittest.TestCase):
         until(lambda: old.result(3)[1] == load("ab", 3, 110))
         cls.later_id = old.result(3)[0]
         cls.cursors.append(old.get("/v1/changes", schedule="s")["cursor"])
+        old.ok(f"submit --job-id late --sql s.sql --window {window(3)} --output j.csv")
         old.ok("cluster down")
+        cls.old_disk = ROOT / old.node(3)["data_dir"]
 
     def check_past(self, new: Grid) -> None:
         outputs = new.outputs()
@@ -227,9 +253,13 @@ class Drill(unittest.TestCase):
         self.assertEqual(new.result(0)[1], load("ab", 2, 100))
         self.assertEqual(new.history(), self.history)
         (ROOT / "other.sql").write_text("SELECT count(*) FROM r")
-        new.ends(3, f"submit --job-id j --sql other.sql --window {window(1)} --output j.csv")
+        new.ends(
+            3, f"submit --job-id j --sql other.sql --window {window(1)} --output j.csv"
+        )
         new.get("/v1/changes", schedule="s", cursor=self.cursors[0])
-        self.assertRaises(AssertionError, new.get, "/v1/changes", schedule="s", cursor=self.cursors[1])
+        self.assertRaises(
+            AssertionError, new.get, "/v1/changes", schedule="s", cursor=self.cursors[1]
+        )
         self.assertEqual(new.get("/v1/redundancy")["exposed"], 0)
 
     def test_a_smaller_grid_goes_on_after_damage_and_a_crash(self) -> None:
@@ -239,7 +269,11 @@ class Drill(unittest.TestCase):
         largest = max(objects("bad"), key=lambda it: it.stat().st_size)
         for file in [point, largest, ROOT / "bad/latest"]:
             whole = file.read_bytes()
-            for bad in [whole[:-2], whole[:9] + bytes([whole[9] ^ 1]) + whole[10:], None]:
+            for bad in [
+                whole[:-2],
+                whole[:9] + bytes([whole[9] ^ 1]) + whole[10:],
+                None,
+            ]:
                 file.unlink()
                 if bad is not None:
                     file.write_bytes(bad)
@@ -276,6 +310,16 @@ class Drill(unittest.TestCase):
         until(lambda: new.result(WINDOWS)[1] == load("cd", 2, 3))
         self.assertNotIn(self.later_id, new.outputs())
         self.assertNotEqual(new.result(WINDOWS)[0], f"s@{window(WINDOWS)}")
+        new.ok(f"submit --job-id late --sql s.sql --window {window(3)} --output j.csv")
+        self.assertEqual((ROOT / "j.csv").read_text(), load("cd", 3, 111))
+
+        new.ok("cluster fault wipe n003")
+        shutil.copytree(
+            self.old_disk, ROOT / new.node(3)["data_dir"], dirs_exist_ok=True
+        )
+        self.assertIn(
+            "belongs to the cluster", new.ends(4, "cluster fault restart n003")
+        )
         new.ok("cluster down")
 
     def test_another_grid_has_the_results_from_a_bucket_without_the_input(self) -> None:
@@ -284,7 +328,12 @@ class Drill(unittest.TestCase):
         new.ok("cluster down")
         new.ok("cluster up")
         self.check_past(new)
-        self.assertIn("expired", new.ends(4, f"submit --job-id k --sql s.sql --window {window(1)} --output k.csv"))
+        self.assertIn(
+            "expired",
+            new.ends(
+                4, f"submit --job-id k --sql s.sql --window {window(1)} --output k.csv"
+            ),
+        )
         new.deliver(1, 1, 9)
         new.deliver(1, WINDOWS, 1)
         until(lambda: new.result(WINDOWS, provisional="true"))
@@ -311,7 +360,9 @@ class LostSegment(unittest.TestCase):
         grid.ok("cluster fault wipe n006 n007 n008")
         grid.ok(f"{submit} dead")
         self.assertEqual((ROOT / "sum.csv").read_text(), "kw\n33\n")
-        self.assertIn("2 objects of table r would not yet outlast", grid.ends(4, "doctor"))
+        self.assertIn(
+            "2 objects of table r would not yet outlast", grid.ends(4, "doctor")
+        )
         grid.ok("cluster fault restart n006 n007 n008")
         grid.ok(f"{submit} empty")
         self.assertEqual((ROOT / "sum.csv").read_text(), "kw\n33\n")
