@@ -31,12 +31,12 @@ pub enum Far {
 impl Vault {
     /// Whether it can be read without its keepers that are `is_lost`, but not after the loss of some segment too. On a grid
     /// of one segment that counts only for a table which has asked for more.
-    pub fn is_unspread(&self, object: &Object, far: Far, is_lost: impl Fn(NodeId) -> bool) -> bool {
+    pub fn is_unspread(&self, object: &Object, far: Option<Far>, is_lost: impl Fn(NodeId) -> bool) -> bool {
         let (grid, segments) = (self.0.link.grid(), self.segments_of(object, &is_lost));
         let elsewhere = segments.len() - fullest(&segments).map_or(0, |(most, _)| most);
         elsewhere < object.placement.k.into()
             && margin(object, is_lost) >= 0
-            && (far == Far::Input || !grid.members.values().map(|it| it.segment).all_equal())
+            && (far == Some(Far::Input) || !grid.members.values().map(|it| it.segment).all_equal())
     }
 
     /// Whether boxes that are up could bring it nearer to that and its spares, without its keepers that are `is_lost`.

@@ -56,7 +56,8 @@ impl Redundancy {
     pub(crate) fn note_unspread(&mut self, owner: &Owner) {
         let whole = match owner {
             Owner::File { table, .. } | Owner::Lookup { table, .. } => format!("table {table}"),
-            _ => "old results".to_owned(),
+            Owner::Output { .. } | Owner::Volume { .. } => "results".to_owned(),
+            Owner::Manifest { .. } => "the catalog".to_owned(),
         };
         *self.unspread.entry(whole).or_default() += 1;
     }

@@ -183,7 +183,8 @@ impl<'a> Survey<'a> {
                     && !self.vault.is_in_place(&object, protection, boxes_needed, is_long_lost)
             }
         };
-        let is_unspread = far.is_some_and(|far| self.vault.is_unspread(&object, far, is_unconfirmed));
+        let is_unspread =
+            (far.is_some() || protection == Protection::Copies) && self.vault.is_unspread(&object, far, is_unconfirmed);
         if !is_exposed && lacking.is_empty() && !is_too_near && !is_unspread {
             return None;
         }

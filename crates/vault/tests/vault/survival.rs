@@ -124,7 +124,7 @@ async fn a_volume_that_would_no_longer_outlast_a_segment_is_spread_again() {
     let object = vault.put_volume(chunks(1, 30)).await.unwrap();
     let lost = BTreeSet::from_iter(keepers(&object).into_iter().filter(|&node| node >= 16).take(3).map(id));
     let is_lost = |node| lost.contains(&node);
-    assert!(margin(&object, is_lost) >= 1 && vault.is_unspread(&object, Far::Volume, is_lost));
+    assert!(margin(&object, is_lost) >= 1 && vault.is_unspread(&object, Some(Far::Volume), is_lost));
     cluster.kill(lost.iter().map(|node| usize::from(node.0)));
     settle().await;
     let restored = vault.restore_by_keeper(&object, Protection::Shards, Some(Far::Volume), 1, &lost).await.unwrap();
