@@ -86,7 +86,8 @@ impl TableData {
         let withdrawn = take(&mut self.withdrawn).into_iter();
         self.withdrawn = withdrawn.map(|((digest, holder), table)| ((digest, to.source(holder)), table)).collect();
         let shared = take(&mut self.shared).into_iter();
-        self.shared = shared.map(|(digest, is_by_time, holder)| (digest, is_by_time, to.source(holder))).collect();
+        self.shared =
+            shared.map(|(likeness, by_time, holder, sha256)| (likeness, by_time, to.source(holder), sha256)).collect();
         for window in Vec::from_iter(self.windows.keys().copied()) {
             let facts = &mut *self.windows[&window];
             facts.vouchers.renumber(|node| to.node(node));
