@@ -41,7 +41,7 @@ impl Vault {
 
     /// Whether boxes that are up could bring it nearer to that and its spares, without its keepers that are `is_lost`.
     pub fn lacks_far_shards(&self, object: &Object, far: Far, is_lost: impl Fn(NodeId) -> bool) -> bool {
-        self.has_too_high_k(object, far) || !self.far_targets(object, far, is_lost).is_empty()
+        self.has_too_high_k(object, far, &is_lost) || !self.far_targets(object, far, is_lost).is_empty()
     }
 
     /// Gives it those shards, under the same ID unless its `k` must fall. It fails if no box takes one.
@@ -51,7 +51,7 @@ impl Vault {
         object: Object,
         far: Far,
     ) -> Result<Object, VaultError> {
-        if self.has_too_high_k(&object, far) {
+        if self.has_too_high_k(&object, far, |_| false) {
             let Placement { cell, first_slot, .. } = &object.placement;
             let placed = self.place(content, cell, *first_slot, Failures::new()).await?;
             return Ok(self.add_far_shards(content, placed, far).await);
@@ -76,16 +76,22 @@ impl Vault {
     /// A box keeps one shard, so `k` must leave the boxes outside the largest segment enough.
     pub(crate) fn far_k_max(&self, far: Far) -> usize {
         let grid = self.0.link.grid();
-        let largest = grid.members.values().counts_by(|it| it.segment).into_values().max().unwrap_or(0);
-        match grid.members.len() - largest {
-            0 => K_MAX,
-            others => others.saturating_sub(self.far_spares(far)).clamp(1, K_MAX),
-        }
+        let k_max_on = |counts: &dyn Fn(NodeId) -> bool| {
+            let sizes = grid.members.iter().filter(|it| counts(*it.0)).counts_by(|it| it.1.segment);
+            match sizes.values().sum::<usize>() - sizes.values().max().unwrap_or(&0) {
+                0 => K_MAX,
+                others => others.saturating_sub(self.far_spares(far)).clamp(1, K_MAX),
+            }
+        };
+        let on_all = k_max_on(&|_| true);
+        // A volume has few spares, so it does without boxes that are down, unless that would double its flash.
+        let on_live = (far == Far::Volume).then(|| k_max_on(&|node| self.0.link.is_up(node)));
+        on_live.filter(|&k| 2 * k > on_all).map_or(on_all, |k| k.min(on_all))
     }
 
-    fn has_too_high_k(&self, object: &Object, far: Far) -> bool {
+    fn has_too_high_k(&self, object: &Object, far: Far, is_lost: impl Fn(NodeId) -> bool) -> bool {
         // Most have all their shards, and that is told without a walk of the grid.
-        self.lacking_far_shards(object, far, &self.segments_of(object, |_| false)) > 0
+        self.lacking_far_shards(object, far, &self.segments_of(object, is_lost)) > 0
             && usize::from(object.placement.k) > self.far_k_max(far)
     }
 
