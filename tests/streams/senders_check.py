@@ -528,6 +528,7 @@ class Mqtt(unittest.TestCase):
         (ROOT / "broker.conf").write_text(
             f"listener {port} 127.0.0.1\nallow_anonymous true\nuser {getpass.getuser()}\n"
             "persistence true\nautosave_on_changes true\nautosave_interval 1\n"
+            "max_inflight_messages 0\nmax_queued_messages 0\nlog_dest none\n"
         )
 
         def start(*command: str) -> subprocess.Popen[str]:
@@ -579,6 +580,8 @@ class Mqtt(unittest.TestCase):
         publish(
             [
                 "23.5",
+                # A backlog of another window, which the next collector gets all at once.
+                *[f"broker,meter=a kw=1 {START - 1}"] * 3000,
                 *(
                     f"broker,meter={meter} kw=1 {START + it}"
                     for it in range(20, 40)

@@ -27,6 +27,9 @@ const CLIENT_ID_FILE: &str = ".client-id";
 const MESSAGE_BYTES_MAX: usize = 1 << 20;
 /// That wait for a sync, and share one.
 const MESSAGES_MAX: usize = 128;
+/// An acknowledgement for every number that a message can have, and a subscription. With less room, `keep` could wait
+/// for `listen` while that waits for it.
+const REQUESTS_MAX: usize = 1 << 16;
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -81,7 +84,7 @@ pub async fn collect(args: Args) -> Result<()> {
     let lock = File::open(&folder)?;
     lock.try_lock().map_err(|_| bad_file(&folder)("another collector writes here: give this one a --source"))?;
 
-    let (client, events) = AsyncClient::new(options(&args, &folder)?, 2 * MESSAGES_MAX);
+    let (client, events) = AsyncClient::new(options(&args, &folder)?, REQUESTS_MAX);
     let ((sender, messages), connection) = (mpsc::channel(MESSAGES_MAX), Cell::new(0));
     tokio::select! {
         outcome = listen(&args, &client, events, &connection, sender) => outcome,
