@@ -45,5 +45,8 @@ With `--segments 4 --nodes-per-segment 10 -s 3 --mbps 10 --rows 10000` there are
 The first version moved 4 MiB at a time, in the catalog's order. That order is by box, so one segment worked and the others idled, and the gap would have grown with the grid.
 It also fetched the grid's status for each batch, to find the leader. A second backup moves no object, and took 0.6 s.
 
+With 72,000 tiny files on 8 x 3 boxes, each command took about 0.3 ms of the operator's CPU for a file. So a day of 400 boxes, which is 576,000 files, would take 3 minutes of it, and the air stays the limit.
+That size has not been run. A restore has all files' listings in memory at once.
+
 An object crosses its segment to the box that is asked, but for what that box has. On real boxes it crosses again on its way out, which the emulator does not count.
 Reading each chunk from its holder would save the first crossing. It was not built, as the operator's program would have to decode shards.
