@@ -155,7 +155,7 @@ class Psql(unittest.TestCase):
             r"(?s)^meter\|text.*It's\|bigint.*boolean\|\|not null",
         )
         self.assertIn("Did not find", psql(r"\d nothing"))
-        self.assertIn("ERROR", psql("SELECT count(*) FROM pg_index"))
+        self.assertEqual(psql("SELECT count(*) FROM pg_index"), "0\n")
         self.assertRegex(psql("SELECT * FROM pg_catalog.pg_locks"), "^ERROR.*pg_locks")
 
     def test_refusals_leave_the_session_usable(self) -> None:
@@ -165,7 +165,7 @@ class Psql(unittest.TestCase):
             ("SELECT * FROM nothing", "no table nothing"),
             ("SELECT * FROM r", "which windows"),
             ("DROP TABLE r", "only reads"),
-            ("COPY (SELECT 1) TO STDOUT", "the only form of COPY .*use SELECT"),
+            ("COPY r TO 'r.csv'", "the forms of COPY"),
             ("SET TIME ZONE 'Europe/Paris'", "always UTC"),
             ("SET statement_timeout = soon", "whole number"),
             ("SET work_mem = 1", "no setting"),

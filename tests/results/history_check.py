@@ -219,6 +219,7 @@ class Queries(unittest.TestCase):
         xorcast("table create --schema twice.sql")
         for index, meters in [(0, range(4)), (1, range(4)), (1, range(3, -1, -1))]:
             deliver(index, meters, "twice")
+        self.assertEqual(len(set(rows("SELECT * FROM twice LIMIT 6"))), 6)
         # All of the table would take in the windows that its source still owes.
         with self.assertRaisesRegex(AssertionError, "not complete"):
             rows("SELECT * FROM twice LIMIT 9")

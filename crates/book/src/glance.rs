@@ -56,3 +56,10 @@ impl WithFiles<'_> {
         Ok(input.map(|input| Glance { job, input, read }))
     }
 }
+
+impl State {
+    /// That of a [`Glance`], however large the input is.
+    pub fn pin_digest(&self, submission: &Submission) -> Result<Digest, Refusal> {
+        Ok(Glance::digest(&Self { position: self.position + 1, ..self.clone() }.pin(submission)?))
+    }
+}

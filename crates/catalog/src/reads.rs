@@ -78,6 +78,8 @@ reads! {
     23 fn audit(0 before: Option<Position>, 1 limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);
     24 fn unlisted(0 ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
     61 fn glance(0 submission: Box<Submission>) -> Result<Option<Glance>, Refusal> = |state| state.glance(*submission);
+    65 fn pin_digest(0 submission: Box<Submission>) -> Result<xorcast_model::Digest, Refusal> =
+        |state| state.pin_digest(&submission);
     62 fn yardsticks(0 table: String, 1 results: Vec<(Edition, bool)>) -> Option<Yardsticks> =
         |state| state.yardsticks(&table, &results);
     63 fn definitions() -> (Vec<Table>, Vec<RankedSchedule>) = |state| (state.input().tables(), state.ranked_schedules());

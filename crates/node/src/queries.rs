@@ -19,6 +19,7 @@ use xorcast_model::{Digest, JobError, NodeId, Window, wire};
 use xorcast_schedule::ResultColumns;
 
 use crate::jobs::{DEFAULT_DEADLINE, parse_windows};
+use crate::snapshots::Input;
 use crate::trial::{Numbering, Outlining, Typing};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
@@ -144,6 +145,18 @@ impl Node {
             _ = reply.send(outcome);
         });
         replied.await.map_err(|_| Error::unavailable("this box is shutting down"))?
+    }
+
+    /// What a query would pin now, if it reads a table.
+    pub(crate) async fn input_of(&self, who: &str, request: api::Sql) -> Result<Option<Input>> {
+        let study = self.study(&request.sql, request.format).await?;
+        if study.outline.tables.is_empty() {
+            return Ok(None);
+        }
+        let asked = Digest::of(&wire::encode(&(&study.outline.scans, &request.from, &request.to, &request.windows)));
+        let prepared = self.prepare(who, study, request, Following::Attached).await?;
+        let found = self.catalog.pin_digest(prepared.submission.clone().into(), self.deadline()).await?;
+        Ok(Some(Input { asked, found: found.map_err(|refusal| self.refusal(&prepared, refusal))? }))
     }
 
     /// `None` leaves it to a job.

@@ -37,7 +37,7 @@ impl Node {
             let Some(last) = page.last() else { break };
             before = last.window;
         }
-        Ok(None)
+        Ok((stored >= rows.max(1) && self.has_rows(who, table, rows, &chosen).await?).then_some(chosen))
     }
 
     async fn has_rows(&self, who: &str, table: &str, rows: u64, windows: &BTreeSet<Window>) -> Result<bool> {

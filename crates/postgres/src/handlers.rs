@@ -25,7 +25,7 @@ use crate::parameters::{Types, Value};
 use crate::promise::Promise;
 use crate::session::Session;
 use crate::settings::SERVER_VERSION;
-use crate::statement::{self, Statement};
+use crate::statement::{self, Statement, Text};
 use crate::{code, error, fatal, parameters, report};
 
 /// Each holds its answer in a file until all are sent.
@@ -40,6 +40,10 @@ pub struct Prepared {
 }
 
 impl Prepared {
+    fn new(statement: Statement) -> Self {
+        Self { statement, promised: Arc::default(), inferred: Arc::default() }
+    }
+
     fn promise_of(&self, fields: &[FieldInfo]) -> Promise {
         Promise::of(fields, matches!(&self.statement, Statement::Query(text) if text.has_values()))
     }
@@ -116,8 +120,14 @@ impl Session {
         if let Statement::RollbackTo(_) = statement {
             client.set_transaction_status(TransactionStatus::Transaction);
         }
-        if let Statement::Deallocate(only) = statement {
-            self.held.lock().deallocate(only.as_ref()).iter().for_each(|name| client.portal_store().rm_statement(name));
+        let freed = match statement {
+            Statement::Deallocate(only) => self.held.lock().deallocate(only.as_ref()),
+            Statement::DiscardAll => self.held.lock().deallocate(None),
+            _ => Vec::new(),
+        };
+        freed.iter().for_each(|name| client.portal_store().rm_statement(name));
+        if let Statement::Close(Some(name)) = statement {
+            client.portal_store().rm_portal(name);
         }
         Ok(response)
     }
@@ -168,14 +178,13 @@ impl QueryParser for Parser {
         if statements.len() > 1 {
             return Err(error(code::BAD_SQL, "only one statement can be prepared at a time"));
         }
-        Ok(statements.pop().map(|statement| Prepared { statement, promised: Arc::default(), inferred: Arc::default() }))
+        Ok(statements.pop().map(Prepared::new))
     }
 
     fn get_parameter_types(&self, prepared: &Prepared) -> PgWireResult<Vec<Type>> {
-        let count = if let Statement::Query(text) | Statement::Insert(text) = &prepared.statement {
-            text.parameter_count()
-        } else {
-            0
+        let count = match &prepared.statement {
+            Statement::Insert(text) => text.parameter_count(),
+            other => other.query().map_or(0, Text::parameter_count),
         };
         Ok(vec![Type::TEXT; count])
     }
@@ -235,6 +244,15 @@ impl ExtendedQueryHandler for Session {
     {
         let (prepared, values) = (&portal.statement.statement, self.values(portal).await?);
         let response = self.respond(client, &prepared.statement, &values, &portal.result_column_format).await?;
+        // A cursor is a portal too, which psycopg has described.
+        if let Statement::Declare(name, ..) = &prepared.statement {
+            let fetch = StoredStatement::new(
+                String::new(),
+                Prepared::new(Statement::Fetch(name.clone(), usize::MAX)),
+                Vec::new(),
+            );
+            client.portal_store().put_portal(Arc::new(Portal::new_cursor(name.clone(), Arc::new(fetch))));
+        }
         if let (Response::Query(rows), Some(promised)) = (&response, *prepared.promised.lock()) {
             promised.check(prepared.promise_of(&rows.row_schema))?;
         }
@@ -250,7 +268,11 @@ impl ExtendedQueryHandler for Session {
         PgWireError: From<C::Error>,
     {
         let portal = match client.portal_store().get_portal(message.name.as_deref().unwrap_or(DEFAULT_NAME)) {
-            Some(Entry::Value(portal)) if matches!(portal.statement.statement.statement, Statement::Query(_)) => portal,
+            Some(Entry::Value(portal))
+                if matches!(portal.statement.statement.statement, Statement::Query(_) | Statement::Fetch(..)) =>
+            {
+                portal
+            }
             _ => return self._on_execute(client, Execute::new(message.name, 0)).await,
         };
         self.admit(&portal.statement.statement.statement)?;

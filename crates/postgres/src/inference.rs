@@ -32,11 +32,13 @@ pub async fn infer(text: &Text, given: &[Option<Type>], settings: &Settings, nod
         let ask = async |asked: &[usize]| -> PgWireResult<Option<Inferred>> {
             let mut literals = Vec::from_iter((0..text.parameter_count()).map(|at| types.null(at)));
             asked.iter().for_each(|&at| literals[at] = name(at));
-            let found =
-                match node.parameter_types(&catalog::resolve(text.fill(&literals, settings)?, node).await?).await {
-                    Err(problem) if problem.kind == ErrorKind::Invalid => return Ok(None),
-                    found => found.map_err(refusal)?,
-                };
+            let found = match node
+                .parameter_types(&catalog::resolve(text.fill(&literals, settings)?, settings, node).await?)
+                .await
+            {
+                Err(problem) if problem.kind == ErrorKind::Invalid => return Ok(None),
+                found => found.map_err(refusal)?,
+            };
             Ok(Some(asked.iter().filter_map(|&at| Some((at, type_of(found.get(&name(at))?)))).collect()))
         };
         let mut found = Inferred::new();

@@ -4,6 +4,9 @@
 mod answer;
 mod catalog;
 mod connection;
+mod copy_out;
+mod cursors;
+mod foreign;
 #[doc(hidden)]
 pub mod fuzz;
 mod handlers;
@@ -34,7 +37,8 @@ use xorcast_node::{ErrorKind, Node, trial};
 use self::answer::Answers;
 use self::session::Session;
 
-pub const TRIAL_KINDS: [trial::Kind; 2] = [trial::answer::<catalog::Survey>, trial::answer::<catalog::Translation>];
+pub const TRIAL_KINDS: [trial::Kind; 3] =
+    [trial::answer::<catalog::Qualifying>, trial::answer::<catalog::Survey>, trial::answer::<catalog::Translation>];
 
 /// Those that have not logged in. A full box can still be told to cancel.
 const STRANGERS_MAX: usize = 512;
@@ -95,15 +99,19 @@ mod code {
     pub const PROTOCOL_VIOLATION: &str = "08P01";
     pub const NOT_SUPPORTED: &str = "0A000";
     pub const INVALID_VALUE: &str = "22023";
+    pub const ACTIVE_TRANSACTION: &str = "25001";
     pub const READ_ONLY: &str = "25006";
     pub const NO_TRANSACTION: &str = "25P01";
     pub const FAILED_TRANSACTION: &str = "25P02";
     pub const NOT_AUTHORIZED: &str = "28000";
     pub const INVALID_PASSWORD: &str = "28P01";
+    pub const NO_CURSOR: &str = "34000";
     pub const NO_SAVEPOINT: &str = "3B001";
+    pub const NOT_REPEATABLE: &str = "40001";
     pub const BAD_SQL: &str = "42000";
     pub const NO_PRIVILEGE: &str = "42501";
     pub const UNDEFINED_OBJECT: &str = "42704";
+    pub const DUPLICATE_CURSOR: &str = "42P03";
     pub const TOO_MANY_CONNECTIONS: &str = "53300";
     pub const PAST_LIMIT: &str = "54000";
     pub const NOT_NOW: &str = "55000";

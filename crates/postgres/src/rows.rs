@@ -19,6 +19,8 @@ use xorcast_model::engine::Column;
 use crate::{code, error};
 
 const CHECKED: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
+/// PostgreSQL adds this to each type's modifier.
+const MODIFIER_OFFSET: i32 = 4;
 
 pub type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 /// Appends the value in a row that is not NULL.
@@ -40,6 +42,8 @@ pub fn fields(columns: &[Column], format: &Format) -> PgWireResult<Vec<FieldInfo
             type_of(&column.sql_type),
             format.format_for(index),
         )
+        .with_type_size(size_of_type(&type_of(&column.sql_type)))
+        .with_type_modifier(modifier(column))
     };
     Ok(columns.iter().enumerate().map(field).collect())
 }
@@ -60,6 +64,28 @@ pub fn type_of(sql_type: &str) -> Type {
         "TIMESTAMPTZ" => Type::TIMESTAMPTZ,
         _ => Type::TEXT,
     }
+}
+
+/// In bytes, or -1 if that varies.
+pub fn size_of_type(kind: &Type) -> i16 {
+    match *kind {
+        Type::BOOL => 1,
+        Type::INT2 => 2,
+        Type::INT4 | Type::FLOAT4 | Type::DATE => 4,
+        Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
+        Type::NAME => 64,
+        _ => -1,
+    }
+}
+
+/// A decimal's precision and scale.
+pub fn digits(column: &Column) -> Option<(i32, i32)> {
+    let (precision, scale) = column.sql_type.strip_prefix("DECIMAL(")?.strip_suffix(')')?.split_once(", ")?;
+    precision.parse().ok().zip(scale.parse().ok().filter(|&it| it >= 0))
+}
+
+pub fn modifier(column: &Column) -> i32 {
+    digits(column).map_or(-1, |(precision, scale)| (precision << 16 | scale) + MODIFIER_OFFSET)
 }
 
 pub fn one_text(fields: Vec<FieldInfo>, value: &str) -> PgWireResult<QueryResponse> {

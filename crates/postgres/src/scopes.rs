@@ -4,7 +4,9 @@
 
 use pgwire::error::PgWireResult;
 use pgwire::messages::response::TransactionStatus;
+use xorcast_node::Snapshot;
 
+use crate::cursors::Cursors;
 use crate::settings::Settings;
 use crate::writes::Pending;
 use crate::{code, error};
@@ -21,6 +23,9 @@ pub struct Scopes {
     /// Oldest first, each with the batches of rows that had been added.
     savepoints: Vec<(String, Settings, usize)>,
     pub pending: Pending,
+    pub cursors: Cursors,
+    /// What it has read, under REPEATABLE READ.
+    pub snapshot: Snapshot,
     must_close_portals: bool,
 }
 
@@ -44,6 +49,7 @@ impl Scopes {
         let is_sound = !self.has_failed();
         if is_sound {
             self.committed = self.now.clone();
+            self.committed.isolation = None;
         }
         self.roll_back();
         is_sound
@@ -52,7 +58,7 @@ impl Scopes {
     pub fn roll_back(&mut self) {
         (self.now, self.block, self.must_close_portals) = (self.committed.clone(), None, true);
         self.savepoints.clear();
-        self.pending = Pending::default();
+        (self.pending, self.cursors, self.snapshot) = Default::default();
     }
 
     pub fn save(&mut self, name: &str) -> PgWireResult<()> {
@@ -104,6 +110,7 @@ impl Scopes {
     }
 
     pub fn close_portals(&mut self) {
+        self.cursors = Cursors::default();
         self.must_close_portals = true;
     }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use pgwire::api::portal::Format;
-use pgwire::api::results::{FieldInfo, Response, Tag};
+use pgwire::api::results::{FieldInfo, QueryResponse, Response, Tag};
 use pgwire::api::{ClientInfo, ConnectionGuard, ConnectionHandle, PidSecretKeyGenerator, Type};
 use pgwire::error::{PgWireError, PgWireResult};
+use pgwire::messages::response::TransactionStatus;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, SetOnce};
 use tokio::time::timeout;
@@ -20,10 +21,10 @@ use crate::held::Held;
 use crate::inference::{self, Inferred};
 use crate::parameters::Value;
 use crate::scopes::Scopes;
-use crate::settings::Settings;
+use crate::settings::{Isolation, Settings};
 use crate::statement::{Statement, Text};
 use crate::writes::Copying;
-use crate::{SESSIONS_MAX, Server, code, error, fatal, refusal, rows, untyped};
+use crate::{SESSIONS_MAX, Server, code, copy_out, error, fatal, refusal, rows, untyped};
 
 pub struct Session {
     pub server: Arc<Server>,
@@ -69,8 +70,10 @@ impl Session {
         self.server.tokens.admit(&token, role).map_err(refusal)?;
         let full = |_| fatal(code::TOO_MANY_CONNECTIONS, format!("this box has {SESSIONS_MAX} sessions: try another"));
         let _place = self.server.sessions.clone().try_acquire_owned().map_err(full)?;
-        *self.scopes.lock() = Scopes::new(Settings::at_login(client.metadata())?);
-        let (pid, key) = self.server.cancel_keys.generate(client);
+        let (mut settings, (pid, key)) =
+            (Settings::at_login(client.metadata())?, self.server.cancel_keys.generate(client));
+        settings.pid = pid;
+        *self.scopes.lock() = Scopes::new(settings);
         client.set_pid_and_secret_key(pid, key.clone());
         let (canceller, _registered) = self.server.cancellers.register(pid, key);
         _ = self.login.set(Login { token, role, user, canceller, _registered, _place });
@@ -114,7 +117,7 @@ impl Session {
     /// Gives the caller's name, if the statement may run now.
     pub fn admit(&self, statement: &Statement) -> PgWireResult<String> {
         let own = self.login.get().map_or(Role::Analyst, |login| login.role);
-        let caller = self.holder(if let Statement::Query(_) = statement { Role::Analyst } else { own })?;
+        let caller = self.holder(if statement.query().is_some() { Role::Analyst } else { own })?;
         if self.scopes.lock().has_failed()
             && !matches!(statement, Statement::Commit | Statement::Rollback | Statement::RollbackTo(_))
         {
@@ -128,7 +131,7 @@ impl Session {
         if let Statement::Insert(text) = statement {
             return self.infer_insert(text).await;
         }
-        let Statement::Query(text) = statement else { return Ok(Inferred::new()) };
+        let Some(text) = statement.query() else { return Ok(Inferred::new()) };
         let settings = self.scopes.lock().now.clone();
         inference::infer(text, given, &settings, &self.server.node).await
     }
@@ -150,6 +153,7 @@ impl Session {
                 &self.server.node.columns_of(&self.sql(text, values).await?).await.map_err(refusal)?,
                 format,
             ),
+            Statement::Fetch(name, _) => self.scopes.lock().cursors.fields(name),
             Statement::Show(name) => rows::fields(&[rows::text_column(name)], format),
             _ => Ok(Vec::new()),
         }
@@ -164,7 +168,31 @@ impl Session {
     ) -> PgWireResult<(Response, Vec<String>)> {
         let who = self.admit(statement)?;
         match statement {
-            Statement::Query(text) => self.query(&who, self.sql(text, values).await?, format).await,
+            Statement::Query(text) => {
+                self.query(&who, text, values, format).await.map(|(rows, notices)| (Response::Query(rows), notices))
+            }
+            Statement::CopyOut(text, layout) => {
+                let format = if layout.is_binary { Format::UnifiedBinary } else { Format::UnifiedText };
+                let (rows, notices) = self.query(&who, text, values, &format).await?;
+                Ok((Response::CopyOut(copy_out::response(rows, layout.clone())), notices))
+            }
+            Statement::Declare(name, own, translated) => {
+                self.scopes.lock().cursors.check_room(name)?;
+                let is_foreign = self.scopes.lock().now.is_of_foreign_server();
+                let text = if is_foreign { translated.as_ref().map_err(|what| not_for_foreign(what))? } else { own };
+                let (rows, notices) = self.query(&who, text, values, &Format::UnifiedText).await?;
+                self.scopes.lock().cursors.add(name.clone(), rows);
+                Ok((done("DECLARE CURSOR"), notices))
+            }
+            Statement::Fetch(..) if !matches!(format, Format::UnifiedText) => {
+                Err(error(code::NOT_SUPPORTED, "a cursor gives text"))
+            }
+            Statement::Fetch(name, count) => {
+                self.change(|scopes| scopes.cursors.fetch(name, *count).map(Response::Query))
+            }
+            Statement::Close(Some(name)) => {
+                self.change(|scopes| scopes.cursors.close(name).map(|()| done("CLOSE CURSOR")))
+            }
             Statement::Insert(text) => self.insert(text, values).await,
             Statement::Copy(target, layout) => Ok((self.begin_copy(target, layout).await?, Vec::new())),
             Statement::Show(name) => {
@@ -185,8 +213,20 @@ impl Session {
                 scopes.now = scopes.at_login.clone();
                 Ok(done("RESET"))
             }),
-            Statement::Begin => self.change(|scopes| {
+            Statement::DiscardAll => self.change(|scopes| {
+                if scopes.status() != TransactionStatus::Idle {
+                    return Err(error(code::ACTIVE_TRANSACTION, "DISCARD ALL cannot run in a transaction"));
+                }
+                scopes.now = scopes.at_login.clone();
+                Ok(done("DISCARD ALL"))
+            }),
+            Statement::SetTransaction(level) => self.change(|scopes| {
+                scopes.now.isolation = level.or(scopes.now.isolation);
+                Ok(done("SET"))
+            }),
+            Statement::Begin(level) => self.change(|scopes| {
                 scopes.begin();
+                scopes.now.isolation = level.or(scopes.now.isolation);
                 Ok(Response::TransactionStart(Tag::new("BEGIN")))
             }),
             Statement::Commit => {
@@ -205,7 +245,7 @@ impl Session {
                 scopes.roll_back_to(name)?;
                 Ok(Response::TransactionStart(Tag::new("ROLLBACK")))
             }),
-            Statement::CloseAll => self.change(|scopes| {
+            Statement::Close(None) => self.change(|scopes| {
                 scopes.close_portals();
                 Ok(done("CLOSE CURSOR ALL"))
             }),
@@ -221,14 +261,32 @@ impl Session {
         Ok((change(&mut self.scopes.lock())?, Vec::new()))
     }
 
+    async fn answer(&self, who: &str, request: api::Sql, is_repeatable: bool) -> PgWireResult<Answer> {
+        if !is_repeatable {
+            return self.server.node.answer(who, request).await.map_err(refusal);
+        }
+        let mut snapshot = self.scopes.lock().snapshot.clone();
+        let answer = Box::pin(self.server.node.answer_in(&mut snapshot, who, request)).await.map_err(refusal)?;
+        self.scopes.lock().snapshot = snapshot;
+        answer.ok_or_else(|| error(code::NOT_REPEATABLE, "what this transaction has read has changed: run it again"))
+    }
+
     /// The job writes Parquet, which keeps each value in its type.
-    async fn query(&self, who: &str, sql: String, format: &Format) -> PgWireResult<(Response, Vec<String>)> {
-        let Settings { provisional, from, to, statement_timeout, .. } = self.scopes.lock().now.clone();
+    async fn query(
+        &self,
+        who: &str,
+        text: &Text,
+        values: &[Value],
+        format: &Format,
+    ) -> PgWireResult<(QueryResponse, Vec<String>)> {
+        let (sql, settings) = (self.sql(text, values).await?, self.scopes.lock().now.clone());
+        let is_repeatable = settings.isolation() == Isolation::RepeatableRead;
+        let Settings { provisional, from, to, statement_timeout, .. } = settings;
         let request = api::Sql { sql, from, to, provisional, format: OutputFormat::Parquet, ..api::Sql::default() };
         let limit = if statement_timeout.is_zero() { Duration::MAX } else { statement_timeout };
-        let answer = timeout(limit, self.server.node.answer(who, request)).await;
+        let answer = timeout(limit, self.answer(who, request, is_repeatable)).await;
         let answer = answer.map_err(|_| error(code::CANCELLED, "the query was cancelled, by statement_timeout"))?;
-        let Answer { columns, notices, mut file } = answer.map_err(refusal)?;
+        let Answer { columns, notices, mut file } = answer?;
         let mut parquet = tokio::fs::File::from_std(tempfile::tempfile_in(&self.server.answers.dir)?);
         while let Some(piece) = file.pieces.try_next().await.map_err(refusal)? {
             self.server.node.disk_reserve().admit(piece.len())?;
@@ -236,8 +294,13 @@ impl Session {
         }
         parquet.flush().await?;
         let rows = self.server.answers.of_parquet(rows::fields(&columns, format)?, parquet.into_std().await);
-        Ok((Response::Query(rows), notices))
+        Ok((rows, notices))
     }
+}
+
+fn not_for_foreign(what: &str) -> PgWireError {
+    let advice = "have PostgreSQL compute it, over a subquery with OFFSET 0";
+    error(code::NOT_SUPPORTED, format!("{what} may not mean here what it does in PostgreSQL: {advice}"))
 }
 
 fn done(command: &str) -> Response {

@@ -6,31 +6,59 @@ use std::time::Duration;
 use pgwire::error::PgWireResult;
 use xorcast_model::Window;
 
+use crate::catalog::{DEFAULT_SCHEMA, result_schemas};
+use crate::parameters::quoted;
 use crate::{code, error};
 
 /// Clients choose what to send by this number.
 pub const SERVER_VERSION: &str = concat!("16.0 (xorcast ", env!("CARGO_PKG_VERSION"), ")");
 /// Some tools can name a database, and set nothing.
 const PROVISIONAL_DATABASE: &str = "provisional";
+/// Any other name will do for the first.
+pub const DATABASES: [&str; 2] = ["xorcast", PROVISIONAL_DATABASE];
 /// Each has its value, and then the other spellings of that.
 const FIXED: [(&str, &[&str]); 13] = [
     ("client_encoding", &["UTF8", "utf-8", "unicode"]),
     ("datestyle", &["ISO, MDY", "iso"]),
+    ("default_table_access_method", &["heap"]),
     ("default_transaction_read_only", &["on"]),
     ("integer_datetimes", &["on"]),
     ("intervalstyle", &["postgres"]),
-    ("search_path", &["public"]),
+    ("max_identifier_length", &["63"]),
     ("server_encoding", &["UTF8"]),
     ("server_version", &[SERVER_VERSION]),
     ("server_version_num", &["160000"]),
     ("standard_conforming_strings", &["on"]),
     ("timezone", &["UTC", "etc/utc", "gmt"]),
-    ("transaction_isolation", &["read committed"]),
     ("transaction_read_only", &["on"]),
 ];
 const REQUEST_ID_BYTES_MAX: usize = 255;
 /// These are only remembered.
 const IDLE: [&str; 2] = ["application_name", "extra_float_digits"];
+
+const SEARCH_PATH_BYTES_MAX: usize = 255;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Isolation {
+    #[default]
+    ReadCommitted,
+    RepeatableRead,
+}
+
+impl Isolation {
+    /// The level that these words name, if any. Queries that see one state of the log are serializable too.
+    pub fn among(words: &[&str]) -> Option<Self> {
+        words.iter().find_map(|&word| match word {
+            "committed" | "uncommitted" => Some(Self::ReadCommitted),
+            "repeatable" | "serializable" => Some(Self::RepeatableRead),
+            _ => None,
+        })
+    }
+
+    pub fn name(self) -> &'static str {
+        if self == Self::ReadCommitted { "read committed" } else { "repeatable read" }
+    }
+}
 
 #[derive(Clone, Default)]
 pub struct Settings {
@@ -41,16 +69,24 @@ pub struct Settings {
     pub request_id: Option<String>,
     /// Zero means none.
     pub statement_timeout: Duration,
+    /// Of this transaction, if it has named one.
+    pub isolation: Option<Isolation>,
+    default_isolation: Isolation,
+    search_path: Option<String>,
+    database: String,
+    pub pid: i32,
     idle: BTreeMap<String, String>,
 }
 
 impl Settings {
     /// Takes `-c name=value` from the parameter `options`. The server's answer tells the client of the fixed settings.
     pub fn at_login(parameters: &HashMap<String, String>) -> PgWireResult<Self> {
-        let provisional = parameters.get("database").is_some_and(|name| name == PROVISIONAL_DATABASE);
-        let mut settings = Self { provisional, ..Self::default() };
+        let database = shortened(parameters.get("database").map_or(DATABASES[0], String::as_str));
+        let mut settings = Self { provisional: database == PROVISIONAL_DATABASE, database, ..Self::default() };
         let own = parameters.iter().filter(|(name, _)| {
-            name.starts_with("xorcast.") || *name == "statement_timeout" || IDLE.contains(&name.as_str())
+            name.starts_with("xorcast.")
+                || ["search_path", "statement_timeout"].contains(&name.as_str())
+                || IDLE.contains(&name.as_str())
         });
         own.into_iter().try_for_each(|(name, value)| settings.set(name, value))?;
         for option in
@@ -63,6 +99,31 @@ impl Settings {
         Ok(settings)
     }
 
+    pub fn isolation(&self) -> Isolation {
+        self.isolation.unwrap_or(self.default_isolation)
+    }
+
+    /// Those of the search path that have tables.
+    pub fn schemas(&self) -> Vec<String> {
+        let named = self.search_path.as_deref().unwrap_or(DEFAULT_SCHEMA).split(',');
+        let named = named.map(|it| it.trim().trim_matches('"').to_lowercase());
+        named.filter(|name| name == DEFAULT_SCHEMA || result_schemas().any(|it| it == name)).collect()
+    }
+
+    /// `postgres_fdw` sets this first, whatever it calls itself.
+    pub fn is_of_foreign_server(&self) -> bool {
+        self.search_path.as_deref() == Some("pg_catalog")
+    }
+
+    /// The value of a function that tells of the session.
+    pub fn call(&self, function: &str) -> String {
+        match function {
+            "current_database" => quoted(&self.database),
+            "current_schema" => self.schemas().first().map_or("NULL::VARCHAR".into(), |it| quoted(it)),
+            _ => format!("({})", self.pid),
+        }
+    }
+
     pub fn get(&self, name: &str) -> PgWireResult<String> {
         Ok(match name {
             "xorcast.provisional" => if self.provisional { "on" } else { "off" }.into(),
@@ -70,6 +131,9 @@ impl Settings {
             "xorcast.to" => self.to.clone().unwrap_or_default(),
             "xorcast.request_id" => self.request_id.clone().unwrap_or_default(),
             "statement_timeout" => format!("{}ms", self.statement_timeout.as_millis()),
+            "search_path" => self.search_path.as_deref().unwrap_or(DEFAULT_SCHEMA).into(),
+            "transaction_isolation" => self.isolation().name().into(),
+            "default_transaction_isolation" => self.default_isolation.name().into(),
             _ if IDLE.contains(&name) => self.idle.get(name).cloned().unwrap_or_default(),
             _ => fixed(name)?[0].into(),
         })
@@ -96,6 +160,18 @@ impl Settings {
             "statement_timeout" => {
                 let problem = || invalid(format!("{name} is a whole number of ms, s, min or h"));
                 self.statement_timeout = duration(value).ok_or_else(problem)?;
+            }
+            "search_path" if value.len() > SEARCH_PATH_BYTES_MAX => {
+                return Err(invalid(format!("{name} may have {SEARCH_PATH_BYTES_MAX} bytes")));
+            }
+            "search_path" => self.search_path = Some(value.to_owned()),
+            "transaction_isolation" | "default_transaction_isolation" => {
+                let level = Isolation::among(&Vec::from_iter(value.to_lowercase().split_whitespace()));
+                let level = level.ok_or_else(|| invalid(format!("{name} is read committed or repeatable read")))?;
+                match name {
+                    "transaction_isolation" => self.isolation = Some(level),
+                    _ => self.default_isolation = level,
+                }
             }
             _ if IDLE.contains(&name) => _ = self.idle.insert(name.into(), shortened(value)),
             _ if fixed(name)?.iter().any(|spelling| spelling.eq_ignore_ascii_case(value)) => {}
@@ -124,7 +200,7 @@ fn duration(text: &str) -> Option<Duration> {
 
 fn fixed(name: &str) -> PgWireResult<&'static [&'static str]> {
     let unknown = || {
-        let ours = "xorcast.provisional, xorcast.from, xorcast.to and statement_timeout";
+        let ours = "xorcast.provisional, xorcast.from, xorcast.to, search_path and statement_timeout";
         error(code::UNDEFINED_OBJECT, format!("there is no setting {name:?}; those that can be set are {ours}"))
     };
     FIXED.iter().find(|(known, _)| *known == name).map(|(_, spellings)| *spellings).ok_or_else(unknown)

@@ -5,10 +5,9 @@ use pgwire::error::PgWireResult;
 use sqlparser::dialect::GenericDialect;
 use sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 
-use crate::catalog::DEFAULT_SCHEMA;
 use crate::parameters::quoted;
-use crate::settings::{SERVER_VERSION, Settings, shortened};
-use crate::{code, error, writes};
+use crate::settings::{Isolation, SERVER_VERSION, Settings, shortened};
+use crate::{code, error, foreign, writes};
 
 const WRITES: [&str; 9] = ["alter", "create", "delete", "drop", "grant", "merge", "revoke", "truncate", "update"];
 
@@ -17,21 +16,37 @@ pub enum Statement {
     Query(Text),
     Insert(Text),
     Copy(writes::Target, writes::Layout),
+    CopyOut(Text, writes::Layout),
+    /// The last is the query as `postgres_fdw` means it, or what keeps the engine from that.
+    Declare(String, Text, Result<Text, String>),
+    Fetch(String, usize),
+    /// Without a name, all cursors.
+    Close(Option<String>),
     /// Without a value, to what it was at login.
     Set(String, Option<String>),
     ResetAll,
+    DiscardAll,
     Show(String),
-    Begin,
+    /// With its isolation level, if it names one.
+    Begin(Option<Isolation>),
+    SetTransaction(Option<Isolation>),
     Commit,
     Rollback,
     Savepoint(String),
     Release(String),
     RollbackTo(String),
-    CloseAll,
     /// A pool sends it with each connection that comes back. Nothing listens.
     Unlisten,
     /// Without a name, all prepared statements.
     Deallocate(Option<String>),
+}
+
+impl Statement {
+    /// That of one which reads tables.
+    pub fn query(&self) -> Option<&Text> {
+        let (Self::Query(text) | Self::CopyOut(text, _) | Self::Declare(_, text, _)) = self else { return None };
+        Some(text)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -43,6 +58,8 @@ enum Piece {
     /// Counted from 0.
     Parameter(usize),
     Setting(String),
+    /// A function that tells of the session.
+    Call(String),
 }
 
 impl Text {
@@ -81,6 +98,7 @@ impl Text {
                 // The spaces keep a value from joining a word or another value.
                 Piece::Parameter(index) => sql += &format!(" {} ", values.get(*index).ok_or_else(|| unbound(index))?),
                 Piece::Setting(name) => sql += &format!(" {} ", quoted(&settings.get(name)?)),
+                Piece::Call(name) => sql += &format!(" {} ", settings.call(name)),
             }
             if sql.len() > FILLED_BYTES_MAX {
                 return Err(error(
@@ -102,6 +120,18 @@ const FILLED_BYTES_MAX: usize = 1 << 20;
 type Spelled<'a> = (Token, &'a str);
 
 pub fn parse(sql: &str) -> PgWireResult<Vec<Statement>> {
+    spelled(sql)?.split(|(token, _)| *token == Token::SemiColon).filter(|it| !it.is_empty()).map(classify).collect()
+}
+
+/// Of each character, with its offset.
+pub fn places(sql: &str) -> impl Iterator<Item = (Location, usize)> {
+    sql.char_indices().scan(Location::new(1, 1), |next, (offset, c)| {
+        let after = if c == '\n' { Location::new(next.line + 1, 1) } else { Location::new(next.line, next.column + 1) };
+        Some((std::mem::replace(next, after), offset))
+    })
+}
+
+fn spelled(sql: &str) -> PgWireResult<Vec<Spelled<'_>>> {
     if sql.len() > TEXT_BYTES_MAX {
         return Err(error(
             code::PAST_LIMIT,
@@ -113,16 +143,12 @@ pub fn parse(sql: &str) -> PgWireResult<Vec<Statement>> {
     let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
     let mut tokens = tokens.map_err(|problem| error(code::BAD_SQL, problem))?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    let mut places = sql.char_indices().scan(Location::new(1, 1), |next, (offset, c)| {
-        let after = if c == '\n' { Location::new(next.line + 1, 1) } else { Location::new(next.line, next.column + 1) };
-        Some((std::mem::replace(next, after), offset))
-    });
+    let mut places = places(sql);
     let starts = tokens.iter().map(|token| places.find(|(at, _)| *at == token.span.start).map(|(_, offset)| offset));
     let starts: Option<Vec<_>> = starts.chain([Some(sql.len())]).collect();
     let starts = starts.ok_or_else(|| error(code::BAD_SQL, "the SQL cannot be cut into statements"))?;
     let texts = starts.windows(2).map(|pair| &sql[pair[0]..pair[1]]);
-    let spelled: Vec<Spelled> = tokens.into_iter().map(|token| token.token).zip(texts).collect();
-    spelled.split(|(token, _)| *token == Token::SemiColon).filter(|tokens| !tokens.is_empty()).map(classify).collect()
+    Ok(tokens.into_iter().map(|token| token.token).zip(texts).collect())
 }
 
 /// The tokenizer reads what is inside `/*! */` as SQL, and gives it places that are not its own.
@@ -134,7 +160,7 @@ fn has_hint(sql: &str) -> bool {
 }
 
 fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
-    let words: Vec<_> = tokens.iter().map(|(token, _)| plain(token).to_lowercase()).collect();
+    let words = lowercase(tokens);
     let words: Vec<_> = words.iter().map(String::as_str).collect();
     let name = |words: &[&str]| match words {
         ["time", "zone"] => "timezone".to_owned(),
@@ -148,10 +174,12 @@ fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
     };
     let unsupported = |what: &str| Err(error(code::NOT_SUPPORTED, what));
     Ok(match words[..] {
-        ["begin" | "start", ..] if words.contains(&"serializable") || words.contains(&"repeatable") => {
-            return unsupported("each query pins its own input, so the only isolation level is READ COMMITTED");
-        }
-        ["begin", ..] | ["start", "transaction", ..] => Statement::Begin,
+        ["begin", ..] | ["start", "transaction", ..] => Statement::Begin(Isolation::among(&words)),
+        ["set", "transaction", mode, ..] if mode != "snapshot" => Statement::SetTransaction(Isolation::among(&words)),
+        ["set", "session", "characteristics", ..] => match Isolation::among(&words) {
+            Some(level) => Statement::Set("default_transaction_isolation".into(), Some(level.name().into())),
+            None => Statement::SetTransaction(None),
+        },
         ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => Statement::Commit,
         ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => Statement::Rollback,
         ["savepoint", point] => Statement::Savepoint(shortened(point)),
@@ -159,14 +187,28 @@ fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
         ["rollback", .., "to", point] | ["rollback", .., "to", "savepoint", point] => {
             Statement::RollbackTo(shortened(point))
         }
-        ["reset" | "discard", "all"] => Statement::ResetAll,
+        ["reset", "all"] => Statement::ResetAll,
+        ["discard", "all"] => Statement::DiscardAll,
         ["reset", ref setting @ ..] => Statement::Set(name(setting), None),
-        ["close", "all"] => Statement::CloseAll,
+        ["close", "all"] => Statement::Close(None),
+        ["close", _] => Statement::Close(Some(name_in(&tokens[1]))),
+        ["declare", _, "cursor", "for", _, ..] => declare(tokens, 4)?,
+        ["declare", _, "no", "scroll", "cursor", "for", _, ..]
+        | ["declare", _, "cursor", "without", "hold", "for", _, ..] => declare(tokens, 6)?,
+        ["declare", _, "no", "scroll", "cursor", "without", "hold", "for", _, ..] => declare(tokens, 8)?,
+        ["fetch", ref how @ .., _] if let Some(count) = fetch_count(how) => {
+            Statement::Fetch(name_in(&tokens[tokens.len() - 1]), count)
+        }
+        ["declare" | "fetch" | "move", ..] => {
+            return unsupported("a cursor gives text, only moves forwards, by FETCH, and ends with its transaction");
+        }
         ["unlisten", _] => Statement::Unlisten,
         ["deallocate", .., "all"] => Statement::Deallocate(None),
-        ["deallocate", .., statement] => Statement::Deallocate(Some(statement.to_owned())),
+        ["deallocate", .., _] => Statement::Deallocate(Some(name_in(&tokens[tokens.len() - 1]))),
         ["show", ref setting @ ..] if setting != ["tables"] => Statement::Show(name(setting)),
         ["set", "time", "zone", ..] => set("timezone".into(), 3),
+        ["set", "names", _] => set("client_encoding".into(), 2),
+        ["set", "schema", _] => set("search_path".into(), 2),
         ["set", ..] => {
             let first = if words.get(1) == Some(&"session") { 2 } else { 1 };
             // The last part of `xorcast.to` is no keyword.
@@ -175,19 +217,64 @@ fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
                 _ => return unsupported("the only form of SET is SET name = value"),
             }
         }
+        ["copy", ..] if let Some(to) = words.windows(2).rposition(|it| it == ["to", "stdout"]) => {
+            let layout = writes::layout(tokens[to + 2..].iter().map(|(token, _)| token.clone()).collect())?;
+            Statement::CopyOut(copied(&tokens[1..to])?, layout)
+        }
         ["copy", ..] => {
             let (target, layout) = writes::copy(tokens.iter().map(|(token, _)| token.clone()).collect())?;
             Statement::Copy(target, layout)
         }
-        ["insert", ..] => Statement::Insert(text(tokens, &words)?),
+        ["insert", ..] => Statement::Insert(text(tokens)?),
         [verb, ..] if WRITES.contains(&verb) => {
             return Err(error(
                 code::READ_ONLY,
                 format!("cannot {}: this connection only reads, and adds rows", verb.to_uppercase()),
             ));
         }
-        _ => Statement::Query(text(tokens, &words)?),
+        _ => Statement::Query(text(tokens)?),
     })
+}
+
+fn lowercase(tokens: &[Spelled]) -> Vec<String> {
+    tokens.iter().map(|(token, _)| plain(token).to_lowercase()).collect()
+}
+
+fn joined(tokens: &[Spelled]) -> String {
+    tokens.iter().map(|(_, text)| *text).collect()
+}
+
+/// Only quotes keep its case.
+fn name_in((token, _): &Spelled) -> String {
+    let is_quoted = matches!(token, Token::Word(word) if word.quote_style.is_some());
+    if is_quoted { plain(token) } else { plain(token).to_lowercase() }
+}
+
+fn declare(tokens: &[Spelled], query_at: usize) -> PgWireResult<Statement> {
+    let query = &tokens[query_at..];
+    let translate = |sql: String| spelled(&sql).and_then(|it| text(&it)).map_err(|problem| problem.to_string());
+    Ok(Statement::Declare(name_in(&tokens[1]), text(query)?, foreign::translated(&joined(query)).and_then(translate)))
+}
+
+fn fetch_count(how: &[&str]) -> Option<usize> {
+    let how = how.strip_suffix(&["from"]).or(how.strip_suffix(&["in"])).unwrap_or(how);
+    match how.strip_prefix(&["forward"]).unwrap_or(how) {
+        [] | ["next"] => Some(1),
+        ["all"] => Some(usize::MAX),
+        [count] => count.parse().ok().filter(|&it| it > 0),
+        _ => None,
+    }
+}
+
+/// The query for what stands between `COPY` and `TO`.
+fn copied(source: &[Spelled]) -> PgWireResult<Text> {
+    let (table, columns) = source.split_at(source.iter().position(|it| it.0 == Token::LParen).unwrap_or(source.len()));
+    let sql = match columns {
+        [_, query @ .., (Token::RParen, _)] if table.is_empty() => return text(query),
+        [_, names @ .., (Token::RParen, _)] => format!("SELECT {} FROM {}", joined(names), joined(table)),
+        _ => format!("SELECT * FROM {}", joined(source)),
+    };
+    text(&spelled(&sql)?)
 }
 
 fn plain(token: &Token) -> String {
@@ -202,13 +289,14 @@ fn plain(token: &Token) -> String {
 fn constant(function: &str) -> Option<String> {
     match function {
         "version" => Some(format!("PostgreSQL {SERVER_VERSION}")),
-        "current_schema" => Some(DEFAULT_SCHEMA.into()),
         "pg_advisory_unlock_all" => Some(String::new()),
         _ => None,
     }
 }
 
-fn text(tokens: &[Spelled], words: &[&str]) -> PgWireResult<Text> {
+fn text(tokens: &[Spelled]) -> PgWireResult<Text> {
+    let words = lowercase(tokens);
+    let words = Vec::from_iter(words.iter().map(String::as_str));
     let (mut pieces, mut at) = (Vec::new(), 0);
     while at < tokens.len() {
         let call = at + if words[at..].starts_with(&["pg_catalog", "."]) { 2 } else { 0 };
@@ -219,9 +307,27 @@ fn text(tokens: &[Spelled], words: &[&str]) -> PgWireResult<Text> {
                 (Piece::Sql(quoted(&value) + " "), call + 3)
             }
             (
+                [(Token::Word(_), _), (Token::LParen, _), (Token::RParen, _), ..],
+                [name @ ("current_database" | "current_schema" | "pg_backend_pid"), ..],
+            ) => (Piece::Call((*name).to_owned()), call + 3),
+            (
                 [(Token::Word(_), _), (Token::LParen, _), (Token::SingleQuotedString(_), _), (Token::RParen, _), ..],
                 ["current_setting", _, name, ..],
             ) => (Piece::Setting((*name).to_owned()), call + 4),
+            // Superset writes its bounds so. The engine's patterns have another syntax.
+            (
+                [
+                    (Token::Word(_), _),
+                    (Token::LParen, _),
+                    (Token::SingleQuotedString(time), _),
+                    (Token::Comma, _),
+                    _,
+                    (Token::RParen, _),
+                    ..,
+                ],
+                [name @ "to_timestamp", _, _, _, "yyyy-mm-dd hh24:mi:ss.us", ..]
+                | [name @ "to_date", _, _, _, "yyyy-mm-dd", ..],
+            ) => (Piece::Sql(format!("CAST({} AS {}) ", quoted(time), name.trim_start_matches("to_"))), call + 6),
             ([_, (Token::LParen, _), (Token::Placeholder(_), _), (Token::RParen, _), ..], ["any" | "all", ..]) => {
                 return Err(error(code::NOT_SUPPORTED, "an array cannot be a parameter: write IN ($1, $2)"));
             }

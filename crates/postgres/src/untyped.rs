@@ -24,16 +24,16 @@ pub async fn statement(text: &Text, values: &[Value], settings: &Settings, node:
         let marked = Vec::from_iter(
             each.iter().enumerate().map(|(at, it)| if it.as_number.is_some() { name(at) } else { it.literal.clone() }),
         );
-        if numbers_in(apart.fill(&marked, settings)?, node).await?.is_some() {
-            return with_numbers(&each, |literals| apart.fill(literals, settings), node).await;
+        if numbers_in(apart.fill(&marked, settings)?, settings, node).await?.is_some() {
+            return with_numbers(&each, |literals| apart.fill(literals, settings), settings, node).await;
         }
     }
-    with_numbers(&Vec::from_iter(values), |literals| text.fill(literals, settings), node).await
+    with_numbers(&Vec::from_iter(values), |literals| text.fill(literals, settings), settings, node).await
 }
 
 /// The parameters that stand in a number's place, unless the statement cannot be planned with them.
-async fn numbers_in(sql: String, node: &Node) -> PgWireResult<Option<BTreeSet<String>>> {
-    match node.numeric_parameters(&catalog::resolve(sql, node).await?).await {
+async fn numbers_in(sql: String, settings: &Settings, node: &Node) -> PgWireResult<Option<BTreeSet<String>>> {
+    match node.numeric_parameters(&catalog::resolve(sql, settings, node).await?).await {
         Err(problem) if problem.kind == ErrorKind::Invalid => Ok(None),
         found => found.map(Some).map_err(refusal),
     }
@@ -43,6 +43,7 @@ async fn numbers_in(sql: String, node: &Node) -> PgWireResult<Option<BTreeSet<St
 async fn with_numbers(
     values: &[&Value],
     fill: impl Fn(&[String]) -> PgWireResult<String>,
+    settings: &Settings,
     node: &Node,
 ) -> PgWireResult<String> {
     let mut literals = Vec::from_iter(values.iter().map(|it| it.literal.clone()));
@@ -52,7 +53,7 @@ async fn with_numbers(
         let ask = async |asked: &[(usize, &String)]| {
             let mut marked = literals.clone();
             asked.iter().for_each(|&(at, _)| marked[at] = name(at));
-            numbers_in(fill(&marked)?, node).await
+            numbers_in(fill(&marked)?, settings, node).await
         };
         let found = match ask(&open).await? {
             Some(found) => found,
@@ -65,7 +66,7 @@ async fn with_numbers(
                 found
             }
             None => {
-                node.columns_of(&catalog::resolve(fill(&literals)?, node).await?).await.map_err(refusal)?;
+                node.columns_of(&catalog::resolve(fill(&literals)?, settings, node).await?).await.map_err(refusal)?;
                 return Err(error(code::BAD_SQL, "give each number's parameter a type, as in $1::bigint"));
             }
         };
@@ -75,5 +76,5 @@ async fn with_numbers(
         }
         numbers.into_iter().for_each(|(at, number)| literals[at] = number.clone());
     }
-    catalog::resolve(fill(&literals)?, node).await
+    catalog::resolve(fill(&literals)?, settings, node).await
 }

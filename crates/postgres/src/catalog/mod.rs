@@ -3,8 +3,10 @@
 //! Each relation of the catalog becomes a list of its rows, and PostgreSQL's own functions become plain SQL. Whatever is
 //! not known here is left as it is, and the engine refuses it by name.
 
+mod empty;
 mod quotes;
 mod relations;
+mod search_path;
 mod translate;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,6 +19,8 @@ use xorcast_model::engine::{Column, Engine, LATEST_PREFIX, RESULTS_PREFIX};
 use xorcast_node::trial::Trial;
 use xorcast_node::{ErrorKind, Node};
 
+pub use self::search_path::Qualifying;
+use crate::settings::Settings;
 use crate::{code, error, refusal};
 
 pub const DEFAULT_SCHEMA: &str = "public";
@@ -29,8 +33,16 @@ struct Table {
     columns: Vec<Column>,
 }
 
-/// SQL that does not read the catalog comes back as it was.
-pub async fn resolve(sql: String, node: &Node) -> PgWireResult<String> {
+/// SQL that does not read the catalog comes back as it was, but for the schemas of the search path.
+pub async fn resolve(mut sql: String, settings: &Settings, node: &Node) -> PgWireResult<String> {
+    let path = settings.schemas();
+    if path.iter().any(|it| it != DEFAULT_SCHEMA) {
+        let all = tables(node, false).await.map_err(refusal)?;
+        let on_path = path.iter().flat_map(|schema| all.iter().filter(move |it| it.schema == *schema));
+        let tables = on_path.map(|it| (it.schema.clone(), it.name.clone())).collect();
+        let qualified = node.try_out(Qualifying { sql, tables }).await.map_err(refusal)?;
+        sql = qualified.map_err(|problem| error(code::BAD_SQL, problem))?;
+    }
     let lowercase = sql.to_lowercase();
     if !lowercase.contains("pg_") && !lowercase.contains("information_schema") {
         return Ok(sql);
@@ -40,7 +52,7 @@ pub async fn resolve(sql: String, node: &Node) -> PgWireResult<String> {
         return Ok(sql);
     }
     let tables = tables(node, named.iter().any(|name| relations::lists_columns(name))).await.map_err(refusal)?;
-    let translated = node.try_out(Translation { sql, tables }).await.map_err(refusal)?;
+    let translated = node.try_out(Translation { sql, tables, path }).await.map_err(refusal)?;
     translated.map_err(|problem| error(code::NOT_SUPPORTED, format!("this query of the catalog: {problem}")))
 }
 
@@ -62,6 +74,7 @@ impl Trial for Survey {
 pub struct Translation {
     sql: String,
     tables: Vec<Table>,
+    path: Vec<String>,
 }
 
 impl Trial for Translation {
@@ -69,14 +82,14 @@ impl Trial for Translation {
     type Finding = Result<String, String>;
 
     fn run(self, _: &dyn Engine) -> xorcast_node::Result<Self::Finding> {
-        Ok(translation(&self.sql, &self.tables))
+        Ok(translation(&self.sql, &self.tables, &self.path))
     }
 }
 
-fn translation(sql: &str, tables: &[Table]) -> Result<String, String> {
+fn translation(sql: &str, tables: &[Table], path: &[String]) -> Result<String, String> {
     quotes::check(sql)?;
     let mut statement = quotes::parse(sql, whole_statement).map_err(|problem| problem.to_string())?;
-    translate::apply(&mut statement, tables).map(|()| quotes::print(&statement))
+    translate::apply(&mut statement, tables, path).map(|()| quotes::print(&statement))
 }
 
 fn whole_statement(parser: &mut Parser) -> Result<Statement, ParserError> {
@@ -102,7 +115,7 @@ async fn tables(node: &Node, with_columns: bool) -> xorcast_node::Result<Vec<Tab
     stream::iter(described).buffered(TABLES_AT_ONCE_MAX).try_collect().await
 }
 
-fn result_schemas() -> impl Iterator<Item = &'static str> {
+pub fn result_schemas() -> impl Iterator<Item = &'static str> {
     [RESULTS_PREFIX, LATEST_PREFIX].into_iter().map(|prefix| prefix.trim_end_matches('.'))
 }
 
@@ -123,7 +136,8 @@ mod tests {
             let (value, name) = (quoted(&format!("v{text}")), text.replace('"', "\"\""));
             let table = Table { schema: DEFAULT_SCHEMA.into(), name: format!("t{text}"), columns: Vec::new() };
             let sql = format!("SELECT {value} AS \"n{name}\", quote_ident({value}) FROM pg_tables");
-            let tokens = Tokenizer::new(&GenericDialect, &translation(&sql, &[table]).unwrap()).tokenize().unwrap();
+            let tokens =
+                Tokenizer::new(&GenericDialect, &translation(&sql, &[table], &[]).unwrap()).tokenize().unwrap();
             let count = |token: Token| tokens.iter().filter(|it| **it == token).count();
             assert_eq!(count(Token::SingleQuotedString(format!("v{text}"))), 4, "{text}");
             assert_eq!(count(Token::SingleQuotedString(format!("t{text}"))), 1, "{text}");

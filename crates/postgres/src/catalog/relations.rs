@@ -9,26 +9,14 @@ use xorcast_model::engine::Column;
 
 use super::{DEFAULT_SCHEMA, Table, result_schemas};
 use crate::parameters::quoted;
-use crate::rows::type_of;
+use crate::rows::{digits, modifier, size_of_type, type_of};
+use crate::settings::DATABASES;
 
-/// These list things that no table here has.
-const EMPTY: [&str; 12] = [
-    "pg_attrdef",
-    "pg_collation",
-    "pg_constraint",
-    "pg_description",
-    "pg_extension",
-    "pg_index",
-    "pg_inherits",
-    "pg_policy",
-    "pg_publication",
-    "pg_rewrite",
-    "pg_statistic_ext",
-    "pg_trigger",
-];
 const OWN_SCHEMA: &str = "pg_catalog";
-/// Those that a column can have.
-const TYPES: [Type; 12] = [
+/// Those that a column can have, and two that drivers ask for.
+const TYPES: [Type; 14] = [
+    Type::NAME,
+    Type::VARCHAR,
     Type::BOOL,
     Type::INT2,
     Type::INT4,
@@ -42,12 +30,8 @@ const TYPES: [Type; 12] = [
     Type::TIMESTAMPTZ,
     Type::TEXT,
 ];
-/// PostgreSQL adds this to each type's modifier.
-const MODIFIER_OFFSET: i32 = 4;
-
-pub fn is_empty(relation: &str) -> bool {
-    EMPTY.contains(&relation)
-}
+/// That of the collation `C`, which orders text by its bytes.
+const BY_BYTES: u32 = 950;
 
 pub fn lists_columns(relation: &str) -> bool {
     matches!(relation, "pg_attribute" | "information_schema.columns")
@@ -73,7 +57,6 @@ pub(super) fn select(relation: &str, tables: &[Table]) -> Option<String> {
             "NULL::VARCHAR AS column_default",
         ),
         "pg_tables" => list("schemaname, tablename", "'', ''", tables.iter().map(names), "'xorcast' AS tableowner"),
-        "pg_am" => list("oid", "0", std::iter::empty(), "'' AS amname"),
         "pg_namespace" => list(
             "oid, nspname",
             "0, ''",
@@ -81,11 +64,29 @@ pub(super) fn select(relation: &str, tables: &[Table]) -> Option<String> {
             "0 AS nspowner",
         ),
         "pg_type" => list(
-            "oid, typname, typnamespace",
-            "0, '', 0",
-            TYPES.iter().map(|it| format!("{}, '{}', {}", it.oid(), it.name(), oid(OWN_SCHEMA, ""))),
-            "'b' AS typtype, 0 AS typarray, ',' AS typdelim",
+            "oid, typname, typnamespace, typlen, typreceive, typcollation",
+            "0, '', 0, 0, '', 0",
+            TYPES.iter().map(|it| {
+                let (name, schema, size) = (it.name(), oid(OWN_SCHEMA, ""), size_of_type(it));
+                // ADBC knows a type by the name of this function.
+                let has_joint =
+                    matches!(*it, Type::NUMERIC | Type::DATE | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ);
+                let joint = if has_joint { "_" } else { "" };
+                format!("{}, '{name}', {schema}, {size}, '{name}{joint}recv', {}", it.oid(), collation(it))
+            }),
+            "'b' AS typtype, 0 AS typarray, ',' AS typdelim, 0 AS typbasetype, 0 AS typrelid, 0 AS typelem, \
+             -1 AS typtypmod, false AS typnotnull, NULL::VARCHAR AS typdefault, '' AS typinput",
         ),
+        "pg_collation" => list(
+            "oid, collnamespace",
+            "0, 0",
+            [format!("{BY_BYTES}, {}", oid(OWN_SCHEMA, ""))].into_iter(),
+            "'C' AS collname",
+        ),
+        "pg_database" => {
+            list("datname", "''", DATABASES.into_iter().map(quoted), "false AS datistemplate, true AS datallowconn")
+        }
+        "pg_settings" => list("name, setting", "'', ''", ["'max_index_keys', '32'".into()].into_iter(), "'' AS unit"),
         "pg_class" => list(
             "oid, relnamespace, relname",
             "0, 0, ''",
@@ -94,18 +95,22 @@ pub(super) fn select(relation: &str, tables: &[Table]) -> Option<String> {
                 .map(|it| format!("{}, {}, {}", oid(&it.schema, &it.name), oid(&it.schema, ""), quoted(&it.name))),
             "'r' AS relkind, 'p' AS relpersistence, 'd' AS relreplident, 0 AS relowner, 0 AS relam, 0 AS relchecks, \
              0 AS reltablespace, 0 AS reloftype, 0 AS reltoastrelid, false AS relhasindex, false AS relhasrules, \
-             false AS relhastriggers, false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition",
+             false AS relhastriggers, false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition, \
+             false AS relhassubclass, NULL::VARCHAR AS reloptions",
         ),
         "pg_attribute" => list(
-            "attrelid, attnum, attname, atttypid, atttypmod, attnotnull",
-            "0, 0, '', 0, 0, false",
+            "attrelid, attnum, attname, atttypid, atttypmod, attnotnull, attlen, attcollation",
+            "0, 0, '', 0, 0, false, 0, 0",
             columns.map(|(table, at, column)| {
-                let (table, kind) = (oid(&table.schema, &table.name), type_of(&column.sql_type).oid());
+                let (table, kind) = (oid(&table.schema, &table.name), type_of(&column.sql_type));
                 format!(
-                    "{table}, {at}, {}, {kind}, {}, {}",
+                    "{table}, {at}, {}, {}, {}, {}, {}, {}",
                     quoted(&column.name),
+                    kind.oid(),
                     modifier(column),
-                    !column.is_nullable
+                    !column.is_nullable,
+                    size_of_type(&kind),
+                    collation(&kind)
                 )
             }),
             "false AS attisdropped, false AS atthasdef, '' AS attidentity, '' AS attgenerated, 'p' AS attstorage, \
@@ -152,13 +157,15 @@ pub(super) fn type_oid(name: &str) -> String {
     format!("CASE{} END", TYPES.iter().map(branch).join(""))
 }
 
-fn digits(column: &Column) -> Option<(i32, i32)> {
-    let (precision, scale) = column.sql_type.strip_prefix("DECIMAL(")?.strip_suffix(')')?.split_once(", ")?;
-    precision.parse().ok().zip(scale.parse().ok())
+fn collation(kind: &Type) -> u32 {
+    if *kind == Type::TEXT { BY_BYTES } else { 0 }
 }
 
-fn modifier(column: &Column) -> i32 {
-    digits(column).map_or(-1, |(precision, scale)| (precision << 16 | scale) + MODIFIER_OFFSET)
+/// The function `pg_table_is_visible`.
+pub(super) fn is_visible(tables: &[Table], path: &[String], table_oid: &str) -> String {
+    let on_path = path.iter().flat_map(|schema| tables.iter().filter(move |it| it.schema == *schema));
+    let oids = on_path.unique_by(|it| &it.name).map(|it| format!(", {}", oid(&it.schema, &it.name))).join("");
+    format!("{table_oid} IN (0{oids})")
 }
 
 fn type_name(kind: &Type) -> &str {
@@ -169,6 +176,7 @@ fn type_name(kind: &Type) -> &str {
         Type::INT8 => "bigint",
         Type::FLOAT4 => "real",
         Type::FLOAT8 => "double precision",
+        Type::VARCHAR => "character varying",
         Type::TIME => "time without time zone",
         Type::TIMESTAMP => "timestamp without time zone",
         Type::TIMESTAMPTZ => "timestamp with time zone",

@@ -6,9 +6,21 @@ const LINE_BYTES_MAX: usize = 1 << 20;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Layout {
     pub is_csv: bool,
+    /// Only on the way out.
+    pub is_binary: bool,
     pub has_header: bool,
     pub delimiter: Option<u8>,
     pub null: Option<String>,
+}
+
+impl Layout {
+    pub fn delimiter(&self) -> u8 {
+        self.delimiter.unwrap_or(if self.is_csv { b',' } else { b'\t' })
+    }
+
+    pub fn null(&self) -> &[u8] {
+        self.null.as_deref().unwrap_or(if self.is_csv { "" } else { "\\N" }).as_bytes()
+    }
 }
 
 pub struct Cutter {
@@ -23,9 +35,8 @@ pub struct Cutter {
 }
 
 impl Cutter {
-    pub fn new(Layout { is_csv, delimiter, null, .. }: Layout) -> Self {
-        let (usual_delimiter, usual_null) = if is_csv { (b',', "") } else { (b'\t', "\\N") };
-        let (delimiter, null) = (delimiter.unwrap_or(usual_delimiter), null.unwrap_or(usual_null.into()).into());
+    pub fn new(layout: Layout) -> Self {
+        let (is_csv, delimiter, null) = (layout.is_csv, layout.delimiter(), layout.null().into());
         Self { is_csv, delimiter, null, line: Vec::new(), is_escaped: false, has_ended: false }
     }
 

@@ -22,7 +22,7 @@ use xorcast_node::http::Role;
 use self::copy_data::Cutter;
 pub use self::copy_data::Layout;
 use self::syntax::Cell;
-pub use self::syntax::{Target, copy};
+pub use self::syntax::{Target, copy, layout};
 use crate::inference::Inferred;
 use crate::parameters::{Value, name};
 use crate::session::Session;

@@ -11,7 +11,7 @@ use crate::catalog::DEFAULT_SCHEMA;
 use crate::{code, error};
 
 const COPY_FORM: &str =
-    "the only form of COPY is COPY table [(columns)] FROM STDIN, as text or CSV. To read, use SELECT";
+    "the forms of COPY are COPY table [(columns)] FROM STDIN, as text or CSV, and COPY table or (query) TO STDOUT";
 const INSERT_FORM: &str =
     "the only form of INSERT is INSERT INTO table [(columns)] VALUES, with constants and parameters";
 
@@ -37,8 +37,18 @@ struct Tokens {
 pub fn copy(tokens: Vec<Token>) -> PgWireResult<(Target, Layout)> {
     let tokens = &mut Tokens { rest: tokens.into_iter().peekable(), form: COPY_FORM };
     tokens.expect_words(&["copy"])?;
-    let (target, mut layout) = (tokens.target()?, Layout::default());
+    let target = tokens.target()?;
     tokens.expect_words(&["from", "stdin"])?;
+    match layout(tokens.rest.by_ref().collect())? {
+        Layout { is_binary: true, .. } => Err(tokens.unsupported()),
+        layout => Ok((target, layout)),
+    }
+}
+
+/// From the options at the end of a `COPY`.
+pub fn layout(tokens: Vec<Token>) -> PgWireResult<Layout> {
+    let (tokens, mut layout) =
+        (&mut Tokens { rest: tokens.into_iter().peekable(), form: COPY_FORM }, Layout::default());
     while let Some(token) = tokens.rest.next() {
         let word = match token {
             Token::LParen | Token::RParen | Token::Comma => continue,
@@ -49,6 +59,8 @@ pub fn copy(tokens: Vec<Token>) -> PgWireResult<(Target, Layout)> {
             "with" => {}
             "csv" => layout.is_csv = true,
             "format" if tokens.take_value(&["csv"]) => layout.is_csv = true,
+            "binary" => layout.is_binary = true,
+            "format" if tokens.take_value(&["binary"]) => layout.is_binary = true,
             "format" if tokens.take_value(&["text"]) => {}
             "header" if tokens.take_value(&["false", "off", "0"]) => {}
             "header" => (layout.has_header, _) = (true, tokens.take_value(&["true", "on", "1", "match"])),
@@ -61,10 +73,10 @@ pub fn copy(tokens: Vec<Token>) -> PgWireResult<(Target, Layout)> {
             },
             "quote" | "escape" if tokens.string()? == "\"" => {}
             "encoding" if tokens.take_value(&["utf8", "utf-8"]) => {}
-            _ => return Err(error(code::NOT_SUPPORTED, "COPY takes FORMAT text or csv, HEADER, DELIMITER and NULL")),
+            _ => return Err(error(code::NOT_SUPPORTED, "COPY takes FORMAT, HEADER, DELIMITER and NULL")),
         }
     }
-    Ok((target, layout))
+    Ok(layout)
 }
 
 pub fn insert(sql: &str) -> PgWireResult<(Target, Vec<Vec<Cell>>)> {
