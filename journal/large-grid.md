@@ -35,3 +35,7 @@ Every box there reported stalls, so each of 79 importers and 69 stand-ins gave u
 One segment got 2,000 pulls and 5,000 pings a second. Of 37,000 late pulls, 27,000 were for those three cells, and 23,000 were second or later tries.
 
 Stand-ins already had a budget, for the same reason. Pulls now have one too (`job/src/worker/suspects.rs`): the more cells there are, the fewer servers of one cell a task passes over.
+
+## Third run
+
+Its question: **with that budget, what does the job wait for when some machines are slow?**
