@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision: the problem, the options with their numbers, the wrong guesses, and the choice. An entry
-describes the program as it was then. The [manual](../README.md#manual) describes it now, and the [glossary](../docs/glossary.md) has the words.
+describes the program as it was then. The [manual](../README.md#manual) describes it now, and the [glossary](../docs/reference/glossary.md) has the words.
 
 [bugs/](bugs) has a file for each bug that was found since 0.4.0: how it showed, its cause, the fix, its test and its cost.
 A file has the name of the tester's script, if there was one, and gives any other names under which the bug was found.

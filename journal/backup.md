@@ -3,7 +3,7 @@
 ## The problem
 
 A grid holds years of results, and nothing outlasted the grid itself. Copies of all data folders are no backup: they take a stop of every box, hold each byte 3 to 13 times,
-and fit only the same boxes again. Put back beside newer disks, they are the [old disks](../docs/catalog.md#where-this-ends) that the log guards against.
+and fit only the same boxes again. Put back beside newer disks, they are the [old disks](../docs/internals/catalog.md#where-this-ends) that the log guards against.
 
 ## What is copied
 

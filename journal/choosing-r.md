@@ -31,7 +31,7 @@ xorcast bench --data DIR --segments 1 --nodes-per-segment 25 --threads 1 --clock
 | Resolvable | 8 | 2,187 | 4.7, 4.5, 4.4 | 15.7 | 1.9 | 5.82 | 31 | 344 | 147 |
 | Whole cell, at 52bf45e | 25 | 1 | 5.7, 5.1, 5.0 | | 0 shuffled | | 43 | 273 | |
 
-![Load in a cell against r, measured and in theory](../docs/load.png)
+![Load in a cell against r, measured and in theory](../docs/reference/load.png)
 
 `tools/plot_load.py` draws that from the JSON files.
 

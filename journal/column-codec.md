@@ -1,7 +1,7 @@
 # The column codec
 
 **Chosen:** runs of one series and one minute, with Rice-coded bodies that pass through the map undecoded. The format
-and today's figures are in [docs/formats.md](../docs/formats.md).
+and today's figures are in [docs/formats.md](../docs/internals/formats.md).
 
 ## The problem
 

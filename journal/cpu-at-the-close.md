@@ -90,7 +90,7 @@ SHA-256 of the files (0.47 CPU-seconds) and the cipher (0.49) run at the speed o
 
 A file every 10 s has runs of 10 rows. One took 273 bits: 69 for its head, length and times, 6 for a flag that is nearly always zero, and 199 for three
 readings, which in a long run would take 158. Much of the excess said only how each block is coded, and nearly all blocks say the same. So frames of
-version 2 have [short forms](../docs/formats.md#short-forms) for the usual ones. Bytes a row, for one box:
+version 2 have [short forms](../docs/internals/formats.md#short-forms) for the usual ones. Bytes a row, for one box:
 
 | | A minute | 10 s within a minute | 10 s that start one | Six such files over one of a minute |
 |---|---|---|---|---|

@@ -56,7 +56,7 @@ without, and needed no repairs either way.
 
 ## The drill
 
-[The drill](../docs/deployment.md#the-drill) runs 2 x 8 real boxes through restarts, power cuts and a revocation.
+[The drill](../docs/operations/deployment.md#the-drill) runs 2 x 8 real boxes through restarts, power cuts and a revocation.
 With the packaged program, and socket buffers held to the kernel's default of 208 KiB, all 14 windows were final and right.
 Seven had a provisional result first. From a close to the first result took 1.1 s at the median and 3.1 s at worst, and
 `cluster revoke` 0.1 s. That is one run, as root, at commit e83e444, on 32 virtual cores that other work kept full.

@@ -31,7 +31,7 @@ The first three were weighed and not built.
   256 kB on any link: 24 s of airtime for 24 voters at 2 Mbit/s, under a timeout of 3 s, and so sent again for ever.
 - **Reads share rounds.** 200 reads a second had filled 5 Mbit/s with heartbeats. Rounds are now spaced to take a quarter at most.
 
-These were measured together, not one by one. [docs/catalog.md](../docs/catalog.md#figures) has the simulated figures. On
+These were measured together, not one by one. [docs/catalog.md](../docs/internals/catalog.md#figures) has the simulated figures. On
 fast disks the median failover fell from 1.03 s to 0.38 s, all of it by the first item.
 
 On real processes, 2 x 15 boxes with 25 voters, on 32 cores that other work held at a load average of 200 or of 800. Five kills

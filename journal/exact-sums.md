@@ -2,7 +2,7 @@
 
 **Chosen:** a fixed-point number with limbs only where the terms have bits, rounded once at the end. Variance and
 regression are built from the same sums, and percentiles from counted values that spill. What each function returns is
-in [docs/operators.md](../docs/operators.md).
+in [docs/operators.md](../docs/reference/operators.md).
 
 ## The problem
 

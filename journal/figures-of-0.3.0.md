@@ -1,6 +1,6 @@
 # The figures of 0.3.0
 
-Every run that stood behind that release's manual, with its commit. [Performance](../docs/performance.md) has today's.
+Every run that stood behind that release's manual, with its commit. [Performance](../docs/operations/performance.md) has today's.
 
 Every timed run's answer was checked: against DuckDB's for the Python generator's readings, and otherwise against `xorcast reference`.
 
@@ -18,7 +18,7 @@ The main job's input comes from a separate Python generator whose statistics `xo
 The *warm* clock runs from handing each box its last minute's file to the commit. Repeats use the first 14 minutes again.
 Faults are kills, pauses, slowdowns and cuts in equal parts, on random boxes at random times after the last
 acknowledgement. One whose time comes after the commit is left out.
-Each figure names its preset: [Benchmarks](../docs/benchmarks.md) describes `xorcast bench --preset NAME --data DIR`, on one machine or several.
+Each figure names its preset: [Benchmarks](../docs/operations/benchmarks.md) describes `xorcast bench --preset NAME --data DIR`, on one machine or several.
 
 ## The main job
 
@@ -51,7 +51,7 @@ On the full grid, at commit f4fe614:
 | Largest box, resident | | | | 367 MiB | 512 MiB |
 | Flash on the busiest box, 96 such windows a day | `main` | 10 | 11.1 GB | 11.4 GB | 12 GB |
 
-The benchmark keeps r fixed. A running cluster [lowers it](../docs/storage.md#choosing-r) where a segment would pass its flash budget.
+The benchmark keeps r fixed. A running cluster [lowers it](../docs/internals/storage.md#choosing-r) where a segment would pass its flash budget.
 
 On one machine of 32 cores, at commit 7cfdc30. Only the first used the Python generator:
 

@@ -2,7 +2,7 @@
 
 **Chosen:** the r copies stay in memory, with shards and one whole copy on flash. That [lost on the full grid](#on-the-full-grid) at first, and became the
 default [once copies could spill](#making-it-the-default). A file's late rows share one object and [one listing](#listing-them-once), and a revision
-[stores only what changed](#revisions). [docs/storage.md](../docs/storage.md) has today's rules.
+[stores only what changed](#revisions). [docs/storage.md](../docs/internals/storage.md) has today's rules.
 
 Unless a section says otherwise, every figure is from one segment of 25 boxes at 200 Mbit/s with s=12, r=5 and k=10, with the answer checked. The machine's load was
 200 to 600 on 32 cores, so bytes mean something and seconds little. Each is one run unless it gives a range.

@@ -1,7 +1,7 @@
 # Flow control for a whole segment
 
 **Chosen:** a calendar of airtime that every box copies, by listening to the others' claims. Today's figures are in
-[docs/network.md](../docs/network.md).
+[docs/network.md](../docs/internals/network.md).
 
 ## The problem
 

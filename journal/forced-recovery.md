@@ -1,7 +1,7 @@
 # When a recovery may be forced
 
 0.4.0 let the box that was asked choose among whatever it heard, and write before it had won. Five bugs came of that.
-[docs/catalog.md](../docs/catalog.md#forcing-recovery) has the rules, and `crates/log/src/succession.rs` is the one function that
+[docs/catalog.md](../docs/internals/catalog.md#forcing-recovery) has the rules, and `crates/log/src/succession.rs` is the one function that
 applies them. The options below were weighed and not built.
 
 | Option | Why not |

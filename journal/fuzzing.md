@@ -1,7 +1,7 @@
 # Fuzzing the decoders
 
 The tests already flipped random bits. Those seldom get past a length or a checksum, so nobody knew how much of each
-decoder had met bad bytes. [The targets](../docs/simulation.md#fuzzing) give an input the right checksum, or the cluster's
+decoder had met bad bytes. [The targets](../docs/internals/simulation.md#fuzzing) give an input the right checksum, or the cluster's
 key, and check answers as well as panics. Each counts its allocations, since libFuzzer does so only under a sanitizer.
 
 | Target | Millions of inputs | Of those, at e83e444 or later | Lines covered | Of |

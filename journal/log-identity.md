@@ -15,7 +15,7 @@ All four have one cause. Only the voters knew what the log had committed, so wha
 
 ## What was built
 
-[docs/catalog.md](../docs/catalog.md#identity-and-witnesses) has the rules. These are the choices behind them. Where no
+[docs/catalog.md](../docs/internals/catalog.md#identity-and-witnesses) has the rules. These are the choices behind them. Where no
 figure is given, the other option was weighed and not built.
 
 **Founding is a request.** No survey can tell a new cluster from one whose remembering boxes are all off. So the folder

@@ -1,7 +1,7 @@
 # Links that are thin, long, narrow or lossy
 
 **Chosen:** the link adapts by itself, and no site has anything to set. What it does today is in
-[docs/network.md](../docs/network.md#poor-links).
+[docs/network.md](../docs/internals/network.md#poor-links).
 
 All timers had been set at 200 Mbit/s, on a wire without delay. Each trouble below was first seen on real processes, then
 reproduced on the simulated network, where `crates/net/tests/link/{thin,cables}.rs` keep it. "Before" is commit 1035fbd.

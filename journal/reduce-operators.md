@@ -1,7 +1,7 @@
 # The reduce works on runs
 
 **Chosen:** order the codec's runs by their heads so that every operator's partitions lie together, then pull rows
-through all operators 8,192 at a time. Today's figures are in [docs/operators.md](../docs/operators.md).
+through all operators 8,192 at a time. Today's figures are in [docs/operators.md](../docs/reference/operators.md).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # A day on the grid
 
 **Chosen:** one timetable of faults from a seed, collectors that hand each file over exactly once, and a power cut that
-loses unsynced writes. [The manual](../docs/soak.md) says how to run it.
+loses unsynced writes. [The manual](../docs/internals/soak.md) says how to run it.
 
 ## The problem
 
@@ -117,7 +117,7 @@ as results were kept, and could have hidden growth. It now leaves out what their
 
 ## The day that passed for 0.3.0
 
-The [full grid's day](../docs/soak.md) ran at commit 7cfdc30, on one machine of 32 AMD EPYC cores, and passed. A window had 0.5 million rows, so the times show
+The [full grid's day](../docs/internals/soak.md) ran at commit 7cfdc30, on one machine of 32 AMD EPYC cores, and passed. A window had 0.5 million rows, so the times show
 the fixed costs, and are not those of 120 GB. Twelve boxes were faulty at the median close, through 592 faults of 5 to 15 s. The rolling
 restart took the 382 boxes that were not faulty at their turn. All 346 results were right, and all 96 windows ended final, with every file.
 

@@ -1,7 +1,7 @@
 # Sparse rows
 
 **Chosen:** a run is one feeder's minute, sorted by meter, and a broadcast leaves out the names that the cell has heard before. The list of names is a cache,
-and not input. The formats are in [docs/formats.md](../docs/formats.md).
+and not input. The formats are in [docs/formats.md](../docs/internals/formats.md).
 
 ## The problem
 

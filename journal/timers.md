@@ -6,7 +6,7 @@ not fallen, because the standing path and the pings brought their own. What has 
 and that [pings](lateness.md) can end a wait before its timer does.
 
 Counted is each constant or literal duration that the path can wait for, or that bounds such a wait, in the standing job and in the one-off job that it falls back to.
-Left out are rounds and reruns, upkeep, leases, the first start, and the link's own polls and roll calls, which find a box down in 0.6 s ([the network](../docs/network.md#health)).
+Left out are rounds and reruns, upkeep, leases, the first start, and the link's own polls and roll calls, which find a box down in 0.6 s ([the network](../docs/internals/network.md#health)).
 
 ## What a window without faults pays
 

@@ -1,7 +1,7 @@
 # The transfer protocol
 
 **Chosen:** one datagram protocol for control and bulk, with no handshake, loss found by frame order, and XOR parity for
-multicast. Today's figures are in [docs/network.md](../docs/network.md), and pacing is in [flow-control](flow-control.md).
+multicast. Today's figures are in [docs/network.md](../docs/internals/network.md), and pacing is in [flow-control](flow-control.md).
 
 ## The problem
 

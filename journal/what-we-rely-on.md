@@ -32,7 +32,7 @@ kernel, which the calendar makes needless.
 
 The other limits hold. A segmented send has 44 datagrams of the 64 allowed, and 64,768 bytes of 65,507. A box joins one
 group of 20. A lower path MTU ends segmentation, and the kernel then fragments. Unconnected sockets get no ICMP errors.
-The neighbour table's 1,024 entries and the need for an IGMP querier are now in [the manual](../docs/network.md).
+The neighbour table's 1,024 entries and the need for an IGMP querier are now in [the manual](../docs/internals/network.md).
 
 ## Two answers depended on how rows were dealt
 

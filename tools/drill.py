@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Deploys a 2 x 8 grid in network namespaces as docs/deployment.md says, and disturbs it while a schedule runs.
+"""Deploys a 2 x 8 grid in network namespaces as docs/operations/deployment.md says, and disturbs it while a schedule runs.
 
 Every box is restarted in turn, three lose power, and then the leader is revoked. Each window must have a result within
 its slot, and in the end a final one with the bytes of `xorcast reference`. Needs root and iproute2.

@@ -1,4 +1,4 @@
-"""Reads boxes' disks by the format in docs/storage.md, to learn who really holds what."""
+"""Reads boxes' disks by the format in docs/internals/storage.md, to learn who really holds what."""
 
 import ctypes
 import struct

@@ -1,4 +1,4 @@
-"""The promises of docs/operations.md, for a record of the service."""
+"""The promises of docs/operations/operations.md, for a record of the service."""
 
 import time
 from collections import Counter, defaultdict

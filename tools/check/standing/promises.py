@@ -1,4 +1,4 @@
-"""The promises of docs/collectors.md, docs/schedules.md and docs/standing.md, for a record of standing jobs."""
+"""The promises of docs/reference/collectors.md, docs/reference/schedules.md and docs/internals/standing.md, for a record of standing jobs."""
 
 import math
 from collections import Counter, defaultdict

@@ -60,7 +60,7 @@ async fn the_description_matches_the_router_and_its_answers() {
     let site = scheduled_site();
     let document: Value = serde_json::from_str(&call(&site, "", "get", "/openapi.json", &Value::Null).await.1).unwrap();
     let paths = document["paths"].as_object().unwrap();
-    let manual = include_str!("../../../../docs/api.md");
+    let manual = include_str!("../../../../docs/reference/api.md");
     assert!(paths.contains_key("/v1/sql"));
     paths.keys().for_each(|path| assert!(manual.contains(path), "the manual lacks {path}"));
 
