@@ -46,3 +46,17 @@ One plan serves a whole batch if it can be made without a window.
 ## Following
 
 The follower asks for a window's present rows by SQL, and not for the job that the feed names. So it needs no reader of its own, and any order or repeat of changes ends in the same copy.
+
+## Figures
+
+`tools/history_bench.py` checks every answer against DuckDB. These are from a machine that was busy with other work, on 2 x 8 boxes.
+
+| Measure | Here | DuckDB |
+|---|---|---|
+| Backfill of 120 days, 11.5 million rows, two runs | 22.8 and 33.5 s | 0.16 and 0.61 s |
+| One feeder's 14 days of 36, by psql, with over 100 runnable threads on 32 cores | 144 ms, worst 290 | 31 ms, worst 51 |
+
+That query cost the box about 29 ms of CPU, and the leader 22. Most of the leader's was outside the work on the pin. The likely cause is that each of a query's reads of the catalog is confirmed with all voters.
+
+28 outputs in the main job's shape, each of 36,000 rows, took 14.5 MB in volumes, or 0.52 MB a window. They were made by scaling 24 feeders of a real output, with noise. By calculation, a year is 34 GB once it is
+coded over 30 boxes, of which any 16 will do. That is 85 MB for each of 400 boxes on average. The fullest box was not measured.
