@@ -79,7 +79,9 @@ def build() -> Path:
     ]
     # With an example, the libraries get the features that `cargo test --workspace` gave them.
     targets = ["--workspace", "--bin", PROGRAM, "--example", "make", "--target-dir", str(TARGET)]
-    subprocess.run(["cargo", "build", "--quiet", "--locked", "--release", *targets, *settings], cwd=tree, check=True)
+    # From inside the copy, cargo would join two .cargo/config.toml, and rebuild every library for the doubled flags.
+    targets += ["--manifest-path", str(tree / "Cargo.toml")]
+    subprocess.run(["cargo", "build", "--quiet", "--locked", "--release", *targets, *settings], cwd=ROOT, check=True)
     return TARGET / "release" / PROGRAM
 
 
