@@ -36,6 +36,14 @@ One segment got 2,000 pulls and 5,000 pings a second. Of 37,000 late pulls, 27,0
 
 Stand-ins already had a budget, for the same reason. Pulls now have one too (`job/src/worker/suspects.rs`): the more cells there are, the fewer servers of one cell a task passes over.
 
-## Third run
+## Third run: 9.0 s
 
 Its question: **with that budget, what does the job wait for when some machines are slow?**
+
+For nothing in particular: the pin came at 3.1 s, the shares took 3.5 s and the output 0.9. Late pulls fell to 6,700. But the slowest machine lost only 22% of its time, against 42% before, so some of the gain is luck.
+
+The result reached its client 0.9 s after the commit, in both runs. The leader was just then sending every cell its new manifest, 1.2 MB in all, as control. That now goes as bulk.
+
+## Last runs
+
+Their question: **what are the worst windows, with the leader struck too, and in a storm?** [Performance](../docs/operations/performance.md) has the figures.

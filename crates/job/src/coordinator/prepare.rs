@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use xorcast_coding::{Mask, members_of};
 use xorcast_model::engine::{Token, TokenRange};
 use xorcast_model::{JobError, NodeId, Scratch};
-use xorcast_net::Link;
+use xorcast_net::{Class, Link};
 
 use super::buckets::{self, CellCensus};
 use super::deal;
@@ -19,6 +19,8 @@ use crate::protocol::*;
 
 /// To send a smaller spec again costs less than to ask whether a cell has it.
 pub const UNASKED_SPEC_BYTES_MAX: usize = 32 << 10;
+/// Of all cells. Nothing waits for an announcement, so a longer one must not go ahead of a job's commit.
+const PROMPTLY_ANNOUNCED_BYTES_MAX: usize = 256 << 10;
 
 /// What the coordinator has kept from before a suspension, which need not cross the air again.
 #[derive(Default)]
@@ -56,6 +58,8 @@ async fn prepare_cell(
     let outline = &outlined.cells[cell];
     let (mut failed, mut excuse): (Mask, _) = (0, None);
     let mut sends_spec = outlined.spec.len() <= UNASKED_SPEC_BYTES_MAX;
+    let can_wait =
+        !counts && outlined.manifests.iter().map(|it| it.len()).sum::<usize>() > PROMPTLY_ANNOUNCED_BYTES_MAX;
     loop {
         let usable = outline.members_where(|node| link.is_up(node)) & !failed;
         // The first boxes of a segment are the likeliest to be voters, with other work to do.
@@ -71,7 +75,8 @@ async fn prepare_cell(
             known_results: known.results.clone(),
             knows_census: known.censuses.contains_key(&cell),
         };
-        match call(link, outline.node(delegate), request.class(), &PrepareCell(request)).await {
+        let class = if can_wait { Class::Plain } else { request.class() };
+        match call(link, outline.node(delegate), class, &PrepareCell(request)).await {
             Ok(prepared) if prepared.ready == 0 => {
                 excuse = prepared.excuse;
                 break;
