@@ -12,17 +12,29 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | Entry | Finding |
 |---|---|
 | [Gathering](gathering.md) | One box of each segment passes its files and receipts to the log, and relays reach all boxes |
-| [Manifests](manifests.md) | Sealed blocks on their segments would keep the rules as they are. It is built, and not yet in the program |
+| [Manifests](manifests.md) | Seal old listings on their segments, keep fingerprints, and undo a command that misses one |
+| [The large grid](large-grid.md) | 2,000 boxes gave no result until every question to all boxes went by segment, and were slow until a slow cell was no longer asked again and again |
 | [Exchange by cell](exchange-by-cell.md) | Delegates, imports and writers keep the leader's and each box's calls from growing with the grid |
 | [Health of many segments](health-of-many-segments.md) | A few close segments at full pace, and a rumour that makes the others look for themselves |
 | [What a small file costs](fixed-costs.md) | Packs that come together share a file, and lateness that passed for loss had doubled control traffic |
 | [Overload that ends](overload-that-ends.md) | Most elections were the leader's own stepping down. Queries wait on the box that was asked |
 | [Sparse rows](sparse-rows.md) | A run is a feeder's minute, and only the broadcast needs a list of meters, so the list is a cache and not input |
 | [Shared keys](shared-keys.md) | Keys that overlap get one shuffle, as a bet that the census judges, and tasks store their own part of the output |
+| [Jobs that get only short turns](short-turns.md) | Waves are cut to the time between two closes, so a suspension loses little |
 | [Live results](live-results.md) | A live result is an ordinary job that commits nothing. What an island keeps in place of the log |
 | [Leaving out files](leaving-out-files.md) | A job leaves out what cannot be read, and not its whole segment |
 | [Receipts for streams](stream-receipts.md) | The boxes report, and the log decides |
+| [Loads, and the collector for MQTT](loads.md) | Files are stored first, and one entry lists them all |
 | [Years of results](volumes.md) | Volumes by size and not by month, exact bytes without types, and small queries without the log |
+| [Analysts' tools](sql-tools.md) | A catalog without its empty parts, repeatable reads that hold nothing, and what `postgres_fdw` may hand over |
+
+## Upgrades and backups
+
+| Entry | Finding |
+|---|---|
+| [Two releases at once](two-releases.md) | The log, messages and records follow a cluster version. The engine cannot, so jobs run on the boxes that have the leader's |
+| [Backup and restore](backup.md) | One state and its objects by digest, rewritten for the new grid. Working on all segments at once made both four times as fast |
+| [Surviving a segment](surviving-a-segment.md) | k + 2 shards on one partner segment, placed and repaired by the rule that lookup tables and volumes share |
 
 ## A catalog of facts
 
