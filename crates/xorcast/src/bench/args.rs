@@ -296,6 +296,13 @@ impl Args {
         Filing { period_s: self.period, file_s: self.file_seconds, late_share: self.late_share, ..Filing::default() }
     }
 
+    /// This machine's, unless it has them all.
+    pub fn own_boxes(&self) -> Option<Range<usize>> {
+        let (first, last) = (self.only_segment.iter().min()?, self.only_segment.iter().max()?);
+        let first_box = |segment: u16| usize::from(segment) * usize::from(self.grid.size().1);
+        Some(first_box(*first)..first_box(last + 1))
+    }
+
     /// For these boxes, or else for all.
     pub fn recipe(&self, filing: Filing, boxes: Option<Range<usize>>) -> Result<Recipe> {
         let rows = self.rows.unwrap_or(ROWS_PER_BOX * self.grid.grid()?.members.len() as u64);

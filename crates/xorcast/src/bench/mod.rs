@@ -49,10 +49,18 @@ pub async fn bench(args: Args) -> Result<()> {
     if args.clock == Clock::Ingest && (args.cluster.is_some() || args.faults > 0) {
         return Err(bad_input("--clock ingest runs on one machine, without faults"));
     }
+    if let Some(dir) = &args.cluster {
+        let network = Config::load(&dir.join(CONFIG_FILE))?.network;
+        args.grid.segments.get_or_insert(network.segments.len() as u16);
+        args.grid.nodes_per_segment.get_or_insert((network.boxes.len() / network.segments.len()) as u16);
+    }
     let folder = temporary_folder()?;
+    if args.clock == Clock::Streams && args.cluster.is_some() {
+        return Err(bad_input("--clock streams runs on one machine"));
+    }
     if matches!(args.clock, Clock::Storm | Clock::Streams) {
-        if args.cluster.is_some() || args.data.is_some() || args.faults > 0 || args.workload != Workload::Meters {
-            return Err(bad_input("this clock runs on one machine, with its own input and without --faults"));
+        if args.data.is_some() || args.faults > 0 || args.workload != Workload::Meters {
+            return Err(bad_input("this clock has its own input, and takes no --faults"));
         }
         return match args.clock {
             Clock::Storm => storm::run(&args, folder.path()).await,
@@ -117,27 +125,17 @@ async fn prepare(args: &mut Args, folder: &Path, output: &Path) -> Result<(Task,
     let expected =
         args.data.as_ref().map(|dir| dir.join("expected.csv")).filter(|it| args.sql.is_none() && it.exists());
     let known_sha256 = args.expect_sha256.clone().map(Ok).or(expected.map(|path| sha256_of(&path))).transpose()?;
-    if let Some(dir) = &args.cluster {
-        let network = Config::load(&dir.join(CONFIG_FILE))?.network;
-        args.grid.segments.get_or_insert(network.segments.len() as u16);
-        args.grid.nodes_per_segment.get_or_insert((network.boxes.len() / network.segments.len()) as u16);
-        if known_sha256.is_none() {
-            return Err(bad_input("no machine has all the input, so give expected.csv in --data, or --expect-sha256"));
-        }
+    if args.cluster.is_some() && known_sha256.is_none() {
+        return Err(bad_input("no machine has all the input, so give expected.csv in --data, or --expect-sha256"));
     }
     if args.data.is_none() {
-        let size = args.grid.size();
-        let first_box = |segment: &u16| usize::from(*segment) * usize::from(size.1);
-        let (first, last) =
-            (args.only_segment.iter().map(first_box).min(), args.only_segment.iter().map(first_box).max());
-        let boxes = first.zip(last).map(|(first, last)| first..last + usize::from(size.1));
         let start_unix_s = match args.clock {
             // A spool takes only recent rows. But an answer that is known is for their usual time.
             Clock::Standing if known_sha256.is_none() => (now_unix_ms() / 3_600_000 - 1) * 3600,
             Clock::Ingest => now_unix_ms() / 900_000 * 900,
             _ => Filing::default().start_unix_s,
         };
-        args.recipe(Filing { start_unix_s, ..args.filing() }, boxes)?.write(folder).await?;
+        args.recipe(Filing { start_unix_s, ..args.filing() }, args.own_boxes())?.write(folder).await?;
     }
     let mut files = TaskArgs::of_folder(args.data.as_deref().unwrap_or(folder));
     files.sql = args.sql.clone().unwrap_or(files.sql);

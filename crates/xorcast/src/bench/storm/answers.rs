@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::collectors::Collectors;
 use crate::task::REFERENCE_MEMORY_MIB;
 
+#[derive(PartialEq)]
 pub struct Answer {
     pub id: String,
     pub window: usize,
@@ -30,16 +31,26 @@ impl Answers {
     }
 
     pub async fn check(&self, collectors: &Collectors<'_>, path: &Path) -> Result<()> {
-        let answers = std::mem::take(&mut *self.0.lock());
+        let mut answers = std::mem::take(&mut *self.0.lock());
+        answers.sort_by(|a, b| (a.window, &a.id).cmp(&(b.window, &b.id)));
+        answers.dedup();
         for Answer { id, window, files, output, is_live } in answers {
             let is_named =
                 |node: &str, name: &str| files.as_ref().is_none_or(|it| it.contains(&(node.into(), name.into())));
             collectors.task_on(window, is_named).await?.reference(path, REFERENCE_MEMORY_MIB).await?;
-            let lines = str::from_utf8(&output)?.split_inclusive('\n');
-            let without_share = |line: &str| line.rsplit_once(',').map_or(line, |(rest, _)| rest).to_owned() + "\n";
-            let output: String = if is_live { lines.map(without_share).collect() } else { lines.collect() };
-            ensure!(fs::read_to_string(path)? == output, "WRONG ANSWER from {id}");
+            let output = str::from_utf8(&output)?;
+            let output = if is_live { without_shares(output) } else { output.to_owned() };
+            let expected = fs::read_to_string(path)?;
+            let first_difference = || output.lines().zip(expected.lines()).find(|(given, right)| given != right);
+            ensure!(output == expected, "WRONG ANSWER from {id}, of window {window}: {:?}", first_difference());
         }
         Ok(())
     }
+}
+
+/// Drops the last column, and the rows at the end that only give the share of a key of which nothing is in reach.
+fn without_shares(live: &str) -> String {
+    let mut lines = Vec::from_iter(live.lines().map(|line| line.rsplit_once(',').map_or(line, |(rest, _)| rest)));
+    while lines.pop_if(|line| line.split(',').skip(1).all(str::is_empty)).is_some() {}
+    lines.join("\n") + "\n"
 }

@@ -21,6 +21,7 @@ use self::watch::Watcher;
 use self::weather::Weather;
 use super::Args;
 use super::figures::{Summary, header};
+use super::meeting::Meeting;
 use super::standing::meter::Meter;
 use crate::cluster::TemporaryCluster;
 use crate::exit::print;
@@ -34,6 +35,8 @@ const SCHEDULE: &str = "load";
 const SET_UP_S: i64 = 30;
 /// After the calm window's close. The storm ends as long after its last deadline.
 const LULL_S: f64 = 20.0;
+/// For every machine to learn which box leads, before the storm cuts some off.
+const NOTICE: Duration = Duration::from_secs(5);
 const RECOVERY_WAIT_MAX: Duration = Duration::from_secs(1800);
 
 /// The windows, numbered from the calm one.
@@ -71,11 +74,14 @@ pub fn time_until(unix_s: f64) -> Duration {
 }
 
 pub async fn run(args: &Args, folder: &Path) -> Result<()> {
-    let up = TemporaryCluster::up_like(None, &args.grid, &[], args.logs.as_deref());
+    let up = TemporaryCluster::up_like(args.cluster.as_deref(), &args.grid, &args.only_segment, args.logs.as_deref());
     let mut cluster = Step::begin("Starting the cluster").during(up).await?;
     let (client, nodes) = (cluster.client()?, cluster.state.nodes.clone());
+    let (boxes, own_segments) = (cluster.config.network.boxes.clone(), cluster.state.emulators.len());
+    let mut meeting = Meeting::open(&cluster, &client).await?;
+    meeting.share(&client, vec![(); own_segments]).await?;
     let (window_s, file_s) = (i64::from(args.window_seconds), args.file_seconds as i64);
-    let first_unix_s = ((now_unix_s() as i64 + SET_UP_S - file_s) / window_s + 1) * window_s;
+    let first_unix_s = ((meeting.met_unix_ms() / 1000 + SET_UP_S - file_s) / window_s + 1) * window_s;
     let (calendar, stormy) = (Calendar { first_unix_s, window_s, file_s }, usize::from(args.repeats));
 
     let statement =
@@ -87,19 +93,26 @@ pub async fn run(args: &Args, folder: &Path) -> Result<()> {
         from: Some(calendar.window(0).to_string()),
         deadline_s: Some(args.deadline),
         key_column: Some("feeder_id".into()),
+        count_column: Some("readings".into()),
         ..Default::default()
     };
-    client.post::<Schedule>("/v1/schedules", &request).await?;
-    let (collectors, answers) = (Collectors::new(args, calendar, folder, &nodes)?, Answers::default());
-    let watcher = Watcher { calendar, client: &client, nodes: &nodes, answers: &answers };
+    if nodes[0].name == boxes[0].name {
+        client.post::<Schedule>("/v1/schedules", &request).await?;
+    }
+    let (collectors, answers) = (Collectors::new(args, calendar, folder, &boxes, &nodes)?, Answers::default());
+    let watcher = Watcher { calendar, client: &client, boxes: &boxes, nodes: &nodes, answers: &answers };
     let mut meter = Meter::new(&cluster);
     let before = meter.read(&cluster).await?;
 
     let trial = async {
         let mut windows = vec![watcher.window(0, &Weather::default()).await?];
-        sleep(time_until(calendar.close_unix_s(0) + LULL_S)).await;
+        sleep(time_until(calendar.close_unix_s(0) + LULL_S / 2.0)).await;
         let leader = client.get::<Status>("/v1/status", &()).await?.leader;
-        let weather = Weather::draw(args, &nodes, leader.as_deref())?;
+        let leaders = meeting.share(&client, vec![leader; own_segments]).await?;
+        let weather = Weather::draw(args, &boxes, leaders[0].as_deref())?;
+        print(format_args!("The storm strikes {}", json!(weather)))?;
+        meeting.moment(NOTICE).await;
+        sleep(time_until(calendar.close_unix_s(0) + LULL_S)).await;
         (0..nodes.len()).for_each(|position| meter.update(&cluster, position));
         weather.begin(&mut cluster).await?;
         windows.extend(try_join_all((1..=stormy).map(|number| watcher.window(number, &weather))).await?);
@@ -107,14 +120,14 @@ pub async fn run(args: &Args, folder: &Path) -> Result<()> {
         sleep(time_until(calendar.close_unix_s(stormy) + args.deadline + LULL_S)).await;
         let returned_unix_s = now_unix_s();
         weather.end(&mut cluster).await?;
-        let finals = async {
-            let finals = (0..=stormy).map(|number| watcher.final_result(number, RECOVERY_WAIT_MAX));
-            try_join_all(finals).await.map(|_| now_unix_s() - returned_unix_s)
-        };
+        let finals = watcher.finals(1 + stormy, &weather, RECOVERY_WAIT_MAX);
         // The window that the backlog competes with must keep its slot too.
         let mending = weather.on_the_mend();
-        let (to_final_s, next) = tokio::try_join!(finals, watcher.window(stormy + 1, &mending))?;
+        let (final_unix_s, next) = tokio::try_join!(finals, watcher.window(stormy + 1, &mending))?;
         windows.push(next);
+        let to_final_s = final_unix_s.map(|it| it - returned_unix_s);
+        to_final_s.iter().try_for_each(|it| print(format_args!("All was final {it:.2} s after the storm")))?;
+        meeting.share(&client, vec![(); own_segments]).await?;
         anyhow::Ok((weather, windows, to_final_s))
     };
     let (weather, windows, to_final_s) = tokio::select! {
@@ -122,17 +135,15 @@ pub async fn run(args: &Args, folder: &Path) -> Result<()> {
         Err(error) = collectors.deliver_for_ever() => return Err(error),
     };
     let after = meter.read(&cluster).await?;
-    let used = Vec::from_iter((0..cluster.state.emulators.len()).map(|index| after.since(&before, &cluster, index)));
+    let used = Vec::from_iter((0..own_segments).map(|index| after.since(&before, &cluster, index)));
     let resident_bytes = used.iter().map(|it| it.box_resident_bytes_max).max().unwrap_or(0);
     let mut report = header(args, &cluster.config, "");
-    drop(cluster);
+    meeting.part(cluster).await;
     answers.check(&collectors, &folder.join("output.csv")).await?;
 
     let mut runs = Vec::from_iter(windows.iter().map(|window| window.figures(stormy)));
-    runs.push(vec![
-        ("return_to.all_final_s".into(), to_final_s),
-        ("memory.largest_box_mib".into(), resident_bytes as f64 / f64::from(1 << 20)),
-    ]);
+    runs.extend(to_final_s.map(|it| vec![("return_to.all_final_s".into(), it)]));
+    runs.push(vec![("memory.largest_box_mib".into(), resident_bytes as f64 / f64::from(1 << 20))]);
     let summary = Summary { runs: windows.len(), ..Summary::new(Shuffle::Coded, runs) };
     (report["summary"], report["weather"], report["windows"]) = (json!(summary), json!(weather), json!(windows));
     args.json.iter().try_for_each(|path| write_json(path, &report))?;

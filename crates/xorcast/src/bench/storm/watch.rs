@@ -7,6 +7,8 @@ use anyhow::{Context, Result};
 use futures::future::{OptionFuture, try_join_all};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
+use xorcast_model::SegmentId;
+use xorcast_net::BoxConfig;
 use xorcast_node::api::{Job, JobInput, LiveInput, LiveQuery, ResultQuery};
 
 use super::answers::{Answer, Answers};
@@ -23,16 +25,24 @@ const WAIT_MS: u64 = 4000;
 pub struct Watcher<'a> {
     pub calendar: Calendar,
     pub client: &'a Client,
+    pub boxes: &'a [BoxConfig],
+    /// This machine's.
     pub nodes: &'a [NodeState],
     pub answers: &'a Answers,
 }
 
-/// `None` where nothing came within the slot.
+/// Boxes whose files a result must have. The last of them is asked for it.
+struct Reach<'a> {
+    boxes: Vec<&'a BoxConfig>,
+    asked: &'a NodeState,
+}
+
+/// By this machine's clients. `None` where nothing came within the slot.
 #[derive(Serialize)]
 pub struct Seen {
     window: usize,
     /// From the close, to a result with every spared segment's files.
-    result_s: Option<f64>,
+    result_s: Vec<Option<f64>>,
     /// From each landing before the close.
     live_s: Vec<Option<f64>>,
     island_live_s: Vec<Option<f64>>,
@@ -40,7 +50,7 @@ pub struct Seen {
 
 impl Seen {
     pub fn is_served(&self) -> bool {
-        self.live_s.iter().chain(&self.island_live_s).chain([&self.result_s]).all(Option::is_some)
+        self.live_s.iter().chain(&self.island_live_s).chain(&self.result_s).all(Option::is_some)
     }
 
     pub fn figures(&self, stormy_windows: usize) -> Vec<(String, f64)> {
@@ -52,20 +62,23 @@ impl Seen {
         let named = |name: &'static str| move |seconds: &f64| (format!("{weather}.{name}_s"), *seconds);
         let live = self.live_s.iter().flatten().map(named("files_to_live"));
         let island = self.island_live_s.iter().flatten().map(named("files_to_live_on_island"));
-        self.result_s.iter().map(named("close_to_result")).chain(live).chain(island).collect()
+        self.result_s.iter().flatten().map(named("close_to_result")).chain(live).chain(island).collect()
     }
 }
 
 impl Watcher<'_> {
     pub async fn window(&self, number: usize, weather: &Weather) -> Result<Seen> {
-        let spared = Vec::from_iter(self.nodes.iter().filter(|node| weather.spares(node.segment)));
-        let island = Vec::from_iter(self.nodes.iter().filter(|node| weather.cut_off.first() == Some(&node.segment)));
+        let spared = self.reach(|segment| weather.spares(segment));
+        let island = self.reach(|segment| weather.cut_off.first() == Some(&segment));
         let files = self.calendar.files();
+        let live = async |reach: &Option<Reach<'_>>, files| {
+            try_join_all(reach.iter().flat_map(|reach| (0..files).map(move |file| self.live(number, file, reach)))).await
+        };
         // An island has no result at the close, so its last files count too.
         let (result_s, live_s, island_live_s) = tokio::try_join!(
-            self.result(number, &spared),
-            try_join_all((0..files - 1).map(|file| self.live(number, file, &spared))),
-            try_join_all((0..if island.is_empty() { 0 } else { files }).map(|file| self.live(number, file, &island))),
+            try_join_all(spared.iter().map(|spared| self.result(number, spared))),
+            live(&spared, files - 1),
+            live(&island, files),
         )?;
         print(format_args!(
             "Window {number}: result {result_s:.2?}, live {live_s:.2?}, on the island {island_live_s:.2?}"
@@ -73,27 +86,42 @@ impl Watcher<'_> {
         Ok(Seen { window: number, result_s, live_s, island_live_s })
     }
 
-    pub async fn final_result(&self, number: usize, wait: Duration) -> Result<()> {
+    /// `None` if another machine does the asking.
+    fn reach(&self, is_in_reach: impl Fn(SegmentId) -> bool) -> Option<Reach<'_>> {
+        let boxes = Vec::from_iter(self.boxes.iter().filter(|it| is_in_reach(it.segment)));
+        let asked = self.nodes.iter().find(|node| boxes.last().is_some_and(|it| it.name == node.name))?;
+        Some(Reach { boxes, asked })
+    }
+
+    /// When the last of these windows was final, if this machine does the asking.
+    pub async fn finals(&self, windows: usize, weather: &Weather, wait: Duration) -> Result<Option<f64>> {
+        let Some(_) = self.reach(|segment| weather.spares(segment)) else { return Ok(None) };
+        let times = try_join_all((0..windows).map(|number| self.final_result(number, wait))).await?;
+        Ok(times.into_iter().reduce(f64::max))
+    }
+
+    async fn final_result(&self, number: usize, wait: Duration) -> Result<f64> {
         let window = Some(self.calendar.window(number).to_string());
         let query = ResultQuery { schedule: SCHEDULE.into(), window, shares: Some(false), ..Default::default() };
         let job =
             self.client.await_result(query, wait).await.with_context(|| format!("window {number} is not final"))?;
-        self.keep(number, &job).await
+        let heard_unix_s = now_unix_s();
+        self.keep(number, &job).await.map(|()| heard_unix_s)
     }
 
-    async fn result(&self, number: usize, spared: &[&NodeState]) -> Result<Option<f64>> {
+    async fn result(&self, number: usize, spared: &Reach<'_>) -> Result<Option<f64>> {
         let (close_unix_s, window) = (self.calendar.close_unix_s(number), self.calendar.window(number));
         sleep(time_until(close_unix_s)).await;
         let path =
             format!("/v1/result?schedule={SCHEDULE}&window={window}&provisional=true&shares=false&wait_ms={WAIT_MS}");
-        let lacks = |job: &Job, node: &NodeState| {
+        let lacks = |job: &Job, node: &BoxConfig| {
             job.missing_boxes.contains(&node.name) || job.left_out_segments.contains(&node.segment.0)
         };
         let wait = async {
             let mut after = String::new();
             loop {
-                match self.client.get_from::<Job>(spared[spared.len() - 1], &format!("{path}{after}")).await {
-                    Ok(job) if !spared.iter().any(|node| lacks(&job, node)) => break (job, now_unix_s()),
+                match self.client.get_from::<Job>(spared.asked, &format!("{path}{after}")).await {
+                    Ok(job) if !spared.boxes.iter().any(|node| lacks(&job, node)) => break (job, now_unix_s()),
                     Ok(job) => after = format!("&after={}", job.job_id),
                     Err(_) => sleep(RETRY_DELAY).await,
                 }
@@ -120,8 +148,8 @@ impl Watcher<'_> {
     }
 
     /// Until one of `reach` has figures with this file of each of them.
-    async fn live(&self, number: usize, file: usize, reach: &[&NodeState]) -> Result<Option<f64>> {
-        let (landing_unix_s, node) = (self.calendar.landing_unix_s(number, file), reach[reach.len() - 1]);
+    async fn live(&self, number: usize, file: usize, reach: &Reach<'_>) -> Result<Option<f64>> {
+        let (landing_unix_s, node) = (self.calendar.landing_unix_s(number, file), reach.asked);
         sleep(time_until(landing_unix_s)).await;
         let window = Some(self.calendar.window(number).to_string());
         let mut query = LiveQuery { schedule: SCHEDULE.into(), window, ..Default::default() };
@@ -142,7 +170,7 @@ impl Watcher<'_> {
                 let files = BTreeSet::from_iter(input.files.into_iter().map(|it| (it.node, bare(&it.name))));
                 let count =
                     |node: &String| files.range((node.clone(), String::new())..).take_while(|it| it.0 == *node).count();
-                if reach.iter().all(|node| count(&node.name) > file) {
+                if reach.boxes.iter().all(|node| count(&node.name) > file) {
                     self.answers.add(Answer { id, window: number, files: Some(files), output, is_live: true });
                     return anyhow::Ok(age_s);
                 }

@@ -8,10 +8,10 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use serde::Serialize;
 use xorcast_model::SegmentId;
-use xorcast_net::EmulatorControl;
+use xorcast_net::{BoxConfig, EmulatorControl};
 
 use crate::bench::Args;
-use crate::cluster::{Cluster, Fault, NodeState};
+use crate::cluster::{Cluster, Fault};
 
 const UPLINK_LOSS_PERCENT: u8 = 80;
 
@@ -24,7 +24,7 @@ pub struct Weather {
 }
 
 impl Weather {
-    pub fn draw(args: &Args, nodes: &[NodeState], leader: Option<&str>) -> Result<Self> {
+    pub fn draw(args: &Args, nodes: &[BoxConfig], leader: Option<&str>) -> Result<Self> {
         let mut segments = Vec::from_iter(BTreeSet::from_iter(nodes.iter().map(|node| node.segment)));
         let struck = usize::from(args.storm_segments);
         ensure!(2 * (struck + 1) < segments.len(), "a storm must spare most segments: lower --storm-segments");
@@ -55,7 +55,7 @@ impl Weather {
     async fn set(&self, cluster: &mut Cluster, loss_percents: [u8; 2], of_dark_boxes: Fault) -> Result<()> {
         let control = EmulatorControl::new(&cluster.config.network);
         for (segments, percent) in [&self.cut_off, &self.lossy].into_iter().zip(loss_percents) {
-            for &segment in segments {
+            for segment in cluster.state.emulators.iter().map(|it| it.segment).filter(|it| segments.contains(it)) {
                 control.set_uplink_loss(segment, percent).await?;
             }
         }
