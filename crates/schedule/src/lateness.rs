@@ -18,6 +18,8 @@ use crate::reach::{Access, Reach};
 
 /// Repair moves objects without changing a window's input.
 const VERDICT_AGE_MS_MAX: u64 = 10_000;
+/// With a job that reads slow input, once an earlier one has been given up.
+const PATIENCE_MS_MAX: i64 = 120_000;
 
 pub(crate) fn is_partial(job: &Job) -> bool {
     job.pin.gaps.leaves_out_more_than(&Gaps::default())
@@ -152,7 +154,11 @@ impl Outlook<'_> {
         let has_had_its_time = self.has_passed(job.submitted.unix_ms, Deadline::of(&of.schedule).late_ms());
         let is_awaited = result.is_none_or(|it| has_had_its_time && self.state.has_other_input(it));
         if is_awaited && obstacles.may_skip_slow(result, is_late) {
-            Course::Stuck
+            // Jobs that begin anew fill the air themselves. So the longer the deadline has been missed, the longer each may try.
+            let deadline_unix_ms = window.close_unix_ms(of.schedule.window_s) + Deadline::of(&of.schedule).ms;
+            let patience_ms = (job.submitted.unix_ms - deadline_unix_ms).min(PATIENCE_MS_MAX);
+            let may_go_on = result.is_none() && job.revision > 1 && !self.has_passed(job.submitted.unix_ms, patience_ms);
+            if may_go_on { Course::Clear } else { Course::Stuck }
         } else if is_late || result.is_some() {
             Course::Behind
         } else {

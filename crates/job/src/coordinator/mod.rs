@@ -37,6 +37,8 @@ use crate::worker::Shared;
 use crate::{Env, JobSpec, output};
 
 const FETCHES_AT_ONCE: usize = 8;
+/// An increment begins anew after each, so then it stays on.
+const INCREMENT_SUSPENSIONS_MAX: u32 = 3;
 /// Side inputs other than lookup tables travel to every box in one message.
 const SIDE_BYTES_MAX: usize = xorcast_net::MESSAGE_BYTES_MAX * 3 / 4;
 
@@ -249,8 +251,7 @@ impl<'a> Run<'a> {
             if self.is_round {
                 return self.round(&stage).await;
             }
-            self.until_resumed().await;
-            reused = self.reuse(&stage).await?;
+            reused = self.reuse_in_turns(&stage).await?;
         }
         let covered: Vec<_> = reused.iter().flat_map(|(ranges, _)| ranges).copied().collect();
         let mut outputs: Vec<_> = reused.into_iter().map(|(_, kept)| kept).collect();
@@ -260,6 +261,20 @@ impl<'a> Run<'a> {
             outputs.extend(self.run_outlined(info, outlined, &covered).await?);
         }
         Ok(Some(outputs))
+    }
+
+    /// An increment may bring the shares a whole segment's backlog, so it must make way for a close as any stage does.
+    async fn reuse_in_turns(&mut self, stage: &standing::Candidate<'_>) -> Outcome<Vec<(Vec<TokenRange>, ledger::Kept)>> {
+        let (mut yielding, mut suspensions) = (self.yielding.clone(), 0);
+        loop {
+            self.until_resumed().await;
+            tokio::select! { biased;
+                () = yielding.until_due(), if suspensions < INCREMENT_SUSPENSIONS_MAX => suspensions += 1,
+                results = self.reuse(stage) => return results,
+            }
+            self.timeline.enter(Phase::Suspended);
+            self.timeline.count("suspensions", 1);
+        }
     }
 
     fn work_on<'w>(&'w self, info: &'w StageInfo, sides: &'w [Side]) -> Work<'w> {

@@ -105,7 +105,7 @@ impl Yielding {
         }
     }
 
-    async fn until_due(&mut self) {
+    pub async fn until_due(&mut self) {
         while self.is_suspended.wait_for(|&it| it).await.is_ok() {
             drop(self.hold.lock().await);
             if *self.is_suspended.borrow() {

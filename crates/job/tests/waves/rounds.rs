@@ -487,3 +487,24 @@ async fn writers_and_the_holders_of_results_may_fail_while_the_output_is_written
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_adds_a_backlog_leaves_the_air_while_it_is_suspended() {
+    let mut open = Open::start(SETUP, "group").await;
+    open.fill().await;
+    open.rows_per_file *= 50;
+    open.deliver(8..16, 800).await;
+    let (spec, cluster) = (open.spec(), &open.cluster);
+    let interrupt = async {
+        let sent = || cluster.network.traffic(SegmentId(1)).by_class.plain;
+        sleep(Duration::from_millis(100)).await;
+        cluster.is_suspended.send_replace(true);
+        sleep(Duration::from_millis(50)).await;
+        let before = sent();
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(sent() - before, 0);
+        cluster.is_suspended.send_replace(false);
+    };
+    let (stats, ()) = tokio::join!(cluster.check(0, "group", spec), interrupt);
+    assert!(counted(&stats, "suspensions") == 1 && counted(&stats, "reused") > 0, "{stats:#?}");
+}

@@ -14,46 +14,54 @@ const COUNTED_TIME_MAX: Duration = Duration::from_secs(10);
 /// For a sample that did not come back.
 pub const NEVER: Duration = Duration::MAX;
 
-/// Each pair of segments, the lower first.
 #[derive(Debug, Default)]
-pub struct Routes(BTreeMap<[SegmentId; 2], Duration>);
+pub struct Routes {
+    /// For each pair of segments, the lower first.
+    times: BTreeMap<[SegmentId; 2], Duration>,
+    /// Beyond [`POOR_TIME_MIN`].
+    allowance: Duration,
+}
 
 impl Routes {
+    pub fn with_allowance(allowance: Duration) -> Self {
+        Self { allowance, ..Self::default() }
+    }
+
     /// A sample goes there and back, so the better of a route's two times counts. The worse may be one box's fault.
     pub fn note(&mut self, from: SegmentId, to: SegmentId, took: Duration) {
-        let best = self.0.entry([from.min(to), from.max(to)]).or_insert(took);
+        let best = self.times.entry([from.min(to), from.max(to)]).or_insert(took);
         *best = took.min(*best);
     }
 
     pub fn reaches(&self, segment: SegmentId) -> bool {
-        self.0.iter().any(|(pair, &took)| pair.contains(&segment) && took != NEVER)
+        self.times.iter().any(|(pair, &took)| pair.contains(&segment) && took != NEVER)
     }
 
     /// Whether two segments other than this one are known to reach each other.
     pub fn work_beyond(&self, own: SegmentId) -> bool {
-        self.0.iter().any(|(pair, &took)| !pair.contains(&own) && took != NEVER)
+        self.times.iter().any(|(pair, &took)| !pair.contains(&own) && took != NEVER)
     }
 
     /// Of its routes to those that are not `poor`. A sample may pass a lossy uplink by luck, but seldom as quickly as a sound one.
     pub fn total_time(&self, segment: SegmentId, poor: &BTreeSet<SegmentId>) -> Duration {
         let routes =
-            self.0.iter().filter(|(pair, _)| pair.contains(&segment) && !pair.iter().any(|it| poor.contains(it)));
+            self.times.iter().filter(|(pair, _)| pair.contains(&segment) && !pair.iter().any(|it| poor.contains(it)));
         routes.map(|(_, &took)| took.min(COUNTED_TIME_MAX)).sum()
     }
 
     pub fn forget(&mut self, segment: SegmentId) {
-        self.0.retain(|pair, _| !pair.contains(&segment));
+        self.times.retain(|pair, _| !pair.contains(&segment));
     }
 
     /// A few segments without which all routes are good. Of two that are as much to blame, it is not `own`.
     pub fn poor_segments(&self, own: SegmentId) -> BTreeSet<SegmentId> {
-        let mut times = Vec::from_iter(self.0.values().copied().filter(|&it| it != NEVER));
+        let mut times = Vec::from_iter(self.times.values().copied().filter(|&it| it != NEVER));
         times.sort_unstable();
         // One poor segment of three spoils two routes of three.
-        let limit = POOR_TIME_MIN.max(times.get(times.len() / 4).map_or(Duration::ZERO, |&usual| usual * POOR_FACTOR));
-        let mut bad = Vec::from_iter(self.0.iter().filter(|(_, took)| **took > limit).map(|(&pair, _)| pair));
+        let limit = (POOR_TIME_MIN + self.allowance).max(times.get(times.len() / 4).map_or(Duration::ZERO, |&usual| usual * POOR_FACTOR));
+        let mut bad = Vec::from_iter(self.times.iter().filter(|(_, took)| **took > limit).map(|(&pair, _)| pair));
         // Nothing is heard of the route between two poor segments, so their bad routes alone would not tell them from the others.
-        let good = |segment| self.0.iter().filter(|(pair, took)| pair.contains(&segment) && **took <= limit).count();
+        let good = |segment| self.times.iter().filter(|(pair, took)| pair.contains(&segment) && **took <= limit).count();
         let mut poor = BTreeSet::new();
         loop {
             let mut blame = BTreeMap::<SegmentId, usize>::new();

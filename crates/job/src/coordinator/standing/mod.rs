@@ -142,8 +142,8 @@ impl Run<'_> {
         if !is_worth_adding(&history, &new) {
             return Ok(Vec::new());
         }
-        self.timeline.add_bytes("reused", bytes_of(&history));
         let Updates { mut outputs, bundles, touched } = self.update(stage, &mut standing, &new).await?;
+        self.timeline.add_bytes("reused", bytes_of(&history));
         let mut results = Vec::new();
         for share in standing.shares.all() {
             if let Some(output) = outputs.remove(&share.ranges).or_else(|| share.output()) {
