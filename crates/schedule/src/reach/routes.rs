@@ -70,7 +70,9 @@ impl Routes {
                 .into_iter()
                 .max_by_key(|&(it, routes)| (Reverse(good(it)), routes, self.total_time(it, &poor), it != own))
             else {
-                return poor;
+                // Behind a lossy uplink, one lucky sample makes all other segments look worse than its two ends.
+                let segments = BTreeSet::from_iter(self.times.keys().flatten()).len();
+                return if 2 * poor.len() > segments + 1 && !poor.contains(&own) { [own].into() } else { poor };
             };
             bad.retain(|pair| !pair.contains(&worst));
             poor.insert(worst);
@@ -126,6 +128,15 @@ mod tests {
             routes.note(SegmentId(from), SegmentId(to), if to == 1 { Duration::from_millis(9) } else { NEVER });
         }
         assert_eq!(routes.poor_segments(SegmentId(0)), [2, 3].map(SegmentId).into());
+    }
+
+    #[test]
+    fn one_lucky_sample_does_not_put_the_blame_on_most_segments() {
+        let mut routes = Routes::default();
+        for to in 1..12 {
+            routes.note(SegmentId(0), SegmentId(to), if to == 9 { Duration::from_millis(30) } else { NEVER });
+        }
+        assert_eq!(routes.poor_segments(SegmentId(0)), [SegmentId(0)].into());
     }
 
     #[test]
