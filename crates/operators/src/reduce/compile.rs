@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchemaRef, Result, not_impl_err};
+use datafusion::common::{DFSchemaRef, Result, ScalarValue, not_impl_err};
 use datafusion::execution::context::ExecutionProps;
-use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
+use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, WindowFunction};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
@@ -201,6 +201,9 @@ impl<'a> Compiler<'a> {
         }
         let (params, schema) = (&call.params, &self.columns.schema);
         let args = self.columns.compile_all(&params.args)?;
+        if let Some(shifted) = args.first().and_then(|value| shifted(call, value)) {
+            return Ok(shifted);
+        }
         let key = params.order_by.first().map(|sort| sort.expr.get_type(schema)).transpose()?;
         if let (WindowFunctionDefinition::AggregateUDF(function), [arg, ..]) = (&call.fun, &args[..])
             && params.filter.is_none()
@@ -225,6 +228,29 @@ impl<'a> Compiler<'a> {
             create_window_expr(&expr, &schema, self.columns.props, &PhysicalPlanningContext::default())?,
         ))
     }
+}
+
+/// `lag` or `lead` with constant arguments. A call of DataFusion for each partition would cost more than a meter's rows do.
+fn shifted(call: &WindowFunction, value: &Expression) -> Option<Call> {
+    let direction = match call.fun.name() {
+        "lag" => -1,
+        "lead" => 1,
+        _ => return None,
+    };
+    if call.params.null_treatment == Some(NullTreatment::IgnoreNulls) || value.data_type.is_null() {
+        return None;
+    }
+    let count = match call.params.args.get(1) {
+        None => 1,
+        Some(Expr::Literal(ScalarValue::Int64(Some(count)), _)) => isize::try_from(*count).ok()?,
+        Some(_) => return None,
+    };
+    let default = match call.params.args.get(2) {
+        None => None,
+        Some(Expr::Literal(default, _)) if default.data_type() == value.data_type => Some(default.to_array().ok()?),
+        Some(_) => return None,
+    };
+    Some(Call::Shifted { value: value.clone(), rows: count.checked_mul(direction)?, default })
 }
 
 /// The aggregate that this window function is, if every row's frame is its whole partition, in any order.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, UInt32Array, UInt64Array};
+use arrow::array::{ArrayRef, UInt32Array, UInt32Builder, UInt64Array};
 use arrow::compute::take;
 use datafusion::common::Result;
 use datafusion::physical_expr::window::WindowExpr;
@@ -34,6 +34,12 @@ pub enum Call {
         is_dense: bool,
     },
     Moving(Box<dyn Moving>, Vec<Expression>, Bounds),
+    /// The value so many rows further on, or else the default, which is an array of one.
+    Shifted {
+        value: Expression,
+        rows: isize,
+        default: Option<ArrayRef>,
+    },
     /// DataFusion evaluates it, one sorted partition at a time.
     Other(Inputs, Arc<dyn WindowExpr>),
 }
@@ -122,6 +128,22 @@ impl Call {
             Self::Moving(function, args, bounds) => {
                 let args = args.iter().map(|arg| Ok(take(&arg.array(frame)?, rows, None)?));
                 function.over(&args.collect::<Result<Vec<_>>>()?, &bounds.frames(entries, partitions, order))
+            }
+            Self::Shifted { value, rows: shift, default } => {
+                let (values, beyond) = match default {
+                    Some(default) => {
+                        (concat_arrays(&[value.typed_array(frame)?, default.clone()])?, Some(rows.len() as u32))
+                    }
+                    None => (value.array(frame)?, None),
+                };
+                let mut sources = UInt32Builder::with_capacity(rows.len());
+                for partition in partitions {
+                    for place in partition.clone() {
+                        let other = place.checked_add_signed(*shift).filter(|other| partition.contains(other));
+                        sources.append_option(other.map(|other| rows.value(other)).or(beyond));
+                    }
+                }
+                Ok(take(&values, &sources.finish(), None)?)
             }
             Self::Other(inputs, function) => {
                 let column = |index: usize| Ok(take(&frame.array(&frame.columns[index])?, rows, None)?);

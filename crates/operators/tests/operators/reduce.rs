@@ -105,7 +105,18 @@ const CALLS: [&str; 19] = [
 fn step(rng: &mut StdRng, input: &str) -> String {
     let (keys, order) = (keys(rng).join(", "), order(rng));
     let call = CALLS[..10].choose(rng).unwrap();
-    let ordered = ["lag(kw)", "lead(rev, 2, 7)", "row_number()", "rank()", "sum(kw)", "first_value(kw)", "max(w)"];
+    let ordered = [
+        "lag(kw)",
+        "lead(rev, 2, 7)",
+        "lag(id, -1, 0)",
+        "lag(w, 0)",
+        "lead(kw, 3, NULL)",
+        "row_number()",
+        "rank()",
+        "sum(kw)",
+        "first_value(kw)",
+        "max(w)",
+    ];
     let ordered = format!("{} OVER (PARTITION BY {keys} ORDER BY {order}", ordered.choose(rng).unwrap());
     let numbered = format!("row_number() OVER (PARTITION BY {keys} ORDER BY {order})");
     let tests = [
