@@ -127,21 +127,22 @@ function reuse({ counts, bytes, input }) {
  * Repairs count against coding, because a plain shuffle would have sent those streams once.
  * @param {Job} job
  */
-function airtime({ bytes, timeline: events }) {
-  const plain = bytes["shuffle_delivered"];
+function airtime({ bytes, counts, timeline: events }) {
+  const plain = (bytes["shuffle_delivered"] ?? 0) + (bytes["rounds_delivered"] ?? 0);
   if (!plain) {
     const why = bytes["reused"]
-      ? "Its input was shuffled by earlier rounds or jobs, whose traffic is not counted here. What was new needed no waves."
+      ? "It built on earlier rounds that were another schedule's or needed no waves. What was new needed none."
       : "It needed no waves: each box had its rows, or fetched them directly.";
     return events.length ? part("Airtime saved by coding: no figure", note(why)) : "";
   }
-  const sent = (bytes["shuffle_sent"] ?? 0) + (bytes["repaired"] ?? 0);
+  const sent = (bytes["shuffle_sent"] ?? 0) + (bytes["repaired"] ?? 0) + (bytes["rounds_sent"] ?? 0);
+  const rounds = counts["rounds"] ? `, in this run and the ${counted(counts["rounds"], "round")} before it` : "";
   const most = Math.max(plain, sent);
   const saved = sent < plain ? percent(1 - sent / plain) : "none";
   return part(
     `Airtime saved by coding: ${saved}`,
     lane("without XOR", [bar("plain", 0, plain / most, "What the waves delivered")], size(plain)),
     lane("sent and repaired", [bar("", 0, sent / most, "What they took")], size(sent)),
-    note(`Payload within segments. Another ${size(bytes["cross_segment"] ?? 0)} went between segments, without XOR.${bytes["reused"] ? " Earlier rounds are not counted." : ""}`),
+    note(`Payload within segments${rounds}. This run sent another ${size(bytes["cross_segment"] ?? 0)} between segments, without XOR.`),
   );
 }

@@ -19,6 +19,8 @@ pub(crate) struct Pace {
     seen: Option<(Position, i64)>,
     /// The change and the bytes that the last round had in full.
     covered: (Position, u64),
+    /// The lender's generation at that round.
+    followed: Option<u32>,
     next_unix_ms: i64,
     next_watched_unix_ms: i64,
     /// What the last round took, and how much was new to it.
@@ -36,6 +38,8 @@ pub(crate) struct Outlook {
     pub bytes: u64,
     pub boxes: u64,
     pub has_lost_owner: bool,
+    /// `None` unless it borrows another schedule's rows.
+    pub lender_generation: Option<u32>,
     pub is_watched: bool,
     pub close_unix_ms: i64,
     pub window_ms: i64,
@@ -61,9 +65,11 @@ impl Pace {
         let must_deal = outlook.has_lost_owner && !self.is_hurried(outlook, now_unix_ms);
         let is_urgent = self.failures == 0 && ((has_much && is_quiet) || must_deal);
         let has_work = outlook.bytes > 0 && (outlook.changed_at != self.covered.0 || must_deal);
-        has_work
-            && (has_waited || is_urgent || is_awaited)
-            && outlook.close_unix_ms - now_unix_ms > self.expected_ms(outlook)
+        let is_wanted = match outlook.lender_generation.map(|it| self.followed != Some(it)) {
+            Some(is_behind) => (is_behind && (self.failures == 0 || has_waited)) || (has_work && is_awaited),
+            None => has_work && (has_waited || is_urgent || is_awaited),
+        };
+        is_wanted && outlook.close_unix_ms - now_unix_ms > self.expected_ms(outlook)
     }
 
     /// The change of input that the last round took in. `None` if it failed.
@@ -102,7 +108,7 @@ impl Pace {
             self.largest = Some((self.last_ms, self.last_bytes));
         }
         if has_more == Some(false) {
-            self.covered = (outlook.changed_at, outlook.bytes);
+            (self.covered, self.followed) = ((outlook.changed_at, outlook.bytes), outlook.lender_generation);
         }
         // Rounds leave half the time to other work, but a slow one must not cost the window its last.
         let rest_ms = (2 * self.last_ms).min((outlook.close_unix_ms - began_unix_ms) / 2);
@@ -123,6 +129,7 @@ mod tests {
             bytes: files << 20,
             boxes: 4,
             has_lost_owner: false,
+            lender_generation: None,
             is_watched: false,
             close_unix_ms,
             window_ms,
@@ -144,6 +151,13 @@ mod tests {
         pace.note(&outlook(10), 800_000, Duration::from_secs(4), Some(false));
         pace.note(&outlook(12), 886_000, Duration::from_secs(6), Some(false));
         assert_eq!([892_000, 893_000, 899_600].map(|now| pace.is_due(&outlook(13), now)), [false, true, false]);
+    }
+
+    #[test]
+    fn a_borrowers_rounds_follow_the_lenders_and_not_the_files() {
+        let (mut pace, after) = (Pace::default(), |round| Outlook { lender_generation: Some(round), ..outlook(20) });
+        pace.note(&Outlook { changed_at: 10, ..after(1) }, 100_000, Duration::from_secs(1), Some(false));
+        assert_eq!([1, 2].map(|round| pace.is_due(&after(round), 500_000)), [false, true]);
     }
 
     #[test]

@@ -105,6 +105,7 @@ async fn round_if_due(
         bytes,
         boxes: scheduler.link.grid().members.len() as u64,
         has_lost_owner: worker.has_lost_owner(series),
+        lender_generation: worker.lender_generation(series),
         is_watched,
         close_unix_ms: window.close_unix_ms(schedule.window_s),
         window_ms: i64::from(schedule.window_s) * 1000,

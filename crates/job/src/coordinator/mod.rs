@@ -122,7 +122,6 @@ impl<'a> Run<'a> {
         let (engine, query) = (self.env.engine.clone(), self.job.query.clone());
         let plan = self.env.cpu.planning(move || engine.plan(&query)).await?;
         let (mut plan, mut loan) = match self.borrowing(&plan).await? {
-            Some(_) if self.is_round => return Ok(Vec::new()),
             Some((plan, loan)) => (plan, Some(loan)),
             None => (self.as_rounds_left_it(plan).await, None),
         };
@@ -215,7 +214,7 @@ impl<'a> Run<'a> {
             Some(series) => self.env.cpu.brief(move || planner.reuse(&asked)).await.map(|reuse| (series, reuse)),
             None => None,
         };
-        if self.is_round && reuse.is_none() {
+        if self.is_round && reuse.is_none() && loan.is_none() {
             return Ok(None);
         }
         let mut inputs = Manifest::new();
@@ -235,7 +234,10 @@ impl<'a> Run<'a> {
         let may_reuse =
             !inputs.iter().any(|it| outline::is_on(&self.env.link, &it.object.placement.cell, &self.job.shunned));
         if let Some(loan) = loan.filter(|_| may_reuse) {
-            reused = self.borrow(loan, info, &sides).await?;
+            reused = self.borrow(loan, plan, info, &sides).await?;
+        }
+        if self.is_round && self.lender.is_some() {
+            return Ok(None);
         }
         if let Some((series, reuse)) = reuse.filter(|_| may_reuse) {
             let zone_rules = self.env.engine.zone_rules();
@@ -243,6 +245,7 @@ impl<'a> Run<'a> {
                 series,
                 reuse,
                 plan: Some(plan),
+                borrower: None,
                 info,
                 sides: &sides,
                 inputs: &inputs,

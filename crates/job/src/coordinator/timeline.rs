@@ -4,7 +4,7 @@ use tokio::time::Instant;
 use xorcast_model::{Digest, Grid, JobStats, NodeId, TimelineEvent};
 
 use super::registry::{Phase, Registry};
-use crate::protocol::{Mishap, TaskTraffic};
+use crate::protocol::{Load, Mishap, TaskTraffic};
 
 /// The timeline goes into the log with the commit.
 const EVENTS_MAX: usize = 280;
@@ -60,6 +60,25 @@ impl<'a> Timeline<'a> {
         *self.stats.bytes.entry(name.to_owned()).or_default() += bytes;
     }
 
+    /// Of its own waves so far. Repairs count as sent, since a plain shuffle would not have needed them.
+    pub fn load(&self) -> Load {
+        Load {
+            sent_bytes: self.bytes("shuffle_sent") + self.bytes("repaired"),
+            delivered_bytes: self.bytes("shuffle_delivered"),
+        }
+    }
+
+    /// The rounds that came before the job, and their waves.
+    pub fn add_rounds(&mut self, rounds: u32, load: Load) {
+        self.count_at_least("rounds", rounds.into());
+        self.add_bytes("rounds_sent", load.sent_bytes);
+        self.add_bytes("rounds_delivered", load.delivered_bytes);
+    }
+
+    fn bytes(&self, name: &str) -> u64 {
+        self.stats.bytes.get(name).copied().unwrap_or(0)
+    }
+
     pub fn add_task(&mut self, traffic: &TaskTraffic) {
         self.count("tasks", 1);
         self.count("streams_rejected", traffic.streams_rejected);
@@ -83,6 +102,10 @@ impl<'a> Timeline<'a> {
 
     pub fn end(mut self) -> JobStats {
         self.charge_phase(self.phase.0);
+        let delivered = self.bytes("shuffle_delivered") + self.bytes("rounds_delivered");
+        if delivered > 0 {
+            self.add_bytes("xor_saved", delivered.saturating_sub(self.load().sent_bytes + self.bytes("rounds_sent")));
+        }
         std::mem::take(&mut self.stats)
     }
 

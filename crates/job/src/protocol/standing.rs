@@ -19,6 +19,8 @@ pub struct StandingSpec {
     /// In a stage of new files only: the stage of all that came before. Unless that is a lender's, only it
     /// has the query and the side inputs.
     pub history: Option<Digest>,
+    /// The same for all stages of a schedule that borrows, while its plan and side inputs stay the same.
+    pub borrower: Option<Digest>,
     /// In the stage of a history: the inputs whose further files are to be mapped as they are overheard.
     pub topics: Vec<(u16, Digest)>,
     /// Also there: for each layer, the slots outside which it has no rows.

@@ -186,6 +186,11 @@ impl Worker {
         self.0.standings.has_lost_owner(series, |node| self.0.env.link.is_up(node))
     }
 
+    /// `None` unless the series borrows. It then has a round's work whenever this changes.
+    pub fn lender_generation(&self, series: Digest) -> Option<u32> {
+        self.0.standings.lender_generation(series)
+    }
+
     /// Adopts the series of this box's predecessors as coordinator. A job or round that comes first does so for its own.
     pub async fn take_over(&self) {
         self.0.take_over().await;
@@ -365,9 +370,11 @@ impl Shared {
 
     fn begin_stage(self: &Arc<Self>, named: StageRef, spec: StageSpec) -> Outcome<Arc<StageState>> {
         let progress = match &spec.standing {
-            Some(_) if spec.lender.is_some() => Progress::new(&spec, &self.env.resources.scratch, Vec::new()),
+            Some(standing) if spec.lender.is_some() && standing.borrower.is_none() => {
+                Progress::new(&spec, &self.env.resources.scratch, Vec::new())
+            }
             Some(standing) => Progress::new(&spec, &self.env.resources.scratch, Vec::new())
-                .with_engine(self.caches.engine(standing.key)),
+                .with_engine(self.caches.engine(standing.key, standing.borrower)),
             None => self.suspensions.resume(&spec, named.key),
         };
         let stage =

@@ -66,6 +66,24 @@ impl Open {
         JobSpec { key, series: Some(series), ..self.cluster.job(self.verb, Shuffle::Coded) }
     }
 
+    /// Of a further schedule.
+    fn later_spec(&mut self, verb: &str) -> JobSpec {
+        let JobSpec { key, series, .. } = self.spec();
+        let series = series.map(|it| Series { name: Digest::of(b"later"), ..it });
+        JobSpec { key, series, ..self.cluster.job(verb, Shuffle::Coded) }
+    }
+
+    async fn later_round(&mut self, verb: &str) {
+        let (spec, worker) = (self.later_spec(verb), self.cluster.boxes[0].worker.in_background());
+        worker.round(spec.clone()).await.unwrap();
+        worker.release(spec.key);
+    }
+
+    async fn later_job(&mut self, verb: &'static str) -> JobStats {
+        let spec = self.later_spec(verb);
+        self.cluster.check(0, verb, spec).await
+    }
+
     async fn try_round(&mut self) -> Result<bool, JobError> {
         let (spec, worker) = (self.spec(), &self.cluster.boxes[0].worker);
         let key = spec.key;
@@ -92,6 +110,12 @@ impl Open {
     }
 }
 
+/// Keys of these slots.
+fn minutes(slots: &[usize]) -> Vec<u32> {
+    let slot_of = |key: u32| xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes()) as usize % engine::SLOTS;
+    (0..3000).filter(|&key| slots.contains(&slot_of(key))).collect()
+}
+
 fn counted(stats: &JobStats, name: &str) -> u64 {
     stats.bytes.get(name).or(stats.counts.get(name)).copied().unwrap_or(0)
 }
@@ -109,6 +133,10 @@ async fn the_job_moves_only_the_last_files_and_none_of_them_within_a_cell() {
             [0; 3],
             "{stats:#?}"
         );
+        let [rounds, delivered, sent, saved] =
+            ["rounds", "rounds_delivered", "rounds_sent", "xor_saved"].map(|name| counted(&stats, name));
+        assert!(rounds == 3 && saved == delivered - sent && saved > delivered / 4, "{stats:#?}");
+        assert_eq!(delivered < last_files_bytes, always_overhears, "{stats:#?}");
     }
 }
 
@@ -255,8 +283,6 @@ async fn a_new_coordinator_builds_on_the_rounds_of_one_that_is_lost() {
 
 #[tokio::test(start_paused = true)]
 async fn a_stand_in_finds_every_earlier_row_of_the_minutes_that_are_touched() {
-    let slot_of = |key: u32| xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes()) as usize % engine::SLOTS;
-    let minutes = |slots: &[usize]| Vec::from_iter((0..3000).filter(|&key| slots.contains(&slot_of(key))));
     // With all that was overheard, with some of it, and with none.
     for budget_bytes in [usize::MAX, 1200 << 10, 0] {
         let mut open = Open::start(Setup { budget_bytes, rows_per_box: 0, ..SETUP }, "group").await;
@@ -322,10 +348,7 @@ async fn rows_that_a_job_has_not_pinned_are_not_borrowed() {
 #[tokio::test(start_paused = true)]
 async fn a_later_schedule_gives_up_its_own_rounds_for_a_lender() {
     let mut open = Open::start(SETUP, "group").await;
-    let later = |open: &mut Open| {
-        let spec = open.spec();
-        JobSpec { series: spec.series.clone().map(|it| Series { name: Digest::of(b"later"), ..it }), ..spec }
-    };
+    let later = |open: &mut Open| open.later_spec("group");
     let (background, mut stages) = (open.cluster.boxes[0].worker.in_background(), Vec::new());
     for _ in 0..2 {
         let spec = later(&mut open);
@@ -342,6 +365,43 @@ async fn a_later_schedule_gives_up_its_own_rounds_for_a_lender() {
     let spec = later(&mut open);
     let stats = open.cluster.check(0, "group", spec).await;
     assert_eq!((counted(&stats, "reused"), counted(&stats, "cross_segment")), (3 * 16 * ROWS_PER_FILE as u64 * 12, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_schedule_reduces_settled_minutes_in_rounds_and_misses_no_change() {
+    for event in ["nothing", "late rows", "late rows in a round", "lost owner", "withdrawal", "other query"] {
+        let mut open = Open::start(Setup { rows_per_box: 0, ..SETUP }, "group").await;
+        open.rows_per_file = 400;
+        for minute in 1..10 {
+            open.deliver_keys(0..16, &minutes(&[minute - 1, minute])).await;
+            open.round().await;
+            open.later_round("combine").await;
+        }
+        match event {
+            "late rows" | "late rows in a round" => open.deliver_keys([4], &minutes(&[2])).await,
+            "lost owner" => open.cluster.kill(15),
+            "withdrawal" => {
+                open.cluster.objects.pop();
+                open.cluster.rows.truncate(open.cluster.rows.len() - open.rows_per_file);
+            }
+            _ => {}
+        }
+        sleep(Duration::from_secs(3)).await;
+        if event != "late rows" {
+            open.round().await;
+        }
+        if event == "lost owner" {
+            open.later_round("combine").await;
+        }
+        open.deliver_keys(0..15, &minutes(&[10])).await;
+        if event != "late rows" {
+            open.job().await;
+        }
+        let stats = open.later_job(if event == "other query" { "rekey" } else { "combine" }).await;
+        let [reused, reduced] = ["results_reused", "results_reduced"].map(|name| counted(&stats, name));
+        let is_afresh = ["withdrawal", "other query"].contains(&event);
+        assert!(if is_afresh { reused == 0 } else { reused > reduced }, "{event}: {stats:#?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -144,7 +144,7 @@ impl Increment<'_> {
         let reduce = match (self.are_results_large, self.is_round) {
             (true, true) => Reduce::Nothing,
             (true, false) => Reduce::Whole,
-            (false, _) => Reduce::Touched { and: if share.results.is_some() { 0 } else { Slots::MAX } },
+            (false, _) => Reduce::Touched { and: if share.results.is_some() { share.stale_slots } else { Slots::MAX } },
         };
         let (ranges, follows) = (share.ranges.clone(), share.tasks.clone());
         let results = share.results.as_ref().filter(|_| self.bundles).cloned();

@@ -63,7 +63,7 @@ impl Run<'_> {
     }
 }
 
-fn sizes_of(shares: &Shares) -> bets::Shares {
+pub(super) fn sizes_of(shares: &Shares) -> bets::Shares {
     let result_bytes = (!shares.are_results_large).then(|| shares.result_bytes());
     bets::Shares { bytes: shares.all().iter().map(|share| share.bytes).collect(), result_bytes }
 }

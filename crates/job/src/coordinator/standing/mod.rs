@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Plan, Reuse, STAGE_SEMANTICS, Slots, Source, StageId, StageInfo, TokenRange};
 use xorcast_model::{Digest, wire};
 
+use self::borrow::Borrowed;
 pub(super) use self::borrow::Loan;
 use self::increment::Increment;
 use self::shares::{Share, Shares};
@@ -54,6 +55,8 @@ type StandingId = (Digest, StageId);
 #[derive(Default)]
 pub struct Standings {
     known: Mutex<BTreeMap<StandingId, Standing>>,
+    /// By the series that borrows.
+    borrowed: Mutex<BTreeMap<Digest, Borrowed>>,
     inheritance: Mutex<Arc<Inheritance>>,
 }
 
@@ -71,6 +74,9 @@ struct Standing {
     maps_once: bool,
     /// See [`Terms::foreign_share`].
     foreign_share: Option<f64>,
+    /// With those of earlier starts.
+    rounds: u32,
+    load: Load,
     /// The input that the shares reflect. It stays published, for boxes that lack some of their rows.
     #[serde(skip)]
     history: Option<Arc<Outlined>>,
@@ -79,6 +85,11 @@ struct Standing {
 impl Standings {
     /// Returns the keys that the boxes may forget.
     pub fn retain(&self, is_wanted: impl Fn(&Digest) -> bool) -> Vec<Digest> {
+        self.borrowed.lock().retain(|series, _| is_wanted(series));
+        self.give_up(is_wanted)
+    }
+
+    fn give_up(&self, is_wanted: impl Fn(&Digest) -> bool) -> Vec<Digest> {
         self.known
             .lock()
             .extract_if(.., |(series, _), _| !is_wanted(series))
@@ -88,6 +99,7 @@ impl Standings {
 
     pub fn clear(&self) {
         self.known.lock().clear();
+        self.borrowed.lock().clear();
         *self.inheritance.lock() = Arc::default();
     }
 
@@ -105,6 +117,8 @@ pub(super) struct Candidate<'a> {
     pub reuse: Reuse,
     /// A borrower has none.
     pub plan: Option<&'a Arc<dyn Plan>>,
+    /// See [`StandingSpec::borrower`].
+    pub borrower: Option<Digest>,
     pub info: &'a StageInfo,
     pub sides: &'a [Side],
     pub inputs: &'a Manifest,
@@ -135,6 +149,7 @@ impl Run<'_> {
     /// The results that a job can take from the stage's shares. The ordinary stage must do all other tokens.
     pub(super) async fn reuse(&mut self, stage: &Candidate<'_>) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
         let known = self.worker.standing(stage.id()).await;
+        known.iter().for_each(|it| self.timeline.add_rounds(it.rounds, it.load));
         let Some(mut standing) = known.filter(|it| it.fingerprint == stage.fingerprint()) else {
             return Ok(Vec::new());
         };
@@ -142,14 +157,9 @@ impl Run<'_> {
         if !is_worth_adding(&history, &new) {
             return Ok(Vec::new());
         }
-        let Updates { mut outputs, bundles, touched } = self.update(stage, &mut standing, &new).await?;
+        let Updates { outputs, bundles, touched } = self.update(stage, &mut standing, &new).await?;
         self.timeline.add_bytes("reused", bytes_of(&history));
-        let mut results = Vec::new();
-        for share in standing.shares.all() {
-            if let Some(output) = outputs.remove(&share.ranges).or_else(|| share.output()) {
-                results.push((share.ranges.clone(), prepare::keep(output, &self.scratch)?));
-            }
-        }
+        let mut results = self.keep_outputs(&standing.shares, outputs)?;
         if !new.is_empty() {
             standing.shares.cover(&new, touched);
             let (remember, worker, id) =
@@ -167,7 +177,7 @@ impl Run<'_> {
     /// Brings the stage's shares up to the input so far, or as near as one wave allows. Gives their results, if they have
     /// all of them for all of the input.
     pub(super) async fn round(&mut self, stage: &Candidate<'_>) -> Outcome<Option<Vec<Kept>>> {
-        let known = self.worker.standing(stage.id()).await;
+        let (known, load_before) = (self.worker.standing(stage.id()).await, self.timeline.load());
         let is_fit = |it: &&Standing| it.fingerprint == stage.fingerprint() && stage.series.origins < 2 * it.origins;
         let fit = known.as_ref().filter(is_fit).and_then(|it| Some((it.clone(), it.shares.split(stage.inputs)?)));
         let (mut standing, (history, all_new)) = match fit {
@@ -188,6 +198,8 @@ impl Run<'_> {
                     shares: Shares::default(),
                     maps_once: stage.info.combines,
                     foreign_share: None,
+                    rounds: known.as_ref().map_or(0, |it| it.rounds),
+                    load: known.as_ref().map_or_else(Load::default, |it| it.load),
                     history: None,
                 };
                 let split = standing.shares.split(stage.inputs).expect("it has no history");
@@ -216,6 +228,14 @@ impl Run<'_> {
         }
         standing.shares.cover(&new, touched);
         standing.shares.settle();
+        // Any new row makes all of a share's results stale, so each round would reduce every row so far, in vain.
+        if !stage.reuse.has_slots && !standing.maps_once && standing.shares.are_heavy() {
+            standing.shares.forget_results();
+        }
+        let load = self.timeline.load();
+        standing.rounds += 1;
+        standing.load.sent_bytes += load.sent_bytes - load_before.sent_bytes;
+        standing.load.delivered_bytes += load.delivered_bytes - load_before.delivered_bytes;
         let outputs: Option<Vec<_>> = standing.shares.all().iter().map(Share::output).collect();
         if let Some(old) = known.filter(|old| old.key != standing.key) {
             self.worker.spawn(self.worker.tell_all(Release::Ended(old.key)));
@@ -226,6 +246,17 @@ impl Run<'_> {
         outputs.into_iter().map(|output| prepare::keep(output, &self.scratch)).collect::<Outcome<_>>().map(Some)
     }
 
+    /// For each share that has one: its output among these, or else the results that it has here.
+    fn keep_outputs(
+        &self,
+        shares: &Shares,
+        mut outputs: BTreeMap<Vec<TokenRange>, TaskOutput>,
+    ) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
+        let output = |it: &Share| Some((it.ranges.clone(), outputs.remove(&it.ranges).or_else(|| it.output())?));
+        let keep = |(ranges, output)| Ok((ranges, prepare::keep(output, &self.scratch)?));
+        shares.all().iter().filter_map(output).map(keep).collect()
+    }
+
     /// Drops the shares that could not be brought up to date.
     async fn update(&mut self, stage: &Candidate<'_>, standing: &mut Standing, new: &Manifest) -> Outcome<Updates> {
         let is_round = self.is_round;
@@ -234,7 +265,9 @@ impl Run<'_> {
         let (is_bundling, mut bundles) =
             (self.keeps_results_in_cells(stage, &standing.shares, cells).await, Vec::new());
         // A job must hear from each cell that it still has its results.
-        let is_current = |share: &Share| new.is_empty() && (is_round || share.has_results_here() && !is_bundling);
+        let is_current = |share: &Share| {
+            new.is_empty() && share.stale_slots == 0 && (is_round || share.has_results_here() && !is_bundling)
+        };
         let (mut current, mut stale): (Vec<_>, Vec<_>) = standing.shares.take().into_iter().partition(is_current);
         let (mut outputs, before) =
             (BTreeMap::new(), current.iter().chain(&stale).map(Share::result_count).sum::<u64>());
@@ -328,7 +361,8 @@ impl Run<'_> {
 impl Standing {
     fn spec(&self, stage: &Candidate<'_>, history: Option<Digest>, is_round: bool) -> StandingSpec {
         let (key, generation, has_slots) = (self.key, self.generation, stage.reuse.has_slots);
-        StandingSpec { key, generation, has_slots, is_round, history, topics: Vec::new(), layer_slots: Vec::new() }
+        let (borrower, topics, layer_slots) = (stage.borrower, Vec::new(), Vec::new());
+        StandingSpec { key, generation, has_slots, is_round, history, borrower, topics, layer_slots }
     }
 }
 

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, TokenRange};
-use xorcast_model::{Digest, NodeId};
+use xorcast_model::{Digest, NodeId, wire};
 
 use crate::coordinator::buckets::is_exact_cover;
 use crate::protocol::*;
 
 /// Of all that the coordinator keeps itself. One box finishes a job only if its results are about half of this.
 const RESULT_BYTES_MAX: usize = 16 << 20;
+/// A share with fewer bytes of rows is reduced in about a hundredth of a second.
+const HEAVY_BYTES_MIN: u64 = 256 << 10;
 
 /// Some tokens, whose rows one box keeps.
 #[derive(Clone, Serialize, Deserialize)]
@@ -24,13 +26,23 @@ pub struct Share {
     pub bytes: u64,
     /// `None` if any slot's are not known.
     pub results: Option<ShareResults>,
+    /// Those whose results must be made again, though no new file touches them. Only a borrower has any.
+    pub stale_slots: Slots,
     are_results_large: bool,
 }
 
 impl Share {
     pub fn of(Founded { owner, id, ranges, bytes, output, .. }: Founded, generation: u32) -> Self {
-        let mut share =
-            Self { ranges, owner, tasks: vec![id], generation, bytes, results: None, are_results_large: false };
+        let mut share = Self {
+            ranges,
+            owner,
+            tasks: vec![id],
+            generation,
+            bytes,
+            results: None,
+            stale_slots: 0,
+            are_results_large: false,
+        };
         share.take_output(output);
         share
     }
@@ -43,7 +55,7 @@ impl Share {
         generation: u32,
         updated: Updated,
     ) -> (Option<TaskOutput>, u64) {
-        (self.owner, self.tasks, self.generation) = (owner, vec![id], generation);
+        (self.owner, self.tasks, self.generation, self.stale_slots) = (owner, vec![id], generation, 0);
         self.bytes += updated.traffic.new_bytes();
         self.take_output(updated.output)
     }
@@ -135,6 +147,33 @@ impl Shares {
     pub fn forget_results(&mut self) {
         self.are_results_large = true;
         self.shares.iter_mut().for_each(|share| share.results = None);
+    }
+
+    /// For a borrower. All slots are stale in a share that is not among these results. Those that are put off stay so unnoticed.
+    pub fn replace_results(
+        &mut self,
+        mut results: BTreeMap<Vec<TokenRange>, SlotResults>,
+        stale: Slots,
+        put_off: Slots,
+    ) {
+        self.are_results_large = false;
+        for share in &mut self.shares {
+            let (loose, stale) =
+                results.remove(&share.ranges).map_or((SlotResults::new(), Slots::MAX), |it| (it, stale));
+            share.results = Some(ShareResults { bundled: Vec::new(), loose });
+            (share.stale_slots, share.are_results_large) = (stale & !put_off, false);
+        }
+    }
+
+    pub fn are_heavy(&self) -> bool {
+        self.shares.iter().any(|share| share.bytes >= HEAVY_BYTES_MIN)
+    }
+
+    /// Of the objects in so many first layers.
+    pub fn digest_of_layers(&self, count: usize) -> Digest {
+        let times = |layers: &Vec<u32>| layers.iter().filter(|&&layer| (layer as usize) < count).count();
+        let objects = self.history.iter().map(|(object, layers)| (object, times(layers)));
+        Digest::of(&wire::encode(&Vec::from_iter(objects.filter(|&(_, times)| times > 0))))
     }
 
     /// Then each increment leaves all results in their cells.

@@ -39,7 +39,7 @@ pub struct Caches {
     pub checkpoints: Checkpoints,
     /// These alone outlast their stages.
     pub lookups: Lookups,
-    engines: Mutex<BTreeMap<Digest, Planned>>,
+    engines: Mutex<BTreeMap<(Digest, Option<Digest>), Planned>>,
 }
 
 pub fn overheard_bytes_max(budget_bytes: usize) -> usize {
@@ -65,12 +65,12 @@ impl Caches {
     }
 
     /// Planning takes tens of milliseconds, and every round has the same plan.
-    pub fn engine(&self, key: Digest) -> Planned {
-        self.engines.lock().entry(key).or_default().clone()
+    pub fn engine(&self, key: Digest, borrower: Option<Digest>) -> Planned {
+        self.engines.lock().entry((key, borrower)).or_default().clone()
     }
 
     pub fn retain(&self, is_live: impl Fn(&Digest) -> bool) {
-        self.engines.lock().retain(|key, _| is_live(key));
+        self.engines.lock().retain(|(key, _), _| is_live(key));
         self.maps.retain(&is_live);
         self.overheard.retain(|(key, ..)| is_live(key));
         self.streams.retain(&is_live);
