@@ -50,7 +50,9 @@ pub fn of_stage(query: Digest, stage: &StageSpec) -> Reuse {
         // Rows that each box works out for itself would go to the reduce of every slot.
         has_slots: stage.inputs.iter().all(|input| input.source.is_some() && has_time(input)),
         is_map_light: stage.inputs.iter().all(|input| {
-            Leaf::of(&input.map).is_some() && looks_up_on_heads(&input.map) && matches!(input.tokens, Tokens::Hash(_))
+            (Leaf::of(&input.map).is_some() || input.may_skip_map)
+                && looks_up_on_heads(&input.map)
+                && matches!(input.tokens, Tokens::Hash(_))
         }),
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{LogicalPlan, Projection};
 use itertools::Itertools;
 use xorcast_codec::{MapOutput, opened_len, read_chunk};
 use xorcast_model::Scratch;
@@ -148,10 +148,23 @@ pub struct Input {
     /// Comes first. All else sees the chunks that it gives.
     joiner: Option<Joiner>,
     way: Way,
-    /// What to do in place of a filter that keeps most rows of the runs that the sieve leaves.
-    unfiltered: Option<(Sieve, PassThrough)>,
+    unfiltered: Option<Unfiltered>,
     /// The same map, but for the rows that are too far down their partition to matter.
     thinned: Option<FastMap>,
+}
+
+/// What to do in place of a filter that keeps most rows of the runs that the sieve leaves.
+struct Unfiltered {
+    sieve: Sieve,
+    /// The filter without any columns, so that only those that it tests are decoded.
+    counter: Option<FastMap>,
+    pass: PassThrough,
+}
+
+impl Unfiltered {
+    fn keeps_most(&self, chunks: &[Bytes]) -> Result<bool> {
+        self.counter.as_ref().map_or(Ok(false), |it| Ok(percent_kept(it, chunks)? >= PASS_THROUGH_PERCENT_MIN))
+    }
 }
 
 enum Way {
@@ -192,7 +205,9 @@ impl Input {
         };
         let unfiltered = match &plan {
             LogicalPlan::Filter(filter) if spec.may_skip_map => {
-                Some(Sieve::new(filter)?).zip(PassThrough::new(&filter.input, &key, None)?)
+                let bare = LogicalPlan::Projection(Projection::try_new(Vec::new(), Arc::new(plan.clone()))?);
+                let (sieve, counter) = (Sieve::new(filter)?, FastMap::new(&bare, None));
+                PassThrough::new(&filter.input, &key, None)?.map(|pass| Unfiltered { sieve, counter, pass })
             }
             _ => None,
         };
@@ -227,10 +242,17 @@ impl Input {
     /// Judges by a few of the chunks.
     pub fn bytes_to_decode(&self, chunks: &[Bytes]) -> Result<usize> {
         let bytes = chunks.iter().map(Bytes::len).sum();
-        let Way::PassThrough(pass) = &self.way else { return Ok(bytes) };
+        let (pass, filter) = match (&self.way, &self.unfiltered) {
+            (Way::PassThrough(pass), _) => (&**pass, None),
+            (_, Some(unfiltered)) => (&unfiltered.pass, Some(unfiltered)),
+            _ => return Ok(bytes),
+        };
         let (mut tried, mut decoded) = (0, 0);
         let mut judge = |chunk: Bytes| {
-            (tried, decoded) = (tried + 1, decoded + usize::from(!pass.copies(&chunk)?));
+            let keeps_most =
+                |it: &Unfiltered| it.keeps_most(&it.sieve.apply(&pass.stored, std::slice::from_ref(&chunk))?);
+            let is_copied = pass.copies(&chunk)? && filter.map_or(Ok(true), keeps_most)?;
+            (tried, decoded) = (tried + 1, decoded + usize::from(!is_copied));
             Ok(())
         };
         let sample = chunks.iter().step_by(CHUNKS_PER_TRIED_CHUNK).cloned().collect_vec();
@@ -242,7 +264,7 @@ impl Input {
     }
 
     fn map_into(&self, parts: &mut PartsWriter<'_>, chunks: &[Bytes], limits: Limits) -> Result<()> {
-        let sieved = self.unfiltered.as_ref().map(|(sieve, pass)| sieve.apply(&pass.stored, chunks)).transpose()?;
+        let sieved = self.unfiltered.as_ref().map(|it| it.sieve.apply(&it.pass.stored, chunks)).transpose()?;
         let chunks = sieved.as_deref().unwrap_or(chunks);
         if let Some(thinned) = &self.thinned
             && percent_kept(thinned, chunks)? <= THINNED_PERCENT_MAX
@@ -250,10 +272,10 @@ impl Input {
             return in_portions(thinned.stored(), chunks)
                 .try_for_each(|some| thinned.map(some, &mut |batch| parts.push(&batch)).map(drop));
         }
-        if let (Some((_, pass)), Way::Fast(filter)) = (&self.unfiltered, &self.way)
-            && percent_kept(filter, chunks)? >= PASS_THROUGH_PERCENT_MIN
+        if let Some(unfiltered) = &self.unfiltered
+            && unfiltered.keeps_most(chunks)?
         {
-            return parts.pass_through(pass, chunks);
+            return parts.pass_through(&unfiltered.pass, chunks);
         }
         match &self.way {
             Way::PassThrough(pass) => parts.pass_through(pass, chunks)?,

@@ -50,6 +50,10 @@ impl Tables {
         engine().read_file(definition, path, "rows.csv", &mut keep).unwrap();
     }
 
+    pub fn chunks(&self, table: &str) -> &[Bytes] {
+        &self.0[table].1
+    }
+
     pub fn plan(
         &self,
         sql: &str,

@@ -183,3 +183,18 @@ fn a_measurement_leaves_a_key_that_has_a_name_and_a_minute() {
     };
     assert!(!key("minute").contains("kw") && key("day").contains("kw"), "{}", key("minute"));
 }
+
+#[test]
+fn every_box_can_afford_to_map_a_filter_only_if_it_keeps_most_rows() {
+    let tables = corpus::tables(0);
+    for (test, is_cheap) in [("kw IS NULL OR kw <> 1234.5", true), ("kw = 1234.5", false)] {
+        let sql = format!(
+            "SELECT feeder_id, ts, lag(kw) OVER (PARTITION BY feeder_id ORDER BY ts, kw) FROM readings WHERE {test}"
+        );
+        let plan = tables.plan(&sql, OutputFormat::Csv, |_| true).unwrap();
+        let Step::Run(info) = plan.next_step(&[]).unwrap() else { panic!("{}", plan.explain()) };
+        assert!(plan.reuse(&info).is_some_and(|it| it.is_map_light), "{}", plan.explain());
+        let stage = plan.stage(&info, Vec::new(), &Cluster::new(0).resources).unwrap();
+        assert_eq!(stage.bytes_to_decode(0, tables.chunks("readings")).unwrap() == 0, is_cheap, "{test}");
+    }
+}

@@ -24,6 +24,10 @@ const RESULT_BYTES_MAX: usize = 24 << 20;
 
 pub async fn serve(worker: Arc<Shared>, mut order: UpdateCell) -> Outcome<CellUpdated> {
     let (stage, link) = (worker.meet(&order.introduction).await?, &worker.env.link);
+    if is_too_costly_to_overhear(&stage, &order).await? {
+        let shares = vec![None; order.shares.len()];
+        return Ok(CellUpdated { shares, bundle: None, load: Load::default(), mishaps: Vec::new() });
+    }
     let others = Vec::from_iter(order.members.iter().copied().filter(|&it| it != link.id() && link.is_up(it)));
     stage.spawn(multicall(link, &others, Class::Control, &order.introduction).count());
     let before = if order.terms.bundles { Some(bundles::recall(&stage, &mut order).await) } else { None };
@@ -85,6 +89,14 @@ pub async fn serve(worker: Arc<Shared>, mut order: UpdateCell) -> Outcome<CellUp
         bundles::bundle(&worker, &stage, &order, before, &mut answer).await?;
     }
     Ok(answer)
+}
+
+/// All members judge a file much alike, so the owners would ask each other for it in vain.
+async fn is_too_costly_to_overhear(stage: &StageState, order: &UpdateCell) -> Outcome<bool> {
+    let Some((cell, _)) = order.introduction.manifest else { return Ok(false) };
+    let (key, input) = (stage.standing()?.key, stage.input(cell, None).await?);
+    let is_costly = |it: &Entry| stage.caches.overheard.is_too_costly((key, it.input, it.object.digest));
+    Ok(stage.outline(cell).dealing == Dealing::Overheard && input.entries().iter().any(is_costly))
 }
 
 fn import_order(stage: &StageState, named: StageRef, order: &UpdateCell, foreign_bytes: u64) -> Option<Import> {

@@ -158,6 +158,10 @@ impl Overheard {
         heard.filter(|heard| heard.mapping.get().is_none_or(Option::is_some))
     }
 
+    pub fn is_too_costly(&self, key: ObjectKey) -> bool {
+        self.objects.lock().iter().any(|(known, heard)| *known == key && matches!(heard.mapping.get(), Some(None)))
+    }
+
     pub fn cover(&self, is_covered: impl Fn(&ObjectKey) -> bool) {
         self.decoded_bytes.store(0, Relaxed);
         let objects = self.objects.lock();
