@@ -18,6 +18,8 @@ pub const BOXES_MIN: usize = 3;
 const GRACE: Duration = Duration::from_millis(100);
 /// Most relays have answered before they are pinged.
 const UNWATCHED_TIME: Duration = Duration::from_millis(30);
+/// A request that takes longer is given to a second relay if the first fails. A copy for each box would take far more air.
+const SHORT_AIRTIME_MAX: Duration = Duration::from_millis(10);
 
 pub fn serve(vault: &Vault) {
     let inner = std::sync::Arc::downgrade(&vault.0);
@@ -44,18 +46,33 @@ async fn pass_on(link: &Link, boxes: &[NodeId], class: Class, request: Bytes) ->
 
 /// Has the first of `boxes` pass a `KeepChunks` on. Gives each box's answer, unless the relay failed, or did not wait for it.
 pub async fn ask(link: &Link, boxes: Vec<NodeId>, class: Class, request: Bytes) -> Vec<(NodeId, Option<Kept>)> {
-    let (relay, airtime) = (boxes[0], link.airtime(link.grid().segment_of(boxes[0]), request.len() as u64));
+    let airtime = link.airtime(link.grid().segment_of(boxes[0]), request.len() as u64);
+    let mut answers = ask_first(link, &boxes, class, &request, airtime).await;
+    if answers.is_none() && airtime > SHORT_AIRTIME_MAX {
+        answers = ask_first(link, &boxes[1..], class, &request, airtime).await;
+    }
+    let answers = answers.unwrap_or_default();
+    boxes.into_iter().map(|node| (node, answers.iter().find(|it| it.0 == node).map(|it| it.1))).collect()
+}
+
+async fn ask_first(
+    link: &Link,
+    boxes: &[NodeId],
+    class: Class,
+    request: &Bytes,
+    airtime: Duration,
+) -> Option<Vec<(NodeId, Kept)>> {
+    let relay = boxes[0];
     let straggles = async {
         sleep(UNWATCHED_TIME + 3 * airtime).await;
         link.straggles(relay).await;
     };
     let answers: Option<Vec<(NodeId, Kept)>> = tokio::select! { biased;
-        answers = link.call(relay, RELAY, class, wire::encode(&(&boxes, class, request))) => reply(answers).ok().flatten(),
+        answers = link.call(relay, RELAY, class, wire::encode(&(boxes, class, request))) => reply(answers).ok().flatten(),
         () = straggles => None,
     };
     if answers.is_none() {
         link.note_late(relay, Lateness::Costly);
     }
-    let answers = answers.unwrap_or_default();
-    boxes.into_iter().map(|node| (node, answers.iter().find(|it| it.0 == node).map(|it| it.1))).collect()
+    answers
 }

@@ -57,6 +57,8 @@ pub struct Spread<'a> {
     watches: BTreeMap<NodeId, BoxFuture<'static, ()>>,
     /// The receivers of the first request, or of its multicast if it has one, until one of them answers.
     unheard: Vec<NodeId>,
+    /// Those that a relay asks for a task's output. All tasks store theirs at once, so it may queue long after the multicast.
+    queued_far: Vec<NodeId>,
     top_ups: usize,
     /// The most that this box has had to send at once, since the attempt began.
     backlog_bytes: u64,
@@ -87,6 +89,7 @@ impl<'a> Spread<'a> {
             lagging,
             watches: BTreeMap::new(),
             unheard,
+            queued_far: Vec::new(),
             top_ups,
             backlog_bytes,
             first_answer_time,
@@ -162,7 +165,10 @@ impl<'a> Spread<'a> {
     }
 
     fn is_queueing(&self) -> bool {
-        self.unheard.iter().any(|node| self.pending.contains(node) && !self.lagging.contains(node))
+        self.unheard
+            .iter()
+            .chain(&self.queued_far)
+            .any(|node| self.pending.contains(node) && !self.lagging.contains(node))
     }
 
     fn patience(&self, least: Duration) -> Duration {
@@ -375,6 +381,7 @@ impl<'a> Spread<'a> {
             far.for_each(|&it| relayed.entry(link.grid().segment_of(it.node)).or_default().push(it));
             relayed.retain(|_, keepers| keepers.len() >= relay::BOXES_MIN);
             direct.retain(|it| !relayed.values().flatten().contains(it));
+            self.queued_far = relayed.values().flatten().filter(|_| !content.takes_turns).map(|it| it.node).collect();
         }
         for keepers in relayed.into_values().chain([heard]) {
             asked.placement.keepers = keepers;
