@@ -13,6 +13,11 @@ const ROUND_BYTES_PER_BOX: u64 = 1 << 20;
 /// While somebody waits for live results, a round follows new files at least this soon, and rests as long as it has worked.
 const WATCHED_INTERVAL_MS: i64 = 3_000;
 
+/// With their coded round and all control traffic, files take about twice the air of their stored bytes. So this leaves a third free.
+const FILES_AIR_SHARE_MAX: f64 = 1.0 / 3.0;
+/// A round that takes less delays no file much.
+const HARMLESS_AIRTIME_MAX: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(crate) struct Pace {
     /// The input's last change, and since when it has been seen.
@@ -31,6 +36,8 @@ pub(crate) struct Pace {
     /// Of all its rounds, which is the most that shuffling everything again would take.
     total_ms: i64,
     failures: u32,
+    /// When the last round began, and the airtime of the busiest segment's files up to then.
+    aired: Option<(i64, Duration)>,
 }
 
 pub(crate) struct Outlook {
@@ -80,6 +87,13 @@ impl Pace {
     /// Whether the close could cut short a round that deals a lost owner's keys anew.
     pub fn is_hurried(&self, outlook: &Outlook, now_unix_ms: i64) -> bool {
         outlook.close_unix_ms - now_unix_ms < 2 * self.total_ms
+    }
+
+    /// For a round that begins now: whether it had better leave the air to files. `airtime` is that of the busiest segment's so far.
+    pub fn is_air_short(&mut self, airtime: Duration, now_unix_ms: i64) -> bool {
+        let Some((since_unix_ms, before)) = self.aired.replace((now_unix_ms, airtime)) else { return false };
+        let (new, passed_s) = (airtime.saturating_sub(before), (now_unix_ms - since_unix_ms) as f64 / 1e3);
+        new > HARMLESS_AIRTIME_MAX && new.as_secs_f64() > passed_s * FILES_AIR_SHARE_MAX
     }
 
     /// A round that the close cuts short is wasted, and its traffic delays the last files.
@@ -158,6 +172,13 @@ mod tests {
         let (mut pace, after) = (Pace::default(), |round| Outlook { lender_generation: Some(round), ..outlook(20) });
         pace.note(&Outlook { changed_at: 10, ..after(1) }, 100_000, Duration::from_secs(1), Some(false));
         assert_eq!([1, 2].map(|round| pace.is_due(&after(round), 500_000)), [false, true]);
+    }
+
+    #[test]
+    fn the_air_is_short_only_while_files_take_much_of_it() {
+        let (mut pace, rounds) = (Pace::default(), [(10, 9), (70, 18), (130, 60), (190, 69), (191, 70)]);
+        let verdicts = rounds.map(|(at_s, air_s)| pace.is_air_short(Duration::from_secs(air_s), at_s * 1000));
+        assert_eq!(verdicts, [false, false, true, false, false]);
     }
 
     #[test]

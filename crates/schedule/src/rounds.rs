@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Leadership, PinnedInput, RankedSchedule};
 use xorcast_job::{JobSpec, Worker};
 use xorcast_live::Shift;
-use xorcast_model::{Digest, NodeId, Window, wire};
+use xorcast_model::{Digest, NodeId, SegmentId, Window, wire};
 use xorcast_net::Link;
 
 use crate::basis::{Basis, Input};
@@ -127,13 +127,17 @@ async fn round_if_due(
         return None;
     }
     let key = Digest::of(&wire::encode(&(series, scheduler.link.id(), changed_at, now_unix_ms)));
+    let busiest = airtimes(&scheduler.link, &input.gathered.input).into_values().max().unwrap_or_default();
+    let is_air_short = pace.is_air_short(busiest, now_unix_ms);
     let round = |mut spec: JobSpec| {
-        spec.series.iter_mut().for_each(|series| series.is_hurried = is_hurried);
+        if let Some(series) = &mut spec.series {
+            (series.is_hurried, series.always_overhears) = (is_hurried, series.always_overhears || is_air_short);
+        }
         worker.round(spec)
     };
     let outcome = turn.work(key, window, &input, round).await;
     let has_more = outcome.and_then(|it| it.inspect_err(|error| tracing::warn!(name, %error, "a round failed")).ok());
-    tracing::info!(schedule = name, %window, bytes, took = ?began.elapsed(), ?has_more, "round");
+    tracing::info!(schedule = name, %window, bytes, took = ?began.elapsed(), ?has_more, is_air_short, "round");
     pace.note(&outlook, now_unix_ms, began.elapsed(), has_more);
     (is_watched && has_more == Some(false)).then_some(input)
 }
@@ -150,14 +154,20 @@ fn successor(link: &Link, lead: &Leadership, input: &PinnedInput) -> Option<Node
     {
         return None;
     }
-    let mut bytes = BTreeMap::new();
-    for file in files() {
-        *bytes.entry(Some(file.segment)).or_default() += file.objects.iter().map(|it| it.bytes).sum::<u64>();
-    }
-    let airtime = |segment| link.airtime(segment, bytes.get(&segment).copied().unwrap_or(0));
+    let airtimes = airtimes(link, input);
+    let airtime = |segment| airtimes.get(&segment).copied().unwrap_or_default();
     let is_fit = |&voter: &NodeId| origins.contains(&voter) && link.keeps_pace(voter) && !link.is_avoided(voter);
     let voters = lead.voters().into_iter().filter(is_fit).chain([link.id()]);
     better_leader(link.id(), &voters.map(|voter| (voter, airtime(grid.segment_of(voter)))).collect())
+}
+
+/// Of each segment's files, as they are stored.
+fn airtimes(link: &Link, input: &PinnedInput) -> BTreeMap<Option<SegmentId>, Duration> {
+    let mut bytes = BTreeMap::new();
+    for file in input.files.values().flatten() {
+        *bytes.entry(Some(file.segment)).or_default() += file.objects.iter().map(|it| it.bytes).sum::<u64>();
+    }
+    bytes.into_iter().map(|(segment, bytes)| (segment, link.airtime(segment, bytes))).collect()
 }
 
 /// Of the open windows, and of those in which late rows should cost only what they change.
