@@ -23,8 +23,8 @@ ordinary stage all work as they did, with either query's engine.
 
 Plans compare their leaves by name. That would have taken a join with one lookup for a join with another, so leaves are compared by what they read.
 
-A borrower has no results from rounds, and reduces all 15 minutes after the close. That takes it 1.3 to 3.8 s, one schedule after another. It was chosen because it costs
-the first schedule nothing, and each row is reduced once and not four times.
+At first a borrower had no results from rounds, and reduced all 15 minutes after the close. That took it 1.3 to 3.8 s, one schedule after another. It was chosen because it cost
+the first schedule nothing, and each row was reduced once and not four times. It has [rounds](#rounds-for-borrowers) now.
 
 ## Results
 
@@ -44,6 +44,19 @@ In the window of 4.72 s, a provisional job that lacked one box ran first. Window
 all 15 MB. On busy machines one job asked 159 stand-ins.
 
 The 2 s that remain are probably the second schedule's first round, which begins before there is a lender, and the earlier minutes of shares that moved at the close.
+
+## Rounds for borrowers
+
+On an idle machine of 32 cores, the last of ten results came after 13.2 s, and the first after 1.9. Each borrower took 35 CPU-seconds, so the processors were the limit.
+
+| A borrower's round reduces | Each row is reduced | Minutes left for the close |
+|---|---|---|
+| Nothing | Once | 15 |
+| Every minute that has new rows, as the lender's does | Four times | 4 |
+| **Those, but for the newest three** | Once | 4 |
+
+Rows that come over three minutes late only make their minute stale again. The borrower notes a digest of the lender's history, and starts afresh if the present one does not begin with that.
+Its results are in no checkpoint, so a new leader's first round makes them again.
 
 ## What is left
 

@@ -1,0 +1,76 @@
+# Where a thin link's air goes
+
+**Chosen:** boxes map what they overhear through a filter too, a task's output waits for its relay, and rounds do without XOR while files need the air.
+
+## How it was measured
+
+The fleet grid has 4 x 25 boxes, 26 million rows and 20 Mbit/s. Figures marked *simulated* are of whole boxes with real SQL on the in-memory network, where each piece of work
+cost its thread's CPU time on the simulated clock. That rig took longer than a real window, and was not kept. Each figure is of one window.
+
+| With 12 faults, on an idle machine | Before | Floor | The gap |
+|---|---|---|---|
+| Voltage steps, whose key has no time | 5.7 s | 2 s | 2.5 s of uncoded air, in which stand-ins pulled 11 MB |
+| Load by transformer, with 900,000 rows out | 14.5 s | 5 s | The output took 8.3 s of air, where its bytes need 5.2 |
+| The main job at 5 Mbit/s | No result 40 s after the close | 5 s | Rounds and files took the air from each other |
+
+## Lost rows
+
+A stand-in for a key without a time needs all of its share's rows. Nine in ten of those were broadcast in its own cell, but a query with a `WHERE` kept nothing that it overheard.
+
+| Option | Air for three lost owners of a cell, as a share of their rows | Verdict |
+|---|---|---|
+| Pull from the holders | 0.8 | As it was |
+| One wave for all stand-ins, with XOR | 0.4 at best, and 0.8 for one owner, calculated | Not built. The first stand-in would also wait until the last fault is known |
+| **Keep the overheard files** | 0.1, which is the other cells' part | It also spares the last files their wave |
+
+A filter that keeps four rows in five was already left to the reducer. But judging that decoded every column of a sample, and a round's sample is all of its input, as a batch has one chunk.
+So this query's rounds mapped for 19.7 CPU-seconds on two segments, and those of one without a filter for 3.9 (simulated). The sample now has only the columns that the filter tests.
+Where a filter drops more, the delegate sees that from its own files, and the job goes to a wave at once.
+
+| 2 x 25 boxes, 6 faults: seconds of air after the close | Uncoded | Coded |
+|---|---|---|
+| Before, simulated | 2.15 | 0.30 |
+| After, with real processes and other boxes struck | 0.42 | 0 |
+
+Two further changes save this query CPU, and were not timed by themselves. `lag` and `lead` no longer call DataFusion for each meter. And where a key has no time, rounds stop reducing
+once a share has 256 KiB, since the next file would make that stale.
+
+## Top-ups for an output
+
+Each byte of an output is multicast near its task, crosses to a relay, and is multicast there. All tasks do so at once, and the crossing queues longest. A put judged its far keepers by
+how soon the near ones had answered, and sent a copy each to four or five others. It did the same when the relay was dead. That came to 63 copies and 8 MB, for an output of about 6.5 MB.
+
+A task's put now gives its relay the time to queue, and a large one tries a second relay. On 2 x 25 boxes with 6 faults, the output's air fell from 8.9 s (simulated) to 6.8 s (real processes, on an overloaded machine).
+The two were not measured apart.
+
+## Rounds and files
+
+At 5 Mbit/s with files 14 s apart, the first delivery was safe after 9.6 s. The second met a round, and took 15 s, while the round was still unfinished after 12.7 s (simulated).
+A file that overlaps its box's last one also goes with all its names, which is 60% more. So a backlog feeds itself.
+
+| Option | Verdict |
+|---|---|
+| Files go first on the link | Not built. It changes who waits, and there is no less to send |
+| Put rounds off | The job would then have their work |
+| **Such rounds use what was overheard** | Only other cells' rows travel. The report then shows less saved by XOR, and less sent |
+
+## What bounds the main job
+
+| On the busiest segment, simulated | Seconds |
+|---|---|
+| Parsing, and a place in the design | 0.2 |
+| Air for the last files | 1.0 |
+| Air for other cells' rows: 0.3 for the new ones, and the rest for stand-ins and second asks | 0.5 to 0.7 |
+| Air for control, or twice as much on the leader's segment | 0.35 |
+| The output and the commit | 0.15 |
+
+That is 2.2 s or more with the air never idle, so 2 s needs fewer bytes, such as [values coded against the last minute](sparse-rows.md#coding-against-the-last-minute).
+Likewise a window's broadcasts take about 14 s of air, its coded rounds 6 and other cells' rows 4, which is 24 s before any control traffic.
+
+In a profile of a window, 47% of the samples were in the kernel, mostly waking threads. The link's thread had 29%, and all work on rows about a third. So the aim of 120 CPU-seconds is
+about what the rows alone take now.
+
+| Idea | Why it was dropped unbuilt |
+|---|---|
+| Wake boxes less often during a broadcast | All 25 send at once, and each needs the others' claims within 3 ms |
+| Broadcast the last files one after another, so that work on them overlaps the air | We guessed that they all end together. They differ in size, and end over more than a second as it is |
