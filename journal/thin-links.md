@@ -40,8 +40,16 @@ once a share has 256 KiB, since the next file would make that stale.
 Each byte of an output is multicast near its task, crosses to a relay, and is multicast there. All tasks do so at once, and the crossing queues longest. A put judged its far keepers by
 how soon the near ones had answered, and sent a copy each to four or five others. It did the same when the relay was dead. That came to 63 copies and 8 MB, for an output of about 6.5 MB.
 
-A task's put now gives its relay the time to queue, and a large one tries a second relay. On 2 x 25 boxes with 6 faults, the output's air fell from 8.9 s (simulated) to 6.8 s (real processes, on an overloaded machine).
-The two were not measured apart.
+A test of the vault has all of 2 x 25 simulated boxes store an output at once. The figures are its air over its bytes, which with headers is 4.2 at least.
+
+| Each with those above it | No faults | Six boxes have just died |
+|---|---|---|
+| Before | 4.74 | 7.98 |
+| A task's put gives its relay the time to queue | 4.30 | 7.37 |
+| A large put tries a second relay | 4.30 | 6.98 |
+| A relay's patience starts at the first pack that is kept | 4.30 | 5.11 |
+
+**Wrong guess: that dead relays were the main cost.** Most came from a relay that took its failed call to a dead box for the first answer, and gave up on the others before its multicast had left.
 
 ## Rounds and files
 

@@ -36,10 +36,12 @@ async fn pass_on(link: &Link, boxes: &[NodeId], class: Class, request: Bytes) ->
     while answers.iter().filter(|(_, kept)| kept.is_ok()).count() + spares_wanted(boxes.len()) < boxes.len()
         && let Ok(Some((node, kept))) = timeout(patience, replies.next()).await
     {
-        answers.push((node, reply(kept).flatten()));
-        if node != link.id() {
+        let kept: Kept = reply(kept).flatten();
+        // The call to a dead box fails while the multicast may still be queueing.
+        if node != link.id() && kept.is_ok() {
             patience = GRACE + began.elapsed();
         }
+        answers.push((node, kept));
     }
     answers
 }

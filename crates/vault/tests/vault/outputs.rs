@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::join_all;
 use itertools::Itertools;
-use tokio::time::Instant;
-use xorcast_model::{Object, SegmentId};
+use tokio::time::{Instant, sleep};
+use xorcast_model::{Grid, Object, SegmentId};
+use xorcast_net::sim::Network;
 use xorcast_vault::{Protection, Purpose};
 
 use crate::cluster::*;
@@ -48,6 +50,23 @@ async fn one_leaders_results_are_shared_by_all_boxes_and_cross_its_segment_twice
     assert!(times(cluster.airtime(0).output, bytes) < 2.25);
     // Three crossings of 10 ms, and the waits for their slots.
     assert!(times_ms.keys().all(|&ms| ms < 50), "{times_ms:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn tasks_that_all_store_outputs_on_a_thin_link_send_few_further_copies() {
+    let mut ratios = Vec::new();
+    for lost in [&[][..], &[9, 20, 32, 37, 44, 46]] {
+        let cluster = Cluster::on(Network::with_rate(Grid::uniform(2, 25), 0, 20_000_000), 12, 3, 0).await;
+        cluster.kill(lost.iter().copied());
+        let put = async |node: usize| {
+            sleep(Duration::from_millis(node as u64 % 25 * 20)).await;
+            cluster.vaults[node].put(chunks(node as u64, 8 + node % 20), Purpose::Output).await.unwrap().bytes
+        };
+        let bytes = join_all((0..50).filter(|it| !lost.contains(it)).map(put)).await.into_iter().sum();
+        ratios.push(times(cluster.airtime(0).output + cluster.airtime(1).output, bytes));
+    }
+    // The least is two multicasts, and a crossing that counts on both segments.
+    assert!(ratios[0] < 4.6 && ratios[1] < 6.0, "{ratios:?}");
 }
 
 #[tokio::test(start_paused = true)]
