@@ -283,13 +283,14 @@ impl Service<'_> {
                 self.world.history.broke(Promise::Durable, format!("no job over window {window} commits"));
             }
             if let Some(id) = self.submit(window).await {
-                let job = || self.oracle.borrow().jobs[&id].job.clone();
+                // The oracle may see the job later than its submitter hears of it.
+                let job = || self.oracle.borrow().jobs.get(&id).map(|it| it.job.clone());
                 let has_ended = async || {
                     self.cancel_hopeless_jobs().await;
-                    !job().is_running()
+                    job().is_some_and(|it| !it.is_running())
                 };
                 until(PROGRESS_LIMIT, has_ended).await;
-                if job().output().is_some() {
+                if job().expect("the log has a job that was accepted").output().is_some() {
                     return Some(id);
                 }
             }
