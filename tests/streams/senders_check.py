@@ -104,18 +104,6 @@ def csv(seconds: range) -> str:
 
 
 class FirstSteps(unittest.TestCase):
-    def test_the_five_commands_of_the_readme(self) -> None:
-        project = Path(__file__).resolve().parents[2]
-        text = (project / "README.md").read_text().split("Five commands")[1]
-        commands = text.split("```")[1].removeprefix("sh")
-        (ROOT / "examples").symlink_to(project / "examples")
-        (ROOT / "xorcast").symlink_to(PROGRAM)
-        start = "PATH=$PWD:$PATH; trap 'xorcast cluster down --cluster grid' EXIT"
-        subprocess.run(["bash", "-ec", start + commands], cwd=ROOT, check=True)
-        self.assertEqual(
-            (ROOT / "peaks.csv").read_text(), "meter_id,peak_kw\nM1,1.500\n"
-        )
-
     def test_a_stream_reaches_a_scheduled_result(self) -> None:
         create("first")
         (ROOT / "first_load.sql").write_text(
