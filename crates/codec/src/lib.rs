@@ -1,4 +1,4 @@
-//! The column codec: how rows are stored, mapped and sent. `docs/formats.md` gives the bytes.
+//! The column codec: how rows are stored, mapped and sent. `docs/internals/formats.md` gives the bytes.
 //!
 //! Rows are cut into *runs*, typically one series for one minute. A run's *head* has the values that all its rows
 //! share, and its *body* has the rest. A body depends on nothing outside it, so it is compressed once, at ingest, and

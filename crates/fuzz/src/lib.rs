@@ -1,4 +1,4 @@
-//! Fuzz targets for every decoder of ours. `docs/simulation.md` says how to run them.
+//! Fuzz targets for every decoder of ours. `docs/internals/simulation.md` says how to run them.
 //!
 //! A target that needs a crate's private parts stands in that crate's `fuzz.rs`.
 

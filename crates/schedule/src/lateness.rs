@@ -157,7 +157,8 @@ impl Outlook<'_> {
             // Jobs that begin anew fill the air themselves. So the longer the deadline has been missed, the longer each may try.
             let deadline_unix_ms = window.close_unix_ms(of.schedule.window_s) + Deadline::of(&of.schedule).ms;
             let patience_ms = (job.submitted.unix_ms - deadline_unix_ms).min(PATIENCE_MS_MAX);
-            let may_go_on = result.is_none() && job.revision > 1 && !self.has_passed(job.submitted.unix_ms, patience_ms);
+            let may_go_on =
+                result.is_none() && job.revision > 1 && !self.has_passed(job.submitted.unix_ms, patience_ms);
             if may_go_on { Course::Clear } else { Course::Stuck }
         } else if is_late || result.is_some() {
             Course::Behind

@@ -1,4 +1,4 @@
-//! Objects that survive the loss of any s boxes. `docs/storage.md` describes the whole.
+//! Objects that survive the loss of any s boxes. `docs/internals/storage.md` describes the whole.
 //!
 //! The order of a put is a contract: keepers fsync their packs, then `put` returns the `Object`, then the caller
 //! writes it to the log, and only then answers its client. A crash before the log has it leaves orphans to `sweep`.

@@ -267,7 +267,10 @@ impl<'a> Run<'a> {
     }
 
     /// An increment may bring the shares a whole segment's backlog, so it must make way for a close as any stage does.
-    async fn reuse_in_turns(&mut self, stage: &standing::Candidate<'_>) -> Outcome<Vec<(Vec<TokenRange>, ledger::Kept)>> {
+    async fn reuse_in_turns(
+        &mut self,
+        stage: &standing::Candidate<'_>,
+    ) -> Outcome<Vec<(Vec<TokenRange>, ledger::Kept)>> {
         let (mut yielding, mut suspensions) = (self.yielding.clone(), 0);
         loop {
             self.until_resumed().await;

@@ -47,7 +47,8 @@ pub async fn sound(link: &Link, own: SegmentId) -> Option<Routes> {
     let allowance = Samples::of(link, &partners(link)).allowance;
     let report = async |segment| {
         let is_there = |node| link.call(node, ECHO, Class::Control, Bytes::new()).map(move |it| it.ok().map(|_| node));
-        let delegate = if segment == own { link.id() } else { first_answer(link, segment, Duration::ZERO, is_there).await? };
+        let delegate =
+            if segment == own { link.id() } else { first_answer(link, segment, Duration::ZERO, is_there).await? };
         let reply = link.call(delegate, SOUND, Class::Control, Bytes::new()).await.ok()?;
         Some((segment, wire::decode::<Vec<(SegmentId, Duration)>>(&reply).ok()?))
     };

@@ -32,7 +32,13 @@ pub struct Collectors<'a> {
 }
 
 impl<'a> Collectors<'a> {
-    pub fn new(args: &'a Args, calendar: Calendar, folder: &'a Path, boxes: &'a [BoxConfig], nodes: &'a [NodeState]) -> Result<Self> {
+    pub fn new(
+        args: &'a Args,
+        calendar: Calendar,
+        folder: &'a Path,
+        boxes: &'a [BoxConfig],
+        nodes: &'a [NodeState],
+    ) -> Result<Self> {
         nodes.iter().try_for_each(|node| fs::create_dir_all(node.spool_dir.join(TABLE)))?;
         Ok(Self { args, calendar, folder, boxes, nodes })
     }

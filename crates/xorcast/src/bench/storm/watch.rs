@@ -72,7 +72,8 @@ impl Watcher<'_> {
         let island = self.reach(|segment| weather.cut_off.first() == Some(&segment));
         let files = self.calendar.files();
         let live = async |reach: &Option<Reach<'_>>, files| {
-            try_join_all(reach.iter().flat_map(|reach| (0..files).map(move |file| self.live(number, file, reach)))).await
+            try_join_all(reach.iter().flat_map(|reach| (0..files).map(move |file| self.live(number, file, reach))))
+                .await
         };
         // An island has no result at the close, so its last files count too.
         let (result_s, live_s, island_live_s) = tokio::try_join!(
