@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 describes the program as it was then. The [manual](../README.md#manual) describes it now, and the [glossary](../docs/reference/glossary.md) has the words.
 
 [bugs/](bugs) has a file for each bug that was found since 0.4.0: how it showed, its cause, the fix, its test and its cost.
-A file has the name of the tester's script, if there was one, and gives any other names under which the bug was found.
+A file has the name of the tester's script, if there was one, and gives any other names under which the bug was found. All testers and second readers were models.
 Files and tests under `crates/catalog` that have `state` in their path are those of release 0.5.0 (d9780e5).
 
 ## More boxes, thinner links, and ways in and out

@@ -4,7 +4,7 @@ This rule was replaced: see [input as facts](input-as-facts.md).
 
 A file with over 1% bad times is refused, but its good rows are listed. So are those of a file that was taken before, or whose older part
 could not be stored. Its mended copy then brings those rows again. The second rules guessed from names and counts which file was that copy.
-The guess was narrowed three times, and each time testers made it lose or double rows again.
+The guess was narrowed three times, and each time testers (models) made it lose or double rows again.
 
 ## The rule
 

@@ -28,7 +28,7 @@ program varied twofold, so they are the best of several runs unless a range is g
   other columns only for rows that meet.
 - The aggregates are DataFusion accumulators, the same ones that it uses itself, so there is one `sum` to get right.
 
-This first version (c270d20) took 71 ns a row on 22.6 million rows in 4 MB tasks. Hand-written kernels for each aggregate
+This first version (c270d20) took 71 ns a row on 22.6 million rows in 4 MB tasks. Special kernels for each aggregate
 were the alternative, and were not built, because the shared ones already met the budget of 80.
 
 ## The coincident peak: two passes or one

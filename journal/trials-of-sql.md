@@ -5,7 +5,7 @@ can be stopped from outside. So a box parses no statement that a child process h
 
 | Option | Verdict |
 |---|---|
-| Count tokens, depth and reads | 0.4.0 did. Testers passed it with `ILIKE`, `position(` and `coalesce`, and each mend of the count would leave the next |
+| Count tokens, depth and reads | 0.4.0 did. Testers (models) passed it with `ILIKE`, `position(` and `coalesce`, and each mend of the count would leave the next |
 | Plan on a thread with a large stack | Bounds neither memory nor time. Not built |
 | Plan only in the child, and send the plan back | A plan has our own functions and cannot be serialised. Not built |
 | A cgroup for the child | Needs rights that a local cluster lacks, and systemd stops the unit when the kernel kills a member. Not built |

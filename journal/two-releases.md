@@ -40,4 +40,4 @@ The first draft of the drill let an analyst's job count as its window's first re
 ## Tests that grew old
 
 With the clock 800 days on, 5 of the 12 tests of stored clusters failed. One had a table with a day's retention, and four sent files again whose rows were by then over 366 days old.
-A fixture is never made anew, so those clusters now start with `node.clock_offset_s`, on a fixed day. A preloaded library could fake the time too, but every tester would need it.
+A fixture is never made anew, so those clusters now start with `node.clock_offset_s`, on a fixed day. A preloaded library could fake the time too, but every machine that runs the tests would need it.

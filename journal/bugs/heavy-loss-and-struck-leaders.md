@@ -1,6 +1,6 @@
 # Jobs were slow when a third of the datagrams were lost and leaders were struck (partly open)
 
-**Found by.** The outside checks. A tester's `k14-heavy-loss`, which strikes no leader, did not show it.
+**Found by.** The outside checks. The script `k14-heavy-loss` of an independent tester (a model), which strikes no leader, did not show it.
 
 **How it showed.** `outages lossy` broke `completes_within_s` 43 times, and 12 times with its disks in memory. Without the loss it passed, on a
 machine that was as busy. Storing a small output took seconds, and each new leader began that again.

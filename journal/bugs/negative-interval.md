@@ -1,6 +1,6 @@
 # `-INTERVAL '1 hour 30 minutes'` was minus 30 minutes
 
-**Found by.** A comparison of hand-written queries with DuckDB.
+**Found by.** A comparison of chosen queries with DuckDB.
 
 **How it showed.** `TIMESTAMP '2027-01-05 10:00:00' + -INTERVAL '1 hour 30 minutes'` gave 09:30.
 

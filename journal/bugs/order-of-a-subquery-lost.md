@@ -1,6 +1,6 @@
 # `string_agg`, `first` and `row_number() OVER ()` ignored the order of their subquery
 
-**Found by.** A comparison of hand-written queries with DuckDB.
+**Found by.** A comparison of chosen queries with DuckDB.
 
 **How it showed.** `SELECT grp, first(id) FROM (SELECT * FROM samples ORDER BY x DESC) GROUP BY grp` gave the least ID, where DuckDB gives that of the
 greatest `x`. The manual said so. `any_value` and `arg_max` also ignored an `ORDER BY` of their own.

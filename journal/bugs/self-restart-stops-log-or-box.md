@@ -1,6 +1,6 @@
 # A box that started again by itself could stop the log, or not come back
 
-**Found by.** Reading, after a tester's lead.
+**Found by.** Reading, after a lead from an independent tester (a model).
 
 **How it showed.** A box whose program had been replaced, as in an upgrade, exited where it should have started again. One that could not save the roster
 either gave up the restart for good, or went ahead without it. And a voter restarted without a look at the others, which with s of them down

@@ -1,6 +1,6 @@
 # A `UNION` ordered by a column that it lacks was said to meet a bug
 
-**Found by.** A comparison of hand-written queries with DuckDB.
+**Found by.** A comparison of chosen queries with DuckDB.
 
 **How it showed.** `SELECT id FROM samples UNION ALL SELECT 9 ORDER BY x` gave "index out of bounds".
 

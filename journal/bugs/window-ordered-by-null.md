@@ -1,6 +1,6 @@
 # `OVER (ORDER BY NULL)` failed on some clusters
 
-**Found by.** Hand-written queries, run on simulated clusters.
+**Found by.** Chosen queries, run on simulated clusters.
 
 **How it showed.** It failed with "Sort not supported for data type NULL", though the reference run answered.
 
