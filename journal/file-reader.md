@@ -161,3 +161,24 @@ index. Definitions are now parsed in the PostgreSQL dialect.
 Its bytes must not depend on how the rows were batched, but the encoder cuts pages where its input is cut. So it always
 gets 1,024 rows at once, with one Arrow layout for each type. A test writes 700,000 rows in batches of 37, 1,024 and
 50,001, as plain, view and dictionary strings, and compares the files.
+
+## Speed by kind of file
+
+Nanoseconds a row with 0.4.0 or earlier, on one core of a busy AMD EPYC virtual machine, best of 80 or more, from the page cache. The file is one minute
+of the main job, in rows of 58 bytes. Rows without quotes are the quickest to find.
+
+| File | Read | Write |
+|---|---|---|
+| CSV | 48 | 80 |
+| CSV with semicolons and decimal commas | 62 | |
+| CSV with `DOUBLE` in place of `DECIMAL` | 82 | 150 |
+| CSV with every cell quoted | 176 | |
+| CSV in zstd | 115 | |
+| CSV in gzip | 145 | |
+| Parquet | 40 | 112 |
+| Parquet whose doubles are read as `DECIMAL` | 264 | |
+
+    cargo run --release -p xorcast-workload --example make -- data --segments 1 --nodes-per-segment 1 --rows 2.5e6
+    cargo run --release -p xorcast-table --example speed -- data/schema.sql data/input/n000/03.csv
+
+A process that reads CSV and writes it again peaks at 12 MB, for a file of 10 MB or of 1 GB.

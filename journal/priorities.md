@@ -114,3 +114,16 @@ The leader answers a waiting request when a job ends. With outputs of 36,000 row
 
 A box that had fetched nothing took 140 and 240 ms for the shares. So a final result that was waited for comes without them.
 A provisional one keeps them, since it is dangerous to read without.
+
+## How a suspended job still ends
+
+- A box keeps what a suspended job has mapped, if that takes at most an eighth of its memory for rows (24 MiB by default).
+  Otherwise it maps again, once, and keeps the output on disk from then on.
+- A suspension ends the transfers that are under way. A job that has lost more tasks than it finished begins again with small
+  waves, which then grow. After four tries in a row that gave nothing, it goes on through suspensions until it has finished as many
+  tasks as it has under way. For that time it shares the air with the schedule in front.
+- A single task, such as a sort of one huge key, may take longer than the time between two closes. Each box lets one such
+  task go on in the background, with working memory of its own.
+
+A change of leader restarts a suspended job's earlier stages. A running job starts again when its schedule stops being the
+first.

@@ -1,7 +1,7 @@
 # The reduce works on runs
 
 **Chosen:** order the codec's runs by their heads so that every operator's partitions lie together, then pull rows
-through all operators 8,192 at a time. Today's figures are in [docs/operators.md](../docs/reference/operators.md).
+through all operators 8,192 at a time. The figures are [below](#speed).
 
 ## The problem
 
@@ -101,3 +101,29 @@ streams are thousands of frames of about 30 runs, visited in the order of keys, 
 its own: a dozen cache misses for a run. Short frames of one
 layout are now copied together first (df3401d). That function went from 11% of the reduce to 5%, the first on four
 segments and the second on one. A task that is large beside its memory is not copied.
+
+## Speed
+
+CPU nanoseconds for each row of the table with 0.4.0 or earlier, decoding included, on one core of an AMD EPYC whose cores were all busy. The
+best of five runs over 2.2 million rows, to within 2 ns; the worst took up to 1.5 times as long. DataFusion's figures are
+from one run, with the same aggregate functions and the same output.
+
+| Query | Map | Reduce | Both, on DataFusion's operators |
+|---|---|---|---|
+| The main job | 4 | 54 | 4,418 |
+| De-duplicate, then group by feeder and minute | 13 | 23 | 2,874 |
+| De-duplicate, then each meter's sum, median and deviation | 11 | 50 | 2,923 |
+| `lag` over each meter | 10 | 34 | 516 |
+| Each meter's moving 30-second mean | 10 | 59 | 1,799 |
+| Percentiles and distinct meters in 5-minute buckets | 18 | 25 | 147 |
+| Each meter's latest reading | 36 | 5 | 817 |
+| Feeder totals | 38 | 2 | 65 |
+| The 100 largest readings | 27 | 0 | 59 |
+| Totals of the rows that pass a test of two measurements | 18 | 0 | 23 |
+| Totals of one meter | 4 | 0 | 22 |
+
+A map that passes runs through costs more if it drops columns, as it must read each body to find them.
+
+To time a query of your own:
+
+    cargo run --release --example stages -- SCHEMA.sql QUERY.sql -- DIR/*/*.csv

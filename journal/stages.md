@@ -159,3 +159,32 @@ run both in stages and, over the same rows written as constants, with no stage a
 
 On 32 busy AMD EPYC cores it did the main job on 505 million rows (30 GB of CSV) in 39 s and 222 CPU-seconds, at commit 2546dfb or
 earlier. Two thirds of those went on reading the files.
+
+## Speed by kind of query
+
+CPU nanoseconds for each input row in the reference run of 0.4.0 or earlier, without reading the files. DuckDB 2.0.1 has the table in
+memory, and xorcast decodes it from 2.4 bytes a row. One run each on 32 AMD EPYC cores that other work kept busy, by
+`tests/sql/time_kinds.py`, which has the queries.
+
+| Kind | 3.6 million rows | 27 million rows | DuckDB, 27 million |
+|---|---|---|---|
+| Totals of the table | 39 | 26 | 3 |
+| A filter that keeps few rows | 55 | 35 | 2 |
+| Top 100 | 52 | 32 | 11 |
+| Sums by feeder and minute | 63 | 38 | 34 |
+| Sums by feeder and second | 69 | 44 | 53 |
+| Arithmetic in aggregates | 88 | 55 | 48 |
+| `count(DISTINCT ...)` | 39 | 20 | 53 |
+| Median by feeder | 55 | 33 | 52 |
+| Median of the table | 108 | 51 | 25 |
+| `lag` | 110 | 67 | 713 |
+| Running sum | 121 | 105 | 787 |
+| De-duplicate by meter, then median by feeder | 411 | 301 | 722 |
+| `SELECT DISTINCT *` | 463 | 504 | 281 |
+| Join with a lookup table | 132 | 69 | 60 |
+| Self-join | 267 | 296 | 367 |
+| `NOT IN` | 61 | 39 | 43 |
+| Scalar subquery | 55 | 36 | 26 |
+| Sort and print every row | 1,067 | 1,258 | 671 |
+
+Limited to 512 MiB, the reference run peaks at 319 MiB for the main job on 27 million rows, and at 394 MiB to sort them.
