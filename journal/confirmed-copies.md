@@ -72,3 +72,15 @@ before anything is short, and one pass refills all that were wiped. This is calc
 
 The check before a commit is one round trip, and ends as soon as enough keepers have answered. A keeper that has just
 been paused can cost up to 1 s, after which the part is copied elsewhere.
+
+## A survey before manifests
+
+With 0.4.0, 400 boxes and a day of input (576,000 objects on 25 keepers each), on simulated 200 Mbit/s segments:
+
+| Step | Traffic on the leader's segment | The leader's CPU time, on a busy server |
+|---|---|---|
+| Asking for the generations | 63 kB | |
+| A new leader's first survey | 141 MB, which is 6 s | 7 s, with the simulated network |
+| After a box has restarted | 0.35 MB | 4 s |
+| While objects are short because boxes are silent | None | 4 s |
+| While all is well | About 250 bytes for each new object | 0.1 s |

@@ -31,7 +31,7 @@ The first three were weighed and not built.
   256 kB on any link: 24 s of airtime for 24 voters at 2 Mbit/s, under a timeout of 3 s, and so sent again for ever.
 - **Reads share rounds.** 200 reads a second had filled 5 Mbit/s with heartbeats. Rounds are now spaced to take a quarter at most.
 
-These were measured together, not one by one. [docs/catalog.md](../docs/internals/catalog.md#figures) has the simulated figures. On
+These were measured together, not one by one. [The last section](#timings-of-040-and-earlier) has the simulated figures. On
 fast disks the median failover fell from 1.03 s to 0.38 s, all of it by the first item.
 
 On real processes, 2 x 15 boxes with 25 voters, on 32 cores that other work held at a load average of 200 or of 800. Five kills
@@ -70,3 +70,38 @@ That is the least that a majority allows. A box that is not the leader adds its 
 A voter has one batch in flight, so under a burst an entry waits for half of the one before. Pipelining would save half a round
 trip of that, 15 ms here, since the fsync would still be waited for. It needs ordered calls, and more messages on a thin link. It
 was not built.
+
+## Timings of 0.4.0 and earlier
+
+These are of 0.4.0 or earlier, in simulated time on the real link protocol: 200 Mbit/s segments, 1 to 3 ms of delay, 5 ms a sync, 25 voters, no CPU cost.
+Failover is from the leader's crash, pause or isolation to the next commit, over 100 seeds. The worst cases
+differ from run to run, by up to a factor of three.
+`cargo run --release -p xorcast-catalog --example log_timings`
+
+| | No loss | 10% loss |
+|---|---|---|
+| Failover, median and worst | 0.38 s, 1.17 s | 0.42 s, 0.61 s |
+| The same with 12 voters gone | 0.40 s, 0.48 s | 0.50 s, 1.28 s |
+| A restarted voter counts again, worst of 24 | 0.06 s | 0.19 s |
+| 400 boxes propose at once | 0.21 s | 0.52 s |
+| Most of 400 boxes have witnessed a job, worst of 20 | 0.015 s | 0.015 s |
+| From a power cut to a commit, with 388 of 400 boxes | 1.16 s | 1.18 s |
+| Idle airtime on the leader's segment, link heartbeats included, in a later release | 120 kB/s | 154 kB/s |
+
+On slow flash, with 30 ms between segments and 1% loss. Each is the median and the worst of 50 seeds, until a write has
+been acknowledged. Half of the failovers lose 12 voters.
+
+| Each fsync takes | A write | Failover | Power cut |
+|---|---|---|---|
+| 10 to 100 ms | 0.14 s, 0.21 s | 0.89 s, 1.17 s | 1.14 s, 2.06 s |
+| 10 to 500 ms | 0.49 s, 0.75 s | 2.43 s, 3.22 s | 2.36 s, 3.55 s |
+| 300 ms | 0.64 s, 0.67 s | 2.05 s, 2.52 s | 2.34 s, 2.98 s |
+
+On thin links, with 400 boxes and one run each. The leader did not change in any.
+
+| Share | 400 boxes propose at once | Power cut |
+|---|---|---|
+| 20 Mbit/s, 35% loss | 7.1 s | 2.6 s |
+| 5 Mbit/s | 6.0 s | 6.6 s |
+| 2 Mbit/s | 15 s | 21 s |
+| 1 Mbit/s | 31 s | 49 s |

@@ -111,3 +111,29 @@ Expired windows would flood the log with such IDs, so a box skips this for packs
 `tests/vault/survival.rs` loses every set of keepers of the margin's size on small grids, and finds a fatal set one
 larger. It also runs 200 seeds of faults in mid-put, followed by a power cut and s losses. Both tests failed, as they
 should, with the margin overstated by one, and with the pack's fsync removed.
+
+## Costs on other grids
+
+From `cargo run --release -p xorcast-vault --example costs` of 0.4.0 or earlier, which runs the real protocol on simulated 200 Mbit/s
+segments. Every live box of one segment stores 110 chunks of 5 to 10 kB at once. Figures are multiples of the
+chunks' bytes, with all copies on flash. Airtime includes framing.
+
+| Grid | Dead | s | r | k | Keepers | Stored | Airtime, own segment | Airtime, all others |
+|---|---|---|---|---|---|---|---|---|
+| 2 x 25 | 0 | 12 | 3 | 11 | 25 | 5.08 | 1.06 | 0 |
+| 2 x 25 | 0 | 12 | 5 | 11 | 25 | 6.89 | 1.06 | 0 |
+| 2 x 25 | 3 | 12 | 3 | 8 | 22 | 5.13 | 1.06 | 0 |
+| 2 x 25 | 6 | 12 | 3 | 6 | 19 | 5.12 | 1.06 | 0 |
+| 2 x 25 | 7 | 12 | 3 | 6 | 19 | 5.02 | 1.24 | 0.18 |
+| 2 x 25 | 12 | 12 | 3 | 12 | 25 | 3.59 | 2.15 | 1.09 |
+| 1 x 25 | 12 | 12 | 3 | 1 | 13 | 13.04 | 1.06 | 0 |
+| 4 x 8 | 0 | 12 | 3 | 16 | 29 | 4.71 | 2.51 | 1.45 |
+| 1 x 12 | 0 | 5 | 3 | 6 | 12 | 4.54 | 1.06 | 0 |
+| 2 x 25 | 0 | 0 | 1 | 16 | 25 | 2.58 | 1.06 | 0 |
+| 2 x 25, output | 0 | 12 | | 1 | 13 | 15.05 | 2.11 | 1.06 |
+| 4 x 8, output | 0 | 12 | | 1 | 13 | 13.04 | 6.33 | 5.28 |
+
+Input is broadcast even with s = 0 and r = 1, so that every setting deals it evenly over the same cell.
+
+With 12 of a cell's 25 boxes dead at r = 3, the other 13 rebuild the 1,434 of 15,000 chunks that have no holder left
+in 0.42 simulated seconds, for 0.97 times their size in airtime.

@@ -178,3 +178,16 @@ its first values. Storage that cost nothing for a file would leave 1.6.
 | Append packs to one file | Each fsync writes the last block again, which is what a pack's part-filled block costs now |
 | Hold files until a minute has gathered | It delays their acknowledgement, and one of them could no longer be withdrawn |
 | Code a run against its meter's last file | A chunk would no longer stand alone, and the map copies runs without decoding them |
+
+## The three settings in 0.4.0
+
+| `flash_copies` | Written, in times the input | The busiest box, a day | A job over an old window |
+|---|---|---|---|
+| `all` | 7.1 | 10.9 GB | 5.6 to 7.5 s |
+| `one`, the default | 3.4 | 5.3 GB | 17.7 s |
+| `none` | 2.5, calculated | 3.9 GB, calculated | At least 31 s, calculated |
+
+That is 0.4.0 on a segment of 25 boxes at 200 Mbit/s with r=5, k=11 and 165 million rows a window, on 8 cores:
+`xorcast bench --segments 2 --nodes-per-segment 25 --data DIR --clock placed --power-cut --flash-copies COPIES`, where DIR has one segment's files.
+Jobs over a fresh window take the same time with all three. With `one`, the job over an old window took 28 s with 2 of the segment's boxes faulty, and up to
+88 s with 12. On other files, 0.5.0 [took 37 and 39 s](fault-checks.md#a-full-segment) with 12.
