@@ -174,3 +174,20 @@ one core, on two CSV files of 0.9 million rows together. All gave the same chunk
 - Flat rows are wide in map output, before a stream packs them: 37.7 bytes a row for the UCI file before aecde75, sent as 4.3.
 - Dropping a column takes the map from 3 ns a row to between 10 and 18, on every holder, even where that column is a flag
   that costs next to nothing to send.
+
+## Each step in 0.4.0
+
+Measured with 0.4.0 or earlier, on the main job's readings: 2.7 million rows in 6 files. CPU time is the best of nine runs on one core of an AMD EPYC
+whose cores were all busy; the medians were up to 1.4 times as slow.
+
+    cargo run --release -p xorcast-codec --example measure -- DIR/schema.sql ts feeder_id DIR/input/n00[01]/1[234].csv
+
+| Step | Bytes a row | ns a row |
+|---|---|---|
+| Write chunks, sort included | 2.34 | 142 |
+| Map chunks (bytes held in memory) | 2.64 | 2.2 |
+| Streams of one batch | 2.33 | 3.2 |
+| 500 streams of all batches (time over all mapped rows) | 2.37 | 0.7 |
+| Map and streams when runs must be cut anew | 2.30 | 120 |
+| Read a task's heads, then decode its runs to integers | | 2.6 + 11.3 |
+| Read streams as Arrow batches | | 26 |

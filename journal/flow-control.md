@@ -192,3 +192,24 @@ With 400 boxes on one segment, every box hears every claim. There 25 sprayers re
 Real UDP was run on 3 x 10 network namespaces behind `tbf` (`--namespaces`), with no drops. For 50 MB of multicalls the
 kernel counted 52.95 MB, heartbeats included, where the boxes counted 52.90 MB both there and on the emulator. With
 socket buffers held to the kernel's default of 208 kB, sprays, multicalls and long pulls kept 90% or more.
+
+## Patterns of traffic in 0.4.0
+
+The command was:
+
+    cargo run --release -p xorcast-net --example traffic -- --megabytes 100 [--simulate --loss 0.01]
+
+4 x 25 simulated boxes of 0.4.0 at 200 Mbit/s, one run each. The figures are payload as a share of segment 0's capacity, from the order to
+the last reply. Headers allow 95% at most. Sprays count as sent: the job repairs their losses.
+
+| Pattern | No loss | 1% loss | 10% loss |
+|---|---|---|---|
+| One box sprays | 94.3% | 94.2% | 94.2% |
+| 25 boxes spray | 93.7% | 93.5% | 93.5% |
+| 25 boxes multicall 500 kB to all | 92.4% | 87.7% | 77.3% |
+| One long pull from another segment | 93.7% | 92.7% | 84.6% |
+| Pulls of 2 kB | 82.7% | 80.8% | 65.3% |
+| Pulls of 2 kB to 2 MB | 90.7% | 89.7% | 75.7% |
+| Sprays and pulls on all segments | 89.4% | 88.9% | 84.7% |
+| All boxes pull about 4.5 kB at a time | 87.7% | 85.8% | 62.5% |
+| All boxes pull about 40 kB at a time | 89.6% | 85.8% | 75.6% |

@@ -93,3 +93,22 @@ receipt came first. The next run's finding led us to read it again.
 
 Two alarms were the target's own. A command that names 65,536 boxes rightly takes memory for each. And a lost file that is stored again in other
 bytes rightly fails a job that had pinned it.
+
+## What each target checks
+
+| Target | Input | It also checks that |
+|---|---|---|
+| `link` | Calls, loss, damage, restarts, and any frame from a box that has the key | No message changes, and no request runs twice |
+| `emulator` | Records and commands | Only whole records are passed on |
+| `pack` | Packs, lean ones too, requests to keep one, excerpts and shards | Any k shards rebuild a chunk |
+| `log` | The log's file, and commands | No command changes a commit or a pinned input |
+| `notes` | Snapshots of each version, a witness's file, and a held result | What opens is stored again the same |
+| `raft`, `job`, `rounds` | A script that holds, loses, repeats and garbles the calls of six boxes, and strikes their receivers | Without garbling, the [checks](../docs/internals/simulation.md#checks) pass. With it, a handler may panic and that log or job may be spoilt, but no later job |
+| `chunk`, `stream` | Their bytes, under 256 schemas | Whatever reads as rows comes through the map unchanged |
+| `abridged` | A broadcast that leaves out known names | |
+| `rows` | Rows of any values | They come back from chunks, streams and abridged broadcasts |
+| `file` | CSV and Parquet, under four sets of options | What is taken reads back the same from our own output |
+| `lookup` | A lookup table and readings | Each kind of join gives what comparing all rows does |
+| `receipt` | Its text | No line is passed over |
+| `postgres` | Statements, options at login, and a parameter of any type | A value never becomes SQL |
+| `xor` | Wants, and packets in any order | Packets and gaps make up each stream |

@@ -164,3 +164,35 @@ A withdrawal now strikes the file off in all its windows. The simulated operator
 
 Since 0.5.0, a quarter of the service seeds of the regime Within, about a tenth of all, remove the schedule and set it again. A second reader (a model) found
 that justified. It adds an operator's action and changes no check, limit or timing. It was not made in answer to a failure, and the other seeds keep their runs.
+
+## Which check catches which planted bug
+
+| Promise | Check | Planted bug | Seeds of 240 that catch it |
+|---|---|---|---|
+| The reference's bytes | Each output against a reference on the files acknowledged before the job | A failed holder's rows are skipped | 24 |
+| Stored durably | Outputs are on max(2, s+1) disks, and nothing acknowledged is lost | One copy too few | 164 |
+| | | The log is not synced | 19 |
+| | | An old disk is trusted | 6 |
+| No partial packet is used | The reference again, with boxes whose streams differ | Digests are not checked | 36 |
+| s faults are not waited for | A commit within 60 s while they stay down | s+1 voters | 68 |
+| | | A failed task's work is not moved | 29 |
+| One result for an ID | All clients see one query and one output | A committed job runs again | 205 |
+| | | Two racing queries share an ID | 93 |
+| No stale answer | A counter in the log never reads lower than was committed | Reads skip the quorum | 32 |
+
+The counts are of 0.4.0 or earlier.
+
+10,000 seeds are about 56 simulated hours, 44,000 committed jobs and 40 runs of 400 boxes. They take 7 minutes on 10 threads
+of a busy AMD EPYC.
+
+In service:
+
+| Promise | Planted bugs (`service-*` and `standing-*`) |
+|---|---|
+| Final | `flawed-is-final`, `receipt-not-needed`, `named-file-not-awaited`, `unnamed-file-passes`, `silent-box-not-counted`, `push-stands-in`, `receipt-excused`, `withdrawn-returns`, `sourceless-is-final`, `later-rows-miscounted`, `strays-not-counted` |
+| CountsOnce | `both-routes-count` |
+| Durable | `output-not-confirmed`, `removed-unlisted`, `strays-not-synced`, `listed-is-stored`, `expired-part-not-listed`, `history-cut-short` |
+| Retention | `own-clock-expires`, `no-tombstone` |
+| KeepsQuery | `todays-lookup` |
+| RightBytes | `withdrawn-file-stays`, `repaired-file-counts-twice`, `lookup-not-in-fingerprint`, `plan-not-in-fingerprint`, `share-updated-twice`, `stale-share-kept`, `lost-task-followed`, `silence-is-proof`, `unheard-file-skipped`, `touched-slot-not-reduced`, `error-is-empty`, `kept-rows-unchecked` |
+| Progress | `claimed-file-starves` |

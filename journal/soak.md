@@ -186,3 +186,17 @@ leaves it little room between windows of 12 s. Letting it go before them was not
   six hours, which a test showed, and the day gave no sign that they cost anything. It was never committed.
 - **Keeping packs open during a map.** Reading a chunk of 10 kB takes 14 to 15 µs of CPU in a small C program, of which
   opening and closing is 3 to 4. Fresh pages for the buffer cost twice that. It was not worth hundreds of open files. [Sorting](sorting.md) came back to it.
+
+## How much growth the run allows
+
+| Level | The fullest box's peak may rise by | The median box's lowest reading may rise by |
+|---|---|---|
+| Resident memory, and the heap in it | 25% | |
+| Allocated memory | | 0.1 MB. On a voter, 0.6 MB and the records |
+| Open files | 25% | 0 |
+| Log and snapshot | 25% or the records, whichever is more | |
+| Snapshot | | 0.02 MB and the records |
+| Disk without kept results | 25% | 0.1 MB |
+
+The records are what a voter keeps of each new result, and count as 3 kB. The boxes run without glibc's thread cache, which
+would count as allocated.
