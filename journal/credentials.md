@@ -65,3 +65,15 @@ Seven had a provisional result first. From a close to the first result took 1.1 
 
 A box that is cut off from all others keeps the old keys, and a thief on its segment can read from it. Keys that expire
 would close that, at the price of a grid that stops when its operator is on leave.
+
+## Trials under systemd and on ARM
+
+In a Debian 12 virtual machine, one box of three ran from an earlier
+release's package. It took another user's files, and gave final results after a kill and after a reinstallation.
+`systemd-analyze verify` accepts the unit, and `systemd-analyze security` gives it 1.6.
+
+An earlier release passed `cargo check` for aarch64, and its program was run under QEMU. Its
+reference run gave the same bytes as x86-64's, for the main job, seven other queries on 700,000 readings and a query of
+float aggregates. In an emulated segment of four boxes of each kind, five queries were right and no stream was rejected,
+though the slow emulated boxes were left out of many waves. QEMU 7.2 cannot set the multicast socket options, so real
+UDP on ARM is untested, as is speed. For 32-bit ARM (`armv7-unknown-linux-gnueabihf`), the program passed `cargo check` and has never been run.
