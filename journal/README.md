@@ -20,6 +20,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Overload that ends](overload-that-ends.md) | Most elections were the leader's own stepping down. Queries wait on the box that was asked |
 | [Sparse rows](sparse-rows.md) | A run is a feeder's minute, and only the broadcast needs a list of meters, so the list is a cache and not input |
 | [Shared keys](shared-keys.md) | Keys that overlap get one shuffle, as a bet that the census judges, and tasks store their own part of the output |
+| [Thin links](thin-links.md) | Stand-ins use what they overheard, outputs wait for their relay, and rounds leave short air to files |
 | [Jobs that get only short turns](short-turns.md) | Waves are cut to the time between two closes, so a suspension loses little |
 | [Live results](live-results.md) | A live result is an ordinary job that commits nothing. What an island keeps in place of the log |
 | [Leaving out files](leaving-out-files.md) | A job leaves out what cannot be read, and not its whole segment |
