@@ -157,6 +157,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Fuzzing](fuzzing.md) | It found a request that ran twice, and writes that were lost after a forced recovery |
 | [What we rely on](what-we-rely-on.md) | Reading the code beside its libraries' contracts found faults that no test had |
 | [A day on the grid](soak.md) | Resident memory hides leaks, so the soak run judges what is allocated. Its past runs are here |
+| [After a storm](after-a-storm.md) | Segments that return with a backlog are busy, and soundings take them for poor ones. That is not mended |
 | [The standing clock](standing-clock.md) | A table for each window lets fixed files time a schedule from its close |
 | [The race against Spark](spark-race.md) | On segments that the kernel caps, a cold job was over 20 times as fast as on tuned Spark, at the median |
 | [The first working commit](baseline.md) | The baseline for later speed: 11 s on the quarter grid with 12 faults |

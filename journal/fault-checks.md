@@ -95,4 +95,4 @@ With all changes, 14 were run again and caught, among them the three whose patch
 
 At commit 7f63fee, in turn with 0.4.0, three times each on an idle machine: `xorcast bench --segments 2 --nodes-per-segment 8 --rows 4e7 --faults 4` took 2.39 s
 against 2.38, with 4% more CPU time. The same with `--clock standing --file-gap 0.7 --last-gap 4 --repeats 2` took 0.89 s against 0.85.
-[Performance](../docs/operations/performance.md#what-the-fixes-of-050-cost) has the quarter grid.
+At commit 54657f5 the quarter grid's `standing` took 2.09 s against 2.12.
