@@ -122,7 +122,7 @@ pub struct Acknowledged {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_rows: Option<u64>,
     /// Its source has come to owe a receipt for every window.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub starts_debt: bool,
 }
 
