@@ -458,6 +458,50 @@ class Loads(unittest.TestCase):
             db.execute(insert, ("f", when, 4))
         self.assertEqual(totals("batches"), "20003,27.500")
 
+    def test_numbers_in_sql_are_not_read_by_the_marks_of_files(self) -> None:
+        create("german", "decimal_mark = ',', thousands_mark = '.'")
+        with connect() as db:
+            db.execute("INSERT INTO german VALUES ('a', %s, 1.234), ('b', %s, %b)", (iso(START), iso(START), 1.234))
+            db.execute("INSERT INTO german VALUES ('c', %s, %s)", (iso(START), Decimal("-0.5")))
+            with db.cursor().copy("COPY german FROM STDIN") as copy:
+                copy.write_row(("d", iso(START), 2.125))
+            with db.cursor().copy("COPY german FROM STDIN CSV DELIMITER ';'") as copy:
+                copy.write(f"e;{iso(START)};1.000,5\n")
+        self.assertEqual(totals("german"), "5,1004.593")
+
+    def test_a_copied_file_gives_its_rows_or_an_error(self) -> None:
+        create("saved")
+        row = f"a,{iso(START)},1"
+        with connect() as db:
+            db.autocommit = True
+
+            def copy_in(options: str, text: str) -> None:
+                with db.cursor().copy(f"COPY saved FROM STDIN CSV {options}".encode()) as copy:
+                    copy.write(text)
+
+            with self.assertRaisesRegex(psycopg.DataError, "carriage return"):
+                copy_in("HEADER", f"meter,ts,kw\r{row}\r")
+            with self.assertRaisesRegex(psycopg.DataError, "another place"):
+                copy_in("HEADER", f"k W,ts,Meter#\n1,{iso(START)},7\n")
+            copy_in("", f"\ufeff{row}\r\n{row}\r\n")
+        self.assertEqual(totals("saved"), "1,1.000")
+
+    def test_a_transaction_that_only_reads_cannot_write(self) -> None:
+        create_plain("guarded")
+        insert = f"INSERT INTO guarded VALUES ('a', '{iso(START)}', 1)"
+        for guard in [
+            "BEGIN READ ONLY",
+            "SET default_transaction_read_only = on",
+            "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY",
+        ]:
+            with connect() as db:
+                db.autocommit = True
+                db.execute(guard.encode())
+                with self.assertRaises(psycopg.errors.ReadOnlySqlTransaction):
+                    db.execute(insert.encode())
+                db.execute(f"ROLLBACK; BEGIN READ WRITE; {insert}; COMMIT".encode())
+        self.assertEqual(totals("guarded"), "3,3.000")
+
 
 class Switching(unittest.TestCase):
     def test_a_merge_changes_only_its_own_meters(self) -> None:

@@ -49,7 +49,7 @@ impl Scopes {
         let is_sound = !self.has_failed();
         if is_sound {
             self.committed = self.now.clone();
-            self.committed.isolation = None;
+            self.committed.transaction = Default::default();
         }
         self.roll_back();
         is_sound

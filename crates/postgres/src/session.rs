@@ -220,13 +220,17 @@ impl Session {
                 scopes.now = scopes.at_login.clone();
                 Ok(done("DISCARD ALL"))
             }),
-            Statement::SetTransaction(level) => self.change(|scopes| {
-                scopes.now.isolation = level.or(scopes.now.isolation);
+            Statement::SetTransaction(modes) => self.change(|scopes| {
+                scopes.now.transaction = modes.or(scopes.now.transaction);
                 Ok(done("SET"))
             }),
-            Statement::Begin(level) => self.change(|scopes| {
+            Statement::SetSessionCharacteristics(modes) => self.change(|scopes| {
+                scopes.now.defaults = modes.or(scopes.now.defaults);
+                Ok(done("SET"))
+            }),
+            Statement::Begin(modes) => self.change(|scopes| {
                 scopes.begin();
-                scopes.now.isolation = level.or(scopes.now.isolation);
+                scopes.now.transaction = modes.or(scopes.now.transaction);
                 Ok(Response::TransactionStart(Tag::new("BEGIN")))
             }),
             Statement::Commit => {

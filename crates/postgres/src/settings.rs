@@ -69,13 +69,30 @@ pub struct Settings {
     pub request_id: Option<String>,
     /// Zero means none.
     pub statement_timeout: Duration,
-    /// Of this transaction, if it has named one.
-    pub isolation: Option<Isolation>,
-    default_isolation: Isolation,
+    pub transaction: Modes,
+    pub defaults: Modes,
     search_path: Option<String>,
     database: String,
     pub pid: i32,
     idle: BTreeMap<String, String>,
+}
+
+/// Of a transaction, as far as they have been named.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Modes {
+    isolation: Option<Isolation>,
+    is_read_only: Option<bool>,
+}
+
+impl Modes {
+    pub fn among(words: &[&str]) -> Self {
+        let is_read_only = words.iter().rfind(|it| ["only", "write"].contains(it)).map(|&it| it == "only");
+        Self { isolation: Isolation::among(words), is_read_only }
+    }
+
+    pub fn or(self, other: Self) -> Self {
+        Self { isolation: self.isolation.or(other.isolation), is_read_only: self.is_read_only.or(other.is_read_only) }
+    }
 }
 
 impl Settings {
@@ -100,7 +117,11 @@ impl Settings {
     }
 
     pub fn isolation(&self) -> Isolation {
-        self.isolation.unwrap_or(self.default_isolation)
+        self.transaction.or(self.defaults).isolation.unwrap_or_default()
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.transaction.or(self.defaults).is_read_only == Some(true)
     }
 
     /// Those of the search path that have tables.
@@ -133,7 +154,7 @@ impl Settings {
             "statement_timeout" => format!("{}ms", self.statement_timeout.as_millis()),
             "search_path" => self.search_path.as_deref().unwrap_or(DEFAULT_SCHEMA).into(),
             "transaction_isolation" => self.isolation().name().into(),
-            "default_transaction_isolation" => self.default_isolation.name().into(),
+            "default_transaction_isolation" => self.defaults.isolation.unwrap_or_default().name().into(),
             _ if IDLE.contains(&name) => self.idle.get(name).cloned().unwrap_or_default(),
             _ => fixed(name)?[0].into(),
         })
@@ -143,14 +164,15 @@ impl Settings {
         let invalid = |problem: String| error(code::INVALID_VALUE, problem);
         let window =
             || (!value.is_empty()).then(|| value.parse().map(|it: Window| it.to_string()).map_err(invalid)).transpose();
+        let is_on = || match value.to_lowercase().as_str() {
+            "on" | "true" | "yes" | "1" => Ok(true),
+            "off" | "false" | "no" | "0" => Ok(false),
+            _ => Err(invalid(format!("{name} is on or off"))),
+        };
         match name {
-            "xorcast.provisional" => {
-                self.provisional = match value.to_lowercase().as_str() {
-                    "on" | "true" | "yes" | "1" => true,
-                    "off" | "false" | "no" | "0" => false,
-                    _ => return Err(invalid(format!("{name} is on or off"))),
-                }
-            }
+            "xorcast.provisional" => self.provisional = is_on()?,
+            "transaction_read_only" => self.transaction.is_read_only = Some(is_on()?),
+            "default_transaction_read_only" => self.defaults.is_read_only = Some(is_on()?),
             "xorcast.from" => self.from = window()?,
             "xorcast.to" => self.to = window()?,
             "xorcast.request_id" if value.len() > REQUEST_ID_BYTES_MAX => {
@@ -169,8 +191,8 @@ impl Settings {
                 let level = Isolation::among(&Vec::from_iter(value.to_lowercase().split_whitespace()));
                 let level = level.ok_or_else(|| invalid(format!("{name} is read committed or repeatable read")))?;
                 match name {
-                    "transaction_isolation" => self.isolation = Some(level),
-                    _ => self.default_isolation = level,
+                    "transaction_isolation" => self.transaction.isolation = Some(level),
+                    _ => self.defaults.isolation = Some(level),
                 }
             }
             _ if IDLE.contains(&name) => _ = self.idle.insert(name.into(), shortened(value)),

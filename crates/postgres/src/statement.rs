@@ -6,7 +6,7 @@ use sqlparser::dialect::GenericDialect;
 use sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 
 use crate::parameters::quoted;
-use crate::settings::{Isolation, SERVER_VERSION, Settings, shortened};
+use crate::settings::{Modes, SERVER_VERSION, Settings, shortened};
 use crate::{code, error, foreign, writes};
 
 const WRITES: [&str; 9] = ["alter", "create", "delete", "drop", "grant", "merge", "revoke", "truncate", "update"];
@@ -27,9 +27,9 @@ pub enum Statement {
     ResetAll,
     DiscardAll,
     Show(String),
-    /// With its isolation level, if it names one.
-    Begin(Option<Isolation>),
-    SetTransaction(Option<Isolation>),
+    Begin(Modes),
+    SetTransaction(Modes),
+    SetSessionCharacteristics(Modes),
     Commit,
     Rollback,
     Savepoint(String),
@@ -174,12 +174,9 @@ fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
     };
     let unsupported = |what: &str| Err(error(code::NOT_SUPPORTED, what));
     Ok(match words[..] {
-        ["begin", ..] | ["start", "transaction", ..] => Statement::Begin(Isolation::among(&words)),
-        ["set", "transaction", mode, ..] if mode != "snapshot" => Statement::SetTransaction(Isolation::among(&words)),
-        ["set", "session", "characteristics", ..] => match Isolation::among(&words) {
-            Some(level) => Statement::Set("default_transaction_isolation".into(), Some(level.name().into())),
-            None => Statement::SetTransaction(None),
-        },
+        ["begin", ..] | ["start", "transaction", ..] => Statement::Begin(Modes::among(&words)),
+        ["set", "transaction", mode, ..] if mode != "snapshot" => Statement::SetTransaction(Modes::among(&words)),
+        ["set", "session", "characteristics", ..] => Statement::SetSessionCharacteristics(Modes::among(&words)),
         ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => Statement::Commit,
         ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => Statement::Rollback,
         ["savepoint", point] => Statement::Savepoint(shortened(point)),

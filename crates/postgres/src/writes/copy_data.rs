@@ -46,6 +46,7 @@ impl Cutter {
         for &byte in data {
             if byte == b'\n' && !self.is_escaped {
                 let line = self.line.strip_suffix(b"\r").unwrap_or(&self.line);
+                let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
                 self.has_ended |= line == b"\\.";
                 if !self.has_ended {
                     let count = self.cut(line, &mut cells)?;
@@ -92,6 +93,9 @@ impl Cutter {
                         let (byte, length) = unescape(&line[at..]);
                         cells.push(byte);
                         at += length;
+                    }
+                    b'\r' if !is_quoted => {
+                        return Err("it has a bare carriage return: lines must end in LF or CRLF".into());
                     }
                     _ => cells.push(byte),
                 }

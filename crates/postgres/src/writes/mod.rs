@@ -8,9 +8,9 @@ use std::fmt::Debug;
 use async_trait::async_trait;
 use futures::{Sink, SinkExt};
 use itertools::Itertools;
-use pgwire::api::ClientInfo;
 use pgwire::api::copy::CopyHandler;
 use pgwire::api::results::{CopyResponse, Response, Tag};
+use pgwire::api::{ClientInfo, Type};
 use pgwire::error::{PgWireError, PgWireResult};
 use pgwire::messages::PgWireBackendMessage;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyFail};
@@ -34,6 +34,7 @@ const BATCH_BYTES: usize = 256 << 10;
 /// Compressed, as they wait for the commit.
 const TRANSACTION_BYTES_MAX: usize = 1 << 30;
 const TRANSACTION_BATCHES_MAX: usize = 1 << 17;
+const NUMBERS: [Type; 6] = [Type::INT2, Type::INT4, Type::INT8, Type::FLOAT4, Type::FLOAT8, Type::NUMERIC];
 
 /// What a transaction has written.
 #[derive(Default)]
@@ -46,6 +47,8 @@ pub struct Pending {
 struct Rows {
     table: TableInfo,
     columns: Vec<String>,
+    /// The places of numbers that are written as in SQL, where the table's files write them otherwise.
+    sql_numbers: Vec<usize>,
     /// Those that have not been read yet.
     cells: Vec<u8>,
     read: u64,
@@ -66,6 +69,9 @@ impl Session {
     async fn resolve(&self, target: &Target) -> PgWireResult<(TableInfo, Vec<Column>)> {
         let only_reads = |_| error(code::READ_ONLY, "this connection only reads: rows need a write or an admin token");
         let (holder, node) = (self.holder(Role::Write).map_err(only_reads)?, &self.server.node);
+        if self.scopes.lock().now.is_read_only() {
+            return Err(error(code::READ_ONLY, "this transaction only reads"));
+        }
         let forbidden = |problem| error(code::NO_PRIVILEGE, problem);
         let table = holder.table_for(&target.table).map_err(forbidden)?;
         holder.source_for(Some(self.source())).map_err(forbidden)?;
@@ -96,10 +102,13 @@ impl Session {
         }
     }
 
-    async fn begin_rows(&self, target: &Target) -> PgWireResult<Rows> {
+    async fn begin_rows(&self, target: &Target, is_file: bool) -> PgWireResult<Rows> {
         let (table, columns) = self.resolve(target).await?;
+        let differs = !is_file && table.definition.contains("decimal_mark");
+        let sql_numbers =
+            columns.iter().positions(|it| differs && NUMBERS.contains(&rows::type_of(&it.sql_type))).collect();
         let columns = columns.into_iter().map(|it| it.name).collect();
-        Ok(Rows { table, columns, cells: Vec::new(), read: 0, count: 0, bad: Refusals::default() })
+        Ok(Rows { table, columns, sql_numbers, cells: Vec::new(), read: 0, count: 0, bad: Refusals::default() })
     }
 
     /// A parameter has the type of its column.
@@ -117,7 +126,7 @@ impl Session {
     pub async fn insert(&self, text: &Text, values: &[Value]) -> PgWireResult<(Response, Vec<String>)> {
         let literals = Vec::from_iter(values.iter().map(|it| it.literal.clone()));
         let (target, lines) = syntax::insert(&text.fill(&literals, &self.scopes.lock().now)?)?;
-        let mut rows = self.begin_rows(&target).await?;
+        let mut rows = self.begin_rows(&target, false).await?;
         for line in lines {
             let text = |cell: &Cell| if let Cell::Text(text) = cell { format!("{text}\0") } else { "\0".into() };
             rows.add(String::from_iter(line.iter().map(text)).as_bytes(), line.len()).map_err(|it| rows.refuse(it))?;
@@ -127,7 +136,7 @@ impl Session {
     }
 
     pub async fn begin_copy(&self, target: &Target, layout: &Layout) -> PgWireResult<Response> {
-        let (rows, cutter) = (self.begin_rows(target).await?, Cutter::new(layout.clone()));
+        let (rows, cutter) = (self.begin_rows(target, layout.is_csv).await?, Cutter::new(layout.clone()));
         let response = CopyResponse::new(0, rows.columns.len(), futures::stream::empty());
         *self.copying.lock().await = Some(Copying { rows, cutter, awaits_header: layout.has_header, failure: None });
         Ok(Response::CopyIn(response))
@@ -185,7 +194,11 @@ impl Rows {
         if width != self.columns.len() {
             return Err(format!("it has {width} values for {} columns", self.columns.len()));
         }
-        self.cells.extend_from_slice(cells);
+        for (place, cell) in cells.split(|&byte| byte == 0).take(width).enumerate() {
+            let number = self.sql_numbers.contains(&place).then(|| without_point(cell)).flatten();
+            self.cells.extend_from_slice(number.as_ref().map_or(cell, String::as_bytes));
+            self.cells.push(0);
+        }
         self.count += 1;
         Ok(())
     }
@@ -206,15 +219,24 @@ impl Rows {
 
     /// Values go by their places. A header that shows them in others would put them into the wrong columns.
     fn check_header(&self, cells: &[u8]) -> Result<(), String> {
-        let names = cells.split(|&byte| byte == 0).map(|name| String::from_utf8_lossy(name).trim().to_lowercase());
-        let place = |name: &str| self.columns.iter().position(|it| it.to_lowercase() == name);
-        match names.enumerate().find(|(at, name)| place(name).is_some_and(|place| place != *at)) {
+        let letters = |name: &str| name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
+        let names = cells.split(|&byte| byte == 0).map(String::from_utf8_lossy);
+        let places = |name: &str| self.columns.iter().positions(|it| letters(it) == letters(name)).collect_vec();
+        match names.enumerate().find(|(at, name)| !places(name).is_empty() && !places(name).contains(at)) {
             Some((_, name)) => {
                 Err(format!("the header has {name:?} in another place: list the columns in the file's order"))
             }
             None => Ok(()),
         }
     }
+}
+
+/// `1.234` as `1234e-3`, which means the same whatever marks a table declares.
+fn without_point(cell: &[u8]) -> Option<String> {
+    let text = str::from_utf8(cell).ok().map(str::trim).filter(|it| it.parse::<f64>().is_ok())?;
+    let (digits, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (whole, fraction) = digits.split_once('.')?;
+    Some(format!("{whole}{fraction}e{}", i64::from(exponent.parse::<i32>().ok()?) - fraction.len() as i64))
 }
 
 impl Copying {
