@@ -62,8 +62,18 @@ impl Front {
         self.unix_ms = several.max(self.fresh_unix_ms);
 
         // In a backlog, a fast clock's row may seem fresh. Its earlier rows must not bridge the way there.
-        let counts = |&unix_ms: &i64| Some(unix_ms) <= several || is_fresh(unix_ms);
-        let mut times = Vec::from_iter(sightings.iter().map(|it| it.unix_ms).filter(counts).chain(several));
+        let counts = |&(unix_ms, _): &(i64, u64)| Some(unix_ms) <= several || is_fresh(unix_ms);
+        let mut rows = Vec::from_iter(sightings.iter().map(|it| (it.unix_ms, it.meter)).filter(counts));
+        rows.sort_unstable_by_key(|&(unix_ms, _)| unix_ms);
+        // A fast clock's rows begin late in a write, and go on alone into a gap. A meter that is only the busiest begins on time.
+        let opening = &rows[..rows.partition_point(|row| row.0 - rows[0].0 <= silence_ms)];
+        let mut times = Vec::from_iter(several);
+        for alone in rows.chunk_by(|earlier, later| earlier.1 == later.1) {
+            let (from_unix_ms, meter) = alone[0];
+            let is_trusted =
+                alone[alone.len() - 1].0 - from_unix_ms <= silence_ms || opening.iter().any(|row| row.1 == meter);
+            times.extend(alone.iter().map(|row| row.0).filter(|&unix_ms| is_trusted || is_fresh(unix_ms)));
+        }
         times.dedup();
         times.sort_unstable();
         let mut spans = Spans::default();
@@ -128,5 +138,26 @@ mod tests {
     fn a_gap_inside_a_write_shows() {
         let rows = [(1, 30_000), (1, 0), (1, 10_000), (1, 20_001)];
         assert_eq!(write(&mut Front::default(), &rows, HOUR_MS), [(0, 10_000), (20_001, 30_000)]);
+    }
+
+    fn each_second(meter: u64, seconds: std::ops::RangeInclusive<i64>) -> impl Iterator<Item = (u64, i64)> {
+        seconds.map(move |second| (meter, second * 1000))
+    }
+
+    #[test]
+    fn a_fast_clock_does_not_bridge_a_gap_inside_a_write() {
+        let right =
+            [1, 2].into_iter().flat_map(|meter| each_second(meter, 50..=94).chain(each_second(meter, 125..=137)));
+        let rows = Vec::from_iter(right.chain(each_second(3, 95..=139)));
+        assert_eq!(write(&mut Front::default(), &rows, 137_000), [(50_000, 94_000), (125_000, 137_000)]);
+    }
+
+    #[test]
+    fn meters_that_are_slow_or_take_turns_leave_no_gap() {
+        let slow = Vec::from_iter(each_second(1, 0..=120).chain([(2, 0), (2, 60_000), (2, 120_000)]));
+        let in_turn = Vec::from_iter((0..=15).map(|turn| (turn as u64 % 8, turn * 8_000)));
+        for rows in [slow, in_turn] {
+            assert_eq!(write(&mut Front::default(), &rows, 120_000), [(0, 120_000)]);
+        }
     }
 }
