@@ -90,15 +90,21 @@ def final_means_vouched_for(evidence: Evidence) -> Iterator[str]:
 
 
 def acknowledged_is_read(evidence: Evidence) -> Iterator[str]:
-    """A job reads what had left the spools before it was submitted, but not what had been withdrawn."""
+    """A job reads what had left the spools before it was submitted, but not what had been withdrawn.
+
+    A provisional one may leave out segments that it names and, after more than s faults, files that it names.
+    """
     taken = {op.sent["name"]: op.began for op in evidence.of("taken")}
     withdrawn = {op.sent["name"]: op.ended for op in evidence.of("withdraw") if op.outcome == "ok"}
     for job, window, read in over_readings(evidence):
         before = job["submitted_unix_ms"] / 1000 - evidence.skew_s
+        is_beyond_s = evidence.faults_between(window, job["submitted_unix_ms"] / 1000) > evidence.s
+        left_out = {file["name"].removesuffix(".csv") for file in job["left_out_files"] if is_beyond_s}
         for name in written_for(evidence, window):
             if name in read and withdrawn.get(name, math.inf) < before:
                 yield f"{job['job_id']} read {name}, which had been withdrawn"
-            is_excused = files_of(evidence)[name]["is_wrong"] or job["left_out_segments"]
+            is_left_out = name in left_out or evidence.segments[box_of(name)] in job["left_out_segments"]
+            is_excused = files_of(evidence)[name]["is_wrong"] or (is_left_out and job["provisional"])
             if name not in read and not is_excused and taken.get(name, math.inf) < before:
                 yield f"{job['job_id']} lacks {name}, which had been acknowledged"
 
