@@ -18,15 +18,9 @@ pub const NEVER: Duration = Duration::MAX;
 pub struct Routes {
     /// For each pair of segments, the lower first.
     times: BTreeMap<[SegmentId; 2], Duration>,
-    /// Beyond [`POOR_TIME_MIN`].
-    allowance: Duration,
 }
 
 impl Routes {
-    pub fn with_allowance(allowance: Duration) -> Self {
-        Self { allowance, ..Self::default() }
-    }
-
     /// A sample goes there and back, so the better of a route's two times counts. The worse may be one box's fault.
     pub fn note(&mut self, from: SegmentId, to: SegmentId, took: Duration) {
         let best = self.times.entry([from.min(to), from.max(to)]).or_insert(took);
@@ -58,7 +52,7 @@ impl Routes {
         let mut times = Vec::from_iter(self.times.values().copied().filter(|&it| it != NEVER));
         times.sort_unstable();
         // One poor segment of three spoils two routes of three.
-        let limit = (POOR_TIME_MIN + self.allowance)
+        let limit = POOR_TIME_MIN
             .max(times.get(times.len() / 4).map_or(Duration::ZERO, |&usual| usual * POOR_FACTOR));
         let mut bad = Vec::from_iter(self.times.iter().filter(|(_, took)| **took > limit).map(|(&pair, _)| pair));
         // Nothing is heard of the route between two poor segments, so their bad routes alone would not tell them from the others.

@@ -19,10 +19,6 @@ const SOUND: Service = Service(68);
 const AIRTIME_MS: u64 = 30;
 const SAMPLE_BYTES_MIN: u64 = 4 << 10;
 const SAMPLE_BYTES_MAX: u64 = 48 << 10;
-/// On a segment whose air is full, samples may take so many times their airtime.
-const QUEUEING_FACTOR: u32 = 8;
-/// A sounding must end in time for a deadline.
-const ALLOWANCE_MAX: Duration = Duration::from_millis(2_500);
 const ECHO_WAIT_MAX: Duration = Duration::from_millis(800);
 const REPORT_WAIT_MAX: Duration = Duration::from_millis(1_200);
 /// Of one segment. Each may be faulty by itself.
@@ -44,17 +40,15 @@ pub fn serve(link: &Link) {
 
 /// Nothing if no box at all has answered, which may be this box's own doing.
 pub async fn sound(link: &Link, own: SegmentId) -> Option<Routes> {
-    let allowance = Samples::of(link, &partners(link)).allowance;
     let report = async |segment| {
         let is_there = |node| link.call(node, ECHO, Class::Control, Bytes::new()).map(move |it| it.ok().map(|_| node));
-        let delegate =
-            if segment == own { link.id() } else { first_answer(link, segment, Duration::ZERO, is_there).await? };
+        let delegate = if segment == own { link.id() } else { first_answer(link, segment, is_there).await? };
         let reply = link.call(delegate, SOUND, Class::Control, Bytes::new()).await.ok()?;
         Some((segment, wire::decode::<Vec<(SegmentId, Duration)>>(&reply).ok()?))
     };
-    let wait = REPORT_WAIT_MAX.mul_f64(link.slowness()) + allowance;
+    let wait = REPORT_WAIT_MAX.mul_f64(link.slowness());
     let reports = Vec::from_iter(link.grid().segments().into_iter().map(|it| timeout(wait, report(it))));
-    let (mut routes, mut is_answered) = (Routes::with_allowance(allowance), false);
+    let (mut routes, mut is_answered) = (Routes::default(), false);
     for (from, times) in join_all(reports).await.into_iter().flatten().flatten() {
         is_answered |= times.iter().any(|&(_, took)| took != NEVER);
         times.into_iter().filter(|&(to, _)| to != from).for_each(|(to, took)| routes.note(from, to, took));
@@ -79,13 +73,12 @@ pub async fn far_round_trip(link: &Link, turn: usize) -> Option<Duration> {
 
 async fn time_routes_from_here(link: &Link) -> Vec<(SegmentId, Duration)> {
     let segments = partners(link);
-    let Samples { bytes, allowance } = Samples::of(link, &segments);
-    let sample = Bytes::from(vec![0; bytes]);
+    let sample = Bytes::from(vec![0; sample_bytes(link, &segments)]);
     let echo = |node| {
         let began = Instant::now();
         link.call(node, ECHO, Class::Control, sample.clone()).map(move |it| it.ok().map(|_| began.elapsed()))
     };
-    let time = async |segment| (segment, first_answer(link, segment, allowance, echo).await.unwrap_or(NEVER));
+    let time = async |segment| (segment, first_answer(link, segment, echo).await.unwrap_or(NEVER));
     join_all(Vec::from_iter(segments.into_iter().map(time))).await
 }
 
@@ -103,39 +96,25 @@ fn partners(link: &Link) -> Vec<SegmentId> {
     all.iter().copied().enumerate().filter(is_partner).map(|(_, segment)| segment).collect()
 }
 
-struct Samples {
-    bytes: usize,
-    /// Even the smallest may take more than [`AIRTIME_MS`]. All limits then grow by this, or busy segments would seem poor.
-    allowance: Duration,
-}
-
-impl Samples {
-    fn of(link: &Link, segments: &[SegmentId]) -> Self {
-        let grid = link.grid();
-        let lit = segments.iter().filter(|&&it| grid.nodes_on(it).any(|node| link.is_up(node)));
-        let mut shares = Vec::from_iter(segments.iter().filter_map(|&it| link.share_bits_per_second(it)));
-        shares.sort_unstable();
-        let bytes_per_ms = shares.get(shares.len() / 2).map_or(0, |usual| usual / 8_000);
-        // A segment sends and echoes a sample for each other one, and gets as many.
-        let bytes = (bytes_per_ms * AIRTIME_MS / (4 * segments.len() as u64)).clamp(SAMPLE_BYTES_MIN, SAMPLE_BYTES_MAX);
-        let airtime_ms = (bytes * 4 * lit.count() as u64).checked_div(bytes_per_ms).unwrap_or(0);
-        let allowance = Duration::from_millis(airtime_ms.saturating_sub(AIRTIME_MS)) * QUEUEING_FACTOR;
-        Self { bytes: bytes as usize, allowance: allowance.min(ALLOWANCE_MAX) }
-    }
+fn sample_bytes(link: &Link, segments: &[SegmentId]) -> usize {
+    let mut shares = Vec::from_iter(segments.iter().filter_map(|&it| link.share_bits_per_second(it)));
+    shares.sort_unstable();
+    let bytes = shares.get(shares.len() / 2).map_or(0, |usual| usual / 8_000 * AIRTIME_MS);
+    // A segment sends and echoes a sample for each other one, and gets as many.
+    (bytes / (4 * segments.len() as u64)).clamp(SAMPLE_BYTES_MIN, SAMPLE_BYTES_MAX) as usize
 }
 
 /// Asks more and more boxes of a segment, while none has answered.
 async fn first_answer<T, F: Future<Output = Option<T>>>(
     link: &Link,
     segment: SegmentId,
-    allowance: Duration,
     ask: impl Fn(NodeId) -> F,
 ) -> Option<T> {
     let mut boxes = Vec::from_iter(link.grid().nodes_on(segment).filter(|&it| it != link.id()));
     let turn = usize::from(link.id().0) % boxes.len().max(1);
     boxes.rotate_left(turn);
-    boxes.sort_by_key(|&it| (!link.is_up(it), link.is_avoided(it)));
-    let (wait, ask) = (ECHO_WAIT_MAX.mul_f64(link.slowness()) + allowance, &ask);
+    boxes.sort_by_cached_key(|&it| (!link.is_up(it), link.is_avoided(it)));
+    let (wait, ask) = (ECHO_WAIT_MAX.mul_f64(link.slowness()), &ask);
     let in_turn = async |(turn, node)| {
         sleep(wait * turn / BOXES_ASKED_MAX).await;
         ask(node).await
@@ -168,29 +147,5 @@ mod tests {
         let found = poor().await;
         // It may just then seem dark, which leaves it out as well.
         assert!(found == [lossy, unrouted] || found == [unrouted] && !links[0].is_up(NodeId(60)), "{found:?}");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_segment_whose_air_is_full_is_not_poor() {
-        let network = Network::with_rate(Grid::uniform(12, 25), 1, 5_000_000);
-        let links = Vec::from_iter(network.grid().nodes().map(|node| network.attach(node)).inspect(serve));
-        let poor = async || {
-            sleep(Duration::from_secs(2)).await;
-            Vec::from_iter(sound(&links[0], SegmentId(0)).await.unwrap().poor_segments(SegmentId(0)))
-        };
-        for (from, step) in (75..100).flat_map(|from: u16| (1..12).map(move |step| (from, step))) {
-            let (link, to) = (links[usize::from(from)].clone(), NodeId((from + step * 25) % 300));
-            tokio::spawn(async move {
-                loop {
-                    sleep(Duration::from_millis(1)).await;
-                    _ = link.call(to, ECHO, Class::Plain, Bytes::from(vec![0; 20_000])).await;
-                }
-            });
-        }
-        for _ in 0..4 {
-            assert_eq!(poor().await, []);
-        }
-        network.set_uplink_loss(SegmentId(7), 0.8);
-        assert_eq!(poor().await, [SegmentId(7)]);
     }
 }
