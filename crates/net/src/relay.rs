@@ -112,7 +112,7 @@ async fn through_a_relay(link: &Link, order: &Order, request: &Bytes) -> Option<
     let message = Bytes::from([&wire::encode(order)[..], request].concat());
     // The first boxes of a segment are its monitor and its voters.
     let mut relays = order.boxes.clone();
-    relays.sort_by_key(|&node| (link.keeps_pace(node), node));
+    relays.sort_by_cached_key(|&node| (link.keeps_pace(node), node));
     let (mut calls, mut patience, mut failed) = (FuturesUnordered::new(), PATIENCE.mul_f64(link.slowness()), 0);
     while failed < FAILED_RELAYS_MAX {
         calls.push(link.call(relays.pop()?, RELAY, order.class, message.clone()));

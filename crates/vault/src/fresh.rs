@@ -153,7 +153,7 @@ impl FreshCopies {
     /// Drops closed windows, but for the one that was used last: its job may be running. Gives the memory freed.
     pub fn drop_idle(&mut self, now: Instant) -> usize {
         let mut closed = Vec::from_iter(self.topics.values().filter(|topic| now >= topic.open_until));
-        closed.sort_by_key(|topic| topic.last_used());
+        closed.sort_by_cached_key(|topic| topic.last_used());
         let is_any_open = closed.len() < self.topics.len();
         closed.pop_if(|last| !is_any_open || last.read.is_none_or(|read| now < read + IN_USE_TIME));
         let idle = Vec::from_iter(closed.into_iter().flat_map(|topic| topic.objects.clone()));
