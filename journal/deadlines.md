@@ -43,3 +43,9 @@ A lost route is relayed by the leader's neighbours, with the code that rebuilds 
 - Where all routes are bad alike, nothing is left out. A leader gives up the lead only if the trouble began in its term, or two other segments are known to reach each other.
 - A revision may not leave out more than the window's result did. If a poor segment's first file comes after that result, later rows of sound segments wait for the whole job.
 - A segment that is always far thinner than the rest counts as poor whenever a job is late for any cause.
+
+## Busy segments that look poor
+
+After a storm, a sounding can take a segment whose air is full for a poor one, and the window's job is then cancelled again and again. We tried raising every limit by eight times
+the samples' own airtime beyond 30 ms. In storm seed 11 that moved the limit from 250 to 586 ms, and an uplink that loses half its packets, whose slowest routes took 220 to 560 ms, was never blamed.
+The window missed its deadline, so the allowance (6a2d174f) was taken back. Time alone does not tell a queue from loss. Counting lost frames might, and was not built.
