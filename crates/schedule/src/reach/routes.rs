@@ -52,8 +52,7 @@ impl Routes {
         let mut times = Vec::from_iter(self.times.values().copied().filter(|&it| it != NEVER));
         times.sort_unstable();
         // One poor segment of three spoils two routes of three.
-        let limit = POOR_TIME_MIN
-            .max(times.get(times.len() / 4).map_or(Duration::ZERO, |&usual| usual * POOR_FACTOR));
+        let limit = POOR_TIME_MIN.max(times.get(times.len() / 4).map_or(Duration::ZERO, |&usual| usual * POOR_FACTOR));
         let mut bad = Vec::from_iter(self.times.iter().filter(|(_, took)| **took > limit).map(|(&pair, _)| pair));
         // Nothing is heard of the route between two poor segments, so their bad routes alone would not tell them from the others.
         let good =
