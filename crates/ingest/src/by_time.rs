@@ -41,7 +41,7 @@ pub struct Tally {
     pub refused_rows: u64,
     /// The reading was broken off, to leave the live lane.
     is_history: bool,
-    unpacked: Option<Digest>,
+    pub unpacked: Option<Digest>,
 }
 
 impl Tally {

@@ -10,7 +10,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use xorcast_catalog::{self as catalog, Applied, Intake, Refusal, Route, Source, input};
-use xorcast_ingest::{Delivery, TimedFile};
+use xorcast_ingest::{Delivery, Digests, TimedFile};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::writes::{Write, WriteFormat, Written};
 use xorcast_model::{Blob, Digest, NodeId, Window, cbor};
@@ -68,6 +68,13 @@ fn source_of(name: Option<&str>) -> Result<Source> {
     Ok(Source::named(check_source_name(&format!("@{}", name.strip_prefix('@').unwrap_or(name)))?))
 }
 
+/// A loaded file is its bytes and the folders such as `day=2027-01-05` directly above it, which are part of its rows.
+/// Those that the table does not read count too, so a file stays the same one when the table gains a column.
+fn identity(name: &str, bytes: Digest) -> Digest {
+    let folders = Vec::from_iter(name.rsplit('/').skip(1).take_while(|folder| folder.contains('='))).join("/");
+    if folders.is_empty() { bytes } else { Digest::of(&[&bytes.0[..], folders.as_bytes()].concat()) }
+}
+
 impl Node {
     /// Stores a file's rows in the windows of their times, however old or far ahead. They count once a load names `key`.
     pub async fn stage(
@@ -94,7 +101,10 @@ impl Node {
             check_is_unchanged: &delivery.watch(),
         };
         let (notes, _hold) = (self.examine(table, None, &pushed).await?, self.vault.hold_puts());
-        let (pass, digests, _turn) = file.store_in_turn(delivery).await?;
+        let (mut pass, digests, _turn) = file.store_in_turn(delivery).await?;
+        let [sha256, blake3] = [digests.sha256, digests.blake3].map(|it| identity(&file.name, it));
+        let digests = Digests { sha256, blake3, ..digests };
+        pass.tally.unpacked = pass.tally.unpacked.map(|it| identity(&file.name, it));
         if let Some(flaw) = pass.tally.flaw(&file.name) {
             return Err(Error::invalid(flaw));
         } else if pass.tally.rows.len() > input::LOAD_PARTS_MAX {

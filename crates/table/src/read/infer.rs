@@ -141,8 +141,8 @@ fn candidates_for(name: &str, first: &str) -> Result<Vec<Candidate>> {
         (name.rsplit('_').next().unwrap_or(name), |name: &str, value: &str| Some(format!("{name} = '{value}'")));
     let mut kinds = Vec::new();
     if ["ts", "time", "timestamp"].contains(&last_word) {
-        let unix =
-            UNIX_FORMATS.into_iter().filter(|it| first.split('.').next().is_some_and(|whole| whole.len() == it.0));
+        let digits = first.split('.').next().filter(|whole| whole.bytes().all(|it| it.is_ascii_digit()));
+        let unix = UNIX_FORMATS.into_iter().filter(|it| digits.map(str::len) == Some(it.0));
         kinds.extend(unix.map(|(_, format)| ("TIMESTAMP".to_owned(), option("timestamp_format", format))));
     }
     if last_word != "id" {

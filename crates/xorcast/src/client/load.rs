@@ -25,7 +25,7 @@ fn may_pass(error: &anyhow::Error) -> bool {
 }
 
 impl Client {
-    /// Also gives whether any file is new. A file is known by its bytes, so the whole load is safe to repeat.
+    /// Also gives whether any file is new. A file is known by its bytes and folders, so the whole load is safe to repeat.
     pub async fn load(
         &self,
         table: &str,
