@@ -3,14 +3,14 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
 use xorcast_model::Shuffle;
 use xorcast_model::engine::OutputFormat;
 use xorcast_net::Airtime;
 use xorcast_node::api::{
-    CreateTable, DropTable, Job, JobState, Phase, RemoveSchedule, ResultQuery, Schedule, SendReceipt, SetSchedule,
-    Table,
+    CreateTable, DropTable, Job, JobState, LiveQuery, Phase, RemoveSchedule, ResultQuery, Schedule, SendReceipt, SetSchedule,
+    Status, Table,
 };
 
 use crate::client::Client;
@@ -30,6 +30,7 @@ const SCHEDULE: &str = "load";
 const OPEN_INGESTS: f64 = 2.0;
 const OPEN_S_MIN: f64 = 4.0;
 const RESULT_WAIT_MAX: Duration = Duration::from_secs(600);
+const ISLAND_WAIT_MAX: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 #[command(after_help = "The demo's grid is small and slow: 2 segments of 12 boxes at 20 Mbit/s, with -r 3 and -s 3.")]
@@ -97,6 +98,9 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
     let plain = stage.run("plain shuffle", Shuffle::Plain, false).await?;
     let coded = stage.run("coded shuffle", Shuffle::Coded, false).await?;
     let standing = stage.run_standing(ingest_s).await?;
+    // A smaller segment does not keep its own files.
+    let island = if size.0 > 1 && size.1 > s.into() { Some(stage.run_island().await?) } else { None };
+    stage.client.post::<()>("/v1/schedule/remove", &RemoveSchedule { name: SCHEDULE.into() }).await?;
     let wounded = stage.run("coded shuffle, a box killed", Shuffle::Coded, true).await?;
 
     let csv_bytes = bytes(task.files().map(|file| file.bytes).sum());
@@ -122,6 +126,7 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
          from\nthe close, and include ingesting the last minute's."
             .into(),
     );
+    lines.extend(island);
     let text = std::fs::read_to_string(&output)?;
     lines.push(format!("All four results are byte-identical to the reference run's {} lines:\n", text.lines().count()));
     lines.extend(text.lines().take(LINES_SHOWN).map(|line| format!("  {line}")));
@@ -189,8 +194,41 @@ impl Stage<'_> {
         let job = step.during(client.await_result(query, RESULT_WAIT_MAX)).await?;
         let seconds = step.end();
         let airtime = self.cluster.total_airtime().await?.since(&before);
-        client.post::<()>("/v1/schedule/remove", &RemoveSchedule { name: SCHEDULE.into() }).await?;
         self.check(job, Outcome { label: "standing job, from the close".into(), seconds, airtime }).await
+    }
+
+    /// Cuts off the segment with the fewest voters, and waits until its live result is that of its own files.
+    async fn run_island(&mut self) -> Result<String> {
+        let Status { boxes, .. } = self.client.get("/v1/status", &()).await?;
+        let voters = |segment| boxes.iter().filter(|it| it.segment == segment && it.is_voter).count();
+        let asked = boxes.iter().min_by_key(|it| voters(it.segment)).expect("a cluster has boxes");
+        let ((table, files), nodes) = (&self.task.tables[0], &self.cluster.state.nodes);
+        let dealt = nodes.iter().zip(input::deal(files, nodes.len())?);
+        let own = dealt.filter(|(node, _)| node.segment.0 == asked.segment).flat_map(|(_, files)| files);
+        let (tables, sql) = (vec![(table.clone(), own.collect())], self.task.sql.clone());
+        let (own, path) = (Task { tables, sql, window: None, ..*self.task }, self.output.with_file_name("island.csv"));
+        own.reference(&path, REFERENCE_MEMORY_MIB).await?;
+        let (expected, segment) = (std::fs::read(path)?, [asked.segment.to_string()]);
+
+        let step = Step::begin(format_args!("Cutting segment {} off, and asking it for live figures", asked.segment));
+        self.cluster.fault(Fault::Isolate, &segment).await?;
+        let mut query = LiveQuery { schedule: SCHEDULE.into(), ..Default::default() };
+        loop {
+            let live = step.during(self.client.live(query.clone(), Some(&asked.name), ISLAND_WAIT_MAX)).await;
+            let (headers, body) = live.context("the island has not given the reference run's result for its files")?;
+            if body == expected {
+                break;
+            }
+            query.after = headers.get("xorcast-live-id").and_then(|id| id.to_str().ok()).map(str::to_owned);
+        }
+        let seconds = step.end();
+        self.cluster.fault(Fault::Rejoin, &segment).await?;
+        self.cluster.wait_until_ready().await?;
+        Ok(format!(
+            "Segment {} was then cut off. After {seconds:.1} s it gave a live result by itself, exact for its own {} files.",
+            asked.segment,
+            own.files().count()
+        ))
     }
 
     async fn check(&self, job: Job, outcome: Outcome) -> Result<Outcome> {

@@ -101,6 +101,7 @@ fn the_demo_checks_its_results() {
     let summary = site.ok("demo --rows 3e5 --nodes-per-segment 5");
     assert!(summary.contains("n009 killed") && summary.contains("byte-identical"), "{summary}");
     assert!(summary.contains("standing job, from the close"), "{summary}");
+    assert!(summary.contains("a live result by itself"), "{summary}");
     assert!(site.processes().is_empty());
 }
 
