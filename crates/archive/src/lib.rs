@@ -1,5 +1,5 @@
 //! A *volume* holds the outputs of many jobs of one schedule, its *members*. It gives back each one's exact bytes, and the
-//! rows of a key without reading the others. `docs/reference/results.md` gives the bytes.
+//! rows of a key without reading the others. `docs/internals/formats.md` gives the bytes.
 //!
 //! ```text
 //! chunk 0   the index: members, sections, and each block's first and last key

@@ -101,7 +101,7 @@ fn add_to(routes: &mut Routes) {
     routes.post("/v1/explain", Role::Read, explain, "Shows how a query would run");
     routes.post("/v1/job/cancel", Role::Analyst, cancel, "Cancels a running job. An analyst may cancel only its own");
     routes.post("/v1/tables", Role::Admin, create_table, "Creates a table");
-    routes.post("/v1/table/alter", Role::Admin, alter_table, "Adds columns to a table");
+    routes.post("/v1/table/alter", Role::Admin, alter_table, "Adds columns or a key to a table, or sets its options");
     routes.post("/v1/table/drop", Role::Admin, drop_table, "Drops a table with all its input. Results are kept");
     routes.put("/v1/upload", Role::Write, upload, "Stores a file in this box's inbox for an hour");
     routes.post(

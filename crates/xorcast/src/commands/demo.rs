@@ -9,8 +9,8 @@ use xorcast_model::Shuffle;
 use xorcast_model::engine::OutputFormat;
 use xorcast_net::Airtime;
 use xorcast_node::api::{
-    CreateTable, DropTable, Job, JobState, LiveQuery, Phase, RemoveSchedule, ResultQuery, Schedule, SendReceipt, SetSchedule,
-    Status, Table,
+    CreateTable, DropTable, Job, JobState, LiveQuery, Phase, RemoveSchedule, ResultQuery, Schedule, SendReceipt,
+    SetSchedule, Status, Table,
 };
 
 use crate::client::Client;

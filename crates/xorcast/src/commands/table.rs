@@ -56,7 +56,7 @@ pub enum Command {
     },
     /// List a table's sources, each with its last receipt and the closed windows that still wait for it
     Feeds(TableArg),
-    /// Keep a window's input this long after its last file or receipt [default: a day]. Results are kept for ever
+    /// Keep a window's input this long after its last file or receipt [default: a day]. Results do not expire with it
     Retention {
         #[command(flatten)]
         table: TableArg,
