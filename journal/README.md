@@ -154,6 +154,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Outside checks](outside-checks.md) | Records of real clients, on separate machines, found broken promises that one machine had not shown |
 | [A second reading of the file reader](second-reading-of-files.md) | One property test was flaky and too wide. 38 of 42 newer tests fail on the reader of 0.4.0 |
 | [The fault checks of 0.5.0](fault-checks.md) | The checks that had failed were run again. Two faults were the oracle's, and two more were mended. Under heavy loss a job can still be slow |
+| [The checks of 0.6.0](checks-of-0.6.0.md) | Power cuts on three machines lost nothing. A tester found five bugs in the new ways in |
 | [Fuzzing](fuzzing.md) | It found a request that ran twice, and writes that were lost after a forced recovery |
 | [What we rely on](what-we-rely-on.md) | Reading the code beside its libraries' contracts found faults that no test had |
 | [A day on the grid](soak.md) | Resident memory hides leaks, so the soak run judges what is allocated. Its past runs are here |
