@@ -12,7 +12,7 @@ Each machine lost power once, and then all did, twice. Of 2,896 acknowledged bat
 ## Two independent testers (models)
 
 One recorded loads, `COPY`, `INSERT`, merges and streams on 3 x 4 boxes with s = 2, and judged them with DuckDB. Every promise held, through 15 strikes in one run, and through 7 in another with 68,200 files, of which the oldest were sealed.
-A restore of that grid had not ended after 200 s. `outages standing` on 4 x 4 boxes gave 673 right results. Its check `acknowledged_is_read` failed, since it did not know that a provisional job names the files that it leaves out. It does now.
+So did `survive = 'segment'` through four wipes, and two restores each gave one point. A restore of the grid of 68,200 files had not ended after 200 s. `outages standing` on 4 x 4 boxes gave 673 right results. Its check `acknowledged_is_read` failed, since it did not know that a provisional job names the files that it leaves out. It does now.
 
 The other found five bugs in the new ways in. Each is mended, with a test that failed first:
 

@@ -49,8 +49,8 @@ The result reached its client 0.9 s after the commit, in both runs. The leader w
 Their question: **what are the worst windows, with the leader struck too, and in a storm?** [Performance](../docs/operations/performance.md) has the figures. They are bad.
 
 - A run of two windows was lost. Its first job ended within 16 s of the pin, but the benchmark's machines then swapped their figures through the grid, and one timed out. Those reads take 2 MB each from the leader.
-- With the leader struck, the window had 12 jobs in about a minute, and none became final. Soundings blamed a changing set of segments, so each job left out other files, and was overtaken by the next.
+- With the leader struck, the window had five leaders and 12 jobs in 90 s, and none became final. Two of those leaders stopped hearing their voters. Soundings blamed a changing set of segments, so each job left out other files, and was overtaken by the next.
 - The return from a storm showed the same, with a new leader every few seconds.
 
-So once a job is late, the search for poor segments keeps it late. [After a storm](after-a-storm.md) found that on 300 boxes too. It needs a way to tell a full segment from a lossy one, and a job that leaves a file out should keep the rounds' work.
+My reading, which I have not tested, is that once a job is late, the search for poor segments keeps it late. [After a storm](after-a-storm.md) found that on 300 boxes too. It needs a way to tell a full segment from a lossy one, and a job that leaves a file out should keep the rounds' work.
 Neither is built.
