@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use xorcast_book::State;
+use xorcast_input::Rules;
 use xorcast_model::cbor::{self, Cbor};
 use xorcast_model::wire::Malformed;
 use xorcast_model::{Digest, Grid, Object, Window};
@@ -132,7 +133,10 @@ impl Content {
 impl Snapshot {
     pub(crate) fn state(&self) -> Result<State> {
         let state = cbor::decode(&self.state).and_then(|it: State| it.input().check().map(|()| it));
-        state.map_err(|error| Error::Invalid(format!("this release cannot read the grid's catalog: {error}")))
+        let mut state =
+            state.map_err(|error| Error::Invalid(format!("this release cannot read the grid's catalog: {error}")))?;
+        state.set_rules(Rules::of(self.terms.cluster_version));
+        Ok(state)
     }
 }
 

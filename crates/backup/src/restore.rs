@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use xorcast_book::{Owner, RestoreStep, State};
-use xorcast_input::{Command, Sealing, Source, Stamp, Stored, Transplant};
+use xorcast_input::{Command, Rules, Sealing, Source, Stamp, Stored, Transplant};
 use xorcast_model::{Digest, Grid, NodeId, SegmentId, Window, cbor};
 
 use crate::contents::{Item, REQUESTS_AT_ONCE_MAX, describe, in_batches, items, read_manifest};
@@ -52,6 +52,7 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
         )));
     }
     let mut state = point.snapshot.state()?;
+    state.set_rules(Rules::of(terms.cluster_version));
     let boxes = successors(&old.grid, state.input().boxes(), &terms.grid, &options.renames)?;
     let mut lost = unseal(store, &point, &mut state).await?;
     state.wind_up(terms.unix_ms);

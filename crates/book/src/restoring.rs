@@ -159,6 +159,7 @@ impl State {
 
     fn become_restored(&mut self, state: Self, settings: &BTreeSet<String>) {
         let own = std::mem::replace(self, state);
+        self.set_rules(own.rules());
         self.position = self.position.max(own.position);
         let epochs = own.restores.epochs + (self.position >> POSITION_BITS) - (own.position >> POSITION_BITS);
         (self.restores.under_way, self.restores.epochs) = (None, epochs);

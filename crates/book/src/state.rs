@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{Input, Position, Stamp};
+use xorcast_input::{Input, Position, Rules, Stamp};
 use xorcast_model::Digest;
 
 use crate::command::{Verdict, check_name};
@@ -95,6 +95,14 @@ impl State {
 
     pub fn input(&self) -> &Input {
         &self.input
+    }
+
+    pub fn rules(&self) -> Rules {
+        self.input.rules()
+    }
+
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.input.set_rules(rules);
     }
 
     pub fn setting(&self, name: &str) -> Option<Setting> {

@@ -21,7 +21,7 @@ use crate::manifests::{Manifests, needed_for};
 use crate::message::{Reply, Request};
 use crate::reads::Read;
 use crate::{
-    Applied, Command, Config, Error, Interest, Job, Leadership, Owner, Refusal, Result, holders, input, service,
+    Applied, Command, Config, Error, Interest, Job, Leadership, Owner, Refusal, Result, Rules, holders, input, service,
 };
 
 const CHANGED_RESULTS_MAX: usize = 1_024;
@@ -72,6 +72,11 @@ impl Deref for Catalog {
 }
 
 impl Catalog {
+    /// What this box may send and store. It never goes back, but lags behind the log until the box hears the leader.
+    pub fn rules(&self) -> Rules {
+        Rules::of(self.shared.log.context.cluster_version())
+    }
+
     /// Keeps its files in the disk's folder `catalog`. The voters follow the link's grid.
     pub fn start(link: Link, disk: Arc<dyn Disk>, cpu: Cpu, config: Config) -> Self {
         let log = ReplicatedLog::start(link, disk, cpu, config, Arc::new(Hooks::default()));

@@ -3,10 +3,10 @@
 use std::io;
 
 use bytes::Bytes;
-use xorcast_log::{LogIdentity, Opening, Outcome, SnapshotMeta, StateMachine, Terms, Unversioned};
+use xorcast_log::{ClusterVersion, LogIdentity, Opening, Outcome, SnapshotMeta, StateMachine, Terms, Unversioned};
 use xorcast_model::cbor;
 
-use crate::{Applied, Applier, Command, Refusal, State};
+use crate::{Applied, Applier, Command, Refusal, Rules, State};
 
 pub type Verdict = Result<Applied, Refusal>;
 
@@ -39,6 +39,11 @@ impl StateMachine for Machine {
 
     fn begin_epoch(&mut self, epoch: u64) {
         self.0.begin_epoch(epoch);
+        self.1 = Applier::default();
+    }
+
+    fn begin_version(&mut self, version: ClusterVersion) {
+        self.0.set_rules(Rules::of(version));
         self.1 = Applier::default();
     }
 

@@ -11,7 +11,7 @@ use crate::persistent::{self, Shared};
 use crate::source::Standing;
 use crate::table::TableData;
 use crate::window::{Expiries, Expiry};
-use crate::{Applied, Command, Position, Refusal, Table, TableId, Traits, Verdict, changed, check_name};
+use crate::{Applied, Command, Position, Refusal, Rules, Table, TableId, Traits, Verdict, changed, check_name};
 
 const DROPPED_TABLES_MAX: usize = 256;
 const FILES_OF_DROPPED_TABLE_MAX: usize = 1 << 13;
@@ -30,6 +30,9 @@ pub struct Input {
     /// The boxes that may have fed a table which the last forced recovery lost.
     #[n(2)]
     pub(crate) roll: BTreeSet<NodeId>,
+    /// Not stored: the log has the cluster version, and sets this whenever it loads a state.
+    #[cbor(skip)]
+    pub(crate) rules: Rules,
 }
 
 impl Input {

@@ -10,13 +10,15 @@ use tokio::time::{sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_net::Class;
 
+use crate::cold_start::survey_all;
 use crate::context::Context;
 use crate::lineage::Turn;
 use crate::message::{Finding, NoAnswer, Request};
 use crate::parts::Parts;
+use crate::raft::election::three_quarters;
 use crate::raft::{LeaderId, LogId, Replica, Vote};
 use crate::voter::Voter;
-use crate::{Error, Leadership, finder, fitness, membership, term};
+use crate::{ClusterVersion, Error, Leadership, finder, fitness, membership, term, version};
 
 /// One box at a time is told of the latest entry. So the whole grid writes four notes a second at most.
 const WITNESS_EVERY: Duration = Duration::from_millis(250);
@@ -64,9 +66,7 @@ async fn lead(parts: &Parts, voter: &Arc<Voter>, vote: Option<Vote>) -> ! {
     _ = voter.machine.replica.subscribe().wait_for(is_own).await;
     let leadership = Leadership::new(context.clone(), voter.clone(), vote);
     // Before all else, since nothing that this program writes may land among the entries of an earlier version.
-    let (first, last) = context.config.release.cluster_versions.clone().into_inner();
-    let version = if voter.machine.replica.borrow().unversioned.is_some() { first } else { last };
-    if leadership.cluster_version() == 0 && leadership.upgrade(version).await.is_err() {
+    if leadership.cluster_version() == 0 && leadership.upgrade(first_version(context, voter).await).await.is_err() {
         std::future::pending().await
     }
     tracing::info!(term = vote.leader_id.term, "this box leads");
@@ -94,6 +94,23 @@ async fn lead(parts: &Parts, voter: &Arc<Voter>, vote: Option<Vote>) -> ! {
         never = membership::tend(context, voter) => never,
         never = fitness::watch(context, voter, &leadership) => never,
     }
+}
+
+/// For a log that has no version yet.
+async fn first_version(context: &Context, voter: &Voter) -> ClusterVersion {
+    let (first, last) = context.config.release.cluster_versions.clone().into_inner();
+    if voter.machine.replica.borrow().unversioned.is_some() {
+        return first;
+    }
+    while context.cluster_version() < last {
+        let boxes = Vec::from_iter(survey_all(context).await.into_values().map(|report| report.versions));
+        // As many have answered the founding, or the recovery.
+        if boxes.len() >= three_quarters(context.boxes().len()) {
+            return version::of_empty_log(&boxes).clamp(first, last);
+        }
+        sleep(context.pace.heartbeat).await;
+    }
+    last
 }
 
 async fn first_to_dispute(voter: &Voter, leader: LeaderId) -> NodeId {

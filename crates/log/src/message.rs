@@ -16,7 +16,7 @@ use crate::raft::ahead::ShortAppend;
 use crate::raft::election::Support;
 use crate::raft::parcel::Part;
 use crate::raft::{LeaderId, LogId, Proposal, SnapshotMeta, Types, Vote, foreign};
-use crate::version::Engines;
+use crate::version::{Engines, Versions};
 use crate::{ClusterVersion, Config, Obstacle};
 
 /// The requests of one service. Each travels behind its sender's cluster versions, and the log's identity.
@@ -356,6 +356,9 @@ pub struct Report {
     /// The request by which it founded the log, if it has not restarted since.
     #[n(10)]
     pub founding_key: Option<u64>,
+    /// 0.6.0 does not say.
+    #[n(11)]
+    pub versions: Option<Versions>,
 }
 
 pub type Reports = BTreeMap<NodeId, Report>;

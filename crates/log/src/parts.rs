@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::lane::{Gate, Lane};
 use crate::message::{NoAnswer, Report};
 use crate::raft::Proposal;
+use crate::version::Versions;
 use crate::voter::{LocalLog, LogState, Voter};
 use crate::witness::Witness;
 
@@ -80,6 +81,10 @@ impl Parts {
             is_proven,
             obstacle: context.obstacle_found.lock().clone(),
             founding_key: *self.founding_key.lock(),
+            versions: Some(Versions {
+                stored: context.cluster_version(),
+                last_known: *context.config.release.cluster_versions.end(),
+            }),
         })
     }
 }

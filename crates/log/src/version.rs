@@ -16,7 +16,7 @@ use xorcast_net::Kind;
 pub type ClusterVersion = u32;
 
 /// Those under which this program can serve. A release that raises the last keeps the one before it.
-pub const CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> = 1..=1;
+pub const CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> = 1..=2;
 
 /// What a box runs.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -58,6 +58,22 @@ impl Release {
             None
         }
     }
+}
+
+/// What a box says of the cluster version.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Versions {
+    /// 0 if it has never heard a leader.
+    #[n(0)]
+    pub stored: ClusterVersion,
+    #[n(1)]
+    pub last_known: ClusterVersion,
+}
+
+/// Where an empty log starts among these boxes. A recovery finalizes no upgrade, and a founding shuts no box out.
+pub fn of_empty_log(boxes: &[Option<Versions>]) -> ClusterVersion {
+    let stored = boxes.iter().flatten().map(|it| it.stored).max().filter(|&it| it > 0);
+    stored.or_else(|| boxes.iter().map(|it| it.map_or(1, |it| it.last_known)).min()).unwrap_or(1)
 }
 
 pub fn check_is_known(version: ClusterVersion) -> io::Result<()> {

@@ -12,3 +12,4 @@ mod sealing;
 mod transfers;
 mod upgrade;
 mod upkeep;
+mod versions;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use xorcast_input::import::{Expiry, TableImport, WindowImport};
-use xorcast_input::{self as input, Input};
+use xorcast_input::{self as input, Input, Rules};
 use xorcast_model::Window;
 
 use super::former::FormerWindows;
@@ -45,6 +45,7 @@ impl TableData {
 impl State {
     pub(super) fn converted_input(&self) -> Input {
         let (mut input, pinned) = (Input::default(), self.first_pins());
+        input.set_rules(Rules::V1);
         for (name, data) in &self.tables {
             let facts =
                 if data.table.is_lookup { TableImport::default() } else { self.remains(name, pinned.get(name)) };

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, ensure};
 use futures::{StreamExt, stream};
-use xorcast_node::api::Status;
+use xorcast_node::api::{Status, Upgrade};
 use xorcast_node::monitor::Diagnosis;
 
 use super::Authority;
@@ -29,6 +29,8 @@ const NO_LEADER: &str = "no leader. Most voters must be up and in reach, and thr
     If they are gone for good, run `xorcast cluster recover`";
 const OUT_OF_REACH: &str = "no leader in reach, although the log serves. Mend the link, and force no recovery. \
     Until then `xorcast schedule live --node` gives their figures";
+const NOT_FINALIZED: &str = "the grid keeps the rules of an older release, so some fixes wait for \
+    `xorcast cluster upgrade --finalize`";
 
 struct Answer {
     segment: u16,
@@ -49,6 +51,7 @@ struct Survey {
     readings: Vec<String>,
     copies: Vec<String>,
     schedules: Vec<String>,
+    waits_for_finalizing: bool,
 }
 
 pub async fn doctor(cluster: ClusterArg) -> Result<()> {
@@ -76,6 +79,8 @@ pub async fn doctor(cluster: ClusterArg) -> Result<()> {
         let (readings, copies) = tokio::join!(readings::findings(&client), copies::findings(&client));
         (survey.readings, survey.copies) = (readings.unwrap_or_else(unknown), copies.unwrap_or_else(unknown));
         survey.schedules = schedules::findings(&client).await.unwrap_or_else(unknown);
+        let is_behind = |it: Upgrade| it.releases.iter().any(|own| own.last_cluster_version > it.cluster_version);
+        survey.waits_for_finalizing = client.get("/v1/upgrade", &()).await.is_ok_and(is_behind);
     } else if !survey.answers.is_empty() {
         survey.copies = unknown(anyhow!("no box leads"));
         survey.readings.clone_from(&survey.copies);
@@ -91,6 +96,9 @@ pub async fn doctor(cluster: ClusterArg) -> Result<()> {
         faults += findings.len();
     }
     survey.unread_parts().iter().try_for_each(|note| print(format_args!("note  spools: {note}")))?;
+    if survey.waits_for_finalizing {
+        print(format_args!("note  versions: {NOT_FINALIZED}"))?;
+    }
     ensure!(faults == 0, "there are things to mend");
     Ok(())
 }
