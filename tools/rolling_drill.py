@@ -38,6 +38,9 @@ def expect(holds: object, what: str) -> None:
 class Rolling(Drill):
     analyst: Future[None]
     jobs_done = 0
+    first_version = 0
+    # Only the make-believe release leaves marks that show when its rules and records begin.
+    has_marks = False
 
     def ask(self, words: str) -> Any:
         return json.loads(self.xorcast(f"{words} --cluster grid --json"))
@@ -126,9 +129,10 @@ class Rolling(Drill):
         self.stop(away)
         wait("it waits for that box", lambda: f"no answer from {away}" in self.attempt(FINALIZE).stderr)
         self.xorcast(f"{FINALIZE} --leave-behind")
-        wait("the version has risen", lambda: self.ask("cluster upgrade")["cluster_version"] == 2)
+        wait("the version has risen", lambda: self.ask("cluster upgrade")["cluster_version"] == self.first_version + 1)
         wait("each box has stored that", lambda: version_file.read_bytes() != old_version)
-        wait("all boxes store the new record", lambda: all(self.marks()[1]))
+        if self.has_marks:
+            wait("all boxes store the new record", lambda: all(self.marks()[1]))
 
         self.check_is_too_old(away, "the grid")
         self.stop(tried)
@@ -141,7 +145,7 @@ class Rolling(Drill):
         self.wait_for([away, tried])
 
         lines = self.marks()[0]
-        expect(lines == sorted(lines) and lines[-1] and not lines[0], "the rule has changed once")
+        expect(lines == sorted(lines) and lines[-1] == self.has_marks and not lines[0], "the rule has changed once")
         self.kill_leader(for_windows=0)
         expect(self.marks()[0][: len(lines)] == lines, "it changed at the same entry for the next leader")
 
@@ -154,6 +158,7 @@ class Rolling(Drill):
 
     def run(self, next_program: str) -> None:
         self.deploy()
+        self.first_version = self.ask("cluster upgrade")["cluster_version"]
         self.let_pass(1)
         with ThreadPoolExecutor(1) as pool:
             self.analyst = pool.submit(self.analyse)
@@ -176,6 +181,7 @@ def main() -> None:
     parser.add_argument("program", type=Path)
     parser.add_argument("next_program", type=Path)
     parser.add_argument("--keep", type=Path, metavar="DIR", help="work here, and leave the logs")
+    parser.add_argument("--real", action="store_true", help="the second program is a real release")
     args = parser.parse_args()
     with ExitStack() as cleanup:
         work = args.keep or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
@@ -184,6 +190,7 @@ def main() -> None:
         segments.make(cleanup)
         segments.enter("fabric")
         drill = Rolling(args.program.resolve(), segments, "root", work.resolve())
+        drill.has_marks = not args.real
         cleanup.callback(drill.stop_all)
         drill.run(str(args.next_program.resolve()))
 
