@@ -30,4 +30,5 @@ mod staleness;
 mod standing;
 mod standing_bench;
 mod stored_formats;
+mod stored_formats_0_6;
 mod upgrade;

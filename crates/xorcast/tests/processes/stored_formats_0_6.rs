@@ -1,0 +1,83 @@
+//! What release 0.6.0 stored must open whole, before and after the upgrade is finalized. See `../fixtures/README.md`.
+
+use std::fs;
+
+use crate::harness::{Site, entries, eventually};
+use crate::stored_formats::{assert_jobs_are_as_stored, start_stored_cluster, unpack};
+
+/// A job's final output over one window of 8 January.
+fn totals(site: &Site, table: &str, window: &str) -> String {
+    site.write("totals.sql", &format!("SELECT count(*) AS n, sum(kw) AS kw FROM {table}"));
+    let job = format!("--job-id totals-{} --window 2027-01-08T{window}Z", rand::random::<u32>());
+    site.ok(&format!("submit --cluster c {job} --sql totals.sql --output out.csv"));
+    site.read("out.csv").replace("n,kw\n", "")
+}
+
+fn assert_is_whole(site: &Site, but_for: &[&str]) {
+    assert_jobs_are_as_stored(site, but_for);
+    assert_eq!(totals(site, "r", "04:00"), "20,2000\n");
+    assert_eq!(totals(site, "r", "04:15"), "22,2222\n");
+    assert_eq!(totals(site, "h", "04:15"), "9,63\n");
+    assert_eq!(totals(site, "s", "08:15"), "45,225\n");
+}
+
+#[test]
+fn sealed_files_volumes_and_held_rows_are_there_under_both_cluster_versions() {
+    let site = start_stored_cluster("cluster-0.6.0");
+    let held = "schedule result --cluster c --name streamed --window 2027-01-08T08:30Z --provisional --output held.csv";
+    eventually("the held rows are in their window's result", || {
+        site.ok(held);
+        site.read("held.csv") == "src,n,kw\nm1,10,50\nm2,10,50\nm3,10,50\n"
+    });
+    // The held rows have changed these.
+    let late = ["outdated", "later_rows", "later_sources"];
+    let version = || site.ok_json("cluster upgrade --cluster c --json")["cluster_version"].take();
+    assert_is_whole(&site, &late);
+    assert_eq!(version(), 1);
+
+    let mut finalize = site.command("cluster upgrade --cluster c --finalize");
+    eventually("all boxes have said their release", || finalize.output().unwrap().status.success());
+    site.ok("cluster down --cluster c");
+    site.ok("cluster up --cluster c");
+    assert_is_whole(&site, &late);
+    assert_eq!(version(), 2);
+}
+
+#[test]
+fn a_load_that_is_repeated_after_the_upgrade_counts_once() {
+    let site = start_stored_cluster("cluster-0.6.0");
+    let mut finalize = site.command("cluster upgrade --cluster c --finalize");
+    for _ in 0..2 {
+        site.ok("load --cluster c --table h files/h/history.csv");
+        assert_eq!(totals(&site, "h", "04:15"), "9,63\n");
+        eventually("the upgrade is finalized", || finalize.output().unwrap().status.success());
+    }
+}
+
+#[test]
+fn a_follower_goes_on_from_its_cursor() {
+    let site = start_stored_cluster("cluster-0.6.0");
+    let copies =
+        || entries(&site.path("copy")).into_iter().filter(|it| it.extension().is_some_and(|it| it == "parquet"));
+    copies().for_each(|it| fs::remove_file(it).unwrap());
+    site.write("late.csv", "ts,src,id,kw\n2027-01-08T04:31:00Z,late,1,1\n");
+    site.ok("load --cluster c --table r late.csv");
+    eventually("the revision is copied", || {
+        site.ok("schedule follow --cluster c --name load --to copy --once");
+        copies().next().is_some()
+    });
+    assert_eq!(Vec::from_iter(copies()), [site.path("copy/2027-01-08T0430Z.parquet")]);
+}
+
+#[test]
+fn a_backup_is_restored_into_a_new_grid() {
+    let site = unpack("cluster-0.6.0");
+    fs::remove_dir_all(site.path("c/data")).unwrap();
+    fs::remove_file(site.path("c/founded")).unwrap();
+    let mut config: toml::Table = site.read("c/grid.toml").parse().unwrap();
+    config.insert("log_identity".into(), "0123456789abcdef".into());
+    site.write("c/grid.toml", &config.to_string());
+    site.ok("cluster up --cluster c");
+    site.ok("restore --cluster c --from backup");
+    assert_is_whole(&site, &["output_copies"]);
+}
