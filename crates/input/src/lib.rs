@@ -8,6 +8,7 @@
 //! On a large grid the files of old windows leave the voters (`manifest`, `sealing`). No rule knows of that.
 
 mod calendar;
+mod change;
 mod command;
 mod content;
 mod delivery;

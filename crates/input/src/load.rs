@@ -20,12 +20,18 @@ impl TableData {
         if let Some((first, last)) = windows().min().zip(windows().max()) {
             self.loaded.add((first.start_unix_s * 1000, last.close_unix_ms(self.table.window_s) - 1), 1);
         }
-        let mut is_new = false;
-        for delivery in deliveries {
+        let (mut is_new, mut last_file) = (false, None);
+        let mut deliveries = deliveries.into_iter().peekable();
+        while let Some(delivery) = deliveries.next() {
+            let identity = |it: &Delivery| (it.source.clone(), it.sha256, it.blake3, it.unpacked);
+            let is_inside_a_file =
+                last_file.replace(identity(&delivery)) == last_file && deliveries.peek().map(identity) == last_file;
             let delivered = self.deliver(Delivery { route: Route::Loaded, ..delivery }, now);
             is_new |= delivered.inspect_err(|_| self.clone_from(&before))?.is_new;
             // Only then can the next entry find this file, which may be its own or an equal one.
-            self.shelf.settle(now);
+            if !is_inside_a_file {
+                self.shelf.settle(now);
+            }
         }
         Ok(Delivered { is_new, ..Delivered::default() })
     }

@@ -14,8 +14,6 @@ use xorcast_model::{NodeId, Patience, Window};
 use crate::table::TableData;
 use crate::{Input, Mark, Marks, Position, Source, Spans, window_after};
 
-/// A box that answers only listed writes holds nothing that was promised. Its writes under way are waited for this long.
-const WRITES_WAIT_MS: i64 = 10_000;
 /// A box that is written to lists what it has every minute.
 const LAG_MS_MAX: i64 = 120_000;
 /// The next word goes on from there.
@@ -97,7 +95,7 @@ pub struct Holder {
     #[n(1)]
     pub through_unix_ms: i64,
     #[n(2)]
-    mark: Option<Mark>,
+    pub mark: Option<Mark>,
     #[n(3)]
     heard_at: Position,
     #[n(4)]
@@ -133,6 +131,9 @@ impl fmt::Display for Unvouched {
 }
 
 impl Stream {
+    /// A box that answers only listed writes holds nothing that was promised. Its writes under way are waited for this long.
+    pub const WRITES_WAIT_MS: i64 = 10_000;
+
     fn hear(&mut self, via: NodeId, word: Word, now: Position) {
         let Word { patience, hold, run, marks, spans, through_unix_ms, has_lost_rows, now_unix_ms, lead_ms } = word;
         let known = self.holders.remove(&via);
@@ -177,7 +178,7 @@ impl Stream {
 
     /// The boxes whose word a window lacks, if the source's rows must have reached this time for it.
     fn awaited(&self, due_unix_ms: i64) -> impl Iterator<Item = NodeId> + use<'_> {
-        let has_waited = self.passed_unix_ms >= Some(due_unix_ms.saturating_add(WRITES_WAIT_MS));
+        let has_waited = self.passed_unix_ms >= Some(due_unix_ms.saturating_add(Self::WRITES_WAIT_MS));
         let lags = move |it: &Holder| it.through_unix_ms < due_unix_ms && (it.has_rows || !has_waited);
         self.holders.iter().filter(move |(_, holder)| lags(holder)).map(|(&node, _)| node)
     }

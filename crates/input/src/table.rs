@@ -202,11 +202,11 @@ impl TableData {
     pub fn edit<T>(&mut self, Place(id, index): Place, change: impl FnOnce(&mut FileFacts, &Expiries) -> T) -> T {
         let file = &mut self.shelf.files_mut(id)[index];
         file.catch_up(self.table.created_at, &self.expiries);
-        let (old_effects, old_source, old_progress) =
-            (file.effects(&self.expiries), file.source.clone(), file.progress);
+        let (old, old_source, old_progress) = (file.clone(), file.source.clone(), file.progress);
         let old_likenesses = file.likenesses();
         let outcome = change(file, &self.expiries);
-        let (effects, source, progress) = (file.effects(&self.expiries), file.source.clone(), file.progress);
+        let [old_effects, effects] = crate::change::effects_around(old, file, &self.expiries);
+        let (source, progress) = (file.source.clone(), file.progress);
 
         if progress == Progress::Withdrawn {
             self.withdrawn.extend(file.tombstones().map(|it| ((it, source.holder()), self.table.created_at)));

@@ -46,6 +46,8 @@ pub struct IntakeRules {
     pub bad_rows_ppm: u32,
     /// Its input also outlasts the loss of its segment's disks.
     pub survives_segment: bool,
+    /// How far a [`Sighting`] is after the time by which its row has a window.
+    pub sighting_lag_ms: i64,
 }
 
 impl IntakeRules {

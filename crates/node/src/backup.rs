@@ -43,6 +43,7 @@ impl Node {
     /// A sealed [`Snapshot`], with all that was committed before the call.
     pub async fn backup_snapshot(&self, who: &str) -> Result<Bytes> {
         let (terms, lead) = (self.backup_terms().await?, self.leading().await?);
+        self.streams().hand_over(self.link.grid().nodes(), xorcast_stream::HandOver::GoOn).await;
         // Its commit also shows that this box still leads.
         lead.propose(Command::Note { what: "read the catalog for a backup".into(), by: self.stamp(who) }).await?;
         Ok(lead.study(move |state| seal(&Snapshot { terms, state: cbor::encode(state) })).await)

@@ -70,6 +70,7 @@ impl Node {
     pub async fn stop_feeding(&self, who: &str, request: api::StopFeeding) -> Result<()> {
         let table = self.table(&request.table).await?.name;
         let whom = self.whom(&table, request.node, request.source).await?;
+        self.let_go(&table, &whom).await;
         self.take_in(&table, Intake::StopFeeding { whom, by: self.stamp(who) }).await?;
         self.streams().tell_of_change(&table, None).await;
         Ok(())

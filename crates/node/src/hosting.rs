@@ -18,6 +18,7 @@ use crate::{Node, retention};
 impl Node {
     /// Feeds each table that has a folder of its name in `root`, from now on.
     pub fn watch_spool(&self, root: PathBuf) -> std::io::Result<()> {
+        self.streams().set_spool(&root);
         self.watch_spool_on(Arc::new(RealDisk::open(&root)?), root.clone());
         self.spawn(self.streams().clone().watch_inbox(root));
         Ok(())

@@ -11,6 +11,7 @@ mod error;
 mod explain;
 mod feeds;
 mod give_up;
+mod hand_over;
 mod hindrance;
 mod hosting;
 pub mod http;

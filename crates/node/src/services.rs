@@ -16,5 +16,6 @@ pub const FREE_BYTES: Service = Service(90);
 // 100 to 107 are those of live results.
 pub const HELD_JOB: Service = Service(108);
 pub const STAGED: Service = Service(121);
+// 120 and 122 to 124 are those of streams, and 125 carries rosters.
 pub const ADMIT_QUERY: Service = Service(150);
 pub const STEWARD: Service = Service(160);

@@ -19,6 +19,10 @@ impl Node {
         }
         let create = input::Command::CreateTable { name: name.clone(), definition, traits, by: self.stamp(who) };
         self.propose(Command::from(create).as_of(seen)).await?;
+        // Writes that spell the name so have gone to the table in lower case.
+        if name != name.to_lowercase() {
+            self.streams().tell_of_change(&name, None).await;
+        }
         self.view_table(self.table(&name).await?).await
     }
 
@@ -44,6 +48,8 @@ impl Node {
     }
 
     async fn change_table(&self, name: String, change: input::Command) -> Result<()> {
+        // What runs to its end outlives the client's token, so it must not wait there for a box's return.
+        self.catalog.position(self.deadline()).await?;
         let node = self.clone();
         let dropped = if let input::Command::DropTable { id, .. } = change { Some(id) } else { None };
         self.to_the_end(async move {

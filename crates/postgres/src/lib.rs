@@ -82,8 +82,9 @@ impl Server {
                         () = turned_out => true,
                     }
                 };
+                let conversation = connection::serve(&server, session.clone(), stream, peer, tls);
                 tokio::select! {
-                    outcome = connection::serve(&server, session.clone(), stream, peer, tls) => if let Err(error) = outcome {
+                    outcome = server.tokens.gate().pass(conversation) => if let Ok(Err(error)) = outcome {
                         tracing::debug!(%peer, %error, "a PostgreSQL connection broke");
                     },
                     true = stays_a_stranger => {}

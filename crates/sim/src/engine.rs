@@ -14,7 +14,8 @@ use xorcast_toy::{Row, TimedRow, Toy};
 
 use crate::scenario::pick;
 
-/// Between a definition and its seconds of lateness, this makes a table for streams. Their files are real.
+/// Between a definition and its seconds of lateness, this makes a table for streams. Their files are real. Options may follow:
+/// `interval SECONDS` for rows that are sent at their interval's end, and `shift N`, which is added to each value as it is read.
 pub const STREAM: &str = " with lateness ";
 pub const SILENCE_S: u32 = 5;
 
@@ -28,22 +29,44 @@ pub fn rows_of(name: &str) -> Vec<Row> {
     (0..rows).map(|_| (if rng.random_bool(0.2) { 0 } else { rng.random_range(0..keys) }, rng.random())).collect()
 }
 
+/// The last one counts.
+fn option(definition: &str, name: &str) -> Option<u32> {
+    definition.rsplit_once(&format!(" {name} "))?.1.split(' ').next()?.parse().ok()
+}
+
 impl Engine for NamedFiles {
     fn parse_table(&self, create_table: &str) -> Result<TableInfo> {
         let (plain, lateness) = create_table.split_once(STREAM).unzip();
         let mut info = self.0.parse_table(plain.unwrap_or(create_table))?;
-        if let Some(seconds) = lateness {
+        if lateness.is_some() {
             (info.definition, info.has_key) = (create_table.to_owned(), true);
-            info.intake.patience = Patience { lateness_s: seconds.parse().ok(), silence_s: SILENCE_S };
+            let interval_s = option(create_table, "interval").unwrap_or(0);
+            info.intake.patience =
+                Patience { lateness_s: option(create_table, "lateness"), silence_s: SILENCE_S + interval_s };
+            info.intake.sighting_lag_ms = (i64::from(interval_s) * 1000 - 1).max(0);
         }
         Ok(info)
     }
 
+    /// A statement is a table's name and options.
+    fn altered_table(&self, statement: &str) -> Result<String> {
+        Ok(statement.split(' ').take(1).collect())
+    }
+
+    fn alter_table(&self, definition: &str, statement: &str) -> Result<String> {
+        Ok(format!("{definition} {}", statement.split_once(' ').unwrap_or_default().1))
+    }
+
     /// A row's key is its meter.
-    fn read_write(&self, _: &str, write: &Write) -> Result<Written> {
+    fn read_write(&self, definition: &str, write: &Write) -> Result<Written> {
+        let (lag_ms, shift) = (self.parse_table(definition)?.intake.sighting_lag_ms, option(definition, "shift"));
         let rows = str::from_utf8(&write.body).into_iter().flat_map(str::lines).filter_map(xorcast_toy::parse_line);
-        let sighting = |((meter, _), unix_s): TimedRow| Some(Sighting { meter: meter.into(), unix_ms: unix_s? * 1000 });
-        Ok(Written { rows: write.body.clone(), sightings: rows.filter_map(sighting).collect(), ..Written::default() })
+        let rows =
+            Vec::from_iter(rows.map(|((key, value), unix_s)| ((key, value + shift.map_or(0, u64::from)), unix_s)));
+        let sighting =
+            |&((meter, _), unix_s): &TimedRow| Some(Sighting { meter: meter.into(), unix_ms: unix_s? * 1000 + lag_ms });
+        let sightings = rows.iter().filter_map(sighting).collect();
+        Ok(Written { rows: xorcast_toy::timed_file(&rows).into(), sightings, ..Written::default() })
     }
 
     fn join_writes(&self, _: &str, rows: &[Bytes], file: Sink<'_>) -> Result<()> {

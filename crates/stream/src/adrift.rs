@@ -24,7 +24,7 @@ impl Stream {
     pub async fn offer_while_adrift(&self, offers: &mut Offers) {
         let (live, mut checked_at) = (&self.shared.ingester.live, Instant::now());
         while live.is_adrift() {
-            self.outbox.note_trouble(&Error::unavailable("this box cannot reach the log"));
+            self.outbox.note_trouble(&crate::no_log());
             if checked_at.elapsed() >= CHECK_INTERVAL {
                 let objects = Vec::from_iter(offers.values().flatten().flat_map(Offer::objects).cloned());
                 let lost = live.unreadable(&objects).await;
@@ -42,11 +42,12 @@ impl Stream {
     }
 
     async fn offer(&self, page: &Page) -> Result<Option<Offer>> {
-        let (ingester, known) = (&self.shared.ingester, self.shared.tables.get(&self.table).await?);
+        let (ingester, known) = (&self.shared.ingester, self.shared.tables.latest(&self.table).await?);
         let oldest_unix_s = ingester.host.unix_ms() / 1000 - life_s(known.info.window_s) - PAGE_S_MAX;
-        if !ingester.live.briefing().tables.contains_key(&self.table) || (page.serial() / 1000) as i64 <= oldest_unix_s
-        {
+        if (page.serial() / 1000) as i64 <= oldest_unix_s {
             return Ok(None);
+        } else if !ingester.live.briefing().tables.contains_key(&self.table) {
+            return Err(Error::unavailable("no schedule is known to read this table, but a neighbour may know of one"));
         }
         let writes = self.shared.journal.read(page).await?.records.into_iter().map(|it| it.rows).collect();
         let (_path, delivery) = self.join(&known, writes, page.serial() as i64).await?;

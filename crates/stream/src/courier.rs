@@ -2,19 +2,22 @@
 
 use std::convert::Infallible;
 use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tempfile::TempPath;
-use tokio::time::sleep;
-use xorcast_catalog::input::{self, Hold, Spans, Word};
+use tokio::time::{sleep, timeout_at};
+use xorcast_catalog::input::{self, Hold, Mark, Spans, Word};
 use xorcast_catalog::{Applied, Intake, Label, Refusal, Route};
-use xorcast_ingest::{Delivery, Error, Result, TimedFile};
+use xorcast_ingest::{Delivery, Digests, Error, Result, TimedFile};
 use xorcast_model::engine::FileNotes;
-use xorcast_model::{NodeId, Window};
+use xorcast_model::{Digest, NodeId, Window, cbor};
 
+use crate::custody::DiskCheck;
 use crate::outbox::Parcel;
-use crate::stream::Stream;
+use crate::stream::{Event, Stream};
 use crate::tables::Known;
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
@@ -25,12 +28,18 @@ impl Stream {
     pub async fn carry(&self) -> Infallible {
         let (mut offers, mut listed) = (crate::adrift::Offers::new(), Vec::new());
         loop {
-            let (parcel, mut delay) = (self.outbox.next().await, RETRY_DELAY_MIN);
+            let (mut parcel, mut delay, mut salt) = (self.outbox.next().await, RETRY_DELAY_MIN, None);
             let outcome = loop {
                 self.offer_while_adrift(&mut offers).await;
-                match self.deliver(&parcel).await {
+                match self.deliver(&parcel, salt).await {
                     Ok(outcome) => break outcome,
-                    Err(Error::Refused(Refusal::Swept)) if self.shared.tables.refresh(&self.table).await.is_ok() => {
+                    // A sender has written the rows of a withdrawn file again. That makes another file.
+                    Err(Error::Refused(Refusal::Input(input::Refusal::Withdrawn))) => {
+                        salt = Some(self.shared.next_mark())
+                    }
+                    Err(Error::Refused(Refusal::Swept | Refusal::NoTable(_)))
+                        if self.shared.tables.refresh(&self.table).await.is_ok() =>
+                    {
                         // The first such refusal is routine: something has expired since the last.
                         if std::mem::replace(&mut delay, RETRY_DELAY_MAX) == RETRY_DELAY_MIN {
                             continue;
@@ -52,9 +61,22 @@ impl Stream {
         }
     }
 
-    /// Gives the answer for its senders.
-    async fn deliver(&self, parcel: &Parcel) -> Result<Result<()>> {
-        let known = &*self.shared.tables.get(&self.table).await?;
+    /// Never returns if the stream's table is gone.
+    async fn own_table(&self) -> Result<Arc<Known>> {
+        let own = self.known.borrow().table.created_at;
+        match self.shared.tables.latest(&self.table).await {
+            Ok(known) if known.table.created_at == own => Ok(known),
+            Ok(_) | Err(Error::Refused(Refusal::NoTable(_))) => {
+                _ = self.events.send(Event::FoundDropped(own));
+                std::future::pending().await
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Gives the answer for its senders. `salt` tells its file from another with the same bytes.
+    async fn deliver(&self, parcel: &Parcel, salt: Option<Mark>) -> Result<Result<()>> {
+        let known = &*self.own_table().await?;
         let hold = if parcel.pages.is_empty() { Hold::Writes } else { Hold::Rows };
         let mut word = Word { spans: parcel.spans.clone(), ..self.word(known, hold, parcel.through_unix_ms).await? };
         let mut records = parcel.records.clone();
@@ -68,13 +90,14 @@ impl Stream {
         let writes = Vec::from_iter(records.into_iter().map(|record| record.rows));
         let listed = match writes.is_empty() {
             true => Ok(self.say(known, word.clone()).await?),
-            false => self.list(known, writes, refused_rows, word.clone()).await,
+            false => self.list(known, writes, refused_rows, word.clone(), salt).await,
         };
         let has_lost_rows = word.has_lost_rows;
         let (lagging, outcome) = match listed {
             Ok(lagging) => (lagging, Ok(())),
-            Err(Error::Refused(Refusal::Input(input::Refusal::Withdrawn))) => (self.say(known, word).await?, Ok(())),
-            // The table has been made anew, with other columns.
+            Err(Error::Refused(Refusal::Input(input::Refusal::Withdrawn))) if self.was_listed(parcel).await => {
+                (self.say(known, word).await?, Ok(()))
+            }
             Err(error @ Error::Invalid(_)) if self.shared.tables.refresh(&self.table).await?.info == known.info => {
                 tracing::error!(table = self.table, source = self.source.name, %error, "set a stream's rows aside");
                 for page in &parcel.pages {
@@ -84,13 +107,29 @@ impl Stream {
             }
             Err(error) => return Err(error),
         };
-        self.note_heard(has_lost_rows).await;
+        if has_lost_rows {
+            self.note_loss_is_heard().await;
+        }
         self.lagging.send_replace((lagging, parcel.through_unix_ms));
         Ok(outcome)
     }
 
+    /// Whether it has only pages that a crash has brought back.
+    async fn was_listed(&self, parcel: &Parcel) -> bool {
+        let serial = |marks: &input::Marks| marks.last().map(|it| it.serial);
+        let listed = self.head.lock().await.as_ref().and_then(|it| serial(&it.marks));
+        parcel.records.is_empty() && parcel.pages.iter().all(|it| serial(&it.marks) <= listed)
+    }
+
     /// Gives the boxes that lag.
-    async fn list(&self, known: &Known, writes: Vec<Bytes>, refused_rows: u64, word: Word) -> Result<Vec<NodeId>> {
+    async fn list(
+        &self,
+        known: &Known,
+        writes: Vec<Bytes>,
+        refused_rows: u64,
+        word: Word,
+        salt: Option<Mark>,
+    ) -> Result<Vec<NodeId>> {
         let ingester = &self.shared.ingester;
         // Which windows are plausible must not depend on a wild clock.
         ingester.host.grid_unix_ms().await?;
@@ -100,6 +139,9 @@ impl Stream {
         // Its turn ends here, so that a box's many small streams do not queue for the log behind each other.
         let (mut pass, digests, _) = file.store_in_turn(&delivery).await?;
         (pass.word, pass.tally.refused_rows) = (Some(word), refused_rows);
+        let salted = |digest: Digest| salt.map_or(digest, |salt| Digest::of(&cbor::encode(&(digest, salt))));
+        let digests = Digests { sha256: salted(digests.sha256), blake3: salted(digests.blake3), ..digests };
+        pass.tally.unpacked = pass.tally.unpacked.map(salted);
         let label = Label::new(&file.name, digests.sha256).to_string();
         Ok(file.list(&label, digests, &FileNotes::default(), pass).await?.lagging)
     }
@@ -136,8 +178,19 @@ impl Stream {
         }
     }
 
+    /// After a start, it waits until the witnesses have been asked once.
+    pub async fn disk_check(&self) -> Result<DiskCheck> {
+        let asked =
+            async { self.disk.subscribe().wait_for(|it| *it != DiskCheck::Unasked).await.ok().as_deref().cloned() };
+        timeout_at(self.shared.ingester.catalog.deadline(), asked).await.ok().flatten().ok_or_else(crate::no_log)
+    }
+
     pub async fn word(&self, known: &Known, hold: Hold, through_unix_ms: i64) -> Result<Word> {
-        let has_lost_rows = self.is_behind().await?;
+        let (has_lost_rows, through_unix_ms) = match self.disk_check().await? {
+            DiskCheck::Waiting(_) => (false, i64::MIN),
+            check => (check == DiskCheck::Lacking, through_unix_ms),
+        };
+        self.said_unix_ms.fetch_max(through_unix_ms, Ordering::Relaxed);
         Ok(Word {
             patience: known.info.intake.patience,
             hold,
@@ -146,7 +199,7 @@ impl Stream {
             spans: Spans::default(),
             through_unix_ms,
             has_lost_rows,
-            lead_ms: self.lead_ms.load(std::sync::atomic::Ordering::Relaxed),
+            lead_ms: self.lead_ms.load(Ordering::Relaxed),
             now_unix_ms: self.shared.ingester.host.unix_ms(),
         })
     }

@@ -2,21 +2,39 @@
 
 use std::io;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use tokio::time::sleep;
 use xorcast_catalog::Table;
 use xorcast_catalog::input::{Mark, Marks};
 
 use crate::Shared;
 use crate::journal::{Head, Page};
-use crate::stream::Stream;
+use crate::stream::{Event, Stream};
 
-/// Its lock is held while the head is saved.
-#[derive(Default)]
-pub(crate) struct Custody {
-    /// As it is on the disk.
-    pub head: Option<Head>,
-    /// The head is from an earlier run, and the log has not heard what the neighbours say of it.
-    pub is_unchecked: bool,
+const ASK_INTERVAL: Duration = Duration::from_secs(3);
+/// A quarter of an hour. After that the disk is taken to lack rows, so that later windows need not wait.
+const ASKS_MAX: usize = 300;
+
+/// Whether the disk has all that the box answered for before it started.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) enum DiskCheck {
+    /// It has, or the log has heard that it has not.
+    #[default]
+    Settled,
+    Unasked,
+    /// For one of these boxes.
+    Waiting(String),
+    Lacking,
+}
+
+impl DiskCheck {
+    pub fn trouble(&self) -> Option<String> {
+        let Self::Waiting(boxes) = self else { return None };
+        Some(format!(
+            "only {boxes} can tell whether this box's disk has all the rows that it answered for: start one of them"
+        ))
+    }
 }
 
 impl Shared {
@@ -27,77 +45,116 @@ impl Shared {
 
 impl Stream {
     /// After a restart. Gives the source's front, as the last write left it.
-    pub async fn take_over(&self, head: Head, pages: &mut [Page]) -> Option<i64> {
-        let (mut marks, mut front_unix_ms) = (head.marks.clone(), None);
-        for page in pages {
-            if let Some(last) = self.shared.journal.read(page).await.ok().and_then(|mut it| it.records.pop()) {
-                marks.catch_up(&last.marks);
-                (page.marks, front_unix_ms) = (last.marks, last.front_unix_ms);
+    pub async fn take_over(&self, head: Head, pages: &mut Vec<Page>) -> Option<i64> {
+        let (mut marks, mut front_unix_ms, mut has_hole) = (head.marks.clone(), None, false);
+        for mut page in std::mem::take(pages) {
+            let records = self.shared.journal.read(&page).await.map(|it| it.records).unwrap_or_default();
+            let own_head = records.first().and_then(|it| it.chain?.head);
+            if own_head.zip(head.id).is_some_and(|(own, present)| own != present) {
+                self.shared.journal.remove(&page).await;
+                continue;
             }
+            for sync in records.chunk_by(|one, next| one.marks == next.marks) {
+                let last = &sync[sync.len() - 1];
+                has_hole |= last.chain.and_then(|it| it.previous).is_some_and(|it| marks.lack(it, self.shared.run));
+                if last.chain.is_none_or(|it| it.records == sync.len()) {
+                    marks.catch_up(&last.marks);
+                    (page.marks, front_unix_ms) = (last.marks.clone(), last.front_unix_ms);
+                }
+            }
+            pages.push(Page { records: records.len(), ..page });
         }
         self.shared.last_serial.fetch_max(marks.last().map_or(0, |it| it.serial), Ordering::Relaxed);
         *self.marks.lock() = marks;
-        *self.custody.lock().await = Custody { head: Some(head), is_unchecked: true };
+        *self.head.lock().await = Some(head);
+        self.disk.send_replace(if has_hole { DiskCheck::Lacking } else { DiskCheck::Unasked });
         front_unix_ms
+    }
+
+    /// Asks whether another box knows of a sync that the disk lacks. `head` is as the box found it.
+    pub async fn check_disk(&self, head: Head) {
+        let (catalog, link) = (&self.shared.ingester.catalog, &self.shared.ingester.link);
+        let is_open = |it: &DiskCheck| matches!(it, DiskCheck::Unasked | DiskCheck::Waiting(_));
+        for asks in 1.. {
+            // Silence counts only while the rest of the grid is in reach.
+            while catalog.position(catalog.deadline()).await.is_err() {
+                sleep(ASK_INTERVAL / 10).await;
+            }
+            let (testimony, grid) = (self.shared.testimony().await, link.grid());
+            let known =
+                Vec::from_iter(testimony.by_box.values().filter_map(|it| it.get(&head.began)).flat_map(Marks::iter));
+            let named = Vec::from_iter(head.witnesses.iter().flatten().filter(|it| grid.members.contains_key(it)));
+            let has_word = named.is_empty() || named.iter().any(|it| testimony.by_box.contains_key(it));
+            drop(testimony);
+            let verdict = match known.into_iter().any(|it| self.marks.lock().lack(it, self.shared.run)) {
+                false if has_word => DiskCheck::Settled,
+                false if asks < ASKS_MAX => {
+                    DiskCheck::Waiting(Vec::from_iter(named.iter().map(|&&it| grid.name(it))).join(" or "))
+                }
+                _ => DiskCheck::Lacking,
+            };
+            self.disk.send_if_modified(|it| is_open(it) && std::mem::replace(it, verdict) != *it);
+            if !is_open(&self.disk.borrow()) {
+                // Words have said nothing of how far the box has come meanwhile.
+                if asks > 1 {
+                    _ = self.events.send(Event::Speak);
+                }
+                return;
+            }
+            sleep(ASK_INTERVAL).await;
+        }
     }
 
     /// A new head has a mark, so that the log can miss it too.
     pub async fn save_head(&self, table: &Table, is_held: bool) -> io::Result<()> {
-        let mut custody = self.custody.lock().await;
-        let (table, source) = (table.clone(), self.source.name.clone());
-        let head = match custody.head.clone() {
+        let mut saved = self.head.lock().await;
+        let (table, source, witnesses) = (table.clone(), self.source.name.clone(), Some(self.shared.witnesses()));
+        let head = match saved.clone() {
             Some(head) => Head { table, is_held, ..head },
             None => {
                 let began = self.shared.next_mark();
-                Head { table, source, is_held, marks: Marks::default().with(began), began }
+                Head { table, source, is_held, marks: Marks::default().with(began), began, id: Some(began), witnesses }
             }
         };
         self.shared.journal.save_head(&head).await?;
         self.marks.lock().catch_up(&head.marks);
-        custody.head = Some(head);
+        *saved = Some(head);
         Ok(())
     }
 
     pub async fn remove_head(&self) {
-        let mut custody = self.custody.lock().await;
-        if std::mem::take(&mut *custody).head.is_some() {
+        let mut saved = self.head.lock().await;
+        if saved.take().is_some() {
             *self.marks.lock() = Marks::default();
+            self.disk.send_replace(DiskCheck::Settled);
             _ = self.shared.journal.remove_head(&self.table, &self.source.name).await;
         }
     }
 
     /// Their rows are listed. Their marks go into the head first, so they stay for the next time if that fails.
     pub async fn remove_pages(&self, pages: &mut Vec<Page>) {
-        let mut custody = self.custody.lock().await;
-        if let Some(head) = custody.head.as_mut().filter(|_| !pages.is_empty()) {
+        let mut saved = self.head.lock().await;
+        if let Some(head) = saved.as_mut().filter(|_| !pages.is_empty()) {
             let mut new = head.clone();
+            if *self.disk.borrow() == DiskCheck::Settled {
+                new.witnesses = Some(self.shared.witnesses());
+            }
             pages.iter().for_each(|page| new.marks.catch_up(&page.marks));
             let Ok(()) = self.shared.journal.save_head(&new).await else { return };
             *head = new;
         }
-        drop(custody);
+        drop(saved);
         for page in pages.drain(..) {
             self.shared.journal.remove(&page).await;
         }
     }
 
-    /// Whether a neighbour knows of a sync that the disk lacks. Call `note_heard` once the log has this in a word.
-    pub async fn is_behind(&self) -> xorcast_ingest::Result<bool> {
-        let began = match &*self.custody.lock().await {
-            Custody { head: Some(head), is_unchecked: true } => head.began,
-            _ => return Ok(false),
-        };
-        let known = self.shared.witnessed().await?.get(&began);
-        let own = self.marks.lock();
-        Ok(known.into_iter().flat_map(Marks::iter).any(|it| own.lack(it, self.shared.run)))
-    }
-
-    /// After a loss the head takes another name, or each restart would report that loss again.
-    pub async fn note_heard(&self, has_lost_rows: bool) {
-        let mut custody = self.custody.lock().await;
-        if std::mem::take(&mut custody.is_unchecked)
-            && let Some(head) = custody.head.as_mut().filter(|_| has_lost_rows)
-        {
+    /// The log has heard of a loss. The head takes another name, or each restart would report that loss again.
+    pub async fn note_loss_is_heard(&self) {
+        let mut saved = self.head.lock().await;
+        let is_lacking = *self.disk.borrow() == DiskCheck::Lacking;
+        if let Some(head) = saved.as_mut().filter(|_| is_lacking) {
+            self.disk.send_replace(DiskCheck::Settled);
             let new = Head { began: self.shared.next_mark(), ..head.clone() };
             if self.shared.journal.save_head(&new).await.is_ok() {
                 *head = new;

@@ -5,7 +5,7 @@
 
 use xorcast_catalog::input::Spans;
 use xorcast_model::writes::Sighting;
-use xorcast_model::{Moment, Patience};
+use xorcast_model::{IntakeRules, Moment, Window};
 
 use crate::front::Front;
 
@@ -33,13 +33,14 @@ pub(crate) enum Cut {
 
 pub(crate) struct Cutter {
     pub window_s: u32,
-    pub patience: Patience,
+    pub rules: IntakeRules,
     pub front: Front,
     /// The source is known to have come this far, as through another box.
     floor_unix_ms: i64,
     /// How far it had come at the last cut.
     cut_unix_ms: i64,
     held: Option<Held>,
+    has_had_rows: bool,
 }
 
 struct Held {
@@ -50,18 +51,18 @@ struct Held {
 }
 
 impl Cutter {
-    pub fn new(window_s: u32, patience: Patience) -> Self {
+    pub fn new(window_s: u32, rules: IntakeRules) -> Self {
         let (floor_unix_ms, cut_unix_ms) = (i64::MIN, i64::MIN);
-        Self { window_s, patience, front: Front::default(), floor_unix_ms, cut_unix_ms, held: None }
+        Self { window_s, rules, front: Front::default(), floor_unix_ms, cut_unix_ms, held: None, has_had_rows: false }
     }
 
     /// Also gives the times that the write covers. One that `is_awaited` ends its file.
     pub fn add(&mut self, sightings: &[Sighting], bytes: u64, is_awaited: bool, now_unix_ms: i64) -> (Cut, Spans) {
-        let memory_ms = 2 * (i64::from(self.window_s) * 1000).max(self.patience.silence_ms());
-        let spans = self.front.observe(sightings, now_unix_ms, self.patience.silence_ms(), memory_ms);
-        let earliest_unix_ms = sightings.iter().map(|it| it.unix_ms).min().unwrap_or(i64::MAX);
+        let spans = self.front.observe(sightings, now_unix_ms, self.rules.patience, self.window_s);
+        let earliest_unix_ms = self.earliest_unix_ms(sightings);
         let mark = self.crossed_mark(now_unix_ms);
         // A new stream's first rows show at once.
+        let is_first = !std::mem::replace(&mut self.has_had_rows, true);
         let is_before = !is_awaited && self.cut_unix_ms > i64::MIN && mark.is_some_and(|it| it <= earliest_unix_ms);
         let before = is_before.then(|| self.cut(now_unix_ms));
         let held = self.held.get_or_insert(Held { since_unix_ms: now_unix_ms, earliest_unix_ms, rows: 0, bytes: 0 });
@@ -70,10 +71,31 @@ impl Cutter {
         let is_full = held.rows >= FILE_ROWS_MAX / 2 || held.bytes >= FILE_BYTES_MAX / 2;
         let cut = match before {
             Some(through_unix_ms) => Cut::Before { through_unix_ms },
-            None if is_awaited || is_full || mark.is_some() => Cut::After { through_unix_ms: self.cut(now_unix_ms) },
+            None if is_awaited || is_first || is_full || mark.is_some() => {
+                Cut::After { through_unix_ms: self.cut(now_unix_ms) }
+            }
             None => Cut::No,
         };
         (cut, spans)
+    }
+
+    /// When the first of these rows' windows is due.
+    pub fn first_due_unix_ms(&self, sightings: &[Sighting]) -> Option<i64> {
+        self.due_unix_ms(self.earliest_unix_ms(sightings))
+    }
+
+    /// How far the source's rows have come. Those that end a long interval do not pass their own window, as more may follow.
+    pub fn front_unix_ms(&self) -> Option<i64> {
+        let unix_ms = self.front.unix_ms?;
+        Some(self.due_unix_ms(unix_ms - self.rules.sighting_lag_ms).map_or(unix_ms, |due| unix_ms.min(due - 1)))
+    }
+
+    fn earliest_unix_ms(&self, sightings: &[Sighting]) -> i64 {
+        sightings.iter().map(|it| it.unix_ms - self.rules.sighting_lag_ms).min().unwrap_or(i64::MAX)
+    }
+
+    fn due_unix_ms(&self, row_unix_ms: i64) -> Option<i64> {
+        self.rules.patience.due_unix_ms(Window::containing(row_unix_ms.div_euclid(1000), self.window_s), self.window_s)
     }
 
     pub fn learn(&mut self, passed_unix_ms: i64) {
@@ -93,7 +115,7 @@ impl Cutter {
 
     /// When that may next be so.
     pub fn wake_unix_ms(&self, now_unix_ms: i64) -> Option<i64> {
-        let is_ahead = self.front.unix_ms > Some(now_unix_ms);
+        let is_ahead = self.front_unix_ms() > Some(now_unix_ms);
         // Every mark is a whole second.
         self.held_until().into_iter().chain(is_ahead.then(|| now_unix_ms - now_unix_ms.rem_euclid(1000) + 1000)).min()
     }
@@ -108,7 +130,7 @@ impl Cutter {
 
     /// By the source's rows and by the clock.
     fn reached(&self, now_unix_ms: i64) -> i64 {
-        self.front.unix_ms.unwrap_or(i64::MIN).min(now_unix_ms).max(self.floor_unix_ms)
+        self.front_unix_ms().unwrap_or(i64::MIN).min(now_unix_ms).max(self.floor_unix_ms)
     }
 
     /// The latest time at which a file ends, if the source has passed one since the last cut.
@@ -120,7 +142,7 @@ impl Cutter {
         // A backlog passes a minute with every write, and nobody waits for those.
         let live =
             near_close.chain([reached - reached.rem_euclid(MINUTE_MS)]).filter(|&it| it > now_unix_ms - MINUTE_MS);
-        let marks = live.chain(self.patience.last_due_unix_ms(reached, self.window_s));
+        let marks = live.chain(self.rules.patience.last_due_unix_ms(reached, self.window_s));
         marks.max().filter(|&it| it > self.cut_unix_ms).or((self.cut_unix_ms == i64::MIN).then_some(reached))
     }
 }
@@ -130,11 +152,14 @@ mod tests {
     use super::*;
 
     fn cutter(lateness_s: u32) -> Cutter {
-        Cutter::new(900, Patience { lateness_s: Some(lateness_s), silence_s: 90 })
+        let patience = xorcast_model::Patience { lateness_s: Some(lateness_s), silence_s: 90 };
+        Cutter::new(900, IntakeRules { patience, ..IntakeRules::default() })
     }
 
     fn write(cutter: &mut Cutter, seconds: &[i64], now_unix_ms: i64) -> Cut {
-        let sightings = Vec::from_iter(seconds.iter().map(|second| Sighting { meter: 0, unix_ms: second * 1000 }));
+        let sightings = Vec::from_iter(
+            seconds.iter().flat_map(|second| [0, 1].map(|meter| Sighting { meter, unix_ms: second * 1000 })),
+        );
         cutter.add(&sightings, 10, false, now_unix_ms).0
     }
 

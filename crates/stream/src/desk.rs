@@ -6,15 +6,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_catalog::Refusal;
 use xorcast_catalog::input::Hold;
 use xorcast_ingest::{Error, Result};
 
 use crate::Ack;
+use crate::custody::DiskCheck;
 use crate::cutter::{Cut, Cutter, FILE_ROWS_MAX};
-use crate::journal::{Head, Page, Record};
+use crate::journal::{Chain, Head, Page, Record};
 use crate::outbox::{Parcel, Waiter};
 use crate::stream::{Arrival, Event, Stream};
 use crate::tables::Known;
@@ -29,11 +30,14 @@ const RELEASE_RETRY_DELAY: Duration = Duration::from_secs(5);
 pub(crate) enum Ending {
     Released,
     Dropped,
+    FoundDropped,
 }
 
 pub(crate) struct Desk<'a> {
     stream: &'a Stream,
-    pub inbox: mpsc::UnboundedReceiver<Event>,
+    inbox: mpsc::UnboundedReceiver<Event>,
+    /// They came for the next table of this name.
+    deferred: Vec<Event>,
     known: Arc<Known>,
     /// The writes that the log knows this box to take, and its epoch then.
     announced: Option<(Ack, u64)>,
@@ -46,14 +50,35 @@ pub(crate) struct Desk<'a> {
     unsynced: Vec<(Record, Waiter)>,
     last_write: Option<Instant>,
     release_at: Instant,
+    /// They are dropped once it has let go, or the source writes again.
+    release_watchers: Vec<oneshot::Sender<()>>,
 }
 
 impl<'a> Desk<'a> {
     pub fn new(stream: &'a Stream, known: Arc<Known>, inbox: mpsc::UnboundedReceiver<Event>) -> Self {
-        let cutter = Cutter::new(known.info.window_s, known.info.intake.patience);
-        let (announced, parcel, page, last_serial, unsynced, last_write) = Default::default();
+        let cutter = Cutter::new(known.info.window_s, known.info.intake);
+        let (deferred, announced, parcel, page, last_serial, unsynced, last_write, release_watchers) =
+            Default::default();
         let release_at = Instant::now() + IDLE_MAX;
-        Self { stream, inbox, known, announced, cutter, parcel, page, last_serial, unsynced, last_write, release_at }
+        Self {
+            stream,
+            inbox,
+            deferred,
+            known,
+            announced,
+            cutter,
+            parcel,
+            page,
+            last_serial,
+            unsynced,
+            last_write,
+            release_at,
+            release_watchers,
+        }
+    }
+
+    pub fn has_no_events(&self) -> bool {
+        self.inbox.is_empty() && self.deferred.is_empty()
     }
 
     /// After a restart.
@@ -80,8 +105,9 @@ impl<'a> Desk<'a> {
             let is_empty = self.page.is_none() && self.stream.outbox.is_empty();
             let cut_in =
                 self.cutter.wake_unix_ms(now_unix_ms).map(|it| Duration::from_millis((it - now_unix_ms).max(1) as u64));
-            let mut events = Vec::new();
+            let mut events = std::mem::take(&mut self.deferred);
             tokio::select! { biased;
+                () = std::future::ready(()), if !events.is_empty() => {}
                 _ = self.inbox.recv_many(&mut events, usize::MAX) => {}
                 Some(()) = OptionFuture::from(cut_in.map(sleep)) => {}
                 () = self.stream.outbox.emptied.notified() => {}
@@ -90,14 +116,26 @@ impl<'a> Desk<'a> {
                     Err(_) => self.release_at = Instant::now() + RELEASE_RETRY_DELAY,
                 },
             }
-            if self.handle(events).await == Some(Ending::Dropped) {
-                return Ending::Dropped;
+            if let Some(ending) = self.handle(events).await {
+                return ending;
             }
         }
     }
 
     /// Writes that come together share a sync, and go before the other events, whose word must cover them.
     async fn handle(&mut self, events: Vec<Event>) -> Option<Ending> {
+        let own = self.known.table.created_at;
+        let ending = events.iter().find_map(|event| match event {
+            Event::Dropped(id) if *id == own => Some(Ending::Dropped),
+            Event::FoundDropped(id) if *id == own => Some(Ending::FoundDropped),
+            Event::Write(arrival) if arrival.known.table.created_at > own => Some(Ending::FoundDropped),
+            _ => None,
+        });
+        if ending.is_some() {
+            self.deferred = events;
+            self.deferred.retain(|it| matches!(it, Event::Write(arrival) if arrival.known.table.created_at > own));
+            return ending;
+        }
         let (mut arrivals, mut others) = (VecDeque::new(), Vec::new());
         for event in events {
             match event {
@@ -110,25 +148,49 @@ impl<'a> Desk<'a> {
             match event {
                 Event::Passed(unix_ms) => {
                     self.cutter.learn(unix_ms);
-                    self.release_at = self.last_write.map_or(Instant::now(), |at| at + MOVED_AFTER);
-                    if self.announced.is_some() || self.page.is_some() || !self.stream.outbox.is_empty() {
+                    if self.announced.is_none() || !self.stream.has_collector().await {
+                        self.release_soon();
+                    }
+                    self.speak().await;
+                }
+                Event::Defined(known) => _ = self.keep_definition(known).await,
+                Event::Speak => self.speak().await,
+                Event::Disowned => {
+                    self.announced = None;
+                    self.release_soon();
+                }
+                Event::HandOver { lets_go, done } => {
+                    let holds_rows = self.page.is_some() || !self.stream.outbox.is_empty();
+                    if lets_go {
+                        (self.release_at, self.last_write) = (Instant::now(), None);
+                        self.release_watchers.retain(|it| !it.is_closed());
+                        self.release_watchers.push(done);
+                    } else if holds_rows {
+                        self.parcel.watchers.push(done);
+                    }
+                    if holds_rows {
                         self.cut_now().await;
                     }
                 }
-                Event::Disowned => {
-                    self.announced = None;
-                    self.release_at = self.last_write.map_or(Instant::now(), |at| at + MOVED_AFTER);
-                }
-                Event::Dropped(id) if id == self.known.table.created_at => return Some(Ending::Dropped),
-                Event::Dropped(_) | Event::Write(_) => {}
+                Event::Wake | Event::Dropped(_) | Event::FoundDropped(_) | Event::Write(_) => {}
             }
         }
         None
     }
 
+    fn release_soon(&mut self) {
+        self.release_at = self.last_write.map_or(Instant::now(), |at| at + MOVED_AFTER);
+    }
+
+    async fn speak(&mut self) {
+        if self.announced.is_some() || self.page.is_some() || !self.stream.outbox.is_empty() {
+            self.cut_now().await;
+        }
+    }
+
     async fn take(&mut self, arrivals: VecDeque<Arrival>) {
         let mut refusal = None;
-        for Arrival { known, written, ack, waiter } in arrivals {
+        for Arrival { known, written, ack, mut waiter } in arrivals {
             // Each write would otherwise wait for the log in its turn.
             if refusal.is_none() {
                 refusal = self.announce(known, ack).await.err();
@@ -138,17 +200,29 @@ impl<'a> Desk<'a> {
                 continue;
             }
             (self.last_write, self.release_at) = (Some(Instant::now()), Instant::now() + IDLE_MAX);
-            let (bytes, row_count) = (written.rows.len() as u64, written.sightings.len() as u64);
-            let (cut, spans) = self.cutter.add(&written.sightings, bytes, ack == Ack::Grid, self.now_unix_ms());
-            self.stream.lead_ms.store(self.cutter.front.lead_ms(), Ordering::Relaxed);
+            self.release_watchers.clear();
+            let (bytes, row_count, now_unix_ms) =
+                (written.rows.len() as u64, written.sightings.len() as u64, self.now_unix_ms());
+            // No window would wait for such rows, if they were lost with this disk.
+            let [logged, said] =
+                [&self.stream.logged_unix_ms, &self.stream.said_unix_ms].map(|it| it.load(Ordering::Relaxed));
+            let vouched_unix_ms = logged.min(now_unix_ms).max(said);
+            let is_late = ack == Ack::Box
+                && self.cutter.first_due_unix_ms(&written.sightings).is_some_and(|it| it <= vouched_unix_ms)
+                && !self.stream.shared.ingester.live.is_adrift();
+            let (cut, spans) = self.cutter.add(&written.sightings, bytes, ack == Ack::Grid || is_late, now_unix_ms);
+            self.stream.lead_ms.store(self.cutter.front.lead_ms(now_unix_ms), Ordering::Relaxed);
             if let Cut::Before { through_unix_ms } = cut {
                 self.parcel.spans = spans.clone();
                 self.cut(through_unix_ms).await;
             }
-            let (refused_rows, front_unix_ms) = (written.bad.rows + written.strays.rows, self.cutter.front.unix_ms);
+            let (refused_rows, front_unix_ms) = (written.bad.rows + written.strays.rows, self.cutter.front_unix_ms());
             let record =
                 Record { rows: written.rows, row_count, refused_rows, spans, front_unix_ms, ..Record::default() };
             self.parcel.rows += row_count;
+            if is_late {
+                waiter = self.once_listed(waiter);
+            }
             if ack == Ack::Box {
                 self.unsynced.push((record, waiter));
             } else {
@@ -165,38 +239,71 @@ impl<'a> Desk<'a> {
         }
     }
 
+    /// Holds an answer back until the next file is listed, or the box has lost the log.
+    fn once_listed(&mut self, Waiter { reply: mut sender, _charge }: Waiter) -> Waiter {
+        let ((reply, synced), (watcher, listed)) = (oneshot::channel(), oneshot::channel());
+        let live = self.stream.shared.ingester.live.clone();
+        self.parcel.watchers.push(watcher);
+        self.stream.shared.spawn(async move {
+            let Ok(outcome) = synced.await else { return };
+            tokio::select! { biased; _ = listed => {}, () = live.until_adrift() => {}, () = sender.closed() => {} }
+            _ = sender.send(outcome);
+        });
+        Waiter { reply, _charge }
+    }
+
     /// No window may be final without this box's word, from before its first answer.
     async fn announce(&mut self, known: Arc<Known>, ack: Ack) -> Result<()> {
         let (shared, stream) = (&self.stream.shared, self.stream);
-        let (epoch, is_same_table) =
-            (shared.ingester.catalog.epoch(), known.table.created_at == self.known.table.created_at);
-        self.announced.take_if(|(_, then)| *then < epoch || !is_same_table);
-        let is_head_stale = known.table != self.known.table && stream.custody.lock().await.head.is_some();
-        (self.cutter.window_s, self.cutter.patience) = (known.info.window_s, known.info.intake.patience);
-        self.known = known;
-        if self.announced.is_some_and(|(it, _)| it == Ack::Box || ack == Ack::Grid) {
-            return if is_head_stale {
-                self.save_head(self.announced.is_some_and(|it| it.0 == Ack::Box)).await
-            } else {
-                Ok(())
-            };
+        let epoch = shared.ingester.catalog.epoch();
+        self.announced.take_if(|(_, then)| *then < epoch);
+        let is_announced = self.announced.is_some_and(|(it, _)| it == Ack::Box || ack == Ack::Grid);
+        let changed = || Error::unavailable("the table has just changed: send the rows again");
+        let confirmed = async || {
+            Some(shared.tables.refresh(&stream.table).await?).filter(|it| it.table == known.table).ok_or_else(changed)
+        };
+        if shared.is_closed() {
+            return Err(Error::unavailable("this box is about to stop: write to another"));
+        } else if known.table.created_at != self.known.table.created_at {
+            return Err(changed());
+        } else if known.may_be_outdated && ack == Ack::Grid {
+            confirmed().await?;
+        }
+        self.keep_definition(known.clone()).await?;
+        if is_announced {
+            return Ok(());
         }
         if ack == Ack::Box {
             self.save_head(false).await?;
         }
         let hold = if ack == Ack::Box { Hold::Rows } else { Hold::Writes };
         let say = async |known: &Known| stream.say(known, stream.word(known, hold, i64::MIN).await?).await;
-        match say(&self.known).await {
-            Err(Error::Refused(Refusal::Swept | Refusal::NoTable(_))) => {
-                say(&*shared.tables.refresh(&stream.table).await?).await
-            }
+        match say(&known).await {
+            Err(Error::Refused(Refusal::Swept | Refusal::NoTable(_))) => say(&*confirmed().await?).await,
             outcome => outcome,
         }?;
         if ack == Ack::Box {
+            stream.look_up().await?;
             self.save_head(true).await?;
         }
         self.announced = Some((ack, epoch));
         Ok(())
+    }
+
+    async fn keep_definition(&mut self, known: Arc<Known>) -> Result<()> {
+        if known.table.created_at == self.known.table.created_at && known.position >= self.known.position {
+            if known.table != self.known.table && self.stream.head.lock().await.is_some() {
+                self.stream.save_head(&known.table, self.announced.is_some_and(|it| it.0 == Ack::Box)).await?;
+            }
+            self.go_by(known);
+        }
+        Ok(())
+    }
+
+    fn go_by(&mut self, known: Arc<Known>) {
+        (self.cutter.window_s, self.cutter.rules) = (known.info.window_s, known.info.intake);
+        self.stream.known.send_replace(known.clone());
+        self.known = known;
     }
 
     async fn save_head(&self, is_held: bool) -> Result<()> {
@@ -205,7 +312,7 @@ impl<'a> Desk<'a> {
 
     /// Rows that cannot be synced are answered once the grid has them.
     async fn sync(&mut self) {
-        let (records, waiters): (Vec<_>, Vec<_>) = std::mem::take(&mut self.unsynced).into_iter().unzip();
+        let (mut records, waiters): (Vec<_>, Vec<_>) = std::mem::take(&mut self.unsynced).into_iter().unzip();
         if records.is_empty() {
             return;
         }
@@ -215,12 +322,14 @@ impl<'a> Desk<'a> {
             self.last_serial = (self.last_serial + 1).max(self.now_unix_ms().unsigned_abs());
             Page::new(table, &source.name, self.last_serial)
         });
-        let mark = shared.next_mark();
-        let marks = self.stream.marks.lock().clone().with(mark);
+        let (began, head) = self.stream.head.lock().await.as_ref().map(|it| (it.began, it.id)).unzip();
+        let (mark, before) = (shared.next_mark(), self.stream.marks.lock().clone());
+        let chain = Chain { head: head.flatten(), previous: before.last(), records: records.len() };
+        records.iter_mut().for_each(|record| record.chain = Some(chain));
+        let marks = before.with(mark);
         match shared.journal.append(&mut page, records.clone(), marks.clone()).await {
             Ok(()) => {
                 *self.stream.marks.lock() = marks;
-                let began = self.stream.custody.lock().await.head.as_ref().map(|it| it.began);
                 OptionFuture::from(began.map(|began| shared.tell_witnesses(began, mark))).await;
                 self.page = Some(page);
                 waiters.into_iter().for_each(|waiter| _ = waiter.reply.send(Ok(())));
@@ -245,8 +354,11 @@ impl<'a> Desk<'a> {
 
     async fn release(&mut self) -> Result<()> {
         let (stream, shared) = (self.stream, &self.stream.shared);
+        if matches!(stream.disk_check().await?, DiskCheck::Waiting(_)) {
+            return Err(Error::unavailable("its disk may lack rows"));
+        }
         self.announced = None;
-        if stream.custody.lock().await.head.is_some() {
+        if stream.head.lock().await.is_some() {
             self.save_head(false).await?;
         }
         match shared.tables.refresh(&stream.table).await {
@@ -257,17 +369,29 @@ impl<'a> Desk<'a> {
             }
         }
         stream.remove_head().await;
+        self.release_watchers.clear();
         Ok(())
     }
 
     /// The rows go with their table.
-    pub async fn discard(&mut self) {
+    pub async fn discard(&mut self, keeps_copies: bool) {
+        let Stream { shared, table, source, .. } = self.stream;
         for page in self.stream.outbox.clear().into_iter().chain(self.page.take()) {
-            self.stream.shared.journal.remove(&page).await;
+            if keeps_copies {
+                let outcome = shared.journal.set_aside(&page).await;
+                tracing::warn!(table, source = source.name, ?outcome, "set aside the rows of a table that is gone");
+            }
+            shared.journal.remove(&page).await;
         }
         self.stream.remove_head().await;
-        (self.announced, self.parcel) = (None, Parcel::default());
-        self.cutter = Cutter::new(self.cutter.window_s, self.cutter.patience);
+        self.stream.lagging.send_replace(Default::default());
+        self.stream.passed_elsewhere.send_replace(i64::MIN);
+        self.stream.said_unix_ms.store(i64::MIN, Ordering::Relaxed);
+        (self.announced, self.parcel, self.release_watchers, self.last_write) = Default::default();
+        self.cutter = Cutter::new(self.cutter.window_s, self.cutter.rules);
+        if let Some(Event::Write(arrival)) = self.deferred.first() {
+            self.go_by(arrival.known.clone());
+        }
     }
 
     fn now_unix_ms(&self) -> i64 {

@@ -1,163 +1,196 @@
-//! How far a source's own rows have come. It owns no clock.
+//! How far a source's own rows have come, and which times they cover. It owns no clock.
 //!
-//! The latest time of any row will not do: one meter's fast clock would close windows, and fill the gap that an outage has
-//! left. So the *front* is the time that several meters have reached, or that of a row which has just been made.
+//! No single row is believed, since one wrong clock would close windows and fill the gap that an outage has left. A source has
+//! passed what a quorum of its meters has passed. A row covers its time unless so many meters were missing then that no quorum
+//! was left.
+
+mod meter;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 
 use xorcast_catalog::input::Spans;
+use xorcast_model::Patience;
 use xorcast_model::writes::Sighting;
+
+use self::meter::Meter;
 
 /// Those with the smallest hashes stand for all.
 const METERS_MAX: usize = 256;
-/// One meter, and one in so many, may have a fast clock.
-const METERS_PER_FAST_CLOCK: usize = 50;
-/// A row that is no older than this, and not from the future, is taken at its word.
-const FRESH_MS_MAX: i64 = 2_000;
+/// One wrong clock has a key for each phase.
+const PHASES: usize = 3;
+const DOUBTED_MAX: usize = 1_024;
 
 #[derive(Default)]
 pub(crate) struct Front {
     pub unix_ms: Option<i64>,
     meters: BTreeMap<u64, Meter>,
-    fresh_unix_ms: Option<i64>,
-    /// Time passes for the meters only while the source writes, so that an outage forgets none.
-    active_ms: i64,
-    last_write_unix_ms: Option<i64>,
-    /// With when it was seen.
-    lead: (i64, i64),
-}
-
-struct Meter {
-    latest_unix_ms: i64,
-    heard_at_ms: i64,
+    /// The times of rows that cover nothing yet, in order. The front may still reach them.
+    doubted: Vec<i64>,
+    /// How long the source has been heard, by its rows' times. An outage adds nothing, and so forgets no meter.
+    age_ms: i64,
+    /// The front when that was last counted.
+    aged_unix_ms: Option<i64>,
+    /// The last write had only rows of the moment.
+    was_live: bool,
+    covered: Spans,
+    /// Of any row.
+    latest_unix_ms: Option<i64>,
 }
 
 impl Front {
-    /// Gives the times that a write covers. A meter is forgotten once the others have gone on without it for `memory_ms`.
-    pub fn observe(&mut self, sightings: &[Sighting], now_unix_ms: i64, silence_ms: i64, memory_ms: i64) -> Spans {
-        let last_unix_ms = self.last_write_unix_ms.replace(now_unix_ms).unwrap_or(now_unix_ms);
-        self.active_ms += (now_unix_ms - last_unix_ms).clamp(0, silence_ms.min(memory_ms / 2));
-        let (mut hash_max, is_fresh) = (u64::MAX, |unix_ms| (0..=FRESH_MS_MAX).contains(&(now_unix_ms - unix_ms)));
-        for &Sighting { meter, unix_ms } in sightings {
-            if is_fresh(unix_ms) {
-                self.fresh_unix_ms = self.fresh_unix_ms.max(Some(unix_ms));
-            }
-            if meter <= hash_max {
-                let known = self.meters.entry(meter).or_insert(Meter { latest_unix_ms: unix_ms, heard_at_ms: 0 });
-                // A clock that was set right goes back.
-                let stays = known.latest_unix_ms <= now_unix_ms || known.heard_at_ms == self.active_ms;
-                known.latest_unix_ms = if stays { known.latest_unix_ms.max(unix_ms) } else { unix_ms };
-                known.heard_at_ms = self.active_ms;
-                if self.meters.len() > METERS_MAX {
-                    hash_max = self.meters.pop_last().map_or(hash_max, |(hash, _)| hash - 1);
-                }
-            }
-        }
-        let lead_ms = sightings.iter().map(|it| it.unix_ms - now_unix_ms).fold(0, i64::max);
-        if lead_ms >= self.lead.0 || self.active_ms - self.lead.1 > memory_ms {
-            self.lead = (lead_ms, self.active_ms);
-        }
-        self.meters.retain(|_, meter| self.active_ms - meter.heard_at_ms <= memory_ms);
-        let several = self.reached_by_several();
-        self.unix_ms = several.max(self.fresh_unix_ms);
+    /// Gives the times that the source's rows are now known to cover.
+    pub fn observe(&mut self, sightings: &[Sighting], now_unix_ms: i64, patience: Patience, window_s: u32) -> Spans {
+        let silence_ms = patience.silence_ms();
+        let lateness_ms = i64::from(patience.lateness_s.unwrap_or(0)) * 1000;
+        let times = distinct(sightings.iter().map(|it| it.unix_ms).collect());
+        self.latest_unix_ms = self.latest_unix_ms.max(times.last().copied());
+        // A sender that takes boxes in turn shows each only some of its meters. Then the grid's clock bears a write out.
+        let is_live = times.iter().all(|&it| (0..=silence_ms / 4).contains(&(now_unix_ms - it)));
+        let stays_live = std::mem::replace(&mut self.was_live, is_live) && is_live;
+        let mut covered = if stays_live { runs(&times, silence_ms).collect() } else { Vec::new() };
+        self.doubted = distinct([times, std::mem::take(&mut self.doubted)].concat());
 
-        // In a backlog, a fast clock's row may seem fresh. Its earlier rows must not bridge the way there.
-        let counts = |&(unix_ms, _): &(i64, u64)| Some(unix_ms) <= several || is_fresh(unix_ms);
-        let mut rows = Vec::from_iter(sightings.iter().map(|it| (it.unix_ms, it.meter)).filter(counts));
-        rows.sort_unstable_by_key(|&(unix_ms, _)| unix_ms);
-        // A fast clock's rows begin late in a write, and go on alone into a gap. A meter that is only the busiest begins on time.
-        let opening = &rows[..rows.partition_point(|row| row.0 - rows[0].0 <= silence_ms)];
-        let mut times = Vec::from_iter(several);
-        for alone in rows.chunk_by(|earlier, later| earlier.1 == later.1) {
-            let (from_unix_ms, meter) = alone[0];
-            let is_trusted =
-                alone[alone.len() - 1].0 - from_unix_ms <= silence_ms || opening.iter().any(|row| row.1 == meter);
-            times.extend(alone.iter().map(|row| row.0).filter(|&unix_ms| is_trusted || is_fresh(unix_ms)));
+        let heard = self.hear(sightings, silence_ms);
+        self.settle(silence_ms, &mut covered);
+        let before_unix_ms = std::mem::replace(&mut self.aged_unix_ms, self.unix_ms).unwrap_or(i64::MIN);
+        let front_unix_ms = self.unix_ms.unwrap_or(i64::MIN);
+        covered.iter().for_each(|&span| _ = self.covered.add(span, silence_ms));
+        let since = |unix_ms: i64| {
+            let length =
+                |(first, last): (i64, i64)| front_unix_ms.min(last + silence_ms).saturating_sub(first.max(unix_ms));
+            let step_ms = front_unix_ms.saturating_sub(unix_ms).max(0);
+            step_ms.min(silence_ms + self.covered.iter().map(|it| length(it).max(0)).sum::<i64>())
+        };
+        self.age_ms = self.meters.values().map(|it| it.heard_at_ms).fold(self.age_ms + since(before_unix_ms), i64::max);
+        for (_, meter) in self.meters.iter_mut().filter(|(hash, _)| heard.binary_search(hash).is_ok()) {
+            meter.heard_at_ms = self.age_ms - since(meter.latest_unix_ms.max(before_unix_ms));
         }
-        times.dedup();
-        times.sort_unstable();
+        let memory_ms = |it: &Meter| {
+            lateness_ms
+                + it.pace_ms()
+                    .map_or(i64::from(window_s) * 1000 + silence_ms, |pace_ms| 3 * pace_ms)
+                    .max(2 * silence_ms)
+        };
+        if self.meters.extract_if(.., |_, it| self.age_ms - it.heard_at_ms > memory_ms(it)).count() > 0 {
+            // A long write may have other keys for the places that are now free.
+            let is_recent = |it: &&Sighting| it.unix_ms >= front_unix_ms && !self.meters.contains_key(&it.meter);
+            self.hear(
+                &Vec::from_iter(
+                    sightings.iter().filter(is_recent).filter(|it| Some(&it.meter) > heard.last()).copied(),
+                ),
+                silence_ms,
+            );
+            self.settle(silence_ms, &mut covered);
+        }
+        for meter in self.meters.values_mut() {
+            covered.extend(self.unix_ms.into_iter().flat_map(|it| meter.borne_out_by(it, silence_ms)));
+            meter.tidy(now_unix_ms);
+        }
+        self.limit_doubts(lateness_ms, silence_ms);
+        covered.sort_unstable();
         let mut spans = Spans::default();
-        for run in times.chunk_by(|earlier, later| later - earlier <= silence_ms) {
-            spans.add((run[0], run[run.len() - 1]), silence_ms);
-        }
+        covered.into_iter().for_each(|span| _ = spans.add(span, silence_ms));
         spans
     }
 
-    /// How far the fastest of the meters that are remembered is ahead.
-    pub fn lead_ms(&self) -> i64 {
-        self.lead.0
+    /// How far some rows have been ahead of the clock.
+    pub fn lead_ms(&self, now_unix_ms: i64) -> i64 {
+        self.latest_unix_ms.map_or(0, |it| (it - now_unix_ms).max(0))
     }
 
-    fn reached_by_several(&self) -> Option<i64> {
-        let mut times = Vec::from_iter(self.meters.values().map(|meter| meter.latest_unix_ms));
-        let place = times.len().checked_sub(1)?.saturating_sub(1 + times.len() / METERS_PER_FAST_CLOCK);
-        Some(*times.select_nth_unstable(place).1)
+    /// Gives the meters of the sample that have rows here, in order.
+    fn hear(&mut self, sightings: &[Sighting], silence_ms: i64) -> Vec<u64> {
+        let mut sample = BTreeMap::from_iter(self.meters.keys().map(|&hash| (hash, Vec::new())));
+        let mut hash_max = u64::MAX;
+        for &Sighting { meter, unix_ms } in sightings {
+            if meter <= hash_max {
+                sample.entry(meter).or_default().push(unix_ms);
+                if sample.len() > METERS_MAX {
+                    hash_max = sample.pop_last().map_or(hash_max, |(hash, _)| hash - 1);
+                }
+            }
+        }
+        self.meters.retain(|&hash, _| hash <= hash_max);
+        sample.retain(|_, times| !times.is_empty());
+        let mut firsts = Vec::from_iter(sample.values().filter_map(|times| times.iter().min().copied()));
+        firsts.sort_unstable();
+        let opening_unix_ms = self.unix_ms.or((firsts.len() > 1).then(|| firsts[(firsts.len() - 1) / 2]));
+        let hear = |(hash, times)| {
+            let times = distinct(times);
+            let new = || Meter::new(self.age_ms, opening_unix_ms.map(|it| (times[0], it)));
+            self.meters.entry(hash).or_insert_with(new).hear(&times, silence_ms);
+            hash
+        };
+        sample.into_iter().map(hear).collect()
+    }
+
+    fn settle(&mut self, silence_ms: i64, covered: &mut Vec<(i64, i64)>) {
+        self.unix_ms = self.passed(silence_ms);
+        let (mut starts, mut ends): (Vec<_>, Vec<_>) = self.meters.values().flat_map(Meter::absences).unzip();
+        starts.sort_unstable();
+        ends.sort_unstable();
+        let missing_at =
+            |unix_ms| starts.partition_point(|&it| it <= unix_ms) - ends.partition_point(|&it| it < unix_ms);
+        // A meter that has come only once is never missing. It still shows where the source's rows begin and end.
+        let spare = self.meters.len() - self.quorum();
+        let first =
+            self.nth(self.quorum().saturating_sub(1), Meter::first_unix_ms).map_or(i64::MAX, |it| it - silence_ms);
+        let last = self.nth(spare, |it| it.latest_unix_ms).max(self.unix_ms).map_or(i64::MIN, |it| it + silence_ms);
+        let is_plausible = |unix_ms: &i64| missing_at(*unix_ms) <= spare;
+        let latest = self.meters.values().map(|it| it.latest_unix_ms);
+        let plausible = distinct(self.doubted.iter().copied().chain(latest).filter(is_plausible).collect());
+        let mut inside = runs(&plausible, silence_ms).filter(|&(begin, end)| begin <= last && first <= end);
+        let Some((from, to)) = inside.next().map(|it| (it.0, inside.last().unwrap_or(it).1)) else { return };
+        let believed = Vec::from_iter(self.doubted.extract_if(.., |it| (from..=to).contains(it) && is_plausible(it)));
+        covered.extend(runs(&believed, silence_ms));
+    }
+
+    /// A tenth of the meters, and more than one clock's if there are enough.
+    fn quorum(&self) -> usize {
+        let meters = self.meters.len();
+        (meters / 10 + 1).max(meters.saturating_sub(2).clamp(2, PHASES + 1)).min(meters)
+    }
+
+    fn passed(&self, silence_ms: i64) -> Option<i64> {
+        let (meters, newcomers) = (self.meters.len(), self.meters.values().filter(|it| it.pace_ms().is_none()).count());
+        if (meters, newcomers) == (1, 1) {
+            return None;
+        }
+        // The first rows that a box hears may be of any part of the source, so then it takes most.
+        let is_new = self.age_ms <= 2 * silence_ms && 2 * newcomers > meters;
+        let quorum = self.quorum().max(if is_new { meters / 2 + 1 } else { 0 });
+        let by_quorum = self.nth(meters - quorum, |it| it.latest_unix_ms);
+        // A busy meter need not wait for slow ones, as long as none of them is due.
+        let none_due = self.meters.values().map(Meter::owes_nothing_through).min()?;
+        self.meters.values().map(|it| it.latest_unix_ms).filter(|&it| it <= none_due).max().max(by_quorum)
+    }
+
+    /// From the earliest.
+    fn nth(&self, place: usize, time: impl Fn(&Meter) -> i64) -> Option<i64> {
+        let mut times = Vec::from_iter(self.meters.values().map(time));
+        (place < times.len()).then(|| *times.select_nth_unstable(place).1)
+    }
+
+    /// Forgetting one can only keep a window provisional.
+    fn limit_doubts(&mut self, lateness_ms: i64, silence_ms: i64) {
+        self.doubted.retain(|&it| Some(it + lateness_ms + silence_ms) >= self.unix_ms);
+        if self.doubted.len() > DOUBTED_MAX {
+            self.doubted.dedup_by_key(|it| it.div_euclid(silence_ms / 4 + 1));
+            self.doubted.truncate(DOUBTED_MAX);
+        }
+        self.doubted.shrink_to(DOUBTED_MAX);
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+fn distinct(mut times: Vec<i64>) -> Vec<i64> {
+    times.sort_unstable();
+    times.dedup();
+    times
+}
 
-    const HOUR_MS: i64 = 3_600_000;
-
-    fn write(front: &mut Front, rows: &[(u64, i64)], now_unix_ms: i64) -> Vec<(i64, i64)> {
-        let sightings = Vec::from_iter(rows.iter().map(|&(meter, unix_ms)| Sighting { meter, unix_ms }));
-        front.observe(&sightings, now_unix_ms, 10_000, 120_000).iter().collect()
-    }
-
-    #[test]
-    fn a_fast_clock_covers_nothing_whether_its_rows_are_from_the_future_or_in_a_backlog() {
-        for now_unix_ms in [5_000, 9 * HOUR_MS] {
-            let front = &mut Front::default();
-            assert_eq!(write(front, &[(1, 0), (2, HOUR_MS)], now_unix_ms), [(0, 0)]);
-            assert_eq!(write(front, &[(2, HOUR_MS + 1_000)], now_unix_ms + HOUR_MS / 2), [(0, 0)]);
-            assert_eq!(write(front, &[(1, 1_000)], now_unix_ms + HOUR_MS / 2), [(1_000, 1_000)]);
-        }
-    }
-
-    #[test]
-    fn a_few_fast_clocks_among_many_meters_do_not_move_the_front() {
-        let hash = |meter: u64| meter.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let rows = Vec::from_iter((0..9_000).map(|meter| (hash(meter), if meter % 200 == 0 { HOUR_MS } else { 0 })));
-        let front = &mut Front::default();
-        assert_eq!(write(front, &rows, 2 * HOUR_MS), [(0, 0)]);
-        assert_eq!(front.meters.len(), METERS_MAX);
-    }
-
-    #[test]
-    fn one_meter_is_enough_if_its_row_is_fresh_or_the_others_are_long_gone() {
-        let front = &mut Front::default();
-        write(front, &[(1, 0), (2, 0)], 5_000);
-        assert_eq!(write(front, &[(1, 6_000)], 6_100), [(0, 6_000)]);
-        let mut late = (10..200).map(|second| write(front, &[(1, second * 1000)], second * 1000 + 5_000));
-        assert_eq!((late.next(), late.last()), (Some(vec![(0, 0)]), Some(vec![(199_000, 199_000)])));
-    }
-
-    #[test]
-    fn a_gap_inside_a_write_shows() {
-        let rows = [(1, 30_000), (1, 0), (1, 10_000), (1, 20_001)];
-        assert_eq!(write(&mut Front::default(), &rows, HOUR_MS), [(0, 10_000), (20_001, 30_000)]);
-    }
-
-    fn each_second(meter: u64, seconds: std::ops::RangeInclusive<i64>) -> impl Iterator<Item = (u64, i64)> {
-        seconds.map(move |second| (meter, second * 1000))
-    }
-
-    #[test]
-    fn a_fast_clock_does_not_bridge_a_gap_inside_a_write() {
-        let right =
-            [1, 2].into_iter().flat_map(|meter| each_second(meter, 50..=94).chain(each_second(meter, 125..=137)));
-        let rows = Vec::from_iter(right.chain(each_second(3, 95..=139)));
-        assert_eq!(write(&mut Front::default(), &rows, 137_000), [(50_000, 94_000), (125_000, 137_000)]);
-    }
-
-    #[test]
-    fn meters_that_are_slow_or_take_turns_leave_no_gap() {
-        let slow = Vec::from_iter(each_second(1, 0..=120).chain([(2, 0), (2, 60_000), (2, 120_000)]));
-        let in_turn = Vec::from_iter((0..=15).map(|turn| (turn as u64 % 8, turn * 8_000)));
-        for rows in [slow, in_turn] {
-            assert_eq!(write(&mut Front::default(), &rows, 120_000), [(0, 120_000)]);
-        }
-    }
+/// The first and the last of each run of times that has no gap.
+fn runs(times: &[i64], silence_ms: i64) -> impl Iterator<Item = (i64, i64)> {
+    times.chunk_by(move |earlier, later| later - earlier <= silence_ms).map(|run| (run[0], run[run.len() - 1]))
 }

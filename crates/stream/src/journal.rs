@@ -8,13 +8,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use parking_lot::Mutex;
 use xorcast_catalog::Table;
 use xorcast_catalog::input::{Mark, Marks, Spans};
-use xorcast_model::{Digest, DiskReserve, cbor};
+use xorcast_model::{Digest, DiskReserve, NodeId, cbor};
 use xorcast_store::{Disk, is_damage};
 
 const FOLDER: &str = "streams";
@@ -27,7 +27,20 @@ const FRAME_HEAD_BYTES: usize = size_of::<u32>() + size_of::<Digest>();
 pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
     reserve: DiskReserve,
-    bytes: AtomicU64,
+    held: Mutex<Held>,
+}
+
+#[derive(Default)]
+struct Held {
+    bytes: u64,
+    by_page: BTreeMap<String, u64>,
+}
+
+impl Held {
+    fn set(&mut self, page: &str, bytes: u64) {
+        self.bytes = self.bytes + bytes - self.by_page.remove(page).unwrap_or(0);
+        self.by_page.extend((bytes > 0).then(|| (page.to_owned(), bytes)));
+    }
 }
 
 #[derive(Clone, Encode, Decode)]
@@ -45,6 +58,12 @@ pub(crate) struct Head {
     /// The name under which neighbours remember its marks.
     #[n(4)]
     pub began: Mark,
+    /// Tells its pages from those of an earlier head, which a crash may bring back.
+    #[n(5)]
+    pub id: Option<Mark>,
+    /// The boxes that its next marks go to first.
+    #[n(6)]
+    pub witnesses: Option<Vec<NodeId>>,
 }
 
 /// One write.
@@ -65,6 +84,19 @@ pub(crate) struct Record {
     pub synced_bytes: u64,
     #[n(6)]
     pub marks: Marks,
+    #[n(7)]
+    pub chain: Option<Chain>,
+}
+
+/// Ties the records of one sync to those before, so that none can be missing unnoticed.
+#[derive(Clone, Copy, Encode, Decode)]
+pub(crate) struct Chain {
+    #[n(0)]
+    pub head: Option<Mark>,
+    #[n(1)]
+    pub previous: Option<Mark>,
+    #[n(2)]
+    pub records: usize,
 }
 
 /// A file of records.
@@ -122,8 +154,8 @@ impl Journal {
             (head, own)
         };
         let streams = Vec::from_iter(heads.into_iter().map(with_pages));
-        let bytes = streams.iter().flat_map(|(_, pages)| pages).map(|page| page.bytes).sum();
-        let journal = Self { disk, reserve, bytes: AtomicU64::new(bytes) };
+        let journal = Self { disk, reserve, held: Mutex::default() };
+        streams.iter().flat_map(|(_, pages)| pages).for_each(|page| journal.held.lock().set(&page.name, page.bytes));
         // Without damage, these were listed, and a crash has undone their removal.
         for page in pages.into_values().flatten() {
             if is_damaged {
@@ -142,8 +174,12 @@ impl Journal {
         self.disk.remove(&format!("{}.{HEAD}", stem(table, source))).await
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.held.lock().bytes == 0
+    }
+
     pub async fn check_room(&self, bytes: u64) -> io::Result<()> {
-        if self.bytes.load(Ordering::Relaxed) + bytes > BYTES_MAX {
+        if self.held.lock().bytes + bytes > BYTES_MAX {
             let problem = format!("this box holds {} GiB of rows that the grid has not taken yet", BYTES_MAX >> 30);
             return Err(io::Error::new(io::ErrorKind::StorageFull, problem));
         }
@@ -157,7 +193,7 @@ impl Journal {
             Vec::from_iter(records.into_iter().map(|it| frame(&Record { synced_bytes, marks: marks.clone(), ..it })))
                 .concat();
         page.bytes += frames.len() as u64;
-        self.bytes.fetch_add(frames.len() as u64, Ordering::Relaxed);
+        self.held.lock().set(&page.name, page.bytes);
         self.disk.append(&page.name, frames.into()).await?;
         self.disk.sync(&page.name).await.map(|()| (page.records, page.marks) = (page.records + count, marks))
     }
@@ -168,20 +204,13 @@ impl Journal {
             Err(error) if is_damage(&error) => return Ok(Contents { records: Vec::new(), has_lost_rows: true }),
             bytes => bytes?,
         };
-        let (mut records, mut first_bad, mut offset) = (Vec::<Record>::new(), None, 0);
-        // After a bad frame, the next good one may begin anywhere.
-        while offset < bytes.len() {
-            let found = unframe(&bytes[offset..]);
-            first_bad = first_bad.or(found.is_none().then_some(offset as u64));
-            offset += found.as_ref().map_or(1, |(_, length)| *length);
-            records.extend(found.map(|(record, _)| record));
-        }
+        let (records, first_bad) = frames::<Record>(&bytes);
         let is_damaged = first_bad.is_some_and(|bad| records.iter().any(|it| it.synced_bytes > bad));
         Ok(Contents { has_lost_rows: is_damaged || records.len() < page.records, records })
     }
 
     pub async fn remove(&self, page: &Page) {
-        self.bytes.fetch_sub(page.bytes, Ordering::Relaxed);
+        self.held.lock().set(&page.name, 0);
         // If it stays, it is listed again after a restart, and its rows count once.
         _ = self.disk.remove(&page.name).await;
     }
@@ -204,7 +233,20 @@ async fn read_whole<T: cbor::Cbor>(disk: &dyn Disk, name: &str) -> io::Result<Op
     }
 }
 
-fn frame(value: &impl cbor::Cbor) -> Vec<u8> {
+/// Also gives where the first bad frame begins.
+pub(crate) fn frames<T: cbor::Cbor>(bytes: &[u8]) -> (Vec<T>, Option<u64>) {
+    let (mut values, mut first_bad, mut offset) = (Vec::new(), None, 0);
+    // After a bad frame, the next good one may begin anywhere.
+    while offset < bytes.len() {
+        let found = unframe(&bytes[offset..]);
+        first_bad = first_bad.or(found.is_none().then_some(offset as u64));
+        offset += found.as_ref().map_or(1, |(_, length)| *length);
+        values.extend(found.map(|(value, _)| value));
+    }
+    (values, first_bad)
+}
+
+pub(crate) fn frame(value: &impl cbor::Cbor) -> Vec<u8> {
     let body = cbor::encode(value);
     [&(body.len() as u32).to_le_bytes()[..], &Digest::of(&body).0, &body].concat()
 }
@@ -223,6 +265,15 @@ mod tests {
     use xorcast_store::MemoryDisk;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_page_that_is_removed_twice_leaves_room() {
+        let (journal, _) = Journal::open(MemoryDisk::new(1).mount(), DiskReserve::default()).await.unwrap();
+        let mut page = Page::new("t", "@s", 1);
+        journal.append(&mut page, vec![Record::default()], Marks::default()).await.unwrap();
+        futures::join!(journal.remove(&page), journal.remove(&page));
+        journal.check_room(1).await.unwrap();
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_torn_end_loses_nothing_that_was_answered_and_damage_is_noticed() {

@@ -10,12 +10,15 @@
 //! The table's key makes a row count once, however its sender retries. The log makes receipts of the boxes' words: see
 //! `input/src/stream.rs`. `front` and `cutter` decide what a word may say.
 
+mod admission;
 mod adrift;
+mod collected;
 mod courier;
 mod custody;
 mod cutter;
 mod desk;
 mod front;
+mod hand_over;
 mod inbox;
 mod journal;
 mod outbox;
@@ -28,16 +31,18 @@ mod witness;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xorcast_ingest::{self as ingest, Ingester, unread_columns_advice};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::vital;
 use xorcast_store::Disk;
 
+pub use crate::hand_over::HandOver;
 pub use crate::inbox::{INBOX_FILE_BYTES_MAX, INBOX_FOLDER, OWN_SOURCE};
 use crate::journal::Journal;
 pub use crate::request::{Ack, Error, Request, Taken};
@@ -61,7 +66,11 @@ struct Shared {
     /// For marks.
     run: u64,
     last_serial: AtomicU64,
-    witnessed: OnceCell<witness::Witnessed>,
+    testimony: tokio::sync::Mutex<witness::Testimony>,
+    /// It takes no writes until then.
+    closed_until: Mutex<Option<Instant>>,
+    /// Where collectors on this box leave their messages.
+    inbox: OnceLock<std::path::PathBuf>,
     tables: Tables,
     /// By table and source. Each is owned by its task.
     streams: Mutex<BTreeMap<(String, String), Weak<Stream>>>,
@@ -81,15 +90,19 @@ impl Streams {
         seed: u64,
         stop: CancellationToken,
     ) -> ingest::Result<Self> {
+        witness::serve(&ingester.link, disk.clone()).await?;
         let (journal, kept) = Journal::open(disk, ingester.scratch.disk_reserve().clone()).await?;
         let (tables, memory) = (Tables::new(ingester.clone()), Arc::new(Semaphore::new(MEMORY_BYTES)));
-        let (streams, turns, unread_columns, inbox_errors, last_serial, witnessed) = Default::default();
+        let (streams, turns, unread_columns, inbox_errors, last_serial, testimony, closed_until, inbox) =
+            Default::default();
         let shared = Arc::new(Shared {
             ingester,
             journal,
             run: seed,
             last_serial,
-            witnessed,
+            testimony,
+            closed_until,
+            inbox,
             tables,
             streams,
             memory,
@@ -104,21 +117,17 @@ impl Streams {
             shared.streams.lock().insert(key, Stream::start(&shared, known, &source, Some((head, pages))));
         }
         peers::serve(&shared);
-        witness::serve(&shared.ingester.link);
+        hand_over::serve(&shared);
         Ok(Self(shared))
     }
 
     /// By table, why some stream's rows cannot be listed now.
     pub fn errors(&self) -> BTreeMap<String, String> {
-        let streams = self.0.streams.lock();
-        let error =
-            |it: Arc<Stream>| Some((it.table.clone(), format!("stream {}: {}", it.source.name, it.outbox.trouble()?)));
-        streams
-            .values()
-            .filter_map(Weak::upgrade)
-            .filter_map(error)
-            .chain(self.0.inbox_errors.lock().values().cloned())
-            .collect()
+        let error = |it: Arc<Stream>| {
+            let trouble = it.outbox.trouble().map(|it| it.to_string()).or_else(|| it.disk.borrow().trouble())?;
+            Some((it.table.clone(), format!("stream {}: {trouble}", it.source.name)))
+        };
+        self.0.all_streams().into_iter().filter_map(error).chain(self.0.inbox_errors.lock().values().cloned()).collect()
     }
 
     /// By table, the names in its writes that are no columns, since the box started or the table last changed.
@@ -149,6 +158,10 @@ impl Shared {
             .ok_or_else(|| ingest::Error::unavailable("this box is shutting down"))
     }
 
+    fn all_streams(&self) -> Vec<Arc<Stream>> {
+        self.streams.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
     fn trouble(&self, table: &str, source: &str) -> Option<ingest::Error> {
         self.streams.lock().get(&(table.to_owned(), source.to_owned()))?.upgrade()?.outbox.trouble()
     }
@@ -164,6 +177,15 @@ impl Shared {
             tracing::warn!(table, "{}", unread_columns_advice(new));
         }
     }
+}
+
+/// Resolves while this box knows of no leader.
+async fn until_cut_off(ingester: &Ingester) {
+    _ = ingester.catalog.leader().wait_for(Option::is_none).await;
+}
+
+fn no_log() -> ingest::Error {
+    ingest::Error::unavailable("this box cannot reach the log")
 }
 
 fn check_takes_writes(table: &TableInfo) -> ingest::Result<()> {

@@ -22,6 +22,8 @@ pub(crate) struct Parcel {
     /// The writes that are answered only once they are listed.
     pub records: Vec<Record>,
     pub waiters: Vec<Waiter>,
+    /// They are dropped once it is listed.
+    pub watchers: Vec<oneshot::Sender<()>>,
     /// Those of a write whose rows go into the next file.
     pub spans: Spans,
     pub through_unix_ms: i64,
@@ -30,8 +32,8 @@ pub(crate) struct Parcel {
 
 impl Default for Parcel {
     fn default() -> Self {
-        let (pages, records, waiters, spans, rows) = Default::default();
-        Self { pages, records, waiters, spans, through_unix_ms: i64::MIN, rows }
+        let (pages, records, waiters, watchers, spans, rows) = Default::default();
+        Self { pages, records, waiters, watchers, spans, through_unix_ms: i64::MIN, rows }
     }
 }
 
@@ -40,8 +42,8 @@ impl Parcel {
         self.pages.iter().map(|it| it.bytes).chain(self.records.iter().map(|it| it.rows.len() as u64)).sum()
     }
 
-    pub fn answer(self, outcome: &Result<()>) {
-        self.waiters.into_iter().for_each(|waiter| _ = waiter.reply.send(outcome.clone()));
+    pub fn answer(&mut self, outcome: &Result<()>) {
+        self.waiters.drain(..).for_each(|waiter| _ = waiter.reply.send(outcome.clone()));
     }
 }
 
@@ -69,6 +71,8 @@ impl Outbox {
                 last.pages.append(&mut new.pages);
                 last.records.append(&mut new.records);
                 last.waiters.append(&mut new.waiters);
+                last.watchers.retain(|it| !it.is_closed());
+                last.watchers.append(&mut new.watchers);
                 last.spans.join(&new.spans, 0);
                 (last.through_unix_ms, last.rows) =
                     (last.through_unix_ms.max(new.through_unix_ms), last.rows + new.rows);

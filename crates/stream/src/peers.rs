@@ -1,23 +1,28 @@
 //! What boxes tell each other about streams. It only speeds things up: a box that misses it holds a window back.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use minicbor::{Decode, Encode};
-use tokio::time::{sleep, timeout};
-use xorcast_catalog::TableId;
-use xorcast_model::cbor;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use xorcast_catalog::input::{self, Hold, Marks, Word};
+use xorcast_catalog::{Intake, Refusal, TableId};
+use xorcast_ingest::{Error, Result};
+use xorcast_model::{NodeId, cbor};
 use xorcast_net::{Class, Service};
 
 use crate::stream::{Event, Stream};
+use crate::tables::LEASE;
 use crate::{Shared, Streams};
 
 const NEWS: Service = Service(120);
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(1);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(30);
+const WRITES_WAIT: Duration = Duration::from_millis(input::Stream::WRITES_WAIT_MS as u64);
 
 #[derive(Encode, Decode)]
 #[cbor(flat)]
@@ -55,29 +60,39 @@ pub(crate) fn serve(shared: &Arc<Shared>) {
 async fn hear(shared: &Arc<Shared>, news: News) -> Option<()> {
     match news {
         News::Passed { table, source, unix_ms } => {
-            shared.send(shared.tables.get(&table).await.ok()?, &source, Event::Passed(unix_ms)).ok()
+            let known = shared.tables.get(&table).await.ok()?;
+            // That starts the stream, if the box has forgotten it.
+            shared.send(known, &source, Event::Wake).ok()?;
+            let stream = shared.streams.lock().get(&(table, source))?.upgrade()?;
+            stream.passed_elsewhere.send_modify(|it| *it = unix_ms.max(*it));
         }
         News::Changed { table, dropped } => {
-            let was_known = shared.tables.cached(&table).is_some();
-            for stream in shared.streams.lock().values().filter_map(Weak::upgrade).filter(|it| it.table == table) {
+            shared.tables.end_leases();
+            shared.unread_columns.lock().remove(&table);
+            for stream in shared.all_streams().into_iter().filter(|it| it.table == table) {
                 dropped.into_iter().for_each(|id| _ = stream.events.send(Event::Dropped(id)));
                 stream.is_unsure.send_replace(dropped.is_none());
             }
-            if was_known {
-                shared.unread_columns.lock().remove(&table);
-                shared.tables.refresh(&table).await.ok()?;
+            // In case it is cut off next.
+            if shared.tables.cached(&table).is_some() {
+                _ = shared.tables.refresh(&table).await;
             }
-            Some(())
         }
     }
+    Some(())
 }
 
 impl Streams {
-    /// Has every box look the table up again. One that misses this learns of the change from its next file.
+    /// Returns once no box that can reach the log goes by what it knew of the table before.
     pub async fn tell_of_change(&self, table: &str, dropped: Option<TableId>) {
         let (link, news) = (&self.0.ingester.link, cbor::encode(&News::Changed { table: table.to_owned(), dropped }));
-        let boxes = Vec::from_iter(link.grid().nodes().filter(|&id| link.is_up(id)));
-        _ = timeout(ANSWER_WAIT_MAX, link.multicall(&boxes, NEWS, Class::Control, news).count()).await;
+        let (grid, leases_end) = (link.grid(), Instant::now() + LEASE);
+        let answers =
+            link.multicall(&Vec::from_iter(grid.nodes().filter(|&id| link.is_up(id))), NEWS, Class::Control, news);
+        let heard = answers.filter(|(_, answer)| std::future::ready(answer.is_ok()));
+        if heard.take_until(sleep_until(leases_end)).count().await < grid.members.len() {
+            sleep_until(leases_end).await;
+        }
     }
 }
 
@@ -93,8 +108,9 @@ impl Stream {
             while !boxes.is_empty() && changes.has_changed().is_ok_and(|has_changed| !has_changed) {
                 let up = Vec::from_iter(boxes.iter().copied().filter(|&id| link.is_up(id)));
                 let answers = link.multicall(&up, NEWS, Class::Control, news.clone());
-                let has_heard =
-                    |answer: Result<Bytes, _>| answer.is_ok_and(|it| cbor::decode(&it).is_ok_and(|it: bool| it));
+                let has_heard = |answer: std::result::Result<Bytes, _>| {
+                    answer.is_ok_and(|it| cbor::decode(&it).is_ok_and(|it: bool| it))
+                };
                 let heard = answers.filter_map(async |(id, answer)| has_heard(answer).then_some(id));
                 let heard: Vec<_> = heard.take_until(sleep(ANSWER_WAIT_MAX.mul_f64(link.slowness()))).collect().await;
                 boxes.retain(|id| !heard.contains(id));
@@ -105,27 +121,81 @@ impl Stream {
         }
     }
 
-    /// After a restart, or an operator's command.
+    /// A box that holds no rows may have had writes under way, and is waited for that long.
+    pub async fn release_the_silent(&self) -> Infallible {
+        let (own, mut lagging) = (self.shared.ingester.link.id(), self.lagging.subscribe());
+        loop {
+            let others = lagging.wait_for(|(boxes, _)| boxes.iter().any(|&it| it != own)).await.map(|it| it.0.clone());
+            let wait = sleep(WRITES_WAIT);
+            // The log does not let go of a box that has said anything since this position.
+            let (known, ()) = futures::join!(self.shared.tables.refresh(&self.table), wait);
+            let others = Vec::from_iter(others.unwrap_or_default().into_iter().filter(|&it| it != own));
+            if async { self.release(&*known?, &others).await }.await.is_ok() {
+                _ = lagging.changed().await;
+            }
+        }
+    }
+
+    async fn release(&self, known: &crate::tables::Known, boxes: &[NodeId]) -> Result<()> {
+        let Some(stream) = self.look_up().await? else { return Ok(()) };
+        let is_meant = |id: &NodeId| boxes.contains(id) && !stream.holders[id].has_rows;
+        for via in stream.lagging(known.info.window_s).into_iter().filter(is_meant) {
+            let (source, seen) = (self.source.clone(), known.position);
+            let marks = stream.holders[&via].mark.into_iter().fold(Marks::default(), Marks::with);
+            let word =
+                Word { marks, has_lost_rows: false, ..self.word(known, Hold::Nothing { seen }, i64::MIN).await? };
+            self.shared.ingester.take_in(&self.table, Intake::Stream { source, via, word, seen }).await?;
+        }
+        Ok(())
+    }
+
+    /// The box may say that it has come as far as another, once it has taken what its collector had been sent by then.
+    pub async fn follow_other_boxes(&self) -> Infallible {
+        let mut passed = self.passed_elsewhere.subscribe();
+        loop {
+            let unix_ms = *passed.borrow_and_update();
+            if unix_ms > i64::MIN {
+                self.until_collected().await;
+                _ = self.events.send(Event::Passed(unix_ms));
+            }
+            _ = passed.changed().await;
+        }
+    }
+
+    /// What the log knows of the stream.
+    pub async fn look_up(&self) -> Result<Option<input::Stream>> {
+        let catalog = &self.shared.ingester.catalog;
+        let stream = catalog.stream(self.table.clone(), self.source.clone(), catalog.deadline()).await?;
+        self.logged_unix_ms
+            .store(stream.as_ref().and_then(|it| it.passed_unix_ms).unwrap_or(i64::MIN), Ordering::Relaxed);
+        Ok(stream)
+    }
+
+    /// After a restart, or an operator's command, which a box misses while it is cut off.
     pub async fn ask_when_unsure(&self) -> Infallible {
         let (ingester, mut is_unsure) = (&self.shared.ingester, self.is_unsure.subscribe());
         loop {
-            _ = is_unsure.wait_for(|&it| it).await;
+            tokio::select! { biased;
+                () = async { _ = is_unsure.wait_for(|&it| it).await } => {}
+                () = ingester.live.until_adrift() => sleep(ANSWER_WAIT_MAX).await,
+            }
             self.is_unsure.send_replace(false);
-            let (known, stream) = loop {
-                let stream =
-                    ingester.catalog.stream(self.table.clone(), self.source.clone(), ingester.catalog.deadline());
-                match futures::join!(self.shared.tables.refresh(&self.table), stream) {
-                    (Ok(known), Ok(stream)) => break (known, stream),
+            let (own, table) = (ingester.link.id(), self.known.borrow().table.created_at);
+            let event = loop {
+                match futures::join!(self.shared.tables.refresh(&self.table), self.look_up()) {
+                    (Err(Error::Refused(Refusal::NoTable(_))), _) => break Event::FoundDropped(table),
+                    (Ok(known), _) if known.table.created_at != table => break Event::FoundDropped(table),
+                    (Ok(known), Ok(Some(stream))) if stream.holders.contains_key(&own) => {
+                        let passed =
+                            stream.passed_unix_ms.filter(|_| stream.lagging(known.info.window_s).contains(&own));
+                        passed.into_iter().for_each(|unix_ms| _ = self.passed_elsewhere.send_replace(unix_ms));
+                        break Event::Defined(known);
+                    }
+                    (Ok(_), Ok(_)) => break Event::Disowned,
                     _ => sleep(RETRY_DELAY_MAX / 6).await,
                 }
             };
-            let own = ingester.link.id();
-            let event = match stream.filter(|it| it.holders.contains_key(&own)) {
-                Some(it) if it.lagging(known.info.window_s).contains(&own) => it.passed_unix_ms.map(Event::Passed),
-                Some(_) => None,
-                None => Some(Event::Disowned),
-            };
-            event.into_iter().for_each(|event| _ = self.events.send(event));
+            _ = self.events.send(event);
         }
     }
 }

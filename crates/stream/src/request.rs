@@ -4,23 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 use xorcast_catalog::Refusal;
 use xorcast_ingest::{self as ingest, plausible_windows};
 use xorcast_model::Digest;
 use xorcast_model::engine::EngineError;
-use xorcast_model::writes::{Refusals, Sighting, Write, WriteFormat, Written};
+use xorcast_model::writes::{Refusals, Write, WriteFormat, Written};
 
-use crate::outbox::Waiter;
-use crate::stream::{Arrival, Event};
 use crate::tables::Known;
-use crate::{MEMORY_BYTES, Streams, check_takes_writes};
+use crate::{Streams, check_takes_writes};
 
 /// A larger body is read as heavy work, which may queue behind a job's.
 const BRIEF_BYTES_MAX: usize = 2 << 20;
-/// What a write takes besides its rows.
-const WRITE_BYTES: usize = 1 << 10;
 
 /// When a write is answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -128,19 +123,24 @@ impl Streams {
         judge: impl Fn(&Known, &Written) -> ingest::Result<()>,
     ) -> Result<Taken> {
         let (shared, mut answers) = (&self.0, Vec::new());
-        let (deadline, now_unix_ms) = (shared.ingester.catalog.deadline(), shared.ingester.host.grid_unix_ms().await?);
+        let (deadline, agreed) = (shared.ingester.catalog.deadline(), shared.ingester.host.grid_unix_ms().await);
+        let now_unix_ms = agreed.clone().unwrap_or_else(|_| shared.ingester.host.unix_ms());
         // A source's writes keep their order, or a small one could pass the close in front of a large one.
         let turn =
             shared.turns[usize::from(Digest::of(request.source.as_bytes()).0[0]) % shared.turns.len()].lock().await;
         for (known, format) in parts {
             let written = self.read(&known, format, request, now_unix_ms).await?;
+            // A box that has started on an island has only its own clock, and refuses no row for good by that.
+            if written.strays.rows > 0 {
+                agreed.clone()?;
+            }
             judge(&known, &written)?;
             taken.rows += written.sightings.len() as u64;
             [&written.bad, &written.strays].into_iter().for_each(|rows| taken.refused.join(rows.clone()));
             shared.note_unread(&known.table.name, &written.unread_columns);
             taken.unread_columns.extend(written.unread_columns.iter().cloned());
             if !written.sightings.is_empty() {
-                answers.push(self.hand_over(known, written, request).await?);
+                answers.push(shared.admit(known, written, request).await?);
             }
         }
         drop(turn);
@@ -157,26 +157,6 @@ impl Streams {
         let write =
             Write { format, body: request.body.clone(), plausible, folder: self.0.ingester.scratch.folder().into() };
         Ok(self.compute(request, move || engine.read_write(&definition, &write)).await?)
-    }
-
-    async fn hand_over(
-        &self,
-        known: Arc<Known>,
-        written: Written,
-        request: &Request,
-    ) -> ingest::Result<oneshot::Receiver<ingest::Result<()>>> {
-        let (shared, ack) = (&self.0, request.ack);
-        if ack == Ack::Box {
-            shared.journal.check_room(written.rows.len() as u64).await?;
-        } else if let Some(error) = shared.trouble(&known.table.name, &request.source) {
-            return Err(ingest::Error::unavailable(error));
-        }
-        let bytes = WRITE_BYTES + written.rows.len() + written.sightings.len() * size_of::<Sighting>();
-        let charge = shared.memory.clone().try_acquire_many_owned(bytes.min(MEMORY_BYTES) as u32);
-        let _charge = charge.map_err(|_| ingest::Error::unavailable("this box has too many writes under way"))?;
-        let (reply, answer) = oneshot::channel();
-        let arrival = Arrival { known: known.clone(), written, ack, waiter: Waiter { reply, _charge } };
-        shared.send(known, &request.source, Event::Write(arrival)).map(|()| answer)
     }
 
     async fn compute<T: Send + 'static>(&self, request: &Request, work: impl FnOnce() -> T + Send + 'static) -> T {

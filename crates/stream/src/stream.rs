@@ -3,13 +3,14 @@
 use std::sync::atomic::AtomicI64;
 use std::sync::{Arc, Weak};
 
-use tokio::sync::{mpsc, watch};
+use futures::future::OptionFuture;
+use tokio::sync::{mpsc, oneshot, watch};
 use xorcast_catalog::input::Marks;
 use xorcast_catalog::{Source, TableId};
 use xorcast_model::NodeId;
 use xorcast_model::writes::Written;
 
-use crate::custody::Custody;
+use crate::custody::DiskCheck;
 use crate::desk::{Desk, Ending};
 use crate::journal::{Head, Page};
 use crate::outbox::{Outbox, Waiter};
@@ -25,7 +26,17 @@ pub(crate) struct Stream {
     pub lead_ms: AtomicI64,
     /// Those that are synced.
     pub marks: parking_lot::Mutex<Marks>,
-    pub custody: tokio::sync::Mutex<Custody>,
+    /// As it is on the disk. Its lock is held while it is saved.
+    pub head: tokio::sync::Mutex<Option<Head>>,
+    pub disk: watch::Sender<DiskCheck>,
+    /// What its latest rows were read by. They are never listed in another table of that name.
+    pub known: watch::Sender<Arc<Known>>,
+    /// How far the source has come through another box, when the log waits for this one's word.
+    pub passed_elsewhere: watch::Sender<i64>,
+    /// How far the source had come when the log was last asked, and how far this box has said. Windows that were due by
+    /// either may have their receipts.
+    pub logged_unix_ms: AtomicI64,
+    pub said_unix_ms: AtomicI64,
     /// The other boxes that should be told how far the source has come, and that time.
     pub lagging: watch::Sender<(Vec<NodeId>, i64)>,
     /// Whether to ask the log what it knows of the stream.
@@ -41,6 +52,18 @@ pub(crate) enum Event {
     /// The log does not count on this box, as after an operator has stopped the source.
     Disowned,
     Dropped(TableId),
+    /// The box did not hear of that in time, so some of its rows may be meant for a new table of that name.
+    FoundDropped(TableId),
+    /// The log has this definition, which the box must still know if it restarts on an island.
+    Defined(Arc<Known>),
+    Wake,
+    /// The log should hear how far the box has come.
+    Speak,
+    /// `done` is dropped once all that came before is listed and, if it `lets_go`, the log no longer counts on this box.
+    HandOver {
+        lets_go: bool,
+        done: oneshot::Sender<()>,
+    },
 }
 
 pub(crate) struct Arrival {
@@ -62,7 +85,13 @@ impl Stream {
             outbox: Outbox::default(),
             lead_ms: AtomicI64::new(0),
             marks: Default::default(),
-            custody: Default::default(),
+            head: Default::default(),
+            disk: watch::Sender::default(),
+            known: watch::Sender::new(known.clone()),
+            passed_elsewhere: watch::Sender::new(i64::MIN),
+            // Until the log has been asked.
+            logged_unix_ms: AtomicI64::new(i64::MAX),
+            said_unix_ms: AtomicI64::new(i64::MIN),
             lagging: watch::Sender::default(),
             is_unsure: watch::Sender::new(kept.is_some()),
             events,
@@ -78,6 +107,8 @@ impl Stream {
         kept: Option<(Head, Vec<Page>)>,
     ) {
         let mut desk = Desk::new(&self, known, inbox);
+        let check = OptionFuture::from(kept.as_ref().map(|(head, _)| self.check_disk(head.clone())));
+        let mut check = std::pin::pin!(futures::FutureExt::then(check, |_| std::future::pending()));
         if let Some((head, pages)) = kept {
             desk.resume(head, pages).await;
         }
@@ -85,15 +116,18 @@ impl Stream {
             let ending = tokio::select! { biased;
                 ending = desk.work() => ending,
                 never = self.carry() => match never {},
+                never = &mut check => never,
+                never = self.follow_other_boxes() => match never {},
+                never = self.release_the_silent() => match never {},
                 never = self.tell_laggards() => match never {},
                 never = self.ask_when_unsure() => match never {},
             };
-            if ending == Ending::Dropped {
-                desk.discard().await;
+            if ending != Ending::Released {
+                desk.discard(ending == Ending::FoundDropped).await;
             }
             // Events are sent under this lock.
             let mut streams = self.shared.streams.lock();
-            if desk.inbox.is_empty() {
+            if desk.has_no_events() {
                 streams.remove(&(self.table.clone(), self.source.name.clone()));
                 return;
             }

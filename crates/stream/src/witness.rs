@@ -1,4 +1,6 @@
-//! Neighbours remember a box's latest marks, in memory. The log hears of those only with the next file, up to a minute later.
+//! Other boxes remember a box's latest marks. The log hears of those only with the next file, up to a minute later.
+
+mod memory;
 
 use std::collections::BTreeMap;
 use std::future::ready;
@@ -6,77 +8,91 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use parking_lot::Mutex;
-use tokio::time::sleep;
-use xorcast_catalog::input::{Mark, Marks};
-use xorcast_ingest::Result;
+use futures::stream::SelectAll;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::input::Mark;
 use xorcast_model::{NodeId, cbor};
 use xorcast_net::{Class, Link, Service};
+use xorcast_store::Disk;
 
-use crate::{STREAMS_MAX, Shared};
+use self::memory::{Memory, Witnessed};
+use crate::Shared;
 
 const TELL: Service = Service(122);
 const ASK: Service = Service(123);
 const WITNESSES: usize = 2;
-/// A write is answered without a witness after this, as on a box that is cut off.
+/// For a box whose own segment has none that answers.
+const FAR_WITNESSES: usize = 4;
+/// After this, twice as many more are told.
 const TELL_WAIT_MAX: Duration = Duration::from_millis(500);
 const ASK_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// One box's, by the mark with which each stream began.
-pub(crate) type Witnessed = BTreeMap<Mark, Marks>;
-
-pub(crate) fn serve(link: &Link) {
-    let told = Arc::new(Mutex::new(BTreeMap::<NodeId, Witnessed>::new()));
-    let asked = told.clone();
-    link.serve(TELL, move |from, request| {
-        if let Ok((began, mark)) = cbor::decode::<(Mark, Mark)>(&request) {
-            let mut all = told.lock();
-            let streams = all.entry(from).or_default();
-            let marks = streams.remove(&began).unwrap_or_default().with(mark);
-            if streams.len() >= STREAMS_MAX {
-                let stalest = streams.iter().min_by_key(|(_, marks)| marks.last().map(|it| it.serial)).map(|it| *it.0);
-                stalest.map(|it| streams.remove(&it));
-            }
-            streams.insert(began, marks);
-        }
-        ready(Default::default())
-    });
-    link.serve(ASK, move |from, _| ready(cbor::encode(&asked.lock().get(&from).cloned().unwrap_or_default())));
+/// What other boxes have said of this one's earlier runs.
+#[derive(Default)]
+pub(crate) struct Testimony {
+    pub by_box: BTreeMap<NodeId, Witnessed>,
+    asked_at: Option<Instant>,
 }
 
-/// The other boxes of its segment, from the next one on.
-fn neighbours(link: &Link) -> Vec<NodeId> {
+pub(crate) async fn serve(link: &Link, disk: Arc<dyn Disk>) -> std::io::Result<()> {
+    let told = Arc::new(Memory::open(disk).await?);
+    let asked = told.clone();
+    // An empty answer says that the mark is kept.
+    link.serve(TELL, move |from, request| {
+        let memory = told.clone();
+        async move {
+            match cbor::decode::<(Mark, Mark)>(&request) {
+                Ok((began, mark)) if memory.keep((from, began, mark)).await.is_ok() => Default::default(),
+                _ => cbor::encode(&false),
+            }
+        }
+    });
+    link.serve(ASK, move |from, _| ready(cbor::encode(&asked.of(from))));
+    Ok(())
+}
+
+/// Of those that are up: the other boxes of its segment from the next one on, and then a few of other segments.
+fn candidates(link: &Link) -> Vec<NodeId> {
     let (grid, own) = (link.grid(), link.id());
-    let all = grid.segment_of(own).into_iter().flat_map(|segment| grid.nodes_on(segment));
-    let (later, earlier): (Vec<_>, Vec<_>) = all.filter(|&it| it != own).partition(|&it| it > own);
-    [later, earlier].concat()
+    let others = grid.nodes().filter(|&it| it > own).chain(grid.nodes().filter(|&it| it < own));
+    let (near, far): (Vec<_>, Vec<_>) = others.partition(|&it| grid.segment_of(it) == grid.segment_of(own));
+    near.into_iter().chain(far.into_iter().take(FAR_WITNESSES)).filter(|&it| link.is_up(it)).collect()
 }
 
 impl Shared {
-    /// Returns once a witness has the mark. The others hear it too, from the same multicast.
-    pub async fn tell_witnesses(&self, began: Mark, mark: Mark) {
-        let link = &self.ingester.link;
-        let witnesses = Vec::from_iter(neighbours(link).into_iter().filter(|&it| link.is_up(it)).take(WITNESSES));
-        let answers = link.multicall(&witnesses, TELL, Class::Control, cbor::encode(&(began, mark)));
-        answers.take_until(sleep(TELL_WAIT_MAX)).any(|(_, answer)| ready(answer.is_ok())).await;
+    /// Those that are told first.
+    pub fn witnesses(&self) -> Vec<NodeId> {
+        candidates(&self.ingester.link).into_iter().take(WITNESSES).collect()
     }
 
-    /// What the neighbours remember of this box's earlier runs. They are asked once, when the log has just been in reach.
-    pub async fn witnessed(&self) -> Result<&Witnessed> {
-        let ask = async || {
-            let (catalog, link) = (&self.ingester.catalog, &self.ingester.link);
-            catalog.position(catalog.deadline()).await?;
-            let answers = link.multicall(&neighbours(link), ASK, Class::Control, Default::default());
-            let answers: Vec<_> = answers.take_until(sleep(ASK_WAIT_MAX.mul_f64(link.slowness()))).collect().await;
-            let mut all = Witnessed::new();
-            for (began, marks) in
-                answers.iter().filter_map(|it| cbor::decode::<Witnessed>(it.1.as_ref().ok()?).ok()).flatten()
-            {
-                let known = all.entry(began).or_default();
-                *known = marks.iter().fold(std::mem::take(known), Marks::with);
+    /// Returns once a witness has the mark, or all have been tried, as on a box that is cut off.
+    pub async fn tell_witnesses(&self, began: Mark, mark: Mark) {
+        let (link, mut answers) = (&self.ingester.link, SelectAll::new());
+        let (mut untold, mut count) = (candidates(link), WITNESSES);
+        while !untold.is_empty() {
+            let next = Vec::from_iter(untold.drain(..count.min(untold.len())));
+            answers.push(Box::pin(link.multicall(&next, TELL, Class::Control, cbor::encode(&(began, mark)))));
+            let in_time = answers.by_ref().take_until(sleep(TELL_WAIT_MAX.mul_f64(link.slowness())));
+            if in_time.any(|(_, answer)| ready(answer.is_ok_and(|it| it.is_empty()))).await {
+                return;
             }
-            Ok(all)
-        };
-        self.witnessed.get_or_try_init(ask).await
+            count *= 2;
+        }
+    }
+
+    /// Asks those that have not answered since the start, unless another stream has just done so.
+    pub async fn testimony(&self) -> tokio::sync::MutexGuard<'_, Testimony> {
+        let (link, needed_at) = (&self.ingester.link, Instant::now());
+        let mut testimony = self.testimony.lock().await;
+        if testimony.asked_at < Some(needed_at) {
+            let unheard = Vec::from_iter(candidates(link).into_iter().filter(|it| !testimony.by_box.contains_key(it)));
+            let answers = link.multicall(&unheard, ASK, Class::Control, Default::default());
+            let answers: Vec<_> = answers.take_until(sleep(ASK_WAIT_MAX.mul_f64(link.slowness()))).collect().await;
+            testimony
+                .by_box
+                .extend(answers.into_iter().filter_map(|(id, it)| Some((id, cbor::decode(&it.ok()?).ok()?))));
+            testimony.asked_at = Some(Instant::now());
+        }
+        testimony
     }
 }

@@ -231,6 +231,7 @@ impl Options {
             give_up_after_s: self.give_up_after_s,
             bad_rows_ppm: self.bad_rows_ppm,
             survives_segment: self.survives_segment,
+            sighting_lag_ms: self.interval_end_s.map_or(0, |seconds| i64::from(seconds) * 1000 - 1),
         }
     }
 

@@ -29,3 +29,41 @@ fn a_file_that_a_load_has_twice_counts_once() {
     let state = after([load(vec![spooled("@load", 1, &[WINDOW]); 2])]);
     assert_eq!(rows(&state), [5]);
 }
+
+/// As a box lists it: in entries of a few windows each, the newest first.
+fn in_entries(file: &Delivery, parts_per_entry: usize) -> Vec<Delivery> {
+    let (mut listed_from, blank) = (None, Delivery { parts: Vec::new(), ..file.clone() });
+    let entry = |parts: &[(xorcast_model::Window, File)]| Delivery {
+        parts: parts.to_vec(),
+        listed_from: listed_from.replace(parts[0].0),
+        is_complete: parts[0].0 == file.parts[0].0,
+        ..blank.clone()
+    };
+    file.parts.rchunks(parts_per_entry).map(entry).collect()
+}
+
+/// This thread's, which a busy machine does not stretch.
+fn cpu_ns() -> u64 {
+    std::fs::read_to_string("/proc/thread-self/schedstat").unwrap().split(' ').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_year_in_one_file_costs_about_as_much_as_in_many() {
+    let cost = |windows_per_file: usize| {
+        let file = |(id, windows)| {
+            let mut entries = in_entries(&spooled("@load", id, windows), 256);
+            for entry in &mut entries {
+                let shared = object(entry.parts[0].0.start_unix_s as u64);
+                entry.parts.iter_mut().for_each(|(_, part)| part.objects = vec![shared.clone()]);
+            }
+            entries
+        };
+        let year = Vec::from_iter((0..35_040).map(nth));
+        let command = load((1..).zip(year.chunks(windows_per_file)).flat_map(file).collect());
+        let began_ns = cpu_ns();
+        assert!(after([command]).wholeness(TABLE, WINDOW, true).is_whole());
+        cpu_ns() - began_ns
+    };
+    let (one, many) = (cost(35_040), cost(256));
+    assert!(one < 5 * many, "{one} ns against {many}");
+}

@@ -19,6 +19,12 @@ pub struct SetRetention {
     pub retention_s: u64,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HandOver {
+    pub node: String,
+}
+
 /// One source of a table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Feed {

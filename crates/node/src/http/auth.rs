@@ -12,7 +12,7 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::Api;
+use super::{Api, Gate};
 use crate::{Error, ErrorKind, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,11 +83,15 @@ fn only_for(what: &str, own: &str) -> Error {
 
 /// The tokens that a box accepts. They can be replaced while it serves.
 #[derive(Clone)]
-pub struct Tokens(watch::Sender<Vec<TokenDigest>>);
+pub struct Tokens(watch::Sender<Vec<TokenDigest>>, Gate);
 
 impl Tokens {
     pub fn new(tokens: &[TokenDigest]) -> Self {
-        Self(watch::Sender::new(tokens.into()))
+        Self(watch::Sender::new(tokens.into()), Gate::default())
+    }
+
+    pub fn gate(&self) -> &Gate {
+        &self.1
     }
 
     pub fn replace(&self, tokens: &[TokenDigest]) {
@@ -96,6 +100,7 @@ impl Tokens {
 
     /// The holder of `token`, if it has at least this role.
     pub fn admit(&self, token: &str, role: Role) -> Result<TokenDigest> {
+        self.gate().check_is_in_touch()?;
         // The time that digests take to compare says nothing about a token.
         let digest = sha256(token.trim());
         let known = self.0.borrow().iter().find(|known| known.sha256 == digest).cloned();

@@ -20,6 +20,7 @@ pub(super) fn add_to(routes: &mut Routes) {
     routes.post("/v1/table/retention", Role::Admin, set_retention, "Sets how long a table's input is kept");
     routes.post("/v1/table/start-feeding", Role::Admin, start_feeding, "Has results wait for a new source");
     routes.post("/v1/table/stop-feeding", Role::Admin, stop_feeding, "Lets results be final without a source");
+    routes.post("/v1/hand-over", Role::Admin, hand_over, "Has a box that is to leave hand on its streams' rows");
     routes.post("/v1/table/declare-lost", Role::Admin, declare_lost, "Stands in for a source's receipts");
     routes.post("/v1/table/dismiss", Role::Admin, dismiss_refusals, "Lets a window be final without its refused files");
     routes.post("/v1/table/write-off", Role::Admin, write_off, "Gives up the files that were lost with a segment");
@@ -73,6 +74,10 @@ async fn stop_feeding(
     Payload(request): Payload<api::StopFeeding>,
 ) -> Result<Json<()>> {
     api.node.stop_feeding(&caller.0, request).await.map(Json)
+}
+
+async fn hand_over(State(api): State<Api>, Payload(request): Payload<api::HandOver>) -> Result<Json<()>> {
+    api.node.hand_over(request).await.map(Json)
 }
 
 async fn declare_lost(

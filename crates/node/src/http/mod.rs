@@ -15,6 +15,7 @@ mod queries;
 mod routes;
 mod schedules;
 mod socket;
+mod trust;
 mod upgrade;
 mod writes;
 
@@ -43,6 +44,7 @@ pub use self::inbox::INBOX_FOLDER;
 use self::inbox::Inbox;
 use self::routes::Routes;
 pub use self::socket::{Lobby, tune};
+pub use self::trust::{Gate, Trust};
 use crate::{Delivery, Error, ErrorKind, Node, Result, api};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);

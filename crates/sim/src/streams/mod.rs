@@ -2,6 +2,8 @@
 //! no window may be final without a row that came within its lateness.
 
 mod sender;
+#[cfg(test)]
+mod stories;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -111,7 +111,7 @@ impl<'a> Intake<'a> {
             )));
         }
         let times = batch.column(self.time_column).as_primitive::<TimestampMicrosecondType>();
-        let lag_ms = self.table.options.interval_end_s.map_or(0, |seconds| i64::from(seconds) * 1000 - 1);
+        let lag_ms = self.table.options.intake_rules().sighting_lag_ms;
         let mut is_kept = Vec::with_capacity(batch.num_rows());
         for (row, (time_us, meter)) in times.iter().zip(meters(self.table, batch)?).enumerate() {
             let window_of = |time_us: i64| Window::containing(time_us.div_euclid(SECOND_US), self.table.window_s());

@@ -10,9 +10,10 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use axum::serve::ListenerExt;
 use clap::Args;
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 use xorcast_model::engine::Resources;
 use xorcast_model::{Cpu, MemoryBudget, Scratch, SegmentId, vital};
@@ -162,8 +163,15 @@ async fn run_node(args: NodeArgs) -> Result<()> {
             }
         }
     };
+    let told_to_stop = async {
+        signal(SignalKind::terminate())?.recv().await;
+        let kept = data_dir.join("streams");
+        ensure!(node.streams().close().await, "{} has rows that the grid could not be given: keep it", kept.display());
+        Ok(())
+    };
     tokio::select! {
         stopped = serve => stopped,
+        stopped = told_to_stop => stopped,
         reason = node.catalog.misfit() => {
             node.shut_down();
             Err(bad_input(reason))

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 use xorcast_node::Policy;
-use xorcast_node::api::{Feed, Status, Table};
+use xorcast_node::api::{Feed, HandOver, Status, Table};
 use xorcast_node::monitor::Redundancy;
 
 use super::Authority;
@@ -39,7 +39,8 @@ pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Resul
         let feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &table)]).await?;
         ensure!(
             feeds.iter().all(|feed| feed.node != name),
-            "{name} feeds {table}: let its spool run empty, remove that folder, and run `table stop-feeding`"
+            "{name} feeds {table}: let its spool run empty, remove that folder, and run `table stop-feeding`. \
+             For a stream, have its sender write to another box"
         );
     }
     let Ok(found) = timeout(LEADER_WAIT_MAX, survey(dir)).await else {
@@ -52,6 +53,7 @@ pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Resul
     );
     ensure!(voters_away == 0, "{voters_away} voters are away: bring them back, or wait until they are replaced");
     check_running_s(&client, dir, config).await?;
+    client.post::<()>("/v1/hand-over", &HandOver { node: name.to_owned() }).await?;
     // Its disk may outlive it.
     authority.add_link_key();
     authority.issuer = authority.issuer.successor(*address.ip())?;

@@ -1,5 +1,7 @@
 //! A real box's side: it keeps the newest roster that it has seen, obeys it, and passes it on.
 
+mod checking;
+
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -23,9 +25,10 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::NodeId;
-use xorcast_node::http::Tokens;
-use xorcast_node::{Error, LogIdentity, Node};
+use xorcast_node::http::{Gate, Tokens};
+use xorcast_node::{LogIdentity, Node};
 
+use self::checking::Checker;
 use super::connections::serve_http;
 use super::peers::{Peers, ROSTER_PATH};
 use super::roster::{Contents, Roster, Secret};
@@ -42,9 +45,6 @@ const START_WAIT_MAX: Duration = Duration::from_secs(2);
 const LONELY_INTERVAL: Duration = Duration::from_secs(1);
 const PEERS_WHEN_LONELY: usize = 3;
 const USUAL_INTERVAL: Duration = Duration::from_secs(30);
-/// After a power cut every box asks the leader. So about this many do in each turn.
-const BOXES_PER_TURN: usize = 16;
-const TURN: Duration = Duration::from_millis(300);
 
 /// The one file that a real box needs. It stays valid through every change of keys, until the box leaves the grid.
 #[derive(Serialize, Deserialize)]
@@ -167,9 +167,12 @@ impl Member {
         let mut rosters = self.roster.subscribe();
         let listener = TlsListener::new(tcp, &self.contents()?.identity)?;
         let (identity, shared) = (listener.identity(), listener.identity());
+        let checker = Checker::start(self.clone(), node.clone());
+        let judge = checker.clone();
+        tokens.gate().judge_by(move || judge.trust());
         serve_postgres(Some(Box::new(move || shared.acceptor())));
         let routes = Router::new().route(ROSTER_PATH, get(give).put(take)).with_state(self.clone());
-        let api = api.layer(from_fn_with_state((self.clone(), node.clone()), refuse_until_in_touch));
+        let api = api.layer(from_fn_with_state(tokens.gate().clone(), pass_gate));
         let (changes, to_note) = watch::channel(Vec::new());
         let started_with = settings_of(&self.contents()?.config)?;
         let follow = async {
@@ -193,7 +196,6 @@ impl Member {
                 tokio::select! {
                     _ = rosters.changed() => {}
                     never = self.keep_up(&node, &contents.config) => never,
-                    never = self.catch_up(&node, &contents.config) => never,
                     () = until(starts_again) => return Err(StartAgain.into()),
                 }
             }
@@ -201,6 +203,7 @@ impl Member {
         tokio::select! {
             never = serve_http(listener, api.merge(routes)) => never,
             stopped = follow => stopped,
+            never = checker.run() => never,
             () = node.note_changes(AUDIT_TOPIC, to_note) => Ok(()),
         }
     }
@@ -222,27 +225,6 @@ impl Member {
         }
     }
 
-    async fn catch_up(&self, node: &Node, config: &Config) -> ! {
-        let mut leaders = node.catalog.leader();
-        while !self.has_caught_up.load(Ordering::Relaxed) {
-            let leader = leaders.wait_for(Option::is_some).await.ok().and_then(|leader| *leader);
-            sleep(TURN * rand::random_range(0..=config.network.boxes.len() / BOXES_PER_TURN) as u32).await;
-            // A box can come to lead before it has asked anyone. Then the voters that chose it know best.
-            let mut asked = Vec::from_iter(leader);
-            if leader == Some(self.file.id) {
-                asked = Vec::from_iter(node.catalog.status().voters);
-            }
-            let others = config.network.boxes.iter().filter(|it| it.id != self.file.id && asked.contains(&it.id));
-            let answers = join_all(others.map(|it| self.ask(config.api_address(&it.name)))).await;
-            if answers.contains(&true) || asked == [self.file.id] {
-                self.has_caught_up.store(true, Ordering::Relaxed);
-            } else {
-                sleep(LONELY_INTERVAL).await;
-            }
-        }
-        std::future::pending().await
-    }
-
     async fn ask_around(&self, config: &Config, count: usize) {
         let others = config.network.boxes.iter().filter(|it| it.id != self.file.id);
         let chosen = others.choose_multiple(&mut rand::rng(), count);
@@ -253,6 +235,16 @@ impl Member {
     async fn ask(&self, address: SocketAddr) -> bool {
         let serial = self.roster.borrow().serial();
         let Ok(newer) = self.peers.fetch(address, serial).await else { return false };
+        self.take_answer(newer).await
+    }
+
+    /// The roster in force, once that is the newest that it has.
+    async fn until_obeyed(&self) -> Result<Arc<Roster>> {
+        let (serial, mut obeyed) = (self.roster.borrow().serial(), self.obeyed.subscribe());
+        Ok(obeyed.wait_for(|roster| roster.serial() >= serial).await.context("the box is stopping")?.clone())
+    }
+
+    async fn take_answer(&self, newer: Option<Roster>) -> bool {
         if let Some(newer) = newer.as_ref().filter(|_| !self.has_caught_up.load(Ordering::Relaxed)) {
             *self.missed_settings.lock() = self.file.open(newer).and_then(|it| settings_of(&it.config)).ok();
         }
@@ -296,17 +288,12 @@ fn settings_of(config: &Config) -> Result<String> {
 }
 
 /// A box that starts from an old image may have left the grid since, or hold tokens that have been withdrawn.
-async fn refuse_until_in_touch(
-    State((member, node)): State<(Arc<Member>, Node)>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let is_heard = |other| other != member.file.id && node.link.incarnation(other).is_some();
-    let is_in_touch = member.is_in_touch.load(Ordering::Relaxed) || node.link.grid().nodes().any(is_heard);
-    if is_in_touch || request.uri().path() == "/health" {
-        return next.run(request).await;
+async fn pass_gate(State(gate): State<Gate>, request: Request, next: Next) -> xorcast_node::Result<Response> {
+    if request.uri().path() == "/health" {
+        return Ok(next.run(request).await);
     }
-    Error::unavailable("it has reached no other box since it started, so its keys may be out of date").into_response()
+    gate.check_is_in_touch()?;
+    gate.pass(next.run(request)).await
 }
 
 async fn give(State(member): State<Arc<Member>>, Query(After { after }): Query<After>) -> Response {
@@ -322,9 +309,7 @@ async fn give(State(member): State<Arc<Member>>, Query(After { after }): Query<A
 async fn take(State(member): State<Arc<Member>>, bytes: Bytes) -> Response {
     let receipt = async {
         member.offer(bytes).await?;
-        let (serial, mut obeyed) = (member.roster.borrow().serial(), member.obeyed.subscribe());
-        let roster = obeyed.wait_for(|roster| roster.serial() >= serial).await.context("the box is stopping")?;
-        anyhow::Ok(member.file.secret.receipt(&roster))
+        anyhow::Ok(member.file.secret.receipt(&*member.until_obeyed().await?))
     };
     receipt.await.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string())).into_response()
 }

@@ -1,7 +1,9 @@
 //! A grid of real boxes, with UDP, TLS and a file of credentials each, on addresses of the loopback network.
 
 mod changes;
+mod returns;
 mod settings;
+mod streams;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

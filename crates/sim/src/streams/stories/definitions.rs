@@ -1,0 +1,63 @@
+//! Tables change while a box is away.
+
+use super::*;
+
+#[test]
+fn a_box_that_missed_an_alter_reads_later_writes_by_the_new_definition() {
+    for ack in [Ack::Grid, Ack::Box] {
+        play(async |story| {
+            story.write(HOLDER, ack, [0]).await;
+            wait(2).await;
+            story.strike(Fault::Cut, &[HOLDER]);
+            wait(10).await;
+            story.ask(async |it| it.alter_table(WHO, format!("{TABLE} shift 100")).await).await;
+            story.relieve(Fault::Cut, &[HOLDER]).await;
+            story.write(HOLDER, ack, [1]).await;
+            wait(70).await;
+            assert_eq!(story.read(0).await.0, [(0, 0), (1, 0), (0, 101), (1, 101)].into());
+        });
+    }
+}
+
+#[test]
+fn held_rows_of_a_dropped_table_stay_out_of_its_successor() {
+    for fault in [Fault::Crash, Fault::Cut] {
+        play(async |story| {
+            story.hold_rows().await;
+            story.strike(fault, &[HOLDER]);
+            wait(10).await;
+            story.make_table_anew().await;
+            story.write(OTHER, Ack::Grid, [50]).await;
+            story.relieve(fault, &[HOLDER]).await;
+            wait(70).await;
+            assert_eq!(story.first_window().await.0, 1);
+        });
+    }
+}
+
+#[test]
+fn a_row_for_a_new_table_does_not_go_with_the_old_one() {
+    play(async |story| {
+        story.hold_rows().await;
+        story.strike(Fault::Pause, &[HOLDER]);
+        story.make_table_anew().await;
+        relieve(story.0, Fault::Pause, &[HOLDER]).await;
+        story.write(HOLDER, Ack::Box, [50]).await;
+        story.write(OTHER, Ack::Grid, [51]).await;
+        wait(70).await;
+        assert_eq!(story.read(0).await.0, [(0, 50), (1, 50), (0, 51), (1, 51)].into());
+    });
+}
+
+#[test]
+fn a_box_that_restarts_while_it_is_cut_off_goes_on_taking_writes() {
+    play(async |story| {
+        story.hold_rows().await;
+        story.strike(Fault::Partition, &[HOLDER]);
+        story.strike(Fault::Crash, &[HOLDER]);
+        story.relieve(Fault::Crash, &[HOLDER]).await;
+        story.write(HOLDER, Ack::Box, 13..=900).await;
+        story.relieve(Fault::Partition, &[HOLDER]).await;
+        assert_eq!(story.first_window().await, (900, true));
+    });
+}

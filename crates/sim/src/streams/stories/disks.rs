@@ -1,0 +1,107 @@
+//! A holder's disk loses rows that it has answered for.
+
+use super::*;
+
+impl Story<'_> {
+    async fn assert_loss_is_noticed(&self) {
+        self.write(HOLDER, Ack::Box, 14..=900).await;
+        wait(10).await;
+        let (seconds, is_final) = self.first_window().await;
+        assert!(seconds < 900 && !is_final, "it has {seconds} s, and is final: {is_final}");
+    }
+
+    /// The holder answers for a row, and is then down, on a copy of its disk from before that.
+    async fn lose_a_row(&self) {
+        let copy = self.0.disks[&HOLDER].snapshot();
+        self.write(HOLDER, Ack::Box, [13]).await;
+        self.strike(Fault::Crash, &[HOLDER]);
+        self.0.disks[&HOLDER].roll_back(&copy);
+    }
+}
+
+#[test]
+fn a_page_that_is_gone_or_damaged_at_its_end_is_noticed_though_a_later_one_is_sound() {
+    for is_gone in [true, false] {
+        play(async |story| {
+            story.hold_rows().await;
+            story.strike(Fault::Partition, &[HOLDER]);
+            wait(70).await;
+            story.write(HOLDER, Ack::Box, [13]).await;
+            story.strike(Fault::Crash, &[HOLDER]);
+            let disk = &story.0.disks[&HOLDER];
+            let page = disk.files().into_iter().find(|it| it.name.starts_with("streams/")).unwrap();
+            match is_gone {
+                true => disk.mount().remove(&page.name).await.unwrap(),
+                false => assert!(disk.corrupt(&page.name, Some(page.bytes as usize - 1))),
+            }
+            story.relieve(Fault::Partition, &[HOLDER]).await;
+            story.relieve(Fault::Crash, &[HOLDER]).await;
+            story.assert_loss_is_noticed().await;
+        });
+    }
+}
+
+#[test]
+fn an_old_disk_is_noticed_after_a_power_cut() {
+    play(async |story| {
+        story.hold_rows().await;
+        story.lose_a_row().await;
+        let all = Vec::from_iter(story.0.scenario.grid.nodes());
+        story.strike(Fault::Crash, &all);
+        story.relieve(Fault::Crash, &all).await;
+        story.assert_loss_is_noticed().await;
+    });
+}
+
+#[test]
+fn an_old_disk_is_noticed_though_the_next_boxes_stall_or_the_box_is_alone_on_its_segment() {
+    for (grid, stalled) in [(Grid::uniform(1, 9), &[NodeId(4), NodeId(5)][..]), (Grid::uniform(7, 1), &[])] {
+        play_on(grid, "", async |story| {
+            story.hold_rows().await;
+            story.strike(Fault::Cut, stalled);
+            story.lose_a_row().await;
+            story.relieve(Fault::Crash, &[HOLDER]).await;
+            story.relieve(Fault::Cut, stalled).await;
+            story.assert_loss_is_noticed().await;
+        });
+    }
+}
+
+#[test]
+fn a_restarted_box_waits_for_its_witnesses() {
+    for loses_a_row in [true, false] {
+        play_on(Grid::uniform(3, 7), "", async |story| {
+            let witnesses = [NodeId(4), NodeId(5)];
+            story.hold_rows().await;
+            if loses_a_row {
+                story.lose_a_row().await;
+            } else {
+                story.write(HOLDER, Ack::Box, [13]).await;
+                story.strike(Fault::Crash, &[HOLDER]);
+            }
+            story.strike(Fault::Cut, &witnesses);
+            story.relieve(Fault::Crash, &[HOLDER]).await;
+            story.write(HOLDER, Ack::Box, 14..=900).await;
+            wait(10).await;
+            assert!(!story.first_window().await.1);
+            assert!(story.node(HOLDER).streams().errors()[TABLE].contains("n004 or n005"));
+            story.relieve(Fault::Cut, &witnesses).await;
+            assert_eq!(story.first_window().await, if loses_a_row { (899, false) } else { (900, true) });
+        });
+    }
+}
+
+#[test]
+fn rows_for_a_final_window_are_in_the_grid_before_their_answer() {
+    for id in [HOLDER, OTHER] {
+        play(async |story| {
+            story.write(HOLDER, Ack::Box, (0..=900).step_by(2)).await;
+            wait(5).await;
+            assert_eq!(story.first_window().await, (450, true));
+            story.write(id, Ack::Box, [1]).await;
+            story.write(id, Ack::Box, [3]).await;
+            story.strike(Fault::Wipe, &[id]);
+            assert_eq!(story.first_window().await, (452, true));
+        });
+    }
+}

@@ -1,0 +1,50 @@
+//! Whatever ends or copies a source first has its held rows handed on.
+
+use super::*;
+
+impl Story<'_> {
+    async fn stop_source(&self) {
+        let request = || api::StopFeeding { table: TABLE.into(), node: None, source: Some(SOURCE.into()) };
+        self.ask(async |it| it.stop_feeding(WHO, request()).await).await;
+    }
+
+    async fn is_owed(&self) -> bool {
+        self.ask(async |it| it.feeds(TABLE).await).await.iter().any(|it| !it.is_stopped)
+    }
+}
+
+#[test]
+fn a_stopped_source_has_all_its_rows_listed_and_stays_stopped_until_it_writes() {
+    play(async |story| {
+        story.hold_rows().await;
+        story.stop_source().await;
+        assert_eq!(story.first_window().await.0, 13);
+        wait(120).await;
+        assert!(!story.is_owed().await);
+        story.write(HOLDER, Ack::Box, [13]).await;
+        assert!(story.is_owed().await);
+    });
+}
+
+#[test]
+fn a_backup_has_the_rows_that_were_answered_before_it() {
+    play(async |story| {
+        story.hold_rows().await;
+        story.node(story.0.with_role(xorcast_catalog::Role::Leader)[0]).backup_snapshot(WHO).await.unwrap();
+        assert_eq!(story.first_window().await.0, 13);
+    });
+}
+
+#[test]
+fn a_withdrawn_batch_counts_when_it_is_sent_again() {
+    play(async |story| {
+        story.write(HOLDER, Ack::Grid, 0..10).await;
+        let window = Window { start_unix_s: FIRST_UNIX_S };
+        let (whom, file) = (xorcast_catalog::Whom::new(HOLDER, Some(SOURCE)), format!("{window}.rows"));
+        let withdrawal = xorcast_catalog::Intake::Withdraw { whom, window, file, by: Default::default() };
+        story.node(OTHER).ingester().take_in(TABLE, withdrawal).await.unwrap();
+        story.write(OTHER, Ack::Grid, 0..10).await;
+        story.write(OTHER, Ack::Grid, [10]).await;
+        assert_eq!(story.first_window().await.0, 11);
+    });
+}

@@ -1,0 +1,58 @@
+//! When a window becomes final.
+
+use super::*;
+
+#[test]
+fn rows_that_end_a_long_interval_do_not_close_their_own_window() {
+    play_on(Grid::uniform(1, 7), " interval 1800", async |story| {
+        for second in [-3_600, -1_800, 0] {
+            story.write(HOLDER, Ack::Box, [second]).await;
+        }
+        wait(70).await;
+        assert_eq!(story.first_window().await, (1, false));
+        story.write(HOLDER, Ack::Box, [1_800]).await;
+        wait(5).await;
+        assert_eq!(story.first_window().await, (1, true));
+    });
+}
+
+#[test]
+fn a_dead_box_that_held_no_rows_is_waited_for_ten_seconds_by_the_clock() {
+    play(async |story| {
+        story.write(HOLDER, Ack::Grid, 0..899).await;
+        story.strike(Fault::Crash, &[HOLDER]);
+        story.write(OTHER, Ack::Grid, 899..=900).await;
+        assert_eq!(story.first_window().await, (900, false));
+        wait(12).await;
+        assert_eq!(story.first_window().await, (900, true));
+    });
+}
+
+#[test]
+fn a_write_has_no_more_windows_than_a_load() {
+    play(async |story| {
+        story.ask(async |it| it.create_table(WHO, format!("fine 1{STREAM}0")).await).await;
+        let rows = Vec::from_iter((0..=40_000).map(|it| ((0, 0), Some(FIRST_UNIX_S - it))));
+        let request = Request { source: SOURCE.into(), ack: Ack::Box, body: timed_file(&rows).into() };
+        let answer = story.node(HOLDER).streams().write("fine", WriteFormat::File, request).await;
+        assert!(matches!(answer, Err(Error::TooLarge(_))), "{answer:?}");
+    });
+}
+
+#[test]
+fn a_box_does_not_speak_for_messages_that_still_lie_in_its_spool() {
+    play(async |story| {
+        let spool = tempfile::tempdir().unwrap();
+        let message = spool.path().join(format!(".streams/{TABLE}/{SOURCE}/1.json"));
+        std::fs::create_dir_all(message.with_file_name("")).unwrap();
+        std::fs::write(&message, "").unwrap();
+        story.node(HOLDER).streams().set_spool(spool.path());
+        story.hold_rows().await;
+        story.write(OTHER, Ack::Box, 13..=900).await;
+        wait(30).await;
+        assert!(!story.first_window().await.1);
+        std::fs::remove_file(message).unwrap();
+        wait(5).await;
+        assert_eq!(story.first_window().await, (900, true));
+    });
+}

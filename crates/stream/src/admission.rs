@@ -1,0 +1,53 @@
+//! From a write that has been read to its stream.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tokio::sync::oneshot;
+use xorcast_catalog::input::LOAD_PARTS_MAX;
+use xorcast_ingest::{self as ingest, Error::Unavailable};
+use xorcast_model::writes::{Sighting, Written};
+
+use crate::outbox::Waiter;
+use crate::stream::{Arrival, Event};
+use crate::tables::Known;
+use crate::{Ack, Error, MEMORY_BYTES, Request, Shared};
+
+/// What a write takes besides its rows.
+const WRITE_BYTES: usize = 1 << 10;
+
+impl Shared {
+    /// Gives where its answer will come.
+    pub async fn admit(
+        self: &Arc<Self>,
+        known: Arc<Known>,
+        written: Written,
+        &Request { ack, ref source, .. }: &Request,
+    ) -> Result<oneshot::Receiver<ingest::Result<()>>, Error> {
+        check_windows(&known, &written.sightings)?;
+        if ack == Ack::Box {
+            self.journal.check_room(written.rows.len() as u64).await.map_err(ingest::Error::from)?;
+        } else if let Some(error) = self.trouble(&known.table.name, source) {
+            return Err(ingest::Error::unavailable(error).into());
+        }
+        let bytes = WRITE_BYTES + written.rows.len() + written.sightings.len() * size_of::<Sighting>();
+        let charge = self.memory.clone().try_acquire_many_owned(bytes.min(MEMORY_BYTES) as u32);
+        let _charge = charge.map_err(|_| Unavailable("this box has too many writes under way".into()))?;
+        let (reply, answer) = oneshot::channel();
+        let arrival = Arrival { known: known.clone(), written, ack, waiter: Waiter { reply, _charge } };
+        self.send(known, source, Event::Write(arrival))?;
+        Ok(answer)
+    }
+}
+
+/// Each takes room in every voter.
+fn check_windows(known: &Known, sightings: &[Sighting]) -> Result<(), Error> {
+    let mut windows = BTreeSet::new();
+    for sighting in sightings {
+        windows.insert(sighting.unix_ms.div_euclid(i64::from(known.info.window_s) * 1000));
+        if windows.len() > LOAD_PARTS_MAX {
+            return Err(Error::TooLarge(format!("a write may have rows of {LOAD_PARTS_MAX} windows")));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,176 @@
+//! Each source is judged in many cuttings of its rows into writes, as they are made and as a backlog. Times are in seconds.
+
+use std::ops::Range;
+
+use super::*;
+
+const WINDOW_S: i64 = 900;
+const PATIENCE: Patience = Patience { lateness_s: Some(2), silence_s: 90 };
+/// Four windows, and a little on each side.
+const LIFE: Range<i64> = -300..3_900;
+
+/// When it was made, its meter, and the time that it bears.
+type Row = (i64, u64, i64);
+
+#[derive(Clone)]
+struct Meters {
+    keys: Range<u64>,
+    pace_s: i64,
+    is_staggered: bool,
+    lead_s: i64,
+    dead: Range<i64>,
+}
+
+fn meters(keys: Range<u64>, pace_s: i64) -> Meters {
+    Meters { keys, pace_s, is_staggered: false, lead_s: 0, dead: 0..0 }
+}
+
+fn rows(groups: &[Meters]) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for Meters { keys, pace_s, is_staggered, lead_s, dead } in groups {
+        for key in keys.clone() {
+            let phase_s = if *is_staggered { key as i64 * pace_s / keys.end as i64 } else { 0 };
+            let times = (LIFE.start + phase_s..LIFE.end).step_by(*pace_s as usize);
+            rows.extend(times.filter(|it| !dead.contains(it)).map(|it| (it, key, it + lead_s)));
+        }
+    }
+    rows.sort_unstable();
+    rows
+}
+
+fn write(front: &mut Front, rows: &[Row], now_s: i64) -> Spans {
+    let sighting = |&(_, key, second): &Row| {
+        let meter = key.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        Sighting { meter, unix_ms: second * 1000 }
+    };
+    front.observe(&Vec::from_iter(rows.iter().map(sighting)), now_s * 1000, PATIENCE, WINDOW_S as u32)
+}
+
+/// Which windows get a receipt, as the log would judge. `box_for` gives the box for a write, from its number and time.
+fn verdict(rows: &[Row], rows_per_write: usize, delay_s: i64, box_for: impl Fn(usize, i64) -> usize) -> [bool; 4] {
+    let (mut fronts, mut spans, mut passed) = (BTreeMap::<_, Front>::new(), Spans::default(), None);
+    // The source goes on writing after the last window.
+    let (earlier, last) = rows.split_at(rows.partition_point(|it| it.0 < LIFE.end - 200));
+    for (number, rows) in earlier.chunks(rows_per_write).chain(last.chunks(rows_per_write)).enumerate() {
+        let made_s = rows[rows.len() - 1].0;
+        let front = fronts.entry(box_for(number, made_s)).or_default();
+        spans.join(&write(front, rows, made_s + delay_s), PATIENCE.silence_ms());
+        assert!(front.unix_ms <= Some(made_s * 1000), "{:?} at {made_s}, in writes of {rows_per_write}", front.unix_ms);
+        passed = passed.max(front.unix_ms);
+    }
+    [0, 1, 2, 3].map(|index| {
+        let (start, due) = (index * WINDOW_S * 1000, ((index + 1) * WINDOW_S + 2) * 1000);
+        passed >= Some(due) && spans.containing(due).is_some_and(|it| it.0 <= start)
+    })
+}
+
+fn cuttings(rows: &[Row]) -> impl Iterator<Item = usize> {
+    [1, 2, 3, 7, 20, 61, 333, 2_000, 20_011, usize::MAX]
+        .into_iter()
+        .filter(|&it| rows.len() / it < if rows.len() < 10_000 { 1_500 } else { 800 })
+}
+
+/// Also with a sender that goes on through another box, in the second window or just after it.
+#[track_caller]
+fn check(rows: &[Row], expected: [bool; 4]) {
+    for rows_per_write in cuttings(rows) {
+        for (delay_s, moves_at_s) in [(1, 9_000), (600, 9_000), (90_000, 9_000), (1, 1_000), (90_000, 1_700)] {
+            let found = verdict(rows, rows_per_write, delay_s, |_, made_s| usize::from(made_s >= moves_at_s));
+            assert_eq!(
+                found,
+                expected,
+                "{} rows in writes of {rows_per_write}, {delay_s} s late, moving at {moves_at_s}",
+                rows.len()
+            );
+        }
+    }
+}
+
+#[test]
+fn sound_sources_of_any_size_get_every_receipt() {
+    for (count, pace_s) in [(1, 1), (1, 60), (2, 60), (3, 10), (5, 80), (20, 60), (3_000, 60)] {
+        for is_staggered in [false, true] {
+            check(&rows(&[Meters { is_staggered, ..meters(0..count, pace_s) }]), [true; 4]);
+        }
+    }
+}
+
+#[test]
+fn so_do_meters_that_are_slow_or_take_turns() {
+    check(&rows(&[meters(0..1, 10), meters(1..40, 300)]), [true; 4]);
+    check(&rows(&[Meters { is_staggered: true, ..meters(0..8, 320) }]), [true; 4]);
+    check(&rows(&[Meters { is_staggered: true, ..meters(0..900, 900) }]), [true; 4]);
+}
+
+#[test]
+fn so_do_keys_that_never_come_again() {
+    for pace_s in [1, 10, 60] {
+        check(&Vec::from_iter((-40_000..LIFE.end).step_by(pace_s).map(|it| (it, it as u64, it))), [true; 4]);
+    }
+}
+
+#[test]
+fn so_does_a_source_some_of_whose_meters_stop() {
+    for (staying, all) in [(1, 2), (2, 3), (10, 30)] {
+        for dead in [1_000..1_150, 1_000..2_000, 1_000..9_000] {
+            let rows = rows(&[meters(0..staying, 10), Meters { dead, ..meters(staying..all, 10) }]);
+            for (rows_per_write, delay_s) in cuttings(&rows).flat_map(|it| [(it, 1), (it, 90_000)]) {
+                assert_eq!(
+                    verdict(&rows, rows_per_write, delay_s, |_, _| 0),
+                    [true; 4],
+                    "in writes of {rows_per_write}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn so_does_a_sender_that_takes_any_box_for_each_write() {
+    for (count, boxes) in [(1, 2), (2, 2), (3, 3), (50, 2), (50, 5)] {
+        let rows = rows(&[Meters { is_staggered: true, ..meters(0..count, 30) }]);
+        for rows_per_write in [1, count as usize, 500] {
+            let any_box = |number: usize, _| (number.wrapping_pow(3).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) % boxes;
+            assert_eq!(
+                verdict(&rows, rows_per_write, 5, any_box),
+                [true; 4],
+                "{count} meters in writes of {rows_per_write}"
+            );
+        }
+    }
+}
+
+#[test]
+fn wrong_clocks_neither_hide_an_outage_nor_make_one() {
+    for (right, wrong) in [(1, 1), (2, 1), (9, 1), (12, 3), (57, 3), (200, 2), (1_960, 40)] {
+        for lead_s in [-600, 200, 600, 3_600] {
+            for (dead, expected) in [(0..0, [true; 4]), (1_100..1_700, [true, false, true, true])] {
+                let wrong = Meters { lead_s, dead: dead.clone(), ..meters(right..right + wrong, 30) };
+                // Of two meters, the slow one is taken to be right.
+                if right > 1 || lead_s > 0 {
+                    check(&rows(&[Meters { dead, ..meters(0..right, 30) }, wrong]), expected);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn the_first_row_after_a_start_passes_nothing() {
+    let front = &mut Front::default();
+    write(front, &[(0, 1, 60)], 60);
+    assert_eq!(front.unix_ms, None);
+}
+
+#[test]
+fn missing_rows_fill_their_gap_whenever_they_come() {
+    for count in [1, 2, 30] {
+        let (all, front) = (rows(&[meters(0..count, 30)]), &mut Front::default());
+        let (mut missing, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| (1_000..1_600).contains(&it.0));
+        let mut spans = write(front, &others, 9_000);
+        assert_eq!(spans.iter().count(), 2);
+        missing.sort_by_key(|it| it.1);
+        missing.chunks(7).for_each(|rows| spans.join(&write(front, rows, 9_000), PATIENCE.silence_ms()));
+        assert_eq!(spans.iter().count(), 1);
+    }
+}

@@ -1,0 +1,160 @@
+//! A box that starts, wakes or regains the leader compares rosters with it, before it acts on any token.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::IteratorRandom;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use xorcast_model::{NodeId, cbor};
+use xorcast_net::{CallError, Class, Service};
+use xorcast_node::Node;
+use xorcast_node::http::Trust;
+
+use super::Member;
+
+/// Takes a serial number, and gives a newer roster or nothing.
+const NEWER_ROSTER: Service = Service(125);
+const TICK: Duration = Duration::from_millis(100);
+/// The operator's push waits for a box for longer than this.
+const PAUSE_MAX: Duration = Duration::from_millis(1_500);
+/// For a push that was lost in a cut too short to notice.
+const NEIGHBOUR_INTERVAL: Duration = Duration::from_secs(3);
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// Counts the times that the box may have missed a roster.
+pub(super) struct Absences {
+    leader: watch::Receiver<Option<NodeId>>,
+    awake_at: Instant,
+    count: u64,
+    /// So many of them were before its last comparison.
+    made_up: u64,
+}
+
+impl Absences {
+    fn count(&mut self) -> u64 {
+        let has_slept = std::mem::replace(&mut self.awake_at, Instant::now()).elapsed() > PAUSE_MAX;
+        self.count += u64::from(self.leader.borrow_and_update().has_changed() || has_slept);
+        self.count
+    }
+}
+
+pub(super) struct Checker {
+    member: Arc<Member>,
+    node: Node,
+    absences: parking_lot::Mutex<Absences>,
+}
+
+impl Checker {
+    pub fn start(member: Arc<Member>, node: Node) -> Arc<Self> {
+        let absences =
+            Absences { leader: node.catalog.leader(), awake_at: Instant::now(), count: 1, made_up: 0 }.into();
+        let checker = Arc::new(Self { member, node, absences });
+        let own = checker.clone();
+        checker.node.link.serve(NEWER_ROSTER, move |_, request| own.clone().give(request));
+        checker
+    }
+
+    pub fn trust(&self) -> Trust {
+        let (Self { member, node, .. }, absences) = (self, &mut *self.absences.lock());
+        let is_heard = |other| other != member.file.id && node.link.incarnation(other).is_some();
+        if absences.count() == absences.made_up {
+            Trust::Current
+        } else if absences.leader.borrow().is_some() {
+            Trust::Checking
+        } else if member.is_in_touch.load(Ordering::Relaxed) || node.link.grid().nodes().any(is_heard) {
+            Trust::Current
+        } else {
+            Trust::Alone
+        }
+    }
+
+    pub async fn run(&self) -> ! {
+        let stay_awake = async {
+            loop {
+                self.absences.lock().count();
+                sleep(TICK).await;
+            }
+        };
+        tokio::select! { never = stay_awake => never, never = self.ask_leaders() => never, never = self.ask_neighbours() => never }
+    }
+
+    async fn ask_leaders(&self) -> ! {
+        let mut leaders = self.node.catalog.leader();
+        loop {
+            let (count, leader) = (self.absences.lock().count(), *leaders.borrow_and_update());
+            let ask = async {
+                if let Some(leader) = leader.filter(|_| self.trust() == Trust::Checking)
+                    && self.ask_leader(leader).await
+                {
+                    self.absences.lock().made_up = count;
+                    self.member.has_caught_up.store(true, Ordering::Relaxed);
+                }
+                sleep(TICK).await;
+            };
+            tokio::select! { () = ask => {}, Ok(()) = leaders.changed() => {} }
+        }
+    }
+
+    /// A box can come to lead before it has asked anyone. Then the voters that chose it know best.
+    async fn ask_leader(&self, leader: NodeId) -> bool {
+        if leader != self.member.file.id {
+            return self.ask(leader).await;
+        }
+        let voters = self.node.catalog.status().voters;
+        let answers = FuturesUnordered::from_iter(voters.iter().filter(|&&it| it != leader).map(|&it| self.ask(it)));
+        answers.filter(|&it| std::future::ready(it)).take(voters.len() / 2).count().await == voters.len() / 2
+    }
+
+    async fn ask_neighbours(&self) -> ! {
+        let link = &self.node.link;
+        loop {
+            let grid = link.grid();
+            let near = grid.nodes().filter(|&it| it != link.id() && grid.segment_of(it) == grid.segment_of(link.id()));
+            let chosen = near.filter(|&it| link.is_up(it)).choose(&mut rand::rng());
+            futures::future::OptionFuture::from(chosen.map(|it| self.ask(it))).await;
+            sleep(NEIGHBOUR_INTERVAL.mul_f64(link.slowness())).await;
+        }
+    }
+
+    /// Whether a roster is now in force that is as new as that box's.
+    async fn ask(&self, other: NodeId) -> bool {
+        let (member, link) = (&self.member, &self.node.link);
+        let serial = member.roster.borrow().serial();
+        let call = link.call(other, NEWER_ROSTER, Class::Control, cbor::encode(&serial));
+        let has_it = match timeout(ANSWER_WAIT_MAX.mul_f64(link.slowness()), call).await {
+            Ok(Ok(bytes)) => {
+                match (!bytes.is_empty()).then(|| super::Roster::verify(bytes, &member.file.operator)).transpose() {
+                    Ok(newer) => member.take_answer(newer).await,
+                    Err(_) => false,
+                }
+            }
+            // As a box of 0.6.0 says, during an upgrade.
+            Ok(Err(CallError::NotServed)) => match member.contents() {
+                Ok(contents) => member.ask(contents.config.api_address(&link.grid().name(other))).await,
+                Err(_) => false,
+            },
+            _ => false,
+        };
+        has_it && member.until_obeyed().await.is_ok()
+    }
+
+    async fn give(self: Arc<Self>, request: Bytes) -> Bytes {
+        // A leader answers once it is sure itself. Two that both believe to lead must not wait for each other.
+        let leads = || *self.node.catalog.leader().borrow() == Some(self.member.file.id);
+        let give_up = Instant::now() + PAUSE_MAX;
+        while leads() && self.trust() == Trust::Checking && Instant::now() < give_up {
+            sleep(TICK / 10).await;
+        }
+        let roster = self.member.roster.borrow().clone();
+        if cbor::decode(&request).is_ok_and(|serial: u64| roster.serial() <= serial) {
+            Bytes::new()
+        } else {
+            roster.bytes().clone()
+        }
+    }
+}
