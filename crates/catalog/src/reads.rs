@@ -59,6 +59,10 @@ reads! {
     9 fn known_feeders(0 table: String) -> Vec<NodeId> = |state| state.input().known_feeders(&table);
     10 fn is_named(0 table: String, 1 source: Source, 2 sha256: Digest) -> bool =
         |state| state.input().is_named(&table, &source, sha256);
+    100 fn first_reading(0 table: String, 1 source: Source, 2 digests: [Digest; 2], 3 pushed_as: Option<(Window, String)>)
+        -> Option<FirstReading> = |state| state.input().first_reading(&table, &source, digests, pushed_as);
+    101 fn definition_at(0 table: String, 1 position: Position) -> Option<String> =
+        |state| state.input().definition_at(&table, position).map(str::to_owned);
     11 fn job(0 id: String) -> Option<Job> = |state| state.job(&id);
     12 fn jobs(0 filter: JobFilter, 1 before: Option<Position>, 2 limit: usize) -> Vec<Job> =
         |state| state.jobs(&filter, before, limit);
@@ -110,6 +114,7 @@ impl Read {
                 | Self::setting { .. }
                 | Self::file { .. }
                 | Self::is_named { .. }
+                | Self::first_reading { .. }
                 | Self::stream { .. }
                 | Self::any_feeds { .. }
         )

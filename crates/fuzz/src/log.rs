@@ -61,6 +61,7 @@ fn stories() -> [Vec<Command>; 2] {
             listed_from: None,
             flaw: (id == 9).then(String::new),
             has_optional_column: false,
+            read_at: None,
             arrived_in: window,
             parts: vec![(window, file(id))],
             is_complete: true,

@@ -206,6 +206,7 @@ impl TimedFile<'_> {
                 flaw: flaw.clone(),
                 set_aside_rows,
                 has_optional_column: notes.has_optional_column,
+                read_at: self.ingester.read_at(),
                 stored_after,
                 replaces: BTreeSet::new(),
                 word: word.clone(),
@@ -229,7 +230,9 @@ impl TimedFile<'_> {
 
     /// A sender may name any window, however old.
     fn plausible(&self) -> RangeInclusive<Window> {
-        if self.route == Route::Loaded {
+        if let Some((first, last)) = self.ingester.first_reading.as_ref().and_then(|it| it.windows) {
+            return first..=last;
+        } else if self.route == Route::Loaded {
             return Window::ALL;
         }
         let named_unix_s = self.pushed_for.map_or(self.now_unix_s, |window| window.start_unix_s);
@@ -267,7 +270,7 @@ impl TimedFile<'_> {
     }
 
     async fn read(&self, lane: Lane, wanted: RangeInclusive<Window>, sender: mpsc::UnboundedSender<Filled>) -> Pass {
-        let (engine, definition) = (self.ingester.engine.clone(), self.table.definition.clone());
+        let (engine, definition) = (self.ingester.engine.clone(), self.ingester.definition_for(self.table));
         let (scratch, path, name) = (self.ingester.scratch.for_job(), self.path.clone(), self.name.clone());
         let (plausible, rules) = (self.plausible(), self.table.intake);
         let first_live = Moment::new(self.now_unix_s * 1000, self.table.window_s).closed;

@@ -6,6 +6,7 @@
 
 mod by_time;
 mod error;
+mod first_reading;
 mod history;
 mod late_rows;
 mod listing;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
-use xorcast_catalog::{Applied, Catalog, Command, Position, Refusal, Table};
+use xorcast_catalog::{Applied, Catalog, Command, FirstReading, Position, Refusal, Table};
 use xorcast_live::Live;
 use xorcast_model::engine::{Engine, TableInfo};
 use xorcast_model::{Cpu, Design, Digest, Scratch, Window, wire};
@@ -80,6 +81,8 @@ pub struct Ingester {
     pub live: Live,
     /// What it stores is only for live results, and goes under this key.
     pub passing: Option<Digest>,
+    /// See [`Self::reading_as`].
+    pub first_reading: Option<FirstReading>,
 }
 
 impl Ingester {

@@ -42,7 +42,7 @@ impl Ingester {
     /// If the log is lost meanwhile or afterwards, live results still count the file.
     pub async fn list(&self, table: &TableInfo, mut delivery: Delivery) -> Result<Delivered> {
         let _offer = self.live.offer(table, &delivery);
-        let delivered = self.list_once(&table.name, &mut delivery).await?;
+        let delivered = self.list_once(&table.name, &mut delivery).await.map_err(|error| self.explain(error))?;
         self.live.note_listed(table, &delivery);
         Ok(delivered)
     }

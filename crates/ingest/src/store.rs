@@ -62,7 +62,7 @@ impl Ingester {
         let (sender, filled) = self.turn_to_parse().await;
         let mut packer = Packer::new(self.scratch.for_job(), window, sender);
         let (engine, definition, Delivery { name, path, .. }) =
-            (self.engine.clone(), table.definition.clone(), delivery.clone());
+            (self.engine.clone(), self.definition_for(table), delivery.clone());
         let parse = self.cpu.heavy(move || {
             let mut spills = Spills::default();
             let mut note = |own| {

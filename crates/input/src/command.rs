@@ -7,7 +7,9 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Object, ObjectId, Window, cbor};
 
-use crate::{Delivered, Doubt, File, Intake, Position, Sealing, Source, Spared, Spills, TableId, Traits, Whom};
+use crate::{
+    Delivered, Doubt, File, FirstReading, Intake, Position, Sealing, Source, Spared, Spills, TableId, Traits, Whom,
+};
 
 /// Who asked, and when by the clock of the box that they asked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -281,6 +283,10 @@ pub enum Refusal {
     #[error("the lists of some old files have yet to be fetched: try again")]
     #[n(21)]
     Sealed(#[n(0)] Vec<Position>),
+    /// The box must read the file in this way, and deliver it again.
+    #[error("these bytes have been read otherwise meanwhile: send them again")]
+    #[n(12)]
+    ReadBefore(#[n(0)] FirstReading),
 }
 
 fn list_doubts(files: &[(Source, Doubt)]) -> String {

@@ -1,21 +1,24 @@
 //! Lists a file's rows, once.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use itertools::Itertools;
-use xorcast_model::{Digest, Window};
+use xorcast_model::Digest;
 
-use crate::file::{Claim, FileFacts, Progress, packed_copy_of};
-use crate::listing::{Head, Listing, Part};
+use crate::arrival::Arrival;
+use crate::file::{FileFacts, Progress, packed_copy_of};
+use crate::first_reading::Novelty;
+use crate::listing::{Head, Part};
 use crate::recovery::check_seen;
 use crate::shelf::{Place, hint_of_bytes};
 use crate::table::TableData;
-use crate::window::Expiries;
-use crate::{Delivered, Delivery, File, Position, Refusal, Route, Source, check_name};
+use crate::{Delivered, Delivery, Position, Refusal, Route, Rules, Source, check_name};
 
 impl TableData {
-    pub fn deliver(&mut self, mut delivery: Delivery, now: Position) -> Result<Delivered, Refusal> {
+    pub fn deliver(&mut self, mut delivery: Delivery, rules: Rules, now: Position) -> Result<Delivered, Refusal> {
         self.check_delivery(&delivery, now)?;
+        let may_differ = delivery.has_optional_column && !self.replaced_definitions.is_empty();
+        let reading = if may_differ { Head::reading_by(&self.table.definition) } else { 0 };
+        let mut head = Head { is_by_time: delivery.route != Route::Pushed, reading, added_at: now, ..Head::default() };
+        let novelty = if rules.has_v2() { self.check_reading(&delivery, &mut head)? } else { Novelty::Unknown };
         let is_loaded = delivery.route == Route::Loaded;
         if is_loaded {
             self.note_loaded(&delivery);
@@ -35,9 +38,6 @@ impl TableData {
         parts.iter().map(|&(window, _)| window).chain([home]).for_each(|it| self.renew(it, route != Route::Pushed));
 
         let suspicion = self.earlier_withdrawal(&delivery, &self.shelf.blocks[&place.0].holder);
-        let may_differ = delivery.has_optional_column && !self.replaced_definitions.is_empty();
-        let reading = if may_differ { Head::reading_by(&self.table.definition) } else { 0 };
-        let head = Head { is_by_time: route != Route::Pushed, reading, added_at: now, ..Head::default() };
         let defined_at = self.defined_at();
         let (mut delivered, grown) = self.edit(place, |file, expiries| {
             if suspicion.is_some()
@@ -47,7 +47,7 @@ impl TableData {
                 (file.suspected_at, file.suspicion) = (Some(now), suspicion);
             }
             let head = Head { suspected_at: file.suspected_at, ..head };
-            Arrival { delivery: &delivery, head, defined_at, expiries }.enter(file)
+            Arrival { delivery: &delivery, head, novelty, defined_at, expiries }.enter(file)
         });
         grown.into_iter().for_each(|window| self.window_mut(window).grew_at = now);
         if parts.iter().any(|(_, file)| file.rows > 0) {
@@ -150,176 +150,5 @@ impl TableData {
                 }
             }
         }
-    }
-}
-
-/// A delivery that has passed its checks.
-struct Arrival<'a> {
-    delivery: &'a Delivery,
-    /// For its new listing.
-    head: Head,
-    defined_at: Position,
-    expiries: &'a Expiries,
-}
-
-/// What becomes of a delivery's parts.
-#[derive(Default)]
-struct Plan<'a> {
-    delivered: Delivered,
-    listed: Vec<&'a (Window, File)>,
-    /// Windows in which the file has other rows than were listed.
-    wrong: BTreeSet<Window>,
-    /// Windows in which it was listed without a column.
-    outdated: BTreeSet<Window>,
-    /// Listings with new objects for lost ones. Jobs that pinned those read these.
-    restored: BTreeMap<Window, Listing>,
-}
-
-impl<'a> Arrival<'a> {
-    /// Also gives the windows that have new rows.
-    fn enter(mut self, file: &mut FileFacts) -> (Delivered, Vec<Window>) {
-        let Delivery { ref source, ref parts, ref flaw, route, is_complete, .. } = *self.delivery;
-        file.hear_from(source);
-        parts.first().into_iter().for_each(|(_, it)| file.add_name(&it.name));
-        (file.blake3, file.rejection) = (self.delivery.blake3, None);
-        file.unpacked = self.delivery.unpacked.or(file.unpacked);
-        if file.progress == Progress::Withdrawn {
-            // A push undoes a withdrawal. A spool's receipt then waits for the spool's copy again.
-            let pushers =
-                |window: &Window| file.claims.iter().filter(|it| it.window == *window).map(|it| it.is_pushed).min();
-            file.struck_off.retain(|window, _| pushers(window) == Some(true));
-            file.progress = Progress::Awaited;
-        }
-        let has_live_parts = file.live_parts(self.expiries).next().is_some();
-        if route == Route::Pushed {
-            let is_empty = file.progress == Progress::Acknowledged && parts[0].1.rows == 0;
-            if file.route == Route::Pushed || !(has_live_parts || is_empty) {
-                (file.route, file.progress) = (route, Progress::Acknowledged);
-                file.set_flaw(flaw.as_deref());
-                file.set_aside_rows = self.delivery.set_aside_rows;
-                return self.carry_out(self.plan(file, true), file);
-            }
-            // A push cannot add to a file that is listed by time, since it does not split its rows.
-            self.head.is_by_time = true;
-            if self.has_shape_of(file) {
-                return self.carry_out(self.plan(file, false), file);
-            }
-            let earlier = file.live_parts(self.expiries).flat_map(|part| part.file(file.blake3).objects).collect();
-            return (Delivered { earlier, ..Delivered::default() }, Vec::new());
-        }
-        if file.route == Route::Pushed {
-            self.replace_pushes(file);
-        }
-        if !has_live_parts || file.route != Route::Spooled {
-            file.route = route;
-        }
-        let is_open = file.progress == Progress::Awaited
-            || !has_live_parts
-            || file.flaw.is_some()
-            || file.live_parts(self.expiries).any(|part| self.outdates(&part));
-        let plan = self.plan(file, is_open);
-        let is_news = !plan.listed.is_empty() || !plan.wrong.is_empty() || flaw.is_some() != file.flaw.is_some();
-        if is_open && (is_complete || is_news) {
-            file.progress = if is_complete { Progress::Acknowledged } else { Progress::Awaited };
-            file.set_aside_rows = self.delivery.set_aside_rows;
-        }
-        file.set_flaw(flaw.as_deref());
-        self.carry_out(plan, file)
-    }
-
-    fn has_shape_of(&self, file: &FileFacts) -> bool {
-        let own = self.delivery.parts.iter().map(|(window, it)| (*window, it.rows));
-        self.delivery.is_complete && file.live_parts(self.expiries).map(|part| (part.window, part.rows)).eq(own)
-    }
-
-    fn outdates(&self, part: &Part) -> bool {
-        self.delivery.has_optional_column && part.head.added_at < self.defined_at
-    }
-
-    /// Where the same bytes come both ways they count once, in the windows of their times.
-    fn replace_pushes(&self, file: &mut FileFacts) {
-        let now = self.head.added_at;
-        file.progress = Progress::Awaited;
-        if self.has_shape_of(file) {
-            file.change_parts(|part| self.expiries.is_live(part), |head| head.is_by_time = true);
-            return;
-        }
-        // A window that has lost the pushed rows waits for the rest of the file.
-        let waiting = file.live_parts(self.expiries).filter(|_| !self.delivery.is_complete).map(|part| part.window);
-        for window in Vec::from_iter(waiting) {
-            file.claim(Claim {
-                window,
-                source: file.source.clone(),
-                is_pushed: false,
-                names: vec![file.name()],
-                at: now,
-            });
-            file.struck_off.remove(&window);
-        }
-        file.take_back(|part| self.expiries.is_live(part), now, now);
-    }
-
-    /// A pushed file's twins are other files.
-    fn is_same(&self, part: &Part) -> bool {
-        self.head.is_by_time || part.head.name == self.delivery.parts[0].1.name
-    }
-
-    /// A file that `is_open` has just the rows that this delivery says. Any other keeps those that it has had.
-    fn plan(&self, file: &FileFacts, is_open: bool) -> Plan<'a> {
-        let Delivery { parts, replaces, listed_from, is_complete, .. } = self.delivery;
-        let (same, twins): (Vec<_>, Vec<_>) = file.live_parts(self.expiries).partition(|part| self.is_same(part));
-        let mut live = BTreeMap::from_iter(same.into_iter().map(|part| (part.window, part)));
-        let had = BTreeSet::from_iter(file.parts().filter(|it| !is_open && file.belongs(it)).map(|it| it.window));
-        let mut plan = Plan::default();
-        for part @ (window, new) in parts {
-            match live.remove(window) {
-                None if is_open || had.contains(window) => {
-                    plan.delivered.twin = twins.iter().find(|it| it.window == *window).map(|it| it.head.name.clone());
-                }
-                None => continue,
-                Some(old) => {
-                    let is_lost = old.wholes().any(|object| replaces.contains(&object.id));
-                    if old.rows != new.rows && (is_lost || self.outdates(&old) || (is_open && self.head.is_by_time)) {
-                        plan.wrong.insert(*window);
-                    } else if self.outdates(&old) {
-                        plan.outdated.insert(*window);
-                    } else {
-                        let objects = old.file(new.content).objects;
-                        if is_lost {
-                            let mut restored = Listing::new(old.head.clone(), [part]);
-                            restored.head.name.clone_from(&old.head.name);
-                            plan.restored.insert(*window, restored);
-                        } else if objects != new.objects {
-                            plan.delivered.earlier.extend(objects);
-                        }
-                        continue;
-                    }
-                }
-            }
-            plan.listed.push(part);
-        }
-        let is_covered = |window: &Window| {
-            listed_from.is_none_or(|it| *window < it)
-                && (*is_complete || parts.first().is_some_and(|it| it.0 <= *window))
-        };
-        plan.wrong.extend(live.into_keys().filter(|it| is_open && self.head.is_by_time && is_covered(it)));
-        plan
-    }
-
-    fn carry_out(&self, plan: Plan, file: &mut FileFacts) -> (Delivered, Vec<Window>) {
-        let (Plan { delivered, listed, wrong, outdated, restored }, now) = (plan, self.head.added_at);
-        let is_live = |part: &Part| self.is_same(part) && self.expiries.is_live(part);
-        file.take_back(|part| self.is_same(part) && wrong.contains(&part.window), now, now);
-        file.change_parts(|part| outdated.contains(&part.window) && is_live(part), |head| head.ended_at = Some(now));
-        file.listings.iter_mut().for_each(|it| _ = it.split_off(|it| restored.contains_key(&it.window) && is_live(it)));
-        file.add_listings(restored.into_values().chain([Listing::new(self.head.clone(), listed.iter().copied())]));
-        let new = Vec::from_iter(listed.into_iter().filter(|(window, _)| !outdated.contains(window)));
-        let delivered = Delivered { is_new: !new.is_empty(), was_reread: !outdated.is_empty(), ..delivered };
-        // No operator has seen these rows.
-        for (window, _) in &new {
-            file.kept.remove(window);
-            file.excused_through.take_if(|through| window <= through);
-        }
-        (delivered, new.into_iter().filter(|(_, it)| it.rows > 0).map(|&(window, _)| window).collect())
     }
 }

@@ -72,6 +72,9 @@ pub struct FileFacts {
     /// The SHA-256 of its content, if it is compressed.
     #[n(20)]
     pub unpacked: Option<Digest>,
+    /// Its flaw is only that a box refused these bytes then, after they had been read soundly.
+    #[n(21)]
+    pub refused_since: Option<Position>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -155,7 +158,7 @@ impl FileFacts {
         if self.flaw.is_none() && flaw.is_some() {
             self.kept.clear();
         }
-        self.flaw = flaw.map(shortened);
+        (self.flaw, self.refused_since) = (flaw.map(shortened), None);
     }
 
     pub fn claim(&mut self, claim: Claim) {

@@ -43,6 +43,7 @@ impl Input {
     }
 
     fn execute(&mut self, command: Command, now: Position) -> Verdict {
+        let rules = self.rules;
         match command {
             Command::CreateTable { name, definition, traits, .. } => self.create(name, definition, traits, now),
             Command::AlterTable { name, id, from, to, traits, .. } => {
@@ -62,7 +63,7 @@ impl Input {
                 changed(true)
             }
             Command::Sealing(change) => self.change_sealing(change, now),
-            Command::Intake { table, intake } => self.windowed_mut(&table)?.take_in(intake, now),
+            Command::Intake { table, intake } => self.windowed_mut(&table)?.take_in(intake, rules, now),
             Command::Age { agreed_unix_ms, default_retention_s, spared, spared_versions } => {
                 let did_date = self.date(agreed_unix_ms);
                 let expire = |default_s| self.expire(agreed_unix_ms, default_s, &spared, &spared_versions, now);
@@ -105,8 +106,7 @@ impl Input {
 
     /// The definition with which a job that was pinned at this position reads the table.
     pub fn definition_at(&self, table: &str, position: Position) -> Option<&str> {
-        let data = self.data(table)?;
-        Some(data.replaced_definitions.range(position..).next().map_or(&data.table.definition, |(_, it)| it))
+        Some(self.data(table)?.definition_at(position))
     }
 
     pub(crate) fn data(&self, table: &str) -> Option<&TableData> {

@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 use xorcast_model::{Digest, NodeId, Object, ObjectId, SegmentId, Window};
 
 use crate::table::TableData;
-use crate::{Applied, File, Position, Source, Stamp, Verdict, Whom, Word, changed};
+use crate::{Applied, File, Position, Rules, Source, Stamp, Verdict, Whom, Word, changed};
 
 /// Every `sha256` is the first half of one. `via` is the box that a source's word came through.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -239,6 +239,9 @@ pub struct Delivery {
     /// The SHA-256 of a compressed file's content.
     #[n(15)]
     pub unpacked: Option<Digest>,
+    /// It was read as the [`crate::FirstReading`] at this position says, and not by the table's present options.
+    #[n(16)]
+    pub read_at: Option<Position>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -311,7 +314,7 @@ impl Intake {
 }
 
 impl TableData {
-    pub fn take_in(&mut self, intake: Intake, now: Position) -> Verdict {
+    pub fn take_in(&mut self, intake: Intake, rules: Rules, now: Position) -> Verdict {
         match intake {
             Intake::OpenSpool { node, folders, holds_files, grid, has_stood_alone } => {
                 let sources = self.open_spool(node, &folders, holds_files, has_stood_alone)?;
@@ -323,8 +326,10 @@ impl TableData {
                 without.into_iter().for_each(|node| self.deny(node));
                 changed(true)
             }
-            Intake::Deliver(delivery) => self.deliver(delivery, now).map(Applied::Delivered),
-            Intake::Reject { source, via, sha256, rejection } => self.reject(&source, via, sha256, rejection, now),
+            Intake::Deliver(delivery) => self.deliver(delivery, rules, now).map(Applied::Delivered),
+            Intake::Reject { source, via, sha256, rejection } => {
+                self.reject(&source, via, sha256, rejection, rules, now)
+            }
             Intake::Receipt { source, via, window, files, is_pushed, seen } => {
                 crate::recovery::check_seen(seen, self.table.created_at, now)?;
                 self.check_sources([&source])?;
@@ -334,9 +339,9 @@ impl TableData {
             }
             Intake::ShortReceipt { receipt, left_out } => {
                 let receipt = self.lengthen(*receipt, left_out).ok_or(crate::Refusal::NeedsWholeReceipt)?;
-                self.take_in(receipt, now)
+                self.take_in(receipt, rules, now)
             }
-            Intake::Withdraw { whom, window, file, .. } => self.withdraw(&whom, window, &file, now),
+            Intake::Withdraw { whom, window, file, .. } => self.withdraw(&whom, window, &file, rules, now),
             Intake::Dismiss { window, keep_rows, .. } => self.dismiss(window, keep_rows, now),
             Intake::DeclareLost { whom, window, before, .. } => self.declare_lost(&whom, window, before, now),
             Intake::StartFeeding { source, .. } => {
@@ -350,7 +355,7 @@ impl TableData {
                 let lagging = self.hear_word(&source, via, word, now);
                 Ok(Applied::Delivered(Delivered { lagging, ..Delivered::default() }))
             }
-            Intake::Load { files, .. } => self.load(files, now).map(Applied::Delivered),
+            Intake::Load { files, .. } => self.load(files, rules, now).map(Applied::Delivered),
             Intake::GiveUp { before, .. } => self.give_up(before, now),
             Intake::StopFeeding { whom, by } => self.stop_feeding(&whom, by.unix_ms),
             Intake::WriteOff { segment, windows, lost, .. } => self.write_off(segment, &windows, &lost, now),

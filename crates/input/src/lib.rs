@@ -7,6 +7,7 @@
 //!
 //! On a large grid the files of old windows leave the voters (`manifest`, `sealing`). No rule knows of that.
 
+mod arrival;
 mod calendar;
 mod change;
 mod command;
@@ -17,6 +18,7 @@ mod expiry;
 mod file;
 mod files;
 mod fingerprints;
+mod first_reading;
 pub mod import;
 mod input;
 mod intake;
@@ -55,6 +57,7 @@ pub use command::{Applied, Command, Refusal, Stamp};
 pub use content::{Content, File, Totals};
 pub use expiry::{DEFAULT_RETENTION_S, Spared};
 pub use files::Files;
+pub use first_reading::FirstReading;
 pub use input::{Input, Touched};
 pub use intake::{Delivered, Delivery, Folder, Intake, Rejection, Route};
 pub use label::Label;

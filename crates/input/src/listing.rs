@@ -32,7 +32,7 @@ pub struct Head {
     /// Otherwise it was pushed into one window.
     #[n(3)]
     pub is_by_time: bool,
-    /// Names the definition that it was read by, if it has a column that the table may not always have had.
+    /// Names the definition that it was read by. In version 1 that is only for a file with an added column.
     #[n(4)]
     pub reading: u32,
     #[n(5)]
@@ -48,6 +48,9 @@ pub struct Head {
     /// See `FileFacts::suspected_at`.
     #[n(9)]
     pub suspected_at: Option<Position>,
+    /// When its bytes were first listed, if that was earlier. It was read by the options of that time.
+    #[n(10)]
+    pub read_at: Option<Position>,
 }
 
 /// In order of window.
@@ -76,6 +79,10 @@ pub struct Part<'a> {
 }
 
 impl Head {
+    pub fn first_read_at(&self) -> Position {
+        self.read_at.unwrap_or(self.added_at)
+    }
+
     /// By its text. A count of alterations would name another definition after a forced recovery.
     pub fn reading_by(altered_definition: &str) -> u32 {
         (xxhash_rust::xxh3::xxh3_64(altered_definition.as_bytes()) as u32).max(1)

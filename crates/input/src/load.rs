@@ -4,14 +4,14 @@ use xorcast_model::Window;
 
 use crate::source::Standing;
 use crate::table::TableData;
-use crate::{Delivered, Delivery, Position, Refusal, Route};
+use crate::{Delivered, Delivery, Position, Refusal, Route, Rules};
 
 /// Counting a window once for each file that has rows of it. One entry of the log lists them all.
 pub const LOAD_PARTS_MAX: usize = 40_000;
 
 impl TableData {
     /// All of them count, or none.
-    pub fn load(&mut self, deliveries: Vec<Delivery>, now: Position) -> Result<Delivered, Refusal> {
+    pub fn load(&mut self, deliveries: Vec<Delivery>, rules: Rules, now: Position) -> Result<Delivered, Refusal> {
         let windows = || deliveries.iter().flat_map(|it| &it.parts).map(|&(window, _)| window);
         if windows().count() > LOAD_PARTS_MAX {
             return Err(too_large());
@@ -26,7 +26,7 @@ impl TableData {
             let identity = |it: &Delivery| (it.source.clone(), it.sha256, it.blake3, it.unpacked);
             let is_inside_a_file =
                 last_file.replace(identity(&delivery)) == last_file && deliveries.peek().map(identity) == last_file;
-            let delivered = self.deliver(Delivery { route: Route::Loaded, ..delivery }, now);
+            let delivered = self.deliver(Delivery { route: Route::Loaded, ..delivery }, rules, now);
             is_new |= delivered.inspect_err(|_| self.clone_from(&before))?.is_new;
             // Only then can the next entry find this file, which may be its own or an equal one.
             if !is_inside_a_file {

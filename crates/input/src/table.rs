@@ -115,6 +115,10 @@ impl TableData {
         self.replaced_definitions.keys().next_back().copied().unwrap_or(self.table.created_at)
     }
 
+    pub fn definition_at(&self, position: Position) -> &str {
+        self.replaced_definitions.range(position..).next().map_or(&self.table.definition, |(_, it)| it)
+    }
+
     pub fn window_mut(&mut self, window: Window) -> &mut WindowFacts {
         self.touched.insert(window);
         self.windows.entry(window).or_default()

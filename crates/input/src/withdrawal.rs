@@ -9,7 +9,7 @@ use crate::listing::Part;
 use crate::shelf::Place;
 use crate::shelf::hint_of_bytes;
 use crate::table::TableData;
-use crate::{Label, Position, Refusal, Route, Source, Verdict, Whom, changed, check_name};
+use crate::{Label, Position, Refusal, Route, Rules, Source, Verdict, Whom, changed, check_name};
 
 /// How a file answers to an operator's word in one window.
 #[derive(Default)]
@@ -61,7 +61,7 @@ impl TableData {
         Match { counts: file.progress != Progress::Withdrawn, was_withdrawn: file.progress == Progress::Withdrawn }
     }
 
-    pub fn withdraw(&mut self, whom: &Whom, window: Window, text: &str, now: Position) -> Verdict {
+    pub fn withdraw(&mut self, whom: &Whom, window: Window, text: &str, rules: Rules, now: Position) -> Verdict {
         check_name("a file's name", text)?;
         let (mut meant, mut has_withdrawn_namesake) = (Vec::new(), false);
         for (place, file) in self.files_of(whom, window) {
@@ -81,9 +81,20 @@ impl TableData {
                  source and 8 or more digits of its SHA-256",
                 file.source
             ),
+            [(_, file)] if rules.has_v2() && means_only_strays(text, file) => format!(
+                "{text:?} has only the rows that were set aside from {:?}, and they count nowhere. To let its other rows count, \
+                 run `table dismiss --keep-rows`. To take those out, withdraw it by that name",
+                file.name()
+            ),
             [(place, file)] => {
                 let windows = self.take_out(*place, window, |name| answers_to(text, name, file), now, now);
-                windows.into_iter().for_each(|it| self.losses.entry(it).or_default().withdrawn_at = now);
+                for window in windows {
+                    self.losses.entry(window).or_default().withdrawn_at = now;
+                    // It may have been kept only for this file's sake, and the mended one is yet to come.
+                    if rules.has_v2() && self.windows.contains_key(&window) {
+                        self.renew(window, false);
+                    }
+                }
                 return changed(true);
             }
             several => format!(
@@ -143,8 +154,18 @@ impl TableData {
     }
 }
 
+fn means_only_strays(text: &str, file: &FileFacts) -> bool {
+    file.parts().any(|part| part.rows > 0)
+        && file.names.iter().any(|name| Label::stands_for(text, &strays_of(name, file), file.sha256))
+        && !file.names.iter().any(|name| Label::stands_for(text, name, file.sha256))
+}
+
+fn strays_of(name: &str, file: &FileFacts) -> String {
+    Label::new(name, file.sha256).of_strays().to_string()
+}
+
 fn answers_to(text: &str, name: &str, file: &FileFacts) -> bool {
     Label::gives_digest(text, file.sha256)
         || Label::stands_for(text, name, file.sha256)
-        || Label::stands_for(text, &Label::new(name, file.sha256).of_strays().to_string(), file.sha256)
+        || Label::stands_for(text, &strays_of(name, file), file.sha256)
 }

@@ -162,6 +162,8 @@ pub struct FileNotes {
     pub unread_columns: Vec<String>,
     /// It has a column that the table may have gained since the file first came.
     pub has_optional_column: bool,
+    /// Some of its rows' values are in the names of the folders above it.
+    pub has_folder_values: bool,
     /// Its last line, if that has no end, and a cut there would have changed a value.
     pub open_last_line: Option<String>,
     /// A warning, if lines above its header were skipped that have the cells of a row.
@@ -237,7 +239,7 @@ pub struct FileRead {
     pub rows: u64,
     /// Those that the table allows.
     pub bad_rows: u64,
-    /// The SHA-256 of a compressed file's content, unless its table has a key, with which copies do no harm.
+    /// The SHA-256 of a compressed file's content.
     pub unpacked: Option<Digest>,
 }
 
@@ -335,6 +337,11 @@ pub trait Engine: Send + Sync {
     /// The definition after that statement. It reads the chunks of all earlier ones.
     fn alter_table(&self, definition: &str, _statement: &str) -> Result<String> {
         Ok(definition.to_owned())
+    }
+
+    /// An earlier definition of a table, with the columns that it has gained by the `present` one.
+    fn with_columns_of(&self, earlier: &str, _present: &str) -> Result<String> {
+        Ok(earlier.to_owned())
     }
 
     /// What the sender of a file should know before it is read.

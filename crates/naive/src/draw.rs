@@ -97,7 +97,7 @@ impl Author {
     }
 
     fn set_up(&mut self) {
-        let traits = Traits { has_key: self.chance(0.2), counts_equal_files: self.chance(0.1), is_lenient: false };
+        let traits = Traits { has_key: self.chance(0.2), counts_equal_files: self.chance(0.1), ..Traits::default() };
         self.add(Action::Create(traits));
         let [load, pairs, roll_up, top] = Schedule::ALL;
         let choices: [&[Schedule]; 5] = [&[], &[load], &[load, pairs], &[load, roll_up], &[load, roll_up, top]];

@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use xorcast_book::{self as book, Applied, Caution, Command, RecoveryChange, Refusal, State};
-use xorcast_input::{DEFAULT_RETENTION_S, Stamp};
+use xorcast_input::{self as input, DEFAULT_RETENTION_S, Position, Stamp};
 use xorcast_model::{Digest, NodeId, ObjectId, Output, cbor};
 
 use crate::compare::Follower;
@@ -108,15 +108,20 @@ impl Play {
     }
 
     fn request(&mut self, action: &Action, lag: usize) -> Check {
+        self.send(action, lag, self.past[(self.past.len() - 1).saturating_sub(lag)].model.traits(), None)
+    }
+
+    fn send(&mut self, action: &Action, lag: usize, traits: Traits, read_at: Option<Position>) -> Check {
         let seen = &self.past[(self.past.len() - 1).saturating_sub(lag)];
-        let (sent_at, traits) = (seen.model.now, seen.model.traits());
+        let sent_at = seen.model.now;
         // The box itself refuses this.
         if matches!(action, Action::Deliver(it) if it.is_pushed() && it.bytes.is_flawed(traits)) {
             return Ok(());
         }
 
         let by = Stamp { who: "operator".into(), unix_ms: self.now_unix_ms + self.past.len() as i64 };
-        let commands = Sender { seen: &seen.state, nonce: self.log.state.position(), by }.commands(action, traits);
+        let commands =
+            Sender { seen: &seen.state, nonce: self.log.state.position(), by, read_at }.commands(action, traits);
         let Some(first) = commands.first() else { return Ok(()) };
         let has_taken_effect = |it: &Told| it.action == *action && it.did_change && !it.was_given_up;
         let is_operators_word = matches!(first, Command::AsOf { .. }) && first.is_input();
@@ -133,8 +138,27 @@ impl Play {
             let is_accepted = self.log.model.apply(action, sent_at, traits);
             ensure!(is_accepted.is_none_or(|it| it == verdict.is_ok()), Kind::Answer, "the answer is {verdict:?}");
         }
-        let Ok(applied) = verdict else { return Ok(()) };
-        self.tell(action, applied != Applied::Unchanged);
+        let applied = match verdict {
+            Err(Refusal::Input(input::Refusal::NeedsSplit { .. })) => {
+                return self.send(action, lag, Traits { has_key: true, ..traits }, read_at);
+            }
+            Err(Refusal::Input(input::Refusal::ReadBefore(first))) => {
+                ensure!(read_at.is_none(), Kind::Answer, "a file is refused though it was read as before");
+                self.count("files that were read as before");
+                let is_lenient = first.definition.starts_with(real::LENIENT);
+                return self.send(
+                    action,
+                    lag,
+                    Traits { is_lenient, are_of_first_reading: true, ..traits },
+                    Some(first.at),
+                );
+            }
+            Err(_) => return Ok(()),
+            Ok(applied) => applied,
+        };
+        let traits = if matches!(action, Action::Deliver(_)) { traits } else { self.log.model.traits() };
+        let did_change = applied != Applied::Unchanged;
+        self.told.push(Told { action: action.clone(), traits, did_change, was_given_up: false });
         if let Action::Backfill(schedule, window) = *action {
             self.backfills.push((self.log.model.tick(), schedule, window));
         }

@@ -10,7 +10,7 @@ use crate::step::*;
 #[derive(Clone)]
 pub struct Told {
     pub action: Action,
-    /// The table's, just then.
+    /// The table's just then, or those that a file was read by.
     pub traits: Traits,
     pub did_change: bool,
     /// In a forced recovery.

@@ -12,6 +12,7 @@ use crate::step::*;
 
 pub const TABLE: &str = "meters";
 pub const LOOKUP: &str = "feeders";
+pub const LENIENT: &str = "lenient";
 const WINDOW_S: u32 = 900;
 const FIRST_UNIX_S: i64 = 1_800_000_000;
 
@@ -63,6 +64,7 @@ pub struct Sender<'a> {
     /// Tells this request from all others.
     pub nonce: Position,
     pub by: Stamp,
+    pub read_at: Option<Position>,
 }
 
 impl Sender<'_> {
@@ -140,7 +142,8 @@ impl Sender<'_> {
 
     fn change(&self, action: &Action, traits: Traits) -> Option<Command> {
         let (name, by, table) = (TABLE.to_owned(), self.by.clone(), self.seen.input().table(TABLE));
-        let definition = format!("definition {}", self.nonce);
+        let definition =
+            |it: Traits| format!("{} definition {}", if it.is_lenient { LENIENT } else { "strict" }, self.nonce);
         let real = |Traits { has_key, counts_equal_files, .. }| input::Traits {
             is_lookup: false,
             window_s: WINDOW_S,
@@ -148,7 +151,9 @@ impl Sender<'_> {
             counts_equal_files,
         };
         Some(match *action {
-            Action::Create(traits) => input::Command::CreateTable { name, definition, traits: real(traits), by }.into(),
+            Action::Create(traits) => {
+                input::Command::CreateTable { name, definition: definition(traits), traits: real(traits), by }.into()
+            }
             Action::Alter(alteration) => {
                 let (input::Table { created_at: id, definition: from, .. }, statement) =
                     (table?, format!("{alteration:?}"));
@@ -156,7 +161,7 @@ impl Sender<'_> {
                     name,
                     id,
                     from,
-                    to: definition,
+                    to: definition(traits.after(alteration)),
                     traits: real(traits.after(alteration)),
                     statement,
                     by,
@@ -257,6 +262,7 @@ impl Sender<'_> {
                 flaw: bytes.is_flawed(traits).then(|| "it has a bad row".into()),
                 set_aside_rows: bytes.is_flawed(traits).into(),
                 has_optional_column: bytes.has_optional_column,
+                read_at: self.read_at,
                 stored_after: self.seen.position(),
                 replaces: BTreeSet::new(),
                 word: None,

@@ -117,6 +117,8 @@ pub struct Traits {
     pub has_key: bool,
     pub counts_equal_files: bool,
     pub is_lenient: bool,
+    /// These are not the table's, but what a box has been told to read a file by.
+    pub are_of_first_reading: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -88,6 +88,10 @@ impl Node {
         check_file_name(&delivery.name)?;
         let (position, table) = ingester.position_and_table(table).await?;
         let table = &self.windowed(table).await?;
+        let (check_is_unchanged, own) = (&delivery.watch(), ingester.digests_of(delivery).await?);
+        let [sha256, blake3] = [own.sha256, own.blake3].map(|it| identity(&delivery.name, it));
+        let digests = Digests { sha256, blake3, ..own };
+        let ingester = &ingester.for_bytes(table, &source_of(source)?, digests).await?;
         let file = TimedFile {
             ingester,
             table,
@@ -98,13 +102,14 @@ impl Node {
             path: delivery.path.clone(),
             name: delivery.name.clone(),
             now_unix_s: self.grid_unix_ms().await? / 1000,
-            check_is_unchanged: &delivery.watch(),
+            check_is_unchanged,
         };
-        let (notes, _hold) = (self.examine(table, None, &pushed).await?, self.vault.hold_puts());
-        let (mut pass, digests, _turn) = file.store_in_turn(delivery).await?;
-        let [sha256, blake3] = [digests.sha256, digests.blake3].map(|it| identity(&file.name, it));
-        let digests = Digests { sha256, blake3, ..digests };
-        pass.tally.unpacked = pass.tally.unpacked.map(|it| identity(&file.name, it));
+        let (notes, _hold) = (pushed.examine(ingester, table, None).await?, self.vault.hold_puts());
+        let (mut pass, _, _turn) = file.store_in_turn(&Delivery { content: Some(sha256), ..delivery.clone() }).await?;
+        // Folders that give its rows nothing must not hide that it is a copy.
+        let content = pass.tally.unpacked.unwrap_or(own.sha256);
+        let content = if notes.has_folder_values { identity(&file.name, content) } else { content };
+        pass.tally.unpacked = Some(content).filter(|&it| it != sha256);
         if let Some(flaw) = pass.tally.flaw(&file.name) {
             return Err(Error::invalid(flaw));
         } else if pass.tally.rows.len() > input::LOAD_PARTS_MAX {

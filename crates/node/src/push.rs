@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use xorcast_catalog::{Delivered, File, NAME_BYTES_MAX, Position, Refusal, Route, Source, input};
-use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Lane, TimedFile, check_start};
+use xorcast_catalog::{Delivered, File, FirstReading, NAME_BYTES_MAX, Position, Refusal, Route, Source, input};
+use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Ingester, Lane, TimedFile, check_start};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, TableInfo};
 use xorcast_vault::Protection;
@@ -29,6 +29,32 @@ pub struct Pushed {
 impl From<Delivery> for Pushed {
     fn from(delivery: Delivery) -> Self {
         Self { delivery, is_whole: false, is_unsplit: false }
+    }
+}
+
+impl Pushed {
+    /// Plain CSV has no end mark, so a last line without an end may be what a cut has left.
+    pub(crate) async fn examine(
+        &self,
+        ingest: &Ingester,
+        table: &TableInfo,
+        source: Option<&Source>,
+    ) -> xorcast_ingest::Result<FileNotes> {
+        let Delivery { name, path, .. } = &self.delivery;
+        ingest.check_zone_rules(table).await?;
+        let notes = ingest.examine(table, path.clone(), name.clone()).await?;
+        let Some(line) = notes.open_last_line.as_ref().filter(|_| !self.is_whole) else { return Ok(notes) };
+        if let Some(source) = source {
+            let sha256 = ingest.digests_of(&self.delivery).await?.sha256;
+            if ingest.catalog.is_named(table.name.clone(), source.clone(), sha256, ingest.catalog.deadline()).await? {
+                return Ok(notes);
+            }
+        }
+        let receipt = if source.is_some() { "send it with a receipt that names it, " } else { "" };
+        Err(xorcast_ingest::Error::invalid(format!(
+            "{name}, {line}: the last line has no end, so its last value may be cut short; if the file is whole, end \
+             that line, compress the file, {receipt}or declare trust_last_line = true"
+        )))
     }
 }
 
@@ -83,29 +109,10 @@ impl Node {
         Ok(Source::new(self.link.id(), check_source_name(name.unwrap_or(Source::INGEST))?))
     }
 
-    /// Plain CSV has no end mark, so a last line without an end may be what a cut has left.
-    pub(crate) async fn examine(&self, table: &TableInfo, source: Option<&Source>, file: &Pushed) -> Result<FileNotes> {
-        let (ingest, Delivery { name, path, .. }) = (self.ingester(), &file.delivery);
-        ingest.check_zone_rules(table).await?;
-        let notes = ingest.examine(table, path.clone(), name.clone()).await?;
-        let Some(line) = notes.open_last_line.as_ref().filter(|_| !file.is_whole) else { return Ok(notes) };
-        if let Some(source) = source {
-            let sha256 = ingest.digests_of(&file.delivery).await?.sha256;
-            if self.catalog.is_named(table.name.clone(), source.clone(), sha256, self.deadline()).await? {
-                return Ok(notes);
-            }
-        }
-        let receipt = if source.is_some() { "send it with a receipt that names it, " } else { "" };
-        Err(Error::invalid(format!(
-            "{name}, {line}: the last line has no end, so its last value may be cut short; if the file is whole, end \
-             that line, compress the file, {receipt}or declare trust_last_line = true"
-        )))
-    }
-
     /// A file may wait long for its turn, and its table be altered or made anew meanwhile.
-    async fn table_now(&self, table: &TableInfo) -> Result<(Position, TableInfo)> {
+    async fn table_now(&self, table: &TableInfo) -> xorcast_ingest::Result<(Position, TableInfo)> {
         let (position, now) = self.ingester().position_and_table(&table.name).await?;
-        let now = self.table_info(now.definition).await?;
+        let now = self.ingester().table_info(now.definition).await?;
         if (now.is_lookup, now.window_s) != (table.is_lookup, table.window_s) {
             return Err(table_has_changed());
         }
@@ -119,12 +126,35 @@ impl Node {
         window: Window,
         pushed: Pushed,
     ) -> Result<Acknowledged> {
+        let ingester = self.ingester();
+        let mut outcome = self.try_file(None, table, source, window, &pushed).await;
+        if let Err(xorcast_ingest::Error::Invalid(_)) = outcome {
+            let pushed_as = (!table.has_key || pushed.is_unsplit).then(|| (window, pushed.delivery.name.clone()));
+            let digests = ingester.digests_of(&pushed.delivery).await?;
+            outcome = ingester.check_is_unread(table, source, digests, pushed_as).await.and(outcome);
+        }
+        let Some(first) = outcome.as_ref().err().and_then(|error| error.first_reading()) else { return Ok(outcome?) };
+        Ok(self.try_file(Some(first), table, source, window, &pushed).await?)
+    }
+
+    async fn try_file(
+        &self,
+        first: Option<FirstReading>,
+        table: &TableInfo,
+        source: &Source,
+        window: Window,
+        pushed: &Pushed,
+    ) -> xorcast_ingest::Result<Acknowledged> {
         let ingester = &self.ingester();
         let turn = ingester.admit(Lane::Live).await;
         let (delivery, is_split) = (&pushed.delivery, |table: &TableInfo| table.has_key && !pushed.is_unsplit);
         let listed =
             self.catalog.file(table.name.clone(), window, source.clone(), delivery.name.clone(), self.deadline());
         let ((position, ref table), listed) = tokio::try_join!(self.table_now(table), async { Ok(listed.await?) })?;
+        let ingester = &match first {
+            Some(first) => ingester.reading_as(first, table).await?,
+            None => ingester.clone(),
+        };
         let file = TimedFile {
             ingester,
             table,
@@ -134,14 +164,14 @@ impl Node {
             pushed_for: Some(window),
             path: delivery.path.clone(),
             name: delivery.name.clone(),
-            now_unix_s: if is_split(table) { self.grid_unix_ms().await? } else { self.best_unix_ms() } / 1000,
+            now_unix_s: if is_split(table) { ingester.host.grid_unix_ms().await? } else { self.best_unix_ms() } / 1000,
             check_is_unchanged: &delivery.watch(),
         };
-        let notes = self.examine(table, Some(source), &pushed).await?;
+        let notes = pushed.examine(ingester, table, Some(source)).await?;
         let _hold = self.vault.hold_puts();
         if !is_split(table) {
             match self.add_whole(&file, window, delivery, listed, &notes).await {
-                // A spool has put its rows into their windows, and a new column must follow them there.
+                // Its rows are in the windows of their times already, and stay there.
                 Err(xorcast_ingest::Error::Refused(Refusal::Input(input::Refusal::NeedsSplit { .. }))) => {}
                 listed => return Ok(listed?.acknowledge(file.name, notes)),
             }
@@ -150,7 +180,7 @@ impl Node {
         let (pass, digests, _turn) = file.store_in_turn(delivery).await?;
         // Its sender is there to hear of it, so nothing need be left in doubt.
         if let Some(flaw) = pass.tally.flaw(&file.name) {
-            return Err(Error::invalid(flaw));
+            return Err(xorcast_ingest::Error::invalid(flaw));
         }
         let (rows, set_aside_rows) = (pass.tally.good_rows(), pass.tally.set_aside_rows());
         let delivered = file.list(&file.name, digests, &notes, pass).await?;
@@ -197,6 +227,7 @@ impl Node {
             flaw: None,
             set_aside_rows,
             has_optional_column: notes.has_optional_column,
+            read_at: ingester.read_at(),
             stored_after: file.position,
             replaces: BTreeSet::new(),
             word: None,
@@ -216,11 +247,12 @@ impl Node {
             return Err(Error::invalid("a lookup table needs a file. To empty it, send one that has only a header"));
         }
         let _hold = self.vault.hold_puts();
+        let sent = Vec::from_iter(deliveries.iter().map(|it| it.delivery.clone()));
         let store = |pushed: Pushed| async move {
             let ingest = self.ingester();
             let _turn = ingest.admit(Lane::Live).await;
             let check_is_unchanged = pushed.delivery.watch();
-            let notes = self.examine(table, None, &pushed).await?;
+            let notes = pushed.examine(&ingest, table, None).await?;
             let (file, _, bad_rows) = ingest.store(table, LOOKUP_WINDOW, pushed.delivery).await?;
             check_is_unchanged()?;
             Result::Ok((file, (notes, bad_rows)))
@@ -229,10 +261,10 @@ impl Node {
             stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
         let current = self.catalog.lookup_versions(table.name.clone(), self.deadline()).await?.pop_last();
         let replaced_rows = current.as_ref().map(|(_, loaded)| loaded.files.iter().map(|file| file.rows).sum());
-        self.restore_lookup(&table.name, current, &mut files).await?;
+        self.restore_lookup(table, current, &mut files, sent).await?;
         let (seen, now) = self.table_now(table).await?;
         if now != *table {
-            return Err(table_has_changed());
+            return Err(table_has_changed().into());
         }
         let is_new =
             self.ingester().list_lookup(&table.name, &mut files, as_of.unwrap_or(seen), self.stamp(who)).await?;
@@ -246,24 +278,38 @@ impl Node {
         Ok(files.iter().enumerate().map(acknowledge).collect())
     }
 
-    /// If the current version has these files' bytes and its keepers have lost it, their objects take its place.
+    /// If the current version has these files' bytes and its keepers have lost it, they take its place. Windows have pinned it, so
+    /// they are read as it was.
     async fn restore_lookup(
         &self,
-        table: &str,
+        table: &TableInfo,
         current: Option<(Position, input::LookupVersion)>,
         files: &mut [File],
+        sent: Vec<Delivery>,
     ) -> Result<()> {
         let Some((version, loaded)) = current.filter(|(_, loaded)| loaded.has_contents_of(files)) else {
             return Ok(());
         };
         let old: Vec<_> = loaded.files.into_iter().flat_map(|file| file.objects).collect();
-        if !self.vault.is_confirmed(&old, Protection::Shards).await {
-            let objects = files.iter_mut().flat_map(|file| &mut file.objects).collect();
-            self.vault.secure_input(objects).await?;
-            let restore = input::Command::RestoreLookup { table: table.to_owned(), version, files: files.to_vec() };
-            self.propose(restore.into()).await?;
+        if self.vault.is_confirmed(&old, Protection::Shards).await {
+            return Ok(());
         }
-        Ok(())
+        let mut reread = Vec::new();
+        let files = if files.iter().flat_map(|it| &it.objects).map(|it| it.digest).eq(old.iter().map(|it| it.digest)) {
+            files
+        } else if self.catalog.rules().has_v2() {
+            let definition = self.catalog.definition_at(table.name.clone(), version, self.deadline()).await?;
+            let then = TableInfo { definition: definition.ok_or_else(table_has_changed)?, ..table.clone() };
+            for delivery in sent {
+                reread.push(self.ingester().store(&then, LOOKUP_WINDOW, delivery).await?.0);
+            }
+            &mut reread
+        } else {
+            return Ok(());
+        };
+        self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect()).await?;
+        let restore = input::Command::RestoreLookup { table: table.name.clone(), version, files: files.to_vec() };
+        self.propose(restore.into()).await.map(drop)
     }
 }
 
@@ -296,8 +342,8 @@ pub(crate) fn check_file_name(name: &str) -> Result<()> {
     (1..=NAME_BYTES_MAX).contains(&name.len()).then_some(()).ok_or_else(odd)
 }
 
-fn table_has_changed() -> Error {
-    Error::unavailable("the table was changed while the files were on their way: send them again")
+fn table_has_changed() -> xorcast_ingest::Error {
+    xorcast_ingest::Error::unavailable("the table was changed while the files were on their way: send them again")
 }
 
 /// One error that names every refused file.

@@ -74,6 +74,10 @@ impl Engine for SqlEngine {
         Ok(new.definition().to_owned())
     }
 
+    fn with_columns_of(&self, earlier: &str, present: &str) -> Result<String> {
+        Ok(Table::parse(earlier)?.with_columns_of(&Table::parse(present)?)?.definition().to_owned())
+    }
+
     fn examine_file(&self, definition: &str, path: &Path, name: &str) -> Result<FileNotes> {
         Table::parse(definition)?.examine(path, name)
     }

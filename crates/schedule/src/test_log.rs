@@ -67,6 +67,7 @@ impl Log {
             listed_from: None,
             flaw: None,
             has_optional_column: false,
+            read_at: None,
             arrived_in: nth(index),
             parts: vec![(nth(index), file)],
             is_complete: true,

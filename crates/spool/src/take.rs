@@ -34,6 +34,13 @@ pub(crate) struct Taker {
 impl Taker {
     /// The file is gone from its folder if it is taken. Trying again lists nothing twice.
     pub async fn take_file(&self, lane: Lane) -> Result<Taken> {
+        let outcome = self.take_or_refuse(lane).await;
+        let Some(first) = outcome.as_ref().err().and_then(Error::first_reading) else { return outcome };
+        let ingester = self.ingester.reading_as(first, &self.table).await?;
+        Self { ingester, table: self.table.clone(), entry: self.entry.clone(), ..*self }.take_or_refuse(lane).await
+    }
+
+    async fn take_or_refuse(&self, lane: Lane) -> Result<Taken> {
         match self.try_file(lane).await {
             // The same bytes would meet this again, and hold up the receipts behind them for ever.
             Err(Error::Invalid(why)) => {
@@ -58,6 +65,9 @@ impl Taker {
         let sync = self.entry.folder.disk.sync_file(&self.entry.path());
         let (stored, synced) = futures::join!(file.store(lane, self.digests()), sync);
         let Some((pass, digests)) = stored? else { return Ok(Taken::IsHistory) };
+        if let (Ok(digests), true) = (&digests, pass.outcome.is_err() || pass.tally.set_aside_rows() > 0) {
+            self.ingester.check_is_unread(&self.table, &file.source, *digests, None).await?;
+        }
         match (&pass.outcome, digests) {
             (_, Err(error)) if is_passing(&error, self.failing_for) => Err(error.into()),
             (_, Err(error)) => self.refuse(None, format!("{}: {error}", self.name()), BTreeSet::new()).await,

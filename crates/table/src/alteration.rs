@@ -56,6 +56,14 @@ impl Alteration {
 }
 
 impl Table {
+    /// With the columns that the table has gained since, and none of its later options.
+    pub fn with_columns_of(&self, later: &Self) -> Result<Self> {
+        let added =
+            later.schema().fields().iter().skip(self.schema().fields().len()).map(|it| Field::clone(it)).collect();
+        Alteration { table: String::new(), added, key: Vec::new(), version_column: None, settings: Vec::new() }
+            .apply(self)
+    }
+
     /// Whether this is that table, perhaps with columns added. Options only say how files are read, and do not count.
     pub(crate) fn descends_from(&self, definition: &str) -> bool {
         Self::parse(definition).is_ok_and(|earlier| {

@@ -36,6 +36,7 @@ pub fn delivery(source: &str, parts: Vec<(Window, File)>) -> Delivery {
         listed_from: None,
         flaw: None,
         has_optional_column: false,
+        read_at: None,
         parts,
         is_complete: true,
         set_aside_rows: 0,

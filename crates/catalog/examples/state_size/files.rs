@@ -20,6 +20,7 @@ pub fn intakes(node: u16, minute: i64, late_windows: u32, named: i64) -> impl It
         flaw: None,
         set_aside_rows: 0,
         has_optional_column: false,
+        read_at: None,
         stored_after: Position::MAX,
         replaces: Default::default(),
         word: None,

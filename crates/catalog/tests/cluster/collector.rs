@@ -54,6 +54,7 @@ pub fn delivery(grid: &Grid, node: NodeId, minute: i64) -> Delivery {
         flaw: None,
         set_aside_rows: 0,
         has_optional_column: false,
+        read_at: None,
         stored_after: Position::MAX,
         replaces: Default::default(),
         word: None,

@@ -25,6 +25,7 @@ fn add_file(node: NodeId, minute: i64) -> Command {
         flaw: None,
         set_aside_rows: 0,
         has_optional_column: false,
+        read_at: None,
         stored_after: 1,
         replaces: BTreeSet::new(),
         word: None,

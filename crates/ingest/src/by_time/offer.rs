@@ -55,6 +55,7 @@ impl TimedFile<'_> {
             flaw: None,
             set_aside_rows: 0,
             has_optional_column: false,
+            read_at: None,
             stored_after: position,
             replaces: BTreeSet::new(),
             word: None,

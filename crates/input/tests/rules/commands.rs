@@ -34,7 +34,26 @@ impl State {
         self.position
     }
 
+    /// As a box does, it sends a file once more if that must be read or split as it was before.
     pub fn apply(&mut self, command: Command) -> Result<Applied, Refusal> {
+        match (self.apply_once(command.clone()), command) {
+            (Err(Refusal::ReadBefore(first)), Command::Intake { intake: Intake::Deliver(delivery), .. }) => {
+                self.apply_once(deliver(Delivery { read_at: Some(first.at), ..delivery }))
+            }
+            (Err(Refusal::NeedsSplit { .. }), Command::Intake { intake: Intake::Deliver(whole), .. })
+                if !whole.has_optional_column =>
+            {
+                let first = self.unsealed().unwrap().first_reading(TABLE, &whole.source, [whole.sha256; 2], None);
+                let (first, last) = first.and_then(|it| it.windows).unwrap_or((whole.parts[0].0, whole.parts[0].0));
+                let parts =
+                    [first, last].into_iter().dedup().map(|window| (window, whole.parts[0].1.clone())).collect();
+                self.apply(deliver(Delivery { route: Route::PushedByTime, parts, ..whole }))
+            }
+            (verdict, _) => verdict,
+        }
+    }
+
+    fn apply_once(&mut self, command: Command) -> Result<Applied, Refusal> {
         let (before, now) = (self.input.clone(), self.advance());
         let verdict = self.input.apply(command, now).map(|(applied, _)| applied);
         assert!(verdict.is_ok() || self.input == before, "{verdict:?} has changed something");
@@ -93,6 +112,7 @@ pub fn delivery(source: &str, parts: Vec<(Window, File)>) -> Delivery {
         flaw: None,
         set_aside_rows: 0,
         has_optional_column: false,
+        read_at: None,
         stored_after: Position::MAX,
         replaces: Default::default(),
         word: None,

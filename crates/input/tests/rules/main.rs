@@ -9,6 +9,7 @@ mod folders;
 mod late_rows;
 mod loads;
 mod lookups;
+mod readings;
 mod receipts;
 mod recovery;
 mod repeats;

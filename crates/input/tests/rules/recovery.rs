@@ -175,8 +175,9 @@ fn a_file_is_the_same_input_only_under_the_same_definition_however_many_alterati
     let mut state = recovered(&lost);
     for _ in 0..2 {
         alter_to(&mut lost, keyed);
-        lost.apply(file()).unwrap();
-        jobs.push(pin(&mut lost, WINDOW));
+        let mut history = lost.clone();
+        history.apply(file()).unwrap();
+        jobs.push(pin(&mut history, WINDOW));
     }
     let (caution, now) = (Caution::Keyed { table: lost.table(TABLE).unwrap(), at: lost.position }, state.advance());
     state.input.recall(caution, now);

@@ -166,3 +166,20 @@ fn a_file_that_comes_again_after_its_expiry_adds_no_later_rows() {
         assert_eq!(job.since(&state).later_rows, 5, "the file that it lacks");
     }
 }
+
+#[test]
+fn the_name_of_rows_that_were_set_aside_does_not_take_out_their_file() {
+    let flawed = Delivery { flaw: Some("times".into()), set_aside_rows: 1, ..spooled(Source::SPOOL, 1, &[WINDOW]) };
+    let mut state = after([deliver(flawed)]);
+    let refusal = state.apply(withdraw(&by_hand(&state).refused_files[0].name)).unwrap_err();
+    assert!(refusal.to_string().contains("--keep-rows"), "{refusal}");
+}
+
+#[test]
+fn a_withdrawal_leaves_a_whole_retention_for_the_mended_file() {
+    let mut state = after([spool(1, &[WINDOW, NEXT]), spool(2, &[WINDOW, NEXT]), expire(3_000_000)]);
+    apply(&mut state, [withdraw("1.csv"), expire(4_000_000), expire(4_009_000)]);
+    assert_eq!(rows(&state), [5, 5]);
+    state.apply(expire(4_011_000)).unwrap();
+    assert!(rows(&state).is_empty());
+}

@@ -221,6 +221,8 @@ impl Pair {
             if matches!(verdict, Err(old::Refusal::Copy { .. })) {
                 continue;
             }
+            // Later rules have a box split a push of a spooled file.
+            new.set_rules(input::Rules::V1);
             _ = take_in(&mut new, table, input::Intake::Deliver(todays(again)));
             for &(window, _) in first.parts.iter().filter(|(it, _)| new.input().wholeness(table, *it, true).is_whole())
             {
@@ -299,6 +301,7 @@ fn todays(old: old::Delivery) -> input::Delivery {
         flaw: None,
         set_aside_rows: old.set_aside_rows,
         has_optional_column: false,
+        read_at: None,
         stored_after: old.stored_after,
         replaces: old.replaces,
         word: None,

@@ -83,13 +83,15 @@ impl Model {
                 let is_alike = !it.is_by_time && Some(it.window) == whole_into && it.name == delivery.name();
                 is_alike && it.file.0.home() == source.home() && it.file.1 != bytes
             });
-            let is_split_otherwise = |it: &Listing| {
-                it.is_by_time
-                    && self.is_read_otherwise(it)
-                    && (Some(it.window), it.rows) != (whole_into, bytes.all_rows())
-            };
-            let needs_split = whole_into.is_some() && self.live_of(file).any(is_split_otherwise);
-            if is_stale || is_name_taken || needs_split || self.is_withdrawn(file) && !delivery.is_pushed() {
+            let needs_split = whole_into.is_some() && self.counted(file).last().is_some_and(|it| it.is_by_time);
+            let first = self.first_reading(file, delivery, traits);
+            let is_misread = first.is_some_and(|it| it.reading.0 != self.defined_at()) != traits.are_of_first_reading;
+            if is_stale
+                || is_name_taken
+                || needs_split
+                || is_misread
+                || self.is_withdrawn(file) && !delivery.is_pushed()
+            {
                 return false;
             }
             let is_new =
@@ -116,12 +118,36 @@ impl Model {
             }
             match whole_into {
                 Some(_) if bytes.all_rows() == 0 && self.is_acknowledged(file) => {}
-                Some(window) if !self.live_of(file).any(|it| it.is_by_time) => self.list_whole(file, delivery, window),
-                Some(_) if !self.live_of(file).any(|it| self.is_read_otherwise(it)) => {}
-                _ => self.list_by_time(file, delivery, windows),
+                Some(window) => self.list_whole(file, delivery, first, window),
+                None => self.list_by_time(file, delivery, first, traits, windows),
             }
         }
         true
+    }
+
+    /// They may have ended since.
+    fn counted(&self, file: File) -> impl Iterator<Item = &Listing> {
+        self.all_listings().filter(move |it| it.file == file && !it.is_withdrawn)
+    }
+
+    /// The listing by whose options a delivery must be read.
+    fn first_reading(&self, file: File, delivery: Delivery, traits: Traits) -> Option<Listing> {
+        if let Some(window) = delivery.whole_into(traits) {
+            return self.counted(file).filter(|it| (it.window, it.name) == (window, delivery.name())).last().copied();
+        } else if self.is_pushed_whole(file) {
+            return self.live_of(file).next().copied();
+        } else if !self.is_acknowledged(file) {
+            return self.counted(file).find(|it| it.is_by_time && it.is_repeat && !self.is_flawed(file)).copied();
+        }
+        let since = self.when(Fact::FoundFlawed(file)).max(self.suspected_at(file));
+        let is_kept =
+            WINDOWS.into_iter().any(|it| self.when(Fact::Kept(file, it)) > since.max(self.when(Fact::Emptied(it))));
+        let stands = self.is_sound(file) || is_kept && file.1.is_flawed(traits);
+        self.counted(file).filter(|it| it.is_by_time && stands).last().copied()
+    }
+
+    fn is_sound(&self, file: File) -> bool {
+        last!(self, Fact::Sound(it, is) if it == file => is) == Some(true)
     }
 
     /// A spool's receipt then waits for the spool's copy again.
@@ -135,12 +161,21 @@ impl Model {
     }
 
     fn is_read_otherwise(&self, listing: &Listing) -> bool {
-        listing.file.1.has_optional_column && listing.definition != self.definition()
+        listing.file.1.has_optional_column && listing.from < self.defined_at()
     }
 
-    fn list(&mut self, file: File, delivery: Delivery, window: Window, rows: u64, is_by_time: bool) {
+    fn list(
+        &mut self,
+        file: File,
+        delivery: Delivery,
+        first: Option<Listing>,
+        window: Window,
+        rows: u64,
+        is_by_time: bool,
+    ) {
         let is_reread = self.listings.iter().any(|it| it.end == Some((self.now, End::Replaced)));
-        let (name, via, definition, from) = (delivery.name(), delivery.via, self.definition(), self.tick());
+        let (name, via, present, from) = (delivery.name(), delivery.via, self.defined_at(), self.tick());
+        let again = |it: Listing| if self.is_read_otherwise(&it) { (it.reading.0, present) } else { it.reading };
         self.listings.push(Listing {
             file,
             window,
@@ -148,7 +183,8 @@ impl Model {
             rows,
             via,
             is_by_time,
-            definition,
+            reading: first.map_or((present, present), again),
+            is_repeat: first.is_some(),
             is_reread,
             suspected_at: self.suspected_at(file),
             from,
@@ -161,18 +197,25 @@ impl Model {
         }
     }
 
-    fn list_whole(&mut self, file: File, delivery: Delivery, window: Window) {
+    fn list_whole(&mut self, file: File, delivery: Delivery, first: Option<Listing>, window: Window) {
         let earlier = self.live_of(file).find(|it| (it.window, it.name) == (window, delivery.name())).copied();
         if earlier.is_none_or(|it| self.is_read_otherwise(&it)) {
             self.end(End::Replaced, |it| earlier.is_some_and(|earlier| earlier.from == it.from));
-            self.list(file, delivery, window, file.1.all_rows(), false);
+            self.list(file, delivery, first, window, file.1.all_rows(), false);
         }
         self.say(Fact::Acknowledged(file, false));
         self.judge(file, false);
     }
 
-    fn list_by_time(&mut self, file: File, delivery: Delivery, windows: std::ops::Range<Window>) {
-        let (traits, is_complete) = (self.traits(), windows.start == 0);
+    fn list_by_time(
+        &mut self,
+        file: File,
+        delivery: Delivery,
+        first: Option<Listing>,
+        traits: Traits,
+        windows: std::ops::Range<Window>,
+    ) {
+        let (is_repeat, is_complete) = (first.is_some() && self.is_acknowledged(file), windows.start == 0);
         let is_flawed = file.1.is_flawed(traits);
         let pushed = Vec::from_iter(self.live_of(file).filter(|it| !it.is_by_time).copied());
         match pushed[..] {
@@ -184,30 +227,31 @@ impl Model {
                 emptied.into_iter().filter(|_| !is_complete).for_each(|window| self.say(Fact::Awaits(file, window)));
             }
         }
-        let is_open = !self.is_acknowledged(file)
-            || self.is_flawed(file)
-            || self.live_of(file).next().is_none()
-            || self.live_of(file).any(|it| self.is_read_otherwise(it));
+        if first.is_none() {
+            let present = self.defined_at();
+            self.end(End::Withdrawn, |it| it.file == file && it.is_by_time && it.reading != (present, present));
+            let is_kept = |it| self.when(Fact::Kept(file, it)) > self.when(Fact::Emptied(it));
+            if self.is_flawed(file) && !is_flawed && WINDOWS.into_iter().any(is_kept) {
+                self.say(Fact::Mended(file));
+            }
+        }
         let before = (self.now, self.is_flawed(file));
         for window in windows {
             let (rows, earlier) = (file.1.rows_read(window, traits), self.live_of(file).find(|it| it.window == window));
             match earlier.copied() {
-                Some(it) if is_open && it.rows != rows => _ = self.end(End::Withdrawn, |other| other.from == it.from),
+                Some(it) if it.rows != rows => _ = self.end(End::Withdrawn, |other| other.from == it.from),
                 Some(it) if self.is_read_otherwise(&it) => _ = self.end(End::Replaced, |other| other.from == it.from),
                 Some(_) => continue,
                 None => {}
             }
             if rows > 0 {
-                self.list(file, delivery, window, rows, true);
+                self.list(file, delivery, first, window, rows, true);
             }
         }
-        // A whole push can only read it again.
-        if delivery.whole_into(traits).is_some() {
-            return;
-        }
-        if is_open && (is_complete || before != (self.now, is_flawed)) {
+        if !is_repeat && (is_complete || before != (self.now, is_flawed)) {
             self.say(Fact::Acknowledged(file, is_complete));
         }
+        self.say(Fact::Sound(file, !is_flawed));
         self.judge(file, is_flawed);
     }
 

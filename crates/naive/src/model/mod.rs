@@ -53,6 +53,10 @@ enum Fact {
     Acknowledged(File, bool),
     Flawed(File, bool),
     FoundFlawed(File),
+    /// By the last delivery that gave it a reading.
+    Sound(File, bool),
+    /// It was kept with a flaw, and has since been read whole.
+    Mended(File),
     Refused(File, bool),
     /// As refused.
     Shown(File, Window),
@@ -116,7 +120,10 @@ pub struct Listing {
     pub rows: u64,
     pub via: BoxId,
     pub is_by_time: bool,
-    pub definition: Time,
+    /// The definitions that gave its options, and its columns.
+    pub reading: (Time, Time),
+    /// It has the reading of an earlier one.
+    pub is_repeat: bool,
     /// It took the place of one with the same rows.
     pub is_reread: bool,
     pub suspected_at: Option<Time>,
@@ -186,11 +193,7 @@ impl Model {
         last!(self, Fact::Defined(traits) => traits).unwrap_or_default()
     }
 
-    /// Each alteration gives a definition that no other has, in any history.
-    fn definition(&self) -> Time {
-        self.facts().filter(|it| matches!(it.1, Fact::Defined(_))).skip(1).last().map_or(0, |(at, _)| at)
-    }
-
+    /// It stands for the definition, which no other has in any history.
     fn defined_at(&self) -> Time {
         self.when_any(|fact| matches!(fact, Fact::Defined(_))).unwrap_or(0)
     }

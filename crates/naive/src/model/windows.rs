@@ -29,14 +29,12 @@ impl Verdict {
     }
 }
 
-/// Sorted: bytes, their rows in a window, the definition that they were read by if that matters, and when they were suspected.
-pub type Content = Vec<(Bytes, u64, Window, Option<Time>, Option<Time>)>;
+/// Sorted: bytes, their rows in a window, how they were read, and when they were suspected.
+pub type Content = Vec<(Bytes, u64, Window, (Time, Time), Option<Time>)>;
 
 impl Listing {
     pub fn content<'a>(listings: impl Iterator<Item = &'a Self>) -> Content {
-        let of = |it: &Self| {
-            (it.file.1, it.rows, it.window, it.file.1.has_optional_column.then_some(it.definition), it.suspected_at)
-        };
+        let of = |it: &Self| (it.file.1, it.rows, it.window, it.reading, it.suspected_at);
         listings.filter(|it| it.rows > 0).map(of).sorted().collect()
     }
 }
@@ -173,8 +171,12 @@ impl Model {
             let may_double = |it: &Listing| it.is_by_time != one.is_by_time || !traits.has_key && it.window == window;
             !traits.counts_equal_files && equals.any(may_double)
         };
-        let is_doubted =
-            |it: &&Listing| self.is_flawed(it.file) || self.suspected_at(it.file).is_some() || has_an_equal(it);
+        let is_doubted = |it: &&Listing| {
+            self.is_flawed(it.file)
+                || self.suspected_at(it.file).is_some()
+                || has_an_equal(it)
+                || self.when(Fact::Mended(it.file)) > self.when(Fact::Withdrawn(it.file, true))
+        };
         let listed = with_rows().filter(|it| it.window == window).filter(is_doubted).map(|it| it.file);
         let named = self.lines(window).into_iter().map(|line| line.1);
         let named = named.filter(|&file| self.is_flawed(file));
@@ -187,7 +189,11 @@ impl Model {
         let is_wary = self.is_flawed(file) && !self.traits().has_key && self.files_in(window).contains(&file);
         let mut since = self.all_listings().filter(|it| it.window == window && it.from > kept_at && !it.is_reread);
         Some(kept_at)
-            > self.when(Fact::Emptied(window)).max(self.when(Fact::FoundFlawed(file))).max(self.suspected_at(file))
+            > self
+                .when(Fact::Emptied(window))
+                .max(self.when(Fact::FoundFlawed(file)))
+                .max(self.suspected_at(file))
+                .max(self.when(Fact::Mended(file)))
             && !since.any(|it| it.file == file || is_wary && it.rows > 0)
     }
 

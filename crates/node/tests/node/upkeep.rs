@@ -114,6 +114,7 @@ impl Cluster {
             flaw: None,
             set_aside_rows: 0,
             has_optional_column: false,
+            read_at: None,
             stored_after: self.position().await,
             replaces: BTreeSet::new(),
             word: None,

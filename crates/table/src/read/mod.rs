@@ -108,7 +108,7 @@ impl Table {
     /// in that name such as `day=2027-01-05/` give the columns that the file lacks.
     pub fn read(&self, path: &Path, name: &str) -> engine::Result<Reader> {
         let unpacked = Unpacked::default();
-        let hashed = self.key().is_none().then(|| unpacked.clone());
+        let hashed = Some(unpacked.clone());
         let mut source = open_hashing(self, path, name, hashed).map_err(|fault| fault.in_file(name))?;
         if let Some(spring_ends) = source.spring_ends().filter(|_| path.is_file()) {
             let (table, path, name) = (self.clone(), path.to_owned(), name.to_owned());
@@ -159,7 +159,9 @@ impl Table {
             };
             let unread_columns = origin::unread(&keys, &origins);
             let has_optional_column = origin::has_optional(self, &origins);
-            Ok(FileNotes { unread_columns, has_optional_column, open_last_line, doubtful_titles })
+            let has_folder_values =
+                origins.iter().any(|it| matches!(it, origin::Origin::Folder(value) if !value.is_empty()));
+            Ok(FileNotes { unread_columns, has_optional_column, has_folder_values, open_last_line, doubtful_titles })
         };
         examine().map_err(|fault: Fault| fault.in_file(name))
     }

@@ -19,6 +19,7 @@ mod lost_results;
 mod odd_places;
 mod pushed;
 mod refusals;
+mod resending;
 mod roll_ups;
 mod shares;
 mod sources;

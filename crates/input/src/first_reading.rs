@@ -1,0 +1,152 @@
+//! The rows of some bytes depend on the table's options, the date and the route. So their first sound reading is the file,
+//! and a box must read them in that way whenever they come again.
+
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+use xorcast_model::{Digest, Window};
+
+use crate::file::{FileFacts, Progress};
+use crate::listing::{Head, Part};
+use crate::shelf::hint_of_bytes;
+use crate::table::TableData;
+use crate::{Delivery, Files, Position, Refusal, Route, Source};
+
+/// Raise it with the cluster version if a release gives other rows for the same bytes and options.
+const READER: u64 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct FirstReading {
+    #[n(0)]
+    pub at: Position,
+    /// The table's at that time. Columns that it has gained since are read too.
+    #[n(1)]
+    pub definition: String,
+    /// The first and the last that got its rows, if all of it has been listed by time.
+    #[n(2)]
+    pub windows: Option<(Window, Window)>,
+}
+
+/// How a delivery stands to earlier ones of its bytes.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Novelty {
+    /// Version 1 does not ask.
+    Unknown,
+    /// The file is new, or was flawed, refused, half listed or withdrawn.
+    NewReading,
+    /// It was pushed into one window, and now goes by time.
+    Split,
+    Repeat,
+}
+
+impl FileFacts {
+    pub fn is_sound(&self) -> bool {
+        self.progress == Progress::Acknowledged && (self.flaw.is_none() || self.refused_since.is_some())
+    }
+
+    fn is_listed_by_time(&self) -> bool {
+        self.route != Route::Pushed && self.parts().any(|part| self.belongs(&part))
+    }
+}
+
+impl Delivery {
+    /// Whether this entry has all of the file's rows in that window.
+    pub(crate) fn covers(&self, window: Window) -> bool {
+        self.listed_from.is_none_or(|it| window < it)
+            && (self.is_complete || self.parts.first().is_some_and(|it| it.0 <= window))
+    }
+
+    fn pushed_as(&self) -> Option<(Window, &str)> {
+        self.parts.first().filter(|_| self.route == Route::Pushed).map(|(window, file)| (*window, file.name.as_str()))
+    }
+}
+
+impl TableData {
+    /// A listing whose reading stands. Each push into one window, under one name, has its own.
+    fn standing_part<'a>(&self, file: &'a FileFacts, pushed_as: Option<(Window, &str)>) -> Option<Part<'a>> {
+        let mut counting = file.parts().filter(|it| it.head.withdrawn_at.is_none() && it.head.added_at > file.table);
+        match (file.route, pushed_as) {
+            (Route::Pushed, Some(pushed_as)) => counting.filter(|it| (it.window, &*it.head.name) == pushed_as).last(),
+            (Route::Pushed, None) => counting.find(|part| self.expiries.is_live(part)),
+            // A push whose split was broken off.
+            _ if file.progress == Progress::Awaited => {
+                counting.find(|it| it.head.is_by_time && it.head.read_at.is_some() && file.flaw.is_none())
+            }
+            _ => counting.filter(|part| part.head.is_by_time && file.is_sound()).last(),
+        }
+    }
+
+    fn first_reading(&self, file: &FileFacts, head: &Head) -> FirstReading {
+        let is_split = file.route != Route::Pushed && file.progress == Progress::Acknowledged;
+        let windows = || file.parts().filter(|part| is_split && file.belongs(part)).map(|part| part.window);
+        let at = head.first_read_at();
+        FirstReading {
+            at,
+            definition: self.definition_at(at).to_owned(),
+            windows: windows().min().zip(windows().max()),
+        }
+    }
+
+    /// Refuses a second reading of a file that has one. Otherwise it fills in how `head` was read.
+    pub fn check_reading(&mut self, delivery: &Delivery, head: &mut Head) -> Result<Novelty, Refusal> {
+        let places = [delivery.sha256, delivery.blake3].map(|it| self.find(&delivery.source, it));
+        let file = places.into_iter().flatten().map(|it| self.file_at(it)).find(|it| !it.listings.is_empty());
+        let (file, pushed_as) = (&file.unwrap_or_default(), delivery.pushed_as());
+        if let Some((_, name)) = pushed_as.filter(|_| file.is_listed_by_time()) {
+            return Err(Refusal::NeedsSplit { name: name.to_owned() });
+        }
+        // Only a sound reading may take the place of rows that an operator has kept.
+        let stays_flawed = delivery.flaw.is_some() && file.progress == Progress::Acknowledged && !file.kept.is_empty();
+        let kept =
+            || file.parts().filter(|part| stays_flawed && file.route != Route::Pushed && file.belongs(part)).last();
+        let Some(first) = self.standing_part(file, pushed_as).or_else(kept) else {
+            head.reading = name_of_reading(&self.table.definition, &self.table.definition);
+            return if delivery.read_at.is_none() { Ok(Novelty::NewReading) } else { Err(Refusal::Swept) };
+        };
+        let is_split = pushed_as.is_none() && (file.route == Route::Pushed || file.progress == Progress::Awaited);
+        let options = self.definition_at(first.head.first_read_at());
+        let is_alike = options == self.definition_at(delivery.read_at.unwrap_or(Position::MAX))
+            && (is_split || has_the_same_rows(delivery, file, &first));
+        // A stream's rows were read as they were written, and its file only carries them.
+        if !is_alike && delivery.word.is_none() {
+            return Err(Refusal::ReadBefore(self.first_reading(file, first.head)));
+        }
+        let may_gain_column = delivery.has_optional_column && first.head.added_at < self.defined_at();
+        head.reading =
+            if may_gain_column { name_of_reading(options, &self.table.definition) } else { first.head.reading };
+        head.read_at = Some(first.head.first_read_at());
+        Ok(if is_split { Novelty::Split } else { Novelty::Repeat })
+    }
+}
+
+fn has_the_same_rows(delivery: &Delivery, file: &FileFacts, first: &Part) -> bool {
+    let own = delivery.parts.iter().map(|(window, it)| (*window, it.rows));
+    if delivery.route == Route::Pushed {
+        return own.eq([(first.window, first.rows)]);
+    }
+    let had = file.parts().filter(|part| file.belongs(part) && delivery.covers(part.window));
+    own.eq(BTreeMap::from_iter(had.map(|part| (part.window, part.rows))))
+}
+
+/// By the texts of the definitions that gave its options and its columns. It is never 0, as those of version 1 mostly are.
+fn name_of_reading(options: &str, columns: &str) -> u32 {
+    let hash = |seed, text: &str| xxhash_rust::xxh3::xxh3_64_with_seed(text.as_bytes(), seed);
+    (hash(hash(READER, options), columns) as u32).max(1)
+}
+
+impl Files<'_> {
+    /// `digests` are its SHA-256 and its BLAKE3. `pushed_as` gives the window and name of a push that is not split.
+    pub fn first_reading(
+        &self,
+        table: &str,
+        source: &Source,
+        digests: [Digest; 2],
+        pushed_as: Option<(Window, String)>,
+    ) -> Option<FirstReading> {
+        let (data, pushed_as) = (self.data(table)?, pushed_as.as_ref().map(|(window, name)| (*window, name.as_str())));
+        let known =
+            |digest| data.files_in(data.blocks_of(source, hint_of_bytes(digest))).find(|it| it.1.sha256 == digest);
+        let (_, file) = digests.into_iter().filter_map(known).find(|it| !it.1.listings.is_empty())?;
+        Some(data.first_reading(&file, data.standing_part(&file, pushed_as)?.head))
+    }
+}

@@ -1,0 +1,100 @@
+//! A file that comes again keeps its rows, whatever its route and the table's options are by then.
+
+use super::{File, SCHEMA, Spools};
+use crate::harness::expect;
+
+const YEAR_S: i64 = 366 * 86_400;
+
+impl Spools {
+    fn alter(&self, change: &str) {
+        let mut alter = self.site.command("table alter --cluster c --sql");
+        expect(alter.arg(format!("ALTER TABLE t {change}")).spawn().unwrap(), 0);
+    }
+
+    /// The count and the sum of all the table's rows.
+    fn totals(&self) -> String {
+        let mut sql = self.site.command("sql --cluster c --provisional");
+        let sql = sql.arg("SELECT count(*), sum(v) FROM t WHERE ts > '2000-01-01'");
+        String::from_utf8(expect(sql.spawn().unwrap(), 0).stdout).unwrap().lines().last().unwrap().to_owned()
+    }
+
+    fn load(&self, file: &File) -> String {
+        self.site.write(&file.name, std::str::from_utf8(&file.bytes).unwrap());
+        self.run(&format!("load --table t --source @x {}", file.name))
+    }
+
+    fn with_values(&self, values: &[(i64, &str)]) -> File {
+        let rows =
+            String::from_iter(values.iter().map(|&(second, value)| format!("{},a,{value}\n", self.time(second))));
+        File::new("a.csv", format!("ts,k,v\n{rows}"))
+    }
+}
+
+#[test]
+fn a_copy_that_takes_the_place_of_one_out_of_reach_is_read_by_the_options_of_the_first() {
+    let spools = Spools::on("--segments 3 --nodes-per-segment 3 -s 1", &["n006/@x", "n000/@x"]);
+    let file = spools.with_values(&[(0, "5"), (1, "-999")]);
+    spools.deliver_whole("n006/@x", 0, &file);
+    let job = spools.ends_final(0, "a,2,-994\n")["job_id"].as_str().unwrap().to_owned();
+    spools.alter("SET (null = '-999')");
+    spools.fault("kill n006 n007 n008");
+    spools.deliver("n000/@x", &file);
+    spools.ends_final(0, "a,2,-994\n");
+    spools.run(&format!("audit verify --job-id {job}"));
+}
+
+#[test]
+fn loaded_history_keeps_the_rows_that_a_spool_would_set_aside() {
+    let spools = Spools::stretched(360, SCHEMA, "--nodes-per-segment 3", &["n000/@x"]);
+    let file = spools.file("a.csv", "a", (0..600).map(|day| -day * 86_400 / 360).chain([-2 * YEAR_S / 360]));
+    spools.load(&file);
+    spools.deliver("n000/@x", &file);
+    assert_eq!((spools.totals().as_str(), spools.folder("n000/@x").join("refused").exists()), ("601,601", false));
+}
+
+#[test]
+fn options_for_later_files_neither_refuse_an_earlier_one_nor_add_to_it() {
+    let spools = Spools::with_schema(&SCHEMA.replace("WITH (", "WITH (bad_rows_percent = 50, "), &["n000/@x"]);
+    let file = spools.with_values(&[(0, "5"), (1, "n/a"), (10, "7")]);
+    spools.load(&file);
+    for change in ["SET (null = 'n/a')", "SET (delimiter = ';')"] {
+        spools.alter(change);
+        assert_eq!(spools.load(&file), "2 rows of 1 file had been loaded before\n");
+        spools.deliver("n000/@x", &file);
+        spools.site.ok(&format!("{} --source @x", spools.ingest("n001", 0, &[&file], None)));
+    }
+    spools.vouch("n000/@x", 0, &[&file]);
+    spools.ends_final(0, "a,1,5\n");
+}
+
+#[test]
+fn an_added_column_brings_no_later_option_with_it() {
+    let spools = Spools::new(&["n000/@x"]);
+    let file = File::new("a.csv", format!("ts,k,v,pf\n{},a,-999,9\n", spools.time(0)));
+    spools.load(&file);
+    spools.alter("ADD COLUMN pf INTEGER, SET (null = '-999')");
+    spools.load(&file);
+    assert_eq!(spools.totals(), "1,-999");
+}
+
+#[test]
+fn a_lookup_version_that_is_stored_again_keeps_its_values() {
+    let spools = Spools::on("--nodes-per-segment 12 -s 1 -r 2", &["n000"]);
+    let rows = String::from_iter((0..5000).map(|it| format!("{},-999\n", File::new("", it.to_string()).sha256())));
+    spools.site.write("l.sql", "CREATE TABLE l (name VARCHAR, w BIGINT) WITH (lookup = true)");
+    spools.site.write("l.csv", &format!("name,w\n{rows}"));
+    spools.site.write("join.sql", "SELECT sum(v * w) FROM t, l");
+    spools.run("table create --schema l.sql");
+    spools.run("ingest --node n000 --table l l.csv");
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", [0]));
+    spools.run(&format!("submit --job-id j --sql join.sql --output j.csv --provisional --window {}", spools.window(0)));
+    let mut alter = spools.site.command("table alter --cluster c --sql");
+    expect(alter.arg("ALTER TABLE l SET (null = '-999')").spawn().unwrap(), 0);
+    let status = spools.site.ok_json("status --cluster c --json");
+    let others = status["boxes"].as_array().unwrap().iter().skip(1).filter(|it| it["is_voter"] == false);
+    let away = Vec::from_iter(others.take(4).map(|it| it["name"].as_str().unwrap())).join(" ");
+    spools.fault(&format!("kill {away}"));
+    spools.run("ingest --node n000 --table l l.csv");
+    spools.fault(&format!("restart {away}"));
+    spools.run("audit verify --job-id j");
+}
