@@ -310,7 +310,9 @@ class Drill(unittest.TestCase):
         until(lambda: new.result(WINDOWS)[1] == load("cd", 2, 3))
         self.assertNotIn(self.later_id, new.outputs())
         self.assertNotEqual(new.result(WINDOWS)[0], f"s@{window(WINDOWS)}")
-        new.ok(f"submit --job-id late --sql s.sql --window {window(3)} --output j.csv")
+        submit = f"submit --sql s.sql --window {window(3)} --output j.csv --job-id"
+        self.assertIn("may have had an output", new.ends(4, f"{submit} late"))
+        new.ok(f"{submit} later --new-id")
         self.assertEqual((ROOT / "j.csv").read_text(), load("cd", 3, 111))
 
         new.ok("cluster fault wipe n003")
@@ -324,21 +326,22 @@ class Drill(unittest.TestCase):
 
     def test_another_grid_has_the_results_from_a_bucket_without_the_input(self) -> None:
         new = Grid("--segments 3 --nodes-per-segment 1")
-        self.assertIn("--node n005", new.ok("restore --from s3://copies/grid"))
+        self.assertIn("--node n10005", new.ok("restore --from s3://copies/grid"))
         new.ok("cluster down")
         new.ok("cluster up")
         self.check_past(new)
         self.assertIn(
             "expired",
             new.ends(
-                4, f"submit --job-id k --sql s.sql --window {window(1)} --output k.csv"
+                4,
+                f"submit --job-id k --new-id --sql s.sql --window {window(1)} --output k.csv",
             ),
         )
         new.deliver(1, 1, 9)
         new.deliver(1, WINDOWS, 1)
         until(lambda: new.result(WINDOWS, provisional="true"))
         self.assertRaises(AssertionError, new.result, WINDOWS)
-        new.ok("table stop-feeding --table r --node n005")
+        new.ok("table stop-feeding --table r --node n10005")
         until(lambda: new.result(WINDOWS)[1] == load("cd", 1, 1))
         self.assertEqual(new.result(1)[1], load("ab", 2, 101))
         new.ok("cluster down")

@@ -113,7 +113,7 @@ impl Index {
     /// Those that [`Self::unpack`] needs, in order.
     pub fn chunks_of(&self, members: &[u32]) -> Vec<u32> {
         let ranges = members.iter().filter_map(|&it| self.members.get(it as usize)).map(|it| it.chunks.clone());
-        ranges.sorted_by_key(|it| it.start).dedup().flatten().collect()
+        ranges.sorted_by_key(|it| (it.start, it.end)).dedup().flatten().collect()
     }
 
     /// The exact bytes of these members, each checked against its digest.

@@ -110,3 +110,12 @@ fn a_stored_volume_gives_the_bytes_that_went_in() {
     );
     assert_eq!(Index::read(&chunks[&0]).unwrap().unpack(&[0, 1, 2], &chunks).unwrap(), outputs.map(Vec::from));
 }
+
+#[test]
+fn an_output_without_rows_may_lie_between_those_of_other_columns() {
+    let outputs = ["a,b\n1,2\n", "b,a\n", "a,b\n3,4\n", "a,a\n", "a,b\n5,6\n"].map(|it| it.as_bytes().to_vec());
+    let (index, chunks) = volume(&outputs, None);
+    assert_eq!(index.unpack(&[0, 1, 2, 3, 4], &chunks).unwrap(), outputs);
+    let (index, chunks) = volume(&outputs[1..], None);
+    assert_eq!(index.unpack(&[1, 0, 3], &chunks).unwrap(), [2, 1, 4].map(|it| outputs[it].clone()));
+}

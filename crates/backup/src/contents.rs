@@ -26,7 +26,9 @@ pub fn items(state: &State, with_input: bool) -> Vec<Item> {
         Owner::Output { job } => !is_query_id(job),
         _ => true,
     };
-    state.objects().filter(is_kept).unique_by(|(_, object)| object.id).collect()
+    // A listing that has ended may share its object with one that counts.
+    let kept = state.objects().filter(is_kept).sorted_by_key(|(owner, _)| owner.has_ended());
+    kept.unique_by(|(_, object)| object.id).collect()
 }
 
 /// Each segment has air of its own, so segments work side by side, each on one batch at a time.

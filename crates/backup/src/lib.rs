@@ -18,7 +18,7 @@ mod take;
 
 use bytes::Bytes;
 pub use xorcast_book::RestoreStep;
-use xorcast_model::{Grid, NodeId, Object};
+use xorcast_model::{Digest, Grid, NodeId, Object};
 
 pub use format::{Content, Kind, Placing, Snapshot, Terms, open, seal};
 pub use restore::{RestoreOptions, Restored, restore};
@@ -46,7 +46,7 @@ pub trait Store {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()>;
 }
 
-/// A grid's API. Each call but the last two outlasts a change of leader.
+/// A grid's API. Each call to the leader outlasts a change of leader.
 #[expect(async_fn_in_trait, reason = "its users stay on one thread")]
 pub trait Remote {
     async fn terms(&self) -> Result<Terms>;
@@ -64,4 +64,11 @@ pub trait Remote {
 
     /// Asks these boxes in turn, until one has stored it.
     async fn place(&self, grid: &Grid, boxes: &[NodeId], placing: &Placing) -> Result<Object>;
+
+    async fn can_read(&self, objects: &[Object]) -> Result<bool>;
+
+    /// What [`Self::note_placed`] was given for this batch, be it by an earlier run.
+    async fn placed_before(&self, batch: Digest) -> Option<Vec<Object>>;
+
+    async fn note_placed(&self, batch: Digest, objects: &[Object]);
 }

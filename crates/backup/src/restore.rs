@@ -13,6 +13,7 @@ use crate::format::{Point, damaged, object_file};
 use crate::successors::successors;
 use crate::{Content, Error, Kind, Placing, Remote, Result, Store, Terms};
 
+const PASSES_MAX: usize = 5;
 /// The leader sends each to every voter.
 const PIECE_BYTES: usize = 128 << 10;
 const MANIFEST_CHUNK_BYTES: usize = 64 << 10;
@@ -61,7 +62,7 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
     }
     let (gone, items): (Vec<_>, Vec<_>) =
         items(&state, true).into_iter().partition(|(_, object)| point.lost.contains(&object.digest));
-    lost.extend(gone.iter().map(|(owner, _)| describe(owner)).unique());
+    lost.extend(gone.iter().filter(|(owner, _)| !owner.has_ended()).map(|(owner, _)| describe(owner)).unique());
     let takers_of = |(owner, object): &Item| {
         let home = if let Owner::File { node, .. } = owner { old.grid.segment_of(*node) } else { None };
         takers(&terms.grid, home, object.id.0)
@@ -83,15 +84,42 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
     if restored.was_done {
         return Ok(restored);
     }
-    let placed = for_each(&items, segment_of, async |item @ (owner, object)| {
+    let place = async |item @ (owner, object): &Item| {
         let placing = Placing { kind: kind_of(&state, owner), chunks: Content::read(store, object).await?.chunks };
         let new = remote.place(&terms.grid, &takers_of(item), &placing).await?;
         match (new.digest, new.chunks, new.bytes) == (object.digest, object.chunks, object.bytes) {
-            true => Ok((object.id, new)),
+            true => Ok(new),
             false => Err(damaged(&object_file(object.digest), "has another object's bytes")),
         }
-    });
-    to.objects.extend(placed.await?);
+    };
+    // Nothing looks after these objects until the log lists them, so the last pass finds them all there.
+    for pass in 0.. {
+        let placed = in_batches(&items, segment_of, async |batch| {
+            let olds = batch.iter().map(|(_, object)| (object.id, object.digest)).collect_vec();
+            let name = Digest::of(&cbor::encode(&olds));
+            let known = match olds.iter().map(|(id, _)| to.objects.get(id).cloned()).collect::<Option<Vec<_>>>() {
+                None => remote.placed_before(name).await,
+                known => known,
+            };
+            let objects = match known {
+                Some(objects) if remote.can_read(&objects).await? => objects,
+                _ => {
+                    let objects: Vec<_> =
+                        stream::iter(batch).map(|it| place(it)).buffered(REQUESTS_AT_ONCE_MAX).try_collect().await?;
+                    remote.note_placed(name, &objects).await;
+                    objects
+                }
+            };
+            Ok(olds.into_iter().map(|(id, _)| id).zip(objects).collect())
+        });
+        let placed = BTreeMap::from_iter(placed.await?);
+        if placed == to.objects {
+            break;
+        } else if pass == PASSES_MAX {
+            return Err(Error::Failed("nothing was restored, as the grid keeps losing what it has stored".into()));
+        }
+        to.objects = placed;
+    }
     state.transplant(&to, &old.grid, &terms.grid, terms.unix_ms);
     seal_again(remote, &terms, &mut state).await?;
 

@@ -35,8 +35,8 @@ pub fn successors(
     }
     taken.extend(new.nodes().chain(all.iter().copied()));
     for own in Vec::from_iter(all.into_iter().filter(|it| !numbers.contains_key(it))) {
-        // A box that has left goes by its number, so it keeps that if it was its name.
-        let keeps_number = old.name(own) == own.to_string() && !new.members.contains_key(&own);
+        // Any lower number may yet be given to a box that is added.
+        let keeps_number = own.0 >= SPARE_NUMBERS_STEP && !new.members.contains_key(&own);
         let mut spares = (own.0 % SPARE_NUMBERS_STEP + SPARE_NUMBERS_STEP..u16::MAX).map(NodeId);
         let number = if keeps_number { Some(own) } else { spares.find(|&it| taken.insert(it)) };
         numbers.insert(own, number.ok_or_else(|| Error::Invalid("the backup has too many boxes".into()))?);
@@ -56,14 +56,14 @@ mod tests {
     #[test]
     fn a_box_goes_to_its_namesake_or_as_it_is_told_and_never_joins_another() {
         let mut new = Grid::uniform(1, 3);
-        assert_eq!(numbers(&new, &[]).unwrap(), [0, 1, 2, 3, 7]);
-        assert_eq!(numbers(&new, &[("n003", "n001")]).unwrap(), [0, 10_001, 2, 1, 7]);
-        assert_eq!(numbers(&new, &[("n000", "n001"), ("n001", "n000")]).unwrap(), [1, 0, 2, 3, 7]);
+        assert_eq!(numbers(&new, &[]).unwrap(), [0, 1, 2, 10_003, 10_007]);
+        assert_eq!(numbers(&new, &[("n003", "n001")]).unwrap(), [0, 10_001, 2, 1, 10_007]);
+        assert_eq!(numbers(&new, &[("n000", "n001"), ("n001", "n000")]).unwrap(), [1, 0, 2, 10_003, 10_007]);
         for pair in [("n003", "n002"), ("n002", "n001"), ("n009", "n002"), ("n002", "n003")] {
             assert!(numbers(&new, &[("n003", "n001"), pair]).is_err(), "{pair:?}");
         }
         new.members.get_mut(&NodeId(0)).unwrap().name = "n003".into();
-        assert_eq!(numbers(&new, &[]).unwrap(), [10_000, 1, 2, 0, 7]);
+        assert_eq!(numbers(&new, &[]).unwrap(), [10_000, 1, 2, 0, 10_007]);
         // Number 7 had left the old grid, and is another box in the new.
         assert_eq!(numbers(&Grid::uniform(1, 8), &[]).unwrap(), [0, 1, 2, 3, 10_007]);
     }

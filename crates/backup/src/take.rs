@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use chrono::DateTime;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use xorcast_book::State;
 use xorcast_input::Manifest;
-use xorcast_model::{Digest, Grid, NodeId, Object};
+use xorcast_model::{Digest, Grid, NodeId, Object, ObjectId};
 
 use crate::contents::{Item, REQUESTS_AT_ONCE_MAX, describe, in_batches, items, read_manifest};
 use crate::format::{LATEST, Point, object_file, point_file};
@@ -54,13 +55,14 @@ struct Copier<'a, S, R> {
     options: TakeOptions,
     stored: BTreeSet<Digest>,
     /// How often each could not be read, and why not.
-    failures: BTreeMap<Digest, (u32, String)>,
+    failures: BTreeMap<ObjectId, (u32, String)>,
     taken: Taken,
 }
 
 pub async fn take(store: &impl Store, remote: &impl Remote, options: TakeOptions) -> Result<Taken> {
     let (stored, failures, taken) = Default::default();
     let mut copier = Copier { store, remote, options, stored, failures, taken };
+    let latest_at_start = store.get(LATEST).await?;
     for _ in 0..PASSES_MAX {
         remote.wait_for_turn(copier.taken.catalog_bytes as u64).await?;
         let snapshot = remote.snapshot().await?;
@@ -70,13 +72,16 @@ pub async fn take(store: &impl Store, remote: &impl Remote, options: TakeOptions
             return Err(Error::Invalid("this grid is empty, and the place has a backup: restore that first".into()));
         }
         copier.taken.catalog_bytes = snapshot.state.len();
-        let missing = copier.copy_state(&state, &snapshot.terms.grid).await?;
-        let failures = Vec::from_iter(missing.iter().map(|(_, object)| &copier.failures[&object.digest]));
-        if failures.iter().any(|(tries, _)| *tries < TRIES_MAX) {
+        let mut missing = copier.copy_state(&state, &snapshot.terms.grid).await?;
+        if missing.iter().any(|(_, object)| copier.failures[&object.id].0 < TRIES_MAX) {
             continue;
         }
+        let digests = missing.iter().map(|(_, object)| object.digest).collect();
+        let written_off = state.written_off_results();
+        missing.retain(|(owner, object)| !owner.has_ended() && !written_off.contains(&object.id));
         let lost = Vec::from_iter(missing.iter().map(|(owner, _)| describe(owner)).unique());
-        if let (Some((_, reason)), false) = (failures.first(), options.accepts_loss) {
+        if let (Some((_, object)), false) = (missing.first(), options.accepts_loss) {
+            let (_, reason) = &copier.failures[&object.id];
             let (count, named) = (missing.len(), lost.iter().take(NAMED_MAX).join("; "));
             return Err(Error::Failed(format!(
                 "no backup was made, as {count} objects cannot be read now ({reason}), among them {named}. \
@@ -86,13 +91,20 @@ pub async fn take(store: &impl Store, remote: &impl Remote, options: TakeOptions
         let time = DateTime::from_timestamp_millis(snapshot.terms.unix_ms).unwrap_or_default();
         let kind = if options.with_input { "-with-input" } else { "" };
         let name = format!("{}-{}{kind}", time.format("%Y%m%dT%H%M%SZ"), state.position());
-        let digests = missing.iter().map(|(_, object)| object.digest).collect();
         let point = Point { name: name.clone(), snapshot, has_input: options.with_input, lost: digests };
         store.put(&point_file(&name), seal(&point)).await?;
-        store.put(LATEST, format!("{name}\n").into()).await?;
+        if !is_overtaken(store, latest_at_start, &state).await? {
+            store.put(LATEST, format!("{name}\n").into()).await?;
+        }
         return Ok(Taken { point: name, lost, ..copier.taken });
     }
     Err(Error::Failed("no backup was made, as objects kept expiring before they were copied".into()))
+}
+
+/// Whether a backup of a later state has ended meanwhile. No clock decides that, or a wrong one would hide all later backups.
+async fn is_overtaken(store: &impl Store, latest_at_start: Option<Bytes>, state: &State) -> Result<bool> {
+    Ok(store.get(LATEST).await? != latest_at_start
+        && Point::read(store, None).await?.snapshot.state()?.position() > state.position())
 }
 
 impl<S: Store, R: Remote> Copier<'_, S, R> {
@@ -110,16 +122,32 @@ impl<S: Store, R: Remote> Copier<'_, S, R> {
             let files = stream::iter(group).map(|it| files_of(it)).buffered(REQUESTS_AT_ONCE_MAX).try_concat().await?;
             missing.extend(self.copy_all(files, grid).await?);
         }
+        missing.retain(|(_, object)| !self.stored.contains(&object.digest));
         Ok(missing)
     }
 
     async fn copy_all(&mut self, mut items: Vec<Item>, grid: &Grid) -> Result<Vec<Item>> {
         self.taken.objects += items.len();
-        items.retain(|(_, object)| !self.stored.contains(&object.digest));
-        let is_given_up = |it: &Object| self.failures.get(&it.digest).is_some_and(|(tries, _)| *tries >= TRIES_MAX);
-        let due = items.iter().filter(|(_, it)| !is_given_up(it)).unique_by(|(_, it)| it.digest).cloned().collect_vec();
+        let is_given_up = |it: &Object| self.failures.get(&it.id).is_some_and(|(tries, _)| *tries >= TRIES_MAX);
+        let mut tried = BTreeSet::from_iter(items.iter().filter(|(_, it)| is_given_up(it)).map(|(_, it)| it.id));
+        // Of objects with the same bytes, each is tried until one can be read.
+        loop {
+            items.retain(|(_, object)| !self.stored.contains(&object.digest));
+            let untried = items.iter().filter(|(_, object)| !tried.contains(&object.id));
+            let due = untried.unique_by(|(_, object)| object.digest).cloned().collect_vec();
+            if due.is_empty() {
+                return Ok(items);
+            }
+            tried.extend(due.iter().map(|(_, object)| object.id));
+            self.copy_each(&due, grid).await?;
+        }
+    }
+
+    async fn copy_each(&mut self, due: &[Item], grid: &Grid) -> Result<()> {
         let segment_of = |(_, object): &Item| grid.segment_of(*givers(object).first()?);
-        for (digest, outcome) in in_batches(&due, segment_of, async |batch| self.copy_batch(batch, grid).await).await? {
+        for (id, digest, outcome) in
+            in_batches(due, segment_of, async |batch| self.copy_batch(batch, grid).await).await?
+        {
             match outcome {
                 Outcome::WasThere => _ = self.stored.insert(digest),
                 Outcome::Copied { bytes, was_damaged } => {
@@ -129,21 +157,20 @@ impl<S: Store, R: Remote> Copier<'_, S, R> {
                     self.taken.mended_objects += usize::from(was_damaged);
                 }
                 Outcome::Unreadable(reason) => {
-                    let known = self.failures.entry(digest).or_default();
+                    let known = self.failures.entry(id).or_default();
                     *known = (known.0 + 1, reason);
                 }
             }
         }
-        items.retain(|(_, object)| !self.stored.contains(&object.digest));
-        Ok(items)
+        Ok(())
     }
 
-    async fn copy_batch(&self, batch: &[&Item], grid: &Grid) -> Result<Vec<(Digest, Outcome)>> {
+    async fn copy_batch(&self, batch: &[&Item], grid: &Grid) -> Result<Vec<(ObjectId, Digest, Outcome)>> {
         let looks = stream::iter(batch).map(|(_, object)| self.is_whole(object)).buffered(REQUESTS_AT_ONCE_MAX);
         let (mut outcomes, mut due) = (Vec::new(), Vec::new());
         for ((_, object), is_whole) in batch.iter().zip(looks.try_collect::<Vec<_>>().await?) {
             match is_whole {
-                Some(true) => outcomes.push((object.digest, Outcome::WasThere)),
+                Some(true) => outcomes.push((object.id, object.digest, Outcome::WasThere)),
                 found => due.push((object, found.is_some())),
             }
         }
@@ -151,7 +178,7 @@ impl<S: Store, R: Remote> Copier<'_, S, R> {
             self.remote.wait_for_turn(due.iter().map(|(object, _)| object.bytes).sum()).await?;
         }
         let copy = async |(object, was_damaged): (&Object, _)| {
-            Ok((object.digest, self.copy(grid, object, was_damaged).await?))
+            Ok((object.id, object.digest, self.copy(grid, object, was_damaged).await?))
         };
         let copies = stream::iter(due).map(copy).buffer_unordered(REQUESTS_AT_ONCE_MAX);
         outcomes.extend(copies.try_collect::<Vec<_>>().await?);

@@ -198,7 +198,9 @@ impl State {
     ) {
         for (name, runs) in self.readers_of(table, windows) {
             let slots = runs.iter().flat_map(|run| self.series[&name].slots_in(run.clone()));
-            let own = BTreeSet::from_iter(slots.filter(|(_, slot)| slot.result.is_some()).map(|(window, _)| window));
+            let slots =
+                slots.filter(|(_, it)| it.result.is_some() || (it.lost_revision > 0 && self.may_lack_results()));
+            let own = BTreeSet::from_iter(slots.map(|(window, _)| window));
             if !own.is_empty() && !path.contains(&name) {
                 let (table, series) = (results_table(&name), self.series_mut(&name));
                 runs.into_iter().for_each(|run| series.settled.remove(run));

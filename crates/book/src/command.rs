@@ -206,6 +206,19 @@ pub enum RecoveryChange {
         #[n(1)]
         jobs: Vec<Job>,
     },
+    /// Streams may have been written to until this time, through any of these boxes. It counts once for each key.
+    #[n(4)]
+    Distrust {
+        #[n(0)]
+        key: Digest,
+        #[n(1)]
+        grid: BTreeSet<NodeId>,
+        #[n(2)]
+        unix_ms: i64,
+        /// So many boxes are away or wiped that a job may be known to none of the others.
+        #[n(3)]
+        may_lack_ids: bool,
+    },
 }
 
 impl From<input::Command> for Command {

@@ -1,15 +1,18 @@
 //! Every stored object that the catalog lists: what repair looks after, and what a sweep must leave alone.
 
+use std::collections::BTreeSet;
 use std::iter::repeat_n;
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
-use xorcast_input::{self as input, Position};
-use xorcast_model::{NodeId, Object, ObjectId, Window};
+use xorcast_input::{self as input, Position, Stamp};
+use xorcast_model::{NodeId, Object, ObjectId, Window, cbor};
 
 use crate::command::{Verdict, changed};
 use crate::stored::{List, Map};
-use crate::{Applied, JobState, Refusal, State};
+use crate::{Applied, Command, JobState, Refusal, State};
+
+const WRITTEN_OFF_RESULTS: &str = "written-off results";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(flat)]
@@ -24,6 +27,9 @@ pub enum Owner {
         node: NodeId,
         #[n(3)]
         name: String,
+        /// It was withdrawn or read anew, so only earlier jobs need it.
+        #[cbor(skip)]
+        has_ended: bool,
     },
     #[n(1)]
     Lookup {
@@ -51,10 +57,19 @@ pub enum Owner {
     },
 }
 
+impl Owner {
+    /// Whether no later job or download can need its object.
+    pub fn has_ended(&self) -> bool {
+        matches!(self, Self::File { has_ended: true, .. })
+    }
+}
+
 impl From<input::Owner> for Owner {
     fn from(owner: input::Owner) -> Self {
         match owner {
-            input::Owner::File { table, window, node, name } => Self::File { table, window, node, name },
+            input::Owner::File { table, window, node, name, has_ended } => {
+                Self::File { table, window, node, name, has_ended }
+            }
             input::Owner::Lookup { table, version } => Self::Lookup { table, version },
             input::Owner::Manifest { id, name } => Self::Manifest { id, name },
         }
@@ -121,6 +136,24 @@ impl State {
     pub fn unlisted(&self, ids: &[ObjectId]) -> Vec<ObjectId> {
         let ids = if self.is_being_restored() { &[] } else { ids };
         ids.iter().copied().filter(|&id| !self.outputs.0.contains_key(&id) && !self.input.lists(id)).collect()
+    }
+
+    /// Objects of results whose loss an operator has accepted. They stay listed, in case their disks come back.
+    pub fn written_off_results(&self) -> BTreeSet<ObjectId> {
+        self.settings.get(WRITTEN_OFF_RESULTS).and_then(|it| cbor::decode(&it.value).ok()).unwrap_or_default()
+    }
+
+    /// The command that adds these to them.
+    pub fn writing_off_results(&self, ids: &BTreeSet<ObjectId>, by: Stamp) -> Command {
+        let all = &self.written_off_results() | ids;
+        let listed = Vec::from_iter(all.into_iter().filter(|id| self.outputs.0.contains_key(id)));
+        let replaces_version = self.settings.get(WRITTEN_OFF_RESULTS).map_or(0, |it| it.version);
+        Command::SetSetting {
+            name: WRITTEN_OFF_RESULTS.into(),
+            replaces_version,
+            value: cbor::encode(&listed).into(),
+            by,
+        }
     }
 
     pub fn object_count(&self) -> usize {

@@ -7,7 +7,8 @@ use xorcast_model::{Digest, JobError, Window};
 use crate::changes::Review;
 use crate::command::{Verdict, changed};
 use crate::{
-    Command, Failed, Job, JobState, Pin, RecoveryChange, State, Submission, Volume, revision_of, window_after,
+    Command, Failed, Job, JobState, Pin, RecoveryChange, ScheduleChange, State, Submission, Volume, revision_of,
+    schedule_behind, window_after,
 };
 
 const LOST: &str = "a forced recovery lost this job. It may have given an output, so its ID is not used again";
@@ -23,6 +24,9 @@ pub struct Caution {
     /// Jobs that are known to hold a withdrawn file, where the input cannot tell.
     #[n(2)]
     pub void_jobs: Vec<String>,
+    /// A schedule, and how long it keeps its results at least, if not for ever.
+    #[n(3)]
+    pub keep: Option<(String, Option<u64>)>,
 }
 
 /// What a box keeps beside an output or a volume, so that its jobs outlive the log. They have no statistics.
@@ -45,12 +49,22 @@ impl Caution {
 impl crate::WithFiles<'_> {
     /// For a command that has been applied, be it as a repeat.
     pub fn caution_after(&self, command: &Command) -> Option<Caution> {
-        let Command::Input(command) = command.change() else { return None };
-        Some(Caution {
-            input: Some(self.files.caution_after(command)?),
-            deed: command.describe(),
-            void_jobs: Vec::new(),
-        })
+        let keeping = |name: &String, keep_s| {
+            let keep = Some((name.clone(), keep_s));
+            self.rules().has_v2().then(|| Caution { input: None, deed: None, void_jobs: Vec::new(), keep })
+        };
+        match command.change() {
+            Command::Schedules(ScheduleChange::Set { name, schedule, .. }) => keeping(name, schedule.keep_s),
+            Command::Schedules(ScheduleChange::Remove { name, .. }) => keeping(name, None),
+            Command::Input(command) => {
+                let input = self.files.caution_after(command)?;
+                // Recalling one of these does not repeat its command.
+                let is_deed = !matches!(input, input::Caution::Retains { .. } | input::Caution::Counted { .. });
+                let deed = command.describe().filter(|_| is_deed);
+                Some(Caution { input: Some(input), deed, void_jobs: Vec::new(), keep: None })
+            }
+            _ => None,
+        }
     }
 }
 
@@ -103,7 +117,11 @@ impl State {
                 let members = members.collect();
                 self.move_into(volume, members);
             }
-            RecoveryChange::Recall { key, .. } | RecoveryChange::CallTheRoll { key, .. } if self.has_recalled(key) => {
+            RecoveryChange::Recall { key, .. }
+            | RecoveryChange::CallTheRoll { key, .. }
+            | RecoveryChange::Distrust { key, .. }
+                if self.has_recalled(key) =>
+            {
                 return changed(false);
             }
             RecoveryChange::Recall { key, caution } => {
@@ -113,6 +131,13 @@ impl State {
             RecoveryChange::CallTheRoll { key, grid } => {
                 self.recalled.insert(key, ());
                 self.input.call_the_roll(&grid);
+            }
+            RecoveryChange::Distrust { key, grid, unix_ms, may_lack_ids } => {
+                self.recalled.insert(key, ());
+                self.input.distrust_streams(unix_ms, &grid);
+                if may_lack_ids {
+                    self.note_unknown_ids(unix_ms);
+                }
             }
         }
         changed(true)
@@ -172,6 +197,32 @@ impl State {
         touched
     }
 
+    /// Whether a roll-up may have read results that went in a forced recovery.
+    pub(crate) fn may_lack_results(&self) -> bool {
+        self.rules().has_v2() && input::was_recovered_between(0, self.position)
+    }
+
+    /// Nobody knows which files a lost result held, so a roll-up that read it may hold any that its window has had withdrawn.
+    pub(crate) fn may_hold_withdrawn_input(&self, job: &Job) -> bool {
+        let mut results = job.pin.results.iter().filter_map(|(table, pinned)| Some((schedule_behind(table)?, pinned)));
+        self.may_lack_results()
+            && results.any(|(name, pinned)| {
+                let series = self.series.get(name).filter(|it| it.window_s > 0 && !it.tables.is_empty());
+                let tables = series.map(|it| &it.tables).filter(|it| it.iter().all(|it| schedule_behind(it).is_none()));
+                let is_lost = |&&(window, revision): &&(Window, u32)| {
+                    window >= self.kept_from(name)
+                        && revision > 0
+                        && self.slot(name, window).is_none_or(|slot| slot.position_of(revision).is_none())
+                };
+                pinned.read.iter().filter(is_lost).any(|&(window, _)| {
+                    let read = series.map_or(job.span(), |it| {
+                        window_after(window, -i64::from(it.lookback_s))..window_after(window, it.window_s.into())
+                    });
+                    self.input.has_had_withdrawals(|table| tables.is_none_or(|it| it.contains(table)), read)
+                })
+            })
+    }
+
     /// Takes the ID with a job that no one can submit again.
     fn retire(&mut self, id: &str) {
         if self.has_job(id) {
@@ -207,7 +258,12 @@ impl State {
         self.note_touched(touched, Review::All);
     }
 
-    fn recall(&mut self, Caution { input, deed, void_jobs }: Caution) {
+    fn recall(&mut self, Caution { input, deed, void_jobs, keep }: Caution) {
+        if let Some((name, keep_s)) = keep
+            && let Some(of) = self.schedules.get_mut(&name)
+        {
+            of.schedule.keep_s = of.schedule.keep_s.zip(keep_s).map(|(own, lost)| own.max(lost));
+        }
         let mut touched = input.map(|caution| self.input.recall(caution, self.position)).unwrap_or_default();
         // It may have given a table its key back.
         self.plans_changed_at = self.position;

@@ -63,7 +63,10 @@ impl State {
             let has_ever_expired = |it: WindowState| it.is_expired || it.was_refilled;
             let refilled = Vec::from_iter(kept().filter(|&window| has_ever_expired(self.input.window(table, window))));
             let has_fewer = self.rows_in(table, result.span()).unwrap_or(0) < pinned.read.totals.rows;
+            let is_short_after_recovery =
+                has_fewer && kept().any(|it| self.input.has_lost_pin(table, it, pinned.position));
             if refilled.is_empty()
+                && !is_short_after_recovery
                 && !(was_final && has_fewer && kept().any(|window| !self.input.given_up(table, window).is_empty()))
             {
                 false

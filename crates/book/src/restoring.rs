@@ -68,11 +68,20 @@ pub(crate) struct Restores {
     /// The forced recoveries of former grids, which positions count too.
     #[n(4)]
     pub epochs: u64,
+    /// When a forced recovery last went on without boxes that may have known of jobs.
+    #[n(5)]
+    ids_forgotten_at: Option<Window>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[cbor(transparent)]
 struct Piece(#[cbor(n(0), with = "cbor::shared")] Bytes);
+
+impl Restores {
+    fn skip_revisions(&mut self, now: Window) {
+        self.first_revision = u32::try_from(now.start_unix_s).unwrap_or(0).max(self.first_revision.saturating_add(1));
+    }
+}
 
 impl State {
     /// Whether it has nothing that a restore would destroy.
@@ -96,6 +105,17 @@ impl State {
     /// the old grid has used, or another grid that was restored from the same backup.
     pub fn first_revision(&self) -> u32 {
         self.restores.first_revision.max(1)
+    }
+
+    /// Jobs that this grid knows nothing of may have committed until this time.
+    pub fn ids_unknown_until(&self) -> Option<Window> {
+        self.restores.unknown_times.iter().map(|it| it.end).chain(self.restores.ids_forgotten_at).max()
+    }
+
+    pub(crate) fn note_unknown_ids(&mut self, unix_ms: i64) {
+        let now = Window { start_unix_s: unix_ms.div_euclid(1000) };
+        self.restores.ids_forgotten_at = self.restores.ids_forgotten_at.max(Some(now));
+        self.restores.skip_revisions(now);
     }
 
     /// Whether the rows that some tables had in this time may all have gone with a former grid. An operator may give them
@@ -142,8 +162,7 @@ impl State {
                 self.become_restored(state, &settings);
                 let [start, end] = [taken_unix_ms, by.unix_ms].map(|it| Window { start_unix_s: it.div_euclid(1000) });
                 let restores = &mut self.restores;
-                let unix_s = u32::try_from(end.start_unix_s).unwrap_or(0);
-                restores.first_revision = unix_s.max(restores.first_revision.saturating_add(1));
+                restores.skip_revisions(end);
                 restores.unknown_times.push(start..end.max(start));
                 restores.point = Some(point.clone());
                 self.record(by, format!("restored backup {point:?}"));

@@ -20,6 +20,7 @@ const KEEPER_WAIT_MAX: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Hooks {
     hand_in: Mutex<HandIn>,
+    pub amnesia: std::sync::Arc<crate::amnesia::Amnesia>,
 }
 
 #[async_trait]
@@ -47,12 +48,17 @@ impl Application for Hooks {
         let Some(caution) = missed.is_empty().then_some(caution).ok_or(NoAnswer::TimedOut)? else { return Ok(()) };
         let (context, only_keeper) = (&leadership.context, caution.only_keeper());
         let request = Request::HoldCaution(HeldCaution { entry: leadership.applied(), caution });
-        let Some(keeper) = only_keeper else {
+        // A log forgets only when its voters' disks do.
+        let Some(keeper) = only_keeper.filter(|keeper| !leadership.voters().contains(keeper)) else {
             return leadership.have_most_boxes_note(request).await.then_some(()).ok_or(NoAnswer::TimedOut);
         };
         // A box whose disk fails must still be able to deliver.
         _ = context.call_within::<()>(context.pace.stretch(KEEPER_WAIT_MAX), keeper, Class::Control, &request).await;
         Ok(())
+    }
+
+    async fn end_recovery(&self, leadership: &Leadership) -> xorcast_log::Result<()> {
+        self.amnesia.end_recovery(leadership).await
     }
 
     async fn hand_in(

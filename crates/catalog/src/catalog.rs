@@ -41,6 +41,7 @@ pub(crate) struct Shared {
     interest: Mutex<Option<(u128, Arc<Interest>)>>,
     listed: Mutex<Listed>,
     pub manifests: Arc<Manifests>,
+    pub amnesia: Arc<crate::amnesia::Amnesia>,
 }
 
 impl Shared {
@@ -79,14 +80,20 @@ impl Catalog {
 
     /// Keeps its files in the disk's folder `catalog`. The voters follow the link's grid.
     pub fn start(link: Link, disk: Arc<dyn Disk>, cpu: Cpu, config: Config) -> Self {
-        let log = ReplicatedLog::start(link, disk, cpu, config, Arc::new(Hooks::default()));
+        let hooks = Arc::new(Hooks::default());
+        let (amnesia, log) = (hooks.amnesia.clone(), ReplicatedLog::start(link, disk, cpu, config, hooks));
         let (stop, (changed_results, changed)) = (log.context.stop.clone(), mpsc::channel(CHANGED_RESULTS_MAX));
         let (interest, listed, manifests) = Default::default();
-        let shared = Arc::new(Shared { log, changed_results, interest, listed, manifests });
+        let shared = Arc::new(Shared { log, changed_results, interest, listed, manifests, amnesia });
         let served = shared.clone();
-        shared.log.serve(move |_, request| service::answer(served.clone(), request));
+        shared.log.serve(move |from, request| service::answer(served.clone(), from, request));
         tokio::spawn(stop.clone().run_until_cancelled_owned(vital::task(shared.clone().tend_holders(changed))));
         Self { shared, haste: Haste::Prompt, _stop: Arc::new(stop.drop_guard()) }
+    }
+
+    /// Call it once, and keep the clock. A forced recovery needs it.
+    pub fn tell_time_by(&self, clock: &Arc<crate::GridClock>) {
+        _ = self.shared.amnesia.clock.set(Arc::downgrade(clock));
     }
 
     pub fn manifests(&self) -> &Manifests {
@@ -142,6 +149,11 @@ impl Catalog {
     /// Resolves when this box leads and has applied the whole log.
     pub async fn lead(&self) -> Leadership {
         self.shared.serving(self.shared.log.lead().await)
+    }
+
+    /// The same, if it does now.
+    pub fn leading(&self) -> Option<Leadership> {
+        Some(self.shared.serving(self.shared.log.leadership()?))
     }
 
     /// Runs `duty` whenever this box leads, and drops it when the lead is lost. It never returns.

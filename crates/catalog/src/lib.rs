@@ -6,10 +6,11 @@
 //! |---|---|
 //! | `machine`, `application` | What the log asks of its application |
 //! | `held_cautions`, `held_results`, `holders` | What boxes hold in case the log is lost |
-//! | `hand_in`, `restoring` | How that comes back after a forced recovery |
+//! | `hand_in`, `restoring`, `amnesia` | How that comes back after a forced recovery |
 //! | `message`, `service`, `reads` | What boxes ask of each other |
 //! | `catalog`, `leadership`, `listed`, `manifests`, `interest`, `error` | The handles that the rest of a box uses |
 
+mod amnesia;
 mod application;
 mod catalog;
 mod error;
@@ -29,6 +30,7 @@ mod reads;
 mod restoring;
 mod service;
 
+pub use amnesia::GridClock;
 pub use catalog::Catalog;
 pub use error::{Error, Result};
 pub use interest::Interest;

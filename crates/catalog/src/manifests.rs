@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -13,7 +13,7 @@ use xorcast_model::{Digest, Object, cbor};
 
 use crate::machine::Verdict;
 use crate::{
-    Command, Error, Leadership, Manifest, Position, Refusal, Result, Sealed, Sealing, State, WithFiles, input,
+    Command, Error, Leadership, Manifest, Position, Refusal, Result, Sealed, Sealing, Stamp, State, WithFiles, input,
 };
 
 /// About three windows of 2,000 boxes, or three days of one segment.
@@ -21,6 +21,7 @@ const KEPT_BYTES_MAX: usize = 12 << 20;
 /// About 600,000 files, which take a quarter of a box's memory once they are unpacked.
 const BYTES_PER_READ_MAX: u64 = 64 << 20;
 const FETCHES_AT_ONCE_MAX: usize = 8;
+const UNSEALED_AT_ONCE_MAX: usize = 13;
 /// Before a forced recovery does without a manifest. It gives up on a box after twice as long.
 const RECOVERY_WAIT_MAX: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -33,8 +34,10 @@ pub struct Manifests {
     fetch: OnceLock<Box<Fetch>>,
     /// The latest first.
     kept: Mutex<VecDeque<(Digest, Bytes)>>,
-    /// So that all boxes of a segment, which need the same manifest, have it go into the log once.
-    unsealing: tokio::sync::Mutex<()>,
+    /// So that all boxes of a segment, which need the same manifest, have it go into the log once. Its ID picks the lane.
+    unsealing: [tokio::sync::Mutex<()>; UNSEALED_AT_ONCE_MAX],
+    /// When a command last had one of many brought back.
+    unsealed_many_at: Mutex<Option<Instant>>,
 }
 
 impl Manifests {
@@ -44,6 +47,11 @@ impl Manifests {
         F: Future<Output = Result<Bytes, String>> + Send + 'static,
     {
         _ = self.fetch.set(Box::new(move |object| fetch(object).boxed()));
+    }
+
+    /// Whether a command may still be gathering the manifests that it needs, all at once.
+    pub fn were_many_unsealed_within(&self, time: Duration) -> bool {
+        self.unsealed_many_at.lock().is_some_and(|at| at.elapsed() < time)
     }
 
     pub fn keep(&self, bytes: Bytes) -> Digest {
@@ -81,6 +89,12 @@ impl Manifests {
         let bytes = fetch(manifest.stored.object.clone()).await.map_err(|why| unreadable(manifest, why))?;
         self.keep(bytes.clone());
         Ok(bytes)
+    }
+
+    /// For any object.
+    pub(crate) async fn can_read(&self, object: &Object) -> bool {
+        let Some(fetch) = self.fetch.get() else { return false };
+        fetch(object.clone()).await.is_ok()
     }
 
     pub async fn open(&self, manifest: &Manifest) -> Result<Sealed> {
@@ -134,31 +148,44 @@ impl Leadership {
 
     /// Brings these manifests' files back to the voters.
     pub async fn unseal(&self, ids: &[Position]) -> Result<()> {
-        for &id in ids {
-            let manifest = || self.state(|state| state.input().manifest(id).cloned());
-            let Some(known) = manifest() else { continue };
-            let bytes = self.manifests.bytes(&known).await?;
-            let _alone = self.manifests.unsealing.lock().await;
-            if manifest().is_some() {
-                cbor::decode::<Verdict>(&self.log.record(command(Sealing::Unseal(id, bytes.into()))).await?)??;
+        let unseal = async |id| {
+            self.unseal_one(id).await?;
+            if ids.len() > FETCHES_AT_ONCE_MAX {
+                *self.manifests.unsealed_many_at.lock() = Some(Instant::now());
             }
+            Ok(())
+        };
+        // One that cannot be read does not undo the work on the others.
+        join_all(Vec::from_iter(ids.iter().copied().map(unseal))).await.into_iter().collect()
+    }
+
+    async fn unseal_one(&self, id: Position) -> Result<()> {
+        let _lane = self.manifests.unsealing[id as usize % UNSEALED_AT_ONCE_MAX].lock().await;
+        if let Some(manifest) = self.state(|state| state.input().manifest(id).cloned()) {
+            let bytes = self.manifests.bytes(&manifest).await?;
+            cbor::decode::<Verdict>(&self.log.record(command(Sealing::Unseal(id, bytes.into()))).await?)??;
         }
         Ok(())
     }
 
     /// For a forced recovery, which must end even if the log that it chose lists manifests that are gone.
     pub(crate) async fn unseal_or_give_up(&self, ids: &[Position]) -> Result<()> {
-        let deadline = Instant::now() + self.context.pace.stretch(RECOVERY_WAIT_MAX);
-        for &id in ids {
-            while let Err(error) = self.unseal(&[id]).await {
-                if Instant::now() >= deadline {
+        let settle = async |id| {
+            let mut failed_at = None;
+            while let Err(error) = self.unseal_one(id).await {
+                if failed_at.get_or_insert_with(Instant::now).elapsed() >= self.context.pace.stretch(RECOVERY_WAIT_MAX)
+                {
                     tracing::error!(%error, "a forced recovery gives up a manifest's files");
+                    let (what, by) =
+                        (format!("gave up some files, since {error}"), Stamp { who: "recovery".into(), unix_ms: 0 });
+                    self.log.record(cbor::encode(&Command::Note { what, by })).await?;
                     self.log.record(command(Sealing::GiveUp(id))).await?;
                     break;
                 }
                 sleep(RETRY_DELAY).await;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        join_all(Vec::from_iter(ids.iter().copied().map(settle))).await.into_iter().collect()
     }
 }

@@ -96,6 +96,7 @@ reads! {
     90 fn manifests_in(0 table: String, 1 window: Window) -> Vec<Manifest> = |state| state.input().manifests_in(&table, window);
     91 fn manifests_listing(0 ids: Vec<ObjectId>) -> Vec<Option<Position>> =
         |state| ids.into_iter().map(|id| state.input().manifest_listing(id)).collect();
+    93 fn ids_unknown_until() -> Option<Window> = |state| state.ids_unknown_until();
     92 fn listing_manifests(0 among: Vec<Position>) -> Option<Vec<Position>> = |state| {
         let is_listing = |&id: &Position| state.input().manifest(id).is_some_and(|it| it.objects > 0);
         state.input().manifests().next().map(|_| among.into_iter().filter(is_listing).collect())
@@ -112,6 +113,7 @@ impl Read {
                 | Self::tables {}
                 | Self::definitions {}
                 | Self::setting { .. }
+                | Self::ids_unknown_until {}
                 | Self::file { .. }
                 | Self::is_named { .. }
                 | Self::first_reading { .. }

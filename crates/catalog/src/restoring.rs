@@ -1,15 +1,21 @@
 //! The leader takes in what a witness hands in: cautions and jobs that the log lacks, and places to which repair has moved their outputs.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
 use itertools::Itertools;
 use xorcast_log::{LogId, NoAnswer, epoch_of};
-use xorcast_model::{Digest, Object, wire};
+use xorcast_model::{Digest, NodeId, Object, ObjectId, wire};
 use xorcast_net::Link;
 
+use crate::amnesia::Amnesia;
 use crate::held_cautions::HeldCaution;
 use crate::{Command, Error, Holding, Job, Leadership, Owner, RecoveryChange, Volume};
 
 pub async fn recall(
     leadership: Leadership,
+    amnesia: &Amnesia,
+    from: NodeId,
     witnessed: Option<LogId>,
     cautions: Vec<(Digest, HeldCaution)>,
 ) -> Result<(), NoAnswer> {
@@ -24,7 +30,15 @@ pub async fn recall(
     if let Some(entry) = witnessed {
         let key = Digest::of(&wire::encode(&epoch_of(entry.leader_id.term)));
         let grid = leadership.context.boxes().into_iter().collect();
+        if !leadership.contains(entry)
+            && !leadership.state(|state| state.has_recalled(key))
+            && let Some(distrust) = amnesia.distrust(&leadership, key, false).await
+        {
+            take_back(entry, key, distrust).await?;
+        }
         take_back(entry, key, RecoveryChange::CallTheRoll { key, grid }).await?;
+    } else {
+        amnesia.note_wiped(&leadership, from);
     }
     for (key, held) in cautions {
         take_back(held.entry, key, RecoveryChange::Recall { key, caution: held.caution }).await?;
@@ -56,11 +70,45 @@ pub async fn restore(leadership: Leadership, holdings: Vec<Holding>, mut started
 async fn restore_volume(leadership: &Leadership, held: Volume, jobs: Vec<Job>) -> Result<(), NoAnswer> {
     let volume = held.clone();
     let news = move |state: &crate::State| state.lacks_volume(&volume, &jobs).then_some((volume, jobs));
-    if let Some((volume, jobs)) = leadership.study(news).await {
+    if let Some((volume, jobs)) = leadership.study(news).await
+        && let jobs = better_in(leadership, &volume, jobs).await
+        && !jobs.is_empty()
+    {
         leadership.record(RecoveryChange::RestoreVolume { volume, jobs }).await.map_err(|_| NoAnswer::NotVoting)?;
     }
     let listed = leadership.state(|state| state.volume(held.id)).into_iter().flat_map(|it| it.objects);
     relist(leadership, Owner::Volume { id: held.id }, listed.zip(held.objects).collect()).await
+}
+
+/// A job gives up its listed output for the volume. So one whose output can be read stays out of a volume that cannot.
+async fn better_in(leadership: &Leadership, volume: &Volume, jobs: Vec<Job>) -> Vec<Job> {
+    let mut verdicts = BTreeMap::new();
+    let is_any_listed = leadership.state(|state| jobs.iter().any(|job| !state.lacks_result(job)));
+    if !is_any_listed || can_read(leadership, volume.objects.clone(), &mut verdicts).await {
+        return jobs;
+    }
+    let mut needy = Vec::new();
+    for job in jobs {
+        let known = leadership.state(|state| state.job(&job.id));
+        let listed = known.iter().flat_map(Job::stored_objects).map(|it| it.whole().into_owned()).collect_vec();
+        if listed.is_empty() || !can_read(leadership, listed, &mut verdicts).await {
+            needy.push(job);
+        }
+    }
+    needy
+}
+
+async fn can_read(leadership: &Leadership, objects: Vec<Object>, verdicts: &mut BTreeMap<ObjectId, bool>) -> bool {
+    for object in objects {
+        let is_readable = match verdicts.entry(object.id) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(place) => *place.insert(leadership.manifests.can_read(&object).await),
+        };
+        if !is_readable {
+            return false;
+        }
+    }
+    true
 }
 
 async fn list_keepers(leadership: &Leadership, held: &Job) -> Result<(), NoAnswer> {
@@ -72,7 +120,15 @@ async fn list_keepers(leadership: &Leadership, held: &Job) -> Result<(), NoAnswe
 /// Each pair is an object as it is listed, and as it was held.
 async fn relist(leadership: &Leadership, owner: Owner, pairs: Vec<(Object, Object)>) -> Result<(), NoAnswer> {
     for (old, held_object) in pairs {
-        let Some(new) = with_keepers_of(&old, held_object, &leadership.context.link) else { continue };
+        // Repair has coded it anew, and the listed keepers have swept the old packs.
+        let manifests = &leadership.manifests;
+        let is_all_that_is_left =
+            held_object.id != old.id && !manifests.can_read(&old).await && manifests.can_read(&held_object).await;
+        let new = match is_all_that_is_left {
+            true => Some(held_object),
+            false => with_keepers_of(&old, held_object, &leadership.context.link),
+        };
+        let Some(new) = new else { continue };
         let owner = owner.clone();
         // A refusal means that repair has just moved it, and so has found it.
         if let Err(Error::Unavailable(_)) = leadership.propose(Command::ReplaceObject { owner, old, new }).await {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use xorcast_log::foreign::Coded;
 use xorcast_log::{LeaderId, LogId, NoAnswer, reply};
-use xorcast_model::Digest;
+use xorcast_model::{Digest, NodeId};
 
 use crate::catalog::Shared;
 use crate::held_cautions::{self, HeldCaution};
@@ -20,7 +20,7 @@ const WAIT_MAX: Duration = Duration::from_secs(10);
 
 type Answer<T> = Result<T, NoAnswer>;
 
-pub async fn answer(shared: Arc<Shared>, request: Request) -> Bytes {
+pub async fn answer(shared: Arc<Shared>, from: NodeId, request: Request) -> Bytes {
     let shared = &*shared;
     let opening = |log| Leadership {
         log,
@@ -38,9 +38,12 @@ pub async fn answer(shared: Arc<Shared>, request: Request) -> Bytes {
         Request::Restore { committed, started } => {
             reply(shared.log.take_back(|log| restoring::restore(opening(log), committed, started)).await)
         }
-        Request::Recall { witnessed, cautions } => {
-            reply(shared.log.take_back(|log| restoring::recall(opening(log), witnessed, cautions)).await)
-        }
+        Request::Recall { witnessed, cautions } => reply(
+            shared
+                .log
+                .take_back(|log| restoring::recall(opening(log), &shared.amnesia, from, witnessed, cautions))
+                .await,
+        ),
     }
 }
 

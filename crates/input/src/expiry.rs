@@ -46,7 +46,9 @@ impl TableData {
     }
 
     fn is_undated(&self) -> bool {
-        self.windows.values().any(|facts| !facts.is_dated) || self.versions.values().any(|it| it.unix_ms.is_none())
+        self.untraced.is_some()
+            || self.windows.values().any(|facts| !facts.is_dated)
+            || self.versions.values().any(|it| it.unix_ms.is_none())
     }
 
     fn cutoff_unix_ms(&self, now_unix_ms: i64, default_retention_s: u64) -> i64 {
@@ -164,6 +166,7 @@ impl Input {
         let undated = self.names_where(TableData::is_undated);
         for name in &undated {
             let data = &mut *self.tables[name];
+            data.date_untraced(now_unix_ms);
             for window in Vec::from_iter(data.windows.iter().filter(|(_, facts)| !facts.is_dated).map(|(&it, _)| it)) {
                 let facts = &mut *data.windows[&window];
                 (facts.keep_from_unix_ms, facts.is_dated) = (facts.keep_from_unix_ms.max(now_unix_ms), true);

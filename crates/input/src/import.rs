@@ -8,6 +8,7 @@ pub use crate::file::{Claim, FileFacts, Progress};
 pub use crate::listing::{Head, Listing};
 pub use crate::source::{SourceFacts, Standing};
 use crate::table::{TableData, Version};
+pub use crate::untraced::Untraced;
 pub use crate::window::{Expiry, Voucher};
 use crate::{Input, LookupVersion, Position, Source, Spills, Table, TableId};
 
@@ -24,6 +25,7 @@ pub struct TableImport {
     pub windows: BTreeMap<Window, WindowImport>,
     pub expiries: BTreeMap<Window, Expiry>,
     pub expired_runs: BTreeMap<Window, Window>,
+    pub untraced: Option<Untraced>,
     /// In a forced recovery.
     pub lost: BTreeSet<Window>,
     pub spills: BTreeMap<Window, Spills>,
@@ -63,6 +65,7 @@ impl Input {
             (own.keep_from_unix_ms, own.is_dated) = (known.keep_from_unix_ms, known.is_dated);
             own.is_called_refilled = known.is_called_refilled;
         }
+        facts.untraced.into_iter().for_each(|untraced| data.presume_expired(untraced));
         data.settle(now);
     }
 }

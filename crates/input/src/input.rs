@@ -30,6 +30,9 @@ pub struct Input {
     /// The boxes that may have fed a table which the last forced recovery lost.
     #[n(2)]
     pub(crate) roll: BTreeSet<NodeId>,
+    /// When a history was last given up, by a forced recovery or a restore.
+    #[n(30)]
+    pub(crate) amnesia_until_unix_ms: Option<i64>,
     /// Not stored: the log has the cluster version, and sets this whenever it loads a state.
     #[cbor(skip)]
     pub(crate) rules: Rules,

@@ -47,6 +47,7 @@ mod spills;
 mod stream;
 mod table;
 mod transplant;
+mod untraced;
 mod vouchers;
 mod wholeness;
 mod window;

@@ -80,6 +80,11 @@ impl Manifest {
         self.segments.first().copied().unwrap_or_default()
     }
 
+    /// What it adds to each window.
+    pub fn totals(&self) -> impl Iterator<Item = (Window, crate::Totals)> {
+        self.summary().totals.into_iter().map(|((window, _), content)| (window, content.totals))
+    }
+
     pub(crate) fn summary(&self) -> Summary {
         cbor::decode_compressed(&self.summary).unwrap_or_default()
     }

@@ -24,6 +24,9 @@ pub enum Owner {
         node: NodeId,
         #[n(3)]
         name: String,
+        /// It was withdrawn or read anew, so only earlier jobs need it.
+        #[cbor(skip)]
+        has_ended: bool,
     },
     #[n(1)]
     Lookup {
@@ -66,7 +69,16 @@ pub(crate) fn objects_of(table: &str, file: FileFacts) -> impl Iterator<Item = (
         let Listing { head, objects, .. } = listing;
         objects.into_iter().filter_map(move |object| {
             let window = *last_windows.get(&object.id)?;
-            Some((Owner::File { table: table.to_owned(), window, node: head.node, name: head.name.clone() }, object))
+            Some((
+                Owner::File {
+                    table: table.to_owned(),
+                    window,
+                    node: head.node,
+                    name: head.name.clone(),
+                    has_ended: head.ended_at.is_some(),
+                },
+                object,
+            ))
         })
     })
 }

@@ -1,21 +1,24 @@
 //! What a forced recovery must take back, because results would be final and wrong without it.
 //!
 //! Most of an operator's words let a result go. If a recovery loses one, the result waits again. Those that hold a result
-//! back, a withdrawal, a key and an announced source, are kept by every box, which hands them in afterwards. A pusher
+//! back or keep data, such as a withdrawal, its undoing or a retention, are kept by every box, and handed in. A pusher
 //! has no folder by which its box could tell of it again, so that box keeps word of its first receipt.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use minicbor::{Decode, Encode};
 use xorcast_model::{Digest, NodeId, Window};
 
 use crate::effect::Effect;
 use crate::file::{FileFacts, Progress};
+use crate::shelf::hint_of_bytes;
 use crate::source::Standing;
 use crate::table::TableData;
 use crate::window::Removal;
 use crate::{
-    Command, Hold, Input, Intake, Position, Refusal, Route, Source, Table, TableId, Touched, Traits, Whom, window_after,
+    Command, DEFAULT_RETENTION_S, Delivery, Hold, Input, Intake, Position, Refusal, Route, Rules, Source, Table,
+    TableId, Touched, Traits, Whom, window_after,
 };
 
 /// Those above count forced recoveries, so that a position of a history that was given up is before all of this one's.
@@ -66,14 +69,55 @@ pub enum Caution {
         #[n(5)]
         removals: Vec<(Window, Removal)>,
     },
-    /// A table with a key, as it was altered `at` some position. Collectors that rely on the key send rows twice.
+    /// A table as it was altered `at` some position. Collectors rely on its key, its columns and its options.
     #[n(3)]
-    Keyed {
+    Altered {
         #[n(0)]
         table: Table,
         #[n(1)]
         at: Position,
     },
+    /// As `Pushes`, for a source that writes its rows straight to boxes.
+    #[n(4)]
+    Streams {
+        #[n(0)]
+        table: String,
+        #[n(1)]
+        source: Source,
+        #[n(2)]
+        via: NodeId,
+    },
+    /// These files counted `at` some position, in these windows, whatever had been withdrawn before.
+    #[n(5)]
+    Counted {
+        #[n(0)]
+        table: String,
+        #[n(1)]
+        table_id: TableId,
+        #[n(2)]
+        at: Position,
+        #[n(3)]
+        files: Vec<(Source, Digest, BTreeSet<Window>)>,
+    },
+    /// It can only make a retention longer.
+    #[n(6)]
+    Retains {
+        #[n(0)]
+        table: String,
+        #[n(1)]
+        retention_s: Option<u64>,
+    },
+}
+
+/// What a table knows of histories that went in a forced recovery, or before a restore.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct Amnesia {
+    /// Any stream may have had rows answered until then, even one that the log has never heard of.
+    #[n(0)]
+    pub until_unix_ms: Option<i64>,
+    /// By holder and SHA-256, the last that was handed in of a file: when, and in which windows it counted, if in any.
+    #[n(1)]
+    files: BTreeMap<(Source, Digest), (Position, BTreeSet<Window>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -85,12 +129,15 @@ pub struct WithdrawnFile {
     /// The names of pushed files with the same bytes, which still count.
     #[n(2)]
     pub twins: Vec<String>,
+    /// Whether the source owed receipts, as a load does not. 0.6.0 did not say.
+    #[n(3)]
+    pub is_owed: Option<bool>,
 }
 
 impl Caution {
     /// The box that keeps it, if not all do.
     pub fn only_keeper(&self) -> Option<NodeId> {
-        if let Self::Pushes { source, .. } = self { source.node } else { None }
+        if let Self::Pushes { source, .. } | Self::Streams { source, .. } = self { source.node } else { None }
     }
 }
 
@@ -99,7 +146,7 @@ impl TableData {
         self.losses.get(&window).is_some_and(|losses| losses.is_lost)
     }
 
-    fn withdrawals(&self, whom: &Whom, window: Window) -> Caution {
+    fn withdrawals(&self, whom: &Whom, window: Window, rules: Rules) -> Caution {
         let (mut files, mut removals) = (Vec::new(), Vec::new());
         for (_, file) in self.files_of(whom, window) {
             let has_lost_twin = file.route == Route::Pushed
@@ -109,7 +156,13 @@ impl TableData {
             if (file.progress == Progress::Withdrawn && file.struck_off.contains_key(&window)) || has_lost_twin {
                 let twins =
                     file.live_parts(&self.expiries).filter(|it| it.window == window).map(|it| it.head.name.clone());
-                files.push(WithdrawnFile { source: file.source.clone(), sha256: file.sha256, twins: twins.collect() });
+                let is_owed = rules.has_v2().then(|| self.sources.get(&file.source).is_some_and(|it| it.is_owed()));
+                files.push(WithdrawnFile {
+                    source: file.source.clone(),
+                    sha256: file.sha256,
+                    twins: twins.collect(),
+                    is_owed,
+                });
                 for (window, effect) in file.effects(&self.expiries) {
                     removals.extend(if let Effect::Removal(removal) = effect { Some((window, removal)) } else { None });
                 }
@@ -127,21 +180,73 @@ impl TableData {
     }
 
     /// The file that took its place may have been lost too, so its windows wait for an operator.
-    fn withdraw_again(&mut self, window: Window, file: WithdrawnFile, at: Position, now: Position) {
-        let WithdrawnFile { source, sha256, twins } = file;
+    fn withdraw_again(&mut self, window: Window, file: WithdrawnFile, at: Position, now: Position, rules: Rules) {
+        let WithdrawnFile { source, sha256, twins, is_owed } = file;
         let is_meant = |name: &str| !twins.iter().any(|twin| twin == name);
         let known = self.find(&source, sha256).map(|place| self.file_at(place)).unwrap_or_default();
         let FileFacts { progress, route, .. } = known;
-        let is_listed = known.live_parts(&self.expiries).any(|it| it.window == window && is_meant(&it.head.name));
+        // Results hold an expired part too.
+        let mut held =
+            known.parts().filter(|it| self.expiries.is_live(it) || (rules.has_v2() && it.head.withdrawn_at.is_none()));
+        let is_listed = held.any(|it| it.window == window && is_meant(&it.head.name));
         let counts =
             if progress == Progress::Acknowledged && route == Route::Pushed { is_listed } else { twins.is_empty() };
         if counts && !self.is_withdrawn(&source, sha256) {
-            if !self.sources.contains_key(&source) {
+            if !self.sources.contains_key(&source) && is_owed != Some(false) {
                 self.hear_from(&source, None, source.name != Source::INGEST);
             }
             let place = self.find_or_add(&source, sha256, window);
             let windows = self.take_out(place, window, is_meant, at, now);
             self.lose(windows.into_iter().collect());
+        }
+        if rules.has_v2() {
+            self.go_by_last_word(&source, sha256, (at, BTreeSet::new()), now);
+        }
+    }
+
+    /// Cautions come in any order. A file whose withdrawal was undone is awaited, since its new listing is lost.
+    fn go_by_last_word(&mut self, source: &Source, sha256: Digest, word: (Position, BTreeSet<Window>), now: Position) {
+        let last = self.amnesia.get_or_insert_default().files.entry((source.holder(), sha256)).or_default();
+        *last = word.max(std::mem::take(last));
+        let windows = last.1.clone();
+        let is_overruled =
+            windows.iter().filter_map(|it| self.losses.get(it)).any(|it| !was_recovered_between(it.withdrawn_at, now));
+        let Some(&window) = windows.first().filter(|_| self.is_withdrawn(source, sha256) && !is_overruled) else {
+            return;
+        };
+        let place = self.find_or_add(source, sha256, window);
+        self.edit(place, |file, _| {
+            file.progress = Progress::Awaited;
+            file.struck_off.retain(|window, _| !windows.contains(window));
+        });
+        self.lose(windows);
+    }
+
+    /// Only in a window that has had a withdrawal can a delivery have undone one.
+    fn undoings(&self, deliveries: &[Delivery]) -> Option<Caution> {
+        let has_had_one = |window: &Window| self.losses.get(window).is_some_and(|it| it.withdrawn_at > 0);
+        let (mut at, mut files) = (0, Vec::new());
+        for Delivery { source, sha256, .. } in deliveries.iter().filter(|it| {
+            it.route != Route::Spooled && it.word.is_none() && it.parts.iter().any(|part| has_had_one(&part.0))
+        }) {
+            let own = self.files_in(self.blocks_of(source, hint_of_bytes(*sha256))).map(|(_, file)| file);
+            for file in own.filter(|it| it.sha256 == *sha256 && it.suspicion.is_none()) {
+                at = file.live_parts(&self.expiries).map(|part| part.head.added_at).fold(at, Position::max);
+                let windows = BTreeSet::from_iter(file.live_parts(&self.expiries).map(|part| part.window));
+                files.extend((!windows.is_empty()).then_some((file.source, file.sha256, windows)));
+            }
+        }
+        let (table, table_id) = (self.table.name.clone(), self.table.created_at);
+        (!files.is_empty()).then_some(Caution::Counted { table, table_id, at, files })
+    }
+
+    fn distrust_streams(&mut self, unix_ms: i64, boxes: &BTreeSet<NodeId>) {
+        let until = &mut self.amnesia.get_or_insert_default().until_unix_ms;
+        *until = Some(unix_ms).max(*until);
+        let streams = self.sources.iter().filter(|(_, facts)| facts.stream.is_some() && facts.is_owed());
+        for source in Vec::from_iter(streams.map(|(source, _)| source.clone())) {
+            let routes = routes_of(&source, boxes);
+            self.source_mut(&source).stream.iter_mut().for_each(|stream| stream.after_amnesia(unix_ms, &routes));
         }
     }
 
@@ -187,12 +292,23 @@ impl TableData {
     }
 }
 
+/// The boxes that may hold a stream's rows.
+fn routes_of(source: &Source, grid: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    grid.iter().copied().filter(|&node| source.node.is_none_or(|own| own == node)).collect()
+}
+
 impl crate::Files<'_> {
     /// For a command that has been applied, be it as a repeat.
     pub fn caution_after(&self, command: &Command) -> Option<Caution> {
         if let Command::AlterTable { name, .. } = command {
-            let data = self.data(name).filter(|data| data.table.has_key)?;
-            return Some(Caution::Keyed { table: data.table.clone(), at: data.defined_at() });
+            let data = self
+                .data(name)
+                .filter(|data| data.table.has_key || (self.rules().has_v2() && !data.table.is_lookup))?;
+            return Some(Caution::Altered { table: data.table.clone(), at: data.defined_at() });
+        }
+        let rules = self.rules();
+        if let Command::SetRetention { table, retention_s, .. } = command {
+            return rules.has_v2().then(|| Caution::Retains { table: table.clone(), retention_s: *retention_s });
         }
         let Command::Intake { table, intake } = command else { return None };
         let data = self.data(table)?;
@@ -203,9 +319,15 @@ impl crate::Files<'_> {
             // A box says this before its first answer.
             Intake::Stream { source, via, word, .. } if !matches!(word.hold, Hold::Nothing { .. }) => {
                 let is_new = data.sources.get(source)?.resumed_with.is_none() && word.through_unix_ms == i64::MIN;
-                is_new.then(|| Caution::Pushes { table: table.clone(), source: source.clone(), via: *via })
+                let (table, source, via) = (table.clone(), source.clone(), *via);
+                is_new.then(|| match rules.has_v2() {
+                    true => Caution::Streams { table, source, via },
+                    false => Caution::Pushes { table, source, via },
+                })
             }
-            Intake::Withdraw { whom, window, .. } => Some(data.withdrawals(whom, *window)),
+            Intake::Withdraw { whom, window, .. } => Some(data.withdrawals(whom, *window, rules)),
+            Intake::Deliver(delivery) if rules.has_v2() => data.undoings(std::slice::from_ref(delivery)),
+            Intake::Load { files, .. } if rules.has_v2() => data.undoings(files),
             Intake::Receipt { source, via, window, is_pushed, .. } if *is_pushed || source.node.is_none() => {
                 let is_first = data.sources.get(source)?.resumed_with == Some(*window);
                 is_first.then(|| Caution::Pushes { table: table.clone(), source: source.clone(), via: *via })
@@ -225,20 +347,43 @@ impl Input {
         let legacy = self.legacies.entry(table.to_owned()).or_default();
         if is_new {
             legacy.call_the_roll(&self.roll);
+            self.amnesia_until_unix_ms.into_iter().for_each(|unix_ms| legacy.distrust_streams(unix_ms, &self.roll));
         }
         legacy
     }
 
     pub fn recall(&mut self, caution: Caution, now: Position) -> Touched {
+        let rules = self.rules;
         match caution {
-            Caution::Keyed { table: Table { name, created_at, definition, counts_equal_files, .. }, at } => {
+            Caution::Retains { table, retention_s } => {
+                let length = |retention_s: Option<u64>| retention_s.unwrap_or(DEFAULT_RETENTION_S);
+                if let Some(data) =
+                    self.tables.get_mut(&table).filter(|it| length(it.table.retention_s) < length(retention_s))
+                {
+                    data.table.retention_s = retention_s;
+                }
+            }
+            Caution::Counted { table, table_id, at, files } => {
+                if let Some(data) = self.tables.get_mut(&table).filter(|it| it.table.created_at == table_id) {
+                    for (source, sha256, windows) in files {
+                        data.go_by_last_word(&source, sha256, (at, windows), now);
+                    }
+                }
+            }
+            Caution::Streams { table, source, via } => {
+                let (boxes, data) = (routes_of(&source, &self.roll), self.heir_mut(&table));
+                let until_unix_ms = data.amnesia.as_ref().and_then(|it| it.until_unix_ms);
+                data.hear_from(&source, Some(via), true);
+                if let (Some(unix_ms), stream @ None) = (until_unix_ms, &mut data.source_mut(&source).stream) {
+                    stream.get_or_insert_default().after_amnesia(unix_ms, &boxes);
+                }
+            }
+            Caution::Altered { table: Table { name, created_at, definition, has_key, counts_equal_files, .. }, at } => {
                 // The latest alteration holds, in whatever order they are handed in.
                 let data = self.heir_mut(&name);
                 if data.defined_at() < at {
-                    let (from, traits) = (
-                        data.table.definition.clone(),
-                        Traits { has_key: true, counts_equal_files, ..Traits::default() },
-                    );
+                    let (from, traits) =
+                        (data.table.definition.clone(), Traits { has_key, counts_equal_files, ..Traits::default() });
                     _ = data.alter(created_at, from, definition, traits, at);
                 }
             }
@@ -248,7 +393,7 @@ impl Input {
                 let data = self.heir_mut(&table);
                 for file in files {
                     match data.table.created_at == table_id {
-                        true => data.withdraw_again(window, file, at, now),
+                        true => data.withdraw_again(window, file, at, now, rules),
                         false => _ = data.withdrawn.entry((file.sha256, file.source.holder())).or_insert(table_id),
                     }
                 }
@@ -276,9 +421,23 @@ impl Input {
 
     pub fn call_the_roll(&mut self, grid: &BTreeSet<NodeId>) {
         self.roll.clone_from(grid);
-        let legacies = Vec::from_iter(self.legacies.keys().cloned());
-        let names = self.names_where(|data| !data.table.is_lookup).into_iter().chain(legacies);
-        names.for_each(|name| self.heir_mut(&name).call_the_roll(grid));
+        self.heirs().into_iter().for_each(|name| self.heir_mut(&name).call_the_roll(grid));
+    }
+
+    /// No stream vouches for a window that began before this time, nor for any until all these boxes have spoken.
+    pub fn distrust_streams(&mut self, unix_ms: i64, boxes: &BTreeSet<NodeId>) {
+        self.amnesia_until_unix_ms = self.amnesia_until_unix_ms.max(Some(unix_ms));
+        self.heirs().into_iter().for_each(|name| self.heir_mut(&name).distrust_streams(unix_ms, boxes));
+    }
+
+    fn heirs(&self) -> Vec<String> {
+        self.names_where(|data| !data.table.is_lookup).into_iter().chain(self.legacies.keys().cloned()).collect()
+    }
+
+    /// Whether rows were ever withdrawn from these windows, in a table that is meant.
+    pub fn has_had_withdrawals(&self, is_meant: impl Fn(&str) -> bool, windows: Range<Window>) -> bool {
+        let tables = self.tables.iter().chain(&self.legacies).filter(|(name, _)| is_meant(name));
+        tables.flat_map(|(_, data)| data.losses.range(windows.clone())).any(|(_, losses)| losses.withdrawn_at > 0)
     }
 
     /// These windows had input that this log lacks. The job that shows it, if it is known, was `pinned_at` some position.
@@ -298,6 +457,11 @@ impl Input {
     pub fn note_lost_pin(&mut self, table: &str, windows: &BTreeSet<Window>, pinned_at: Position) {
         let losses = &mut self.heir_mut(table).losses;
         windows.iter().for_each(|&window| _ = losses.entry(window).or_default().lost_pins.insert(pinned_at));
+    }
+
+    /// Whether the job that was `pinned_at` a position may have read files of this window that went in a forced recovery.
+    pub fn has_lost_pin(&self, table: &str, window: Window, pinned_at: Position) -> bool {
+        self.data(table).and_then(|data| data.losses.get(&window)).is_some_and(|it| it.lost_pins.contains(&pinned_at))
     }
 
     /// Whether a window went in a forced recovery, and no operator has called it whole since.

@@ -12,7 +12,10 @@ use crate::file::FileFacts;
 use crate::manifest::{Sealed, SealedBlock, Summary};
 use crate::shelf::BlockId;
 use crate::table::TableData;
-use crate::{Input, Manifest, Mended, Position, Refusal, Stored, Verdict, changed, was_recovered_between};
+use crate::{
+    Content, Input, Manifest, Mended, Position, Refusal, Removal, Rules, Stored, Verdict, changed,
+    was_recovered_between,
+};
 
 /// About 200 kB, unless they have late rows.
 const BLOCKS_PER_MANIFEST_MAX: usize = 128;
@@ -147,8 +150,8 @@ impl TableData {
         }
     }
 
-    fn give_up_manifest(&mut self, manifest: &Manifest, now: Position) {
-        let Summary { totals, listed_at, notes, set_aside_rows, .. } = manifest.summary();
+    fn give_up_manifest(&mut self, manifest: &Manifest, now: Position, rules: Rules) {
+        let Summary { totals, listed_at, notes, set_aside_rows, holders } = manifest.summary();
         let own = self.windows.iter().filter(|(_, facts)| facts.blocks.contains_key(&manifest.block));
         for window in Vec::from_iter(own.map(|(&window, _)| window)) {
             let facts = self.window_mut(window);
@@ -161,6 +164,14 @@ impl TableData {
             }
             for (&(_, segment, previous), &rows) in set_aside_rows.iter().filter(|it| it.0.0 == window) {
                 self.tally(window, manifest.block, Effect::SetAside { segment, previous, rows }, false);
+            }
+            if let Some(&from) = listed_at.get(&window).filter(|_| rules.has_v2()) {
+                // What their receipts named is gone, so they owe them again, or an operator's word that names them.
+                holders.iter().for_each(|holder| self.window_mut(window).vouchers.remove_of(holder));
+                for (&(_, segment), &Content { totals, digest }) in totals.iter().filter(|it| it.0.0 == window) {
+                    let removal = Removal { from, until: now, segment, rows: totals.rows, withdrawn_at: None, digest };
+                    self.tally(window, manifest.block, Effect::Removal(removal), true);
+                }
             }
             self.relisted.insert(window);
             self.losses.entry(window).or_default().is_lost = true;
@@ -186,8 +197,8 @@ impl Input {
             }
             Sealing::GiveUp(id) => {
                 let Some(manifest) = self.manifest(id).cloned() else { return changed(false) };
-                let data = self.home_of(&manifest);
-                data.give_up_manifest(&manifest, now);
+                let (rules, data) = (self.rules, self.home_of(&manifest));
+                data.give_up_manifest(&manifest, now, rules);
                 data.shelf.settle(now);
             }
         }

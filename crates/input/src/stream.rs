@@ -167,6 +167,14 @@ impl Stream {
         self.spans = Spans::default();
     }
 
+    /// Rows that were answered until this time may have gone with a history, and these boxes may hold others.
+    pub(crate) fn after_amnesia(&mut self, unix_ms: i64, boxes: &std::collections::BTreeSet<NodeId>) {
+        let lead_ms = self.holders.values().map(|it| it.lead_ms).max().unwrap_or(0);
+        self.distrust_before(unix_ms.saturating_add(lead_ms));
+        let presumed = Holder { has_rows: true, through_unix_ms: i64::MIN, mark: None, heard_at: 0, lead_ms };
+        boxes.iter().for_each(|&node| _ = self.holders.entry(node).or_insert(presumed.clone()));
+    }
+
     /// An operator has given up a box.
     pub(crate) fn drop_holder(&mut self, node: NodeId, unix_ms: i64) -> bool {
         let holder = self.holders.remove(&node);
@@ -245,7 +253,9 @@ impl TableData {
     pub fn hear_word(&mut self, source: &Source, via: NodeId, word: Word, now: Position) -> Vec<NodeId> {
         if !matches!(word.hold, Hold::Nothing { .. }) {
             self.hear_from(source, Some(via), true);
-            self.source_mut(source).stream.get_or_insert_default();
+            let amnesia_unix_ms = self.amnesia.as_ref().and_then(|it| it.until_unix_ms);
+            let stream = self.source_mut(source).stream.get_or_insert_default();
+            amnesia_unix_ms.into_iter().for_each(|unix_ms| stream.distrust_before(unix_ms));
         }
         let window_s = self.table.window_s;
         let Some(stream) = self.sources.get_mut(source).and_then(|facts| facts.stream.as_mut()) else {

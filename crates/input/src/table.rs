@@ -90,6 +90,11 @@ pub(crate) struct TableData {
     /// From the first to the last window of each load.
     #[n(20)]
     pub loaded: crate::Spans,
+    #[n(30)]
+    pub amnesia: Option<crate::recovery::Amnesia>,
+    /// Only from an import until the next `Command::Age`.
+    #[n(31)]
+    pub untraced: Option<crate::untraced::Undated>,
     /// The windows that the command under way has changed.
 
     #[cbor(skip)]

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use xorcast_model::{NodeId, Object, ObjectId};
+use xorcast_model::{Digest, NodeId, Object, ObjectId, Window};
 
 use crate::expiry::FILES_REMEMBERED_MAX;
 use crate::file::FileFacts;
@@ -68,8 +68,9 @@ impl Transplant {
         if let Standing::Undecided(boxes) = &mut facts.standing {
             self.by_box(boxes);
         }
-        // The rows that boxes held of a stream went with them.
+        // The rows that boxes held of a stream went with them, and so did all that came after the backup.
         if let Some(stream) = &mut facts.stream {
+            stream.after_amnesia(unix_ms, &BTreeSet::new());
             Vec::from_iter(stream.holders.keys().copied())
                 .into_iter()
                 .for_each(|it| _ = stream.drop_holder(it, unix_ms));
@@ -103,6 +104,19 @@ impl TableData {
                 file.objects.iter_mut().for_each(|object| to.object(object));
             }
         }
+    }
+}
+
+impl crate::Files<'_> {
+    /// Those that count in a window, each with its source, its SHA-256, and whether it is listed by time.
+    pub fn identified_files(&self, table: &str, window: Window) -> Vec<(Source, Digest, bool, crate::File)> {
+        let Some(data) = self.data(table) else { return Vec::new() };
+        let mut files = Vec::new();
+        for (_, file) in data.files_in(data.blocks_in([window], |_| true)) {
+            let parts = file.live_parts(&data.expiries).filter(|part| part.window == window);
+            files.extend(parts.map(|it| (file.source.clone(), file.sha256, it.head.is_by_time, it.file(file.blake3))));
+        }
+        files
     }
 }
 
@@ -140,6 +154,9 @@ impl Input {
             }
         }
         self.call_the_roll(grid);
+        if self.rules.has_v2() {
+            self.distrust_streams(unix_ms, &BTreeSet::new());
+        }
         // It is for tables that a forced recovery has lost.
         self.roll.clear();
     }

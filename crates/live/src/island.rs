@@ -14,7 +14,7 @@ use xorcast_job::passing_key;
 use xorcast_model::engine::{Query, QueryTable};
 use xorcast_model::{Digest, NodeId, Object, ObjectId, OwnWindow, Window, cbor};
 use xorcast_net::Service;
-use xorcast_vault::{Purpose, margin};
+use xorcast_vault::{Purpose, margin, may_be_readable};
 
 use crate::calls::Request;
 use crate::selection::select;
@@ -178,7 +178,7 @@ impl Island {
 
     fn can_read(&self, object: &Object) -> bool {
         self.unreadable.lock().get(&object.id).is_none_or(|since| since.elapsed() >= UNREADABLE_FOR)
-            && margin(object, |node| !self.live.link.is_up(node)) >= 0
+            && may_be_readable(object, |node| !self.live.link.is_up(node))
     }
 
     async fn notes(&self, table: &Table, window: Window) -> Vec<Note> {
@@ -221,7 +221,9 @@ impl Live {
     pub async fn unreadable(&self, objects: &[Object]) -> BTreeSet<ObjectId> {
         let words = self.vault.words_of_keepers(objects).await;
         let is_lost = |id, node| words.get(&(id, node)).map_or(!self.link.is_up(node), |has| !has);
-        objects.iter().filter(|it| margin(it, |node| is_lost(it.id, node)) < 0).map(|it| it.id).collect()
+        let short = Vec::from_iter(objects.iter().filter(|it| margin(it, |node| is_lost(it.id, node)) < 0));
+        let ids = BTreeSet::from_iter(short.iter().map(|it| it.id));
+        &ids - &self.vault.whole_on_keepers(short).await
     }
 }
 

@@ -23,6 +23,7 @@ mod journal;
 mod keyed;
 mod lookups;
 mod notes;
+mod restored;
 mod selection;
 mod shares;
 
@@ -105,7 +106,9 @@ impl Live {
         let briefing = watch::Sender::new(held);
         let live = Self(Arc::new(Shared { parts, adrift_since, briefing, adopting, notes, heard, desk }));
         courier::serve(&live);
+        lookups::serve(&live);
         notes::serve(&live);
+        restored::serve(&live);
         island::serve(&live);
         desk::serve(&live);
         live

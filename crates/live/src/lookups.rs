@@ -72,7 +72,20 @@ impl Live {
     }
 
     pub(crate) async fn lookup_chunks(&self, digest: Digest) -> Option<Vec<Bytes>> {
-        let Ok(Content::Cbor(content)) = record::read_whole(&*self.disk, &name_of(digest)).await else { return None };
-        self.cpu.brief(move || cbor::decode(&content).ok().map(|Chunks(chunks)| chunks)).await
+        read_chunks(&*self.disk, &self.cpu, digest).await
     }
+}
+
+/// Any read on this box may use its copies.
+pub(crate) fn serve(live: &Live) {
+    let (disk, cpu) = (live.disk.clone(), live.cpu.clone());
+    live.vault.fall_back_on(move |digest| {
+        let (disk, cpu) = (disk.clone(), cpu.clone());
+        async move { read_chunks(&*disk, &cpu, digest).await }
+    });
+}
+
+async fn read_chunks(disk: &dyn xorcast_store::Disk, cpu: &xorcast_model::Cpu, digest: Digest) -> Option<Vec<Bytes>> {
+    let Ok(Content::Cbor(content)) = record::read_whole(disk, &name_of(digest)).await else { return None };
+    cpu.brief(move || cbor::decode(&content).ok().map(|Chunks(chunks)| chunks)).await
 }

@@ -65,6 +65,11 @@ pub trait Application: Send + Sync {
     /// Runs on the leader between the commit of a forwarded command and its answer.
     async fn before_answer(&self, leadership: &Leadership, command: &[u8], verdict: &[u8]) -> Result<(), NoAnswer>;
 
+    /// Runs on the leader once the witnesses of a forced recovery have handed in, before the log serves.
+    async fn end_recovery(&self, _: &Leadership) -> crate::Result<()> {
+        Ok(())
+    }
+
     /// Gives the leader what this box holds of entries that a forced recovery may have given up. The box witnesses
     /// nothing more until that has succeeded. Older IDs than `job_ids` are in [`crate::old_job_ids`].
     async fn hand_in(

@@ -22,6 +22,7 @@ use crate::voter::{Canvasser, Voter};
 pub const CAMPAIGN_MAX: Duration = Duration::from_secs(10);
 /// A rival that never wins must not hold this box back for ever. After so many rounds it yields only half of the time.
 const POLITE_ROUNDS: u32 = 4;
+const YIELDED_HEARTBEATS: u32 = 10;
 
 pub async fn run(context: &Context, voter: &Voter) -> ! {
     tokio::select! { biased;
@@ -72,7 +73,10 @@ async fn stand_when_leaderless(context: &Context, voter: &Voter) -> ! {
         if has_rival(&|rival| rival > own) || !is_leaderless(context, voter) {
             continue;
         }
-        if tally.is_granted() {
+        if tally.is_granted() && std::mem::take(&mut *context.has_lost_quorum.lock()) {
+            // The canvass has told the others that it no longer leads. If its own link is at fault, one of them does better.
+            sleep(heartbeat * YIELDED_HEARTBEATS).await;
+        } else if tally.is_granted() {
             tracing::info!(silence = ?context.silence(), "standing for election");
             _ = voter.raft.trigger().elect(false).await;
         } else if tally.lacks_only_a_mandate() {

@@ -47,6 +47,8 @@ pub struct Context {
     pub(crate) clearance_wanted: Notify,
     /// See [`crate::Leadership::resign`].
     pub(crate) resigned_at: Mutex<Option<Instant>>,
+    /// It has stepped down for that, and not yet made way for another.
+    pub(crate) has_lost_quorum: Mutex<bool>,
     /// Who is believed to lead now.
     pub(crate) leader: watch::Sender<Option<NodeId>>,
     /// The last leader heard of, even if it has gone.
@@ -83,6 +85,7 @@ impl Context {
             rng: Mutex::new(rng),
             clearance_wanted: Notify::new(),
             resigned_at: Mutex::new(None),
+            has_lost_quorum: Mutex::new(false),
             leader: watch::Sender::new(None),
             last_leader: watch::Sender::new(None),
             version: watch::Sender::new(0),
@@ -116,6 +119,7 @@ impl Context {
     pub(crate) fn heed(&self, from: NodeId) -> Option<Heeding<'_>> {
         self.link.is_up(from).then(|| {
             self.silence.lock().request_began(from, Instant::now());
+            *self.has_lost_quorum.lock() = false;
             Heeding(self)
         })
     }

@@ -148,6 +148,7 @@ async fn open(parts: &Parts, leadership: &Leadership) -> crate::Result<()> {
         }
         let unheard = std::mem::take(&mut *leadership.awaited.lock());
         tracing::warn!(epoch = leadership.epoch(), ?unheard, "a forced recovery has taken in what its witnesses hold");
+        context.application.end_recovery(leadership).await?;
     } else if leadership.opening().identity == Some(identity) {
         return Ok(());
     }

@@ -252,7 +252,7 @@ impl Leadership {
         }
     }
 
-    pub(crate) fn epoch(&self) -> u64 {
+    pub fn epoch(&self) -> u64 {
         crate::term::epoch_of(self.vote.leader_id.term)
     }
 

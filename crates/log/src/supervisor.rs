@@ -173,6 +173,7 @@ async fn watch_over(context: &Context, voter: &Voter) -> io::Result<()> {
         };
         if acked.unwrap_or(Duration::MAX).min(followed_until.elapsed()) > limit {
             tracing::warn!("stepping down: most voters are silent");
+            *context.has_lost_quorum.lock() = true;
             return Ok(());
         }
         sleep(CHECK_EVERY).await;

@@ -257,7 +257,8 @@ impl Play {
         jobs.0.iter_mut().for_each(|it| it.restore(kept_until));
 
         let has_read_rows = |job: &Job| job.is_committed && matches!(job.read, Read::Rows { .. });
-        let shows_a_table = self.cautions.len() > *cautions || jobs.0.iter().any(has_read_rows);
+        let shows_a_table =
+            self.cautions[*cautions..].iter().any(|it| it.input.is_some()) || jobs.0.iter().any(has_read_rows);
         model.recover(&lost.model, self.told[*told..].iter().map(|it| &it.action), shows_a_table);
         // The rules leave open just which windows wait, so the model is told. `check_what_was_lost` bounds that.
         let newly =

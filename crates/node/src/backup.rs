@@ -77,6 +77,7 @@ impl Node {
         let applied = self.propose(Command::Restore(step)).await?;
         if is_last {
             _ = timeout(TURN_WAIT_MAX, self.record_releases(&lead)).await;
+            _ = timeout(TURN_WAIT_MAX, self.live.note_restored_files(&lead)).await;
         }
         Ok(applied == Applied::Changed)
     }

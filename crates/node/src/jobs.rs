@@ -51,6 +51,9 @@ impl Node {
             Some(job) if job.output().is_some() && (provisional || !job.is_provisional()) => return Ok(self.view(job)),
             Some(job) => (job.pin.tables.into_keys().collect(), ResultColumns::new()),
             None => {
+                if !request.new_id {
+                    self.check_is_first_run(&id, &windows, range.as_ref()).await?;
+                }
                 let (plan, results) = self.plan_sql(&sql, format).await?;
                 (plan.tables.into_iter().collect(), results)
             }

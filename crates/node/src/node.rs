@@ -150,6 +150,7 @@ impl Node {
             stop,
         };
         node.streams = Some(Streams::start(node.ingester(), disk.clone(), seed, node.stop.clone()).await?);
+        crate::unknown_ids::lend_clock(&node);
         runner::serve_phases(&node);
         crate::query_gate::serve(&node);
         crate::monitor::serve(&node);

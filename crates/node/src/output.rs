@@ -16,7 +16,6 @@ use xorcast_catalog::{Committed, Job, Place};
 use xorcast_model::OutputPart;
 use xorcast_model::engine::OutputFormat;
 
-use crate::recent_parts::RecentParts;
 use crate::{Error, ErrorKind, Node, Result};
 
 /// A part is a few megabytes compressed.
@@ -137,14 +136,26 @@ impl Node {
     }
 
     pub(crate) fn inflated(&self, parts: Arc<[OutputPart]>, offset: u64) -> BoxStream<'static, Result<Bytes>> {
+        let node = self.clone();
+        // A revision's parts are excerpts of a few objects, and the next revision will have most of them too.
+        let start = async move {
+            let lease = node.recent_parts.lease(&parts).await;
+            node.inflated_from(parts, offset, lease.is_some()).inspect(move |_| _ = lease.is_some())
+        };
+        stream::once(start).flatten().boxed()
+    }
+
+    fn inflated_from(
+        &self,
+        parts: Arc<[OutputPart]>,
+        offset: u64,
+        takes_wholes: bool,
+    ) -> BoxStream<'static, Result<Bytes>> {
         let (mut first, mut skip) = (0, offset);
         while let Some(part) = parts.get(first).filter(|part| part.bytes <= skip) {
             (first, skip) = (first + 1, skip - part.bytes);
         }
         let (node, cpu) = (self.clone(), self.cpu.clone());
-        // A revision's parts are excerpts of a few objects, and the next revision will have most of them too.
-        // But where many objects take turns, each would be fetched again for each of its excerpts.
-        let takes_wholes = RecentParts::has_room_for(&parts);
         let fetch = move |OutputPart { object, bytes }| {
             let node = node.clone();
             async move {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use xorcast_model::{Digest, Object, OutputPart};
 use xorcast_net::Class;
 use xorcast_vault::Vault;
@@ -18,12 +18,23 @@ const BYTES_MAX: u64 = 16 << 20;
 const PARTS_MAX: usize = 256;
 /// The readers of a result come within seconds of each other.
 const AGE_MAX: Duration = Duration::from_secs(60);
+const LEASE_WAIT_MAX: Duration = Duration::from_secs(10);
+const LEASE_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+type Chunks = Arc<OnceCell<Vec<Bytes>>>;
+type Lease = Vec<Chunks>;
 
 struct Part {
     digest: Digest,
     bytes: u64,
     asked_at: Instant,
-    chunks: Arc<OnceCell<Vec<Bytes>>>,
+    chunks: Chunks,
+}
+
+impl Part {
+    fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.chunks) > 1
+    }
 }
 
 /// The one that was last asked for comes first.
@@ -31,30 +42,66 @@ struct Part {
 pub(crate) struct RecentParts(Mutex<VecDeque<Part>>);
 
 impl RecentParts {
-    /// Whether all the objects that these are parts of could stay while they are read.
-    pub fn has_room_for(parts: &[OutputPart]) -> bool {
-        let wholes = BTreeMap::from_iter(parts.iter().map(|part| (part.object.id, part.object.whole().bytes)));
-        wholes.len() <= PARTS_MAX && wholes.values().sum::<u64>() <= BYTES_MAX
+    /// Keeps the objects that these are excerpts of, for as long as the lease lives. Objects take turns in an output, so
+    /// one that was dropped would be fetched again for each of its excerpts. Many excerpts are worth a wait for room.
+    pub async fn lease(&self, parts: &[OutputPart]) -> Option<Lease> {
+        let excerpts = Vec::from_iter(parts.iter().filter(|part| part.object.excerpt.is_some()));
+        let wholes = BTreeMap::from_iter(excerpts.iter().map(|it| it.object.whole()).map(|it| (it.digest, it.bytes)));
+        let may_wait = excerpts.len() > PARTS_MAX && has_room_for(&wholes);
+        let give_up = Instant::now() + if may_wait { LEASE_WAIT_MAX } else { Duration::ZERO };
+        loop {
+            match self.try_to_lease(&wholes) {
+                None if Instant::now() < give_up => sleep(LEASE_RETRY_DELAY).await,
+                lease => return lease,
+            }
+        }
+    }
+
+    fn try_to_lease(&self, wholes: &BTreeMap<Digest, u64>) -> Option<Lease> {
+        let parts = &mut *self.0.lock();
+        let used = parts.iter().filter(|part| part.is_in_use()).map(|part| (part.digest, part.bytes));
+        has_room_for(&used.chain(wholes.clone()).collect())
+            .then(|| wholes.iter().map(|(&digest, &bytes)| entry(parts, digest, bytes)).collect())
     }
 
     /// Those who ask while a fetch is under way wait for it. If it fails, the next of them tries.
     ///
     /// It goes on when its reader gives up, or on a thin link an impatient client would never get anything.
     pub async fn fetch(&self, vault: Vault, object: Object) -> Result<Vec<Bytes>> {
-        let chunks = self.entry(&object);
+        let chunks = entry(&mut self.0.lock(), object.digest, object.bytes);
         let fetch = async move { chunks.get_or_try_init(|| vault.fetch_all(Class::Output, &object)).await.cloned() };
         Ok(tokio::spawn(fetch).await.map_err(Error::unavailable)??)
     }
+}
 
-    fn entry(&self, &Object { digest, bytes, .. }: &Object) -> Arc<OnceCell<Vec<Bytes>>> {
-        let mut parts = self.0.lock();
-        parts.retain(|part| part.asked_at.elapsed() < AGE_MAX);
-        let known = parts.iter().position(|part| part.digest == digest).and_then(|at| parts.remove(at));
-        let chunks = known.map(|part| part.chunks).unwrap_or_default();
+fn has_room_for(objects: &BTreeMap<Digest, u64>) -> bool {
+    objects.len() <= PARTS_MAX && objects.values().sum::<u64>() <= BYTES_MAX
+}
+
+fn entry(parts: &mut VecDeque<Part>, digest: Digest, bytes: u64) -> Chunks {
+    parts.retain(|part| part.is_in_use() || part.asked_at.elapsed() < AGE_MAX);
+    let known = parts.iter().position(|part| part.digest == digest).and_then(|at| parts.remove(at));
+    let chunks = known.map(|part| part.chunks).unwrap_or_default();
+    let used = parts.iter().filter(|part| part.is_in_use()).map(|part| (part.digest, part.bytes));
+    if has_room_for(&used.chain([(digest, bytes)]).collect()) {
         parts.push_front(Part { digest, bytes, asked_at: Instant::now(), chunks: chunks.clone() });
-        while parts.len() > PARTS_MAX || parts.iter().map(|part| part.bytes).sum::<u64>() > BYTES_MAX {
-            parts.pop_back();
-        }
-        chunks
     }
+    while (parts.len() > PARTS_MAX || parts.iter().map(|part| part.bytes).sum::<u64>() > BYTES_MAX)
+        && let Some(oldest) = parts.iter().rposition(|part| !part.is_in_use())
+    {
+        parts.remove(oldest);
+    }
+    chunks
+}
+
+#[test]
+fn downloads_do_not_push_out_what_another_has_leased() {
+    let wholes = |output: u8| BTreeMap::from_iter((0..24).map(|it| (Digest::of(&[output, it]), 500_000)));
+    let recent = RecentParts::default();
+    let lease = recent.try_to_lease(&wholes(0)).unwrap();
+    assert!(recent.try_to_lease(&wholes(0)).is_some() && recent.try_to_lease(&wholes(1)).is_none());
+    wholes(1).into_iter().for_each(|(digest, bytes)| _ = entry(&mut recent.0.lock(), digest, bytes));
+    assert!(lease.iter().all(|chunks| Arc::strong_count(chunks) == 2));
+    drop(lease);
+    assert!(recent.try_to_lease(&wholes(1)).is_some());
 }

@@ -1,25 +1,68 @@
 //! Gives up the files of a lost segment, so that their windows can be final without them.
 //!
-//! The keepers are asked first. A file that can still be read is never written off, whatever the operator believes.
+//! A file that some box can still read is never written off, whatever the operator believes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use tokio::sync::Mutex;
 use tokio::time::Instant;
-use xorcast_catalog::{File, Intake, PAGE_ITEMS_MAX, Refusal, Whom, WindowSummary, input};
-use xorcast_model::{NodeId, Object, SegmentId, Window};
-use xorcast_vault::{margin, packs_of};
+use xorcast_catalog::{File, Intake, Leadership, Owner, Position, Refusal, Whom, input};
+use xorcast_model::{NodeId, Object, ObjectId, SegmentId, Window, wire};
+use xorcast_net::Class;
+use xorcast_vault::Unread;
 
 use crate::feeds::parse_window;
-use crate::{Node, Result, api};
+use crate::services::WRITE_OFF;
+use crate::upkeep::{Rescue, rescue_or_give_up};
+use crate::{Error, Node, Result, api};
 
 /// A request begins no further window after this, so that it is answered before its client gives up.
 const WORKING_TIME: Duration = Duration::from_secs(5);
 /// A box that has just come back is not heard by all others at once.
 const NEWS_WAIT: Duration = Duration::from_secs(2);
 
+struct Answered {
+    request: Bytes,
+    answer: Bytes,
+    at: Instant,
+}
+
+/// A client asks through several boxes at once. Each must get the counts of what was done, and not those of a repeat.
+pub(crate) fn serve(node: &Node) {
+    let (own, last) = (node.clone(), Arc::new(Mutex::new(None::<Answered>)));
+    node.link.serve(WRITE_OFF, move |_, request| {
+        let (node, last, asked_at) = (own.clone(), last.clone(), Instant::now());
+        async move {
+            let (worker, mut last) = (node.clone(), last.lock_owned().await);
+            if let Some(same) = last.as_ref().filter(|it| it.request == request && it.at > asked_at) {
+                return same.answer.clone();
+            }
+            let work = async move {
+                let (who, order): (String, _) = wire::decode(&request).map_err(Error::invalid)?;
+                let answer = wire::encode(&worker.write_off_as_leader(&who, order).await);
+                *last = Some(Answered { request, answer: answer.clone(), at: Instant::now() });
+                Ok(answer)
+            };
+            node.to_the_end(work).await.unwrap_or_default()
+        }
+    });
+}
+
 impl Node {
     pub async fn write_off(&self, who: &str, request: api::WriteOff) -> Result<api::WrittenOff> {
+        // This waits out an election, or says who is away.
+        self.catalog.position(self.deadline()).await?;
+        let leader = self.catalog.leader().borrow().unwrap_or(self.link.id());
+        let answer = self.link.call(leader, WRITE_OFF, Class::Control, wire::encode(&(who, request))).await;
+        let answer = answer.map_err(|error| Error::unavailable(format!("the leader did not answer: {error}")))?;
+        wire::decode(&answer).map_err(Error::unavailable)?
+    }
+
+    async fn write_off_as_leader(&self, who: &str, request: api::WriteOff) -> Result<api::WrittenOff> {
+        let lead = self.catalog.leading().ok_or_else(|| Error::unavailable("the leader has changed"))?;
         let (end, table) = (Instant::now() + WORKING_TIME, self.table(&request.table).await?);
         if table.is_lookup {
             return Err(Refusal::from(input::Refusal::IsLookup(table.name)).into());
@@ -33,80 +76,103 @@ impl Node {
         while Instant::now() < heard_by && !grid.nodes().all(|node| self.link.is_up(node)) {
             tokio::time::sleep(NEWS_WAIT / 40).await;
         }
+        if before.is_none() {
+            answer.results = self.write_off_results(&lead, who, &request).await?;
+        }
         while let Some(summary) = self.catalog.windows(request.table.clone(), before, 1, self.deadline()).await?.pop()
             && only.is_none_or(|it| it == summary.window)
         {
-            self.write_off_window(who, &request, &summary, summary.window < open, &mut answer).await?;
+            self.write_off_window(&lead, who, &request, summary.window, summary.window < open, &mut answer).await?;
             before = Some(summary.window);
             if only.is_none() && Instant::now() >= end {
                 answer.continue_before = Some(summary.window.to_string());
                 break;
             }
         }
+        answer.windows.sort_by(|a, b| b.cmp(a));
+        answer.windows.dedup();
         Ok(answer)
     }
 
     async fn write_off_window(
         &self,
+        lead: &Leadership,
         who: &str,
         request: &api::WriteOff,
-        summary: &WindowSummary,
+        window: Window,
         is_closed: bool,
         answer: &mut api::WrittenOff,
     ) -> Result<()> {
-        let (table, segment, window) = (&request.table, SegmentId(request.segment), summary.window);
-        self.give_up_manifests(request, window, answer).await?;
-        let (files, grid) = (self.files_on(table, window, segment).await?, self.link.grid());
-        let up = BTreeSet::from_iter(grid.nodes().filter(|&node| self.link.is_up(node)));
-        let packs = files.iter().flat_map(|file| &file.objects).flat_map(packs_of);
-        let packs = Vec::from_iter(packs.filter(|(_, keeper)| up.contains(&keeper.node)));
-        let audit = self.vault.audit(packs).await;
-        let is_unreadable = |object: &Object, without_silent_boxes: bool| {
-            let is_silent = |node: NodeId| !up.contains(&node) || audit.silent.contains(&node);
-            let has_lost = |node| grid.segment_of(node).is_none() || audit.lost.contains(&(object.id, node));
-            margin(object, |node| has_lost(node) || (without_silent_boxes && is_silent(node))) < 0
-        };
-        let mut lost = BTreeSet::new();
+        let (table, segment) = (&request.table, SegmentId(request.segment));
+        let (manifests, mut has_all_lists) = (lead.state(|state| state.input().manifests_in(table, window)), true);
+        for manifest in Vec::from_iter(manifests.iter().filter(|it| it.segments.contains(&segment))) {
+            match rescue_or_give_up(self, lead, manifest, request.accept_loss, who).await? {
+                Rescue::Readable => {}
+                Rescue::OutOfReach => {
+                    answer.files_out_of_reach +=
+                        manifest.totals().filter(|it| it.0 == window).map(|it| it.1.files).sum::<u64>();
+                    has_all_lists = false;
+                }
+                Rescue::GivenUp => {
+                    for (window, totals) in manifest.totals() {
+                        (answer.files, answer.rows) = (answer.files + totals.files, answer.rows + totals.rows);
+                        answer.windows.push(window.to_string());
+                    }
+                }
+            }
+        }
+        if !has_all_lists {
+            return Ok(());
+        }
+        // Other segments' manifests may be out of reach too.
+        let others = manifests.into_iter().flat_map(|it| it.segments).filter(|&it| it != segment).collect();
+        let files = files_on(lead, table.clone(), window, segment, others).await?;
+        let unread = self.vault.unreadable(files.iter().flat_map(|file| &file.objects).collect()).await?;
+        let lost = given_up(&unread, request);
         for file in &files {
-            let own = Vec::from_iter(file.objects.iter().filter(|it| is_unreadable(it, request.accept_loss)));
-            if own.is_empty() {
-                answer.files_out_of_reach += u64::from(file.objects.iter().any(|it| is_unreadable(it, true)));
-            } else {
+            if file.objects.iter().any(|it| lost.contains(&it.id)) {
                 (answer.files, answer.rows) = (answer.files + 1, answer.rows + file.rows);
-                lost.extend(own.iter().map(|object| object.id));
+            } else {
+                answer.files_out_of_reach += u64::from(file.objects.iter().any(|it| unread.contains_key(&it.id)));
             }
         }
         if lost.is_empty() {
             return Ok(());
         }
+        let summary = lead.state(|state| state.windows(table, Some(input::window_after(window, 1)), 1).pop());
         // The files go last, so that a repeat of a request that was cut short finds the window again.
-        for &node in &summary.missing_boxes {
-            if is_closed && (grid.segment_of(node) == Some(segment) || files.iter().any(|file| file.node == node)) {
+        for node in summary.filter(|it| it.window == window && is_closed).map(|it| it.missing_boxes).unwrap_or_default()
+        {
+            if self.link.grid().segment_of(node) == Some(segment) || files.iter().any(|file| file.node == node) {
                 self.give_up_receipts(who, table, node, window).await?;
             }
         }
         answer.windows.push(window.to_string());
-        self.take_in(table, Intake::WriteOff { segment, windows: [window].into(), lost, by: self.stamp(who) }).await
+        let intake = Intake::WriteOff { segment, windows: [window].into(), lost, by: self.stamp(who) };
+        // A leader that has been cut off has the worst view of all, and cannot commit this.
+        lead.propose(input::Command::Intake { table: table.clone(), intake }.into()).await?;
+        Ok(())
     }
 
-    /// Files cannot be read without the manifest that lists them.
-    async fn give_up_manifests(
-        &self,
-        request: &api::WriteOff,
-        window: Window,
-        answer: &mut api::WrittenOff,
-    ) -> Result<()> {
-        let manifests = self.catalog.manifests_in(request.table.clone(), window, self.deadline()).await?;
-        for manifest in manifests.into_iter().filter(|it| it.segment() == SegmentId(request.segment)) {
-            let (object, grid) = (&manifest.stored.object, self.link.grid());
-            let audit = self.vault.audit(packs_of(object)).await;
-            let has_lost = |node| grid.segment_of(node).is_none() || audit.lost.contains(&(object.id, node));
-            if margin(object, |node| has_lost(node) || (request.accept_loss && audit.silent.contains(&node))) < 0 {
-                self.propose(input::Command::Sealing(input::Sealing::GiveUp(manifest.id)).into()).await?;
-                answer.windows.push(window.to_string());
-            }
+    /// Gives the number of outputs and volumes.
+    async fn write_off_results(&self, lead: &Leadership, who: &str, request: &api::WriteOff) -> Result<u64> {
+        let (grid, segment) = (self.link.grid(), SegmentId(request.segment));
+        let results = lead.study(move |state| {
+            let written_off = state.written_off_results();
+            let was_there = |object: &Object| {
+                let keepers = &object.placement.keepers;
+                keepers.is_empty() || keepers.iter().any(|it| grid.segment_of(it.node).is_none_or(|own| own == segment))
+            };
+            let results =
+                state.objects().take_while(|(it, _)| matches!(it, Owner::Output { .. } | Owner::Volume { .. }));
+            Vec::from_iter(results.filter(|(_, object)| was_there(object) && !written_off.contains(&object.id)))
+        });
+        let results = results.await;
+        let lost = given_up(&self.vault.unreadable(results.iter().map(|(_, object)| object).collect()).await?, request);
+        if !lost.is_empty() {
+            lead.propose(lead.state(|state| state.writing_off_results(&lost, self.stamp(who)))).await?;
         }
-        Ok(())
+        Ok(BTreeSet::from_iter(results.iter().filter(|it| lost.contains(&it.1.id)).map(|it| &it.0)).len() as u64)
     }
 
     async fn give_up_receipts(&self, who: &str, table: &str, node: NodeId, window: Window) -> Result<()> {
@@ -118,14 +184,20 @@ impl Node {
             outcome => Ok(outcome.map(drop)?),
         }
     }
+}
 
-    async fn files_on(&self, table: &str, window: Window, segment: SegmentId) -> Result<Vec<File>> {
-        let (mut files, mut after) = (Vec::new(), None);
-        loop {
-            let page = self.catalog.files(table.to_owned(), window, after, PAGE_ITEMS_MAX, self.deadline()).await?;
-            let Some(last) = page.last() else { return Ok(files) };
-            after = Some((last.node, last.name.clone()));
-            files.extend(page.into_iter().filter(|file| file.segment == segment));
-        }
-    }
+fn given_up(unread: &BTreeMap<ObjectId, Unread>, request: &api::WriteOff) -> BTreeSet<ObjectId> {
+    unread.iter().filter(|&(_, &why)| why == Unread::Lost || request.accept_loss).map(|(&id, _)| id).collect()
+}
+
+async fn files_on(
+    lead: &Leadership,
+    table: String,
+    window: Window,
+    segment: SegmentId,
+    left_out: BTreeSet<SegmentId>,
+) -> Result<Vec<File>> {
+    let read =
+        lead.study_files(move |state| state.input().files_as_of(&table, &[window].into(), Position::MAX, &left_out).0);
+    Ok(read.await?.into_iter().filter(|file| file.segment == segment).collect())
 }

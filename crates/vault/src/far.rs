@@ -16,6 +16,8 @@ use crate::{Vault, VaultError, margin};
 
 /// Beyond the `k` shards that it takes to read it.
 const FAR_SPARES: usize = 2;
+/// Each goes to other boxes, where there are any.
+const FAR_TRIES_MAX: usize = 3;
 
 /// Why an object must outlast a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +100,24 @@ impl Vault {
     pub(crate) async fn add_far_shards(&self, content: &Arc<Content>, object: Object, far: Far) -> Object {
         let targets = self.far_targets(&object, far, |_| false);
         Spread::new(self, content, object, Failures::new()).add(&targets).await
+    }
+
+    /// A grid of one segment can do no better, and `doctor` says so. Repair adds the spares that cannot be placed now.
+    pub(crate) async fn outlast_segment(
+        &self,
+        content: &Arc<Content>,
+        mut object: Object,
+    ) -> Result<Object, VaultError> {
+        for _ in 0..FAR_TRIES_MAX {
+            let targets = self.far_targets(&object, Far::Input, |_| false);
+            object = Spread::new(self, content, object, Failures::new()).add(&targets).await;
+            if !self.is_unspread(&object, None, |_| false) {
+                return Ok(object);
+            }
+            let has_failed = |node: &NodeId| object.placement.keepers.iter().all(|it| it.node != *node);
+            targets.into_iter().filter(has_failed).for_each(|node| self.0.link.note_late(node, Lateness::Costly));
+        }
+        Err(self.unavailable("the file would not outlast its segment: too few boxes of others took a shard".into(), []))
     }
 
     /// That of each keeper.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use tokio::time::{Instant, timeout};
@@ -24,6 +25,8 @@ const SEGMENT_FRACTION: u32 = 8;
 /// For boxes that show signs of life, when there is no one else to ask.
 const LAST_RESORT_WAIT: Duration = Duration::from_secs(60);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) type OwnCopies = dyn Fn(Digest) -> BoxFuture<'static, Option<Vec<Bytes>>> + Send + Sync;
 
 /// The search for one chunk, or for the manifest.
 #[derive(Default)]
@@ -78,6 +81,14 @@ struct Fetch<'a> {
 }
 
 impl Vault {
+    /// Call it once. `find` gives the chunks of an object that this box keeps outside its packs, by the object's digest.
+    pub fn fall_back_on<F>(&self, find: impl Fn(Digest) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Option<Vec<Bytes>>> + Send + 'static,
+    {
+        _ = self.0.own_copies.set(Box::new(move |digest| Box::pin(find(digest))));
+    }
+
     /// The chunks at `indexes`, checked against the object's digest. Any box of the grid can call it.
     pub async fn fetch(&self, object: &Object, indexes: &[u32]) -> Result<Vec<Bytes>, VaultError> {
         self.fetch_as(Class::Repair, object, indexes).await
@@ -142,6 +153,26 @@ impl<'a> Fetch<'a> {
     }
 
     async fn run(mut self, class: Class) -> Result<Self, VaultError> {
+        let is_in_reach = plan::margin(self.object, |node| !self.vault.0.link.is_up(node)) >= 0;
+        let has_all = match is_in_reach {
+            true => self.ask_keepers(class).await || self.take_own_copy().await,
+            false => self.take_own_copy().await || self.ask_keepers(class).await,
+        };
+        if has_all { Ok(self) } else { Err(self.failure()) }
+    }
+
+    async fn take_own_copy(&mut self) -> bool {
+        let Some(find) = self.vault.0.own_copies.get() else { return false };
+        let Some(chunks) = find(self.object.digest).await else { return false };
+        let (manifest, chunks) = self.vault.0.cpu.brief(move || (Manifest::of(&chunks), chunks)).await;
+        let is_sound = manifest.digest() == self.object.digest;
+        if is_sound {
+            (self.manifest, self.found) = (Some(Arc::new(manifest)), (0..).zip(chunks).collect());
+        }
+        is_sound
+    }
+
+    async fn ask_keepers(&mut self, class: Class) -> bool {
         let inner = &self.vault.0;
         let mut answers = FuturesUnordered::new();
         let (mut progressed, mut latency_max) = (Instant::now(), Duration::ZERO);
@@ -167,10 +198,10 @@ impl<'a> Fetch<'a> {
                         HEDGE_WAIT_MIN + latency_max.max(self.vault.airtime(awaited_bytes_max) * SEGMENT_FRACTION);
                     self.give_up_on(|node| !inner.link.is_up(node) || progressed.elapsed() > patience)
                 }
-                Ok(None) | Err(_) => return Err(self.failure()),
+                Ok(None) | Err(_) => return false,
             };
         }
-        Ok(self)
+        true
     }
 
     /// For each box, what to ask it for so that every search expects enough, and about how many bytes that is.

@@ -22,6 +22,7 @@ mod outputs;
 mod pack;
 mod plan;
 mod put;
+mod readable;
 mod reader;
 mod relay;
 mod shard;
@@ -52,7 +53,8 @@ pub use far::Far;
 pub use fresh::Freshness;
 pub use holds::Hold;
 pub use listener::Broadcast;
-pub use plan::margin;
+pub use plan::{margin, may_be_readable};
+pub use readable::Unread;
 pub use reader::HeldReader;
 pub use shelf::PackInfo;
 pub use upkeep::Protection;
@@ -79,6 +81,8 @@ const ROLL_CALL: Service = Service(38);
 const LACKING_COPIES: Service = Service(39);
 const HELD: Service = Service(40);
 const RELAY: Service = Service(41);
+const WHOLE_CHUNKS: Service = Service(163);
+const TRY_READING: Service = Service(164);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VaultConfig {
@@ -154,6 +158,7 @@ struct Inner {
     last_output: Mutex<Option<(ObjectId, Instant)>>,
     dealt: Mutex<outputs::Dealt>,
     rng: Mutex<SmallRng>,
+    own_copies: std::sync::OnceLock<Box<fetch::OwnCopies>>,
 }
 
 impl Vault {
@@ -185,9 +190,11 @@ impl Vault {
             last_output: Mutex::default(),
             dealt: Mutex::default(),
             rng,
+            own_copies: Default::default(),
         }));
         upkeep::serve(&vault);
         relay::serve(&vault);
+        readable::serve(&vault);
         Ok(vault)
     }
 

@@ -76,7 +76,7 @@ pub fn with_one_holder(placement: &Placement) -> Placement {
     placement
 }
 
-/// How many more boxes can be lost, whichever they are, with every chunk still readable. Negative if one is not now.
+/// How many more boxes can be lost, whichever they are, with every chunk still readable. Negative if one may not be now.
 pub fn margin(object: &Object, is_lost: impl Fn(NodeId) -> bool) -> i32 {
     let placement = &object.placement;
     let keepers = || placement.keepers.iter().map(|keeper| keeper.node).filter(|&node| !is_lost(node));
@@ -91,6 +91,19 @@ pub fn margin(object: &Object, is_lost: impl Fn(NodeId) -> bool) -> i32 {
     let kept = keepers().filter_map(place).fold(0, |mask: Mask, i| mask | 1 << i);
     let copies_min = (0..object.chunks).map(|chunk| (holding.holders(chunk) & kept).count_ones()).min().unwrap_or(0);
     by_shards.max(copies_min as i32 - 1)
+}
+
+/// False only if no read can succeed. Unlike [`margin`], it counts the whole copies that a keeper may or may not have.
+pub fn may_be_readable(object: &Object, is_lost: impl Fn(NodeId) -> bool) -> bool {
+    if margin(object, &is_lost) >= 0 {
+        return true;
+    }
+    let (placement, one_holder) = (&object.placement, with_one_holder(&object.placement));
+    let left = placement.keepers.iter().map(|keeper| keeper.node).filter(|&node| !is_lost(node)).collect_vec();
+    let holdings = [Holding::of(placement), Holding::of(&one_holder)];
+    may_be_lean(placement)
+        && !left.is_empty()
+        && (0..object.chunks).all(|chunk| holdings.iter().any(|it| left.iter().copied().any(it.whole_on(chunk))))
 }
 
 /// The boxes that an object can be placed on.

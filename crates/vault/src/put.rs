@@ -110,7 +110,7 @@ impl Vault {
     }
 
     /// `put_input` or, for a lookup table, `put_lookup`. If the table asks for it, input gets shards on another segment
-    /// too. Repair makes up for those that cannot be placed now.
+    /// too, or is refused.
     pub async fn put_rows(
         &self,
         chunks: Vec<Bytes>,
@@ -191,10 +191,11 @@ impl Vault {
         if protection == Protection::Copies {
             *self.0.last_output.lock() = Some((object.id, began));
         }
-        Ok(match far {
-            Some(far) => self.add_far_shards(&content, object, far).await,
-            None => object,
-        })
+        match far {
+            Some(Far::Input) => self.outlast_segment(&content, object).await,
+            Some(far) => Ok(self.add_far_shards(&content, object, far).await),
+            None => Ok(object),
+        }
     }
 
     pub(crate) async fn place(

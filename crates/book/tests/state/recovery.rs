@@ -265,3 +265,32 @@ fn a_restored_result_that_matches_an_expired_window_is_void_once_its_file_is_wit
     apply(&mut state, [add(file(0, 1)), withdraw(1)]);
     assert!(state.job("s@w").unwrap().since_pin.is_void);
 }
+
+#[test]
+fn a_recovery_takes_back_that_results_are_kept_for_ever() {
+    let mut brief = roll_ups::load(nth(0));
+    let Command::Schedules(ScheduleChange::Set { schedule, .. }) = &mut brief else { unreachable!() };
+    schedule.keep_s = Some(3_600);
+    for lifting in [roll_ups::load(nth(0)), roll_ups::remove("load")] {
+        let (mut state, lost) = (after([brief.clone()]), after([brief.clone(), lifting.clone()]));
+        let recall = |caution| Command::Recovery(RecoveryChange::Recall { key: Digest::default(), caution });
+        apply(&mut state, lost.unsealed().unwrap().caution_after(&lifting).map(recall));
+        assert_eq!(state.schedules()["load"].keep_s, None);
+    }
+}
+
+#[test]
+fn a_withdrawal_voids_a_restored_roll_up_though_the_result_below_it_was_lost() {
+    let mut state = after([roll_ups::load(nth(0)), roll_ups::sum()]);
+    apply(&mut state, [vouched(nth(0), 1), vouched(nth(1), 2)].concat());
+    let mut lost = state.clone();
+    let below = [0, 1].map(|index| roll_ups::run(&mut lost, "load", nth(index)));
+    let roll_up = roll_ups::run(&mut lost, "sum", nth(0));
+    state.begin_epoch(1);
+    let (committed, started) = (vec![below[0].clone(), roll_up.clone()], vec![below[1].id.clone()]);
+    apply(&mut state, [Command::Recovery(RecoveryChange::Restore { committed, started })]);
+    assert_eq!(state.results("sum", None, true, 1).len(), 1);
+    apply(&mut state, [roll_ups::withdraw(nth(1), 2)]);
+    assert!(state.job(&roll_up.id).unwrap().since_pin.has_withdrawn_input);
+    assert_eq!(state.results("sum", None, true, 1), []);
+}

@@ -128,3 +128,13 @@ fn of_two_repairs_of_a_manifest_only_the_first_counts_and_none_lists_what_was_sw
     assert_eq!([2, 3, 4].map(|new| log.change(mend(&log, new))), [Err(Refusal::Swept), Ok(Applied::Changed), TOO_LATE]);
     assert_eq!(log.state.unlisted(&[old[0], old[1], ObjectId(3), ObjectId(4)]), [old[1], ObjectId(4)]);
 }
+
+#[test]
+fn the_sources_of_a_manifest_that_is_given_up_owe_their_receipts_again() {
+    let mut log = Log::new();
+    (0..4).for_each(|node| _ = log.apply(receipt(NodeId(node), 0..1)).unwrap());
+    let (id, _) = log.seal();
+    log.change(Sealing::GiveUp(id)).unwrap();
+    let owing = log.state.input().wholeness(TABLE, window_of(0), true).shortfalls;
+    assert_eq!(Vec::from_iter(owing.iter().filter_map(|(source, _)| source.node)), [0, 1].map(NodeId));
+}

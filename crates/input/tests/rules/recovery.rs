@@ -179,8 +179,118 @@ fn a_file_is_the_same_input_only_under_the_same_definition_however_many_alterati
         history.apply(file()).unwrap();
         jobs.push(pin(&mut history, WINDOW));
     }
-    let (caution, now) = (Caution::Keyed { table: lost.table(TABLE).unwrap(), at: lost.position }, state.advance());
+    let (caution, now) = (Caution::Altered { table: lost.table(TABLE).unwrap(), at: lost.position }, state.advance());
     state.input.recall(caution, now);
     state.apply(file()).unwrap();
     assert_eq!(Vec::from_iter(jobs.iter().map(|job| job.since(&state).is_current)), [false, true]);
+}
+
+/// The cautions of these commands, which the history that is lost goes on to apply.
+fn cautions_of(lost: &mut State, commands: impl IntoIterator<Item = Command>) -> Vec<Caution> {
+    let caution = |command: Command| {
+        lost.apply(command.clone()).unwrap();
+        lost.unsealed().unwrap().caution_after(&command)
+    };
+    commands.into_iter().filter_map(caution).collect()
+}
+
+/// The state for each order in which boxes may hand them in.
+fn in_any_order(old: &State, cautions: Vec<Caution>) -> impl Iterator<Item = State> {
+    let count = cautions.len();
+    itertools::Itertools::permutations(cautions.into_iter(), count).map(|order| {
+        let mut state = recovered(old);
+        for caution in order {
+            let now = state.advance();
+            state.input.recall(caution, now);
+        }
+        state
+    })
+}
+
+#[test]
+fn a_withdrawal_that_was_undone_bars_its_file_no_longer_unless_it_was_made_again() {
+    let (old, again) = (after([spool(1, &[WINDOW])]), File { objects: vec![object(9)], ..file(0, 1) });
+    let history = [withdraw("1.csv"), add(again), withdraw("1.csv")];
+    for (kept, steps) in [(0, 2), (1, 2), (0, 3), (1, 3)] {
+        let mut old = old.clone();
+        apply(&mut old, history[..kept].to_vec());
+        for mut state in in_any_order(&old, cautions_of(&mut old.clone(), history[kept..steps].to_vec())) {
+            assert_eq!(state.apply(spool(1, &[WINDOW])).is_ok(), steps == 2, "{kept} of {steps} steps were kept");
+        }
+    }
+}
+
+#[test]
+fn a_recalled_withdrawal_voids_a_result_whose_pushed_file_had_expired() {
+    let mut old = after(vouched(WINDOW, 1));
+    let job = pin(&mut old, WINDOW);
+    apply(&mut old, [expire(1 << 40), expire(1 << 41)]);
+    let cautions = cautions_of(&mut old.clone(), [add(file(0, 1)), withdraw("1.csv")]);
+    assert!(in_any_order(&old, cautions).all(|state| job.since(&state).has_withdrawn_input));
+}
+
+#[test]
+fn a_recalled_withdrawal_of_a_load_starts_no_debt() {
+    let old = after([receipt(NEXT, &[])]);
+    let load = Intake::Load { files: vec![spooled("@load", 1, &[WINDOW])], by: Stamp::default() };
+    let cautions = cautions_of(&mut old.clone(), [intake(load), withdraw("1.csv")]);
+    assert!(in_any_order(&old, cautions).all(|state| state.wholeness(TABLE, NEXT, true).is_whole()));
+}
+
+#[test]
+fn a_recovery_takes_back_a_longer_retention_and_never_a_shorter_one() {
+    let set = |seconds| Command::SetRetention { table: TABLE.into(), retention_s: Some(seconds), by: Stamp::default() };
+    let old = after([set(5_000)]);
+    let cautions = cautions_of(&mut old.clone(), [set(2_000), set(9_000)]);
+    assert!(in_any_order(&old, cautions).all(|state| state.table(TABLE).unwrap().retention_s == Some(9_000)));
+}
+
+/// A box has listed the stream's rows from before the first window until after the second.
+fn streamed(via: xorcast_model::NodeId, hold: Hold, through_unix_ms: i64) -> Command {
+    let mut spans = Spans::default();
+    spans.add((0, through_unix_ms.max(0)), 0);
+    let patience = xorcast_model::Patience { lateness_s: Some(30), silence_s: 60 };
+    let (run, marks, has_lost_rows, now_unix_ms, lead_ms) = Default::default();
+    let word = Word { patience, hold, run, marks, spans, through_unix_ms, has_lost_rows, now_unix_ms, lead_ms };
+    intake(Intake::Stream { source: Source::named("@north"), via, word, seen: Position::MAX })
+}
+
+fn are_whole(state: &State) -> [bool; 2] {
+    [WINDOW, NEXT].map(|window| state.wholeness(TABLE, window, true).is_whole())
+}
+
+#[test]
+fn after_a_recovery_a_stream_vouches_only_for_later_windows_and_once_every_box_has_spoken() {
+    let begin = streamed(BOX, Hold::Writes, i64::MIN);
+    for old in [after([]), after([begin.clone()])] {
+        let (mut state, grid) = (recovered(&old), [BOX, OTHER].into());
+        state.input.distrust_streams(1_000_000, &grid);
+        state.input.call_the_roll(&grid);
+        recall(&mut state, &mut after([]), begin.clone());
+        let denial = intake(Intake::RollCall { presumed: grid.clone(), without: grid });
+        apply(&mut state, [denial, streamed(BOX, Hold::Writes, 3_000_000)]);
+        assert_eq!(are_whole(&state), [false, false]);
+        apply(&mut state, [streamed(OTHER, Hold::Nothing { seen: Position::MAX }, i64::MIN)]);
+        assert_eq!(are_whole(&state), [false, true]);
+    }
+}
+
+#[test]
+fn after_a_restore_a_stream_vouches_only_for_later_windows_even_if_the_backup_does_not_know_it() {
+    for mut state in [after([]), after([streamed(BOX, Hold::Writes, 1_000)])] {
+        let now = state.advance();
+        state.input.transplant(&Transplant::default(), &[].into(), 1_000_000, now);
+        apply(&mut state, [streamed(BOX, Hold::Writes, 3_000_000)]);
+        assert_eq!(are_whole(&state), [false, true]);
+    }
+}
+
+#[test]
+fn a_table_without_a_key_gets_its_last_definition_back_too() {
+    let old = after([]);
+    let Table { name, created_at: id, definition: from, .. } = old.table(TABLE).unwrap();
+    let (to, statement, by) = ("with another null".to_owned(), String::new(), Stamp::default());
+    let alter = Command::AlterTable { name, id, from, to: to.clone(), traits: PLAIN, statement, by };
+    let table = in_any_order(&old, cautions_of(&mut old.clone(), [alter])).next().unwrap().table(TABLE).unwrap();
+    assert_eq!((table.definition, table.has_key), (to, false));
 }

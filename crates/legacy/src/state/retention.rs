@@ -46,7 +46,7 @@ impl Tombstones {
         self.has_had(window) && self.lifted.insert(window)
     }
 
-    fn add(&mut self, window: Window, window_s: u32) {
+    pub fn add(&mut self, window: Window, window_s: u32) {
         self.lifted.remove(&window);
         if self.has_had(window) {
             return;

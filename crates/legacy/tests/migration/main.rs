@@ -2,6 +2,7 @@
 
 mod compare;
 mod history;
+mod untraced;
 
 use xorcast_legacy::Replica;
 use xorcast_legacy::state::Command;

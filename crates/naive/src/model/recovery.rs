@@ -1,6 +1,6 @@
 //! What outlives a forced recovery: withdrawals, and the sources that no folder can tell of again.
 
-use super::{Fact, Listing, Model, Standing};
+use super::{End, Fact, Listing, Model, Standing};
 use crate::step::*;
 
 impl Model {
@@ -9,8 +9,8 @@ impl Model {
         let since = std::mem::replace(&mut self.now, lost.now);
         let facts = Vec::from_iter(lost.facts.iter().filter(|it| it.0 > since).map(|it| it.1));
         let of_this_table = lost.facts.iter().filter(|it| it.0 > since).take_while(|it| it.1 != Fact::Dropped);
-        let keyed = of_this_table.filter(|it| matches!(it.1, Fact::Defined(traits) if traits.has_key));
-        self.facts.extend(keyed.filter(|_| self.table.is_some()));
+        let alterations = of_this_table.filter(|it| matches!(it.1, Fact::Defined(_)));
+        self.facts.extend(alterations.filter(|_| self.table.is_some()));
         // With no trace of a table, nobody is counted on.
         if shows_a_table || self.facts.iter().any(|it| it.1 != Fact::Recovered) {
             self.call_the_roll();
@@ -35,8 +35,12 @@ impl Model {
                 .extend((listing.from > since || is_withdrawn).then_some(Listing { is_withdrawn, ..*listing }));
         }
         for (index, &fact) in facts.iter().enumerate() {
+            self.is_left_open |= matches!(fact, Fact::Withdrawn(file, false) if self.is_withdrawn(file));
             let Fact::TakenOut(file, window, target) = fact else { continue };
-            let is_listed = self.live_of(file).any(|it| it.window == window && target.fits(file.1, it.name));
+            let is_held =
+                |it: &&Listing| it.file == file && !it.is_withdrawn && matches!(it.end, None | Some((_, End::Expired)));
+            let is_listed =
+                self.all_listings().filter(is_held).any(|it| it.window == window && target.fits(file.1, it.name));
             let went_whole = facts.contains(&Fact::Withdrawn(file, true));
             let was_also_elsewhere =
                 lost.listings.iter().any(|it| it.file == file && !it.is_by_time && it.window != window);

@@ -176,6 +176,9 @@ pub struct WrittenOff {
     pub windows: Vec<String>,
     /// They cannot be read now, and were kept, since boxes that are down may have them.
     pub files_out_of_reach: u64,
+    /// Outputs and volumes of old results, of any table, that `doctor` and backups no longer miss.
+    #[serde(default)]
+    pub results: u64,
     /// Earlier windows have not been looked at. Ask again, with this as `before`.
     pub continue_before: Option<String>,
 }

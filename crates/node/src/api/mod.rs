@@ -172,6 +172,9 @@ pub struct Submit {
     /// Accept windows that are not complete.
     #[serde(default)]
     pub provisional: bool,
+    /// Your word that the ID has never been used. A grid that has lost jobs needs it for windows from before that loss.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub new_id: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]

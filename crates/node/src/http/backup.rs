@@ -26,6 +26,7 @@ pub(super) fn add_to(routes: &mut Routes) {
     routes.post("/v1/backup/catalog", Role::Admin, catalog, "The whole catalog at one point. Ask the leader");
     routes.post("/v1/backup/object", Role::Admin, object, "The bytes of an object that the catalog lists");
     routes.put("/v1/restore/object", Role::Admin, place, "Stores an object of a backup, and says where");
+    routes.post("/v1/restore/check", Role::Admin, check, "Whether the objects that a restore has stored can be read");
     routes.put("/v1/restore/step", Role::Admin, step, "Begins, goes on with or ends a restore. Ask the leader");
 }
 
@@ -35,6 +36,12 @@ struct TurnParams {
     /// Those that are to be copied.
     #[serde(default)]
     bytes: u64,
+}
+
+#[derive(Deserialize, JsonSchema)]
+struct StepParams {
+    /// The last cluster version that the restoring program knows.
+    knows_version: Option<u32>,
 }
 
 async fn read<T: Cbor>(body: Body, bytes_max: usize) -> Result<T> {
@@ -67,7 +74,21 @@ async fn place(State(api): State<Api>, body: Body) -> Result<Response> {
     Ok(seal(&api.node.restore_object(read(body, OBJECT_BODY_BYTES_MAX).await?).await?).into_response())
 }
 
-async fn step(State(api): State<Api>, Extension(caller): Extension<Caller>, body: Body) -> Result<Json<bool>> {
+async fn check(State(api): State<Api>, body: Body) -> Result<Json<bool>> {
+    let objects: Vec<xorcast_model::Object> = read(body, BODY_BYTES_MAX).await?;
+    Ok(Json(api.node.vault.unreadable(objects.iter().collect()).await?.is_empty()))
+}
+
+async fn step(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Params(params): Params<StepParams>,
+    body: Body,
+) -> Result<Json<bool>> {
+    // It rewrites the catalog, and would drop what it does not know.
+    if Some(params.knows_version.unwrap_or(1)) < api.node.catalog.status().cluster_version {
+        return Err(Error::invalid("this program is too old to restore into this grid. Install the grid's release"));
+    }
     let (node, step) = (api.node.clone(), read(body, BODY_BYTES_MAX).await?);
     api.node.to_the_end(async move { node.restore_step(&caller.0, step).await }).await.map(Json)
 }

@@ -318,13 +318,37 @@ async fn explain(State(api): State<Api>, Payload(request): Payload<api::Explain>
     api.node.explain(request).await.map(Json)
 }
 
-async fn jobs(State(api): State<Api>, Params(params): Params<PageParams>) -> Result<Json<Vec<api::Job>>> {
+async fn jobs(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Extension(role): Extension<Role>,
+    Params(params): Params<PageParams>,
+) -> Result<Json<Vec<api::Job>>> {
     let _turn = api.listings.acquire().await;
-    api.node.jobs(params.before, params.limit.unwrap_or(DEFAULT_PAGE_ITEMS)).await.map(Json)
+    let jobs = api.node.jobs(params.before, params.limit.unwrap_or(DEFAULT_PAGE_ITEMS)).await?;
+    Ok(Json(jobs.into_iter().map(|job| as_seen_by(job, &caller, role)).collect()))
 }
 
-async fn job(State(api): State<Api>, Params(params): Params<WaitParams>) -> Result<Json<api::Job>> {
-    api.node.job(&params.id, Duration::from_millis(params.wait_ms).min(WAIT_MAX)).await.map(Json)
+async fn job(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Extension(role): Extension<Role>,
+    Params(params): Params<WaitParams>,
+) -> Result<Json<api::Job>> {
+    let job = api.node.job(&params.id, Duration::from_millis(params.wait_ms).min(WAIT_MAX)).await?;
+    Ok(Json(as_seen_by(job, &caller, role)))
+}
+
+/// An error may quote a cell of the readings, so it is as private as the query's output.
+fn as_seen_by(mut job: api::Job, caller: &Caller, role: Role) -> api::Job {
+    let is_own = role >= Role::Analyst && job.submitted_by == caller.0;
+    if role < Role::Admin && !is_own && xorcast_catalog::is_query_id(&job.job_id) {
+        if job.state == api::JobState::Failed {
+            job.reason = Some("only its own token and admins see why a query has failed".into());
+        }
+        job.timeline.iter_mut().for_each(|event| event.detail.clear());
+    }
+    job
 }
 
 async fn cancel(

@@ -94,7 +94,7 @@ pub(crate) enum Harm {
 
 fn name(owner: &Owner, grid: &Grid) -> String {
     match owner {
-        Owner::File { table, window, node, name } => {
+        Owner::File { table, window, node, name, .. } => {
             format!("file {name:?} of table {table}, window {window}, from {}", grid.name(*node))
         }
         Owner::Lookup { table, version } => format!("version {version} of lookup table {table}"),

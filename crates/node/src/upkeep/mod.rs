@@ -20,6 +20,7 @@ use xorcast_catalog::{Leadership, Owner, State};
 use xorcast_store::Disk;
 use xorcast_vault::{Far, PackInfo, Protection};
 
+pub(crate) use self::sealing::{Rescue, rescue_or_give_up};
 pub(crate) use self::watch::Reports;
 use crate::Node;
 
@@ -35,6 +36,7 @@ pub(crate) fn start(node: &Node, disk: Arc<dyn Disk>) {
     node.vault.keep_to(node.scratch.disk_reserve().clone());
     node.spawn(keep_room_for_log(node.clone(), disk.clone()));
     steward::serve(node);
+    crate::write_off::serve(node);
     node.spawn(watch::run(node.clone()));
     node.spawn(sweep::free_ended_jobs(node.clone()));
     node.spawn(sweep::remove_orphans(node.clone(), disk));

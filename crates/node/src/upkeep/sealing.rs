@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, Draft, Leadership, Position, Sealed, Sealing, State, input};
+use xorcast_catalog::{Command, Draft, Leadership, Manifest, Position, Sealed, Sealing, State, input};
+use xorcast_vault::Unread;
 
 use super::steward;
 use crate::{Error, Node, Result};
@@ -20,6 +21,8 @@ const QUIET_LOOKS: usize = 6;
 const CROWDED_FACTOR: usize = 10;
 /// Disks may fail to read for a while only, so a lost manifest is waited for: this part of the quiet time.
 const LOST_DIVISOR: u32 = 4;
+/// With more, the voters' memory goes before any command.
+const PAUSED_FILES_MAX: usize = 1 << 20;
 const DRAFTS_PER_LOOK_MAX: usize = 128;
 const SEALED_AT_ONCE_MAX: usize = 4;
 /// Keepers may be lost meanwhile, and no survey sees a manifest before the log has it.
@@ -40,14 +43,39 @@ impl Lost {
     }
 }
 
+/// What has become of a manifest that may have been lost.
+pub(crate) enum Rescue {
+    Readable,
+    OutOfReach,
+    GivenUp,
+}
+
 /// Until it is given up, none of its files can be sent again. This box may still have its bytes.
-async fn rescue_or_give_up(node: &Node, lead: &Leadership, id: Position) -> Result<()> {
-    let Err(error) = lead.unseal(&[id]).await else { return Ok(()) };
-    tracing::error!(%error, "a manifest is lost");
-    lead.propose(input::Command::Sealing(Sealing::GiveUp(id)).into()).await?;
-    lead.propose(Command::Note { what: format!("gave up some files, since {error}"), by: node.stamp("repair") })
-        .await?;
-    Ok(())
+pub(crate) async fn rescue_or_give_up(
+    node: &Node,
+    lead: &Leadership,
+    manifest: &Manifest,
+    accepts_loss: bool,
+    who: &str,
+) -> Result<Rescue> {
+    let Some((_, unread)) = node.vault.unreadable(vec![&manifest.stored.object]).await?.pop_first() else {
+        return Ok(Rescue::Readable);
+    };
+    if lead.manifests.kept(manifest.stored.digest).is_some() {
+        lead.unseal(&[manifest.id]).await?;
+        return Ok(Rescue::Readable);
+    } else if unread == Unread::OutOfReach && !accepts_loss {
+        return Ok(Rescue::OutOfReach);
+    } else if lead.state(|state| state.input().manifest(manifest.id) != Some(manifest)) {
+        return Err(Error::unavailable(format!("{manifest} has just been moved")));
+    }
+    tracing::error!(%manifest, "a manifest is lost");
+    let (files, rows) = manifest.totals().fold((0, 0), |(files, rows), (_, it)| (files + it.files, rows + it.rows));
+    // First, so that no change of leader can leave the loss without its line.
+    let what = format!("gave up {files} files with {rows} rows, since {manifest} cannot be read");
+    lead.propose(Command::Note { what, by: node.stamp(who) }).await?;
+    lead.propose(input::Command::Sealing(Sealing::GiveUp(manifest.id)).into()).await?;
+    Ok(Rescue::GivenUp)
 }
 
 pub(super) async fn run(node: &Node, lead: &Leadership, lost: &Lost) {
@@ -55,12 +83,19 @@ pub(super) async fn run(node: &Node, lead: &Leadership, lost: &Lost) {
     loop {
         sleep(config.seal_after / LOOKS).await;
         for id in lost.take_older_than(config.seal_after / LOST_DIVISOR) {
-            _ = rescue_or_give_up(node, lead, id).await;
+            if let Some(manifest) = lead.state(|state| state.input().manifest(id).cloned()) {
+                _ = rescue_or_give_up(node, lead, &manifest, false, "repair").await;
+            }
         }
         positions.push_back(lead.state(State::position));
         let Some(quiet_since) = positions.drain(..positions.len().saturating_sub(QUIET_LOOKS)).next() else { continue };
         let before_unix_ms = node.best_unix_ms().saturating_sub(config.seal_after.as_millis() as i64);
         let files_max = config.unsealed_files_max;
+        // Or a command would never have all its manifests at once. An operator may have to repeat it.
+        let is_awaited = lead.manifests.were_many_unsealed_within(config.seal_after / LOST_DIVISOR);
+        if is_awaited && lead.state(|state| state.input().unsealed_files()) < PAUSED_FILES_MAX {
+            continue;
+        }
         let (outlived, due) = lead.study(move |state| plan(state, files_max, before_unix_ms, quiet_since)).await;
         for id in outlived {
             _ = lead.unseal(&[id]).await;

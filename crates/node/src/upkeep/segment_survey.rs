@@ -1,10 +1,11 @@
 //! A steward's survey of the files in its segment's manifests. It outlasts leaders, and its questions stay on the segment.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::join_all;
 use minicbor::{Decode, Encode};
+use tokio::sync::{OwnedMutexGuard, oneshot};
 use xorcast_catalog::{Manifest, Owner, Position};
 use xorcast_model::{Digest, NodeId, Object, cbor, wire};
 use xorcast_vault::{Far, Look};
@@ -18,6 +19,9 @@ use crate::monitor::Redundancy;
 /// The leader paces repairs, so each must be short. But each stores the manifest anew.
 const MEND_AIRTIME_MAX: Duration = Duration::from_secs(2);
 
+/// They are read, and their keepers asked, in one round trip. Each may have some thousand objects.
+const MANIFESTS_AT_ONCE_MAX: usize = 16;
+
 /// Objects to restore, each without some keepers.
 pub(super) type Due = (Manifest, Short);
 type Short = Vec<(Object, Option<Far>, BTreeSet<NodeId>)>;
@@ -29,6 +33,8 @@ pub(super) struct SegmentSurvey {
     keepers: BTreeMap<Position, BTreeSet<NodeId>>,
     confirmed: Confirmed,
     due: BTreeMap<Position, Due>,
+    /// Repairs that a survey found after the leader had given it up.
+    unheard: Option<Findings>,
 }
 
 #[derive(Encode, Decode)]
@@ -71,8 +77,29 @@ impl SegmentSurvey {
         self.due.remove(&manifest)
     }
 
+    /// A survey that outlasts the leader's patience goes on. If it finds all well, the next has little to ask. If not, the
+    /// next gives its findings.
+    pub async fn run_to_the_end(
+        mut own: OwnedMutexGuard<Self>,
+        node: Node,
+        order: Order,
+    ) -> crate::Result<Result<Findings, BTreeSet<Position>>> {
+        if let Some(findings) = own.unheard.take() {
+            return Ok(Ok(findings));
+        }
+        let (done, outcome) = oneshot::channel();
+        node.clone().spawn_for_request(async move {
+            if let Err(Ok(findings)) = done.send(own.run(&node, order).await) {
+                // Boxes may have failed since, so these findings confirm nothing.
+                let unread = own.heads.keys().copied().collect();
+                own.unheard = Some(Findings { unread, ..findings }).filter(|it| !it.mends.is_empty());
+            }
+        });
+        outcome.await.map_err(crate::Error::unavailable)
+    }
+
     /// Fails with the manifests whose heads it lacks.
-    pub async fn run(&mut self, node: &Node, order: Order) -> Result<Findings, BTreeSet<Position>> {
+    async fn run(&mut self, node: &Node, order: Order) -> Result<Findings, BTreeSet<Position>> {
         let Order { s, away, manifests, heads, far_tables } = order;
         self.heads.extend(heads.into_iter().map(|it| (it.id, it)));
         self.heads.retain(|id, it| manifests.get(id) == Some(&mark_of(it)));
@@ -81,14 +108,11 @@ impl SegmentSurvey {
             return Err(manifests.into_keys().filter(|id| !self.heads.contains_key(id)).collect());
         }
         let mut unread = Vec::new();
-        for (&id, manifest) in &self.heads {
-            if let Entry::Vacant(entry) = self.keepers.entry(id) {
-                let Some(objects) = objects_of(node, manifest).await else {
-                    unread.push(id);
-                    continue;
-                };
+        let new = Vec::from_iter(self.heads.values().filter(|it| !self.keepers.contains_key(&it.id)));
+        for group in new.chunks(MANIFESTS_AT_ONCE_MAX) {
+            for (manifest, objects) in read(node, group, &mut unread).await {
                 let keepers = objects.iter().flat_map(|(_, it)| &it.placement.keepers).map(|it| it.node);
-                entry.insert(keepers.collect());
+                self.keepers.insert(manifest.id, keepers.collect());
             }
         }
         loop {
@@ -122,20 +146,26 @@ impl SegmentSurvey {
         let mut survey = Survey::begin(&node.vault, s, extent, std::mem::take(&mut self.confirmed), generations, &away);
         let (mut harm, mut mends, mut due) =
             (Redundancy { margin: s.into(), ..Redundancy::default() }, Vec::new(), BTreeMap::new());
-        for (&id, manifest) in self.heads.range(survey.since()..).filter(|(id, _)| self.keepers.contains_key(id)) {
-            let Some(objects) = objects_of(node, manifest).await else {
-                unread.push(id);
-                continue;
-            };
-            let shortfalls = survey.check(objects, length).await;
+        let changed = self.heads.range(survey.since()..).map(|(_, manifest)| manifest);
+        let changed = Vec::from_iter(changed.filter(|it| self.keepers.contains_key(&it.id)));
+        for group in changed.chunks(MANIFESTS_AT_ONCE_MAX) {
+            let (mut page, mut listed) = (Vec::new(), Vec::new());
+            for (manifest, objects) in read(node, group, &mut unread).await {
+                listed.push((manifest, BTreeSet::from_iter(objects.iter().map(|(_, it)| it.id))));
+                page.extend(objects);
+            }
+            let mut shortfalls = survey.check(page, length).await;
             for it in shortfalls.iter().filter(|it| it.is_exposed) {
                 let own = harm.note_exposed(&it.owner, it.margin, it.is_lost, &grid);
                 harm.count(own);
             }
             shortfalls.iter().filter(|it| it.is_unspread).for_each(|it| harm.note_unspread(&it.owner));
-            if let Some((mend, objects)) = plan(node, manifest, shortfalls) {
-                mends.push(mend);
-                due.insert(id, (manifest.clone(), objects));
+            for (manifest, ids) in listed {
+                let own = shortfalls.extract_if(.., |it| ids.contains(&it.object.id)).collect();
+                if let Some((mend, objects)) = plan(node, manifest, own) {
+                    mends.push(mend);
+                    due.insert(manifest.id, (manifest.clone(), objects));
+                }
             }
         }
         if !unread.is_empty() {
@@ -145,6 +175,22 @@ impl SegmentSurvey {
         ((self.confirmed, is_complete), self.due) = (survey.end(), due);
         is_complete.then(|| Findings { harm: wire::encode(&harm).into(), mends, unread })
     }
+}
+
+/// Adds those that it cannot read to `unread`.
+async fn read<'a>(
+    node: &Node,
+    group: &[&'a Manifest],
+    unread: &mut Vec<Position>,
+) -> Vec<(&'a Manifest, Vec<(Owner, Object)>)> {
+    let (all, mut read) = (join_all(Vec::from_iter(group.iter().map(|it| objects_of(node, it)))).await, Vec::new());
+    for (&manifest, objects) in group.iter().zip(all) {
+        match objects {
+            Some(objects) => read.push((manifest, objects)),
+            None => unread.push(manifest.id),
+        }
+    }
+    read
 }
 
 async fn objects_of(node: &Node, manifest: &Manifest) -> Option<Vec<(Owner, Object)>> {

@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use minicbor::{Decode, Encode};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use xorcast_catalog::{Manifest, Mended, Position, Stored};
 use xorcast_model::cbor::{self, Cbor};
 use xorcast_model::{NodeId, SegmentId};
@@ -22,6 +23,9 @@ use crate::{Error, Node, Result};
 const CHUNK_BYTES: usize = 64 << 10;
 /// A first survey reads a day's manifests, and asks about every pack.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(120);
+/// A mend begins no further object after this, so that what it has restored gets listed.
+const MENDING_TIME: Duration = Duration::from_secs(15);
+const RESTORES_AT_ONCE_MAX: usize = 8;
 /// Another box has become the segment's steward.
 const UNASKED_MAX: Duration = Duration::from_secs(30 * 60);
 
@@ -79,7 +83,7 @@ pub(super) fn serve(node: &Node) {
             match cbor::decode_compressed(&request) {
                 Ok(Request::Store(bytes)) => reply(store(&node, bytes.into()).await),
                 Ok(Request::Survey(segment, order)) => {
-                    reply(Ok(survey_of(segment).lock().await.run(&node, order).await))
+                    reply(SegmentSurvey::run_to_the_end(survey_of(segment).lock_owned().await, node, order).await)
                 }
                 Ok(Request::Mend(segment, id, s)) => {
                     let due = survey_of(segment).lock().await.take_due(id);
@@ -106,9 +110,17 @@ async fn mend(node: &Node, due: Option<super::segment_survey::Due>, s: u8) -> Re
     let (manifest, short) = due.ok_or_else(|| Error::unavailable("the steward has yet to survey the manifest"))?;
     let (mut sealed, _hold) = (node.catalog.manifests().open(&manifest).await?, node.vault.hold_puts());
     let (mut moved, mut failure) = (BTreeMap::new(), None);
-    for (object, far, lost) in short {
-        match node.vault.restore_by_keeper(&object, Protection::Shards, far, s, &lost).await {
-            Ok(restored) => _ = moved.insert(object.id, restored),
+    let end = Instant::now() + MENDING_TIME;
+    let restore = async |(object, far, lost)| {
+        let restored = node.vault.restore_by_keeper(&object, Protection::Shards, far, s, &lost).await;
+        restored.map(|restored| (object.id, restored))
+    };
+    let restores = Vec::from_iter(short.into_iter().map(restore));
+    let mut outcomes =
+        std::pin::pin!(stream::iter(restores).take_until(sleep_until(end)).buffer_unordered(RESTORES_AT_ONCE_MAX));
+    while let Some(outcome) = outcomes.next().await {
+        match outcome {
+            Ok((id, restored)) => _ = moved.insert(id, restored),
             Err(error) => failure = Some(error),
         }
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use xorcast_catalog::{Owner, Position};
 use xorcast_model::{NodeId, Object};
-use xorcast_vault::{Far, Generation, Protection, Vault, margin, packs_of};
+use xorcast_vault::{Far, Generation, Protection, Vault, margin, may_be_readable, packs_of};
 
 use super::urgency::Urgency;
 
@@ -131,14 +131,20 @@ impl<'a> Survey<'a> {
             self.confirmed.generations.remove(&node);
             self.standings[usize::from(node.0)] = Standing::Away(away(node));
         }
-        let mut shortfalls = Vec::new();
+        let is_unconfirmed = |id, node| {
+            audit.lost.contains(&(id, node)) || matches!(self.standing(node), Standing::Away(_) | Standing::Gone)
+        };
+        let short = page.iter().map(|(_, it)| it).filter(|it| margin(it, |node| is_unconfirmed(it.id, node)) < 0);
+        let hopeful = Vec::from_iter(short.filter(|it| may_be_readable(it, |node| is_unconfirmed(it.id, node))));
+        let (whole, mut shortfalls) = (self.vault.whole_on_keepers(hopeful).await, Vec::new());
         for ((owner, object), fingerprint) in page.into_iter().zip(fingerprints) {
             let of_object = audit.lost.range((object.id, NodeId(0))..=(object.id, NodeId(u16::MAX)));
             let lacking: BTreeSet<_> = of_object.map(|&(_, node)| node).collect();
             if lacking.is_empty() {
                 self.confirmed.objects.push(fingerprint);
             }
-            shortfalls.extend(self.judge(owner, object, &lacking));
+            let is_whole = whole.contains(&object.id);
+            shortfalls.extend(self.judge(owner, object, &lacking, is_whole));
         }
         self.confirmed.sound_at.take_if(|_| !shortfalls.is_empty());
         shortfalls
@@ -163,7 +169,8 @@ impl<'a> Survey<'a> {
     }
 
     /// A pack that a live box has lost is always replaced. A box that is away is made up for only when it has to be.
-    fn judge(&self, owner: Owner, object: Object, lacking: &BTreeSet<NodeId>) -> Option<Shortfall> {
+    /// An object that `is_whole` on its keepers can be read, though it has too few shards.
+    fn judge(&self, owner: Owner, object: Object, lacking: &BTreeSet<NodeId>, is_whole: bool) -> Option<Shortfall> {
         let protection = super::protection_of(&owner);
         let is_absent = |node, patience| match self.standing(node) {
             Standing::Away(away) => away >= patience,
@@ -188,17 +195,21 @@ impl<'a> Survey<'a> {
         if !is_exposed && lacking.is_empty() && !is_too_near && !is_unspread {
             return None;
         }
-        let left = margin(&object, is_unconfirmed);
+        let left = if is_whole { 0 } else { margin(&object, is_unconfirmed) };
+        if left < 0 && owner.has_ended() {
+            return None;
+        }
         let urgency = if is_exposed { Urgency::of_short(left, protection, self.s) } else { Urgency::Idle };
         let is_given_up = |node| is_lost(node, urgency.patience());
-        // A damaged pack counts as lost, but most of its pieces may still be of use.
-        let may_be_readable = margin(&object, |node| is_absent(node, Duration::ZERO)) >= 0;
+        // A damaged pack counts as lost, but most of its pieces may still be of use. Boxes have their own copies of lookups.
+        let is_worth_trying =
+            may_be_readable(&object, |node| is_absent(node, Duration::ZERO)) || far == Some(Far::Lookup);
         let is_due = is_too_near
             || !lacking.is_empty()
             || !self.vault.is_protected_on(&object, protection, boxes_needed, is_given_up);
         let keepers = object.placement.keepers.iter().map(|keeper| keeper.node);
-        let repair = (may_be_readable && is_due).then(|| (urgency, keepers.filter(|&it| is_given_up(it)).collect()));
-        let is_lost = margin(&object, |node| is_lost(node, Duration::MAX)) < 0;
+        let repair = (is_worth_trying && is_due).then(|| (urgency, keepers.filter(|&it| is_given_up(it)).collect()));
+        let is_lost = !is_whole && margin(&object, |node| is_lost(node, Duration::MAX)) < 0;
         Some(Shortfall { owner, object, margin: left, is_exposed, far, is_unspread, is_lost, repair })
     }
 }

@@ -179,9 +179,13 @@ impl Watcher<'_> {
         let whole = |(owner, object): (Owner, Object)| (owner, object.whole().into_owned());
         let mut listed = state.objects_since(survey.since()).map(whole).peekable();
         let (mut harms, mut lost_manifests) = (BTreeMap::new(), Vec::new());
+        let written_off = state.written_off_results();
         while listed.peek().is_some() {
             let (page_began, page) = (Instant::now(), Vec::from_iter(listed.by_ref().take(OBJECTS_PER_PAGE)));
             for shortfall in survey.check(page, length).await {
+                if shortfall.margin < 0 && written_off.contains(&shortfall.object.id) {
+                    continue;
+                }
                 if shortfall.is_exposed {
                     let harm = redundancy.note_exposed(&shortfall.owner, shortfall.margin, shortfall.is_lost, &grid);
                     let worst = harms.entry(shortfall.object.id).or_insert(harm);

@@ -13,7 +13,7 @@ use xorcast_backup::{
     restore, take,
 };
 use xorcast_catalog::{Intake, Stamp, State, Whom, input};
-use xorcast_model::{Grid, NodeId, Object};
+use xorcast_model::{Digest, Grid, NodeId, Object};
 use xorcast_net::sim::Network;
 use xorcast_node::api::Submit;
 use xorcast_node::{LogConfig, Node, Parts};
@@ -43,7 +43,7 @@ impl Store for Files {
 }
 
 /// It stalls once: after its first snapshot, or before a restore's first piece.
-struct Operator<'a>(&'a Site, Mutex<Duration>);
+struct Operator<'a>(&'a Site, Mutex<Duration>, Mutex<BTreeMap<Digest, Vec<Object>>>);
 
 impl Operator<'_> {
     async fn stall(&self) {
@@ -81,6 +81,18 @@ impl Remote for Operator<'_> {
 
     async fn fetch(&self, _: &Grid, boxes: &[NodeId], object: &Object) -> Result<Bytes> {
         self.0.nodes[usize::from(boxes[0].0)].backup_object(object).await.map_err(failed)
+    }
+
+    async fn placed_before(&self, batch: Digest) -> Option<Vec<Object>> {
+        self.2.lock().get(&batch).cloned()
+    }
+
+    async fn can_read(&self, objects: &[Object]) -> Result<bool> {
+        Ok(self.0.leader().vault.unreadable(objects.iter().collect()).await.unwrap().is_empty())
+    }
+
+    async fn note_placed(&self, batch: Digest, objects: &[Object]) {
+        self.2.lock().insert(batch, objects.to_vec());
     }
 
     async fn place(&self, _: &Grid, boxes: &[NodeId], Placing { kind, chunks }: &Placing) -> Result<Object> {
@@ -126,7 +138,7 @@ impl Site {
     }
 
     fn operator(&self, stall: Duration) -> Operator<'_> {
-        Operator(self, Mutex::new(stall))
+        Operator(self, Mutex::new(stall), Mutex::default())
     }
 
     /// Stops this grid. Box 0 of the new one stands for box 3.
@@ -170,7 +182,9 @@ async fn sealed_input_outlasts_a_restore_of_an_hour_and_its_sources_go_on_throug
 
     let job =
         Submit { job_id: "j".into(), sql: "sort t".into(), windows: vec![window(0).to_string()], ..Default::default() };
-    new.nodes[0].submit("test", job).await.unwrap();
+    let refusal = new.nodes[0].submit("test", job.clone()).await.unwrap_err();
+    assert!(refusal.message.contains("may have had an output already"), "{refusal}");
+    new.nodes[0].submit("test", Submit { new_id: true, ..job }).await.unwrap();
     new.assert_output(&new.ended("j", 60).await, [2, 3]).await;
     assert_eq!(new.nodes[0].redundancy().await.unwrap().exposed, 0);
 }
@@ -216,4 +230,71 @@ async fn a_backup_goes_on_from_a_later_point_when_its_input_expires_and_keeps_of
     let (new, restored) = site.replaced(&files, Duration::ZERO).await;
     assert_eq!(restored.objects, 3 * 2, "only the outputs are left, each with its header");
     new.assert_output(&new.job(1, "", 0).await, [2, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_backup_does_not_hide_one_that_began_later() {
+    let (site, files) = (Site::in_service().await, Files::default());
+    let take_after = async |delay, stall| {
+        sleep(delay).await;
+        take(&files, &site.operator(stall), WITH_INPUT).await.unwrap().point
+    };
+    let (_, newer) = tokio::join!(take_after(Duration::ZERO, 2 * MINUTE), take_after(MINUTE, Duration::ZERO));
+    assert_eq!(site.replaced(&files, Duration::ZERO).await.1.point, newer);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_output_that_is_lost_comes_from_another_with_the_same_bytes() {
+    let (site, files) = (Site::in_service().await, Files::default());
+    let state = site.state().await;
+    let (_, lost) = state.objects().next().unwrap();
+    assert!(state.objects().any(|(_, it)| it.digest == lost.digest && it.id != lost.id));
+    for node in &site.nodes {
+        node.vault.sweep(|pack| pack.id != lost.id, Duration::ZERO, async |_| vec![lost.id]).await;
+    }
+    let taken = take(&files, &site.operator(Duration::ZERO), TakeOptions { accepts_loss: true, ..WITH_INPUT }).await;
+    assert_eq!(taken.unwrap().lost, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_was_cut_short_stores_nothing_twice() {
+    let (old, files) = (Site::in_service().await, Files::default());
+    take(&files, &old.operator(Duration::ZERO), TakeOptions::default()).await.unwrap();
+    let new = Site::empty(Grid::uniform(1, 3), old.started).await;
+    let (operator, packs) = (new.operator(10 * MINUTE), || new.nodes.iter().flat_map(|it| it.vault.packs()).count());
+    tokio::time::timeout(MINUTE, restore(&files, &operator, RestoreOptions::default())).await.unwrap_err();
+    let stored = packs();
+    restore(&files, &operator, RestoreOptions { key: 1, ..Default::default() }).await.unwrap();
+    assert_eq!(packs(), stored);
+    new.assert_output(&new.job(0, "", 0).await, [2, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_result_that_is_written_off_troubles_neither_the_survey_nor_a_backup() {
+    let (site, files) = (Site::in_service().await, Files::default());
+    let lost = Vec::from_iter(
+        site.state().await.loose_jobs().flat_map(|it| Vec::from_iter(it.stored_objects().map(|it| it.id))),
+    );
+    for node in &site.nodes {
+        node.vault.sweep(|pack| !lost.contains(&pack.id), Duration::ZERO, async |_| lost.clone()).await;
+    }
+    take(&files, &site.operator(Duration::ZERO), WITH_INPUT).await.unwrap_err();
+    let request = xorcast_node::api::WriteOff { table: "t".into(), ..Default::default() };
+    assert_eq!(site.nodes[0].write_off("ops", request).await.unwrap().results, 2);
+    assert_eq!(site.nodes[0].redundancy().await.unwrap().exposed, 0);
+    take(&files, &site.operator(Duration::ZERO), WITH_INPUT).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_stores_again_what_the_grid_has_lost_meanwhile() {
+    let (old, files) = (Site::in_service().await, Files::default());
+    take(&files, &old.operator(Duration::ZERO), TakeOptions::default()).await.unwrap();
+    let new = Site::empty(Grid::uniform(1, 3), old.started).await;
+    let operator = new.operator(10 * MINUTE);
+    tokio::time::timeout(MINUTE, restore(&files, &operator, RestoreOptions::default())).await.unwrap_err();
+    for node in &new.nodes {
+        node.vault.sweep(|_| false, Duration::ZERO, async |packs| packs.iter().map(|it| it.id).collect()).await;
+    }
+    restore(&files, &operator, RestoreOptions { key: 1, ..Default::default() }).await.unwrap();
+    assert_eq!(new.nodes[0].redundancy().await.unwrap().exposed, 0);
 }

@@ -63,7 +63,8 @@ async fn keepers_that_have_left_the_grid_do_not_hide_that_a_segment_is_lost() {
         let (old, mut new) = (file.objects[0].clone(), file.objects[0].clone());
         let departed = (0..new.placement.k).map(|shard| Keeper { node: NodeId(100 + u16::from(shard)), shard });
         new.placement.keepers.extend(departed);
-        let owner = Owner::File { table: "t".into(), window: window(-1), node: file.node, name: file.name };
+        let owner =
+            Owner::File { table: "t".into(), window: window(-1), node: file.node, name: file.name, has_ended: false };
         site.propose(Command::ReplaceObject { owner, old, new }).await;
     }
     (10..15).for_each(|node| site.network.cut(NodeId(node)));
@@ -105,7 +106,8 @@ async fn left_out_after_losing(
     for file in files.into_iter().filter(|it| feeders.contains(&it.node.0)) {
         let (old, mut new) = (file.objects[0].clone(), file.objects[0].clone());
         new.placement.keepers = keepers.map(|node| Keeper { node: NodeId(node), shard: 0 }).into();
-        let owner = Owner::File { table: "t".into(), window: window(-1), node: file.node, name: file.name };
+        let owner =
+            Owner::File { table: "t".into(), window: window(-1), node: file.node, name: file.name, has_ended: false };
         site.propose(Command::ReplaceObject { owner, old, new }).await;
     }
     site.until_after_close(-5_000).await;

@@ -2,6 +2,7 @@
 
 mod far;
 mod lookups;
+mod losses;
 mod manifests;
 mod slow_files;
 

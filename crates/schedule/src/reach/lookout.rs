@@ -64,10 +64,11 @@ impl Lookout {
 
     pub fn reach(&self, least_faults_max: usize) -> Reach {
         let mut down = self.link.health().borrow().down.clone();
+        let are_returning = self.unrest.lock().are_returning(&down, Instant::now());
         if self.are_all_slow() {
             down.retain(|&node| self.unrest.lock().is_gone(node, Instant::now()));
         }
-        Reach::new(self.link.grid(), down, self.findings.borrow().clone(), least_faults_max)
+        Reach { are_returning, ..Reach::new(self.link.grid(), down, self.findings.borrow().clone(), least_faults_max) }
     }
 
     /// Those that this box has found badly joined to the others. Only a leader looks.
@@ -149,6 +150,8 @@ impl Lookout {
     /// One that does not answer is held to its last word.
     async fn unreadable<'a>(&self, objects: &'a [Object]) -> Vec<(&'a Object, BTreeSet<NodeId>)> {
         let words = self.vault.words_of_keepers(objects).await;
+        let is_short = |it: &&Object| margin(it, |node| words.get(&(it.id, node)) != Some(&true)) < 0;
+        let whole = self.vault.whole_on_keepers(objects.iter().filter(is_short).collect()).await;
         let (findings, grid) = (self.findings.borrow(), self.link.grid());
         let judge = |object: &'a Object| {
             let did_lack = |node| findings.unreadable.get(&object.id).is_some_and(|it| it.contains(&node));
@@ -156,7 +159,7 @@ impl Lookout {
             let lacking: BTreeSet<_> = object.placement.keepers.iter().map(|it| it.node).filter(lacks).collect();
             let is_poor = |node| grid.segment_of(node).is_some_and(|it| findings.poor.contains(&it));
             let margin = margin(object, |node| words.get(&(object.id, node)) != Some(&true) || is_poor(node));
-            (margin < 0).then_some((margin, (object, lacking)))
+            (margin < 0 && !whole.contains(&object.id)).then_some((margin, (object, lacking)))
         };
         let mut found = Vec::from_iter(objects.iter().filter_map(judge));
         found.sort_by_key(|&(margin, _)| -margin);

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use xorcast_catalog::File;
 use xorcast_model::{Grid, NodeId, Object, ObjectId, SegmentId};
-use xorcast_vault::margin;
+use xorcast_vault::{margin, may_be_readable};
 
 pub use self::lookout::Lookout;
 
@@ -41,6 +41,8 @@ pub struct Reach {
     down: BTreeSet<NodeId>,
     findings: Findings,
     has_trouble: bool,
+    /// A job over what the first few boxes have whole would be short, and out of date at once.
+    are_returning: bool,
 }
 
 impl Reach {
@@ -51,7 +53,7 @@ impl Reach {
             away > faults_max || away == grid.nodes_on(segment).count()
         };
         let has_cut_off = down.len() > faults_max && grid.segments().into_iter().any(is_cut_off);
-        Self { has_trouble: has_cut_off || findings != Findings::default(), grid, down, findings }
+        Self { has_trouble: has_cut_off || findings != Findings::default(), grid, down, findings, are_returning: false }
     }
 
     /// Nothing is known that would be worth a look at each file. If a job fails all the same, its packs are checked.
@@ -76,10 +78,14 @@ impl Reach {
                 || (self.down.contains(&node) && !self.is_on_poor_segment(node))
                 || lacking.is_some_and(|it| it.contains(&node))
         };
-        if margin(object, |node| is_lost(node) || self.is_on_poor_segment(node)) >= 0 {
+        let is_slow_or_lost = |node| is_lost(node) || self.is_on_poor_segment(node);
+        if margin(object, is_slow_or_lost) >= 0 {
             Access::Sound
         } else if margin(object, is_lost) >= 0 {
             Access::Slow
+        } else if lacking.is_none() && !self.are_returning && may_be_readable(object, is_slow_or_lost) {
+            // If its whole copies are gone, the work is late or fails, and its keepers are asked.
+            Access::Sound
         } else {
             Access::Unreadable
         }

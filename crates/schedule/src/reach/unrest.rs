@@ -13,6 +13,8 @@ use xorcast_model::{Grid, NodeId};
 const MEMORY: Duration = Duration::from_secs(30);
 /// While most are, a box is gone only once it has been down for so long.
 const ABSENCE_MIN: Duration = Duration::from_secs(8);
+/// Boxes that come back together are all heard within this time.
+const RETURN_SPREAD: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Unrest {
@@ -37,6 +39,13 @@ impl Unrest {
         let are_most = |nodes: Vec<NodeId>| 2 * nodes.iter().filter(is_restless).count() > nodes.len();
         grid.segment_of(own).is_some_and(|it| are_most(grid.nodes_on(it).filter(|&it| it != own).collect()))
             && are_most(grid.nodes().collect())
+    }
+
+    /// Whether more of those that are `down` may be about to follow one that has just come back.
+    pub fn are_returning(&self, down: &BTreeSet<NodeId>, now: Instant) -> bool {
+        let has_just_come = self.down_since.keys().any(|node| !down.contains(node))
+            || self.returns.values().any(|it| it[1].is_some_and(|at| now - at < RETURN_SPREAD));
+        has_just_come && !down.is_empty()
     }
 
     pub fn is_gone(&self, node: NodeId, now: Instant) -> bool {

@@ -316,7 +316,7 @@ impl Shelf {
     /// Reads and checks a whole pack. `None` if it is missing or damaged.
     pub async fn scrub(&self, id: ObjectId, cpu: &Cpu) -> Option<Index> {
         self.with_entry(id, |_| ())?;
-        let pack = self.read(id).await.unwrap_or_default();
+        let pack = if self.would_be_found(id).await { self.read(id).await.unwrap_or_default() } else { Bytes::new() };
         let index = cpu.brief(move || Index::verify(&pack)).await.filter(|index| index.header.id == id);
         self.set_damaged(id, index.is_none());
         index

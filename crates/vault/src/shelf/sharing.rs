@@ -118,6 +118,14 @@ impl Shelf {
         Ok(contents.into_iter().map(|(_, offset)| Place::Bundled { bundle, offset }).collect())
     }
 
+    /// Whether the next start would find the pack. Only a start needs the header of its bundle.
+    pub(super) async fn would_be_found(&self, id: ObjectId) -> bool {
+        let place = || self.with_entry(id, |entry| entry.place);
+        let known @ Some(Place::Bundled { bundle, offset }) = place() else { return true };
+        let contents = read_contents(&*self.disk, bundle).await.unwrap_or_default();
+        contents.iter().any(|&(info, at)| (info.id, at) == (id, offset)) || place() != known
+    }
+
     /// The pack is no longer read from there. The last one takes the file with it.
     pub(super) async fn leave(&self, place: Place, id: ObjectId) {
         let Place::Bundled { bundle, .. } = place else { return };

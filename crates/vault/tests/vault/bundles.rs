@@ -107,3 +107,14 @@ async fn packs_of_a_bundle_that_is_gone_cut_or_damaged_are_missed_and_restored()
     assert!(objects.iter().all(|object| object.placement.keepers.len() == BOXES));
     assert_eq!(cluster.vaults[0].audit(objects.iter().flat_map(packs_of)).await, Default::default());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_scrub_finds_every_pack_that_a_damaged_header_would_cost_at_the_next_start() {
+    let (mut cluster, objects) = burst(false).await;
+    let bundle = pack_files(&cluster.disks[3]).into_iter().find(|it| it.ends_with(".bundle")).unwrap();
+    assert!(cluster.disks[3].corrupt(&bundle, Some(15)));
+    let are_sound = join_all(objects.iter().map(|it| cluster.vaults[3].scrub(it.id))).await;
+    cluster.restart(3).await;
+    assert_eq!(are_sound, Vec::from_iter(objects.iter().map(|it| cluster.vaults[3].has(it.id))));
+    assert!(are_sound.contains(&false));
+}

@@ -8,12 +8,14 @@ use clap::Args;
 use xorcast_backup::{RestoreOptions, Restored, TakeOptions, Taken};
 use xorcast_node::Error;
 
-use self::store::Place;
+pub use self::store::Place;
 use crate::client::BackupClient;
 use crate::commands::ClusterArg;
 use crate::exit::print;
 
 const LOSSES_NAMED_MAX: usize = 20;
+/// In the grid's folder, until a restore has ended.
+const PROGRESS_FOLDER: &str = ".restore-progress";
 
 #[derive(Args)]
 pub struct BackupArgs {
@@ -67,7 +69,7 @@ fn warn_of(lost: &[String]) {
 }
 
 pub async fn backup(args: BackupArgs) -> Result<()> {
-    let (remote, place) = (BackupClient::new(args.cluster.client()?), Place::create(&args.to)?);
+    let (remote, place) = (BackupClient::new(args.cluster.client()?, None), Place::create(&args.to)?);
     let options = TakeOptions { with_input: args.with_input, trusts_store: args.quick, accepts_loss: args.accept_loss };
     let Taken { point, objects, new_objects, new_bytes, catalog_bytes, mended_objects, lost } =
         xorcast_backup::take(&place, &remote, options).await.map_err(with_exit_code)?;
@@ -82,10 +84,13 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
 }
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
-    let (remote, place) = (BackupClient::new(args.cluster.client()?), Place::open(&args.from)?);
+    let progress = std::path::absolute(args.cluster.dir.join(PROGRESS_FOLDER))?;
+    let (remote, place) =
+        (BackupClient::new(args.cluster.client()?, Some(Place::Folder(progress.clone()))), Place::open(&args.from)?);
     let options = RestoreOptions { point: args.point, renames: args.rename, key: rand::random() };
     let Restored { point, taken_unix_ms, has_input, was_done, objects, bytes, lost, orphans } =
         xorcast_backup::restore(&place, &remote, options).await.map_err(with_exit_code)?;
+    _ = std::fs::remove_dir_all(progress);
     if was_done {
         return print(format_args!("{point} has been restored into this grid already, so nothing was changed"));
     }

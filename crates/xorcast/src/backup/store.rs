@@ -4,14 +4,24 @@ use std::fs::{self, DirBuilder};
 use std::io::ErrorKind::NotFound;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 use xorcast_backup::{Error, Result, Store};
 
 use crate::exit::{bad_file, bad_input};
 use crate::files::WholeFile;
 use crate::follow::Bucket;
+
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// The library does not tell how far an upload has come. So each has the time that it takes with all others on 128 kbit/s.
+const UPLOAD_BYTES_PER_SECOND_MIN: u64 = 1_000;
+/// With few under way, a backup that is cut short has little to send again.
+static UPLOADS: Semaphore = Semaphore::const_new(16);
 
 pub enum Place {
     Folder(PathBuf),
@@ -35,7 +45,7 @@ fn create_folder(path: &Path) -> std::io::Result<()> {
 impl Place {
     pub fn open(address: &str) -> anyhow::Result<Self> {
         match address.split_once("://") {
-            Some(("s3", _)) => Ok(Self::Bucket(Bucket::new(address)?)),
+            Some(("s3", _)) => Ok(Self::Bucket(Bucket::for_long_requests(address)?)),
             Some(_) => Err(bad_input("a backup is kept in a folder, or at s3://BUCKET/PREFIX")),
             None => Ok(Self::Folder(std::path::absolute(address).map_err(bad_file(address.as_ref()))?)),
         }
@@ -60,9 +70,15 @@ impl Store for Place {
                     Err(error) if error.kind() == NotFound => Ok(None),
                     read => Ok(Some(read?.into())),
                 },
-                Self::Bucket(bucket) => match bucket.store.get(&bucket.path(name)).await {
+                Self::Bucket(bucket) => match timeout(SILENCE_MAX, bucket.store.get(&bucket.path(name))).await? {
                     Err(object_store::Error::NotFound { .. }) => Ok(None),
-                    found => Ok(Some(found?.bytes().await?)),
+                    found => {
+                        let (mut pieces, mut bytes) = (found?.into_stream(), Vec::new());
+                        while let Some(piece) = timeout(SILENCE_MAX, pieces.try_next()).await?? {
+                            bytes.extend_from_slice(&piece);
+                        }
+                        Ok(Some(bytes.into()))
+                    }
                 },
             }
         };
@@ -73,7 +89,7 @@ impl Store for Place {
         let has = async {
             match self {
                 Self::Folder(path) => Ok(path.join(name).try_exists()?),
-                Self::Bucket(bucket) => match bucket.store.head(&bucket.path(name)).await {
+                Self::Bucket(bucket) => match timeout(SILENCE_MAX, bucket.store.head(&bucket.path(name))).await? {
                     Err(object_store::Error::NotFound { .. }) => Ok(false),
                     found => Ok(found.map(|_| true)?),
                 },
@@ -93,7 +109,11 @@ impl Store for Place {
                     };
                     tokio::task::spawn_blocking(write).await?
                 }
-                Self::Bucket(bucket) => Ok(bucket.store.put(&bucket.path(name), bytes.into()).await.map(drop)?),
+                Self::Bucket(bucket) => {
+                    let _turn = UPLOADS.acquire().await?;
+                    let limit = SILENCE_MAX + Duration::from_secs(bytes.len() as u64 / UPLOAD_BYTES_PER_SECOND_MIN);
+                    Ok(timeout(limit, bucket.store.put(&bucket.path(name), bytes.into())).await?.map(drop)?)
+                }
             }
         };
         put.await.map_err(failed(name))

@@ -1,18 +1,20 @@
 //! The requests of a backup and a restore.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::Method;
 use tokio::time::{Instant, sleep};
-use xorcast_backup::{self as backup, Placing, Remote, RestoreStep, Snapshot, Terms, open, seal};
+use xorcast_backup::{self as backup, Placing, Remote, RestoreStep, Snapshot, Store, Terms, open, seal};
 use xorcast_model::cbor::Cbor;
-use xorcast_model::{Grid, NodeId, Object};
+use xorcast_model::{Digest, Grid, NodeId, Object};
 use xorcast_node::{Error, ErrorKind, api};
 
 use super::{Client, Miss, send};
+use crate::backup::Place;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// It outlasts elections, and a restart of most boxes.
@@ -22,9 +24,9 @@ const TURN_WAIT_MAX: Duration = Duration::from_secs(600);
 /// For a large object, or a large catalog, on a thin link. A box that has stalled is given up sooner.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3600);
 const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_secs(5);
-/// If so many boxes say that an object cannot be read or stored, the others would too.
+/// If so many boxes of a segment, each in touch with the leader, cannot read or store an object, the others there cannot either.
 const REFUSALS_MAX: usize = 2;
-/// A box that gave no answer is asked last for this long.
+/// A box that gave no answer, or is cut off, is asked last for this long.
 const DOUBT_TIME: Duration = Duration::from_secs(60);
 
 pub struct BackupClient {
@@ -32,6 +34,9 @@ pub struct BackupClient {
     silent_at: Mutex<BTreeMap<String, Instant>>,
     /// The last that answered. A status grows with the grid, so it is not fetched for every batch.
     leader: Mutex<Option<String>>,
+    has_waited_in_vain: AtomicBool,
+    /// Where a restore notes what it has stored.
+    progress: Option<Place>,
 }
 
 fn failed(error: Error) -> backup::Error {
@@ -46,8 +51,14 @@ fn opened<T: Cbor>(sealed: Bytes) -> backup::Result<T> {
 }
 
 impl BackupClient {
-    pub fn new(client: Client) -> Self {
-        Self { client, silent_at: Mutex::default(), leader: Mutex::default() }
+    pub fn new(client: Client, progress: Option<Place>) -> Self {
+        Self {
+            client,
+            silent_at: Mutex::default(),
+            leader: Mutex::default(),
+            has_waited_in_vain: AtomicBool::new(false),
+            progress,
+        }
     }
 
     /// An error comes with whether the box itself gave it.
@@ -103,21 +114,26 @@ impl BackupClient {
         path: &str,
         body: Bytes,
     ) -> Result<Bytes, Error> {
-        let mut names = Vec::from_iter(boxes.iter().map(|&node| grid.name(node)));
-        names.sort_by_key(|name| self.silent_at.lock().get(name).is_some_and(|at| at.elapsed() < DOUBT_TIME));
-        let (mut refusals, mut reason) = (0, Error::unavailable("no box has it"));
-        for name in names {
+        let mut boxes = Vec::from_iter(boxes.iter().map(|&node| (grid.name(node), grid.segment_of(node))));
+        boxes.sort_by_cached_key(|(name, _)| {
+            self.silent_at.lock().get(name).is_some_and(|at| at.elapsed() < DOUBT_TIME)
+        });
+        let (mut refusals, mut reason) = (BTreeMap::<_, usize>::new(), Error::unavailable("no box has it"));
+        for (name, segment) in boxes {
+            if refusals.get(&segment) == Some(&REFUSALS_MAX) {
+                continue;
+            }
             match self.ask(&name, method.clone(), path, body.clone()).await {
                 Ok(answer) => return Ok(answer),
                 Err((_, error)) if error.kind != ErrorKind::Unavailable => return Err(error),
-                Err((true, error)) => (refusals, reason) = (refusals + 1, error),
-                Err((false, error)) => {
-                    self.silent_at.lock().insert(name, Instant::now());
-                    reason = if refusals > 0 { reason } else { error };
+                Err((true, error)) if self.ask(&name, Method::GET, "/ready", Bytes::new()).await.is_ok() => {
+                    *refusals.entry(segment).or_default() += 1;
+                    reason = error;
                 }
-            }
-            if refusals == REFUSALS_MAX {
-                break;
+                Err((_, error)) => {
+                    self.silent_at.lock().insert(name, Instant::now());
+                    reason = if refusals.is_empty() { error } else { reason };
+                }
             }
         }
         Err(reason)
@@ -130,9 +146,24 @@ impl Remote for BackupClient {
     }
 
     async fn wait_for_turn(&self, bytes: u64) -> backup::Result<()> {
-        let (give_up, path) = (Instant::now() + TURN_WAIT_MAX, format!("/v1/backup/turn?bytes={bytes}"));
-        while self.ask_leader(Method::GET, &path, Bytes::new()).await? != "true" && Instant::now() < give_up {}
-        Ok(())
+        let path = format!("/v1/backup/turn?bytes={bytes}");
+        let has_turn = async || Ok(self.ask_leader(Method::GET, &path, Bytes::new()).await? == "true");
+        wait_unless_in_vain(&self.has_waited_in_vain, has_turn).await
+    }
+
+    async fn placed_before(&self, batch: Digest) -> Option<Vec<Object>> {
+        open(&self.progress.as_ref()?.get(&batch.to_string()).await.ok()??).ok()
+    }
+
+    async fn can_read(&self, objects: &[Object]) -> backup::Result<bool> {
+        Ok(self.ask_leader(Method::POST, "/v1/restore/check", seal(&objects.to_vec())).await? == "true")
+    }
+
+    async fn note_placed(&self, batch: Digest, objects: &[Object]) {
+        if let Some(progress) = &self.progress {
+            // A restore must also work from a folder that cannot be written.
+            _ = progress.put(&batch.to_string(), seal(&objects.to_vec())).await;
+        }
     }
 
     async fn snapshot(&self) -> backup::Result<Snapshot> {
@@ -140,7 +171,8 @@ impl Remote for BackupClient {
     }
 
     async fn step(&self, step: RestoreStep) -> backup::Result<bool> {
-        Ok(self.ask_leader(Method::PUT, "/v1/restore/step", seal(&step)).await? == "true")
+        let path = format!("/v1/restore/step?knows_version={}", xorcast_node::Release::own().cluster_versions.end());
+        Ok(self.ask_leader(Method::PUT, &path, seal(&step)).await? == "true")
     }
 
     async fn fetch(&self, grid: &Grid, boxes: &[NodeId], object: &Object) -> backup::Result<Bytes> {
@@ -158,4 +190,30 @@ impl Remote for BackupClient {
             }
         }
     }
+}
+
+/// Once one wait has run out, there are no more.
+async fn wait_unless_in_vain(
+    was_in_vain: &AtomicBool,
+    has_turn: impl AsyncFn() -> backup::Result<bool>,
+) -> backup::Result<()> {
+    let give_up = Instant::now() + TURN_WAIT_MAX;
+    while !was_in_vain.load(Ordering::Relaxed) && !has_turn().await? {
+        was_in_vain.fetch_or(Instant::now() >= give_up, Ordering::Relaxed);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_schedule_that_never_rests_holds_a_backup_up_only_once() {
+    let (was_in_vain, began) = (AtomicBool::new(false), Instant::now());
+    for _batch in 0..3 {
+        let never = async || {
+            sleep(RETRY_DELAY).await;
+            Ok(false)
+        };
+        wait_unless_in_vain(&was_in_vain, never).await.unwrap();
+    }
+    assert_eq!(began.elapsed(), TURN_WAIT_MAX);
 }

@@ -46,6 +46,9 @@ pub struct Args {
     /// Accept a window that some boxes have not finished delivering
     #[arg(long)]
     provisional: bool,
+    /// This ID has never been used. After a restore, the grid cannot tell for windows from before it
+    #[arg(long)]
+    new_id: bool,
 }
 
 fn seconds(text: &str) -> Result<Duration> {
@@ -64,6 +67,7 @@ pub async fn submit(args: Args) -> Result<()> {
         shuffle: args.shuffle.into(),
         deadline_s: args.deadline.map(|deadline| deadline.as_secs_f64()),
         provisional: args.provisional,
+        new_id: args.new_id,
     };
     args.report.check_with(&args.output.output)?;
     let client = args.cluster.client()?;

@@ -290,6 +290,9 @@ async fn write_off(client: &Client, table: Option<String>, request: WriteOff) ->
             let part: WrittenOff = client.post("/v1/table/write-off", &request).await?;
             (files, rows, windows) = (files + part.files, rows + part.rows, windows + part.windows.len());
             out_of_reach += part.files_out_of_reach;
+            if part.results > 0 {
+                eprintln!("xorcast: wrote off {} lost outputs and volumes of old results", part.results);
+            }
             request.before = part.continue_before;
             if request.before.is_none() {
                 break;

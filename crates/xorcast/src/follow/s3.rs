@@ -18,6 +18,16 @@ pub struct Bucket {
 
 impl Bucket {
     pub fn new(url: &str) -> Result<Self> {
+        Self::of(url, AmazonS3Builder::from_env())
+    }
+
+    /// Its caller limits the time of each.
+    pub fn for_long_requests(url: &str) -> Result<Self> {
+        let timeout = object_store::aws::AmazonS3ConfigKey::Client(object_store::ClientConfigKey::Timeout);
+        Self::of(url, AmazonS3Builder::from_env().with_config(timeout, "1day"))
+    }
+
+    fn of(url: &str, builder: AmazonS3Builder) -> Result<Self> {
         // Without keys, the library would go and ask a cloud's metadata service.
         if std::env::var_os("AWS_ACCESS_KEY_ID").is_none() {
             return Err(bad_input(
@@ -26,10 +36,7 @@ impl Bucket {
         }
         let prefix = Path::from_url_path(Url::parse(url).map_err(bad_input)?.path()).map_err(bad_input)?;
         let retries = RetryConfig { max_retries: 2, ..RetryConfig::default() };
-        Ok(Self {
-            store: AmazonS3Builder::from_env().with_url(url).with_retry(retries).build().map_err(bad_input)?,
-            prefix,
-        })
+        Ok(Self { store: builder.with_url(url).with_retry(retries).build().map_err(bad_input)?, prefix })
     }
 
     pub fn path(&self, name: &str) -> Path {

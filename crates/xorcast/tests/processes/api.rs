@@ -149,3 +149,19 @@ async fn a_request_whose_client_left_while_the_box_stood_still_is_not_carried_ou
         assert!(admin.call(Method::GET, "/v1/schedules", "").await.1.contains(r#""name":"s""#));
     }
 }
+
+#[tokio::test]
+async fn the_reason_of_a_failed_query_is_only_for_who_asked() {
+    let site = Site::with_small_table();
+    let [admin, reader] = ["c/admin.token", "c/read.token"].map(|name| Caller::new(&site, &site.read(name)));
+    let query = json!({ "sql": "SELECT concat(k, reverse('terces'))::INT FROM t", "windows": [WINDOW] });
+    let (_, started) = admin.call(Method::POST, "/v1/queries", query).await;
+    let started: Value = serde_json::from_str(&started).unwrap();
+    let id: String =
+        url::form_urlencoded::byte_serialize(started["job"]["job_id"].as_str().unwrap().as_bytes()).collect();
+    for path in [&format!("/v1/job?id={id}&wait_ms=60000"), "/v1/jobs"] {
+        assert!(admin.call(Method::GET, path, "").await.1.contains("secret"));
+        let (status, seen) = reader.call(Method::GET, path, "").await;
+        assert!(status == StatusCode::OK && seen.contains("failed") && !seen.contains("secret"), "{seen}");
+    }
+}

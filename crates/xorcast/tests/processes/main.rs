@@ -18,6 +18,7 @@ mod namespace;
 mod one_shot;
 mod openapi;
 mod own_window;
+mod packaging;
 mod planning;
 mod query_memory;
 mod random;

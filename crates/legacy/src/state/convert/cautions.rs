@@ -23,11 +23,17 @@ pub fn caution(content: &[u8]) -> Vec<book::Caution> {
                 source: source_of(source.node, &source.name),
                 sha256,
                 twins,
+                is_owed: None,
             });
             // It does not say when. It names the jobs that hold the file instead.
             let (at, files, removals) = (0, files.collect(), Vec::new());
             (input::Caution::Withdrawn { table, table_id, window, at, files, removals }, void_jobs)
         }
     };
-    vec![book::Caution { input: Some(input), deed: Some((recovery_stamp(unix_ms).into(), what)), void_jobs }]
+    vec![book::Caution {
+        input: Some(input),
+        deed: Some((recovery_stamp(unix_ms).into(), what)),
+        void_jobs,
+        keep: None,
+    }]
 }

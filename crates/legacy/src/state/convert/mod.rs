@@ -11,6 +11,7 @@ mod listings;
 mod readings;
 mod sources;
 mod tables;
+mod untraced;
 mod values;
 
 use xorcast_book as book;
@@ -29,6 +30,7 @@ impl State {
 
     pub fn convert(mut self) -> book::State {
         self.catch_up();
+        self.expire_what_jobs_miss();
         let import = book::Import {
             position: self.position,
             input: self.converted_input(),

@@ -36,7 +36,7 @@ impl TableData {
         spills
     }
 
-    fn first_listed_at(&self, window: Window) -> Option<Position> {
+    pub(super) fn first_listed_at(&self, window: Window) -> Option<Position> {
         let own = self.windows.get(&window)?.files().values().map(|listed| listed.added_at).min();
         self.late.listings(window, None, 0).map(|listed| listed.added_at).chain(own).min()
     }
@@ -109,6 +109,7 @@ impl State {
             windows: windows.collect(),
             expired_runs: data.tombstones.runs().collect(),
             spills: data.converted_spills(),
+            untraced: self.untraced(data),
             ..remains
         }
     }

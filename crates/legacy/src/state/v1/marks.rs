@@ -243,6 +243,11 @@ impl State {
         gaps
     }
 
+    /// Whether the entry was written by 0.3.0 or earlier.
+    pub(in crate::state) fn is_before_ledgers(&self, position: Position) -> bool {
+        position < self.marks.adopted_at
+    }
+
     /// Whether the table was made under 0.3.0 or earlier.
     pub(in crate::state) fn is_from_marks(&self, table: &crate::Table) -> bool {
         table.created_at < self.marks.adopted_at

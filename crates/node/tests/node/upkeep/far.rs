@@ -10,6 +10,7 @@ use xorcast_vault::margin;
 use super::{Cluster, MINUTE, S, WINDOW};
 
 const BOXES: usize = 6;
+const KEEP_PACK: xorcast_net::Service = xorcast_net::Service(33);
 
 fn on_segment(segment: usize) -> std::ops::Range<usize> {
     segment * BOXES..(segment + 1) * BOXES
@@ -84,4 +85,22 @@ async fn sealed_input_outlasts_the_wiping_of_its_far_shards_and_then_of_its_segm
     }
     let found = cluster.redundancy().await;
     assert_eq!((cluster.far_margin(0..0).await, found.exposed, found.unspread.len()), (2, 0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn input_is_not_acknowledged_until_it_would_outlast_its_segment() {
+    let cluster = Cluster::with_far_input(usize::MAX >> 8).await;
+    for node in 0..on_segment(3).start {
+        cluster.network.intercept(NodeId(node as u16), |service, handler| {
+            std::sync::Arc::new(move |from, request| match service == KEEP_PACK {
+                true => Box::pin(async { bytes::Bytes::new() }),
+                false => handler(from, request),
+            })
+        });
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, xorcast_toy::file(&[(2, 2)])).unwrap();
+    let delivery = Delivery { name: "b".into(), path: file.path().into(), content: None };
+    let refusal = cluster.nodes[20].ingest("test", "f", Some(WINDOW), vec![delivery]).await.unwrap_err();
+    assert!(refusal.message.contains("outlast its segment"), "{refusal}");
 }

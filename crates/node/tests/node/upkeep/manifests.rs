@@ -225,3 +225,90 @@ async fn a_sealed_file_counts_once_after_a_rival_gatherer_old_disks_and_a_move_t
     cluster.check_job(6..20).await;
     assert_eq!(cluster.redundancy().await.exposed, 0);
 }
+
+impl Cluster {
+    /// Every keeper loses the last segment's manifest, and runs on.
+    async fn without_last_manifest() -> Self {
+        let cluster = Self::sealed().await;
+        let lost = cluster.manifests().await.into_iter().find(|it| it.segment() == SegmentId(2)).unwrap().stored.object;
+        for node in &cluster.nodes {
+            node.vault.sweep(|pack| pack.id != lost.id, Duration::ZERO, async |_| vec![lost.id]).await;
+        }
+        cluster
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_off_brings_back_a_manifest_that_only_the_leader_has() {
+    let cluster = Cluster::without_last_manifest().await;
+    cluster.nodes[0].write_off("test", super::losses::write_off(2, false)).await.unwrap();
+    cluster.check_job(6..18).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_off_counts_the_files_of_a_manifest_and_says_who_gave_them_up() {
+    let mut cluster = Cluster::without_last_manifest().await;
+    cluster.restart(cluster.leader()).await;
+    cluster.restart(16).await;
+    sleep(Duration::from_secs(5)).await;
+    let answer = cluster.nodes[0].write_off("ops", super::losses::write_off(2, false)).await.unwrap();
+    assert_eq!((answer.files, answer.rows, answer.windows.len()), (6, 6, 1));
+    let state = cluster.nodes[cluster.leader()].catalog.lead().await.state(Clone::clone);
+    assert!(state.audit(None, 99).iter().any(|it| it.by.who == "ops" && it.what.contains("6 files")));
+}
+
+impl Cluster {
+    /// Box 7 has pushed so many files into each of so many windows. They are sealed, and then the segments move apart.
+    async fn sealed_and_far(windows: i64, files: u64) -> Self {
+        let cluster = Self::with_unsealed_files(Network::new(Grid::uniform(3, 3), 0), 1, 0).await;
+        cluster.nodes[0].create_table("test", "f far".into()).await.unwrap();
+        for index in 0..windows {
+            for value in 0..files {
+                let file = tempfile::NamedTempFile::new().unwrap();
+                std::fs::write(&file, xorcast_toy::file(&[(index as u32, value)])).unwrap();
+                let delivery =
+                    xorcast_node::Delivery { name: value.to_string(), path: file.path().into(), content: None };
+                let window = Some(input::window_after(WINDOW, index * 900));
+                cluster.nodes[7].ingest("test", "f", window, vec![delivery]).await.unwrap();
+            }
+        }
+        sleep(3 * MINUTE).await;
+        for node in cluster.network.grid().nodes() {
+            cluster.network.intercept(node, move |service, handler| {
+                Arc::new(move |from, request| {
+                    let is_far = SLOWED.contains(&service.0) && from != node;
+                    let delay = Duration::from_millis(if is_far { 900 } else { 0 });
+                    handler(from, request).then(move |reply| sleep(delay).map(|()| reply)).boxed()
+                })
+            });
+        }
+        cluster
+    }
+}
+
+/// Storing packs, reading them and asking after them.
+const SLOWED: [u8; 4] = [32, 33, 34, 36];
+
+#[tokio::test(start_paused = true)]
+async fn a_box_is_refilled_though_one_round_trip_for_each_sealed_file_or_window_would_take_minutes() {
+    for (windows, files) in [(1, 200), (200, 1)] {
+        let mut cluster = Cluster::sealed_and_far(windows, files).await;
+        cluster.reimage(8).await;
+        sleep(10 * MINUTE).await;
+        assert_eq!(cluster.redundancy().await.exposed, 0);
+        assert!(cluster.nodes[8].vault.packs().len() >= 200, "{windows} windows");
+        cluster.nodes.iter().for_each(xorcast_node::Node::shut_down);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sealing_does_not_outrun_a_command_that_needs_many_manifests() {
+    let mut cluster = Cluster::sealed_and_far(200, 1).await;
+    // The next leader has none of them in memory.
+    cluster.restart(cluster.leader()).await;
+    cluster.disks.iter().for_each(|disk| disk.set_sync_latency(Duration::from_millis(100)));
+    sleep(MINUTE).await;
+    let intake = Intake::StopFeeding { whom: Whom::Box(NodeId(7)), by: Stamp::default() };
+    let command = input::Command::Intake { table: "f".into(), intake };
+    cluster.nodes[0].catalog.propose(command.into(), Instant::now() + 5 * MINUTE).await.unwrap();
+}

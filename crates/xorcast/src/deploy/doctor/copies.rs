@@ -18,7 +18,7 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
         }
     };
     let advice = "Put back a wiped box's old disk, or else send the file again, or run the job under a new ID. \
-        `xorcast table write-off` gives up a segment's lost files";
+        `xorcast table write-off` gives up a segment's lost files and results";
     name(lost, &found.lost_names, "is lost", advice);
     name(unreadable, &found.unreadable_names, "cannot be read now", "Bring back the silent boxes with their disks");
     let short = exposed - lost - unreadable;

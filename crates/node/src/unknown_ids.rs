@@ -1,0 +1,45 @@
+//! After a restore, or a forced recovery without most boxes, the grid cannot tell whether a job's ID has had an output.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use xorcast_catalog::GridClock;
+use xorcast_model::Window;
+
+use crate::{Error, ErrorKind, Node, Result};
+
+/// The log has no clock of its own, and must record when it forgot.
+pub(crate) fn lend_clock(node: &Node) {
+    let own = node.clone();
+    let clock: Arc<GridClock> = Arc::new(move || {
+        let node = own.clone();
+        async move { node.settled_unix_ms().await }.boxed()
+    });
+    node.catalog.tell_time_by(&clock);
+    node.spawn(std::future::pending().map(move |()| drop(clock)));
+}
+
+impl Node {
+    /// For an ID that the log does not have. A job that reads a window which began later cannot have run before.
+    pub(crate) async fn check_is_first_run(
+        &self,
+        id: &str,
+        windows: &BTreeSet<Window>,
+        range: Option<&Range<Window>>,
+    ) -> Result<()> {
+        // A leader of 0.6.0 does not know the question.
+        if !self.catalog.rules().has_v2() {
+            return Ok(());
+        }
+        let latest = windows.last().copied().max(range.map(|it| it.start));
+        let until = self.catalog.ids_unknown_until(self.deadline()).await?;
+        let Some(until) = until.filter(|&until| latest <= Some(until)) else { return Ok(()) };
+        let message = format!(
+            "a restore or a forced recovery has lost jobs from before {until}, so {id:?} may have had an output already. \
+             If you have never used this ID, add --new-id, which is new_id in the API"
+        );
+        Err(Error::new(ErrorKind::NotNow, message))
+    }
+}

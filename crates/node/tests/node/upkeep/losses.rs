@@ -1,0 +1,76 @@
+//! Nothing counts as lost while it can be read, or once it no longer counts.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Intake, Stamp, Whom, input};
+use xorcast_model::NodeId;
+use xorcast_net::Class;
+use xorcast_node::api::WriteOff;
+use xorcast_vault::{Purpose, margin};
+
+use super::{Cluster, MINUTE, S, WINDOW};
+
+pub fn write_off(segment: u16, accept_loss: bool) -> WriteOff {
+    WriteOff { table: "t".into(), segment, accept_loss, ..WriteOff::default() }
+}
+
+impl Cluster {
+    /// A file of the last segment, which is left with too few shards and one whole copy.
+    async fn one_copy_left() -> Self {
+        let cluster = Self::of(3, 8, S).await;
+        let chunks = vec![Bytes::from_static(&[7; 9_000])];
+        let object = cluster.nodes[23].vault.put(chunks, Purpose::Input { window: WINDOW }).await.unwrap();
+        cluster.list("a", &object).await.unwrap();
+        let holder = (16..24).find(|&it| cluster.nodes[it].vault.read_held(&object, 0).is_some()).unwrap();
+        (16..24).filter(|&it| it != holder).for_each(|node| cluster.kill(node));
+        assert!(margin(&object, |node| usize::from(node.0) != holder) < 0);
+        sleep(Duration::from_secs(8)).await;
+        cluster
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_whole_on_a_box_is_not_written_off() {
+    let cluster = Cluster::one_copy_left().await;
+    assert_eq!(cluster.nodes[0].write_off("test", write_off(0, true)).await.unwrap(), Default::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_whole_on_a_box_is_called_short_and_repaired() {
+    let cluster = Cluster::one_copy_left().await;
+    let found = cluster.redundancy().await;
+    assert_eq!((found.exposed, found.unreadable, found.margin), (1, 0, 0));
+    sleep(2 * MINUTE).await;
+    (16..24).for_each(|node| cluster.kill(node));
+    cluster.nodes[0].vault.fetch_all(Class::Repair, &cluster.listed().await).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_off_that_comes_through_several_boxes_gives_each_the_counts() {
+    let cluster = Cluster::of(3, 5, S).await;
+    let object = cluster.nodes[14].vault.put(super::chunks(), Purpose::Input { window: WINDOW }).await.unwrap();
+    cluster.list("a", &object).await.unwrap();
+    (10..15).for_each(|node| cluster.kill(node));
+    sleep(Duration::from_secs(8)).await;
+    let asks = cluster.nodes[..4].iter().zip(0..).map(async |(node, turn)| {
+        sleep(Duration::from_millis(200) * turn).await;
+        node.write_off("test", write_off(0, true)).await.unwrap().files
+    });
+    assert_eq!(futures::future::join_all(asks).await, [1; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_withdrawn_file_is_not_called_lost() {
+    let cluster = Cluster::start().await;
+    let mut object = cluster.put(Purpose::Input { window: WINDOW }).await;
+    object.id.0 += 1;
+    cluster.list("never stored", &object).await.unwrap();
+    assert_eq!(cluster.redundancy().await.lost, 1);
+    let (whom, file) = (Whom::Box(NodeId(0)), "never stored".into());
+    let intake = Intake::Withdraw { whom, window: WINDOW, file, by: Stamp::default() };
+    let command = input::Command::Intake { table: "t".into(), intake };
+    cluster.nodes[0].catalog.propose(command.into(), Instant::now() + MINUTE).await.unwrap();
+    assert_eq!(cluster.redundancy().await.exposed, 0);
+}

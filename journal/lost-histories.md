@@ -1,0 +1,27 @@
+# What the loss of each command does
+
+A forced recovery and a restore both go on from an old log. Whatever would delete data or make a wrong result final must be taken back, or doubted.
+
+| Lost command | After a forced recovery |
+|---|---|
+| Withdrawal, its undoing, `alter`, `start-feeding`, a first receipt or write | Boxes hand it in |
+| Retention, `--keep`, a schedule's removal | Boxes hand it in, and the longer time holds. The schedule itself runs again |
+| A stream's word | No window that had begun gets a receipt, and every box is presumed to hold rows |
+| A file or a receipt | Its source owes it. A restored result that read it marks the window |
+| `dismiss`, `declare-lost`, `stop-feeding`, `write-off`, expiry | The window waits again, or `doctor` names what has been swept |
+| A job or a volume | Its holders hand it in, and any witness its ID. If half of the boxes cannot, unknown IDs are refused |
+| A lookup version, a schedule's SQL, a load that no result read, a table or its drop | **Not taken back.** The operator must repeat it, and results may be final before that |
+
+A restore has no witnesses. It doubts streams and unknown IDs, and starts each retention again.
+
+## Holding expiry back instead
+
+Expiry could wait until an operator confirms the retentions. That would also work under cluster version 1. But a day of input takes 5.6 of a box's 8 GB, so one missed line of `doctor` would fill the
+disks within half a day. Cautions need no operator.
+
+## Unknown IDs
+
+A client that submits an ID again must get the same bytes, or a refusal. A restored grid cannot tell a new ID from a lost one, so it asks: `--new-id`. A job that reads a window which began after the restore cannot
+have run before, so clients of fresh windows go on unchanged. One word of an operator for all clients was the other way, but only the client knows which IDs it has used.
+
+A grid whose every disk is old does not know that it forgot, so [that case](bugs/second-output-for-an-id.md) remains.
