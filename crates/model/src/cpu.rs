@@ -17,15 +17,23 @@ pub const STACK_BYTES: usize = 16 << 20;
 #[derive(Clone)]
 pub struct Cpu {
     kind: Arc<Kind>,
-    is_background: bool,
+    lane: Lane,
+}
+
+/// Whose threads run heavy work.
+#[derive(Clone, Copy, PartialEq)]
+enum Lane {
+    First,
+    Background,
+    Intake,
 }
 
 enum Kind {
     Threads {
         brief: rayon::ThreadPool,
         heavy: rayon::ThreadPool,
-        /// Started when it is first used.
-        background: OnceLock<rayon::ThreadPool>,
+        /// For the background, for intake and for decoding. Each is started when it is first used.
+        others: Box<[OnceLock<rayon::ThreadPool>; 3]>,
         /// Likewise. The second is for the background.
         planning: Box<[OnceLock<rayon::ThreadPool>; 2]>,
     },
@@ -37,23 +45,29 @@ enum Kind {
 enum Work {
     Brief,
     Planning,
+    Decoding,
     Heavy,
 }
 
 impl Cpu {
     pub fn with_threads(threads: usize) -> Self {
         let (brief, heavy) = (pool("brief", threads, 0), pool("heavy", threads, HEAVY_NICENESS));
-        let kind = Kind::Threads { brief, heavy, background: OnceLock::new(), planning: Box::default() };
-        Self { kind: Arc::new(kind), is_background: false }
+        let kind = Kind::Threads { brief, heavy, others: Box::default(), planning: Box::default() };
+        Self { kind: Arc::new(kind), lane: Lane::First }
     }
 
     /// Its heavy work has threads of its own, so no other work queues behind it, and it yields to all other work.
     pub fn in_background(&self) -> Self {
-        Self { kind: self.kind.clone(), is_background: true }
+        Self { kind: self.kind.clone(), lane: Lane::Background }
+    }
+
+    /// Its heavy work has threads of its own, so that readings come in however long a job's tasks take.
+    pub fn for_intake(&self) -> Self {
+        Self { kind: self.kind.clone(), lane: if self.is_background() { self.lane } else { Lane::Intake } }
     }
 
     pub fn is_background(&self) -> bool {
-        self.is_background
+        self.lane == Lane::Background
     }
 
     /// Runs work on the caller's thread, in an order that a seed fixes.
@@ -62,7 +76,7 @@ impl Cpu {
     }
 
     pub fn simulated_with_threads(threads: usize) -> Self {
-        Self { kind: Arc::new(Kind::Simulated { threads, costs_us: Default::default() }), is_background: false }
+        Self { kind: Arc::new(Kind::Simulated { threads, costs_us: Default::default() }), lane: Lane::First }
     }
 
     /// Makes each piece of simulated work take this long.
@@ -96,6 +110,11 @@ impl Cpu {
         self.run(Work::Planning, work).await
     }
 
+    /// Reading what a client has written. Nothing else waits for it, and it waits for no file or job.
+    pub async fn decoding<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run(Work::Decoding, work).await
+    }
+
     /// Parsing and reducing. Work that has not begun is skipped if its future is dropped.
     pub async fn heavy<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.run(Work::Heavy, work).await
@@ -110,16 +129,18 @@ impl Cpu {
                 }
                 work()
             }
-            Kind::Threads { brief, heavy, background, planning } => {
-                let threads = match (kind, self.is_background) {
+            Kind::Threads { brief, heavy, others, planning } => {
+                let [background, intake, decoding] = &**others;
+                let start = |name, niceness| move || pool(name, self.threads(), niceness);
+                let threads = match (kind, self.lane) {
                     (Work::Brief, _) => brief,
-                    (Work::Planning, is_background) => {
-                        planning[usize::from(is_background)].get_or_init(|| pool("planning", self.threads(), 0))
+                    (Work::Planning, _) => {
+                        planning[usize::from(self.is_background())].get_or_init(start("planning", 0))
                     }
-                    (Work::Heavy, false) => heavy,
-                    (Work::Heavy, true) => {
-                        background.get_or_init(|| pool("background", self.threads(), BACKGROUND_NICENESS))
-                    }
+                    (Work::Decoding, _) => decoding.get_or_init(start("decoding", HEAVY_NICENESS)),
+                    (Work::Heavy, Lane::First) => heavy,
+                    (Work::Heavy, Lane::Intake) => intake.get_or_init(start("intake", HEAVY_NICENESS)),
+                    (Work::Heavy, Lane::Background) => background.get_or_init(start("background", BACKGROUND_NICENESS)),
                 };
                 let (done, result) = oneshot::channel();
                 threads.spawn_fifo(move || {
@@ -155,6 +176,20 @@ mod tests {
         let stuck = background.heavy(move || released.recv_timeout(Duration::from_secs(60)));
         let (stuck, sent) = tokio::join!(biased; stuck, cpu.heavy(move || release.send(())));
         assert!(stuck.is_ok() && sent.is_ok());
+    }
+
+    #[tokio::test]
+    async fn neither_a_job_nor_a_slow_write_holds_up_intake_or_brief_work() {
+        let (cpu, [(one, first), (other, second)]) =
+            (Cpu::with_threads(1), [(); 2].map(|()| std::sync::mpsc::channel()));
+        let job = cpu.heavy(move || first.recv_timeout(Duration::from_secs(60)));
+        let write = cpu.decoding(move || second.recv_timeout(Duration::from_secs(60)));
+        let others = async {
+            cpu.for_intake().heavy(|| ()).await;
+            cpu.brief(move || one.send(()).and(other.send(()))).await
+        };
+        let (job, write, sent) = tokio::join!(biased; job, write, others);
+        assert!(job.is_ok() && write.is_ok() && sent.is_ok());
     }
 
     #[tokio::test]

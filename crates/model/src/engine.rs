@@ -22,7 +22,7 @@ use minicbor::{Decode, Encode};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::writes::{Refusals, Write, Written};
+use crate::writes::{Cells, Refusals, Write, Written};
 use crate::{Blob, Digest, IntakeRules, Scratch, Window};
 
 /// Raise this with any change to SQL's results, plans, tokens, placement designs, the XOR schedule or the choice of a
@@ -386,6 +386,11 @@ pub trait Engine: Send + Sync {
 
     /// Bad rows are left out. A write that is over a limit gives [`EngineError::Memory`].
     fn read_write(&self, _definition: &str, _write: &Write) -> Result<Written> {
+        Err(EngineError::Invalid("this engine takes no writes".into()))
+    }
+
+    /// Reads them as one file, and gives pieces like [`Written::rows`]. Bad rows are left out.
+    fn read_cells(&self, _definition: &str, _cells: &Cells, _rows: Sink<'_>) -> Result<Refusals> {
         Err(EngineError::Invalid("this engine takes no writes".into()))
     }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::Window;
+use crate::{Blob, Window};
 
 /// How long a stream's rows are waited for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -62,8 +62,6 @@ pub enum WriteFormat {
     File,
     /// A JSON object on each line.
     Json,
-    /// Each cell is ended by a zero byte, and an empty one is NULL. Errors count the rows from `first_row`.
-    Cells { columns: Vec<String>, first_row: u64 },
     /// InfluxDB's line protocol. Only the lines of this measurement are read.
     Lines { measurement: String, tick_ns: i64 },
 }
@@ -75,6 +73,16 @@ pub struct Write {
     pub plausible: RangeInclusive<Window>,
     /// Where a file may be made for a moment.
     pub folder: PathBuf,
+}
+
+/// One statement's rows, which another protocol has cut into cells.
+#[derive(Clone)]
+pub struct Cells {
+    pub columns: Vec<String>,
+    /// Each has whole rows. Each cell is ended by a zero byte, and an empty one is NULL.
+    pub pieces: Vec<Blob>,
+    /// A number's point is its decimal mark, whatever the table's files have.
+    pub has_sql_numbers: bool,
 }
 
 /// What a write holds for one table.

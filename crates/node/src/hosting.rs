@@ -34,7 +34,7 @@ impl Node {
             link,
             vault,
             catalog,
-            cpu,
+            cpu: cpu.for_intake(),
             engine,
             scratch,
             turns,

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::io::Write as _;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
@@ -12,7 +11,7 @@ use tokio::time::sleep;
 use xorcast_catalog::{self as catalog, Applied, Intake, Refusal, Route, Source, input};
 use xorcast_ingest::{Delivery, Digests, TimedFile};
 use xorcast_model::engine::TableInfo;
-use xorcast_model::writes::{Write, WriteFormat, Written};
+use xorcast_model::writes::{Cells, Refusals};
 use xorcast_model::{Blob, Digest, NodeId, Window, cbor};
 use xorcast_net::Class;
 
@@ -27,6 +26,7 @@ const STAGED_FOR: Duration = Duration::from_secs(3600);
 const STAGED_PARTS_MAX: usize = 2 * input::LOAD_PARTS_MAX;
 /// Of rows as [`Node::read_cells`] gives them.
 const FILE_BYTES_MAX: usize = 16 << 20;
+const SHORT_STATEMENT_PIECES: usize = 64;
 
 /// By the key of each file's upload.
 #[derive(Default)]
@@ -84,6 +84,18 @@ impl Node {
         key: &str,
         pushed: Pushed,
     ) -> Result<api::Acknowledged> {
+        self.stage_without(0, table, source, key, pushed).await
+    }
+
+    /// `refused_rows` were left out before the file was made.
+    async fn stage_without(
+        &self,
+        refused_rows: u64,
+        table: &str,
+        source: Option<&str>,
+        key: &str,
+        pushed: Pushed,
+    ) -> Result<api::Acknowledged> {
         let (ingester, delivery) = (&self.ingester(), &pushed.delivery);
         check_file_name(&delivery.name)?;
         let (position, table) = ingester.position_and_table(table).await?;
@@ -110,6 +122,7 @@ impl Node {
         let content = pass.tally.unpacked.unwrap_or(own.sha256);
         let content = if notes.has_folder_values { identity(&file.name, content) } else { content };
         pass.tally.unpacked = Some(content).filter(|&it| it != sha256);
+        pass.tally.refused_rows = refused_rows;
         if let Some(flaw) = pass.tally.flaw(&file.name) {
             return Err(Error::invalid(flaw));
         } else if pass.tally.rows.len() > input::LOAD_PARTS_MAX {
@@ -209,15 +222,25 @@ impl Node {
         }
     }
 
-    /// Reads [`WriteFormat::Cells`]. The rows are kept for [`Self::load_rows`].
-    pub async fn read_cells(&self, table: &TableInfo, format: WriteFormat, body: Bytes) -> Result<(Blob, Written)> {
+    /// Keeps a piece of a statement's cells until the last has come.
+    pub async fn keep_cells(&self, cells: Vec<u8>, is_last: bool) -> Result<Blob> {
+        let scratch = self.scratch.clone();
+        Ok(self.cpu.decoding(move || if is_last { scratch.keep(cells) } else { scratch.spill(&cells) }).await?)
+    }
+
+    /// The good rows are kept for [`Self::load_rows`].
+    pub async fn read_cells(&self, table: &TableInfo, cells: Cells) -> Result<(Vec<Blob>, Refusals)> {
         let (engine, definition, scratch) = (self.engine.clone(), table.definition.clone(), self.scratch.clone());
-        let write = Write { format, body, plausible: Window::ALL, folder: scratch.folder().into() };
+        // A long statement is one piece of work, which must hold up neither a schedule nor fresh readings.
+        let cpu =
+            if cells.pieces.len() > SHORT_STATEMENT_PIECES { self.cpu.in_background() } else { self.cpu.for_intake() };
         let read = move || {
-            let mut written = engine.read_write(&definition, &write)?;
-            Ok((scratch.keep(std::mem::take(&mut written.rows))?, written))
+            let mut rows = Vec::new();
+            let mut keep = |piece| Ok(scratch.keep(piece).map(|it| rows.push(it))?);
+            let bad = engine.read_cells(&definition, &cells, &mut keep)?;
+            Ok((rows, bad))
         };
-        self.cpu.heavy(read).await
+        cpu.heavy(read).await
     }
 
     /// One load, through this box. The same rows count once for a `request_id`, and each time without one.
@@ -228,6 +251,7 @@ impl Node {
         source: &str,
         request_id: Option<String>,
         rows: Vec<Blob>,
+        mut refused_rows: u64,
     ) -> Result<()> {
         let (table, node) = (self.windowed_table(table).await?, self.link.grid().name(self.link.id()));
         let (mut files, mut rest) = (Vec::new(), &rows[..]);
@@ -246,12 +270,12 @@ impl Node {
                 })?;
                 Result::Ok((file.into_temp_path(), Digest::of(&content)))
             };
-            let (path, content) = self.cpu.heavy(join).await?;
+            let (path, content) = self.cpu.for_intake().heavy(join).await?;
             let key = Digest::of(format!("{:?}", (&node, self.best_unix_ms(), &path)).as_bytes()).to_string();
             let content = Some(Digest::of(&cbor::encode(&(request_id.as_ref().unwrap_or(&key), files.len(), content))));
             let name = format!("{}-{}.rows", Window { start_unix_s: self.best_unix_ms() / 1000 }, files.len() + 1);
-            self.stage(&table.name, Some(source), &key, Delivery { name, path: path.to_path_buf(), content }.into())
-                .await?;
+            let pushed = Delivery { name, path: path.to_path_buf(), content }.into();
+            self.stage_without(std::mem::take(&mut refused_rows), &table.name, Some(source), &key, pushed).await?;
             files.push(api::StagedFile { node: node.clone(), key });
         }
         self.load_input(who, api::Load { table: table.name, files }).await.map(drop)

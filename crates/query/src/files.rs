@@ -12,7 +12,7 @@ use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, check_widening, read_chunk};
 use xorcast_model::Window;
 use xorcast_model::engine::{EngineError, FileRead, Result, Sink, Timed, TimedSink};
-use xorcast_table::{BadRows, ParquetWriter, Reader, Table, csv_header, write_csv_rows};
+use xorcast_table::{BadRows, ParquetWriter, Reader, Table};
 
 use crate::{error, sql};
 
@@ -84,11 +84,13 @@ pub fn read_by_window(
         Some(Window::containing(time_us?.div_euclid(SECOND_US), table.window_s())).filter(|it| plausible.contains(it))
     };
     let (mut writers, mut passed_over) = (BTreeMap::new(), HashMap::<_, u64>::default());
-    let mut stray_header = csv_header(&table.schema());
-    let mut reader = table.read(path, name)?.setting_bad_rows_aside();
+    let end_s = plausible.end().start_unix_s.saturating_add(table.window_s().into());
+    let plausible_us = plausible.start().start_unix_s.saturating_mul(SECOND_US)..end_s.saturating_mul(SECOND_US);
+    let mut reader = table.read(path, name)?.setting_strays_aside(column, plausible_us);
+    let mut stray_header = std::mem::take(&mut reader.head);
     let stored = StoredColumns::of(table, &reader)?;
     loop {
-        let (batch, BadRows { refusals, csv }) = (reader.next(), reader.take_bad_rows());
+        let (batch, BadRows { refusals, csv, stray_csv, .. }) = (reader.next(), reader.take_bad_rows());
         if let Some(reason) = refusals.reasons.into_iter().next() {
             sink(Timed::Bad(refusals.rows, reason, [std::mem::take(&mut stray_header), csv].concat().into()))?;
         }
@@ -97,9 +99,7 @@ pub fn read_by_window(
         for (window, rows) in split(canonical(batch?)?, column, window_of, &wanted, pass_over)? {
             let count = rows.num_rows() as u64;
             let Some(window) = window else {
-                let mut csv = std::mem::take(&mut stray_header);
-                write_csv_rows(&rows, &mut csv)?;
-                sink(Timed::Strays(count, csv.into()))?;
+                sink(Timed::Strays(count, [&std::mem::take(&mut stray_header)[..], &stray_csv].concat().into()))?;
                 continue;
             };
             sink(Timed::Rows(window, count))?;
@@ -184,6 +184,42 @@ mod tests {
     use xorcast_table::Alteration;
 
     use super::*;
+
+    /// The rows of a file that were set aside, with the year 2000 mended, as the table then reads them.
+    fn mended(table: &Table, content: &[u8]) -> String {
+        let (file, mut aside) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
+        std::fs::write(file.path(), content).unwrap();
+        let plausible = Window { start_unix_s: 1_800_000_000 }..=Window { start_unix_s: 1_800_000_000 };
+        let mut keep = |timed| {
+            if let Timed::Strays(_, csv) | Timed::Bad(_, _, csv) = timed {
+                aside.extend(csv);
+            }
+            Ok(())
+        };
+        read_by_window(table, file.path(), "a", plausible, Window::ALL, &mut keep).unwrap();
+        std::fs::write(file.path(), String::from_utf8(aside).unwrap().replace("2000", "2027")).unwrap();
+        let mut rows = Vec::new();
+        for batch in table.read(file.path(), "b").unwrap() {
+            xorcast_table::write_csv_rows(&batch.unwrap(), &mut rows).unwrap();
+        }
+        String::from_utf8(rows).unwrap()
+    }
+
+    #[test]
+    fn rows_that_were_set_aside_are_converted_once_when_they_come_back() {
+        let options = "decimal_mark = ',', thousands_mark = '.', interval_end_seconds = 900, delimiter = '~', \
+                       time_zone = 'Europe/Paris', encoding = 'windows-1252'";
+        let columns = "(ts TIMESTAMP, meter VARCHAR, kw DECIMAL(9, 3))";
+        let table = Table::parse(&format!("CREATE TABLE t {columns} WITH ({options})")).unwrap();
+        let csv = b"ts~meter~kw\n2027-01-15 09:15~a~1\n2000-01-15 09:15~ \xe9~2,5\n";
+        let expected = "2027-01-15T08:00:00Z, é,2.500\n";
+        assert_eq!(mended(&table, csv), expected);
+        let (file, mut writer) =
+            (tempfile::NamedTempFile::new().unwrap(), ParquetWriter::new(&table.schema()).unwrap());
+        std::fs::write(file.path(), csv).unwrap();
+        let rows = table.read(file.path(), "a").unwrap().next().unwrap().unwrap();
+        assert_eq!(mended(&table, &[writer.write(&rows).unwrap(), writer.finish().unwrap()].concat()), expected);
+    }
 
     #[test]
     fn a_file_that_lacks_an_added_column_gives_the_chunks_that_it_gave_before() {

@@ -32,7 +32,7 @@ use xorcast_model::Window;
 use xorcast_model::engine::{
     Engine, EngineError, FileNotes, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo, TimedSink,
 };
-use xorcast_model::writes::{Refusals, Write, Written};
+use xorcast_model::writes::{Cells, Refusals, Write, Written};
 use xorcast_table::{Alteration, Table};
 
 pub use reference::{Progress, Reference, TableFiles, reference};
@@ -115,6 +115,10 @@ impl Engine for SqlEngine {
 
     fn read_write(&self, definition: &str, write: &Write) -> Result<Written> {
         Table::parse(definition)?.read_write(write)
+    }
+
+    fn read_cells(&self, definition: &str, cells: &Cells, rows: Sink<'_>) -> Result<Refusals> {
+        Table::parse(definition)?.read_cells(cells, rows)
     }
 
     fn join_writes(&self, definition: &str, rows: &[Bytes], file: Sink<'_>) -> Result<()> {

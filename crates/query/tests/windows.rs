@@ -50,7 +50,7 @@ fn split_from(first_wanted: Window, table: &str, seconds: impl IntoIterator<Item
 fn a_window_has_its_start_and_not_its_close() {
     let split = split(TABLE, [9, 19, 20, 29, 30, 50_009, 50_010]).unwrap();
     assert_eq!(split.rows, [(10, (1, 1)), (20, (2, 2)), (30, (1, 1)), (50_000, (1, 1))].into());
-    assert_eq!(split.strays, b"ts,n\n1970-01-01T00:00:09Z,1\n1970-01-01T13:53:30Z,1\n");
+    assert_eq!(split.strays, b"ts,n\n9,1\n50010,1\n");
 }
 
 #[test]

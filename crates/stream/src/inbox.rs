@@ -3,6 +3,7 @@
 //! ```text
 //! SPOOL/.streams/TABLE/SOURCE/SERIAL.json     an object on each line
 //! SPOOL/.streams/TABLE/SOURCE/SERIAL.ns       line protocol, or .us, .ms or .s
+//! SPOOL/.streams/TABLE/SOURCE/SERIAL.lost     rows are missing here, and nobody knows which
 //! SPOOL/.streams/TABLE/SOURCE/refused/        copies of those that had bad rows, each with its `.why`
 //! ```
 //!
@@ -12,20 +13,28 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
+use xorcast_catalog::input::{Hold, Word};
+use xorcast_catalog::{Intake, Source};
 use xorcast_ingest as ingest;
 use xorcast_model::writes::WriteFormat;
 
-use crate::{Ack, Error, Request, Streams, check_takes_writes};
+use crate::tables::Known;
+use crate::{Ack, Error, Request, Streams, Taken, check_takes_writes};
 
 pub const INBOX_FOLDER: &str = ".streams";
 /// The folder of the source that is named after the box.
 pub const OWN_SOURCE: &str = "box";
 pub const INBOX_FILE_BYTES_MAX: usize = 8 << 20;
+/// The ending of a file that stands for rows that are missing.
+pub const INBOX_LOSS: &str = "lost";
+/// How many rows were set aside since the last good one. A count reaches the log only with rows.
+const UNCOUNTED_FILE: &str = ".uncounted";
 const PRECISIONS: [&str; 4] = ["ns", "us", "ms", "s"];
 const IDLE_POLL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -33,26 +42,43 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 const WRITE_BYTES: usize = 1 << 20;
 
 /// The entries that are no drafts, and no links, which could have the box read and delete what their maker may not.
-fn entries(folder: &Path, is_meant: fn(&fs::FileType) -> bool) -> Vec<PathBuf> {
-    let all = fs::symlink_metadata(folder).ok().filter(|it| it.is_dir()).and_then(|_| fs::read_dir(folder).ok());
-    let meant = all.into_iter().flatten().flatten().filter(|it| it.file_type().is_ok_and(|kind| is_meant(&kind)));
-    let mut paths = Vec::from_iter(meant.map(|it| it.path()).filter(|it| !name(it).starts_with('.')));
+fn entries(folder: &Path, is_meant: fn(&fs::FileType) -> bool) -> io::Result<Vec<PathBuf>> {
+    let (is_folder, mut paths) = (fs::symlink_metadata(folder).map(|it| it.is_dir()), Vec::new());
+    if !is_folder.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(false) } else { Err(error) })? {
+        return Ok(paths);
+    }
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if !name(&entry.path()).starts_with('.') && is_meant(&entry.file_type()?) {
+            paths.push(entry.path());
+        }
+    }
     paths.sort();
-    paths
+    Ok(paths)
+}
+
+/// Each source's folder, and each folder above those that cannot be listed.
+fn sources(root: &Path) -> Vec<(PathBuf, Option<io::Error>)> {
+    let below = |(folder, error): (PathBuf, Option<io::Error>)| match error
+        .map_or_else(|| entries(&folder, fs::FileType::is_dir), Err)
+    {
+        Ok(all) => Vec::from_iter(all.into_iter().map(|it| (it, None))),
+        Err(error) => vec![(folder, Some(error))],
+    };
+    below((root.to_owned(), None)).into_iter().flat_map(below).collect()
 }
 
 fn name(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into_owned()
 }
 
-/// The first files that are of one kind, and their lines.
+/// The first files that are of one kind, and their lines. There are none if the very first cannot be a write.
 fn next_write(files: &[PathBuf]) -> io::Result<(Vec<PathBuf>, Bytes)> {
     let (mut taken, mut body) = (Vec::new(), Vec::new());
     for path in files.iter().take_while(|it| it.extension() == files[0].extension()) {
-        if body.len() >= WRITE_BYTES {
+        let is_loss = path.extension().is_some_and(|it| it == INBOX_LOSS);
+        if body.len() >= WRITE_BYTES || is_loss || fs::metadata(path)?.len() > INBOX_FILE_BYTES_MAX as u64 {
             break;
-        } else if fs::metadata(path)?.len() > INBOX_FILE_BYTES_MAX as u64 {
-            return Err(io::Error::other(format!("{} is over {} MiB", path.display(), INBOX_FILE_BYTES_MAX >> 20)));
         }
         body.extend(fs::read(path)?);
         body.extend((body.last() != Some(&b'\n')).then_some(b'\n'));
@@ -61,19 +87,33 @@ fn next_write(files: &[PathBuf]) -> io::Result<(Vec<PathBuf>, Bytes)> {
     Ok((taken, body.into()))
 }
 
-fn set_aside(first: &Path, body: &[u8], reason: &str) -> io::Result<()> {
+fn write_whole(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = tempfile::Builder::new().make_in(path.with_file_name(""), |path| fs::File::create_new(path))?;
+    file.write_all(content)?;
+    file.as_file().sync_data()?;
+    Ok(file.persist(path).map(drop)?)
+}
+
+/// Without a body, the file itself is moved.
+fn set_aside(first: &Path, body: Option<&[u8]>, reason: &str) -> io::Result<()> {
+    tracing::warn!(file = %first.display(), reason, "set a stream's rows aside");
     let folder = first.with_file_name("refused");
     fs::create_dir_all(&folder)?;
     if folder.is_symlink() {
         return Err(io::Error::other(format!("{} is a symbolic link", folder.display())));
     }
-    for (name, content) in [(name(first), body), (name(first) + ".why", format!("{reason}\n").as_bytes())] {
-        let mut file = tempfile::Builder::new().make_in(&folder, |path| fs::File::create_new(path))?;
-        file.write_all(content)?;
-        file.as_file().sync_data()?;
-        file.persist(folder.join(name))?;
-    }
+    let copy = folder.join(name(first));
+    write_whole(&folder.join(name(first) + ".why"), format!("{reason}\n").as_bytes())?;
+    body.map_or_else(|| fs::rename(first, &copy), |body| write_whole(&copy, body))?;
     fs::File::open(folder)?.sync_all()
+}
+
+/// It also fails if the box could not remove files here, which it would then write again and again.
+fn uncounted_rows(folder: &Path) -> io::Result<u64> {
+    tempfile::tempfile_in(folder)?;
+    let path = folder.join(UNCOUNTED_FILE);
+    let is_count = fs::symlink_metadata(&path).is_ok_and(|it| it.is_file() && it.len() < 16);
+    Ok(if is_count { fs::read_to_string(path)?.parse().unwrap_or(0) } else { 0 })
 }
 
 impl Streams {
@@ -82,13 +122,16 @@ impl Streams {
         let mut feeds = BTreeMap::new();
         loop {
             let root = spool.join(INBOX_FOLDER);
-            let list = move || {
-                entries(&root, fs::FileType::is_dir).iter().flat_map(|it| entries(it, fs::FileType::is_dir)).collect()
-            };
-            let folders: Vec<PathBuf> = self.0.ingester.cpu.brief(list).await;
-            feeds.retain(|folder, _| folders.contains(folder));
-            self.0.inbox_errors.lock().retain(|folder, _| folders.contains(folder));
-            for folder in folders {
+            let found = self.0.ingester.cpu.brief(move || sources(&root)).await;
+            let is_there = |folder: &PathBuf| found.iter().any(|it| it.0 == *folder);
+            feeds.retain(|folder, _| is_there(folder));
+            self.0.inbox_errors.lock().retain(|folder, _| is_there(folder));
+            for (folder, error) in found {
+                if let Some(error) = error {
+                    let trouble = (name(&folder), format!("{}: {error}", folder.display()));
+                    self.0.inbox_errors.lock().insert(folder, trouble);
+                    continue;
+                }
                 let feed = |folder: &PathBuf| AbortOnDropHandle::new(tokio::spawn(self.clone().feed(folder.clone())));
                 feeds.entry(folder).or_insert_with_key(feed);
             }
@@ -115,35 +158,98 @@ impl Streams {
             name if name == OWN_SOURCE => ingester.link.grid().name(ingester.link.id()),
             name => name.trim_start_matches('@').to_owned(),
         };
+        let source = format!("@{source}");
         // A listing may miss a file that is made meanwhile, and have a later one. A second listing has both.
         let list = move || {
-            let last = entries(&own, fs::FileType::is_file).pop()?;
-            Some(Vec::from_iter(entries(&own, fs::FileType::is_file).into_iter().filter(|it| *it <= last)))
+            let Some(last) = entries(&own, fs::FileType::is_file)?.pop() else { return Ok((Vec::new(), 0)) };
+            let files = entries(&own, fs::FileType::is_file)?.into_iter().filter(|it| *it <= last);
+            io::Result::Ok((files.collect(), uncounted_rows(&own)?))
         };
-        let mut files = ingester.cpu.brief(list).await.unwrap_or_default();
+        let (mut files, mut uncounted) = ingester.cpu.brief(list).await.map_err(ingest::Error::from)?;
         while !files.is_empty() {
             let known = self.0.tables.get(table).await?;
             check_takes_writes(&known.info)?;
-            let (read, all) = ingester.cpu.brief(move || (next_write(&files), files)).await;
-            let (taken, body) = read.map_err(ingest::Error::from)?;
-            files = all[taken.len()..].to_vec();
-            let request = Request { source: format!("@{source}"), ack: Ack::Box, body: body.clone() };
-            let outcome = match PRECISIONS.iter().position(|it| taken[0].extension().is_some_and(|own| own == *it)) {
-                Some(place) => self.write_lines(Some(&known.table.name), 1000_i64.pow(place as u32), request).await,
-                None => self.take(vec![(known, WriteFormat::Json)], Default::default(), &request, |_, _| Ok(())).await,
+            let (read, all) = ingester.cpu.decoding(move || (next_write(&files), files)).await;
+            let ((taken, body), first, noted) = (read.map_err(ingest::Error::from)?, all[0].clone(), uncounted);
+            files = all[taken.len().max(1)..].to_vec();
+            let outcome = match taken.is_empty() {
+                true => Err(Error::TooLarge("the broker has dropped messages, or this one is too large".into())),
+                false => self.take_in_halves(&known, &source, &first, body.clone(), &mut uncounted).await,
             };
             let reason = match outcome {
                 Ok(taken) => (taken.refused.rows > 0).then(|| taken.refused.describe(taken.rows + taken.refused.rows)),
-                Err(error @ (Error::TooLarge(_) | Error::Other(ingest::Error::Invalid(_)))) => Some(error.to_string()),
+                Err(error) if error.is_for_good() => {
+                    self.report_loss(&known, &source).await?;
+                    Some(format!("{error}. Send the missing rows if you can, and run `xorcast table declare-lost`"))
+                }
                 Err(error) => return Err(error),
             };
-            reason.iter().for_each(|reason| tracing::warn!(table, source, reason, "set a stream's rows aside"));
             let finish = move || {
-                reason.map_or(Ok(()), |reason| set_aside(&taken[0], &body, &reason))?;
+                reason.map_or(Ok(()), |reason| set_aside(&first, (!taken.is_empty()).then_some(&body), &reason))?;
+                if uncounted != noted {
+                    write_whole(&first.with_file_name(UNCOUNTED_FILE), uncounted.to_string().as_bytes())?;
+                }
                 taken.iter().try_for_each(fs::remove_file)
             };
-            ingester.cpu.brief(finish).await.map_err(ingest::Error::from)?;
+            ingester.cpu.decoding(finish).await.map_err(ingest::Error::from)?;
         }
         Ok(())
+    }
+
+    /// Lines that came in separate messages must not be refused for being together. The name of `first` gives their format.
+    async fn take_in_halves(
+        &self,
+        known: &Arc<Known>,
+        source: &str,
+        first: &Path,
+        body: Bytes,
+        uncounted: &mut u64,
+    ) -> Result<Taken, Error> {
+        let precision = PRECISIONS.iter().position(|it| first.extension().is_some_and(|own| own == *it));
+        let (mut bodies, mut all) = (vec![body], Taken::default());
+        while let Some(body) = bodies.pop() {
+            let request = &Request { source: source.into(), ack: Ack::Box, body: body.clone() };
+            let outcome = match precision.map(|place| 1000_i64.pow(place as u32)) {
+                Some(tick_ns) => self.take_lines(Some(&known.table.name), tick_ns, request, *uncounted).await,
+                None => {
+                    let parts = vec![(known.clone(), WriteFormat::Json)];
+                    self.take(parts, Taken::default(), request, *uncounted, |_, _| Ok(())).await
+                }
+            };
+            match outcome {
+                Ok(taken) => {
+                    let own_bad_rows = taken.refused.rows - taken.forbidden_rows - taken.rows_without_table;
+                    *uncounted = if taken.rows > 0 { 0 } else { *uncounted + own_bad_rows };
+                    all.rows += taken.rows;
+                    all.refused.join(taken.refused);
+                }
+                Err(error) => {
+                    let starts = (1..body.len()).filter(|&at| error.is_for_good() && body[at - 1] == b'\n');
+                    let middle = starts.min_by_key(|at| at.abs_diff(body.len() / 2)).ok_or(error)?;
+                    bodies.extend([body.slice(middle..), body.slice(..middle)]);
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// Leaves every window that has begun, and has no receipt, to an operator. Later rows wait for this, or they would vouch.
+    async fn report_loss(&self, known: &Known, source: &str) -> ingest::Result<()> {
+        let (ingester, known) = (&self.0.ingester, self.0.tables.refresh(&known.table.name).await?);
+        let word = Word {
+            patience: known.info.intake.patience,
+            // Whatever the box holds, it has said so since.
+            hold: Hold::Nothing { seen: known.table.created_at },
+            run: self.0.run,
+            spans: Default::default(),
+            through_unix_ms: i64::MIN,
+            has_lost_rows: true,
+            now_unix_ms: ingester.host.grid_unix_ms().await?,
+            lead_ms: 0,
+            marks: Default::default(),
+        };
+        let report =
+            Intake::Stream { source: Source::named(source), via: ingester.link.id(), word, seen: known.position };
+        ingester.take_in(&known.table.name, report).await.map(drop)
     }
 }

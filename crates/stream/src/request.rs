@@ -14,9 +14,6 @@ use xorcast_model::writes::{Refusals, Write, WriteFormat, Written};
 use crate::tables::Known;
 use crate::{Streams, check_takes_writes};
 
-/// A larger body is read as heavy work, which may queue behind a job's.
-const BRIEF_BYTES_MAX: usize = 2 << 20;
-
 /// When a write is answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Ack {
@@ -55,6 +52,13 @@ pub enum Error {
     Other(#[from] ingest::Error),
 }
 
+impl Error {
+    /// Whether the same write would be refused again.
+    pub(crate) fn is_for_good(&self) -> bool {
+        matches!(self, Self::TooLarge(_) | Self::Other(ingest::Error::Invalid(_)))
+    }
+}
+
 impl From<EngineError> for Error {
     fn from(error: EngineError) -> Self {
         match error {
@@ -80,21 +84,31 @@ impl Streams {
             };
             Err(ingest::Error::invalid(format!("nothing was stored. {}", refused.describe(rows))))
         };
-        self.take(vec![(known, format)], Taken::default(), &request, judge).await
+        self.take(vec![(known, format)], Taken::default(), &request, 0, judge).await
     }
 
     /// Takes every good line, as InfluxDB does, since its senders drop a batch that is refused. With `only_table`, the
     /// lines of other tables are refused.
     pub async fn write_lines(&self, only_table: Option<&str>, tick_ns: i64, request: Request) -> Result<Taken> {
+        self.take_lines(only_table, tick_ns, &request, 0).await
+    }
+
+    pub(crate) async fn take_lines(
+        &self,
+        only_table: Option<&str>,
+        tick_ns: i64,
+        request: &Request,
+        uncounted_rows: u64,
+    ) -> Result<Taken> {
         let (engine, body) = (self.0.ingester.engine.clone(), request.body.clone());
         let (mut parts, mut taken) = (Vec::new(), Taken::default());
-        for (measurement, lines) in self.compute(&request, move || engine.measurements(&body)).await? {
+        for (measurement, lines) in self.0.ingester.cpu.decoding(move || engine.measurements(&body)).await? {
             let may_write = |name: &str| only_table.is_none_or(|only| [name, &name.to_lowercase()].contains(&only));
             let known = match may_write(&measurement) {
                 true => self.0.tables.get(&measurement).await,
                 false => {
                     taken.forbidden_rows += lines.rows;
-                    Err(ingest::Error::invalid("this token is for another table"))
+                    Err(ingest::Error::invalid("this sender is for another table"))
                 }
             };
             let problem = match known.and_then(|it| check_takes_writes(&it.info).map(|()| it)) {
@@ -112,18 +126,20 @@ impl Streams {
             let reasons = lines.reasons.first().map(|place| format!("{place}: {problem}"));
             taken.refused.join(Refusals { rows: lines.rows, reasons: Vec::from_iter(reasons) });
         }
-        self.take(parts, taken, &request, |_, _| Ok(())).await
+        self.take(parts, taken, request, uncounted_rows, |_, _| Ok(())).await
     }
 
+    /// `uncounted_rows` were left out of earlier writes. They count with this one, if it has a good row.
     pub(crate) async fn take(
         &self,
         parts: Vec<(Arc<Known>, WriteFormat)>,
         mut taken: Taken,
         request: &Request,
+        mut uncounted_rows: u64,
         judge: impl Fn(&Known, &Written) -> ingest::Result<()>,
     ) -> Result<Taken> {
-        let (shared, mut answers) = (&self.0, Vec::new());
-        let (deadline, agreed) = (shared.ingester.catalog.deadline(), shared.ingester.host.grid_unix_ms().await);
+        let (shared, mut read, mut answers) = (&self.0, Vec::new(), Vec::new());
+        let agreed = shared.ingester.host.grid_unix_ms().await;
         let now_unix_ms = agreed.clone().unwrap_or_else(|_| shared.ingester.host.unix_ms());
         // A source's writes keep their order, or a small one could pass the close in front of a large one.
         let turn =
@@ -135,11 +151,16 @@ impl Streams {
                 agreed.clone()?;
             }
             judge(&known, &written)?;
+            read.push((known, written));
+        }
+        let deadline = shared.ingester.catalog.deadline();
+        for (known, mut written) in read {
             taken.rows += written.sightings.len() as u64;
             [&written.bad, &written.strays].into_iter().for_each(|rows| taken.refused.join(rows.clone()));
             shared.note_unread(&known.table.name, &written.unread_columns);
             taken.unread_columns.extend(written.unread_columns.iter().cloned());
             if !written.sightings.is_empty() {
+                written.bad.rows += std::mem::take(&mut uncounted_rows);
                 answers.push(shared.admit(known, written, request).await?);
             }
         }
@@ -156,11 +177,6 @@ impl Streams {
         let plausible = plausible_windows(now_unix_ms / 1000, known.info.window_s);
         let write =
             Write { format, body: request.body.clone(), plausible, folder: self.0.ingester.scratch.folder().into() };
-        Ok(self.compute(request, move || engine.read_write(&definition, &write)).await?)
-    }
-
-    async fn compute<T: Send + 'static>(&self, request: &Request, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let cpu = &self.0.ingester.cpu;
-        if request.body.len() <= BRIEF_BYTES_MAX { cpu.brief(work).await } else { cpu.heavy(work).await }
+        Ok(self.0.ingester.cpu.decoding(move || engine.read_write(&definition, &write)).await?)
     }
 }

@@ -11,13 +11,14 @@ mod read;
 mod spelled_offset;
 mod write;
 
+use arrow::array::RecordBatch;
 use arrow::compute::CastOptions;
 use arrow::util::display::FormatOptions;
 
 pub use alteration::Alteration;
 pub use definition::{Table, type_name};
 pub use key::Key;
-pub use read::{BadRows, Reader, infer, measurements};
+pub use read::{BadRows, MessageRow, Reader, infer, measurements, message_rows};
 pub use write::{
     ParquetWriter, columns_as_csv, csv_header, has_lone_empty_cell, read_result, result_columns, result_places,
     share_column, write_csv_rows,
@@ -29,8 +30,14 @@ const DAY_US: i64 = 86_400 * SECOND_US;
 /// Fails where Arrow's default would give NULL.
 const CHECKED_CAST: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
 
+/// What our Parquet files say has made them.
+const OWN_WRITER: &str = "xorcast";
 /// The key, in a Parquet footer, of the definition of the table whose stored rows the file holds.
 const STORED_ROWS_KEY: &str = "xorcast.rows_of";
+
+fn value_bytes(rows: &RecordBatch) -> usize {
+    rows.columns().iter().map(|it| it.to_data().get_slice_memory_size().unwrap_or(0)).sum()
+}
 
 /// Someone's text, made short and harmless enough for a message.
 fn excerpt(bytes: &[u8]) -> String {

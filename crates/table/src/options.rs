@@ -58,6 +58,8 @@ pub(crate) struct Options {
     pub has_trailing_delimiter: bool,
     pub requires_line_end: bool,
     pub trusts_last_line: bool,
+    /// The rows may come again with any others, so none may get its time by its neighbours. No table declares it.
+    pub is_any_batch: bool,
     pub is_lookup: bool,
     pub time_column: Option<String>,
     /// `None` is [`DEFAULT_WINDOW_S`].

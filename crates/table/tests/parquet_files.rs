@@ -196,13 +196,15 @@ fn a_tables_options_are_not_applied_to_its_own_stored_rows() {
         ("ts", Arc::new(TimestampMillisecondArray::from(vec![60_000]))),
         ("id", Arc::new(StringArray::from(vec!["=\"7\""]))),
     ];
-    let rows = RecordBatch::try_from_iter(columns).unwrap();
+    let rows = RecordBatch::try_from_iter(columns.clone()).unwrap();
     let mut writer = ParquetWriter::new(&rows.schema()).unwrap();
     writer.mark_as_stored(&Table::parse(&format!("CREATE TABLE t {table}")).unwrap());
     let stored = [writer.write(&rows).unwrap(), writer.finish().unwrap()].concat();
     assert_eq!(read(&table.replace("60,", "60, only_file = true,"), &stored), read(table, &stored));
     assert_eq!(read(table, stored).as_deref(), Ok("1970-01-01T00:01:00Z,\"=\"\"7\"\"\"\n"));
-    assert_eq!(read(table, file([rows])).as_deref(), Ok("1970-01-01T00:00:00Z,7\n"));
+    assert_eq!(read(table, common::parquet(columns)).as_deref(), Ok("1970-01-01T00:00:00Z,7\n"));
+    let output = file([rows]);
+    assert_eq!(read(table, output).as_deref(), Ok("1970-01-01T00:01:00Z,7\n"));
 }
 
 #[test]

@@ -182,7 +182,7 @@ fn a_lines_number_keeps_digits_that_a_float_would_lose() {
         "871687120012345688,2027-01-15T08:00:00Z,2,0.300000000",
     ];
     assert_eq!(rows, expected);
-    assert_eq!(reasons, ["line 4: \"meter\" is written in two ways: put it in quotes"]);
+    assert_eq!(reasons, ["line 4: it has two values for \"meter\"; give one another name"]);
 }
 
 #[test]
@@ -194,4 +194,126 @@ fn text_is_read_by_the_tables_marks_and_a_bare_number_has_a_point() {
         assert_eq!(write(&table, WriteFormat::Json, object), row);
         assert_eq!(write(&table, lines(1_000_000_000), format!("t,meter=a kw={sent},note=2.5 1800000000")), row);
     }
+}
+
+#[test]
+fn a_quote_or_a_comment_takes_no_other_line_with_it() {
+    let good = |meter: &str| format!("t,meter={meter} kw=1 1800000000\n");
+    for (first, last, bad) in [
+        ("# conduit=4\"", "# C:\\logs\\", 0),
+        ("t,meter=x note=\"3\" duct\" 1800000000", "", 1),
+        ("t,meter=x note=\"3 1800000000", "t,meter=y note=4\" 1800000000", 2),
+    ] {
+        let body = format!("{first}\n{}{last}\n{}", good("a"), good("b"));
+        let (rows, reasons) = write(COLUMNS, lines(1_000_000_000), body);
+        assert_eq!((rows.matches("1.000").count(), reasons.len()), (2, bad), "{first}");
+    }
+}
+
+#[test]
+fn lines_are_read_as_their_senders_mean_them() {
+    let body = r"t,meter=\\a\b kw=1. 1800000000
+                 t,meter=\a\b kw=1.e+3 1800000000
+                 t,meter=c kw=1e999 1800000000";
+    let (rows, reasons) = write(&COLUMNS.replace("DECIMAL(9, 3)", "DOUBLE"), lines(1_000_000_000), body);
+    assert_eq!(rows, "\\\\a\\b,2027-01-15T08:00:00Z,1.0,\n\\a\\b,2027-01-15T08:00:00Z,1000.0,\n");
+    assert!(matches!(&reasons[..], [only] if only.starts_with("line 3")), "{reasons:?}");
+}
+
+#[test]
+fn no_value_gives_way_to_another_unsaid() {
+    let time = r#""meter": "a", "ts": "2027-01-15""#;
+    for (format, body, words) in [
+        (WriteFormat::Json, format!(r#"{{{time}, "kW": 1, "kw": 2}}"#), "two values"),
+        (WriteFormat::Json, format!(r#"{{{time}, "kw": 1, "kw": 2}}"#), "two values"),
+        (lines(1_000_000_000), "t,meter=a meter=\"E350\",kw=1 1800000000".into(), "two values"),
+        (lines(1_000_000_000), "t,meter=a ts=1799999000,kw=1 1800000000".into(), "the line's time"),
+        (lines(1_000_000_000), "t,meter=a kw=1 1800000000\nt,meter=a note=\"x\" 1800000000".into(), "not merged"),
+    ] {
+        let reasons = write(COLUMNS, format, &body).1;
+        assert!(matches!(&reasons[..], [only] if only.contains(words)), "{body}: {reasons:?}");
+    }
+    let alike = "t,meter=a meter=\"a\",ts=1800000000,kw=1 1800000000\n\
+                 t,meter=a ts=\"2027-01-15T08:00:00Z\",kw=1,note=\"x\" 1800000000";
+    assert_eq!(write(COLUMNS, lines(1_000_000_000), alike).1, [""; 0]);
+}
+
+#[test]
+fn a_row_that_no_file_could_hold_is_bad() {
+    let body = format!("t,meter=a note=\"{}\" 1800000000\nt,meter=b kw=1 1800000000", "x".repeat(15 << 20));
+    let written = written(COLUMNS, lines(1_000_000_000), body).unwrap();
+    assert_eq!((written.sightings.len(), written.bad.rows), (1, 1));
+}
+
+#[test]
+fn a_line_is_read_once_however_many_fields_it_has() {
+    let body = format!("t,meter=a {}kw=1 1800000000", "note=1,".repeat(250_000));
+    let (done, reading) = std::sync::mpsc::channel();
+    std::thread::spawn(move || done.send(write(COLUMNS, lines(1_000_000_000), body).0));
+    // Once for each field, it takes hours.
+    assert_eq!(reading.recv_timeout(std::time::Duration::from_secs(120)).unwrap(), "a,2027-01-15T08:00:00Z,1.000,1\n");
+}
+
+#[test]
+fn an_object_may_give_its_date_and_time_apart() {
+    let table = format!("{COLUMNS} WITH (timestamp_columns = ('Date', 'Time'), time_zone = 'Europe/Paris')");
+    let body = r#"{"meter": "a", "date": "2027-01-15", "time": "09:00", "kw": 1}
+                  {"meter": "b", "ts": "2027-01-15T08:00:00Z", "kw": 1}
+                  {"meter": "c", "date": "2027-01-15", "kw": 1}"#;
+    let (rows, reasons) = write(&table, WriteFormat::Json, body);
+    assert_eq!((&*rows, reasons.len()), ("a,2027-01-15T08:00:00Z,1.000,\nb,2027-01-15T08:00:00Z,1.000,\n", 1));
+}
+
+#[test]
+fn a_time_that_would_refuse_a_file_costs_a_write_only_its_row() {
+    let object = |meter: &str, time: &str| format!("{{\"meter\": \"{meter}\", \"ts\": \"{time}\", \"kw\": 1}}\n");
+    for (option, meter, time) in [
+        ("", "x", "2027-03-28 02:30"),
+        ("", "x", "2027-10-31 02:30"),
+        (", repeated_hour = 'in_order'", "x", "2027-10-31 02:30"),
+        ("", "x", "2027-01-15 09:00-10:00"),
+        (", skipped_hour = 'drop'", "", "2027-01-15 09:00"),
+    ] {
+        let table = format!("{COLUMNS} WITH (time_zone = 'Europe/Paris'{option})");
+        let (rows, reasons) = write(&table, WriteFormat::Json, object(meter, time) + &object("a", "2027-01-15 09:00"));
+        assert_eq!((&*rows, reasons.len()), ("a,2027-01-15T08:00:00Z,1.000,\n", 1), "{time}");
+    }
+}
+
+#[test]
+fn a_day_of_25_hours_has_one_start_in_any_batch() {
+    let table = format!("{COLUMNS} WITH (time_zone = 'Europe/London', interval_end_seconds = 86400)");
+    let [before, long] = [1_792_882_800, 1_792_972_800].map(|end| format!("t,meter=a kw=1 {end}\n"));
+    for body in [long.clone(), before + &long] {
+        assert!(write(&table, lines(1_000_000_000), body).0.ends_with("a,2026-10-24T23:00:00Z,1.000,\n"));
+    }
+}
+
+#[test]
+fn a_reading_may_be_null_beside_a_name_that_the_table_lacks() {
+    let object = r#"{"meter": "a", "ts": "2027-01-15", "kw": null, "signal": 3}"#;
+    assert_eq!(write(COLUMNS, WriteFormat::Json, object), ("a,2027-01-15T00:00:00Z,,\n".into(), Vec::new()));
+}
+
+#[test]
+fn many_long_rows_make_a_file_that_can_be_read() {
+    let body = format!("t,meter=a note=\"{}\" 1800000000", "x".repeat(1 << 20));
+    let long = |number: usize| {
+        written(COLUMNS, lines(1_000_000_000), body.replacen('x', &number.to_string(), 1)).unwrap().rows
+    };
+    let (table, mut file) =
+        (Table::parse(&format!("CREATE TABLE t {COLUMNS}")).unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let mut keep = |piece: bytes::Bytes| Ok(std::io::Write::write_all(&mut file, &piece)?);
+    table.join_writes(&Vec::from_iter((0..140).map(long)), &mut keep).unwrap();
+    assert_eq!(table.read(file.path(), "a").unwrap().map(|rows| rows.unwrap().num_rows()).sum::<usize>(), 140);
+}
+
+#[test]
+fn parquet_may_not_inflate_to_many_long_rows() {
+    let columns: [(_, ArrayRef); 2] = [
+        ("ts", Arc::new(TimestampNanosecondArray::from(vec![1_800_000_000_000_000_000; 3]))),
+        ("note", Arc::new(StringArray::from(vec!["x".repeat(7 << 20); 3]))),
+    ];
+    let outcome = written("(ts TIMESTAMP, note VARCHAR)", WriteFormat::File, parquet(columns));
+    assert!(matches!(outcome, Err(EngineError::Memory(_))));
 }

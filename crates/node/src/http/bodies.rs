@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::Role;
 use crate::Error;
 
-const SHARE_BYTES: usize = 16 << 20;
+pub(super) const SHARE_BYTES: usize = 16 << 20;
 const ANSWERS_SHARE_BYTES: usize = 32 << 20;
 /// A request or an answer of this size always passes.
 const FREE_BYTES: usize = 16 << 10;
@@ -68,7 +68,8 @@ impl Bodies {
         let count = move |piece: Result<Bytes, axum::Error>| {
             let piece = piece.map_err(Error::unavailable)?;
             total += piece.len();
-            if total > FREE_BYTES {
+            // One that could never fit is refused by its handler, for good.
+            if total > FREE_BYTES && total <= SHARE_BYTES {
                 let full = |_| Error::unavailable("this box holds too many long requests: ask again");
                 let mut permit = share.clone().try_acquire_many_owned(piece.len() as u32).map_err(full)?;
                 let mut held = held.lock();

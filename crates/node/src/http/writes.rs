@@ -25,7 +25,7 @@ use crate::feeds::check_source_name;
 use crate::{Error, ErrorKind};
 
 /// Before and after decompression.
-const BODY_BYTES_MAX: usize = 16 << 20;
+const BODY_BYTES_MAX: usize = super::bodies::SHARE_BYTES;
 const INFLATED_BYTES_MAX: usize = 2 * BODY_BYTES_MAX;
 const GZIP: &[u8] = &[0x1f, 0x8b];
 const ZSTD: &[u8] = &[0x28, 0xb5, 0x2f, 0xfd];

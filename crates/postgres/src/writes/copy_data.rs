@@ -9,6 +9,7 @@ pub struct Layout {
     /// Only on the way out.
     pub is_binary: bool,
     pub has_header: bool,
+    pub must_header_match: bool,
     pub delimiter: Option<u8>,
     pub null: Option<String>,
 }

@@ -1,4 +1,4 @@
-//! `COPY` and `INSERT`. A statement's rows are read at once, and a transaction's become one load when it commits.
+//! `COPY` and `INSERT`. A statement's rows are read as one file, and a transaction's become one load when it commits.
 
 mod copy_data;
 mod syntax;
@@ -8,15 +8,15 @@ use std::fmt::Debug;
 use async_trait::async_trait;
 use futures::{Sink, SinkExt};
 use itertools::Itertools;
+use pgwire::api::ClientInfo;
 use pgwire::api::copy::CopyHandler;
 use pgwire::api::results::{CopyResponse, Response, Tag};
-use pgwire::api::{ClientInfo, Type};
 use pgwire::error::{PgWireError, PgWireResult};
 use pgwire::messages::PgWireBackendMessage;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyFail};
 use xorcast_model::Blob;
 use xorcast_model::engine::{Column, TableInfo};
-use xorcast_model::writes::{Refusals, WriteFormat};
+use xorcast_model::writes::Cells;
 use xorcast_node::http::Role;
 
 use self::copy_data::Cutter;
@@ -29,37 +29,34 @@ use crate::session::Session;
 use crate::statement::Text;
 use crate::{code, error, refusal, report, rows};
 
-/// So many bytes of cells are read at a time.
+/// So many bytes of cells go to the disk at a time.
 const BATCH_BYTES: usize = 256 << 10;
 /// Compressed, as they wait for the commit.
 const TRANSACTION_BYTES_MAX: usize = 1 << 30;
 const TRANSACTION_BATCHES_MAX: usize = 1 << 17;
-const NUMBERS: [Type; 6] = [Type::INT2, Type::INT4, Type::INT8, Type::FLOAT4, Type::FLOAT8, Type::NUMERIC];
 
 /// What a transaction has written.
 #[derive(Default)]
 pub struct Pending {
     table: Option<(TableInfo, Vec<Column>)>,
-    pub batches: Vec<Blob>,
+    /// Each with a count of rows that were left out.
+    pub batches: Vec<(Blob, u64)>,
 }
 
 /// One statement's rows so far.
 struct Rows {
     table: TableInfo,
-    columns: Vec<String>,
-    /// The places of numbers that are written as in SQL, where the table's files write them otherwise.
-    sql_numbers: Vec<usize>,
-    /// Those that have not been read yet.
-    cells: Vec<u8>,
-    read: u64,
+    cells: Cells,
+    /// The next piece of those.
+    piece: Vec<u8>,
     count: u64,
-    bad: Refusals,
 }
 
 pub struct Copying {
     rows: Rows,
     cutter: Cutter,
     awaits_header: bool,
+    must_header_match: bool,
     /// A client hears of it only when it has sent all.
     failure: Option<PgWireError>,
 }
@@ -104,11 +101,9 @@ impl Session {
 
     async fn begin_rows(&self, target: &Target, is_file: bool) -> PgWireResult<Rows> {
         let (table, columns) = self.resolve(target).await?;
-        let differs = !is_file && table.definition.contains("decimal_mark");
-        let sql_numbers =
-            columns.iter().positions(|it| differs && NUMBERS.contains(&rows::type_of(&it.sql_type))).collect();
         let columns = columns.into_iter().map(|it| it.name).collect();
-        Ok(Rows { table, columns, sql_numbers, cells: Vec::new(), read: 0, count: 0, bad: Refusals::default() })
+        let cells = Cells { columns, pieces: Vec::new(), has_sql_numbers: !is_file };
+        Ok(Rows { table, cells, piece: Vec::new(), count: 0 })
     }
 
     /// A parameter has the type of its column.
@@ -137,42 +132,30 @@ impl Session {
 
     pub async fn begin_copy(&self, target: &Target, layout: &Layout) -> PgWireResult<Response> {
         let (rows, cutter) = (self.begin_rows(target, layout.is_csv).await?, Cutter::new(layout.clone()));
-        let response = CopyResponse::new(0, rows.columns.len(), futures::stream::empty());
-        *self.copying.lock().await = Some(Copying { rows, cutter, awaits_header: layout.has_header, failure: None });
+        let response = CopyResponse::new(0, rows.cells.columns.len(), futures::stream::empty());
+        let (awaits_header, must_header_match) = (layout.has_header, layout.must_header_match);
+        *self.copying.lock().await = Some(Copying { rows, cutter, awaits_header, must_header_match, failure: None });
         Ok(Response::CopyIn(response))
     }
 
-    async fn read(&self, rows: &mut Rows) -> PgWireResult<()> {
-        let format = WriteFormat::Cells { columns: rows.columns.clone(), first_row: rows.read + 1 };
-        let read = self.server.node.read_cells(&rows.table, format, std::mem::take(&mut rows.cells).into()).await;
-        let (batch, written) = read.map_err(refusal)?;
-        rows.read = rows.count;
-        [written.bad, written.strays].into_iter().for_each(|it| rows.bad.join(it));
-        if rows.table.intake.bad_rows_ppm == 0 {
-            rows.check()?;
-        }
-        let batches = &mut self.scopes.lock().pending.batches;
-        batches.extend((!written.sightings.is_empty()).then_some(batch));
-        if batches.len() > TRANSACTION_BATCHES_MAX
-            || batches.iter().map(Blob::len).sum::<usize>() > TRANSACTION_BYTES_MAX
-        {
-            let limit = format!("{TRANSACTION_BATCHES_MAX} statements and {} GiB", TRANSACTION_BYTES_MAX >> 30);
-            return Err(error(
-                code::PAST_LIMIT,
-                format!("a transaction may write {limit}: use COPY, or `xorcast load`"),
-            ));
-        }
-        Ok(())
+    async fn keep_piece(&self, rows: &mut Rows, is_last: bool) -> PgWireResult<()> {
+        let piece = self.server.node.keep_cells(std::mem::take(&mut rows.piece), is_last).await;
+        rows.cells.pieces.push(piece.map_err(refusal)?);
+        check_size(rows.cells.pieces.len(), 0)
     }
 
     /// Gives how many will count, and notices.
     async fn end_rows(&self, mut rows: Rows) -> PgWireResult<(usize, Vec<String>)> {
-        self.read(&mut rows).await?;
-        rows.check()?;
-        Ok((
-            (rows.count - rows.bad.rows) as usize,
-            Vec::from_iter((rows.bad.rows > 0).then(|| rows.bad.describe(rows.count))),
-        ))
+        self.keep_piece(&mut rows, true).await?;
+        let Rows { table, cells, count, .. } = rows;
+        let (good, bad) = self.server.node.read_cells(&table, cells).await.map_err(refusal)?;
+        if !table.intake.allows(bad.rows, count) || (good.is_empty() && bad.rows > 0) {
+            return Err(error(code::INVALID_VALUE, &bad.reasons[0]));
+        }
+        let batches = &mut self.scopes.lock().pending.batches;
+        batches.extend(good.into_iter().zip([bad.rows].into_iter().chain(std::iter::repeat(0))));
+        check_size(batches.len(), batches.iter().map(|it| it.0.len()).sum())?;
+        Ok(((count - bad.rows) as usize, Vec::from_iter((bad.rows > 0).then(|| bad.describe(count)))))
     }
 
     /// Makes the transaction's rows count. It cannot be cancelled, or nobody would know whether they do.
@@ -180,7 +163,8 @@ impl Session {
         let (Pending { table, batches }, request_id) = self.scopes.lock().take_pending();
         let Some((table, _)) = table.filter(|_| !batches.is_empty()) else { return Ok(()) };
         let (who, _uncancellable) = (self.holder(Role::Write)?.name, self.committing.lock().await);
-        self.server.node.load_rows(&who, &table.name, &self.source(), request_id, batches).await.map_err(refusal)
+        let (refused, rows) = (batches.iter().map(|it| it.1).sum(), batches.into_iter().map(|it| it.0).collect());
+        self.server.node.load_rows(&who, &table.name, &self.source(), request_id, rows, refused).await.map_err(refusal)
     }
 
     /// At the end of a batch of statements.
@@ -189,16 +173,20 @@ impl Session {
     }
 }
 
+fn check_size(batches: usize, bytes: usize) -> PgWireResult<()> {
+    if batches > TRANSACTION_BATCHES_MAX || bytes > TRANSACTION_BYTES_MAX {
+        let limit = format!("{TRANSACTION_BATCHES_MAX} statements and {} GiB", TRANSACTION_BYTES_MAX >> 30);
+        return Err(error(code::PAST_LIMIT, format!("a transaction may write {limit}: use COPY, or `xorcast load`")));
+    }
+    Ok(())
+}
+
 impl Rows {
     fn add(&mut self, cells: &[u8], width: usize) -> Result<(), String> {
-        if width != self.columns.len() {
-            return Err(format!("it has {width} values for {} columns", self.columns.len()));
+        if width != self.cells.columns.len() {
+            return Err(format!("it has {width} values for {} columns", self.cells.columns.len()));
         }
-        for (place, cell) in cells.split(|&byte| byte == 0).take(width).enumerate() {
-            let number = self.sql_numbers.contains(&place).then(|| without_point(cell)).flatten();
-            self.cells.extend_from_slice(number.as_ref().map_or(cell, String::as_bytes));
-            self.cells.push(0);
-        }
+        self.piece.extend_from_slice(cells);
         self.count += 1;
         Ok(())
     }
@@ -208,20 +196,16 @@ impl Rows {
         error(code::INVALID_VALUE, format!("row {}: {problem}", self.count + 1))
     }
 
-    fn check(&self) -> PgWireResult<()> {
-        match self.bad.reasons.first() {
-            Some(reason) if !self.table.intake.allows(self.bad.rows, self.count) => {
-                Err(error(code::INVALID_VALUE, reason))
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// Values go by their places. A header that shows them in others would put them into the wrong columns.
-    fn check_header(&self, cells: &[u8]) -> Result<(), String> {
+    fn check_header(&self, cells: &[u8], must_match: bool) -> Result<(), String> {
         let letters = |name: &str| name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
         let names = cells.split(|&byte| byte == 0).map(String::from_utf8_lossy);
-        let places = |name: &str| self.columns.iter().positions(|it| letters(it) == letters(name)).collect_vec();
+        let columns = &self.cells.columns;
+        let wanted = columns.iter().map(|it| letters(it)).chain([String::new()]);
+        if must_match && !names.clone().map(|it| letters(&it)).eq(wanted) {
+            return Err(format!("the header must be {}", columns.join(", ")));
+        }
+        let places = |name: &str| columns.iter().positions(|it| letters(it) == letters(name)).collect_vec();
         match names.enumerate().find(|(at, name)| !places(name).is_empty() && !places(name).contains(at)) {
             Some((_, name)) => {
                 Err(format!("the header has {name:?} in another place: list the columns in the file's order"))
@@ -231,20 +215,16 @@ impl Rows {
     }
 }
 
-/// `1.234` as `1234e-3`, which means the same whatever marks a table declares.
-fn without_point(cell: &[u8]) -> Option<String> {
-    let text = str::from_utf8(cell).ok().map(str::trim).filter(|it| it.parse::<f64>().is_ok())?;
-    let (digits, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-    let (whole, fraction) = digits.split_once('.')?;
-    Some(format!("{whole}{fraction}e{}", i64::from(exponent.parse::<i32>().ok()?) - fraction.len() as i64))
-}
-
 impl Copying {
     /// `None` is the end.
     fn cut(&mut self, data: Option<&[u8]>) -> PgWireResult<()> {
-        let Self { rows, cutter, awaits_header, .. } = self;
+        let Self { rows, cutter, awaits_header, must_header_match, .. } = self;
         let row = |cells: &[u8], width| {
-            if std::mem::take(awaits_header) { rows.check_header(cells) } else { rows.add(cells, width) }
+            if std::mem::take(awaits_header) {
+                rows.check_header(cells, *must_header_match)
+            } else {
+                rows.add(cells, width)
+            }
         };
         let outcome = match data {
             Some(data) => cutter.push(data, row),
@@ -264,7 +244,9 @@ impl CopyHandler for Session {
     {
         if let Some(copying) = self.copying.lock().await.as_mut().filter(|it| it.failure.is_none()) {
             copying.failure = match copying.cut(Some(&data.data)) {
-                Ok(()) if copying.rows.cells.len() >= BATCH_BYTES => self.read(&mut copying.rows).await.err(),
+                Ok(()) if copying.rows.piece.len() >= BATCH_BYTES => {
+                    self.keep_piece(&mut copying.rows, false).await.err()
+                }
                 outcome => outcome.err(),
             };
         }

@@ -14,6 +14,8 @@ const COPY_FORM: &str =
     "the forms of COPY are COPY table [(columns)] FROM STDIN, as text or CSV, and COPY table or (query) TO STDOUT";
 const INSERT_FORM: &str =
     "the only form of INSERT is INSERT INTO table [(columns)] VALUES, with constants and parameters";
+/// It is written for every empty cell of a row.
+const NULL_BYTES_MAX: usize = 256;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Target {
@@ -63,8 +65,12 @@ pub fn layout(tokens: Vec<Token>) -> PgWireResult<Layout> {
             "format" if tokens.take_value(&["binary"]) => layout.is_binary = true,
             "format" if tokens.take_value(&["text"]) => {}
             "header" if tokens.take_value(&["false", "off", "0"]) => {}
-            "header" => (layout.has_header, _) = (true, tokens.take_value(&["true", "on", "1", "match"])),
-            "null" => layout.null = Some(tokens.string()?),
+            "header" if tokens.take_value(&["match"]) => (layout.has_header, layout.must_header_match) = (true, true),
+            "header" => (layout.has_header, _) = (true, tokens.take_value(&["true", "on", "1"])),
+            "null" => match tokens.string()? {
+                text if text.len() <= NULL_BYTES_MAX => layout.null = Some(text),
+                _ => return Err(error(code::PAST_LIMIT, format!("the text for NULL may have {NULL_BYTES_MAX} bytes"))),
+            },
             "delimiter" => match tokens.string()?.as_bytes() {
                 &[byte] if !byte.is_ascii_alphanumeric() && !b"\r\n\\\".".contains(&byte) => {
                     layout.delimiter = Some(byte)

@@ -64,7 +64,30 @@ impl Assembler {
         self.local_times.as_mut()?.spring_ends.as_mut()
     }
 
-    pub fn assemble(&mut self, mut columns: Vec<Converted>) -> Result<RecordBatch, BadValue> {
+    /// The first row that lacks a value which it needs, whatever the other rows are.
+    pub fn check_nulls(&self, columns: &[Converted]) -> Result<(), BadValue> {
+        let is_kept = |&row: &usize| !self.local_times.as_ref().is_some_and(|it| it.may_drop(columns, row));
+        for (column, Converted { array, .. }) in columns.iter().enumerate() {
+            self.check_column(column, array, is_kept)?;
+        }
+        Ok(())
+    }
+
+    fn check_column(&self, column: usize, array: &dyn Array, is_kept: impl Fn(&usize) -> bool) -> Result<(), BadValue> {
+        let rows = 0..if self.takes_null[column] || array.null_count() == 0 { 0 } else { array.len() };
+        let missing = rows.filter(|&row| array.is_null(row)).find(is_kept);
+        missing.map_or(Ok(()), |row| Err(BadValue { column, cell: BadCell { row, problem: advice::MISSING.into() } }))
+    }
+
+    pub fn assemble(&mut self, columns: Vec<Converted>) -> Result<RecordBatch, BadValue> {
+        self.assemble_without_fillers(columns).map(|(batch, _)| batch)
+    }
+
+    /// Also gives the rows that `skipped_hour` drops, in order.
+    pub fn assemble_without_fillers(
+        &mut self,
+        mut columns: Vec<Converted>,
+    ) -> Result<(RecordBatch, Vec<usize>), BadValue> {
         self.labels.iter_mut().zip(&mut columns).for_each(|(all, column)| all.add(std::mem::take(&mut column.labels)));
         let was_local = self.interval_end.as_ref().map(|it| columns[it.column].is_local.clone());
         let (mut arrays, dropped) = match &mut self.local_times {
@@ -72,14 +95,7 @@ impl Assembler {
             None => (columns.into_iter().map(|column| column.array).collect(), Vec::new()),
         };
         let is_kept = |row: &usize| dropped.binary_search(row).is_err();
-        for (column, (array, takes_null)) in arrays.iter().zip(&self.takes_null).enumerate() {
-            if !takes_null
-                && array.null_count() > 0
-                && let Some(row) = (0..array.len()).filter(|&row| array.is_null(row)).find(is_kept)
-            {
-                return Err(BadValue { column, cell: BadCell { row, problem: advice::MISSING.into() } });
-            }
-        }
+        arrays.iter().enumerate().try_for_each(|(column, array)| self.check_column(column, array, is_kept))?;
         if let Some((interval, was_local)) = self.interval_end.as_mut().zip(was_local) {
             let column = interval.column;
             arrays[column] = interval.starts(&arrays[column], &was_local).map_err(|cell| BadValue { column, cell })?;
@@ -88,7 +104,10 @@ impl Assembler {
             let kept: BooleanArray = (0..arrays[0].len()).map(|row| Some(is_kept(&row))).collect();
             arrays = arrays.iter().map(|array| filter(array, &kept).expect("the lengths are equal")).collect();
         }
-        Ok(RecordBatch::try_new(self.schema.clone(), arrays).expect("the columns were built for this schema"))
+        Ok((
+            RecordBatch::try_new(self.schema.clone(), arrays).expect("the columns were built for this schema"),
+            dropped,
+        ))
     }
 
     /// After the last batch.

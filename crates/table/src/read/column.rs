@@ -1,5 +1,6 @@
 //! Turns one column of cells into an Arrow array.
 
+use std::cell::LazyCell;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use rustc_hash::FxBuildHasher;
 use super::advice::{MISSING, NOT_UTF8, ZERO_BYTE, explain};
 use super::interval_labels::Labels;
 use super::markers::Markers;
-use super::number::{Numbers, Shape};
+use super::number::{self, Numbers, Shape};
 use super::rows::{self, Span};
 use super::time::{Reading, Times};
 use crate::options::Options;
@@ -74,6 +75,7 @@ pub enum Misfit {
     LostDigits,
 }
 
+#[derive(Clone)]
 pub struct Converted {
     pub array: ArrayRef,
     /// Which timestamps are still local times. It is empty unless the table has a zone.
@@ -264,6 +266,12 @@ impl<'a> Column<'a> {
         mut parse: impl FnMut(&'a [u8]) -> Result<T, Misfit>,
     ) -> Result<Option<NullBuffer>, BadCell> {
         let (Cells { text, spans, position, width, .. }, mut null_rows) = (self.cells, Vec::new());
+        let keeps_digits = LazyCell::new(|| self.cells.iter().any(number::has_all_digits));
+        let exponent_min = match self.field.data_type() {
+            DataType::Int64 | DataType::Decimal128(_, 0) => 11,
+            DataType::Timestamp(..) => 9,
+            _ => u8::MAX,
+        };
         for row in rows {
             let cell = spans[row * width + position].of(text);
             let is_bare = |byte: &u8| (b'#'..=b'z').contains(byte);
@@ -274,7 +282,8 @@ impl<'a> Column<'a> {
                 values[row] = T::default();
                 continue;
             }
-            match parse(cell) {
+            let is_rounded = number::may_be_rounded(cell, exponent_min) && !*keeps_digits;
+            match parse(cell).and_then(|value| if is_rounded { Err(Misfit::LostDigits) } else { Ok(value) }) {
                 Ok(value) => values[row] = value,
                 Err(misfit) => {
                     // A missing value in an earlier row comes first.

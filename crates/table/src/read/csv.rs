@@ -2,16 +2,17 @@
 
 mod ends;
 mod hidden_rows;
+mod other_parts;
 mod row_names;
 mod tall_cells;
-mod thousands;
 
+use std::cell::LazyCell;
 use std::ops::ControlFlow;
 
 use arrow::array::RecordBatch;
 
 use super::assemble::{self, Assembler, BadValue};
-use super::bad_rows::{BadRows, Sifted};
+use super::bad_rows::{self, BadRows, Sifted};
 use super::blocks::Text;
 use super::column::{BadCell, Cells, Column, Converted, Quoting};
 use super::header::{self, Header};
@@ -20,6 +21,7 @@ use super::origin::Origin;
 use super::rows::{self, Span};
 use super::sieve::{Misfit, Sieve};
 use super::text::Decoded;
+use super::thousands::{self, Thousands};
 use super::titles::Neighbours;
 use super::{Fault, advice};
 use crate::limits::FOOTER_LINES_MAX;
@@ -35,8 +37,9 @@ pub struct CsvFile {
     pub assembler: Assembler,
     neighbours: Neighbours,
     cells: Vec<Span>,
-    /// A number in some column has a point that cannot group thousands.
-    has_shown_point: bool,
+    thousands: Thousands,
+    /// What must stand above some of the file's rows for the table to read them as it does here.
+    pub head: Vec<u8>,
     pub is_compressed: bool,
     /// What is wrong with the last row so far, should its part end with it.
     odd_ending: Option<ends::OddEnding>,
@@ -63,7 +66,9 @@ impl CsvFile {
         let has_header = header.headless != Some(Headless::Absent);
         let sieve = Sieve::new(&table.options, if has_header { header.span.of(&text.bytes) } else { &[] });
         let (options, assembler) = (Options { encoding, ..table.options.clone() }, Assembler::new(table));
-        let (neighbours, cells, has_shown_point, odd_ending, open_last_line, doubtful_titles) = Default::default();
+        let names = if has_header { [header.span.of(&text.bytes), b"\n"].concat() } else { Vec::new() };
+        let head = bad_rows::head(table, names);
+        let (neighbours, cells, thousands, odd_ending, open_last_line, doubtful_titles) = Default::default();
         let mut file = Self {
             text,
             options,
@@ -72,7 +77,8 @@ impl CsvFile {
             assembler,
             neighbours,
             cells,
-            has_shown_point,
+            thousands,
+            head,
             is_compressed,
             odd_ending,
             open_last_line,
@@ -99,8 +105,8 @@ impl CsvFile {
             self.check_swallowed_rows()?;
             self.check_later_headers()?;
             self.check_ends(self.text.is_all_read && used == self.text.bytes.len())?;
-            let batch = self.check_thousands().and_then(|()| self.assemble(bad_rows.as_deref_mut()));
-            let batch = batch.map_err(|bad| self.refuse(&bad))?;
+            self.check_thousands().map_err(|bad| self.refuse(&bad))?;
+            let batch = self.assemble(bad_rows.as_deref_mut())?;
             self.check_footer()?;
             if let Some(fault) = misfit {
                 return Err(fault);
@@ -119,18 +125,40 @@ impl CsvFile {
         }
     }
 
-    fn assemble(&mut self, bad_rows: Option<&mut BadRows>) -> Result<RecordBatch, BadValue> {
+    fn check_thousands(&mut self) -> Result<(), BadValue> {
+        let (text, width) = (&self.text.bytes, self.header.keys.len());
+        let spans = if text.contains(&b'.') { &self.cells[..] } else { &[] };
+        let has_zeros = LazyCell::new(|| memchr::memmem::find(text, b".000").is_some());
+        let cells_of = |column: usize| match self.header.origins[column] {
+            Origin::Column(position) if *has_zeros => {
+                Some(Cells { text, spans, position, width, quoting: Quoting::Csv }.iter())
+            }
+            _ => None,
+        };
+        self.thousands.check(&self.assembler, &self.options, spans.iter().map(|cell| cell.of(text)), cells_of)
+    }
+
+    fn assemble(&mut self, bad_rows: Option<&mut BadRows>) -> Result<RecordBatch, Fault> {
         let Some(bad_rows) = bad_rows else {
-            return self.convert(&self.cells).and_then(|it| self.assembler.assemble(it));
+            let batch = self.convert(&self.cells).and_then(|it| self.assembler.assemble(it));
+            return batch.map_err(|bad| self.refuse(&bad));
         };
         let width = self.header.keys.len();
-        let sifted = Sifted::of_cells(&self.assembler, &self.cells, width, |spans| self.convert(spans))?;
+        let sifted = Sifted::of_cells(&self.assembler, &self.cells, width, |spans| self.convert(spans));
+        let sifted = sifted.map_err(|bad| self.refuse(&bad))?;
         for bad in &sifted.bad {
-            let cell = |at: usize| rows::content(self.cells[bad.cell.row * width + at].of(&self.text.bytes));
-            let text = |at| String::from_utf8_lossy(cell(at)).replace("\"\"", "\"");
-            bad_rows.add(self.header.origins.iter().map(|origin| origin.text(text)), || self.refuse(bad));
+            self.check_bad_row(&self.cells[bad.cell.row * width..][..width])?;
+            bad_rows.add(self.line_of(bad.cell.row), || self.refuse(bad));
         }
-        sifted.assemble(&mut self.assembler)
+        let (batch, place) = sifted.assemble(&mut self.assembler).map_err(|bad| self.refuse(&bad))?;
+        bad_rows.note_strays(&batch, |row| self.line_of(place(row)));
+        Ok(batch)
+    }
+
+    /// A row of the block, as the file has it.
+    fn line_of(&self, row: usize) -> &[u8] {
+        let width = self.header.keys.len();
+        Span { start: self.cells[row * width].start, end: self.cells[(row + 1) * width - 1].end }.of(&self.text.bytes)
     }
 
     /// Fills `cells` with whole rows, up to the first line that does not fit. Returns the bytes that they took.

@@ -6,29 +6,33 @@ use std::path::{Path, PathBuf};
 
 use arrow::array::{Array, AsArray, StringArray};
 use itertools::Itertools;
-use parquet::file::reader::{FileReader, SerializedFileReader};
+use percent_encoding::percent_decode_str;
 use xorcast_model::engine::{EngineError, Result};
 
 use super::column::{Cells, Column, Quoting};
 use super::markers::Markers;
 use super::number::Numbers;
 use super::rows::{self, Span};
-use super::{Fault, text};
+use super::{Fault, number, origin, text};
 use crate::definition::{match_key, quoted};
 use crate::{Table, csv_header, literal, visible, write_csv_rows};
 
 const ROWS_SHOWN: usize = 5;
 const MARKERS: [&str; 9] = ["NA", "N/A", "n/a", "NaN", "nan", "NULL", "null", "-", "?"];
-const TIME_FORMATS: [&str; 6] = [
+const TIME_FORMATS: [&str; 8] = [
     "%d/%m/%Y %H:%M",
     "%m/%d/%Y %H:%M",
     "%d/%m/%Y %H:%M:%S",
     "%m/%d/%Y %H:%M:%S",
     "%d.%m.%Y %H:%M",
+    "%m.%d.%Y %H:%M",
     "%d.%m.%Y %H:%M:%S",
+    "%m.%d.%Y %H:%M:%S",
 ];
 /// By the digits of a time of these years.
 const UNIX_FORMATS: [(usize, &str); 4] = [(10, "%s"), (13, "unix_ms"), (16, "unix_us"), (19, "unix_ns")];
+/// These have as many digits as Unix seconds.
+const TEN_DIGIT_FORMATS: [&str; 2] = ["%Y%m%d%H", "%y%m%d%H%M"];
 
 /// One way to read a column.
 struct Candidate {
@@ -37,19 +41,26 @@ struct Candidate {
     table: Table,
 }
 
+#[derive(Default)]
 struct Guess {
     name: String,
     /// Those that have read every cell so far, the narrowest first. It is `None` until there is a value.
     candidates: Option<Vec<Candidate>>,
     markers: Vec<&'static str>,
+    /// A comma in it cannot group thousands.
+    has_shown_comma: bool,
+    /// Why it is left as text, though a type would read it.
+    doubt: Option<String>,
 }
 
 /// A `CREATE TABLE` statement, and then the first rows as it reads them, in a comment.
 pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
     let (first, first_name) = files.first().ok_or_else(|| EngineError::Invalid("there are no files".into()))?;
     let names = column_names(first).map_err(|fault| fault.in_file(first_name))?;
-    let mut guesses =
-        Vec::from_iter(names.into_iter().map(|name| Guess { name, candidates: None, markers: Vec::new() }));
+    let folders = origin::partition_folders(first_name).filter_map(|folder| folder.split_once('='));
+    let folders = folders.map(|(name, _)| match_key(&percent_decode_str(name).decode_utf8_lossy()));
+    let folders = folders.filter(|it| !names.contains(it)).unique().collect_vec();
+    let mut guesses = Vec::from_iter(names.into_iter().chain(folders).map(|name| Guess { name, ..Guess::default() }));
     let as_text = guesses.iter().map(|it| format!("{} VARCHAR", quoted(&it.name))).join(", ");
     let as_text = Table::parse(&format!("CREATE TABLE t ({as_text})"))?;
     for (path, name) in files {
@@ -58,6 +69,7 @@ pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
             guesses.iter_mut().zip(batch.columns()).try_for_each(|(guess, cells)| guess.see(cells.as_string()))?;
         }
     }
+    rule_out_guesses(&mut guesses);
     let (mut columns, mut options, mut notes) = (Vec::new(), Vec::<String>::new(), Vec::new());
     for guess in &guesses {
         let (candidates, name) = (guess.candidates.as_deref().unwrap_or_default(), spelled(&guess.name));
@@ -76,6 +88,9 @@ pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
             }
             ref all => all.first().copied(),
         };
+        notes.extend(guess.doubt.iter().map(|doubt| format!("{name} is left as text: {doubt}")));
+        let cuts = chosen.is_some_and(|it| it.table.options.sub_microsecond.is_some());
+        notes.extend(cuts.then(|| format!("{name} has fractions of a microsecond, which are cut")));
         options.extend(chosen.and_then(|it| it.option.clone()));
         options.extend(guess.markers.iter().filter(|_| chosen.is_some()).map(|it| format!("null = {}", literal(it))));
         columns.push((name, chosen.map_or("VARCHAR", |it| &it.sql_type)));
@@ -104,7 +119,35 @@ pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
     ))
 }
 
+/// An option holds for the whole table, so some can only be judged by all columns.
+fn rule_out_guesses(guesses: &mut [Guess]) {
+    if !guesses.iter().any(|it| it.has_shown_comma && it.best().is_some()) {
+        for guess in guesses.iter_mut().filter(|it| it.best().is_some_and(|it| it.table.options.decimal_mark.is_some()))
+        {
+            guess.leave_as_text(
+                "its commas may group thousands. Declare decimal_mark = ',' or thousands_mark = ','".into(),
+            );
+        }
+    }
+    loop {
+        let texts = guesses.iter().filter(|it| it.candidates.as_ref().is_some_and(Vec::is_empty) && it.doubt.is_none());
+        let words = texts.flat_map(|it| it.markers.clone()).collect_vec();
+        let shared =
+            |guess: &Guess| guess.markers.iter().copied().find(|it| words.contains(it) && guess.best().is_some());
+        let Some((marker, guess)) = guesses.iter_mut().find_map(|it| Some((literal(shared(it)?), it))) else { return };
+        guess.leave_as_text(format!("it needs null = {marker}, which would also empty that text in another column"));
+    }
+}
+
 impl Guess {
+    fn best(&self) -> Option<&Candidate> {
+        self.candidates.as_ref()?.first()
+    }
+
+    fn leave_as_text(&mut self, doubt: String) {
+        (self.candidates, self.doubt) = (Some(Vec::new()), Some(doubt));
+    }
+
     fn see(&mut self, cells: &StringArray) -> Result<()> {
         let (mut text, mut spans) = (Vec::new(), Vec::with_capacity(cells.len()));
         for cell in cells.iter().flatten().map(str::trim).filter(|it| !it.is_empty()) {
@@ -131,8 +174,20 @@ impl Guess {
             Column { cells, field, options, numbers: Numbers::new(options), markers }.convert().is_ok()
         };
         self.candidates.iter_mut().for_each(|candidates| candidates.retain(reads_all));
+        let cells = || spans.iter().map(|span| span.of(&text));
+        self.has_shown_comma |= number::decimal_mark_shown(cells()) == Some(',');
+        if self.best().is_some() && cells().any(is_too_long_for_double) {
+            self.candidates.iter_mut().for_each(|candidates| candidates.retain(|it| it.sql_type != "DOUBLE"));
+            self.doubt = self.best().is_none().then(|| "a DOUBLE would lose some of its digits".into());
+        }
         Ok(())
     }
+}
+
+/// A long fraction is a float's own, but a long whole part is an ID or a count.
+fn is_too_long_for_double(cell: &[u8]) -> bool {
+    let whole = cell.iter().take_while(|byte| !b".,eE".contains(byte));
+    whole.filter(|byte| byte.is_ascii_digit()).count() > f64::DIGITS as usize
 }
 
 /// A column's name and first value rule out some that would read it.
@@ -143,7 +198,10 @@ fn candidates_for(name: &str, first: &str) -> Result<Vec<Candidate>> {
     if ["ts", "time", "timestamp"].contains(&last_word) {
         let digits = first.split('.').next().filter(|whole| whole.bytes().all(|it| it.is_ascii_digit()));
         let unix = UNIX_FORMATS.into_iter().filter(|it| digits.map(str::len) == Some(it.0));
-        kinds.extend(unix.map(|(_, format)| ("TIMESTAMP".to_owned(), option("timestamp_format", format))));
+        let dates = TEN_DIGIT_FORMATS.into_iter().filter(|_| digits.map(str::len) == Some(10));
+        kinds.extend(
+            unix.map(|it| it.1).chain(dates).map(|format| ("TIMESTAMP".to_owned(), option("timestamp_format", format))),
+        );
     }
     if last_word != "id" {
         let places = if first.contains(['.', ',']) { 3 } else { 0 };
@@ -174,8 +232,7 @@ fn column_names(path: &Path) -> std::result::Result<Vec<String>, Fault> {
     let (mut file, mut magic) = (File::open(path)?, Vec::new());
     file.by_ref().take(4).read_to_end(&mut magic)?;
     let names = if magic == b"PAR1" {
-        let reader = super::parquet::guarded("its footer", || SerializedFileReader::new(file))?;
-        reader.metadata().file_metadata().schema().get_fields().iter().map(|it| it.name().to_owned()).collect()
+        super::parquet_footer::load(&file)?.schema().fields().iter().map(|it| it.name().clone()).collect()
     } else {
         let mut start = Vec::new();
         text::decode(magic, file, None, None)?

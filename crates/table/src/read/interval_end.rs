@@ -22,6 +22,7 @@ pub struct IntervalEnd {
     pub column: usize,
     length_us: i64,
     zone: Option<Tz>,
+    is_any_batch: bool,
     /// The file's ends so far at which an interval that spans a change could start.
     ends_before_change: BTreeSet<i64>,
 }
@@ -30,7 +31,13 @@ impl IntervalEnd {
     pub fn new(table: &Table) -> Option<Self> {
         let length_us = i64::from(table.options.interval_end_s?) * SECOND_US;
         let zone = table.options.time_zone.filter(|_| length_us > CLOCK_CHANGE_US);
-        Some(Self { column: table.time_column()?, length_us, zone, ends_before_change: BTreeSet::new() })
+        Some(Self {
+            column: table.time_column()?,
+            length_us,
+            zone,
+            is_any_batch: table.options.is_any_batch,
+            ends_before_change: BTreeSet::new(),
+        })
     }
 
     /// `was_local` says which times the file gave without an offset.
@@ -74,6 +81,7 @@ impl IntervalEnd {
         let is_on_grid = offset_on_grid(end_us).is_some();
         let follows_clock = match [on_clock_us, start_us].map(|it| self.ends_before_change.contains(&it)) {
             _ if was_local => is_on_grid || self.length_us % DAY_US == 0,
+            _ if self.is_any_batch => is_on_grid,
             // An instant does not say which clock its meter keeps, but the end of the interval before it does.
             [on_clock, fixed] if on_clock != fixed => on_clock && (is_on_grid || self.length_us % DAY_US == 0),
             _ => is_on_grid && end_us % grid_us != 0,

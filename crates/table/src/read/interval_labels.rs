@@ -35,6 +35,13 @@ impl Label {
         Some(Self { start: minutes(start)?, end: minutes(end)?, is_iso })
     }
 
+    /// A meter's intervals cut the day evenly.
+    fn is_usual_interval(&self) -> bool {
+        const DAY: u32 = 24 * 60;
+        let length = (self.end + DAY - self.start % DAY) % DAY;
+        !self.is_iso && DAY.is_multiple_of(length) && self.start.is_multiple_of(length)
+    }
+
     fn could_be_offset(&self) -> bool {
         (self.end.is_multiple_of(60) && self.end <= 12 * 60) || HALF_HOUR_OFFSETS.contains(&self.end)
     }
@@ -43,20 +50,27 @@ impl Label {
 /// A column's cells that could be either.
 #[derive(Clone, Default)]
 pub struct Labels {
-    first: Option<String>,
+    /// With its row in its batch.
+    first: Option<(usize, String)>,
     all: BTreeSet<Label>,
 }
 
 impl Labels {
     /// Refuses those that cannot be offsets.
     pub fn of(cells: Cells<'_>) -> Result<Self, BadCell> {
-        let filled = cells.iter().map(content).enumerate().filter(|(_, cell)| cell.iter().any(u8::is_ascii_digit));
+        // Nearly every cell ends otherwise, or has seconds.
+        let may_be = |cell: &[u8]| match cell {
+            [.., b':', _, _, b':', _, _, b'-', _, _, b':', _, _] => false,
+            [.., b'-', _, _, b':', _, _] => true,
+            _ => cell.last().is_some_and(|last| !last.is_ascii_alphanumeric()),
+        };
+        let cells = cells.iter().enumerate().filter(|(_, cell)| may_be(cell)).map(|(row, cell)| (row, content(cell)));
         let mut labels = Self::default();
-        for (row, cell, label) in filled.map_while(|(row, cell)| Some((row, cell, Label::of(cell)?))) {
+        for (row, cell, label) in cells.filter_map(|(row, cell)| Some((row, cell, Label::of(cell)?))) {
             if !label.could_be_offset() {
                 return Err(BadCell { row, problem: format!("{} {PROBLEM}", excerpt(cell)) });
             }
-            labels.first.get_or_insert_with(|| excerpt(cell));
+            labels.first.get_or_insert_with(|| (row, excerpt(cell)));
             labels.all.insert(label);
         }
         Ok(labels)
@@ -67,10 +81,16 @@ impl Labels {
         self.all.extend(later.all);
     }
 
-    /// For a whole file. Times that differ and end alike show an offset, since a meter's intervals do not overlap.
+    pub fn first(&self) -> Option<BadCell> {
+        self.first.as_ref().map(|(row, cell)| BadCell { row: *row, problem: format!("{cell} {PROBLEM}") })
+    }
+
+    /// For a whole file. Times that differ and end alike show an offset, unless all could be of meters with other paces.
     pub fn problem(&self) -> Option<String> {
-        let shows_offset = !self.all.iter().map(|it| (it.end, it.start)).unique().map(|(end, _)| end).all_unique();
+        let differ = |alike: &Vec<&Label>| !alike.iter().map(|it| it.start).all_equal();
+        let by_end = self.all.iter().into_group_map_by(|it| it.end);
+        let shows_offset = by_end.into_values().filter(differ).flatten().any(|it| !it.is_usual_interval());
         let is_one_iso_time = self.all.iter().all(|it| it.is_iso) && self.all.iter().map(|it| it.start).all_equal();
-        self.first.as_ref().filter(|_| !shows_offset && !is_one_iso_time).map(|cell| format!("{cell} {PROBLEM}"))
+        self.first().filter(|_| !shows_offset && !is_one_iso_time).map(|cell| cell.problem)
     }
 }

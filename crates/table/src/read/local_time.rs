@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, FieldRef, TimestampMicrosecondType};
 use arrow::util::display::array_value_to_string;
 use chrono::{DateTime, LocalResult, NaiveDateTime, Offset, TimeZone};
 use itertools::Itertools;
@@ -85,11 +85,17 @@ impl LocalTimes {
         let (schema, options) = (table.schema(), &table.options);
         let fields = schema.fields();
         let first_timestamp = fields.iter().position(|field| matches!(field.data_type(), DataType::Timestamp(..)));
-        // Where a table has fractional numbers, those are its readings, and its integers are IDs and revisions.
-        let has_fractions = fields.iter().any(|it| it.data_type().is_numeric() && !it.data_type().is_integer());
-        let series_columns = fields.iter().positions(|field| match options.series.is_empty() {
-            true => *field.data_type() == DataType::Utf8 || (field.data_type().is_integer() && has_fractions),
-            false => options.series.contains(&match_key(field.name())),
+        // Without a key: where a table has fractional numbers, those are its readings, and its integers are IDs and
+        // revisions. A column that files may lack changes nothing about the others.
+        let is_optional = |field: &FieldRef| options.optional.contains(&match_key(field.name()));
+        let is_fraction = |field: &FieldRef| field.data_type().is_numeric() && !field.data_type().is_integer();
+        let has_fractions = fields.iter().any(|it| is_fraction(it) && !is_optional(it));
+        let is_id = |field: &FieldRef| field.data_type().is_integer() && has_fractions && !is_optional(field);
+        let series_columns = fields.iter().enumerate().positions(|(column, field)| match table.key() {
+            _ if !options.series.is_empty() => options.series.contains(&match_key(field.name())),
+            Some(_) if field.data_type().is_temporal() => false,
+            Some(key) => key.columns.contains(&column) || key.version == Some(column),
+            None => *field.data_type() == DataType::Utf8 || is_id(field),
         });
         let series_columns = series_columns.collect_vec();
         let numeric_columns = fields.iter().positions(|field| field.data_type().is_numeric());
@@ -151,6 +157,14 @@ impl LocalTimes {
             settled[column] = Arc::new(instants.with_data_type(array.data_type().clone()));
         }
         Ok((settled, dropped))
+    }
+
+    /// Whether the row's time is in or at the edge of an hour that the clocks skipped.
+    pub fn may_drop(&self, columns: &[Converted], row: usize) -> bool {
+        let Converted { array, is_local, .. } = &columns[self.main_column];
+        let clock_us = array.as_primitive::<TimestampMicrosecondType>().value(row);
+        let is_skipped = |clock_us| self.zone.from_local_datetime(&clock(clock_us)).earliest().is_none();
+        array.is_valid(row) && is_local.get(row) == Some(&true) && (is_skipped(clock_us) || is_skipped(clock_us - 1))
     }
 
     /// A series that does not show which pass of a repeated hour its rows are in.

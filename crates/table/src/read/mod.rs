@@ -20,6 +20,7 @@ mod origin;
 mod parquet;
 mod parquet_batches;
 mod parquet_column;
+mod parquet_footer;
 mod parquet_parts;
 mod parquet_sizes;
 mod plain_rows;
@@ -27,6 +28,7 @@ mod rows;
 mod sieve;
 mod spring_ends;
 mod text;
+mod thousands;
 mod time;
 mod titles;
 mod writes;
@@ -34,6 +36,7 @@ mod writes;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -45,7 +48,7 @@ use xorcast_model::{Digest, IntakeRules};
 pub use self::bad_rows::BadRows;
 use self::compression::Unpacked;
 pub use self::infer::infer;
-pub use self::writes::measurements;
+pub use self::writes::{MessageRow, measurements, message_rows};
 use crate::Table;
 use crate::limits::FILE_BYTES_MAX;
 
@@ -56,6 +59,8 @@ pub struct Reader {
     /// The later columns are all NULL, since the file lacks them.
     pub width: usize,
     pub unread_columns: Vec<String>,
+    /// With this above them, the table reads the lines of [`BadRows`] as it did in the file.
+    pub head: Vec<u8>,
     /// `None` if a bad row is an error.
     bad_rows: Option<BadRows>,
     /// Until the caller takes it on itself to judge how many may be bad.
@@ -70,13 +75,21 @@ impl Reader {
         Self { bad_rows: Some(BadRows::default()), allowance: None, ..self }
     }
 
+    /// Likewise, and keeps the lines of rows whose time in `column` is not within `plausible_us`.
+    pub fn setting_strays_aside(self, column: usize, plausible_us: Range<i64>) -> Self {
+        let bad_rows = BadRows { plausible: Some((column, plausible_us)), ..BadRows::default() };
+        Self { bad_rows: Some(bad_rows), allowance: None, ..self }
+    }
+
     /// See [`engine::FileRead::unpacked`]. It is known at the end.
     pub fn unpacked(&self) -> Option<Digest> {
         self.unpacked.get().copied()
     }
 
     pub fn take_bad_rows(&mut self) -> BadRows {
-        let mut taken = self.bad_rows.as_mut().map(std::mem::take).unwrap_or_default();
+        let take =
+            |it: &mut BadRows| std::mem::replace(it, BadRows { plausible: it.plausible.clone(), ..BadRows::default() });
+        let mut taken = self.bad_rows.as_mut().map(take).unwrap_or_default();
         taken.refusals.reasons.iter_mut().for_each(|reason| reason.insert_str(0, &self.name));
         taken
     }
@@ -120,9 +133,9 @@ impl Table {
                 again.spring_ends().map(std::mem::take)
             });
         }
-        let (keys, origins) = match &source {
-            Source::Parquet(file) => (&file.keys, &file.origins),
-            Source::Csv(file) => (&file.header.keys, &file.header.origins),
+        let (keys, origins, head) = match &source {
+            Source::Parquet(file) => (&file.keys, &file.origins, file.head()),
+            Source::Csv(file) => (&file.header.keys, &file.header.origins, file.head.clone()),
         };
         let (width, unread_columns) = (origin::width(self, origins), origin::unread(keys, origins));
         let allowance = Some(self.options.intake_rules()).filter(|it| it.bad_rows_ppm > 0);
@@ -132,6 +145,7 @@ impl Table {
             source: Some(source),
             width,
             unread_columns,
+            head,
             bad_rows,
             allowance,
             good_rows: 0,
@@ -182,7 +196,7 @@ impl Iterator for Reader {
             Ok(Some(batch)) => self.good_rows += batch.num_rows() as u64,
             _ => self.source = None,
         }
-        if let Some((allowance, BadRows { refusals, csv })) = self.allowance.zip(self.bad_rows.as_mut()) {
+        if let Some((allowance, BadRows { refusals, csv, .. })) = self.allowance.zip(self.bad_rows.as_mut()) {
             csv.clear();
             if matches!(batch, Ok(None)) && !allowance.allows(refusals.rows, refusals.rows + self.good_rows) {
                 let (bad, all) = (refusals.rows, refusals.rows + self.good_rows);

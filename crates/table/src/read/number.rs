@@ -242,6 +242,19 @@ pub fn is_shortened_time(text: &str) -> bool {
         && exponent.parse().is_ok_and(|it: u32| it >= 9)
 }
 
+/// The same form with a small e, of a size from 10^`exponent_min` on. `%g` rounds to it, and R writes it only if it is exact.
+#[inline]
+pub fn may_be_rounded(cell: &[u8], exponent_min: u8) -> bool {
+    let [mantissa @ .., b'e', b'+', tens @ b'0'..=b'9', ones @ b'0'..=b'9'] = cell else { return false };
+    (tens - b'0') * 10 + (ones - b'0') >= exponent_min && !has_all_digits(mantissa)
+}
+
+/// `%g` would not write so many.
+pub fn has_all_digits(cell: &[u8]) -> bool {
+    cell.iter().take_while(|byte| !b"eE:".contains(byte)).filter(|byte| byte.is_ascii_digit()).count()
+        > SHORT_FORM_DIGITS
+}
+
 fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }

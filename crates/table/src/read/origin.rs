@@ -22,11 +22,6 @@ pub enum Origin {
 }
 
 impl Origin {
-    /// What a row has for it, given the row's text in each of the file's columns.
-    pub fn text(&self, cell: impl Fn(usize) -> String) -> String {
-        if let Self::Folder(value) = self { value.clone() } else { self.positions().into_iter().map(cell).join(" ") }
-    }
-
     /// The file's columns that it reads.
     pub fn positions(&self) -> Vec<usize> {
         match *self {
@@ -38,7 +33,7 @@ impl Origin {
 }
 
 /// The folders such as `day=2027-01-05` that stand directly above a file, from the innermost.
-fn partition_folders(path: &str) -> impl Iterator<Item = &str> {
+pub fn partition_folders(path: &str) -> impl Iterator<Item = &str> {
     path.rsplit('/').skip(1).take_while(|folder| folder.split_once('=').is_some_and(|(key, _)| !key.is_empty()))
 }
 

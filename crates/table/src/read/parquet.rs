@@ -1,40 +1,45 @@
 //! Opens a Parquet file, checks it against itself, and reads the table's columns from it.
 
+mod lines;
+
 use std::fmt::Display;
 use std::fs::File;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_arrays;
 use arrow::datatypes::{DataType, Field, Fields, TimeUnit};
-use arrow::util::display::array_value_to_string;
 use itertools::Itertools;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{LogicalType, Type};
 use parquet::file::metadata::ParquetMetaData;
 
 use super::assemble::{self, Assembler, BadValue};
 use super::bad_rows::{BadRows, Sifted};
-use super::column::Converted;
+use super::column::{BadCell, Converted};
 use super::origin::{self, Origin};
 use super::parquet_batches::Batches;
 use super::parquet_column::{self, Target};
 use super::parquet_parts::check_is_one_file;
 use super::parquet_sizes::LARGE_PAGE;
-use super::{Fault, check_size};
+use super::thousands::Thousands;
+use super::{Fault, check_size, parquet_footer};
 use crate::definition::{match_key, type_name};
 use crate::limits::PARQUET_PAGE_BYTES_MAX;
-use crate::{STORED_ROWS_KEY, Table, excerpt};
+use crate::{OWN_WRITER, STORED_ROWS_KEY, Table, excerpt};
 
 pub struct ParquetFile {
-    batches: Batches,
+    pub batches: Batches,
     /// The INT96 columns once more. No Arrow unit holds both their range and their precision, so `batches` has them in
     /// nanoseconds, which may wrap round, and this in milliseconds.
     int96_batches: Option<Batches>,
+    /// Without the options that do not apply to this file.
     table: Table,
+    declared: Table,
+    thousands: Thousands,
     pub assembler: Assembler,
     /// The match key of each of the file's columns.
     pub keys: Vec<String>,
@@ -59,14 +64,15 @@ enum Storage {
 
 impl ParquetFile {
     pub fn open(table: &Table, file: File, name: &str) -> Result<Self, Fault> {
-        // Without the writer's Arrow schema, each Parquet type has one Arrow type.
-        let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-        let found = guarded("its footer", || ArrowReaderMetadata::load(&file, options))?;
+        let found = parquet_footer::load(&file)?;
         let (metadata, fields) = (found.metadata(), found.schema().fields());
         check_is_one_file(&file, metadata)?;
         let is_stored = (metadata.file_metadata().key_value_metadata().into_iter().flatten())
             .any(|pair| pair.key == STORED_ROWS_KEY && pair.value.as_deref().is_some_and(|it| table.descends_from(it)));
-        let table = if is_stored { table.without_options() } else { table.clone() };
+        let declared = table.clone();
+        let mut table = if is_stored { table.without_options() } else { table.clone() };
+        // The times in an output or an export are stored ones, which start their intervals.
+        table.options.interval_end_s.take_if(|_| metadata.file_metadata().created_by() == Some(OWN_WRITER));
         let is_int96_local = metadata.file_metadata().created_by().is_some_and(|it| it.starts_with("impala"));
         let keys = fields.iter().map(|field| match_key(field.name())).collect_vec();
         let origins = origin::locate(&table, &keys, name).map_err(|mismatch| Fault::whole(mismatch.problem))?;
@@ -98,6 +104,8 @@ impl ParquetFile {
             batches,
             int96_batches,
             table,
+            declared,
+            thousands: Thousands::default(),
             assembler,
             keys,
             origins,
@@ -133,6 +141,7 @@ impl ParquetFile {
         int96: Option<&[ArrayRef]>,
         bad_rows: Option<&mut BadRows>,
     ) -> Result<RecordBatch, BadValue> {
+        self.check_thousands(batch)?;
         let Some(bad_rows) = bad_rows else {
             return self.convert(batch, int96).and_then(|it| self.assembler.assemble(it));
         };
@@ -143,27 +152,41 @@ impl ParquetFile {
             self.convert(&some(batch), int96.map(some).as_deref())
         })?;
         for bad in &sifted.bad {
-            let array = |root| &batch[self.columns.partition_point(|it| it.0 < root)];
-            let text = |root| array_value_to_string(array(root), bad.cell.row).unwrap_or_default();
-            bad_rows.add(self.origins.iter().map(|origin| origin.text(text)), || self.refuse(bad));
+            bad_rows.add(self.line_of(batch, int96, bad.cell.row), || self.refuse(bad));
         }
-        sifted.assemble(&mut self.assembler)
+        let (rows, place) = sifted.assemble(&mut self.assembler)?;
+        bad_rows.note_strays(&rows, |row| self.line_of(batch, int96, place(row)));
+        Ok(rows)
+    }
+
+    fn check_thousands(&mut self, batch: &[ArrayRef]) -> Result<(), BadValue> {
+        fn texts(array: &ArrayRef) -> impl Iterator<Item = &[u8]> {
+            let strings = array.as_string_opt::<i32>().into_iter().flatten().map(|text| text.map(str::as_bytes));
+            strings.chain(array.as_binary_opt::<i32>().into_iter().flatten()).map(Option::unwrap_or_default)
+        }
+        let cells_of = |column: usize| match self.origins[column] {
+            Origin::Column(root) => Some(texts(&batch[self.columns.partition_point(|it| it.0 < root)])),
+            _ => None,
+        };
+        self.thousands.check(&self.assembler, &self.table.options, batch.iter().flat_map(texts), cells_of)
+    }
+
+    /// The values of the file's column `root`.
+    fn array(&self, batch: &[ArrayRef], int96: Option<&[ArrayRef]>, root: usize) -> Result<ArrayRef, BadCell> {
+        let before = || self.columns.iter().take_while(|(other, _)| *other < root);
+        let (array, storage) = (&batch[before().count()], self.columns[before().count()].1);
+        match (storage, &int96) {
+            (Storage::Uuid, _) => Ok(parquet_column::uuids(array)),
+            (Storage::Int96, Some(int96)) => {
+                let milliseconds = &int96[before().filter(|it| it.1 == Storage::Int96).count()];
+                parquet_column::int96_times(milliseconds, array, self.is_int96_local, &self.table.options)
+            }
+            _ => Ok(array.clone()),
+        }
     }
 
     fn convert(&self, batch: &[ArrayRef], int96: Option<&[ArrayRef]>) -> Result<Vec<Converted>, BadValue> {
-        let options = &self.table.options;
-        let array = |root: usize| {
-            let before = || self.columns.iter().take_while(|(other, _)| *other < root);
-            let (array, storage) = (&batch[before().count()], self.columns[before().count()].1);
-            match (storage, &int96) {
-                (Storage::Uuid, _) => Ok(parquet_column::uuids(array)),
-                (Storage::Int96, Some(int96)) => {
-                    let milliseconds = &int96[before().filter(|it| it.1 == Storage::Int96).count()];
-                    parquet_column::int96_times(milliseconds, array, self.is_int96_local, options)
-                }
-                _ => Ok(array.clone()),
-            }
-        };
+        let (options, array) = (&self.table.options, |root| self.array(batch, int96, root));
         let columns = self.assembler.columns().zip(&self.origins).map(|((field, markers), origin)| {
             let target = Target { field, options, markers, is_stored: self.is_stored };
             match origin {

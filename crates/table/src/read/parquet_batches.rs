@@ -32,6 +32,8 @@ pub struct Batches {
     /// With a single turn, its columns stay open.
     open: Option<ParquetRecordBatchReader>,
     batch_rows: usize,
+    /// The dictionary and the largest page of every column.
+    pub pages_bytes: u64,
     rows_read: usize,
     /// Rows that have been read and not given yet. Their texts are views, which repeated ones share.
     waiting: Vec<ArrayRef>,
@@ -79,7 +81,8 @@ impl Batches {
         let batch_rows =
             std::iter::successors(Some(usual_rows), |rows| (*rows > 1).then_some(rows / 2)).find(fits).unwrap_or(1);
         let (file, batch_rows) = (file.clone(), batch_rows as usize);
-        Ok(Self { file, found, turns, open: None, batch_rows, rows_read: 0, waiting: Vec::new() })
+        let pages_bytes = sizes.iter().map(|size| size.open_bytes).sum();
+        Ok(Self { file, found, turns, open: None, pages_bytes, batch_rows, rows_read: 0, waiting: Vec::new() })
     }
 
     /// About a batch's worth of rows, as arrays of plain types.

@@ -26,6 +26,8 @@ pub struct Sieve {
     footer_lines: usize,
     /// The cells of the footer's lines that are as wide as rows, for the caller to check and clear.
     pub footer_cells: Vec<Span>,
+    /// For each footer, where its lines begin that the table does not declare. The caller checks and clears them.
+    pub below_footers: Vec<Vec<usize>>,
     /// For each repeated header, the number of cells before it. The caller checks and clears them.
     pub part_ends: Vec<usize>,
 }
@@ -54,6 +56,7 @@ impl Sieve {
             footers: options.footers.clone(),
             footer_lines: 0,
             footer_cells: Vec::new(),
+            below_footers: Vec::new(),
             part_ends: Vec::new(),
         }
     }
@@ -122,6 +125,12 @@ impl Sieve {
             || self.is_padded_title(line, &text[end as usize..])
         {
         } else if self.footer_lines > 0 || begins_with_any(line, &self.footers) {
+            if self.footer_lines == 0 || self.below_footers.is_empty() {
+                self.below_footers.push(Vec::new());
+            }
+            if let Some(starts) = self.below_footers.last_mut().filter(|_| !begins_with_any(line, &self.footers)) {
+                starts.push(row[0].start as usize);
+            }
             self.footer_lines += 1;
             if self.footer_lines > FOOTER_LINES_MAX {
                 return Err(Misfit::LongFooter);

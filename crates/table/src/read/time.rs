@@ -108,7 +108,9 @@ impl<'a> Times<'a> {
     /// From 00:00 to 24:00.
     pub fn time(&self, cell: &[u8]) -> Result<i64, Misfit> {
         let Reading { clock_us, offset_s } = self.time_with_offset(cell)?;
-        if offset_s.is_none() || self.options.time_format.is_some() { Ok(clock_us) } else { Err(Misfit::Malformed) }
+        // A time of day has no place for an offset.
+        let is_plain = offset_s.is_none_or(|offset_s| offset_s == 0 && self.options.time_format.is_some());
+        if is_plain { Ok(clock_us) } else { Err(Misfit::Malformed) }
     }
 
     pub fn time_with_offset(&self, cell: &[u8]) -> Result<Reading, Misfit> {
@@ -264,6 +266,11 @@ fn patterned_timestamp(cell: &str, format: &TimeFormat, finer: Option<SubMicrose
     let mut fields = Fields::parse(cell, format)?;
     let parsed = &fields.parsed;
     if let Some(unix_s) = parsed.timestamp() {
+        // MySQL writes `%s` for the seconds of a minute.
+        if parsed.day().or(parsed.hour_mod_12()).or(parsed.minute()).is_some() {
+            let offset_s = parsed.offset().or(format.offset_s).unwrap_or(0);
+            parsed.to_naive_datetime_with_offset(offset_s).map_err(|_| Misfit::Malformed)?;
+        }
         let fraction_us = whole_microseconds(parsed.nanosecond().unwrap_or(0).into(), 1000, finer)?;
         let clock_us = in_range(unix_s.saturating_mul(SECOND_US))?;
         return Ok(DayAndTime(Reading { clock_us, offset_s: Some(0) }, fraction_us));

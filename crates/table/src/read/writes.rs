@@ -2,14 +2,17 @@
 
 mod cells;
 mod json;
+mod line_syntax;
 mod lines;
+mod message;
 mod records;
 
 use std::hash::BuildHasher;
 use std::io::Write as _;
+use std::time::Instant;
 
 use arrow::array::{Array, AsArray, BooleanArray, RecordBatch, new_null_array};
-use arrow::compute::filter_record_batch;
+use arrow::compute::{filter_record_batch, is_not_null};
 use arrow::datatypes::{FieldRef, TimestampMicrosecondType};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
@@ -18,15 +21,19 @@ use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
 use xorcast_model::Window;
 use xorcast_model::engine::{EngineError, Result, Sink};
-use xorcast_model::writes::{Sighting, Write, WriteFormat, Written};
+use xorcast_model::writes::{Cells, Refusals, Sighting, Write, WriteFormat, Written};
 
 pub use self::lines::measurements;
-use crate::limits::{WRITE_ROWS_MAX, WRITE_VALUE_BYTES_MAX};
+pub use self::message::{MessageRow, message_rows};
+use self::records::{Doubts, Format, LeftOut};
+use crate::limits::{ROW_BYTES_MAX, WRITE_PAGES_BYTES_MAX, WRITE_READING_MAX, WRITE_ROWS_MAX, WRITE_VALUE_BYTES_MAX};
 use crate::options::SubMicrosecond;
-use crate::{ParquetWriter, SECOND_US, Table};
+use crate::{ParquetWriter, SECOND_US, Table, value_bytes};
 
 /// What errors call a write's body.
 const BODY: &str = "the body";
+/// So a write has no more of long rows than its body could hold as text.
+const LONG_ROW_WEIGHT: usize = 8;
 const ZSTD_LEVEL: i32 = 1;
 
 impl Table {
@@ -36,15 +43,44 @@ impl Table {
         table.options.sub_microsecond.get_or_insert(SubMicrosecond::Truncate);
         // HTTP shows where a body ends.
         table.options.trusts_last_line = true;
-        let mut intake = Intake::new(&table, write)?;
-        match &write.format {
-            WriteFormat::File => read_file(&mut intake)?,
-            WriteFormat::Cells { columns, first_row } => cells::read(&mut intake, columns, *first_row)?,
-            WriteFormat::Json => json::read(&mut intake)?,
-            WriteFormat::Lines { measurement, tick_ns } => lines::read(&mut intake, measurement, *tick_ns)?,
-        }
-        let Intake { encoder, written, .. } = intake;
-        Ok(Written { rows: encoder.into_inner().map_err(failed)?.finish()?.into(), ..written })
+        table.options.is_any_batch = true;
+        let body = write.body.clone();
+        let Intake { encoder, written, .. } = match write.format.clone() {
+            WriteFormat::File => read_file(Intake::new(&table, write)?)?,
+            WriteFormat::Json => read_records(&table, write, &json::Json(body))?,
+            WriteFormat::Lines { measurement, tick_ns } => {
+                read_records(&table, write, &lines::Lines { body, measurement, tick_ns })?
+            }
+        };
+        Ok(Written { rows: encoded(encoder)?, ..written })
+    }
+
+    /// Reads a statement's rows as one file. `rows` is given pieces like [`Written::rows`], and the bad ones are left out.
+    pub fn read_cells(&self, cells: &Cells, rows: Sink<'_>) -> Result<Refusals> {
+        let (time_column, mut untimed) = (self.needed_time_column()?, Refusals::default());
+        let mut keep = |batch: &RecordBatch, place: &dyn Fn(usize) -> String| {
+            let has_time = is_not_null(batch.column(time_column)).map_err(failed)?;
+            let lacking = (0..batch.num_rows()).filter(|&row| !has_time.value(row));
+            lacking.for_each(|row| untimed.add(|| format!("{}: it has no time", place(row))));
+            if has_time.true_count() == 0 {
+                return Ok(());
+            }
+            let mut encoder = self.encoder()?;
+            encoder.write(&filter_record_batch(batch, &has_time).map_err(failed)?).map_err(failed)?;
+            rows(encoded(encoder)?)
+        };
+        let mut bad = records::read(self, cells, Doubts::AsInFile, &mut keep)?.bad;
+        bad.join(untimed);
+        Ok(bad)
+    }
+
+    fn needed_time_column(&self) -> Result<usize> {
+        let untimed = || format!("table {} needs one TIMESTAMP column, or time_column", self.name());
+        self.time_column().ok_or_else(|| EngineError::Invalid(untimed()))
+    }
+
+    fn encoder(&self) -> Result<Encoder> {
+        StreamWriter::try_new(zstd::Encoder::new(Vec::new(), ZSTD_LEVEL)?, &self.schema()).map_err(failed)
     }
 
     /// Parquet, marked so that the table's options are not applied to the rows again.
@@ -71,44 +107,53 @@ impl Table {
     }
 }
 
+/// Arrow's stream format, which names its columns.
+type Encoder = StreamWriter<zstd::Encoder<'static, Vec<u8>>>;
+
+fn encoded(encoder: Encoder) -> Result<Bytes> {
+    Ok(encoder.into_inner().map_err(failed)?.finish()?.into())
+}
+
 /// The rows of one write so far.
 struct Intake<'a> {
     table: &'a Table,
     write: &'a Write,
     time_column: usize,
-    /// Arrow's stream format, which names its columns.
-    encoder: StreamWriter<zstd::Encoder<'static, Vec<u8>>>,
+    encoder: Encoder,
     written: Written,
     value_bytes: usize,
+    first_batch_at: Option<Instant>,
 }
 
 impl<'a> Intake<'a> {
     fn new(table: &'a Table, write: &'a Write) -> Result<Self> {
-        let untimed =
-            || EngineError::Invalid(format!("table {} needs one TIMESTAMP column, or time_column", table.name()));
-        let time_column = table.time_column().ok_or_else(untimed)?;
-        let encoder = StreamWriter::try_new(zstd::Encoder::new(Vec::new(), ZSTD_LEVEL)?, &table.schema());
+        let (time_column, encoder) = (table.needed_time_column()?, table.encoder()?);
         Ok(Self {
             table,
             write,
             time_column,
-            encoder: encoder.map_err(failed)?,
+            encoder,
             written: Written::default(),
             value_bytes: 0,
+            first_batch_at: None,
         })
     }
 
     /// `place` says where a row is in the body.
     fn add(&mut self, batch: &RecordBatch, place: impl Fn(usize) -> String) -> Result<()> {
         let Written { sightings, bad, strays, .. } = &mut self.written;
-        self.value_bytes +=
-            batch.columns().iter().map(|it| it.to_data().get_slice_memory_size().unwrap_or(0)).sum::<usize>();
+        let bytes = value_bytes(batch);
+        // Every later step holds a long row whole, and several times over.
+        self.value_bytes += if bytes > batch.num_rows() * ROW_BYTES_MAX { LONG_ROW_WEIGHT * bytes } else { bytes };
         let rows = (sightings.len() + batch.num_rows()) as u64 + bad.rows + strays.rows;
         if rows > WRITE_ROWS_MAX || self.value_bytes > WRITE_VALUE_BYTES_MAX {
             return Err(EngineError::Memory(format!(
-                "a write may have {WRITE_ROWS_MAX} rows, and {} MiB of values",
-                WRITE_VALUE_BYTES_MAX >> 20
+                "a write may have {WRITE_ROWS_MAX} rows, and {} MiB of values, or {} MiB in rows of over 1 MiB",
+                WRITE_VALUE_BYTES_MAX >> 20,
+                (WRITE_VALUE_BYTES_MAX / LONG_ROW_WEIGHT) >> 20
             )));
+        } else if self.first_batch_at.get_or_insert_with(Instant::now).elapsed() > WRITE_READING_MAX {
+            return Err(EngineError::Memory(format!("a write must be read within {WRITE_READING_MAX:?}")));
         }
         let times = batch.column(self.time_column).as_primitive::<TimestampMicrosecondType>();
         let lag_ms = self.table.options.intake_rules().sighting_lag_ms;
@@ -142,16 +187,36 @@ fn meters(table: &Table, batch: &RecordBatch) -> Result<Vec<u64>> {
     Ok(rows.iter().map(|row| FxBuildHasher.hash_one(row.as_ref())).collect())
 }
 
-fn read_file(intake: &mut Intake) -> Result<()> {
+/// A sender cannot mend what it has sent, so a time that would refuse a file costs only its row.
+fn read_records<'a>(table: &'a Table, write: &'a Write, format: &impl Format) -> Result<Intake<'a>> {
+    let read = |doubts| {
+        let mut intake = Intake::new(table, write)?;
+        let LeftOut { bad, unread_columns } =
+            records::read(table, format, doubts, &mut |batch, place| intake.add(batch, place))?;
+        (intake.written.bad, intake.written.unread_columns) = (bad, unread_columns);
+        Ok(intake)
+    };
+    let again = |outcome, doubts| if matches!(outcome, Err(EngineError::Invalid(_))) { read(doubts) } else { outcome };
+    [Doubts::BadLocalTimes, Doubts::BadIntervalsToo].into_iter().fold(read(Doubts::AsInFile), again)
+}
+
+fn read_file(mut intake: Intake) -> Result<Intake> {
     let mut file = tempfile::NamedTempFile::new_in(&intake.write.folder)?;
     file.write_all(&intake.write.body)?;
     let mut reader = intake.table.read(file.path(), BODY)?.setting_bad_rows_aside();
+    if matches!(&reader.source, Some(super::Source::Parquet(file)) if file.batches.pages_bytes > WRITE_PAGES_BYTES_MAX)
+    {
+        let limit = WRITE_PAGES_BYTES_MAX >> 20;
+        return Err(EngineError::Memory(format!(
+            "a write's Parquet may have {limit} MiB in a page of each column together"
+        )));
+    }
     intake.written.unread_columns = std::mem::take(&mut reader.unread_columns);
     let mut rows_before = 0;
     loop {
         let batch = reader.next().transpose()?;
         intake.written.bad.join(reader.take_bad_rows().refusals);
-        let Some(batch) = batch else { return Ok(()) };
+        let Some(batch) = batch else { return Ok(intake) };
         intake.add(&batch, |row| format!("{BODY}, row {}", rows_before + row + 1))?;
         rows_before += batch.num_rows();
     }

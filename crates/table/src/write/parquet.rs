@@ -13,10 +13,12 @@ use parquet::file::properties::WriterProperties;
 use xorcast_model::engine::Result;
 
 use super::{distinct_names, plain_type, text, unwritable};
-use crate::{CHECKED_CAST, STORED_ROWS_KEY, Table};
+use crate::{CHECKED_CAST, STORED_ROWS_KEY, Table, value_bytes};
 
 /// The encoder cuts pages where its input is cut, so it always gets this many rows at once.
 const STEP_ROWS: usize = 1024;
+/// Stored rows are no output, so their steps may end sooner. Long rows would otherwise make pages that nobody can read.
+const STORED_STEP_BYTES: usize = 4 << 20;
 /// About what the encoder holds in memory.
 const ROW_GROUP_BYTES: usize = 16 << 20;
 
@@ -26,6 +28,8 @@ pub struct ParquetWriter {
     encoder: ArrowWriter<Vec<u8>>,
     waiting: Vec<RecordBatch>,
     waiting_rows: usize,
+    /// Counted only for stored rows.
+    waiting_bytes: Option<usize>,
 }
 
 impl ParquetWriter {
@@ -35,16 +39,17 @@ impl ParquetWriter {
         let fields = names.into_iter().zip(types).map(|(name, data_type)| Field::new(name, data_type, true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let properties = WriterProperties::builder()
-            .set_created_by("xorcast".into())
+            .set_created_by(crate::OWN_WRITER.into())
             .set_compression(Compression::ZSTD(ZstdLevel::default()))
             .build();
         let options = ArrowWriterOptions::new().with_properties(properties).with_skip_arrow_metadata(true);
         let encoder = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options).map_err(unwritable)?;
-        Ok(Self { schema, encoder, waiting: Vec::new(), waiting_rows: 0 })
+        Ok(Self { schema, encoder, waiting: Vec::new(), waiting_rows: 0, waiting_bytes: None })
     }
 
     /// Says in the file that it holds stored rows of `table`, so that the table's options are not applied to them twice.
     pub fn mark_as_stored(&mut self, table: &Table) {
+        self.waiting_bytes = Some(0);
         self.encoder.append_key_value_metadata(KeyValue::new(STORED_ROWS_KEY.into(), table.definition().to_owned()));
     }
 
@@ -55,10 +60,11 @@ impl ParquetWriter {
             RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?).map_err(unwritable)?;
         while rest.num_rows() > 0 {
             let count = rest.num_rows().min(STEP_ROWS - self.waiting_rows);
+            self.waiting_bytes = self.waiting_bytes.map(|bytes| bytes + value_bytes(&rest.slice(0, count)));
             self.waiting.push(rest.slice(0, count));
             self.waiting_rows += count;
             rest = rest.slice(count, rest.num_rows() - count);
-            if self.waiting_rows == STEP_ROWS {
+            if self.waiting_rows == STEP_ROWS || self.waiting_bytes >= Some(STORED_STEP_BYTES) {
                 self.encode_waiting()?;
             }
         }
@@ -72,7 +78,7 @@ impl ParquetWriter {
 
     fn encode_waiting(&mut self) -> Result<()> {
         let step = concat_batches(&self.schema, &std::mem::take(&mut self.waiting)).map_err(unwritable)?;
-        self.waiting_rows = 0;
+        (self.waiting_rows, self.waiting_bytes) = (0, self.waiting_bytes.and(Some(0)));
         self.encoder.write(&step).map_err(unwritable)?;
         if self.encoder.in_progress_size() > ROW_GROUP_BYTES {
             self.encoder.flush().map_err(unwritable)?;

@@ -1,36 +1,40 @@
 //! `xorcast collect`: from an MQTT broker to the box's inbox for streams. A message is acknowledged once its rows are synced.
 
-mod message;
+mod folder;
+mod session;
 
-use std::cell::Cell;
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use clap::ValueEnum;
 use rumqttc::{
-    AsyncClient, ConnectReturnCode, ConnectionError, Event, EventLoop, MqttOptions, Packet, Publish, QoS,
-    SubscribeFilter, SubscribeReasonCode, Transport,
+    AsyncClient, ConnectReturnCode, ConnectionError, Event, EventLoop, MqttOptions, Packet, QoS, SubscribeFilter,
+    SubscribeReasonCode, Transport,
 };
-use tokio::sync::mpsc;
-use xorcast_node::stream::{INBOX_FILE_BYTES_MAX, INBOX_FOLDER, OWN_SOURCE};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
+use xorcast_node::stream::OWN_SOURCE;
 
-use self::message::{Kind, to_lines};
+use self::folder::Folder;
+use self::session::{Plan, Session};
 use crate::exit::{bad_file, bad_input};
-use crate::files::{WholeFile, name_of};
-use crate::host::now_unix_ms;
 
 const PASSWORD_VARIABLE: &str = "XORCAST_MQTT_PASSWORD";
 const CLIENT_ID_FILE: &str = ".client-id";
-/// MQTT 3 cannot refuse a message. A larger one breaks the connection, again and again.
-const MESSAGE_BYTES_MAX: usize = 1 << 20;
+const SESSION_FILE: &str = ".session";
+/// All that the protocol allows. MQTT 3 cannot refuse a message, and one that broke the connection would come again.
+const PACKET_BYTES_MAX: usize = 256 << 20;
 /// That wait for a sync, and share one.
 const MESSAGES_MAX: usize = 128;
-/// An acknowledgement for every number that a message can have, and a subscription. With less room, `keep` could wait
-/// for `listen` while that waits for it.
-const REQUESTS_MAX: usize = 1 << 16;
+const MESSAGES_BYTES_MAX: usize = 16 << 20;
+/// An acknowledgement for every number that a message can have, and the subscriptions. With less room, `keep` could
+/// wait for `listen` while that waits for it.
+const REQUESTS_MAX: usize = 1 << 17;
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
+const LOST_SESSION: &str = "the broker had forgotten this collector, and so dropped its messages. The windows that may \
+    lack some wait for an operator. Have the broker keep its sessions, as Mosquitto does with `persistence true`";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -64,8 +68,15 @@ enum Precision {
     S,
 }
 
-/// With the number of the connection that it came on.
-type Message = (u64, Publish);
+/// With its share of the queue's bytes.
+type Queued = (Packet, OwnedSemaphorePermit);
+
+struct Collector {
+    args: Args,
+    folder: Arc<Mutex<Folder>>,
+    /// What has been said of why the broker is out of reach.
+    trouble: String,
+}
 
 pub async fn collect(args: Args) -> Result<()> {
     let source = args.source.as_ref().map_or(OWN_SOURCE.to_owned(), |it| format!("@{}", it.trim_start_matches('@')));
@@ -77,38 +88,48 @@ pub async fn collect(args: Args) -> Result<()> {
     } else if let Some(odd) = args.topic.iter().find(|it| !rumqttc::valid_filter(it)) {
         return Err(bad_input(format!("{odd:?} is no topic")));
     }
-    fs::read_dir(&args.spool).map_err(bad_file(&args.spool))?;
-    let folder = args.spool.join(INBOX_FOLDER).join(&args.table).join(source);
-    fs::create_dir_all(&folder).map_err(bad_file(&folder))?;
-    folder.ancestors().skip(1).take(3).try_for_each(|above| File::open(above)?.sync_all())?;
-    let lock = File::open(&folder)?;
-    lock.try_lock().map_err(|_| bad_file(&folder)("another collector writes here: give this one a --source"))?;
-
-    let (client, events) = AsyncClient::new(options(&args, &folder)?, REQUESTS_MAX);
-    let ((sender, messages), connection) = (mpsc::channel(MESSAGES_MAX), Cell::new(0));
-    tokio::select! {
-        outcome = listen(&args, &client, events, &connection, sender) => outcome,
-        outcome = keep(&args, &folder, &client, &connection, messages) => outcome,
+    let folder = Folder::open(&args.spool, &args.table, &source, format!("{:?}", args.precision).to_lowercase())?;
+    let options = options(&args, &folder)?;
+    let mut collector = Collector { args, folder: Arc::new(folder.into()), trouble: String::new() };
+    loop {
+        // On a new connection a message's number may be another's, so nothing of the last one is kept.
+        let ((client, events), (sender, packets)) =
+            (AsyncClient::new(options.clone(), REQUESTS_MAX), mpsc::channel(MESSAGES_MAX));
+        let (error, ()) = tokio::try_join!(listen(events, sender), collector.keep(&client, packets))?;
+        if std::mem::replace(&mut collector.trouble, error.to_string()) != collector.trouble {
+            eprintln!("warning: the broker will be tried again: {error}");
+        }
+        tokio::time::sleep(RECONNECT_DELAY).await;
     }
 }
 
 /// The broker keeps this client's messages while it is away, under an ID that stays with the folder.
-fn options(args: &Args, folder: &Path) -> Result<MqttOptions> {
-    let id_file = folder.join(CLIENT_ID_FILE);
-    if !id_file.exists() {
-        WholeFile::create(&id_file)?.finish_with(format!("xorcast{:016x}", rand::random::<u64>()).as_bytes())?;
+fn client_id(folder: &Folder) -> Result<String> {
+    if let Some(id) = folder.read(CLIENT_ID_FILE)? {
+        return Ok(id.trim().into());
     }
+    let id = format!("xorcast{:016x}", rand::random::<u64>());
+    if folder.read(SESSION_FILE)?.is_none() {
+        folder.write(SESSION_FILE, &serde_json::to_vec(&Session::default())?)?;
+    }
+    folder.write(CLIENT_ID_FILE, id.as_bytes()).map(|()| id)
+}
+
+fn options(args: &Args, folder: &Folder) -> Result<MqttOptions> {
+    let id = client_id(folder)?;
     let mut url = url::Url::parse(&args.mqtt).map_err(|error| bad_input(format!("--mqtt: {error}")))?;
     if !url.query_pairs().any(|(name, _)| name == "client_id") {
-        url.query_pairs_mut().append_pair("client_id", fs::read_to_string(&id_file)?.trim());
+        url.query_pairs_mut().append_pair("client_id", &id);
     }
     #[allow(deprecated, reason = "it is the provider that the rest of the program uses")]
     let provider = tokio_rustls::rustls::crypto::ring::default_provider();
     _ = provider.install_default();
     let mut options = MqttOptions::try_from(url.clone()).map_err(|error| bad_input(format!("--mqtt: {error}")))?;
-    options.set_clean_session(false).set_manual_acks(true).set_max_packet_size(MESSAGE_BYTES_MAX, MESSAGE_BYTES_MAX);
-    if let Ok(password) = std::env::var(PASSWORD_VARIABLE) {
-        options.set_credentials(url.username(), password);
+    options.set_clean_session(false).set_manual_acks(true).set_max_packet_size(PACKET_BYTES_MAX, PACKET_BYTES_MAX);
+    let decoded = |text: &str| percent_encoding::percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let password = std::env::var(PASSWORD_VARIABLE).ok().or(url.password().map(decoded));
+    if password.is_some() || !url.username().is_empty() {
+        options.set_credentials(decoded(url.username()), password.unwrap_or_default());
     }
     if let Some(path) = &args.ca {
         options.set_transport(Transport::tls(fs::read(path).map_err(bad_file(path))?, None, None));
@@ -116,76 +137,101 @@ fn options(args: &Args, folder: &Path) -> Result<MqttOptions> {
     Ok(options)
 }
 
-async fn listen(
-    args: &Args,
-    client: &AsyncClient,
-    mut events: EventLoop,
-    connection: &Cell<u64>,
-    messages: mpsc::Sender<Message>,
-) -> Result<()> {
-    let mut trouble = String::new();
+/// Until the connection ends. Gives why.
+async fn listen(mut events: EventLoop, packets: mpsc::Sender<Queued>) -> Result<ConnectionError> {
+    let room = Arc::new(Semaphore::new(MESSAGES_BYTES_MAX));
     loop {
         match events.poll().await {
-            Ok(Event::Incoming(Packet::ConnAck(_))) => {
-                let topics = args.topic.iter().map(|it| SubscribeFilter::new(it.clone(), QoS::AtLeastOnce));
-                client.try_subscribe_many(topics)?;
+            Ok(Event::Incoming(packet)) => {
+                let bytes = if let Packet::Publish(message) = &packet { message.payload.len() } else { 0 };
+                let share = room.clone().acquire_many_owned(bytes.min(MESSAGES_BYTES_MAX) as u32).await?;
+                packets.send((packet, share)).await?;
+                // No second large message is read while the first waits.
+                drop(room.acquire().await?);
             }
-            Ok(Event::Incoming(Packet::SubAck(answer))) => {
-                if answer.return_codes.iter().any(|&it| it != SubscribeReasonCode::Success(QoS::AtLeastOnce)) {
-                    return Err(bad_input("the broker refuses a topic, or would not send its messages again"));
-                }
-                trouble.clear();
-                eprintln!("collecting {} for table {}", args.topic.join(" and "), args.table);
-            }
-            Ok(Event::Incoming(Packet::Publish(message))) => messages.send((connection.get(), message)).await?,
-            Ok(_) => {}
+            Ok(Event::Outgoing(_)) => {}
             Err(ConnectionError::ConnectionRefused(code)) if code != ConnectReturnCode::ServiceUnavailable => {
                 return Err(bad_input(format!("the broker refuses this client: {code:?}")));
             }
-            Err(error) => {
-                connection.set(connection.get() + 1);
-                if std::mem::replace(&mut trouble, error.to_string()) != trouble {
-                    eprintln!("warning: the broker will be tried again: {error}");
-                }
-                tokio::time::sleep(RECONNECT_DELAY).await;
-            }
+            Err(error) => return Ok(error),
         }
     }
 }
 
-async fn keep(
-    args: &Args,
-    folder: &Path,
-    client: &AsyncClient,
-    connection: &Cell<u64>,
-    mut messages: mpsc::Receiver<Message>,
-) -> Result<()> {
-    let serials = fs::read_dir(folder)?.flatten().filter_map(|it| name_of(&it.path()).split('.').next()?.parse().ok());
-    let (mut serial, mut batch) = (serials.fold(now_unix_ms() * 1000, i64::max), Vec::new());
-    while messages.recv_many(&mut batch, MESSAGES_MAX).await > 0 {
-        let mut files = Vec::<(Kind, String)>::new();
-        for (kind, lines) in batch.iter().map(|(_, it)| to_lines(&args.table, &it.payload)) {
-            for line in if kind == Kind::Json { Vec::from_iter(lines.split_inclusive('\n')) } else { vec![&*lines] } {
-                match files
-                    .last_mut()
-                    .filter(|(own, text)| *own == kind && text.len() + line.len() <= INBOX_FILE_BYTES_MAX)
-                {
-                    Some((_, text)) => text.push_str(line),
-                    None => files.push((kind, line.to_owned())),
+impl Collector {
+    /// Serves one connection. A request fails only if that has ended, and the next one then makes up for it.
+    async fn keep(&mut self, client: &AsyncClient, mut packets: mpsc::Receiver<Queued>) -> Result<()> {
+        let Some((Packet::ConnAck(answer), _)) = packets.recv().await else { return Ok(()) };
+        let (plan, mut batch) = (self.begin(client, answer.session_present).await?, Vec::new());
+        while packets.recv_many(&mut batch, MESSAGES_MAX).await > 0 {
+            let mut messages = Vec::new();
+            for (packet, _) in &batch {
+                let is_granted = |code| code == &SubscribeReasonCode::Success(QoS::AtLeastOnce);
+                match packet {
+                    Packet::SubAck(answer) if answer.return_codes.iter().all(is_granted) => self.settle(&plan).await?,
+                    Packet::SubAck(_) => {
+                        return Err(bad_input("the broker refuses a topic, or would not send its messages again"));
+                    }
+                    Packet::Publish(message) => messages.push(message),
+                    _ => {}
                 }
             }
+            let wanted = messages.iter().filter(|it| plan.wants(&it.topic, it.retain));
+            let payloads = Vec::from_iter(wanted.map(|it| it.payload.clone()));
+            self.on_disk(move |folder| folder.keep(&payloads)).await?;
+            for message in messages {
+                _ = client.ack(message).await;
+            }
+            batch.clear();
         }
-        for (kind, text) in files {
-            serial += 1;
-            let ending =
-                if kind == Kind::Json { "json".to_owned() } else { format!("{:?}", args.precision).to_lowercase() };
-            let path = folder.join(format!("{serial:020}.{ending}"));
-            tokio::task::spawn_blocking(move || WholeFile::create(&path)?.finish_with(text.as_bytes())).await??;
-        }
-        // On a new connection, a message's number may be another's. The broker sends this one again.
-        for (_, message) in batch.drain(..).filter(|&(came_on, _)| came_on == connection.get()) {
-            client.ack(&message).await?;
-        }
+        Ok(())
     }
-    bail!("the connection to the broker has ended")
+
+    async fn begin(&mut self, client: &AsyncClient, is_session_present: bool) -> Result<Plan> {
+        let noted = self.on_disk(|folder| folder.read(SESSION_FILE)).await?;
+        let session = noted.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_else(Session::unknown);
+        let plan = session.plan(&self.args.topic, is_session_present);
+        if plan.has_lost_messages {
+            eprintln!("warning: {LOST_SESSION}");
+        }
+        // This connection may end at any step. And messages may come before the subscription is granted.
+        self.note(&plan.meanwhile, plan.has_lost_messages).await?;
+        let topics = plan.subscribe.iter().map(|it| SubscribeFilter::new(it.clone(), QoS::AtLeastOnce));
+        match plan.subscribe.is_empty() {
+            true => self.settle(&plan).await?,
+            false => _ = client.subscribe_many(topics).await,
+        }
+        // Last, so that a topic which is only narrowed has no gap.
+        for topic in &plan.unsubscribe {
+            _ = client.unsubscribe(topic).await;
+        }
+        Ok(plan)
+    }
+
+    /// The broker keeps every topic's messages from now on.
+    async fn settle(&mut self, plan: &Plan) -> Result<()> {
+        self.note(&plan.session, plan.has_lost_messages).await?;
+        self.trouble.clear();
+        eprintln!("collecting {} for table {}", self.args.topic.join(" and "), self.args.table);
+        Ok(())
+    }
+
+    async fn note(&self, session: &Session, has_lost_messages: bool) -> Result<()> {
+        let text = serde_json::to_vec(session)?;
+        self.on_disk(move |folder| {
+            if has_lost_messages {
+                folder.report_loss(format!("{LOST_SESSION}\n").as_bytes())?;
+            }
+            folder.write(SESSION_FILE, &text)
+        })
+        .await
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Folder) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let mut folder = self.folder.clone().lock_owned().await;
+        tokio::task::spawn_blocking(move || work(&mut folder)).await?
+    }
 }

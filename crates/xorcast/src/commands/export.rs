@@ -8,8 +8,8 @@ use xorcast_model::engine::OutputFormat;
 use xorcast_node::api::{Sql, Table};
 
 use super::ClusterArg;
-use crate::exit::{bad_input, print};
-use crate::follow::{Folder, has_no_rows};
+use crate::exit::{bad_file, bad_input, print};
+use crate::follow::{Folder, file_name, has_no_rows};
 
 const WINDOWS_MAX: i64 = 400_000;
 
@@ -36,14 +36,15 @@ pub struct Args {
 pub async fn export(args: Args) -> Result<()> {
     let client = args.cluster.client()?;
     let tables: Vec<Table> = client.get("/v1/tables", &()).await?;
-    let table = tables.iter().find(|it| it.name.to_lowercase() == args.table.to_lowercase() && !it.is_lookup);
+    let alike = tables.iter().filter(|it| it.name.to_lowercase() == args.table.to_lowercase() && !it.is_lookup);
+    let table = alike.max_by_key(|it| (it.name == args.table, it.name == args.table.to_lowercase()));
     let table = table.ok_or_else(|| bad_input(format!("there is no table {:?} with windows", args.table)))?;
     let (window_s, length_s) = (i64::from(table.window_s), args.to.start_unix_s - args.from.start_unix_s);
     if !(1..=WINDOWS_MAX * window_s).contains(&length_s) {
         return Err(bad_input(format!("--to must be after --from, by {WINDOWS_MAX} windows at most")));
     }
     let first = Window::containing(args.from.start_unix_s + window_s - 1, table.window_s).start_unix_s;
-    let (folder, mut files) = (Folder::create(args.output)?, 0);
+    let (folder, mut files) = (Folder::create(args.output.clone())?, 0);
     for window in (first..args.to.start_unix_s).step_by(window_s as usize).map(|start_unix_s| Window { start_unix_s }) {
         let request = Sql {
             sql: format!("SELECT * FROM \"{}\"", table.name),
@@ -54,9 +55,17 @@ pub async fn export(args: Args) -> Result<()> {
         };
         let answer = client.query(&request).await?;
         answer.notices.iter().for_each(|notice| eprintln!("xorcast: {notice}"));
+        let path = args.output.join(file_name(window));
         if !has_no_rows(&answer.file)? {
             folder.write(window, &answer.file)?;
             files += 1;
+        } else if path.exists() && answer.notices.is_empty() {
+            // Its rows have been withdrawn since the last export.
+            std::fs::remove_file(&path).map_err(bad_file(&path))?;
+        } else if path.exists() {
+            return Err(bad_file(&path)(
+                "its window has no rows now, but may be incomplete: keep the file elsewhere, or remove it",
+            ));
         }
     }
     print(format_args!("wrote {files} files"))

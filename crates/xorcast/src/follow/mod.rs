@@ -96,7 +96,7 @@ pub fn has_no_rows(parquet: &Bytes) -> Result<bool> {
 }
 
 /// Some file systems take no colon.
-fn file_name(window: Window) -> String {
+pub fn file_name(window: Window) -> String {
     format!("{}.parquet", window.to_string().replace(':', ""))
 }
 

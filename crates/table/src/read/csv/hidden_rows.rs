@@ -1,4 +1,4 @@
-//! Refuses a file in which a row would be skipped as a title or as part of a footer, or a header would be taken for a row.
+//! Refuses a file in which a row would be skipped as a title or as part of a footer.
 //! No rule can tell every title from a row, so the sender is told of each that has a row's cells.
 
 use arrow::datatypes::DataType;
@@ -70,6 +70,7 @@ impl CsvFile {
     pub(super) fn note_titles(&mut self) -> Result<(), Fault> {
         let (text, header) = (&self.text.bytes, &self.header);
         let (titles, mut doubtful) = (&text[..header.span.start as usize], Vec::new());
+        let mut skipped = Vec::new();
         for start in header::line_starts(titles) {
             let Some(row) = header::row_at(titles, start, header.delimiter) else { continue };
             let (line, first_cell) = (&text[start..row[row.len() - 1].end as usize], row[0].of(text));
@@ -84,6 +85,7 @@ impl CsvFile {
                 let problem = "a row of data stands above the header; if it is a title, declare comment";
                 return Err(Fault::at(self.text.line_at(start as u32), problem));
             }
+            skipped.push(start);
             let is_filled = row.iter().any(|cell| !rows::content(cell.of(text)).is_empty());
             if row.len() != header.keys.len() || self.convert(&row).is_err() {
                 self.sieve.add_title(line);
@@ -94,6 +96,7 @@ impl CsvFile {
                 doubtful.push(format!("{}, {}", self.text.line_at(start as u32), excerpt(line)));
             }
         }
+        self.check_skipped_lines(&skipped, "above the header")?;
         self.doubtful_titles = advice::skipped_titles(&doubtful);
         let names = header::row_at(text, header.span.start as usize, header.delimiter).unwrap_or_default();
         if header.headless.is_some() && self.fit(&names) == Fit::Typed {
@@ -114,7 +117,8 @@ impl CsvFile {
             };
             return Err(Fault::at(self.text.line_at(row[0].start), problem));
         }
-        Ok(())
+        let footers = std::mem::take(&mut self.sieve.below_footers);
+        footers.iter().try_for_each(|starts| self.check_skipped_lines(starts, "below the footer"))
     }
 
     /// Whether it is a row of a longer name, as `TotalEnergies` is beside `Total`, and is full or has a time.
@@ -131,27 +135,6 @@ impl CsvFile {
             && footers.all(is_longer_name)
             && (self.has_time(row) || !cells.contains(&&[][..]))
             && self.fit(row) == Fit::Typed
-    }
-
-    /// The first header says where the columns are, and columns of text would take another's names for values.
-    pub(super) fn check_later_headers(&self) -> Result<(), Fault> {
-        let mut columns = self.assembler.columns().zip(&self.header.origins);
-        if columns.any(|((field, _), origin)| *field.data_type() != DataType::Utf8 && !origin.positions().is_empty()) {
-            return Ok(());
-        }
-        let (text, keys) = (&self.text.bytes, &self.header.keys);
-        let read = self.header.origins.iter().flat_map(Origin::positions).collect_vec();
-        let is_header = |row: &&[Span]| {
-            let has = |key: &String| row.iter().any(|cell| sieve::is_name(cell.of(text), key));
-            match read[..] {
-                // One name may well be a value of another column.
-                [only] => sieve::is_name(row[only].of(text), &keys[only]) || keys.iter().all(has),
-                _ => read.iter().all(|&position| has(&keys[position])),
-            }
-        };
-        let problem = "it is a header that differs from the first; send the parts as separate files";
-        let header = self.cells.chunks_exact(keys.len()).find(is_header);
-        header.map_or(Ok(()), |row| Err(Fault::at(self.text.line_at(row[0].start), problem)))
     }
 
     /// Whether a line fits the table, and does not read as a title.

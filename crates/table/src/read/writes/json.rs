@@ -1,52 +1,124 @@
-//! JSON objects, one on each line. A body that is one array of them, or one object, may be spread over lines.
+//! JSON objects, one after another or in arrays.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::fmt;
 
-use serde::Deserialize;
+use bytes::Bytes;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
-use xorcast_model::engine::{EngineError, Result};
+use xorcast_model::engine::Result;
 
-use super::records::Records;
-use super::{BODY, Intake};
+use super::records::{Format, Records};
 use crate::excerpt;
+use crate::read::blocks::MARK;
 
-#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+/// An object with this name stands for a row that could not be cut into cells. Its value says why.
+pub const REFUSED: &str = "xorcast.refused";
+
+#[derive(Clone)]
+pub struct Json(pub Bytes);
+
+#[derive(Deserialize)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
-pub fn read(intake: &mut Intake) -> Result<()> {
-    let body = intake.write.body.strip_prefix(crate::read::blocks::MARK).unwrap_or(&intake.write.body);
-    let (unit, objects): (_, Box<dyn Iterator<Item = &[u8]>>) = if body.trim_ascii_start().starts_with(b"[") {
-        let items: Vec<&RawValue> =
-            serde_json::from_slice(body).map_err(|error| EngineError::Invalid(format!("{BODY}: {error}")))?;
-        ("item", Box::new(items.into_iter().map(|item| item.get().as_bytes())))
-    } else if serde_json::from_slice::<&RawValue>(body).is_ok() {
-        ("line", Box::new([body].into_iter()))
-    } else {
-        ("line", Box::new(body.split(|&byte| byte == b'\n')))
-    };
-    let mut records = Records::new(intake, unit);
-    for (number, object) in (1..).zip(objects).filter(|(_, object)| !object.trim_ascii().is_empty()) {
-        match fill(&mut records, object) {
-            Ok(()) => records.keep(number)?,
-            Err(problem) => records.refuse(number, problem),
+impl Format for Json {
+    fn cut(&self, records: &mut Records) -> Result<()> {
+        let body = self.0.strip_prefix(MARK).unwrap_or(&self.0);
+        let is_array = body.trim_ascii_start().starts_with(b"[");
+        (records.unit, records.filled) = (if is_array { "item" } else { "line" }, Some(Default::default()));
+        records.take_dates_and_times();
+        for (item, (line, object)) in (1..).zip(items(body)) {
+            let number = if is_array { item } else { line };
+            match fill(records, object) {
+                Ok(()) => records.keep(number)?,
+                Err(problem) => records.refuse(number, problem),
+            }
         }
+        Ok(())
     }
-    records.finish()
 }
 
-/// A number keeps its digits, and so never passes through a float.
-fn fill(records: &mut Records, object: &[u8]) -> std::result::Result<(), String> {
-    let malformed =
-        |error: serde_json::Error| format!("{} is not a JSON object (at column {})", excerpt(object), error.column());
-    for (Text(name), value) in serde_json::from_slice::<BTreeMap<Text, &RawValue>>(object).map_err(malformed)? {
-        let Some(column) = records.column(&name) else { continue };
-        match value.get().as_bytes() {
-            b"null" => {}
-            [b'"', ..] => records.set_text(column, &serde_json::from_str::<Text>(value.get()).map_err(malformed)?.0),
-            [b'{' | b'[', ..] => return Err(format!("{} holds a list or an object", excerpt(name.as_bytes()))),
-            _ => records.set_number(column, value.get()),
+/// What should be objects, each with the number of its line. A broken one ends before the next line that begins one.
+/// An array that is never closed ends in an empty item.
+pub fn items(body: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+    let is_sound = serde_json::from_slice::<&RawValue>(body).is_ok();
+    let (mut rest, mut line, mut is_in_array) = (body, 1, false);
+    std::iter::from_fn(move || {
+        loop {
+            match rest.first() {
+                None => return std::mem::take(&mut is_in_array).then_some((line, rest)),
+                Some(b'\n') => line += 1,
+                Some(b'[') if !is_in_array => is_in_array = true,
+                Some(b']') if is_in_array => is_in_array = false,
+                Some(b',' | b' ' | b'\t' | b'\r') => {}
+                Some(_) => break,
+            }
+            rest = &rest[1..];
+        }
+        let item = rest.split_off(..item_length(rest, is_in_array, is_sound))?;
+        let next = line + memchr::memchr_iter(b'\n', item).count() as u64;
+        Some((std::mem::replace(&mut line, next), item))
+    })
+}
+
+fn item_length(text: &[u8], is_in_array: bool, is_sound: bool) -> usize {
+    let (mut depth, mut is_in_string, mut is_escaped) = (0_usize, false, false);
+    let is_bracketed = matches!(text[0], b'{' | b'[');
+    for (at, &byte) in text.iter().enumerate() {
+        match byte {
+            b'\n' if is_in_string || !is_bracketed || (!is_sound && text.get(at + 1) == Some(&b'{')) => return at,
+            _ if is_escaped => is_escaped = false,
+            b'"' => is_in_string = !is_in_string,
+            _ if is_in_string => is_escaped = byte == b'\\',
+            b',' | b']' if depth == 0 && is_in_array => return at,
+            b'{' | b'[' => depth += 1,
+            b'}' | b']' if depth == 1 && is_bracketed => return at + 1,
+            b'}' | b']' => depth = depth.saturating_sub(1),
+            _ => {}
         }
     }
-    Ok(())
+    text.len()
+}
+
+fn fill(records: &mut Records, object: &[u8]) -> std::result::Result<(), String> {
+    if object.is_empty() {
+        return Err("the array is never closed, so it may be cut short".into());
+    }
+    let mut parser = serde_json::Deserializer::from_slice(object);
+    match parser.deserialize_map(Filler(records)).and_then(|problem| parser.end().map(|()| problem)) {
+        Ok(problem) => problem.map_or(Ok(()), Err),
+        Err(error) => Err(format!("{} is not a JSON object (at column {})", excerpt(object), error.column())),
+    }
+}
+
+/// Sees every name, also one that comes twice. A number keeps its digits, and so never passes through a float.
+struct Filler<'a, 'b>(&'a mut Records<'b>);
+
+impl<'de> Visitor<'de> for Filler<'_, '_> {
+    /// What is wrong with it.
+    type Value = Option<String>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut pairs: A) -> std::result::Result<Self::Value, A::Error> {
+        const REASON_CHARS_MAX: usize = 400;
+        let (Self(records), mut problem) = (self, None);
+        while let Some((Text(name), value)) = pairs.next_entry::<Text, &RawValue>()? {
+            let text = || serde_json::from_str::<Text>(value.get()).map(|it| it.0).map_err(serde::de::Error::custom);
+            if name == REFUSED {
+                problem = Some(text()?.chars().take(REASON_CHARS_MAX).map(crate::visible).collect());
+            }
+            let Some(column) = problem.is_none().then(|| records.column(&name)).flatten() else { continue };
+            match value.get().as_bytes() {
+                b"null" => {}
+                [b'"', ..] => records.set_text(column, &text()?),
+                [b'{' | b'[', ..] => problem = Some(format!("{} holds a list or an object", excerpt(name.as_bytes()))),
+                _ => records.set_number(column, value.get()),
+            }
+        }
+        Ok(problem)
+    }
 }

@@ -1,0 +1,99 @@
+//! No line is skipped, and no value changed, on a guess.
+
+mod common;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, StringArray};
+use common::{assert_refused, parquet, read};
+
+const TABLE: &str = "(meter VARCHAR, ts TIMESTAMP, kw DOUBLE, kvar DOUBLE)";
+const PART: &str = "meter,ts,kw,kvar\nM1,2027-01-05 10:00,1,9\nM2,2027-01-05 10:00,1,9\n";
+
+#[test]
+fn a_part_with_other_columns_is_neither_titles_nor_a_footer() {
+    let narrow = PART.replace(",kvar", "").replace(",9", "");
+    let headless = narrow.split_once('\n').unwrap().1.to_owned();
+    let footed = format!("{TABLE} WITH (footer = 'Exported')");
+    for other in [narrow.replace(',', ";"), narrow.replace("meter,ts,kw", "id,at,power"), headless, narrow] {
+        assert_refused(TABLE, format!("{other}{PART}"), "other columns stands above the header");
+        assert_refused(&footed, format!("{PART}Exported\n{other}Exported\n"), "other columns stands below the footer");
+    }
+    let register = "meter,feeder\nM1,F1\nmeter,feeder,site\nM2,F1,S1\n";
+    assert_refused("(meter VARCHAR, feeder VARCHAR, site VARCHAR)", register, "other columns");
+    let remarks = "Meter,M1\nFrom,2027-01-05\nTo,2027-01-06\nPeak,2027-01-05 10:00,1\nLeast,2027-01-05 11:00,0\n";
+    assert_eq!(read(&footed, format!("{remarks}{PART}Exported\n{remarks}")), read(TABLE, PART));
+}
+
+#[test]
+fn another_header_or_a_row_of_units_is_no_bad_row() {
+    let table = format!("{TABLE} WITH (bad_rows_percent = 50)");
+    for (line, words) in [
+        ("meter,ts,kvar,kw", "header that differs"),
+        ("Zähler,Zeit,Blind,Wirk", "words in place of"),
+        (",,MW,Mvar", "gives units"),
+        ("-,UTC,m3,MW", "gives units"),
+    ] {
+        assert_refused(&table, format!("{PART}{line}\nM3,2027-01-05 10:00,9,1\n"), words);
+    }
+    for line in ["M3,never,ERR,ERR", "north,,n/a,n/a", "north,2027-01-05 10:00,offline,offline"] {
+        assert_eq!(read(&table, format!("{PART}{line}\n")), read(TABLE, PART), "{line}");
+    }
+}
+
+#[test]
+fn a_row_without_its_key_is_bad_also_where_fillers_are_dropped() {
+    let table = "(meter VARCHAR NOT NULL, ts TIMESTAMP, kw DOUBLE, kvar DOUBLE) \
+                 WITH (bad_rows_percent = 50, time_zone = 'Europe/London', skipped_hour = 'drop')";
+    assert_eq!(read(table, format!("{PART},2027-01-05 10:00,1,9\n")), read(TABLE, PART));
+}
+
+#[test]
+fn a_whole_number_stays_a_reading_beside_a_fraction() {
+    for (key, option) in [(", PRIMARY KEY (meter, ts)", ""), ("", ", optional = 'pf'")] {
+        let options = format!("time_zone = 'Europe/Paris', skipped_hour = 'filler'{option}");
+        let table = format!("(meter VARCHAR, ts TIMESTAMP, wh INTEGER, pf DOUBLE{key}) WITH ({options})");
+        assert_refused(&table, "meter,ts,wh,pf\nM1,2026-03-29 02:15,500,\n", "this row has a reading");
+    }
+}
+
+#[test]
+fn a_doubtful_value_is_refused_in_every_spelling() {
+    let text = parquet([("v", Arc::new(StringArray::from(vec!["12.000"])) as ArrayRef)]);
+    assert_refused("(v INTEGER)", text, "may be thousands");
+    assert_refused("(v BIGINT)", "v\n1.90001e+12\n1.90002e+12\n", "lost its last digits");
+    assert_refused("(v TIMESTAMP) WITH (timestamp_format = '%s')", "v\n1.79914e+09\n", "lost its last digits");
+    assert_refused("(v TIMESTAMP) WITH (timestamp_format = '%d/%m/%Y %H:%M:%s')", "v\n05/01/2027 10:11:30\n", "line 2");
+    assert_refused("(v TIME) WITH (time_format = '%H:%M%z')", "v\n10:00+0200\n", "line 2");
+    // As R writes them: the first shows that no digit was dropped.
+    assert_eq!(read("(v BIGINT)", "v\n1900010000001\n1.9e+12\n").unwrap(), "1900010000001\n1900000000000\n");
+}
+
+#[test]
+fn an_interval_is_no_offset_wherever_it_stands() {
+    for times in [["10:00", "10:00-10:15"], ["09:45-10:00", "09:00-10:00"]] {
+        let file = format!("ts\n2027-01-05 {}\n2027-01-05 {}\n", times[0], times[1]);
+        assert_refused("(ts TIMESTAMP)", file, "may name an interval");
+    }
+}
+
+#[test]
+fn an_inferred_type_gives_every_cell_back() {
+    for (name, text, column, note) in [
+        ("a.csv", "point\n1008901023817458010100\n", "point VARCHAR", "lose some of its digits"),
+        ("a.csv", "kwh\n987\n\"1,234\"\n", "kwh VARCHAR", "may group thousands"),
+        ("a.csv", "kwh;pf\n1,234;0,5\n", "kwh DECIMAL", "decimal_mark = ','"),
+        ("a.csv", "region,kwh\nEU,NA\nNA,50\n", "kwh VARCHAR", "would also empty"),
+        ("a.csv", "region,kwh\nEU,NA\nUS,50\n", "kwh BIGINT", "null = 'NA'"),
+        ("meter_id=M1/a.csv", "kwh\n1\n", "meter_id VARCHAR", "1,M1"),
+        ("a.csv", "ts\n05.01.2027 10:00\n", "ts VARCHAR", "Choose one"),
+        ("a.csv", "ts\n15.01.2027 10:00\n", "ts TIMESTAMP", "2027-01-15"),
+        ("a.csv", "ts\n2027010510\n", "ts VARCHAR", "Choose one"),
+        ("a.csv", "ts\n1800000000\n", "ts TIMESTAMP", "2027-01-15"),
+    ] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        let draft = xorcast_table::infer("t", &[(file.path().into(), name.into())]).unwrap();
+        assert!(draft.contains(column) && draft.contains(note), "{draft}");
+    }
+}

@@ -1,0 +1,190 @@
+//! The same rows, good and bad, give the same table by every route and in any batches.
+
+#[allow(dead_code)]
+mod common;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, StringArray};
+use bytes::Bytes;
+use itertools::Itertools;
+use proptest::prelude::*;
+use proptest::sample::select;
+use proptest::test_runner::RngSeed;
+use serde_json::Value;
+use xorcast_model::writes::{Cells, Write, WriteFormat};
+use xorcast_model::{Scratch, Window};
+use xorcast_table::{MessageRow, Table, measurements, message_rows};
+
+const NAMES: [&str; 4] = ["meter", "ts", "kw", "note"];
+const COLUMNS: &str = "(meter VARCHAR, ts TIMESTAMP, kw DECIMAL(9, 3), note VARCHAR, PRIMARY KEY (meter, ts))";
+const OPTIONS: [&str; 3] = [
+    "",
+    ", interval_end_seconds = 900, null = '-1'",
+    ", time_zone = 'Europe/Paris', skipped_hour = 'drop', decimal_mark = ','",
+];
+
+type Row = [String; 4];
+
+fn row() -> impl Strategy<Value = Row> {
+    let text = || "(x[ab ,=\"'\\\\#é{}\\[]{0,5}y)?";
+    let kw = select(&["1", "-1", "2.5", "2,5", "1e2", "0.0001", "NaN", "n/a", "99999999", ""][..]);
+    (text(), 1_800_000_000..1_800_009_000_i64, kw, text())
+        .prop_map(|(meter, time, kw, note)| [meter, time.to_string(), kw.into(), note])
+}
+
+fn csv(rows: &[Row]) -> String {
+    let line = |row: &Row| row.iter().map(|cell| format!("\"{}\"", cell.replace('"', "\"\""))).join(",") + "\n";
+    NAMES.join(",") + "\n" + &String::from_iter(rows.iter().map(line))
+}
+
+fn objects(rows: &[Row]) -> Vec<String> {
+    let object = |row: &Row| Value::from_iter(NAMES.into_iter().zip(row.clone())).to_string();
+    // As Python writes it.
+    rows.iter().map(|row| object(row).replace("\"NaN\"", "NaN")).collect()
+}
+
+fn lines(rows: &[Row]) -> String {
+    let line = |[meter, time, kw, note]: &Row| {
+        let meter = meter.replace(',', "\\,").replace('=', "\\=").replace(' ', "\\ ");
+        format!("t,meter={meter} kw=\"{kw}\",note=\"{}\" {time}\n", note.replace('\\', "\\\\").replace('"', "\\\""))
+    };
+    rows.iter().map(line).collect()
+}
+
+fn line_format() -> WriteFormat {
+    WriteFormat::Lines { measurement: "t".into(), tick_ns: 1_000_000_000 }
+}
+
+/// What has come by one route.
+struct Taken {
+    table: Table,
+    rows: Vec<Bytes>,
+    good_rows: usize,
+    bad_rows: u64,
+}
+
+impl Taken {
+    fn new(columns: &str) -> Self {
+        let table = Table::parse(&format!("CREATE TABLE t {columns}")).unwrap();
+        Self { table, rows: Vec::new(), good_rows: 0, bad_rows: 0 }
+    }
+
+    fn write(&mut self, format: WriteFormat, body: impl Into<Bytes>) {
+        let write = Write { format, body: body.into(), plausible: Window::ALL, folder: std::env::temp_dir() };
+        let written = self.table.read_write(&write).unwrap();
+        self.good_rows += written.sightings.len();
+        self.bad_rows += written.bad.rows + written.strays.rows;
+        self.rows.push(written.rows);
+    }
+
+    /// They share their files, as a collector's do. Gives the number of their rows.
+    fn publish(&mut self, messages: &[String]) -> usize {
+        let (mut json, mut lines) = (Vec::new(), Vec::new());
+        let mut keep = |row| match row {
+            MessageRow::Json(text) | MessageRow::Refused(text) => json.push(text),
+            MessageRow::LineProtocol(text) => lines.push(text),
+        };
+        messages.iter().for_each(|message| message_rows("t", &message.clone().into(), &mut keep).unwrap());
+        self.write(WriteFormat::Json, json.join("\n"));
+        self.write(line_format(), lines.join("\n"));
+        json.len() + lines.iter().filter(|it| measurements(it.as_bytes()).unwrap().contains_key("t")).count()
+    }
+
+    fn copy(&mut self, rows: &[Row]) {
+        let pieces = rows.iter().map(|row| Scratch::unlimited().keep(row.join("\0") + "\0").unwrap()).collect();
+        let cells = Cells { columns: NAMES.map(String::from).into(), pieces, has_sql_numbers: false };
+        let mut keep = |piece| {
+            self.rows.push(piece);
+            Ok(())
+        };
+        self.bad_rows += self.table.read_cells(&cells, &mut keep).unwrap().rows;
+    }
+
+    fn file(&self) -> Vec<u8> {
+        let mut file = Vec::new();
+        let mut keep = |piece: Bytes| {
+            file.extend(piece);
+            Ok(())
+        };
+        self.table.join_writes(&self.rows, &mut keep).unwrap();
+        file
+    }
+}
+
+const ROUTES: [fn(&mut Taken, &[Row]); 10] = [
+    |to, rows| to.write(WriteFormat::File, csv(rows)),
+    |to, rows| {
+        let column = |at: usize| Arc::new(StringArray::from_iter_values(rows.iter().map(|row| &row[at]))) as ArrayRef;
+        to.write(WriteFormat::File, common::parquet((0..NAMES.len()).map(|at| (NAMES[at], column(at)))));
+    },
+    |to, rows| to.write(WriteFormat::Json, objects(rows).join("\n")),
+    |to, rows| to.write(WriteFormat::Json, format!("[{}]", objects(rows).join(", "))),
+    |to, rows| to.write(line_format(), lines(rows)),
+    |to, rows| _ = to.publish(&[csv(rows)]),
+    |to, rows| _ = to.publish(&objects(rows)),
+    |to, rows| _ = to.publish(&[format!("[\n  {}\n]", objects(rows).join(",\n  "))]),
+    |to, rows| _ = to.publish(&[format!("# 4\"\nother uptime=1 1\n{}", lines(rows))]),
+    Taken::copy,
+];
+
+#[test]
+fn a_message_of_csv_has_the_checks_of_a_file() {
+    for (message, good, bad) in [
+        ("meter,ts,kw,size\na,2027-01-15,1,\"3\"\"\nb,2027-01-15,1,none\n", "", 2),
+        ("meter,ts,kw,kw\na,2027-01-15,1,2\n", "", 1),
+        ("ts, meter, kw\n2027-01-15, a, 1\n", "a,2027-01-15T00:00:00Z,1.000,\n", 0),
+    ] {
+        let mut taken = Taken::new(COLUMNS);
+        taken.publish(&[message.into()]);
+        assert_eq!((&*common::read(COLUMNS, taken.file()).unwrap(), taken.bad_rows), (good, bad), "{message}");
+    }
+}
+
+/// Pieces of every format, in any order.
+fn garbage() -> impl Strategy<Value = String> {
+    let pieces =
+        "t|t,meter=a| |,|=|kw=1|note=\"|\"|\\|\n|\n|\r|#| 1800000000|{|}|[|]|\"kw\":|1|NaN|é|\0|\u{feff}|meter,ts,kw\n";
+    prop::collection::vec(select(pieces.split('|').collect_vec()), 0..30).prop_map(|pieces| pieces.concat())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn every_route_gives_the_rows_of_a_file(
+        batches in prop::collection::vec(prop::collection::vec(row(), 1..25), 1..4),
+        options in select(&OPTIONS[..]),
+    ) {
+        // An undeclared decimal mark is shown by a file's other rows.
+        let mark = if options.contains("decimal_mark") { "" } else { ", decimal_mark = '.'" };
+        let table = format!("{COLUMNS} WITH (timestamp_format = '%s', bad_rows_percent = 100{options}{mark})");
+        let expected = common::read(&table, csv(&batches.concat())).unwrap();
+        let bad_rows = (batches.concat().len() - expected.lines().count()) as u64;
+        for (number, route) in ROUTES.iter().enumerate() {
+            let mut taken = Taken::new(&table);
+            batches.iter().for_each(|rows| route(&mut taken, rows));
+            let stored = common::read(&table, taken.file()).unwrap();
+            prop_assert_eq!((&stored, taken.bad_rows), (&expected, bad_rows), "route {}", number);
+        }
+    }
+
+    #[test]
+    fn no_message_costs_its_neighbours_a_row(messages in prop::collection::vec(garbage(), 1..8)) {
+        let table = format!("{COLUMNS} WITH (timestamp_format = '%s')");
+        let (mut taken, good) = (Taken::new(&table), [["good", "1800000000", "1", "x"].map(String::from)]);
+        let around = |message: &String| [lines(&good), message.clone(), lines(&good), objects(&good).concat()];
+        let sent = taken.publish(&messages.iter().flat_map(around).collect_vec());
+        prop_assert_eq!(taken.good_rows + taken.bad_rows as usize, sent);
+        prop_assert_eq!(common::read(&table, taken.file()).unwrap().matches("good,").count(), 3 * messages.len());
+    }
+
+    #[test]
+    fn no_garbage_costs_the_line_below_it(garbage in garbage()) {
+        let table = format!("{COLUMNS} WITH (timestamp_format = '%s')");
+        let (mut taken, good) = (Taken::new(&table), [["good", "1800000000", "1", "x"].map(String::from)]);
+        taken.write(line_format(), format!("{garbage}\n{}{garbage}", lines(&good)));
+        taken.write(WriteFormat::Json, format!("{garbage}\n{}\n{garbage}", objects(&good)[0]));
+        prop_assert_eq!(common::read(&table, taken.file()).unwrap().matches("good,").count(), 2);
+    }
+}

@@ -1,0 +1,296 @@
+"""Every row is stored or counted, by MQTT, COPY and export. Usage: ways_in_check.py PATH_TO_XORCAST"""
+
+import json
+import os
+import shutil
+import socket
+import subprocess
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pandas as pd
+import psycopg
+import senders_check
+from senders_check import (
+    HTTP,
+    PROGRAM,
+    ROOT,
+    START,
+    connect,
+    create,
+    csv,
+    eventually,
+    iso,
+    node,
+    psql,
+    token,
+    totals,
+    xorcast,
+)
+
+setUpModule = senders_check.setUpModule
+
+
+class Broker:
+    """Stands in for a broker, so that a test says just what a collector is sent."""
+
+    def __init__(self, test: unittest.TestCase, table: str) -> None:
+        self.test, self.table = test, table
+        self.folder = Path(node(5)["spool_dir"], ".streams", table, "box")
+        self.server = test.enterContext(socket.create_server(("127.0.0.1", 0)))
+        self.server.settimeout(120)
+        self.collector: subprocess.Popen[bytes] | None = None
+
+    def start_collector(self, topic: str = "m/#", user: str = "") -> None:
+        if self.collector:
+            self.collector.kill()
+            self.collector.wait()
+        url = f"mqtt://{user}127.0.0.1:{self.server.getsockname()[1]}"
+        words = f"collect --mqtt {url} --topic {topic} --table {self.table} --precision s --spool"
+        self.collector = subprocess.Popen(
+            [PROGRAM, *words.split(), node(5)["spool_dir"]],
+            env=os.environ | {"XORCAST_MQTT_PASSWORD": "secret"},
+            stderr=subprocess.DEVNULL,
+            umask=0o077,
+        )
+        self.test.addCleanup(self.collector.wait)
+        self.test.addCleanup(self.collector.kill)
+
+    def receive(self, kind: int) -> bytes:
+        """The body of the next packet of this kind. Subscriptions are granted meanwhile."""
+        while True:
+            head, length = self.reader.read(2)
+            body = self.reader.read(length)
+            if head >> 4 == 8:
+                self.peer.sendall(b"\x90\x03" + body[:2] + b"\x01")
+            if head >> 4 == kind:
+                return body
+
+    def accept(self, has_session: bool) -> bytes:
+        self.peer = self.test.enterContext(self.server.accept()[0])
+        self.peer.settimeout(60)
+        self.reader = self.test.enterContext(self.peer.makefile("rb"))
+        greeting = self.receive(1)
+        self.peer.sendall(bytes([0x20, 2, has_session, 0]))
+        if not has_session:
+            self.receive(8)
+        return greeting
+
+    def send(
+        self, text: str, topic: str = "m/1", is_retained: bool = False, number: int = 1
+    ) -> None:
+        body = (
+            bytes([0, len(topic)]) + topic.encode() + bytes([0, number]) + text.encode()
+        )
+        groups = [len(body) >> shift for shift in range(0, len(body).bit_length(), 7)]
+        length = bytes(it & 127 | 128 * (it > 127) for it in groups)
+        self.peer.sendall(bytes([0x32 + is_retained]) + length + body)
+
+    def publish(self, text: str, topic: str = "m/1", is_retained: bool = False) -> None:
+        self.send(text, topic, is_retained)
+        self.test.assertEqual(self.receive(4), b"\0\1")
+
+    def hang_up(self) -> None:
+        self.peer.shutdown(socket.SHUT_RDWR)
+
+
+def reading(meter: str, kw: float = 1, time: str = iso(START)) -> str:
+    return json.dumps({"meter": meter, "ts": time, "kw": kw})
+
+
+def set_aside_rows(table: str) -> int:
+    (ROOT / "all.sql").write_text(f"SELECT count(*) FROM {table}")
+    xorcast(
+        f"submit --job-id all-{table} --window {iso(START)} --sql all.sql --output all-{table}.csv"
+    )
+    headers = {"Authorization": f"Bearer {token('admin')}"}
+    job = HTTP.get(
+        f"{node(0)['api']}/v1/job?id=all-{table}", headers=headers, timeout=60
+    )
+    return int(job.json()["set_aside_rows"])
+
+
+class Collector(unittest.TestCase):
+    def test_a_bad_row_costs_only_itself_and_is_counted(self) -> None:
+        create("mixed", "lateness_seconds = 0, time_zone = 'Europe/Paris'")
+        broker = Broker(self, "mixed")
+        broker.start_collector()
+        broker.accept(has_session=False)
+        broker.publish(reading("x", time="2026-03-29 02:30") + "\n" + reading("c"))
+        broker.publish(f"[{reading('x', float('nan'))}, {reading('d')}]")
+        broker.publish(f'gateway up=1 {START}\nmixed,meter=e,size=3" kw=1 {START}')
+        eventually(lambda: not list(broker.folder.glob("0*")))
+        broker.publish("23.5")
+        eventually(lambda: not list(broker.folder.glob("0*")))
+        broker.publish(csv(range(30)))
+        eventually(lambda: not list(broker.folder.glob("0*")))
+        broker.publish(csv(range(30, 61)))
+        eventually(lambda: totals("mixed") not in (None, "0,"))
+        self.assertEqual((totals("mixed"), set_aside_rows("mixed")), ("123,123.000", 3))
+
+    def test_a_session_that_the_broker_forgot_leaves_its_window_to_an_operator(
+        self,
+    ) -> None:
+        create("forgotten")
+        broker = Broker(self, "forgotten")
+        broker.start_collector()
+        for seconds in [range(30), range(33, 61)]:
+            broker.accept(has_session=False)
+            broker.publish(csv(seconds))
+            broker.hang_up()
+        eventually(lambda: totals("forgotten", "--provisional") == "114,114.000")
+        self.assertIsNone(totals("forgotten"))
+        self.assertIn("may have lost rows", xorcast("table feeds --table forgotten"))
+
+    def test_a_message_over_the_limit_stops_no_other(self) -> None:
+        create("large")
+        broker = Broker(self, "large")
+        broker.start_collector()
+        broker.accept(has_session=False)
+        broker.publish(reading("c") + " " * (2 << 20))
+        broker.publish(reading("d") + " " * (9 << 20))
+        broker.publish("x" * 100_000 + "\n1" * 45_000)
+        broker.publish(csv(range(61)))
+        eventually(lambda: totals("large", "--provisional") == "121,121.000")
+        self.assertIsNone(totals("large"))
+        self.assertEqual(len(list(broker.folder.glob("refused/*.why"))), 2)
+
+    def test_a_restart_takes_neither_retained_messages_nor_former_topics(self) -> None:
+        create("narrowed")
+        broker = Broker(self, "narrowed")
+        broker.start_collector()
+        broker.accept(has_session=False)
+        broker.publish(reading("c"), is_retained=True)
+        broker.start_collector("m/1")
+        broker.accept(has_session=True)
+        broker.publish(reading("retained", 1000), is_retained=True)
+        broker.publish(reading("bench", 5000), "m/bench")
+        broker.publish(csv(range(61)))
+        eventually(lambda: totals("narrowed") not in (None, "0,"))
+        self.assertEqual(totals("narrowed"), "121,121.000")
+
+    def test_no_acknowledgement_outlives_its_connection(self) -> None:
+        create("reconnected")
+        broker = Broker(self, "reconnected")
+        broker.start_collector()
+        broker.accept(has_session=False)
+        broker.publish("")
+        broker.peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        broker.send("", number=7)
+        broker.hang_up()
+        broker.accept(has_session=True)
+        broker.publish("")
+
+    def test_a_users_name_may_have_an_at_sign(self) -> None:
+        broker = Broker(self, "named")
+        broker.start_collector(user="meters%40utility@")
+        self.assertIn(b"meters@utility", broker.accept(has_session=False))
+
+    def test_the_boxs_group_may_take_the_files_whatever_the_umask(self) -> None:
+        broker = Broker(self, "grouped")
+        self.addCleanup(shutil.rmtree, broker.folder.parent)
+        broker.start_collector()
+        broker.accept(has_session=False)
+        broker.publish(reading("a"))
+        modes = [
+            it.stat().st_mode & 0o070
+            for it in [broker.folder, *broker.folder.glob("0*")]
+        ]
+        self.assertEqual(modes, [0o070, 0o060])
+
+
+def copy_in(statement: str, text: str) -> None:
+    with connect() as db, db.cursor().copy(statement.encode()) as copy:
+        copy.write(text)
+
+
+class Statements(unittest.TestCase):
+    def test_a_long_copy_is_read_as_one_file(self) -> None:
+        create(
+            "autumn",
+            "time_zone = 'Europe/Paris', repeated_hour = 'earlier', single_pass = true",
+        )
+        night = "".join(
+            f"m{it},2020-10-25 02:{minute},1\n"
+            for minute in (15, 45, 15, 45)
+            for it in range(15_000)
+        )
+        with self.assertRaisesRegex(psycopg.Error, "has it twice"):
+            copy_in("COPY autumn FROM STDIN CSV", night)
+        create("passes", "time_zone = 'Europe/Paris', repeated_hour = 'in_order'")
+        copy_in("COPY passes FROM STDIN CSV", night)
+        self.assertEqual(
+            xorcast("sql", "SELECT count(*) AS n FROM passes WHERE ts > '2020-01-01'"),
+            "n\n60000\n",
+        )
+
+    def test_a_copy_cuts_no_time(self) -> None:
+        create("fine")
+        with self.assertRaisesRegex(psycopg.DataError, "sub_microsecond"):
+            copy_in("COPY fine FROM STDIN CSV", "a,2020-01-01 00:00:00.0000005,1\n")
+
+    def test_rows_that_a_copy_leaves_out_are_counted(self) -> None:
+        create("lenient", "bad_rows_percent = 10")
+        copy_in(
+            "COPY lenient FROM STDIN CSV HEADER",
+            csv(range(10)) + f"c,{iso(START)},ERR\n",
+        )
+        self.assertEqual(
+            (totals("lenient"), set_aside_rows("lenient")), ("20,20.000", 1)
+        )
+
+    def test_a_header_that_must_match_is_checked(self) -> None:
+        create("matched")
+        statement = "COPY matched FROM STDIN (FORMAT csv, HEADER MATCH)"
+        with self.assertRaisesRegex(psycopg.DataError, "header must be"):
+            copy_in(statement, f"a,{iso(START)},1\n")
+        copy_in(statement, csv(range(1)))
+        self.assertEqual(totals("matched"), "2,2.000")
+
+    def test_the_text_for_null_is_short(self) -> None:
+        done = psql(
+            f"COPY (SELECT NULL) TO STDOUT (NULL '{'x' * 9_000}')", role="admin"
+        )
+        self.assertIn("text for NULL", done.stderr)
+
+
+class Exports(unittest.TestCase):
+    def test_an_export_loads_back_as_it_was(self) -> None:
+        (ROOT / "ends.csv").write_text(csv(range(60, 61)))
+        for table, source in [("ends", "ends.csv"), ("ends_again", "ends")]:
+            create(table, "interval_end_seconds = 60")
+            xorcast(f"load --table {table} {source}")
+            self.assertEqual(totals(table, "--provisional"), "2,2.000")
+            xorcast(
+                f"export --table {table} --from {iso(START)} --to {iso(START + 60)} --output {table}"
+            )
+
+    def test_a_second_export_has_no_withdrawn_rows(self) -> None:
+        create("lake")
+        (ROOT / "right.csv").write_text(csv(range(-60, 61, 120)))
+        (ROOT / "wrong.csv").write_text(csv(range(1)))
+        xorcast("load --table lake right.csv wrong.csv")
+        export = f"export --table lake --from {iso(START - 60)} --to {iso(START + 120)} --output lake"
+        xorcast(export)
+        xorcast(
+            f"table withdraw --table lake --source @load --window {iso(START)} --file wrong.csv"
+        )
+        xorcast(export)
+        self.assertEqual(len(pd.read_parquet(ROOT / "lake")), 4)
+
+
+class Limits(unittest.TestCase):
+    def test_a_plain_body_over_the_limit_is_refused_for_good(self) -> None:
+        host, port = node(0)["api"].removeprefix("http://").split(":")
+        head = f"POST /api/v2/write HTTP/1.1\r\nHost: x\r\nAuthorization: Token {token()}\r\nContent-Length: {17 << 20}\r\n\r\n"
+        with (
+            socket.create_connection((host, port), 60) as peer,
+            ThreadPoolExecutor() as pool,
+        ):
+            pool.submit(peer.sendall, head.encode() + b"\n" * (17 << 20))
+            self.assertEqual(peer.recv(4096).split()[1], b"413")
+
+
+if __name__ == "__main__":
+    unittest.main()
