@@ -69,7 +69,7 @@ pub(crate) async fn run_schedules(node: Node) {
             crate::give_up::keep_giving_up(&node, &lead)
         );
     };
-    tokio::join!(biased; node.catalog.while_leading(duties), scheduler.run_on_islands());
+    tokio::join!(biased; node.catalog.while_leading(duties), scheduler.run_on_every_box());
 }
 
 #[async_trait]

@@ -91,8 +91,14 @@ impl Scheduler {
         tokio::join!(biased; self.lookout.run(lead), submitter::run(self, lead.clone()), rounds::run(self, Basis::Log(lead)));
     }
 
-    /// Runs rounds and makes live results whenever this box is the first of an island. Never returns.
-    pub async fn run_on_islands(&self) {
+    /// What a box does whether it leads or not. Never returns.
+    pub async fn run_on_every_box(&self) {
+        let has_schedules = || !self.live.briefing().schedules.is_empty();
+        tokio::join!(biased; self.run_on_islands(), self.lookout.measure_distances(has_schedules));
+    }
+
+    /// Runs rounds and makes live results whenever this box is the first of an island.
+    async fn run_on_islands(&self) {
         loop {
             self.live.until_coordinates_island(true).await;
             let island = Island::new(self.live.clone());

@@ -12,7 +12,8 @@ use xorcast_model::{NodeId, Object, ObjectId, SegmentId};
 use xorcast_net::{Lateness, Link};
 use xorcast_vault::{Vault, margin};
 
-use super::routes::Routes;
+use super::distances::Distances;
+use super::routes::{Routes, Verdict};
 use super::unrest::Unrest;
 use super::{Findings, Reach, sounding};
 
@@ -25,6 +26,8 @@ const CALM: Duration = Duration::from_secs(60);
 /// By then a new leader has seen whether it has inherited late work.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// From one segment to the next, once each has been tried.
+const DISTANCE_INTERVAL: Duration = Duration::from_secs(10);
 const PING_DELAY_MAX: Duration = Duration::from_millis(150);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// Each takes half a kilobyte. One that is forgotten costs a job that fails, and finds it again.
@@ -37,6 +40,7 @@ const WITNESS_AGE_MAX: Duration = Duration::from_secs(3_600);
 pub struct Lookout {
     link: Link,
     vault: Vault,
+    distances: Distances,
     findings: watch::Sender<Findings>,
     /// When work was last seen to be late, and how old a sounding may be for it.
     doubt: Mutex<Option<(Instant, Duration)>>,
@@ -57,9 +61,26 @@ struct Witness {
 impl Lookout {
     /// From now on this box answers soundings.
     pub fn new(link: Link, vault: Vault) -> Self {
-        sounding::serve(&link);
-        let (findings, doubt, witnesses, behind, unrest) = Default::default();
-        Self { link, vault, findings, doubt, witnesses, behind, unrest }
+        let (distances, findings, doubt, witnesses, behind, unrest) = Default::default();
+        sounding::serve(&link, &distances);
+        Self { link, vault, distances, findings, doubt, witnesses, behind, unrest }
+    }
+
+    /// Every box does this, since it is too late for it once the box is asked to sound or to lead. Never returns.
+    pub(crate) async fn measure_distances(&self, is_needed: impl Fn() -> bool) {
+        let mut tried = BTreeSet::new();
+        for turn in usize::from(self.link.id().0).. {
+            let grid = self.link.grid();
+            let far =
+                Vec::from_iter(grid.segments().into_iter().filter(|&it| Some(it) != grid.segment_of(self.link.id())));
+            let interval = if far.iter().all(|it| tried.contains(it)) { DISTANCE_INTERVAL } else { PING_INTERVAL };
+            sleep(interval.mul_f64(self.link.slowness())).await;
+            let Some(&segment) = far.get(turn % far.len().max(1)).filter(|_| is_needed()) else { continue };
+            tried.insert(segment);
+            if let Some(round_trip) = sounding::round_trip(&self.link, segment).await {
+                self.distances.note(segment, round_trip);
+            }
+        }
     }
 
     pub fn reach(&self, least_faults_max: usize) -> Reach {
@@ -79,7 +100,11 @@ impl Lookout {
     /// To other segments, if any is up. It waits for less than a second, and gives that if there was no answer.
     pub async fn far_round_trip(&self) -> Option<Duration> {
         let began = Instant::now();
-        Some(sounding::far_round_trip(&self.link, self.link.id().0.into()).await?.min(began.elapsed()))
+        Some(
+            sounding::far_round_trip(&self.link, &Distances::default(), self.link.id().0.into())
+                .await?
+                .min(began.elapsed()),
+        )
     }
 
     fn are_all_slow(&self) -> bool {
@@ -196,32 +221,30 @@ impl Lookout {
 
     /// To hand over takes time, so it must not wait until a window is late.
     async fn watch_own_uplink(&self, lead: &Leadership) {
-        let mut quickest = Duration::MAX;
         for turn in 0.. {
             sleep(PING_INTERVAL).await;
             if lead.state(|state| !state.schedules().is_empty())
-                && let Some(took) = sounding::far_round_trip(&self.link, turn).await
+                && let Some(delay) = sounding::far_round_trip(&self.link, &self.distances, turn).await
+                && delay > PING_DELAY_MAX.mul_f64(self.link.slowness())
             {
-                quickest = quickest.min(took);
-                if took.saturating_sub(quickest.saturating_mul(2)) > PING_DELAY_MAX.mul_f64(self.link.slowness()) {
-                    self.doubt(Duration::ZERO);
-                }
+                self.doubt(Duration::ZERO);
             }
         }
     }
 
     async fn watch_routes(&self, lead: &Leadership) {
-        let (mut sounded_at, mut last_poor) = (None::<Instant>, BTreeSet::new());
+        let (mut sounded_at, mut verdict) = (None::<Instant>, Verdict::default());
         let (elected_at, mut has_seen_calm) = (Instant::now(), false);
         loop {
             sleep(LOOK_INTERVAL).await;
             let doubt = self.doubt.lock().filter(|(at, _)| at.elapsed() < CALM && !self.are_all_slow());
             let Some((_, age_max)) = doubt else {
                 has_seen_calm |= elected_at.elapsed() >= SETTLING_TIME;
-                last_poor.clear();
+                verdict = Verdict::default();
                 self.update(|findings| findings.poor.clear());
                 continue;
             };
+            let age_max = if verdict.is_in_doubt() { Duration::ZERO } else { age_max };
             let (grid, interval) = (self.link.grid(), age_max.max(SOUNDING_INTERVAL_MIN).mul_f64(self.link.slowness()));
             let is_due = sounded_at.is_none_or(|at| at.elapsed() >= interval) && grid.segments().len() > 1;
             let Some(own) = grid.segment_of(self.link.id()).filter(|_| is_due) else { continue };
@@ -229,28 +252,27 @@ impl Lookout {
             let routes = self.sound(own).await;
             self.doubt.lock().iter_mut().for_each(|(_, age_max)| *age_max = SOUNDING_INTERVAL_MAX);
             let Some(routes) = routes.filter(|_| !self.are_all_slow()) else { continue };
-            let poor = routes.poor_segments(own);
+            verdict.note(routes, own);
+            let poor = &verdict.poor;
             let is_poor = |node| grid.segment_of(node).is_some_and(|it| poor.contains(&it));
             if poor.contains(&own) {
                 // Where all routes are bad, each leader would blame its own, and none would stay long enough to commit.
-                let would_help = has_seen_calm || routes.work_beyond(own);
+                let would_help = has_seen_calm || verdict.work_beyond(own);
                 let fit = lead.voters().into_iter().filter(|&it| would_help && !is_poor(it));
                 if let Some(successor) = fit.min_by_key(|&it| {
-                    (!self.link.is_up(it), grid.segment_of(it).map(|it| routes.total_time(it, &poor)))
+                    (!self.link.is_up(it), grid.segment_of(it).map(|it| verdict.total_time(it, poor)))
                 }) {
                     tracing::warn!(%successor, "this segment is badly joined to the others, so it hands over the lead");
                     lead.resign(successor).await;
                 }
                 continue;
             }
-            if poor != last_poor {
+            if *poor != self.poor_segments() {
                 tracing::warn!(?poor, "the segments that are badly joined to the others have changed");
             }
             // So that outputs and shards go elsewhere.
             grid.nodes().filter(|&it| is_poor(it)).for_each(|node| self.link.note_late(node, Lateness::Costly));
-            // A sample may pass a lossy route by luck, but hardly twice.
-            self.update(|findings| findings.poor = &poor | &last_poor);
-            last_poor = poor;
+            self.update(|findings| findings.poor = poor.clone());
         }
     }
 
@@ -259,7 +281,7 @@ impl Lookout {
         let grid = self.link.grid();
         let is_down = |&segment: &SegmentId| !grid.nodes_on(segment).any(|it| self.link.is_up(it));
         let mut dark = Vec::from_iter(grid.segments().into_iter().filter(is_down));
-        let mut routes = sounding::sound(&self.link, own).await?;
+        let mut routes = sounding::sound(&self.link, &self.distances, own).await?;
         tracing::debug!(?routes, "sounded");
         dark.retain(|it| is_down(it) && !routes.reaches(*it));
         dark.into_iter().for_each(|it| routes.forget(it));

@@ -1,9 +1,10 @@
 //! Which stored input can be read, and which only slowly.
 //!
 //! Three things count against a keeper: it is down, it has said that it lacks its pack, or its segment is *poor*, which means
-//! badly joined to the others. `lookout` finds those out, `sounding` times the routes for it, and `routes` judges the times.
+//! badly joined to the others. `lookout` finds those out, `sounding` times the routes against their `distances`, and `routes` judges the times.
 //! All of this decides only what a job is asked to read. What its result is called follows from the log.
 
+mod distances;
 mod lookout;
 mod routes;
 mod sounding;
