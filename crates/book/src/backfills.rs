@@ -103,7 +103,12 @@ impl State {
     /// result: fewer rows do so only if every source has vouched for them itself.
     pub(crate) fn cannot_be_backfilled(&self, of: &RankedSchedule, window: Window) -> bool {
         let result = std::cell::LazyCell::new(|| self.result(&of.name, window));
+        let has_lost_results = |table: &String| {
+            let (table, range) = ([table.clone()].into(), of.range(window));
+            !self.gaps_in(&table, &[window].into(), range.as_ref(), true).expired.is_empty()
+        };
         window < self.kept_from(&of.name)
+            || of.schedule.tables.iter().filter(|it| schedule_behind(it).is_some()).any(has_lost_results)
             || of.schedule.tables.iter().filter(|&table| self.input.window_s(table) > 0).any(|table| {
                 let read = self.windows_read(table, &[window].into(), of.range(window).as_ref());
                 let is_vouched_for = |&it: &Window| self.input.has_met_receipts(table, it);

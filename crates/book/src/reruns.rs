@@ -48,6 +48,14 @@ impl State {
             && job.pin.tables.keys().filter_map(|table| self.alterations.get(table)).all(fits)
     }
 
+    /// Whether it has the SQL and the lookup versions that a window's first job would get now.
+    pub fn has_present_query(&self, of: &RankedSchedule, job: &Job) -> bool {
+        let is_present = |(table, &version): (&String, _)| {
+            self.input.lookup_version(table, None).is_some_and(|(present, _)| present == version)
+        };
+        job.sql == of.schedule.sql && job.pin.versions.iter().all(is_present)
+    }
+
     pub fn has_lookup_version(&self, table: &str, version: Position) -> bool {
         self.input.lookup_version(table, Some(version)).is_some()
     }

@@ -127,8 +127,11 @@ impl State {
                 .all(|it| self.input.has_every_receipt(table, it) && self.input.given_up(table, it).is_empty())
         };
         self.restores.unknown_times.iter().any(|it| own.start <= it.end && it.start < own.end)
-            && readings().all(|table| self.rows_in(table, own.clone()).unwrap_or(0) == 0)
-            && !readings().all(is_vouched_for)
+            && readings().any(|table| self.rows_in(table, own.clone()).unwrap_or(0) == 0 && !is_vouched_for(table))
+    }
+
+    pub fn restored_unix_s(&self) -> Option<i64> {
+        self.restores.unknown_times.iter().map(|it| it.end.start_unix_s).max()
     }
 
     pub(crate) fn take_restore_step(&mut self, step: RestoreStep) -> Verdict {

@@ -92,7 +92,12 @@ impl State {
                 gaps.expired.extend((gaps.expired.len() < GAP_WINDOWS_MAX).then_some(window));
             } else if result.is_provisional || !is_settled {
                 let job = self.jobs.at(result.position);
-                lacking.provisional.extend((!comparison.is_final(&job)).then_some(window));
+                let is_in_lookback = matches!(asker, Asker::Schedule) && Some(&window) < extent.windows.first();
+                let is_whole = match is_in_lookback && self.rules().has_v2() {
+                    true => self.lacks_only_time_before_schedules(&job) && !comparison.of(&job).is_void,
+                    false => comparison.is_final(&job),
+                };
+                lacking.provisional.extend((!is_whole).then_some(window));
                 gaps.missing_boxes.extend(&job.pin.gaps.missing_boxes);
             }
         }
@@ -111,6 +116,26 @@ impl State {
         gaps.results.extend((lacking != ResultGaps::default()).then(|| (table.to_owned(), lacking)));
     }
 
+    /// A roll-up has no more than this for the window in which a schedule below it began.
+    fn lacks_only_time_before_schedules(&self, job: &Job) -> bool {
+        let is_too_early = |(table, lacking): (&String, &ResultGaps)| {
+            let Some(of) = schedule_behind(table).and_then(|name| self.schedules.get(name)) else { return false };
+            let began_within = |&window: &Window| {
+                let result = self.result(&of.name, window).filter(|it| it.pin.position < job.pin.position);
+                result.is_some_and(|it| it.is_provisional() && self.lacks_only_time_before_schedules(&it))
+            };
+            lacking.unreadable.is_empty()
+                && lacking.missing.last() < Some(&self.first_window(of))
+                && lacking.provisional.iter().all(began_within)
+        };
+        let gaps = &job.pin.gaps;
+        Gaps { results: Default::default(), ..gaps.clone() }.is_empty() && gaps.results.iter().all(is_too_early)
+    }
+
+    fn first_window(&self, of: &RankedSchedule) -> Window {
+        self.windows_run(&of.name).next_back().map_or(of.schedule.from, |it| it.min(of.schedule.from))
+    }
+
     /// A lookback lacks nothing before the schedule's first window, and nor does a query that has no start. A query that
     /// has one lacks the earlier windows from the first with readings on.
     fn first_window_owed(
@@ -120,8 +145,7 @@ impl State {
         range: &Range<Window>,
         asker: Asker,
     ) -> Window {
-        let first_run = self.windows_run(&of.name).next_back();
-        let first = first_run.map_or(of.schedule.from, |it| it.min(of.schedule.from)).max(range.start);
+        let first = self.first_window(of).max(range.start);
         match asker {
             Asker::Schedule => windows.first().map_or(first, |&own| own.min(first)),
             Asker::Job => range.start,

@@ -6,10 +6,10 @@ use std::mem::discriminant;
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use xorcast_input::{Feed, Source};
-use xorcast_model::Window;
+use xorcast_model::{JobError, Window};
 
 use crate::ranges::ALL_TIME;
-use crate::{Gaps, Job, JobState, RankedSchedule, SCHEDULER, State, window_after};
+use crate::{Gaps, Job, JobState, RankedSchedule, SCHEDULER, SincePin, State, window_after};
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Trouble {
@@ -24,7 +24,7 @@ pub struct Trouble {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum TroubleKind {
-    /// Its last job, which had the SQL of its result.
+    /// Its last job, which had the SQL of its result, if it has one.
     #[n(0)]
     Failed(#[n(0)] String),
     /// Its last job, which would have made it final.
@@ -75,7 +75,22 @@ impl State {
             let kinds = conflicts.into_iter().chain(self.obstacle(of, window, &result, &feeds));
             kinds.map(move |kind| Trouble { schedule: of.name.clone(), window, kind })
         });
-        all.unique_by(|it| discriminant(&it.kind)).collect()
+        let unsettled = series.unsettled_in(self.kept_from(&of.name)..ALL_TIME.end);
+        let without_result = unsettled.filter(|(_, slot)| slot.result.is_none()).filter_map(|(window, _)| {
+            Some(Trouble { schedule: of.name.clone(), window, kind: self.obstacle_to_first_result(of, window)? })
+        });
+        all.merge_by(without_result, |a, b| a.window < b.window).unique_by(|it| discriminant(&it.kind)).collect()
+    }
+
+    /// The scheduler tries again by itself after any other ending.
+    fn obstacle_to_first_result(&self, of: &RankedSchedule, window: Window) -> Option<TroubleKind> {
+        let last = self.revisions(&of.name, window).next()?;
+        let kind = match &last.state {
+            JobState::Failed(it) if matches!(it.error, JobError::Query(_)) => TroubleKind::Failed,
+            JobState::Cancelled(it) if it.by.who != SCHEDULER => TroubleKind::Cancelled,
+            _ => return None,
+        };
+        (self.has_present_query(of, &last) && !self.cannot_be_backfilled(of, window)).then(|| kind(last.id.clone()))
     }
 
     /// A result that is only short or doubtful is history once its readings have expired. A void one is not.
@@ -96,8 +111,9 @@ impl State {
         if self.is_stuck(of, window) {
             return Some(if can_run_again { TroubleKind::InputIsGone } else { TroubleKind::QueryIsGone });
         }
-        let is_void = self.since_pin(result).is_void;
-        if !is_void && !result.is_provisional() {
+        let SincePin { is_void, later_rows, .. } = self.since_pin(result);
+        let lacks_kept_rows = later_rows > 0 && self.can_be_mended(of, window);
+        if !is_void && !result.is_provisional() && !lacks_kept_rows {
             return None;
         }
         let tables = result.pin.tables.keys().cloned().collect();
@@ -108,7 +124,7 @@ impl State {
         if let Some(&expired) = gaps.expired.first() {
             let is_lost = result.pin.reads.keys().any(|table| self.input.is_lost(table, expired));
             let is_refilled_in_part = !result.pin.gaps.expired.is_empty() && self.can_be_mended(of, window);
-            (is_void || is_lost || is_refilled_in_part).then_some(TroubleKind::Expired(expired))
+            (is_void || is_lost || is_refilled_in_part || lacks_kept_rows).then_some(TroubleKind::Expired(expired))
         } else if let Some(table) = gaps.sourceless.first() {
             Some(TroubleKind::Sourceless(table.clone()))
         } else if gaps.is_empty() {

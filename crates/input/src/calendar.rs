@@ -275,7 +275,7 @@ impl Input {
             let may_be_named = it.unnamed_files > 0 && !has_had_time;
             is_waited_for && (may_vouch || may_be_named || it.awaited_files > 0)
         };
-        let newest = data.windows.iter().rev().take(PAGE_ITEMS_MAX);
+        let newest = data.windows.range(..=now).rev().take(PAGE_ITEMS_MAX);
         let begun = newest.filter(|(window, facts)| facts.has_begun() && !data.is_expired(**window)).map(|(&it, _)| it);
         let owed = begun.chain(data.unrecorded(now));
         let owed =

@@ -24,6 +24,7 @@ mod node;
 mod output;
 mod placement;
 mod policy;
+mod presence;
 mod push;
 mod push_receipt;
 mod queries;

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::wire;
 use xorcast_net::Class;
 
+use crate::presence::Presence;
 use crate::services::TIME;
 use crate::{Error, Node, Result};
 
@@ -25,12 +26,14 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 const TRUSTED_ERROR_MS_MAX: i64 = 1_000;
 const AGREEMENT_MS_MAX: i64 = 60_000;
 const AGREEMENT_WAIT_MAX: Duration = Duration::from_secs(5);
+const PRESENCE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct GridTime {
     /// What the grid's time was at an instant.
     known: Mutex<Option<(Instant, i64)>>,
     surveying: tokio::sync::Mutex<()>,
+    presence: Mutex<Presence>,
 }
 
 impl GridTime {
@@ -49,6 +52,16 @@ pub(crate) fn serve(node: &Node) {
     let clock = node.clock.clone();
     node.link.serve(TIME, move |_, _| std::future::ready(wire::encode(&clock())));
     node.spawn(keep_known(node.clone()));
+    node.spawn(keep_presence(node.clone()));
+}
+
+async fn keep_presence(node: Node) {
+    loop {
+        sleep(PRESENCE_INTERVAL).await;
+        if node.catalog.status().leader.is_some() {
+            node.present_since();
+        }
+    }
 }
 
 /// For the stamps of a box that has no spool and does not lead.
@@ -60,9 +73,14 @@ async fn keep_known(node: Node) {
 }
 
 impl Node {
+    /// Since when the log, which has a leader now, has been there without a break.
+    pub(crate) fn present_since(&self) -> Instant {
+        self.grid_time.presence.lock().note(Instant::now(), self.best_unix_ms())
+    }
+
     /// Fails only until the first time that enough clocks agree.
     pub(crate) async fn grid_unix_ms(&self) -> Result<i64> {
-        let GridTime { known, surveying } = &*self.grid_time;
+        let GridTime { known, surveying, .. } = &*self.grid_time;
         let _turn = surveying.lock().await;
         if known.lock().is_none_or(|(at, _)| at.elapsed() > SURVEY_INTERVAL) {
             let unix_ms = self.survey().await.or_else(|| self.grid_time.carried());

@@ -282,7 +282,7 @@ impl Outlook<'_> {
             _ if history.is_backfill_due() => return Some(Reason::Owed),
             Ending::Unreadable(unix_ms) if !self.has_passed(unix_ms, RETRY_DELAY_MS) => return None,
             Ending::Interrupted | Ending::Unreadable(_) if !was_partial => return Some(Reason::Owed),
-            Ending::GivenUp if last.sql != query.sql && history.result().is_none() => {
+            Ending::GivenUp if history.result().is_none() && !self.state.has_present_query(closed.of, last) => {
                 return Some(Reason::Owed);
             }
             _ => {}

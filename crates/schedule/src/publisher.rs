@@ -95,7 +95,7 @@ impl Published {
         let is_of_island = matches!(turn.basis, Basis::Island(_));
         let is_closed = now_unix_ms >= window.close_unix_ms(schedule.window_s);
         let usual = live.briefing().usual.get(name).filter(|it| it.is_for(schedule)).cloned();
-        let rest = (name, window, &schedule.sql, &schedule.coverage, is_closed, is_of_island, usual.is_some());
+        let rest = (name, window, &schedule.sql, &schedule.coverage, is_closed, is_of_island, usual.as_deref());
         let rest = Digest::of(&cbor::encode(&rest));
         let is_current =
             self.basis.is_some_and(|it| (it.0, it.1) == (change, rest) && it.2.elapsed() < RECHECK_INTERVAL);

@@ -2,6 +2,7 @@
 
 mod changes;
 mod commands;
+mod edges_of_results;
 mod jobs;
 mod overtaken;
 mod queries;

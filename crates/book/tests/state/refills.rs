@@ -98,3 +98,22 @@ fn a_lookup_version_stays_while_a_window_that_read_it_may_run_again() {
     state.apply(Command::Submit(Submission { id: "again".into(), lookups, ..scheduled })).unwrap();
     assert_eq!(pinned(&state, "again", "names"), [2]);
 }
+
+#[test]
+fn a_forecast_does_not_hide_that_a_windows_readings_went_with_a_former_grid() {
+    let forecast = Intake::Load { files: vec![delivery("f", vec![(nth(2), file(0, 2))])], by: Stamp::default() };
+    let forecast = xorcast_input::Command::Intake { table: "forecast".into(), intake: forecast }.into();
+    let bytes = cbor::encode(&after(vouched(nth(1), 1).into_iter().chain([create("forecast", false), forecast])));
+    let (key, point, digest, settings) = (1, String::from("p"), Digest::of(&bytes), Default::default());
+    let by = Stamp { unix_ms: 9_000_000, ..Stamp::default() };
+    let steps = [
+        RestoreStep::Begin { key, point: point.clone() },
+        RestoreStep::Piece { key, index: 0, bytes },
+        RestoreStep::Finish { key, point, digest, taken_unix_ms: 1_800_000, settings, by },
+    ];
+    let mut state = State::default();
+    apply(&mut state, steps.map(Command::Restore));
+    assert_eq!(state.restored_unix_s(), Some(9_000));
+    assert!(state.may_have_lost_all_rows(&[TABLE.into(), "forecast".into()].into(), &(nth(2)..nth(3))));
+    assert!(!state.may_have_lost_all_rows(&["forecast".into()].into(), &(nth(2)..nth(3))));
+}

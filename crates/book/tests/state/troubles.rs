@@ -4,7 +4,7 @@ use xorcast_book::*;
 use xorcast_model::*;
 
 use crate::commands::*;
-use crate::roll_ups::{load, run, withdraw};
+use crate::roll_ups::{load, run, set, withdraw};
 
 fn troubles(state: &State) -> Vec<(Window, TroubleKind)> {
     state.troubles().into_iter().map(|it| (it.window, it.kind)).collect()
@@ -106,4 +106,28 @@ fn a_running_job_is_known_to_have_written_off_input_whatever_has_come_since() {
         apply(&mut state, [command]);
         assert_eq!(state.has_written_off_input(&state.job("j").unwrap()), expected);
     }
+}
+
+#[test]
+fn a_window_whose_only_job_failed_is_named_behind_later_results_while_it_has_input() {
+    let mut state = with_two_files();
+    apply(&mut state, vouched(nth(2), 3));
+    run(&mut state, "load", nth(2));
+    submit(&mut state);
+    let error = JobError::Query("division by zero".into());
+    apply(&mut state, [Command::Fail { job: "j".into(), attempt: 1, error, unix_ms: 0 }]);
+    assert_eq!(troubles(&state), [(nth(1), TroubleKind::Failed("j".into()))]);
+    apply(&mut state, [expire(1 << 40), expire(1 << 41)]);
+    assert_eq!(troubles(&state), []);
+}
+
+#[test]
+fn an_outdated_result_is_named_if_its_lookback_has_expired() {
+    let mut state = after(vouched(nth(0), 1).into_iter().chain([expire(0), set("load", &[TABLE], nth(1), 900, 900)]));
+    apply(&mut state, vouched(nth(1), 2));
+    assert!(!run(&mut state, "load", nth(1)).is_provisional());
+    apply(&mut state, [expire(1 << 40)]);
+    assert_eq!(troubles(&state), []);
+    apply(&mut state, vouched(nth(1), 3));
+    assert_eq!(troubles(&state), [(nth(1), TroubleKind::Expired(nth(0)))]);
 }

@@ -80,3 +80,10 @@ fn a_window_waits_for_a_box_that_went_away_before_a_receipt_named_its_late_rows(
     assert_eq!(awaited(&state, &[1], None), [nth(1)]);
     assert_eq!(awaited(&state, &[1], Some(Duration::MAX)), []);
 }
+
+#[test]
+fn windows_that_have_not_begun_push_out_none_that_is_owed() {
+    let ahead = (100..1_200).map(|index| push(nth(index), file(0, index as u64)));
+    let state = after(vouched(nth(0), 1).into_iter().chain([add(file(0, 2))]).chain(ahead));
+    assert!(state.windows_awaited(TABLE, &[WINDOW].into(), nth(10), |_| None).contains(&WINDOW));
+}

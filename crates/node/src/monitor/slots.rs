@@ -59,8 +59,7 @@ impl Slot {
 
     /// A result for a window from before its schedule was set does not count as late.
     pub(super) fn is_missed(&self) -> bool {
-        let slot_s = f64::from(self.slot_s);
-        self.elapsed_s > slot_s && (!self.has_result() || self.runs.first().is_some_and(|run| run.submitted_s < slot_s))
+        self.elapsed_s > self.slot_s.into() && !(self.has_result() && self.is_backfilled)
     }
 }
 

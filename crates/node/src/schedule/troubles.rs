@@ -19,8 +19,8 @@ impl Node {
 fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
     match kind {
         TroubleKind::Failed(job) => format!(
-            "window {window} keeps SQL that fails, so its result is out of date. `xorcast job show` says why job {job:?} \
-             did. Mend the schedule, and run `schedule backfill` from that window on"
+            "window {window} keeps SQL that fails, so its result is out of date or missing. `xorcast job show` says why job \
+             {job:?} did. Mend the schedule, and run `schedule backfill` from that window on"
         ),
         TroubleKind::Cancelled(job) => {
             format!("window {window} is not final, since job {job:?} was cancelled. Run `schedule backfill` for it")
@@ -41,8 +41,8 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
             format!("no result is final, since table {table} has no source. Have its collectors send receipts")
         }
         TroubleKind::Expired(input) => format!(
-            "window {window} is not final, since input of window {input} has expired or was lost. Deliver all of it \
-             again, and run `xorcast table dismiss`"
+            "window {window} is not final with all its rows, since input of window {input} has expired or was lost. \
+             Deliver all of it again, and run `xorcast table dismiss`"
         ),
         TroubleKind::Newcomer(source, input) => format!(
             "window {window} is not final, since {source} began after window {input}. Excuse it with `xorcast table \

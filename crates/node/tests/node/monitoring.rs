@@ -17,6 +17,22 @@ async fn a_missed_slot_shows_for_the_whole_of_the_next() {
     site.deliver(0..5, 1).await;
     site.until_after_close(1_000_000).await;
     assert_eq!(site.job(1, "", 1).await.state, JobState::Committed);
+    assert_slot_is_missed(&site).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missed_slot_shows_though_its_window_has_been_caught_up() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.until_after_close(1_000_000).await;
+    for index in [0, 1] {
+        site.deliver(0..5, index).await;
+        assert_eq!(site.job(index, "", 30).await.state, JobState::Committed);
+    }
+    assert_slot_is_missed(&site).await;
+}
+
+async fn assert_slot_is_missed(site: &Site) {
     let pages = futures::future::try_join_all(site.nodes.iter().map(|node| node.metrics())).await.unwrap().concat();
     let overdue = pages.lines().find_map(|line| line.strip_prefix("xorcast_slot_overdue_seconds{schedule=\"s\"} "));
     assert!(overdue.unwrap().parse::<f64>().unwrap() > 900.0);

@@ -54,3 +54,18 @@ fn an_island_gives_its_own_figures_with_their_shares_and_every_row_counts_once_a
     spools.fault("rejoin 2");
     spools.result(5, "", |rows, _| rows == "far,5,5\nnear,10,10\n");
 }
+
+#[test]
+fn live_shares_follow_the_usual_counts_though_no_file_has_come() {
+    let spools = Spools::with_long_windows(&["n000"]);
+    let briefings = || [0, 1, 2].map(|node| fs::read(spools.site.path(&format!("c/data/n00{node}/live/briefing"))));
+    let shortest = || briefings().map(|it| it.map_or(0, |it| it.len())).into_iter().min().unwrap();
+    eventually("all boxes know the schedule", || shortest() > 0);
+    let (without_counts, file) = (shortest(), spools.file("a.csv", "near", 40..49));
+    spools.deliver("n000", &file);
+    // They begin with a digest of 16 bytes.
+    eventually("all boxes have a provisional result's counts", || shortest() >= without_counts + 16);
+    live(&spools, "n001", "near,9,9,\n");
+    spools.deliver("n000", &spools.receipt(4, &[&file]));
+    live(&spools, "n001", "near,9,9,0\n");
+}

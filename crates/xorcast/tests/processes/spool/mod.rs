@@ -10,6 +10,7 @@ mod duplicates;
 mod expiry;
 mod failover;
 mod finality;
+mod giving_up;
 mod grid;
 mod islands;
 mod keys;
