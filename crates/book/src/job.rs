@@ -220,6 +220,9 @@ pub struct Pin {
     /// With a range, the length of the windows of each table of readings. They say what it read when the table is gone.
     #[cbor(n(11), default)]
     pub lengths_s: BTreeMap<String, u32>,
+    /// The sources that [`xorcast_input::NO_BOX`] stands for in `given_up`, unless that is from the results that it read.
+    #[n(12)]
+    pub given_up_without_box: Option<BTreeSet<String>>,
 }
 
 /// Outputs never change, so a job pins only which results it reads.

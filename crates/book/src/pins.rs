@@ -186,6 +186,10 @@ impl State {
         pin.gaps.missing_boxes.extend(submission.leave_out_files.get(table).into_iter().flatten().map(|it| it.node));
         for &window in read.iter().filter(|_| !is_query_id(id)) {
             pin.given_up.extend(self.input.given_up(table, window));
+            if pin.given_up.contains(&xorcast_input::NO_BOX) {
+                let boxless = self.input.given_up_sources(table, window).into_iter().filter(|it| it.1.is_none());
+                pin.given_up_without_box.get_or_insert_default().extend(boxless.map(|it| it.0.name.clone()));
+            }
             if !leave_out.is_empty() {
                 pin.gaps.missing_boxes.extend(self.input.boxes_on(table, window, leave_out));
             }

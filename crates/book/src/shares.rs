@@ -103,7 +103,10 @@ fn short_boxes(job: &Job) -> BTreeSet<NodeId> {
     let (delivering, short): (Vec<_>, Vec<_>) =
         sources.partition(|(_, it)| it.unnamed_files > 0 && it.awaited_files == 0 && !gaps.leaves_out_files());
     let delivering: BTreeSet<_> = delivering.into_iter().filter_map(|(_, it)| it.via).collect();
-    let short = short.into_iter().filter_map(|(_, it)| it.via).chain(gaps.refused_files.iter().map(|it| it.node));
+    let short = short
+        .into_iter()
+        .map(|(_, it)| it.via.unwrap_or(xorcast_input::NO_BOX))
+        .chain(gaps.refused_files.iter().map(|it| it.node));
     gaps.missing_boxes.difference(&delivering).copied().chain(short).collect()
 }
 

@@ -63,6 +63,10 @@ reads! {
         -> Option<FirstReading> = |state| state.input().first_reading(&table, &source, digests, pushed_as);
     101 fn definition_at(0 table: String, 1 position: Position) -> Option<String> =
         |state| state.input().definition_at(&table, position).map(str::to_owned);
+    102 fn withdrawal(0 table: String, 1 whom: Whom, 2 window: Window, 3 file: String) -> Result<Option<Withdrawal>, Refusal> =
+        |state| state.input().withdrawal(&table, &whom, window, file).map_err(Refusal::from);
+    103 fn dismissal(0 table: String, 1 window: Window, 2 choice: Choice) -> Result<Vec<(MeantFile, Hindrance)>, Refusal> =
+        |state| state.input().dismissal(&table, window, &choice).map_err(Refusal::from);
     11 fn job(0 id: String) -> Option<Job> = |state| state.job(&id);
     12 fn jobs(0 filter: JobFilter, 1 before: Option<Position>, 2 limit: usize) -> Vec<Job> =
         |state| state.jobs(&filter, before, limit);

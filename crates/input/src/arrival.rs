@@ -55,6 +55,10 @@ impl<'a> Arrival<'a> {
                 (file.route, file.progress) = (route, Progress::Acknowledged);
                 file.set_flaw(flaw.as_deref());
                 file.set_aside_rows = self.delivery.set_aside_rows;
+                if self.novelty != Novelty::Unknown && file.live_parts(self.expiries).any(|it| it.window != parts[0].0)
+                {
+                    file.pushed_apart_at = Some(self.head.added_at);
+                }
                 return self.carry_out(self.plan(file, true), file);
             }
             // A push cannot add to a file that is listed by time, since it does not split its rows. Version 2 has the
@@ -227,6 +231,7 @@ impl<'a> Arrival<'a> {
             file.kept.remove(window);
             file.excused_through.take_if(|through| window <= through);
         }
+        file.end_excuses(|window| new.binary_search_by_key(&window, |it| it.0).is_ok());
         (delivered, new.into_iter().filter(|(_, it)| it.rows > 0).map(|&(window, _)| window).collect())
     }
 }

@@ -12,7 +12,7 @@ use xorcast_model::{NodeId, Window};
 use crate::source::SourceFacts;
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{DEFAULT_RETENTION_S, Input, PAGE_ITEMS_MAX, Position, Refusal, Shortfall, Source, Totals};
+use crate::{DEFAULT_RETENTION_S, Input, PAGE_ITEMS_MAX, Position, Refusal, Shortfall, Source, Totals, Wholeness};
 
 /// A range may have this many windows of one table. That is ten years of quarter hours.
 pub const RANGE_WINDOWS_MAX: usize = 360_000;
@@ -126,7 +126,18 @@ impl TableData {
     }
 
     fn first_receipt(&self) -> Option<Window> {
-        self.owed().filter_map(|facts| Some(facts.receipts?.0)).min()
+        self.sources.values().filter_map(|facts| Some(facts.receipts?.0)).min().filter(|_| self.owed().next().is_some())
+    }
+
+    /// Receipts go with an expired window. They are owed again once an operator says that it is filled, not for a late row.
+    fn debts(&self, window: Window, is_scheduled: bool) -> Wholeness {
+        let mut lacks = self.wholeness(window, is_scheduled);
+        if self.is_expired(window) && self.windows.get(&window).is_some_and(|facts| !facts.is_called_refilled) {
+            lacks
+                .shortfalls
+                .retain(|(_, it)| it.is_undecided || it.awaited_files + it.unnamed_files > 0 || !it.doubts.is_empty());
+        }
+        lacks
     }
 
     /// The windows in a range that have ever expired, newest first.
@@ -159,11 +170,22 @@ impl TableData {
             .collect()
     }
 
-    /// The same, without those between the last window of a history and the time when it was loaded: no collector ran then.
-    fn silent_windows(&self, before: Window) -> Vec<Window> {
+    /// Input that the leader had yet to date counts from its window's close.
+    pub fn note_restore(&mut self) {
+        let first = self.windows.values().map(|it| Window { start_unix_s: it.keep_from_unix_ms / 1000 }).min();
+        self.fed_before_restore =
+            self.fed_before_restore.or(first.map(|it| window_after(it, -i64::from(self.table.window_s))));
+    }
+
+    /// When the oldest input that is kept came.
+    fn fed_since(&self) -> Window {
         let dates = self.windows.values().map(|it| if it.is_dated { it.keep_from_unix_ms / 1000 } else { i64::MAX });
-        let fed_since = Window { start_unix_s: dates.min().unwrap_or(i64::MIN) };
-        let last = self.recorded().map(|(_, last)| last);
+        self.fed_before_restore.unwrap_or(Window { start_unix_s: dates.min().unwrap_or(i64::MIN) })
+    }
+
+    /// Those of [`Self::unrecorded`], without those between the last window of a history and the time when it was loaded: no collector ran then.
+    fn silent_windows(&self, before: Window) -> Vec<Window> {
+        let (fed_since, last) = (self.fed_since(), self.recorded().map(|(_, last)| last));
         self.unrecorded(before).into_iter().filter(|&it| Some(it) < last || it >= fed_since).collect()
     }
 }
@@ -199,7 +221,7 @@ impl Input {
     }
 
     /// The newest window in a range that has had a file or been vouched for, and is kept. One that lies between others
-    /// also counts if an operator has given it up for every source.
+    /// also counts if an operator has given it up for every source, or if those are loaded and nobody owes it.
     pub fn last_begun(&self, table: &str, range: Range<Window>) -> Option<Window> {
         let data = self.data(table)?;
         let kept = data.windows.range(forward(range.clone())).rfind(|(_, facts)| facts.has_begun()).map(|(&it, _)| it);
@@ -208,7 +230,12 @@ impl Input {
             let newest = starts(first, last, &(range.start..before.min(range.end)), data.table.window_s).next();
             newest.filter(|&window| !data.is_expired(window))
         });
-        kept.max(given_up)
+        let loaded = data.loaded_span().filter(|_| data.owed().next().is_none()).and_then(|(first, last)| {
+            let (oldest, newest) = (data.windows.get_min()?.0, data.windows.get_max()?.0);
+            let mut between = starts(first.max(oldest), last.min(newest), &range, data.table.window_s);
+            between.next().filter(|&window| !data.is_expired(window))
+        });
+        kept.max(given_up).max(loaded)
     }
 
     /// Newest first.
@@ -216,7 +243,7 @@ impl Input {
         let Some(data) = self.data(table) else { return Vec::new() };
         let older = data.windows.range((Bound::Unbounded, before.map_or(Bound::Unbounded, Bound::Excluded)));
         let summaries = older.rev().take(limit.min(PAGE_ITEMS_MAX)).map(|(&window, facts)| {
-            let lacks = data.wholeness(window, is_scheduled);
+            let lacks = data.debts(window, is_scheduled);
             let missing_boxes = lacks.shortfalls.iter().filter_map(|(_, it)| it.via).sorted().dedup().collect();
             let (totals, refused_files) = (facts.stored().totals, lacks.refused_files.len() as u64);
             WindowSummary { window, totals, refused_files, missing_boxes, changed_at: facts.changed_at }
@@ -231,7 +258,7 @@ impl Input {
         let mut feeds = BTreeMap::from_iter(data.sources.iter().map(|(source, it)| (source, Feed::new(source, it))));
         let kept = data.windows.range(..before).rev().map(|(&window, _)| window);
         for window in kept.merge_by(data.silent_windows(before), |a, b| a > b) {
-            for (source, shortfall) in data.wholeness(window, is_scheduled).shortfalls {
+            for (source, shortfall) in data.debts(window, is_scheduled).shortfalls {
                 // Silence must not hide the windows that need an operator.
                 let is_silence = shortfall.lacks_receipt && shortfall.doubts.is_empty() && shortfall.unnamed_files == 0;
                 let room = SHORTFALLS_PER_FEED_MAX
@@ -303,8 +330,13 @@ impl Input {
         let early = range.start..first_owed.map_or(range.start, |first| first.min(range.end));
         let newest =
             starts(early.start, open, &early, window_s).take(RANGE_WINDOWS_MAX).find(|it| !within.contains(it));
-        let owing =
+        let mut owing =
             newest.map(|window| (window, data.wholeness(window, false).shortfalls)).filter(|it| !it.1.is_empty());
+        // A box may hold answered rows of any time.
+        let holds_rows = data.owed().flat_map(|it| &it.stream).flat_map(|it| it.holders.values()).any(|it| it.has_rows);
+        let is_asked_for = |window| within.is_empty() || data.recorded().is_some_and(|(first, _)| first < window);
+        let held = owing.take_if(|(window, _)| holds_rows && is_asked_for(*window));
+        within.extend(held.map(|(window, _)| window));
         let unvouched = owing.map(|(window, owing)| (window, owing.iter().filter_map(|(_, it)| it.via).collect()));
         Ok(WindowsNeeded { within, spilling: spilling.map(|(&window, _)| window).collect(), unvouched })
     }

@@ -153,7 +153,9 @@ impl Command {
             Self::LoadLookup { table, .. } => cbor::encode(&("load", table)),
             Self::Intake { table, intake } => match intake {
                 Intake::Withdraw { whom, window, file, .. } => cbor::encode(&("withdraw", table, whom, window, file)),
-                Intake::Dismiss { window, .. } => cbor::encode(&("dismiss", table, window)),
+                Intake::Dismiss { window, .. } | Intake::DismissFiles { window, .. } => {
+                    cbor::encode(&("dismiss", table, window))
+                }
                 Intake::DeclareLost { whom, window, .. } => cbor::encode(&("lost", table, whom, window)),
                 Intake::StartFeeding { source, .. } => cbor::encode(&("start", table, source)),
                 Intake::StopFeeding { whom, .. } => cbor::encode(&("stop", table, whom)),

@@ -18,7 +18,12 @@ impl TableData {
         let may_differ = delivery.has_optional_column && !self.replaced_definitions.is_empty();
         let reading = if may_differ { Head::reading_by(&self.table.definition) } else { 0 };
         let mut head = Head { is_by_time: delivery.route != Route::Pushed, reading, added_at: now, ..Head::default() };
-        let novelty = if rules.has_v2() { self.check_reading(&delivery, &mut head)? } else { Novelty::Unknown };
+        let novelty = if rules.has_v2() {
+            self.check_undoing(&delivery)?;
+            self.check_reading(&delivery, &mut head)?
+        } else {
+            Novelty::Unknown
+        };
         let is_loaded = delivery.route == Route::Loaded;
         if is_loaded {
             self.note_loaded(&delivery);
@@ -38,6 +43,7 @@ impl TableData {
         parts.iter().map(|&(window, _)| window).chain([home]).for_each(|it| self.renew(it, route != Route::Pushed));
 
         let suspicion = self.earlier_withdrawal(&delivery, &self.shelf.blocks[&place.0].holder);
+        let suspicion = suspicion.or_else(|| self.earlier_dismissal(&delivery));
         let defined_at = self.defined_at();
         let (mut delivered, grown) = self.edit(place, |file, expiries| {
             if suspicion.is_some()
@@ -46,12 +52,20 @@ impl TableData {
             {
                 (file.suspected_at, file.suspicion) = (Some(now), suspicion);
             }
+            // While a twin counts, the bytes have no tombstone.
+            if (novelty, route, source.node) == (Novelty::NewReading, Route::Pushed, None)
+                && file.progress == Progress::Acknowledged
+                && file.parts().any(|it| it.head.withdrawn_at.is_some() && it.head.added_at > file.table)
+            {
+                let why = format!("has come as {:?} after a copy was withdrawn", parts[0].1.name);
+                (file.suspected_at, file.suspicion) = (Some(now), Some(why));
+            }
             let head = Head { suspected_at: file.suspected_at, ..head };
             Arrival { delivery: &delivery, head, novelty, defined_at, expiries }.enter(file)
         });
         grown.into_iter().for_each(|window| self.window_mut(window).grew_at = now);
         if parts.iter().any(|(_, file)| file.rows > 0) {
-            self.look_for_equals(place, [sha256, blake3].into_iter().chain(delivery.unpacked));
+            self.look_for_equals(place, [sha256, blake3].into_iter().chain(delivery.unpacked), rules, now);
         }
         if is_loaded || delivery.word.is_some() {
             self.edit(place, |file, _| file.named_through = file.named_through.max(Some(home)));
@@ -135,8 +149,39 @@ impl TableData {
         })
     }
 
+    fn earlier_dismissal(&self, delivery: &Delivery) -> Option<String> {
+        let dismissed = self.dismissed.as_ref()?;
+        let was_dismissed = delivery.unpacked.iter().chain([&delivery.sha256]).any(|it| dismissed.contains(it));
+        was_dismissed
+            .then(|| "was dismissed when it could not be read, and may have come as a mended file since".to_owned())
+    }
+
+    /// It would be another source's file, and the withdrawal would stand.
+    fn check_undoing(&self, Delivery { source, sha256, parts, .. }: &Delivery) -> Result<(), Refusal> {
+        let first = self.withdrawn.range((*sha256, Source::default())..).next().map(|((_, holder), _)| holder);
+        let is_named_collector =
+            |it: &&Source| it.node.is_none() && self.sources.get(*it).is_some_and(|it| it.is_collector);
+        match first.filter(is_named_collector).filter(|it| self.is_withdrawn(it, *sha256)) {
+            Some(named)
+                if source.name == Source::INGEST
+                    && parts.iter().any(|it| it.1.rows > 0)
+                    && !self.has_bytes_of(source, *sha256) =>
+            {
+                Err(Refusal::Invalid(format!(
+                    "these bytes were withdrawn from {named}. To undo that, push them with --source {named}, put them into its \
+                     spool again, and run `table dismiss --keep-rows`"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn has_bytes_of(&self, source: &Source, sha256: Digest) -> bool {
+        self.files_in(self.blocks_of(source, hint_of_bytes(sha256))).any(|(_, file)| file.sha256 == sha256)
+    }
+
     /// Once one file with this content is known to be shared, so are all others that have rows.
-    fn look_for_equals(&mut self, place: Place, digests: impl Iterator<Item = Digest>) {
+    fn look_for_equals(&mut self, place: Place, digests: impl Iterator<Item = Digest>, rules: Rules, now: Position) {
         for digest in digests {
             let is_equal = |file: &FileFacts| file.sha256 == digest || file.unpacked == Some(digest);
             'blocks: for id in Vec::from_iter(self.shelf.blocks_with(hint_of_bytes(digest)).map(|(id, _)| id)) {
@@ -144,7 +189,13 @@ impl TableData {
                 let equals = Vec::from_iter(self.shelf.files(id).iter().positions(is_equal).map(|it| Place(id, it)));
                 for other in equals.into_iter().filter(|&it| it != place) {
                     self.edit(place, |file, _| file.is_shared = true);
-                    if self.edit(other, |file, _| std::mem::replace(&mut file.is_shared, true)) {
+                    let was_shared = self.edit(other, |file, expiries| {
+                        if rules.has_v2() && !file.is_shared && file.live_parts(expiries).next().is_some() {
+                            file.copied_at = Some(now);
+                        }
+                        std::mem::replace(&mut file.is_shared, true)
+                    });
+                    if was_shared {
                         break 'blocks;
                     }
                 }

@@ -94,6 +94,9 @@ pub(crate) enum Note {
         #[n(4)]
         is_kept: bool,
     },
+    /// Of the files with this content, it came first.
+    #[n(9)]
+    Original(#[n(0)] Digest),
 }
 
 impl FileFacts {
@@ -142,8 +145,9 @@ impl FileFacts {
     /// A note for each of so many listings in a window that no receipt names.
     fn naming(&self, window: Window, listings: usize, claims: &[&Claim]) -> Vec<Note> {
         let is_named = self.named_through.is_some_and(|it| window <= it || self.route == Route::PushedByTime);
-        let named = if is_named { claims.iter().map(|it| it.names.len()).max().unwrap_or(1) } else { 0 };
-        let note = if Some(window) <= self.excused_through { Note::Excused } else { Note::Unnamed };
+        let by_later_line = usize::from(self.route != Route::Pushed || self.pushed_apart_at.is_none());
+        let named = if is_named { claims.iter().map(|it| it.names.len()).max().unwrap_or(by_later_line) } else { 0 };
+        let note = if self.is_excused(window) { Note::Excused } else { Note::Unnamed };
         vec![note; listings.saturating_sub(named)]
     }
 
@@ -191,6 +195,7 @@ impl FileFacts {
         if self.is_shared {
             let (likenesses, is_by_time, is_kept) = (self.likenesses(), part.head.is_by_time, kept_at.is_some());
             notes.push(Note::Shared { sha256, name: self.name(), likenesses, is_by_time, is_kept });
+            notes.extend(self.copied_at.map(|_| Note::Original(sha256)));
         }
     }
 

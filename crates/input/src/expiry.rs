@@ -33,6 +33,7 @@ impl TableData {
             let facts = self.windows.get(&window).filter(|facts| facts.is_called_refilled)?;
             let (stored, is_vouched_for) = (facts.stored(), facts.has_voucher(Voucher::Operator));
             let has_rows_back = match self.expiries.get(window) {
+                Some(&Expiry { thinned_at: Some(_), known, .. }) if stored.digest == known.digest => true,
                 // With a key, a count proves nothing, since it has a row as often as it came. The same files do.
                 Some(&Expiry { rows: Some(rows), known, .. }) => {
                     stored.totals.rows >= rows
@@ -43,6 +44,12 @@ impl TableData {
             Some(has_rows_back || facts.has_voucher(Voucher::Receipt))
         };
         self.has_ever_expired(window) && is_refilled() != Some(true)
+    }
+
+    /// Call it before a file is withdrawn. The window may then never have as many rows again.
+    pub fn note_thinning(&mut self, window: Window, now: Position) {
+        let is_known = |it: &&mut Expiry| it.rows.is_some_and(|rows| it.known.totals.rows >= rows);
+        self.expiries.0.get_mut(&window).filter(is_known).into_iter().for_each(|it| it.thinned_at = Some(now));
     }
 
     fn is_undated(&self) -> bool {

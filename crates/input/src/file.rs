@@ -1,6 +1,7 @@
 //! The facts about one file, which is some bytes from one source.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use minicbor::{Decode, Encode};
 use xorcast_model::{Digest, Window};
@@ -75,6 +76,35 @@ pub struct FileFacts {
     /// Its flaw is only that a box refused these bytes then, after they had been read soundly.
     #[n(21)]
     pub refused_since: Option<Position>,
+    /// An operator has let it count in these windows, though no receipt names it there. Version 1 has `excused_through`.
+    #[n(22)]
+    pub excused_in: Option<Said>,
+    /// From then on each whole push of it needs a line in its own window's receipt.
+    #[n(23)]
+    pub pushed_apart_at: Option<Position>,
+    /// It had come, and had no equal, when a copy came at this position.
+    #[n(24)]
+    pub copied_at: Option<Position>,
+}
+
+/// A file that an operator's command is about.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct MeantFile {
+    #[n(0)]
+    pub source: Source,
+    #[n(1)]
+    pub sha256: Digest,
+    #[n(2)]
+    pub name: String,
+    /// Those that count, in all its windows.
+    #[n(3)]
+    pub rows: u64,
+}
+
+impl fmt::Display for MeantFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} ({:.16}) of {}", self.name, self.sha256.to_string(), self.source)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -128,6 +158,26 @@ impl FileFacts {
     /// What the table remembers it by, once it is withdrawn.
     pub fn tombstones(&self) -> impl Iterator<Item = Digest> + use<> {
         [self.sha256].into_iter().chain(self.unpacked.map(packed_copy_of))
+    }
+
+    pub fn as_meant(&self, expiries: &Expiries) -> MeantFile {
+        let (source, rows) =
+            (self.source.clone(), self.live_parts(expiries).fold(0, |sum, it| it.rows.saturating_add(sum)));
+        let name =
+            self.names.iter().chain(self.claims.iter().flat_map(|it| &it.names)).next().cloned().unwrap_or_default();
+        MeantFile { source, sha256: self.sha256, name, rows }
+    }
+
+    pub fn is_excused(&self, window: Window) -> bool {
+        Some(window) <= self.excused_through || self.excused_in.as_ref().is_some_and(|it| it.contains_key(&window))
+    }
+
+    pub fn excuse(&mut self, windows: impl IntoIterator<Item = Window>, now: Position) {
+        self.excused_in.get_or_insert_default().extend(windows.into_iter().map(|window| (window, now)));
+    }
+
+    pub fn end_excuses(&mut self, is_meant: impl Fn(Window) -> bool) {
+        self.excused_in.iter_mut().for_each(|said| said.retain(|&window, _| !is_meant(window)));
     }
 
     pub fn add_name(&mut self, label: &str) {
@@ -210,7 +260,9 @@ impl FileFacts {
             *self = Self { table, source, sha256, blake3, listings, ..Self::default() };
         }
         self.claims.retain(|claim| expiries.after(claim.window, claim.at).is_none());
-        for said in [&mut self.struck_off, &mut self.rejected_in, &mut self.kept] {
+        for said in
+            [&mut self.struck_off, &mut self.rejected_in, &mut self.kept].into_iter().chain(&mut self.excused_in)
+        {
             said.retain(|&window, at| expiries.after(window, *at).is_none());
         }
         self.listings.iter_mut().for_each(|it| it.release_objects(|part| expiries.has_taken(part)));

@@ -62,7 +62,7 @@ impl Input {
             Command::RestoreLookup { table, version, files } => self.data_mut(&table)?.restore_lookup(version, files),
             Command::NoteSpills { table, window, spills } => {
                 let known = self.windowed_mut(&table)?.spills.entry(window).or_default();
-                spills.0.into_iter().for_each(|run| known.add_run(run));
+                spills.0.into_iter().for_each(|run| known.add_run_by(rules, run));
                 changed(true)
             }
             Command::Sealing(change) => self.change_sealing(change, now),
@@ -190,12 +190,23 @@ impl TableData {
         let windows = self.expiries.0.keys().filter(|_| !self.losses.is_empty());
         let digests = windows.map(|&window| ((self.table.created_at, window), (now, self.content(window).digest)));
         let former_digests = OrdMap::from_iter(digests).union(self.former_digests.clone());
-        let Self { table, sources, shelf, expiries, losses, spent, withdrawn, .. } = std::mem::take(self);
+        let Self { table, sources, shelf, expiries, losses, spent, withdrawn, dismissed, .. } = std::mem::take(self);
         let heard = sources.into_iter().filter(|(_, facts)| facts.standing != Standing::Presumed);
         let sources = heard.filter_map(|(source, facts)| Some((source, facts.successor()?))).collect();
         let emptied = |Expiry { at, forgotten, .. }| Expiry { at, forgotten, known_from: now, ..Expiry::default() };
         let expiries = Expiries(expiries.0.into_iter().map(|(window, expiry)| (window, emptied(expiry))).collect());
         let table = Table { created_at: now, ..table };
-        *self = Self { table, sources, shelf, expiries, losses, spent, withdrawn, former_digests, ..Self::default() };
+        *self = Self {
+            table,
+            sources,
+            shelf,
+            expiries,
+            losses,
+            spent,
+            withdrawn,
+            dismissed,
+            former_digests,
+            ..Self::default()
+        };
     }
 }

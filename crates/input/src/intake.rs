@@ -6,8 +6,9 @@ use std::ops::RangeInclusive;
 use minicbor::{Decode, Encode};
 use xorcast_model::{Digest, NodeId, Object, ObjectId, SegmentId, Window};
 
+use crate::dismissal::list;
 use crate::table::TableData;
-use crate::{Applied, File, Position, Rules, Source, Stamp, Verdict, Whom, Word, changed};
+use crate::{Applied, File, Hindrance, MeantFile, Position, Rules, Source, Stamp, Verdict, Whom, Word, changed};
 
 /// Every `sha256` is the first half of one. `via` is the box that a source's word came through.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -88,6 +89,18 @@ pub enum Intake {
         #[n(1)]
         keep_rows: bool,
         #[n(2)]
+        by: Stamp,
+    },
+    /// The same for just these files, from version 2 on. With `calls_refilled` it is also for input that expired or was lost.
+    #[n(11)]
+    DismissFiles {
+        #[n(0)]
+        window: Window,
+        #[n(1)]
+        files: Vec<(MeantFile, Hindrance)>,
+        #[n(2)]
+        calls_refilled: bool,
+        #[n(3)]
         by: Stamp,
     },
     /// Stands in for the receipts for one window, or for all that start `before` a time.
@@ -290,6 +303,15 @@ impl Intake {
                 let kept = if *keep_rows { ", and kept their rows" } else { "" };
                 (by, format!("dismissed the refused files of table {table:?}, window {window}{kept}"))
             }
+            Self::DismissFiles { window, files, by, .. } => {
+                let mut line = format!("dismissed the refused files of table {table:?}, window {window}");
+                for (verb, is_refused) in [("gave up", true), ("kept the rows of", false)] {
+                    let own =
+                        list(files.iter().filter(|it| (it.1 == Hindrance::Refused) == is_refused).map(|it| &it.0));
+                    line.extend((!own.is_empty()).then(|| format!(", and {verb} {own}")));
+                }
+                (by, line)
+            }
             Self::DeclareLost { whom, window, before, by } => {
                 let (whom, when) =
                     (in_full(whom), window.map_or(format!("before {before}"), |it| format!("window {it}")));
@@ -342,8 +364,11 @@ impl TableData {
                 self.take_in(receipt, rules, now)
             }
             Intake::Withdraw { whom, window, file, .. } => self.withdraw(&whom, window, &file, rules, now),
-            Intake::Dismiss { window, keep_rows, .. } => self.dismiss(window, keep_rows, now),
-            Intake::DeclareLost { whom, window, before, .. } => self.declare_lost(&whom, window, before, now),
+            Intake::Dismiss { window, keep_rows, .. } => self.dismiss(window, keep_rows, rules, now),
+            Intake::DismissFiles { window, files, calls_refilled, .. } => {
+                self.dismiss_files(window, &files, calls_refilled, now)
+            }
+            Intake::DeclareLost { whom, window, before, .. } => self.declare_lost(&whom, window, before, rules, now),
             Intake::StartFeeding { source, .. } => {
                 self.check_sources([&source])?;
                 self.hear_from(&source, None, true);
@@ -356,8 +381,8 @@ impl TableData {
                 Ok(Applied::Delivered(Delivered { lagging, ..Delivered::default() }))
             }
             Intake::Load { files, .. } => self.load(files, rules, now).map(Applied::Delivered),
-            Intake::GiveUp { before, .. } => self.give_up(before, now),
-            Intake::StopFeeding { whom, by } => self.stop_feeding(&whom, by.unix_ms),
+            Intake::GiveUp { before, .. } => self.give_up(before, rules, now),
+            Intake::StopFeeding { whom, by } => self.stop_feeding(&whom, by.unix_ms, rules, now),
             Intake::WriteOff { segment, windows, lost, .. } => self.write_off(segment, &windows, &lost, now),
         }
     }

@@ -1,5 +1,6 @@
 //! Loads: history, corrections and forecasts. A load vouches for its own rows, and its source owes nothing for it.
 
+use itertools::Itertools;
 use xorcast_model::Window;
 
 use crate::source::Standing;
@@ -8,6 +9,8 @@ use crate::{Delivered, Delivery, Position, Refusal, Route, Rules};
 
 /// Counting a window once for each file that has rows of it. One entry of the log lists them all.
 pub const LOAD_PARTS_MAX: usize = 40_000;
+/// On each side. If all of those files are withdrawn, empty windows are no longer vouched for.
+const LOAD_ENDS_MAX: usize = 512;
 
 impl TableData {
     /// All of them count, or none.
@@ -17,8 +20,11 @@ impl TableData {
             return Err(too_large());
         }
         let before = self.clone();
-        if let Some((first, last)) = windows().min().zip(windows().max()) {
+        if let Some((first, last)) = windows().min().zip(windows().max()).filter(|_| !rules.has_v2()) {
             self.loaded.add((first.start_unix_s * 1000, last.close_unix_ms(self.table.window_s) - 1), 1);
+        }
+        if rules.has_v2() {
+            self.note_load_ends(&deliveries);
         }
         let (mut is_new, mut last_file) = (false, None);
         let mut deliveries = deliveries.into_iter().peekable();
@@ -45,9 +51,30 @@ impl TableData {
         parts.iter().for_each(|&(window, _)| self.window_mut(window).is_loaded = true);
     }
 
-    /// Whether a load has rows of the window, or on both sides of it.
+    fn note_load_ends(&mut self, deliveries: &[Delivery]) {
+        let windows = deliveries.iter().flat_map(|it| it.parts.iter().map(|&(window, _)| (it.sha256, window)));
+        let ends = self.load_ends.get_or_insert_default();
+        for (sha256, span) in windows.into_grouping_map().minmax() {
+            ends.extend(span.into_option().into_iter().flat_map(|(first, last)| [(first, sha256), (last, sha256)]));
+        }
+        let (inner, mut places) = (LOAD_ENDS_MAX..ends.len().saturating_sub(LOAD_ENDS_MAX), 0..);
+        ends.retain(|_| places.next().is_none_or(|place| !inner.contains(&place)));
+    }
+
+    /// From the first to the last window of the loaded files that have not been withdrawn.
+    pub fn loaded_span(&self) -> Option<(Window, Window)> {
+        let ends = self.load_ends.as_ref()?;
+        Some((ends.first()?.0, ends.last()?.0))
+    }
+
+    pub fn is_between_loads(&self, window: Window) -> bool {
+        self.loaded_span().is_some_and(|(first, last)| first < window && window < last)
+    }
+
+    /// Whether loads have rows of the window, or on both sides of it.
     pub fn is_loaded(&self, window: Window) -> bool {
         self.windows.get(&window).is_some_and(|facts| facts.is_loaded)
+            || self.is_between_loads(window)
             || self.loaded.containing(window.start_unix_s.saturating_mul(1000)).is_some()
     }
 }

@@ -11,7 +11,7 @@ use crate::shelf::Place;
 use crate::source::{SourceFacts, Standing};
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{Input, PAGE_ITEMS_MAX, Position, Refusal, Route, Source, Verdict, Whom, changed, window_after};
+use crate::{Input, Position, Refusal, Rules, Source, Verdict, Whom, changed, window_after};
 
 /// Each window is given up in its turn, so older ones are left only after the grid was down.
 const OVERDUE_WINDOWS_MAX: usize = 8;
@@ -60,21 +60,46 @@ impl TableData {
     }
 
     /// Only in place of receipts that have not come. A file that one has left out stays unnamed.
-    fn excuse_files(&mut self, whom: &Whom, windows: impl RangeBounds<Window> + Clone) -> bool {
+    fn excuse_files(
+        &mut self,
+        whom: &Whom,
+        windows: impl RangeBounds<Window> + Clone,
+        rules: Rules,
+        now: Position,
+    ) -> bool {
         let mut did_excuse = false;
-        for (place, windows) in self.files_noted(windows, |source, note| whom.covers(source) && *note == Note::Unnamed)
+        for (place, mut windows) in
+            self.files_noted(windows, |source, note| whom.covers(source) && *note == Note::Unnamed)
         {
             self.shelf.open(place.0);
             let source = self.shelf.files(place.0)[place.1].source.clone();
-            if let Some(last) = windows.into_iter().rfind(|&it| self.voucher(&source, it) != Some(Voucher::Receipt)) {
-                self.edit(place, |file, _| file.excused_through = Some(last));
+            windows.retain(|&it| self.voucher(&source, it) != Some(Voucher::Receipt));
+            if let Some(&last) = windows.last() {
+                self.edit(place, |file, _| match rules.has_v2() {
+                    true => file.excuse(windows, now),
+                    false => file.excused_through = Some(last),
+                });
                 did_excuse = true;
             }
         }
         did_excuse
     }
 
-    pub fn declare_lost(&mut self, whom: &Whom, only: Option<Window>, before: Window, now: Position) -> Verdict {
+    pub fn declare_lost(
+        &mut self,
+        whom: &Whom,
+        only: Option<Window>,
+        before: Window,
+        rules: Rules,
+        now: Position,
+    ) -> Verdict {
+        let expired = only.filter(|&window| rules.has_v2() && self.is_expired(window));
+        if let Some(window) = expired.filter(|it| !self.windows.contains_key(it) && self.content(*it).totals.rows > 0) {
+            return Err(Refusal::Invalid(format!(
+                "the input of window {window} has expired, so nothing is owed for it and its result stays as it is. For a new \
+                 result, send its files again first"
+            )));
+        }
         let (untaken, chosen): (Vec<_>, Vec<_>) =
             self.chosen(whom)?.into_iter().partition(|it| it.1.has_untaken_files());
         if let ([(folder, _), ..], []) = (&untaken[..], &chosen[..]) {
@@ -86,8 +111,15 @@ impl TableData {
         }
         let windows =
             only.map_or((Bound::Unbounded, Bound::Excluded(before)), |it| (Bound::Included(it), Bound::Included(it)));
-        let did_excuse = self.excuse_files(whom, windows);
+        let did_excuse = self.excuse_files(whom, windows, rules, now);
         if chosen.is_empty() {
+            // A load owes nothing, but a window with a key needs somebody's word that a new export has all its rows.
+            if let (Whom::Source(source), Some(window)) = (whom, expired)
+                && self.windows.get(&window).is_some_and(|it| it.is_loaded && it.vouchers.get(source).is_none())
+            {
+                self.window_mut(window).vouchers.insert(source.clone(), Voucher::Operator);
+                return changed(true);
+            }
             // A stopped source owes nothing, but is among the feeds while its files hold a window back.
             let has_fed = self.sources.iter().any(|(source, it)| whom.covers(source) && it.own_files > 0);
             return if has_fed || did_excuse { changed(did_excuse) } else { Err(self.not_feeding(whom)) };
@@ -128,17 +160,18 @@ impl TableData {
         owing.map(|(source, _)| whom(source)).collect()
     }
 
-    pub fn give_up(&mut self, before: Window, now: Position) -> Verdict {
+    pub fn give_up(&mut self, before: Window, rules: Rules, now: Position) -> Verdict {
         let overdue = self.overdue(before);
-        changed(overdue.iter().filter(|whom| self.declare_lost(whom, None, before, now).is_ok()).count() > 0)
+        changed(overdue.iter().filter(|whom| self.declare_lost(whom, None, before, rules, now).is_ok()).count() > 0)
     }
 
-    pub fn stop_feeding(&mut self, whom: &Whom, unix_ms: i64) -> Verdict {
+    pub fn stop_feeding(&mut self, whom: &Whom, unix_ms: i64, rules: Rules, now: Position) -> Verdict {
         let chosen = self.chosen(whom)?;
         let begun = Window { start_unix_s: unix_ms / 1000 + 1 };
         let owed_before = if self.expects_receipts() { begun } else { Window::EARLIEST };
         for (source, _) in &chosen {
             let facts = self.source_mut(source);
+            facts.paused_at = Some(now).filter(|_| rules.has_v2() && !facts.is_undecided());
             facts.standing = if facts.is_undecided() { Standing::Archive } else { Standing::Stopped { owed_before } };
             (facts.is_collector, facts.has_held_files, facts.resumed_with, facts.stream) = (false, false, None, None);
         }
@@ -147,38 +180,7 @@ impl TableData {
             self.deny(*node);
             was_holder = self.change_streams(|stream| stream.drop_holder(*node, unix_ms));
         }
-        changed(self.excuse_files(whom, ..) || was_holder || !chosen.is_empty())
-    }
-
-    pub fn dismiss(&mut self, window: Window, keep_rows: bool, now: Position) -> Verdict {
-        let mut doubts = self.doubts(window);
-        if !keep_rows && !doubts.is_empty() {
-            doubts.truncate(PAGE_ITEMS_MAX);
-            return Err(Refusal::InDoubt { window, files: doubts });
-        }
-        let mut did_change = !doubts.is_empty();
-        for place in Vec::from_iter(doubts.iter().filter_map(|(source, doubt)| self.find(source, doubt.sha256))) {
-            self.edit(place, |file, expiries| {
-                let all =
-                    file.live_parts(expiries).map(|part| part.window).chain(file.claims.iter().map(|it| it.window));
-                let kept = Vec::from_iter(all.filter(|&it| it == window || file.route != Route::Pushed));
-                file.kept.extend(kept.into_iter().map(|window| (window, now)));
-                // A flawed file may never be listed in full.
-                file.struck_off.extend(file.flaw.as_ref().map(|_| (window, now)));
-            });
-        }
-        for (place, _) in self.files_noted(window..=window, |_, note| matches!(note, Note::Refused { .. })) {
-            self.edit(place, |file, _| file.struck_off.insert(window, now));
-            did_change = true;
-        }
-        if self.windows.contains_key(&window) {
-            if self.has_ever_expired(window) {
-                did_change |= !std::mem::replace(&mut self.window_mut(window).is_called_refilled, true);
-            }
-            did_change |= self.losses.get_mut(&window).is_some_and(|losses| std::mem::take(&mut losses.is_lost));
-            self.touched.insert(window);
-        }
-        changed(did_change)
+        changed(self.excuse_files(whom, .., rules, now) || was_holder || !chosen.is_empty())
     }
 
     pub fn write_off(

@@ -43,7 +43,10 @@ impl TableData {
         // An operator only stands in for a receipt. A file that the receipt leaves out is probably half written.
         if self.window_mut(window).vouchers.insert(source.clone(), Voucher::Receipt) != Some(Voucher::Receipt) {
             for (place, _) in self.files_noted(window..=window, |own, note| own == source && *note == Note::Excused) {
-                self.edit(place, |file, _| file.excused_through = None);
+                self.edit(place, |file, _| {
+                    file.excused_through = None;
+                    file.end_excuses(|_| true);
+                });
             }
         }
     }

@@ -265,6 +265,7 @@ impl TableData {
                 let before = Some(window_after(first, -1)).filter(|_| file.route != Route::PushedByTime);
                 (file.named_through, file.excused_through) =
                     (file.named_through.min(before), file.excused_through.min(before));
+                file.end_excuses(|window| Some(window) > before);
             });
             // Its source owes those receipts again, so that an operator can stand in for one that is gone.
             for &window in listed.range(first..) {

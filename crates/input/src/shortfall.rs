@@ -77,6 +77,9 @@ pub enum Cause {
     /// It completes "a file, which".
     #[n(2)]
     Other(#[n(0)] String),
+    /// It is equal to a file that came later.
+    #[n(3)]
+    CopiedBy(#[n(0)] Source),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
@@ -97,6 +100,9 @@ impl fmt::Display for Doubt {
         match &self.cause {
             Cause::Flawed(_) => f.write_str("is flawed"),
             Cause::EqualTo(source) => write!(f, "may be a copy, as {source} has the same content"),
+            Cause::CopiedBy(source) => {
+                write!(f, "came first and should stay, but waits as {source} has the same content")
+            }
             Cause::Other(why) => f.write_str(why),
         }
     }

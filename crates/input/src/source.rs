@@ -9,10 +9,13 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
 
 use crate::table::TableData;
-use crate::{Folder, Input, Refusal, Stream, check_name};
+use crate::{Folder, Input, Position, Refusal, Stream, check_name};
 
 const FOLDERS_PER_BOX_MAX: usize = 256;
 const NAMED_SOURCES_MAX: usize = 16_384;
+
+/// Stands, among boxes, for the sources with `@` that have yet to come through any.
+pub const NO_BOX: NodeId = NodeId(u16::MAX);
 
 /// One collector.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
@@ -155,6 +158,9 @@ pub struct SourceFacts {
     /// It writes its rows straight to boxes.
     #[n(9)]
     pub stream: Option<Box<Stream>>,
+    /// When an operator stopped it, if it has not fed since. Version 1 does not say.
+    #[n(15)]
+    pub paused_at: Option<Position>,
 }
 
 impl SourceFacts {
@@ -176,6 +182,11 @@ impl SourceFacts {
 
     fn collects(&self) -> bool {
         self.is_undecided() || (self.standing == Standing::Feeding && self.is_collector)
+    }
+
+    /// A source with `@` that has only been announced may turn out to be a stream.
+    fn has_folder(&self) -> bool {
+        self.collects() && self.via.is_some() && self.stream.is_none()
     }
 
     /// In a table that is made again.
@@ -232,9 +243,20 @@ impl TableData {
 
     /// A source that is heard from feeds, even if it had been stopped.
     pub fn hear_from(&mut self, source: &Source, via: Option<NodeId>, is_collector: bool) {
+        self.end_pause(source);
         let facts = self.source_mut(source);
         (facts.standing, facts.via, facts.has_held_files) = (Standing::Feeding, via.or(facts.via), true);
         facts.is_collector |= is_collector;
+    }
+
+    /// It does not owe the windows that the others have closed without it.
+    fn end_pause(&mut self, source: &Source) {
+        if self.source_mut(source).paused_at.take().is_some() {
+            let others = self.sources.iter().filter(|it| it.0 != source).filter_map(|(_, facts)| facts.receipts);
+            let end = others.map(|(_, last)| crate::window_after(last, 1)).max();
+            let facts = self.source_mut(source);
+            facts.excused_before = facts.excused_before.max(end);
+        }
     }
 
     pub fn presume(&mut self, node: NodeId) {
@@ -284,6 +306,7 @@ impl TableData {
         let goes_on = has_fed && folders.keys().all(|source| source.node.is_none());
         if goes_on || own.has_held_files || (folders.is_empty() && !own.has_held_sources) {
             (own.standing, own.is_collector) = (Standing::Feeding, true);
+            self.end_pause(&Source::new(node, Source::SPOOL));
         } else if !matches!(own.standing, Standing::Stopped { .. }) {
             own.standing = Standing::ABSENT;
         }
@@ -328,7 +351,7 @@ impl Input {
     /// counted on meanwhile. Each comes with whether it is.
     pub fn unheard(&self, table: &str, boxes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
         let Some(data) = self.data(table) else { return Vec::new() };
-        let has_spool = self.sources(table).any(|(source, facts)| source.name != Source::INGEST && facts.collects());
+        let has_spool = self.sources(table).any(|(source, facts)| source.name != Source::INGEST && facts.has_folder());
         let unheard = |node| match data.sources.get(&Source::new(node, Source::SPOOL)) {
             Some(facts) => (facts.standing == Standing::Presumed).then_some((node, true)),
             None => has_spool.then_some((node, false)),
@@ -339,7 +362,7 @@ impl Input {
     /// The boxes with a source that has sent no receipt for any window before `end`.
     pub fn later_sources(&self, table: &str, end: Window) -> BTreeSet<NodeId> {
         let owed = self.sources(table).map(|(_, facts)| facts).filter(|it| it.is_owed());
-        owed.filter(|it| it.receipts.is_none_or(|(first, _)| first >= end)).filter_map(|it| it.via).collect()
+        owed.filter(|it| it.receipts.is_none_or(|(first, _)| first >= end)).map(|it| it.via.unwrap_or(NO_BOX)).collect()
     }
 
     fn sources(&self, table: &str) -> impl Iterator<Item = (&Source, &SourceFacts)> {

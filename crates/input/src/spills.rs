@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xorcast_model::Window;
 
-/// Past this, a window's spills are taken for one long run.
+use crate::Rules;
+
+/// Past this, the two nearest are taken for one. Version 1 takes them all for one.
 const RUNS_MAX: usize = 64;
 
 /// The other windows to which rows of a window belong by their time.
@@ -20,11 +23,21 @@ impl Spills {
         self.add_run((window, window));
     }
 
-    pub fn add_run(&mut self, (first, last): (Window, Window)) {
+    pub fn add_run(&mut self, run: (Window, Window)) {
+        self.add_run_by(Rules::V2, run);
+    }
+
+    pub(crate) fn add_run_by(&mut self, rules: Rules, (first, last): (Window, Window)) {
         if self.0.iter().all(|run| first < run.0 || run.1 < last) {
             self.0.insert((first, last));
         }
-        if self.0.len() > RUNS_MAX {
+        if self.0.len() > RUNS_MAX && rules.has_v2() {
+            let pairs = self.0.iter().copied().tuple_windows();
+            let (a, b) =
+                pairs.min_by_key(|(a, b)| b.0.start_unix_s.saturating_sub(a.1.start_unix_s)).expect("there are many");
+            self.0.retain(|run| ![a, b].contains(run));
+            self.0.insert((a.0, a.1.max(b.1)));
+        } else if self.0.len() > RUNS_MAX {
             self.0 = self.0.iter().copied().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).into_iter().collect();
         }
     }

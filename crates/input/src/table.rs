@@ -87,9 +87,18 @@ pub(crate) struct TableData {
     /// For dropped tables of this name that had withdrawals: when each was dropped, and its windows' digests then.
     #[cbor(n(13), with = "persistent::map")]
     pub former_digests: OrdMap<(TableId, Window), (Position, Digest)>,
-    /// From the first to the last window of each load.
+    /// From the first to the last window of each load of version 1.
     #[n(20)]
     pub loaded: crate::Spans,
+    /// The outermost windows of later loads, each with its file's SHA-256, so that a withdrawal can take it back.
+    #[n(21)]
+    pub load_ends: Option<Shared<BTreeSet<(Window, Digest)>>>,
+    /// The SHA-256 of each refused file that an operator has given up.
+    #[n(22)]
+    pub dismissed: Option<Shared<BTreeSet<Digest>>>,
+    /// [`Self::fed_since`] on the grid whose backup was restored. A restore dates all input anew.
+    #[n(23)]
+    pub fed_before_restore: Option<Window>,
     #[n(30)]
     pub amnesia: Option<crate::recovery::Amnesia>,
     /// Only from an import until the next `Command::Age`.
@@ -134,6 +143,13 @@ impl TableData {
         let close_unix_ms = if is_by_time { window.close_unix_ms(self.table.window_s) } else { i64::MIN };
         let facts = self.window_mut(window);
         (facts.is_dated, facts.keep_from_unix_ms) = (false, facts.keep_from_unix_ms.max(close_unix_ms));
+    }
+
+    /// A window may have been kept only for the sake of a file that an operator has just given up.
+    pub fn await_mended_file(&mut self, window: Window) {
+        if self.windows.contains_key(&window) {
+            self.renew(window, false);
+        }
     }
 
     /// The blocks with a hint that may have a source's file. A pusher without a name shares those of its box's folders.

@@ -44,7 +44,7 @@ impl Transplant {
             *node = self.node(*node);
         }
         for doubt in &mut shortfall.doubts {
-            if let Cause::EqualTo(source) = &mut doubt.cause {
+            if let Cause::EqualTo(source) | Cause::CopiedBy(source) = &mut doubt.cause {
                 *source = self.source(take(source));
             }
         }
@@ -149,6 +149,9 @@ impl Input {
     pub fn transplant(&mut self, to: &Transplant, grid: &BTreeSet<NodeId>, unix_ms: i64, now: Position) {
         for tables in [&mut self.tables, &mut self.legacies] {
             for name in Vec::from_iter(tables.keys().cloned()) {
+                if self.rules.has_v2() {
+                    tables[&name].note_restore();
+                }
                 tables[&name].transplant(to, unix_ms);
                 tables[&name].settle(now);
             }

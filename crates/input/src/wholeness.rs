@@ -8,7 +8,7 @@ use crate::effect::Note;
 use crate::source::{SourceFacts, Standing};
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{Cause, Doubt, Input, Label, RefusedFile, Shortfall, Source, Unvouched, Wholeness};
+use crate::{Cause, Doubt, Input, Label, NO_BOX, RefusedFile, Shortfall, Source, Unvouched, Wholeness};
 
 const AWAITED_NAMES_MAX: usize = 3;
 const DOUBTS_PER_SOURCE_MAX: usize = 16;
@@ -102,7 +102,13 @@ impl TableData {
                     let mut here = likenesses.iter().filter_map(|it| holders.get(it)).flatten();
                     let here = here.find(|&&it| it != (source, sha256)).map(|it| it.0);
                     let other = here.or_else(|| likenesses.iter().find_map(unlike))?;
-                    (sha256, name, Cause::EqualTo(other.clone()))
+                    let is_original =
+                        self.windows[&window].notes.contains_key(&(source.clone(), Note::Original(*sha256)));
+                    (
+                        sha256,
+                        name,
+                        if is_original { Cause::CopiedBy(other.clone()) } else { Cause::EqualTo(other.clone()) },
+                    )
                 }
                 _ => return None,
             };
@@ -144,7 +150,13 @@ impl Input {
 
     /// The boxes of which the window may lack rows by an operator's word, though they owe nothing.
     pub fn given_up(&self, table: &str, window: Window) -> BTreeSet<NodeId> {
-        let Some(data) = self.data(table).filter(|data| !data.is_expired(window)) else { return BTreeSet::new() };
+        let no_box = self.rules.has_v2().then_some(NO_BOX);
+        self.given_up_sources(table, window).into_values().filter_map(|node| node.or(no_box)).collect()
+    }
+
+    /// Their sources, each with its box if it has one.
+    pub fn given_up_sources(&self, table: &str, window: Window) -> BTreeMap<&Source, Option<NodeId>> {
+        let Some(data) = self.data(table).filter(|data| !data.is_expired(window)) else { return BTreeMap::new() };
         let unvouched = data.vouchers(window).filter(|&(_, facts, voucher)| match (voucher, &facts.standing) {
             (None, Standing::Stopped { owed_before }) => window < *owed_before,
             _ => voucher == Some(Voucher::Operator),
@@ -153,7 +165,7 @@ impl Input {
             Note::Awaited { .. } => !data.sources.get(source).is_some_and(SourceFacts::is_owed),
             _ => *note == Note::GivenUp,
         });
-        unvouched.map(|it| it.0).chain(noted.map(|it| it.0)).filter_map(|source| data.box_of(source)).collect()
+        unvouched.map(|it| it.0).chain(noted.map(|it| it.0)).map(|source| (source, data.box_of(source))).collect()
     }
 
     /// An operator's word does not count here.

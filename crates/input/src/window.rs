@@ -101,6 +101,9 @@ pub struct Expiry {
     /// When one of its files was first forgotten, and the last expiry that has lost any so.
     #[n(5)]
     pub forgotten: Option<(Position, Position)>,
+    /// When a file was withdrawn from `known`, which had all of `rows` until then. Version 1 does not say.
+    #[n(6)]
+    pub thinned_at: Option<Position>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]

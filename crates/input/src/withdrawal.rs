@@ -1,6 +1,7 @@
 //! Finds the file that an operator means, and takes it out.
 
 use itertools::Itertools;
+use minicbor::{Decode, Encode};
 use xorcast_model::Window;
 
 use crate::effect::Note;
@@ -9,10 +10,10 @@ use crate::listing::Part;
 use crate::shelf::Place;
 use crate::shelf::hint_of_bytes;
 use crate::table::TableData;
-use crate::{Label, Position, Refusal, Route, Rules, Source, Verdict, Whom, changed, check_name};
+use crate::{Files, Label, MeantFile, Position, Refusal, Route, Rules, Source, Verdict, Whom, changed, check_name};
 
 /// How a file answers to an operator's word in one window.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 struct Match {
     /// It is listed or awaited under that name, or was refused.
     counts: bool,
@@ -62,6 +63,35 @@ impl TableData {
     }
 
     pub fn withdraw(&mut self, whom: &Whom, window: Window, text: &str, rules: Rules, now: Position) -> Verdict {
+        let Some((place, file)) = self.resolve(whom, window, text, rules)? else { return changed(false) };
+        if rules.has_v2() {
+            file.parts()
+                .filter(|it| it.head.is_by_time || it.window == window)
+                .for_each(|it| self.note_thinning(it.window, now));
+        }
+        for window in self.take_out(place, window, |name| answers_to(text, name, &file), now, now) {
+            self.losses.entry(window).or_default().withdrawn_at = now;
+            if rules.has_v2() {
+                self.await_mended_file(window);
+                if self.content(window).totals.rows == 0 && !self.has_ever_expired(window) {
+                    self.spills.remove(&window);
+                }
+            }
+        }
+        if rules.has_v2() {
+            self.follow_withdrawal(place, now);
+        }
+        changed(true)
+    }
+
+    /// `None` if it has been withdrawn already.
+    fn resolve(
+        &self,
+        whom: &Whom,
+        window: Window,
+        text: &str,
+        rules: Rules,
+    ) -> Result<Option<(Place, FileFacts)>, Refusal> {
         check_name("a file's name", text)?;
         let (mut meant, mut has_withdrawn_namesake) = (Vec::new(), false);
         for (place, file) in self.files_of(whom, window) {
@@ -72,7 +102,7 @@ impl TableData {
         let is_known =
             self.sources.iter().any(|(source, it)| whom.covers(source) || it.via.map(Whom::Box).as_ref() == Some(whom));
         let why = match &meant[..] {
-            [] if has_withdrawn_namesake => return changed(false),
+            [] if has_withdrawn_namesake => return Ok(None),
             [] if !is_known => return Err(self.not_feeding(whom)),
             [] => format!("in window {window}, {whom} has no file {text:?}"),
             // A mended file often has the name of the one that was withdrawn, and a repeated request must not take it out.
@@ -86,17 +116,7 @@ impl TableData {
                  run `table dismiss --keep-rows`. To take those out, withdraw it by that name",
                 file.name()
             ),
-            [(place, file)] => {
-                let windows = self.take_out(*place, window, |name| answers_to(text, name, file), now, now);
-                for window in windows {
-                    self.losses.entry(window).or_default().withdrawn_at = now;
-                    // It may have been kept only for this file's sake, and the mended one is yet to come.
-                    if rules.has_v2() && self.windows.contains_key(&window) {
-                        self.renew(window, false);
-                    }
-                }
-                return changed(true);
-            }
+            [_] => return Ok(meant.pop()),
             several => format!(
                 "in window {window}, {whom} has several files {text:?}, so give the digest and the source of one: {}",
                 several.iter().map(|(_, file)| format!("{} of {}", file.sha256, file.source)).join(", ")
@@ -144,13 +164,95 @@ impl TableData {
             if (equal.route == Route::Pushed) == (route == Route::Pushed)
                 && equal.live_parts(&self.expiries).next().is_some()
             {
-                self.edit(other, |file, expiries| {
-                    (file.suspected_at, file.suspicion) = (Some(now), Some(format!("was withdrawn from {source}")));
-                    file.change_parts(|part| expiries.is_live(part), |head| head.suspected_at = Some(now));
-                    file.kept.clear();
-                });
+                self.suspect(other, &source, now);
             }
         }
+    }
+
+    fn suspect(&mut self, place: Place, source: &Source, now: Position) {
+        self.edit(place, |file, expiries| {
+            (file.suspected_at, file.suspicion) = (Some(now), Some(format!("was withdrawn from {source}")));
+            file.change_parts(|part| expiries.is_live(part), |head| head.suspected_at = Some(now));
+            file.kept.clear();
+        });
+    }
+
+    /// What version 2 adds to [`Self::take_out`].
+    pub fn follow_withdrawal(&mut self, place: Place, now: Position) {
+        let file = self.file_at(place);
+        if file.progress != Progress::Withdrawn {
+            // The twins that stay were there before the one that made it suspect.
+            if file.live_parts(&self.expiries).all(|it| it.head.suspected_at.is_none()) {
+                self.edit(place, |file, _| (file.suspicion, file.suspected_at) = (None, None));
+            }
+            return;
+        }
+        self.load_ends.iter_mut().for_each(|ends| ends.retain(|it| it.1 != file.sha256));
+        // Nor has anybody been told of a copy that is packed otherwise, or of one that has gone and may come again.
+        for (other, equal) in self.equals_of(place, &file) {
+            let is_alike = self.table.has_key && (equal.route == Route::Pushed) == (file.route == Route::Pushed);
+            let is_live = equal.live_parts(&self.expiries).next().is_some();
+            if if is_live { is_alike } else { equal.progress == Progress::Acknowledged } {
+                self.suspect(other, &file.source, now);
+            }
+        }
+    }
+
+    /// The other files with its content, however they are packed.
+    fn equals_of(&self, place: Place, file: &FileFacts) -> Vec<(Place, FileFacts)> {
+        let content = |it: &FileFacts| it.unpacked.unwrap_or(it.sha256);
+        let hints = [file.sha256, content(file)].map(hint_of_bytes);
+        let blocks = hints.into_iter().flat_map(|hint| self.shelf.blocks_with(hint)).map(|(id, _)| id).unique();
+        let is_equal = |it: &FileFacts| it.sha256 == file.sha256 || content(it) == content(file);
+        self.files_in(blocks).filter(|(other, it)| *other != place && is_equal(it)).collect()
+    }
+}
+
+/// What [`crate::Intake::Withdraw`] would do.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Withdrawal {
+    #[n(0)]
+    pub file: MeantFile,
+    /// What the command must call it.
+    #[n(1)]
+    pub text: String,
+    /// Equal files have been withdrawn, perhaps only because they repeated this one.
+    #[n(2)]
+    pub is_last_copy: bool,
+}
+
+impl Files<'_> {
+    /// `None` if that file has been withdrawn already.
+    pub fn withdrawal(
+        &self,
+        table: &str,
+        whom: &Whom,
+        window: Window,
+        text: String,
+    ) -> Result<Option<Withdrawal>, Refusal> {
+        let data = self.data(table).ok_or_else(|| Refusal::NoTable(table.to_owned()))?;
+        // A loaded file has its folders in its name and its digest. It also answers without them, if no other does.
+        let is_its_content = |it: &FileFacts| it.unpacked.is_some_and(|content| Label::gives_digest(&text, content));
+        let is_its_end = |name: &String| name.strip_suffix(&text).is_some_and(|folders| folders.ends_with('/'));
+        let files = || data.files_of(whom, window).map(|(_, file)| file);
+        let alike = files().filter(|it| it.parts().any(|part| part.window == window));
+        let text = match alike.filter(|it| is_its_content(it) || it.names.iter().any(is_its_end)).exactly_one() {
+            Ok(file) if files().all(|it| data.match_file(&it, window, &text) == Match::default()) => {
+                file.sha256.to_string()
+            }
+            _ => text.clone(),
+        };
+        let Some((place, file)) = data.resolve(whom, window, &text, Rules::V2)? else { return Ok(None) };
+        let goes = |it: &Part| it.head.is_by_time || (it.window == window && answers_to(&text, &it.head.name, &file));
+        let (going, staying): (Vec<_>, Vec<_>) = file.live_parts(&data.expiries).partition(goes);
+        let mut meant = MeantFile { rows: going.iter().map(|it| it.rows).sum(), ..file.as_meant(&data.expiries) };
+        going.first().into_iter().for_each(|part| meant.name = Label::bare(&part.head.name));
+        let minds_copies = file.is_shared && !data.table.has_key && !data.table.counts_equal_files;
+        let equals = if minds_copies { data.equals_of(place, &file) } else { Vec::new() };
+        let is_last_copy = (meant.rows > 0 && staying.is_empty() && file.suspicion.is_none())
+            && equals.iter().any(|(_, it)| it.progress == Progress::Withdrawn)
+            && equals.iter().all(|(_, it)| it.live_parts(&data.expiries).next().is_none());
+        Ok(Some(Withdrawal { file: meant, text, is_last_copy }))
     }
 }
 
@@ -164,7 +266,7 @@ fn strays_of(name: &str, file: &FileFacts) -> String {
     Label::new(name, file.sha256).of_strays().to_string()
 }
 
-fn answers_to(text: &str, name: &str, file: &FileFacts) -> bool {
+pub(crate) fn answers_to(text: &str, name: &str, file: &FileFacts) -> bool {
     Label::gives_digest(text, file.sha256)
         || Label::stands_for(text, name, file.sha256)
         || Label::stands_for(text, &strays_of(name, file), file.sha256)

@@ -1,6 +1,10 @@
 //! A table's sources, and an operator's word on readings that will never come or should not have.
 
-use xorcast_catalog::{Doubt, Feed, Intake, Shortfall, Source, Whom, input};
+use std::collections::BTreeSet;
+
+use xorcast_catalog::{
+    Choice, Command, Doubt, Feed, Hindrance, Intake, MeantFile, NO_BOX, Shortfall, Source, Whom, input,
+};
 use xorcast_model::{NodeId, Window};
 
 use crate::{Error, ErrorKind, Node, Result, api};
@@ -89,16 +93,76 @@ impl Node {
         self.take_in(&table.name, Intake::DeclareLost { whom, window, before, by }).await
     }
 
-    pub async fn withdraw(&self, who: &str, request: api::Withdraw) -> Result<()> {
-        let table = self.table(&request.table).await?.name;
+    /// Gives the file, unless it was withdrawn before or the cluster has version 1.
+    pub async fn withdraw(&self, who: &str, request: api::Withdraw) -> Result<Vec<api::SettledFile>> {
+        let (seen, table) = (self.catalog.position(self.deadline()).await?, self.table(&request.table).await?.name);
         let (whom, window) = (self.whom(&table, request.node, request.source).await?, parse_window(&request.window)?);
-        self.take_in(&table, Intake::Withdraw { whom, window, file: request.file, by: self.stamp(who) }).await
+        let (mut file, mut files) = (request.file, Vec::new());
+        if self.catalog.rules().has_v2()
+            && let Some(it) =
+                self.catalog.withdrawal(table.clone(), whom.clone(), window, file.clone(), self.deadline()).await??
+        {
+            if it.is_last_copy && !request.last_copy {
+                return Err(Error::invalid(self.link.grid().with_names(&format!(
+                    "{} is the last copy of its {} rows, as the others have been withdrawn. If the rows are wrong, add --last-copy",
+                    it.file, it.file.rows
+                ))));
+            }
+            (file, files) = (it.text, vec![self.view_settled(&it.file, false)]);
+        }
+        let intake = Intake::Withdraw { whom, window, file, by: self.stamp(who) };
+        self.propose(Command::from(input::Command::Intake { table, intake }).as_of(seen)).await.map(|_| files)
     }
 
-    /// The window may be final without its refused files.
-    pub async fn dismiss_refusals(&self, who: &str, request: api::DismissRefusals) -> Result<()> {
-        let (table, window) = (self.table(&request.table).await?.name, parse_window(&request.window)?);
-        self.take_in(&table, Intake::Dismiss { window, keep_rows: request.keep_rows, by: self.stamp(who) }).await
+    /// The window may be final without its refused files. Gives the files: under cluster version 1, only those that it keeps.
+    pub async fn dismiss_refusals(&self, who: &str, request: api::DismissRefusals) -> Result<Vec<api::SettledFile>> {
+        let api::DismissRefusals { table, window, keep_rows, node, source, all_nodes, file } = request;
+        let (seen, table) = (self.catalog.position(self.deadline()).await?, self.table(&table).await?.name);
+        let whom = if node.is_some() || source.is_some() { Some(self.whom(&table, node, source).await?) } else { None };
+        let (window, calls_refilled, by) = (parse_window(&window)?, whom.is_none() && file.is_none(), self.stamp(who));
+        let (intake, files) = if self.catalog.rules().has_v2() {
+            let choice = Choice { keep_rows, whom, file, is_for_all: all_nodes };
+            let files = self.catalog.dismissal(table.clone(), window, choice, self.deadline()).await??;
+            let mut views =
+                Vec::from_iter(files.iter().map(|(file, why)| self.view_settled(file, *why != Hindrance::Refused)));
+            views.dedup();
+            (Intake::DismissFiles { window, files, calls_refilled, by }, views)
+        } else if calls_refilled {
+            let kept = if keep_rows { self.files_in_doubt(&table, window).await? } else { Vec::new() };
+            (Intake::Dismiss { window, keep_rows, by }, kept)
+        } else {
+            return Err(Error::new(
+                ErrorKind::NotNow,
+                "to dismiss only some files, run `cluster upgrade --finalize` first",
+            ));
+        };
+        self.propose(Command::from(input::Command::Intake { table, intake }).as_of(seen)).await.map(|_| files)
+    }
+
+    /// Without their rows, which a leader of version 1 cannot tell.
+    async fn files_in_doubt(&self, table: &str, window: Window) -> Result<Vec<api::SettledFile>> {
+        let mut files = Vec::new();
+        for feed in self.catalog.feeds(table.to_owned(), input::window_after(window, 1), self.deadline()).await? {
+            let doubts = feed.shortfalls.into_iter().filter(|it| it.0 == window).flat_map(|it| it.1.doubts);
+            let file = |Doubt { name, sha256, .. }| MeantFile { source: feed.source.clone(), sha256, name, rows: 0 };
+            files.extend(doubts.map(|doubt| self.view_settled(&file(doubt), true)));
+        }
+        Ok(files)
+    }
+
+    fn view_settled(&self, MeantFile { source, sha256, name, rows }: &MeantFile, is_kept: bool) -> api::SettledFile {
+        let source =
+            Source::describe(&source.node.map(|it| self.link.grid().name(it)).unwrap_or_default(), &source.name);
+        api::SettledFile { source, name: name.clone(), sha256: sha256.to_string(), rows: *rows, is_kept }
+    }
+
+    /// A source that has no box goes by its own name, and in a job over results by `@`.
+    pub(crate) fn view_given_up(&self, boxes: &BTreeSet<NodeId>, others: &Option<BTreeSet<String>>) -> Vec<String> {
+        let name = |&node| match node {
+            NO_BOX => Vec::from_iter(others.clone().filter(|it| !it.is_empty()).unwrap_or(["@".to_owned()].into())),
+            _ => vec![self.link.grid().name(node)],
+        };
+        boxes.iter().flat_map(name).collect()
     }
 
     pub(crate) async fn take_in(&self, table: &str, intake: Intake) -> Result<()> {

@@ -210,7 +210,7 @@ impl Node {
             input: job.pin.tables.into_iter().map(|(table, totals)| (table, totals.into())).collect(),
             provisional,
             missing_boxes: self.names(&job.pin.gaps.missing_boxes),
-            given_up_boxes: self.names(&job.pin.given_up),
+            given_up_boxes: self.view_given_up(&job.pin.given_up, &job.pin.given_up_without_box),
             refused_files: refused_files.collect(),
             left_out_segments: job.pin.gaps.left_out.iter().map(|segment| segment.0).collect(),
             left_out_files: left_out_files.collect(),

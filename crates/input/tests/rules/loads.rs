@@ -67,3 +67,29 @@ fn a_year_in_one_file_costs_about_as_much_as_in_many() {
     let (one, many) = (cost(35_040), cost(256));
     assert!(one < 5 * many, "{one} ns against {many}");
 }
+
+#[test]
+fn an_empty_window_between_loads_gets_a_result_unless_one_of_them_is_withdrawn() {
+    let mut state = after([load(vec![spooled("@load", 1, &[nth(1)])]), load(vec![spooled("@load", 2, &[nth(3)])])]);
+    assert!(state.wholeness(TABLE, NEXT, true).is_whole() && state.window(TABLE, NEXT).is_vouched_for);
+    assert_eq!(state.last_begun(TABLE, nth(0)..nth(3)), Some(NEXT));
+    apply(&mut state, [withdraw("1.csv")]);
+    assert!(state.wholeness(TABLE, NEXT, true).is_sourceless);
+}
+
+#[test]
+fn an_expired_window_is_filled_again_by_all_its_files_but_a_withdrawn_one() {
+    let files = |ids: &[u64]| load(ids.iter().map(|&id| spooled("@load", id, &[WINDOW])).collect());
+    let mut state = after([files(&[1, 2, 3]), expire(0), expire(2_000_000), files(&[1, 2]), withdraw("1.csv")]);
+    assert_eq!(lacks_after(&mut state, dismiss()), "expired");
+    assert_eq!(lacks_after(&mut state, files(&[3])), "");
+}
+
+#[test]
+fn expired_history_with_a_key_is_filled_again_from_a_new_export_on_an_operators_word() {
+    let export = |id| load(vec![spooled("@load", id, &[WINDOW])]);
+    let mut state = after([export(1), expire(0), expire(2_000_000), export(2)]);
+    alter_to(&mut state, Traits { has_key: true, ..PLAIN });
+    assert_eq!(lacks_after(&mut state, dismiss()), "expired");
+    assert_eq!(lacks_after(&mut state, crate::debts::declare_lost("@load", WINDOW)), "");
+}

@@ -3,6 +3,7 @@
 mod calendar;
 mod commands;
 mod content;
+mod debts;
 mod doubts;
 mod expiry;
 mod folders;
@@ -15,4 +16,5 @@ mod recovery;
 mod repeats;
 mod sources;
 mod streams;
+mod tombstones;
 mod withdrawals;

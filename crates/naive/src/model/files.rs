@@ -61,7 +61,8 @@ impl Model {
     }
 
     pub(super) fn suspected_at(&self, file: File) -> Option<Time> {
-        self.when(Fact::Suspect(file)).filter(|&at| Some(at) > self.when(Fact::Withdrawn(file, true)))
+        self.when(Fact::Suspect(file))
+            .filter(|&at| Some(at) > self.when(Fact::Withdrawn(file, true)).max(self.when(Fact::Cleared(file))))
     }
 
     pub(super) fn is_refused(&self, file: File) -> bool {
@@ -86,7 +87,12 @@ impl Model {
             let needs_split = whole_into.is_some() && self.counted(file).last().is_some_and(|it| it.is_by_time);
             let first = self.first_reading(file, delivery, traits);
             let is_misread = first.is_some_and(|it| it.reading.0 != self.defined_at()) != traits.are_of_first_reading;
+            let lacks_its_source =
+                (matches!(source, Source::Pusher(_)) && bytes.all_rows() > 0 && !self.is_known(file))
+                    && self.is_withdrawn((Source::Named, bytes))
+                    && self.collects(Source::Named);
             if is_stale
+                || lacks_its_source
                 || is_name_taken
                 || needs_split
                 || is_misread
@@ -97,7 +103,12 @@ impl Model {
             let is_new =
                 !self.is_acknowledged(file) && !self.is_pushed_whole(file) && self.live_of(file).next().is_none();
             let undoes_it = delivery.is_pushed() && source != Source::Named && self.was_ever_withdrawn(file);
-            if is_new && !undoes_it && Source::all().any(|it| self.was_ever_withdrawn((it, bytes))) {
+            let was_withdrawn = !undoes_it && Source::all().any(|it| self.was_ever_withdrawn((it, bytes)));
+            let was_dismissed = self.facts.iter().any(|it| it.1 == Fact::GivenUp(bytes));
+            let follows_a_twin = (source == Source::Named && whole_into.is_some() && first.is_none())
+                && (self.is_pushed_whole(file) || self.is_acknowledged(file))
+                && self.all_listings().any(|it| it.file == file && it.is_withdrawn);
+            if is_new && (was_withdrawn || was_dismissed) || follows_a_twin {
                 self.say(Fact::Suspect(file));
             }
             if !matches!(source, Source::Pusher(_)) || !self.is_claimed(file) {
@@ -192,12 +203,15 @@ impl Model {
             is_withdrawn: false,
         });
         self.say(Fact::Begun(window));
-        if !is_reread && self.excused_through(file) >= Some(window) {
-            self.say(Fact::Excused(file, None));
+        if !is_reread {
+            self.say(Fact::Excused(file, window, false));
         }
     }
 
     fn list_whole(&mut self, file: File, delivery: Delivery, first: Option<Listing>, window: Window) {
+        if self.live_of(file).any(|it| it.window != window) {
+            self.say(Fact::PushedApart(file));
+        }
         let earlier = self.live_of(file).find(|it| (it.window, it.name) == (window, delivery.name())).copied();
         if earlier.is_none_or(|it| self.is_read_otherwise(&it)) {
             self.end(End::Replaced, |it| earlier.is_some_and(|earlier| earlier.from == it.from));
@@ -295,12 +309,9 @@ impl Model {
             }
         }
         for file in self.files_in(window) {
-            if is_first
-                && self.owner(file) == source
-                && self.unnamed(file, window) > 0
-                && self.excused_through(file) >= Some(window)
+            if is_first && self.owner(file) == source && self.unnamed(file, window) > 0 && self.is_excused(file, window)
             {
-                self.say(Fact::Excused(file, None));
+                WINDOWS.for_each(|it| self.say(Fact::Excused(file, it, false)));
             }
         }
     }

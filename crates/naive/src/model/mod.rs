@@ -69,8 +69,13 @@ enum Fact {
     Awaits(File, Window),
     StruckOff(File, Window),
     AwaitedAgain(File, Window),
-    /// Through that window.
-    Excused(File, Option<Window>),
+    Excused(File, Window, bool),
+    /// While it counted in another window.
+    PushedApart(File),
+    /// It is no longer suspect.
+    Cleared(File),
+    /// As refused.
+    GivenUp(Bytes),
     Kept(File, Window),
     /// From that window on, or altogether.
     Unnamed(File, Option<Window>),
@@ -86,6 +91,8 @@ enum Fact {
     /// For one window, or for all and for good.
     StoodIn(Source, Option<Window>),
     TakenBack(Source, Window),
+    /// It was stopped while others closed the windows through this one.
+    Paused(Source, Window),
     /// It has a file, or was vouched for.
     Begun(Window),
 
@@ -98,6 +105,8 @@ enum Fact {
         was_whole: bool,
     },
     Thinned(Window),
+    /// After an expiry, of which it still knew all rows.
+    ThinnedWhole(Window),
     Lost(Window),
 
     Dismissed(Window),

@@ -13,7 +13,21 @@ impl Model {
         if let Ok(file) = found.iter().map(|it| it.0).all_equal_value()
             && found.iter().any(|&(_, counts)| counts)
         {
+            let own = self.listings.iter().filter(|it| it.file == file && (it.is_by_time || it.window == window));
+            for it in Vec::from_iter(own.map(|it| it.window).filter(|&it| self.knows_all_that_expired(it))) {
+                self.say(Fact::ThinnedWhole(it));
+            }
             self.take_out(file, window, target);
+            if !self.is_withdrawn(file) && self.live_of(file).all(|it| it.suspected_at.is_none()) {
+                self.say(Fact::Cleared(file));
+            }
+            for copy in Source::all().map(|source| (source, file.1)) {
+                let has_gone =
+                    (self.is_acknowledged(copy) || self.is_pushed_whole(copy)) && self.live_of(copy).next().is_none();
+                if has_gone && self.is_withdrawn(file) {
+                    self.say(Fact::Suspect(copy));
+                }
+            }
         }
     }
 
@@ -105,9 +119,13 @@ impl Model {
             windows.into_iter().chain([window]).for_each(|window| self.say(Fact::Kept(file, window)));
         }
         let concerned = self.lines(window).into_iter().map(|line| line.1).chain(self.shown(window));
-        Vec::from_iter(concerned.filter(|&file| self.is_refused(file)))
-            .into_iter()
-            .for_each(|file| self.say(Fact::StruckOff(file, window)));
+        Vec::from_iter(
+            concerned
+                .filter(|&file| self.is_refused(file) && !self.is_withdrawn(file) && !self.is_struck_off(file, window)),
+        )
+        .into_iter()
+        .flat_map(|file| [Fact::StruckOff(file, window), Fact::GivenUp(file.1)])
+        .for_each(|fact| self.say(fact));
 
         if self.has_record(window) {
             self.say(Fact::Dismissed(window));
@@ -119,7 +137,7 @@ impl Model {
         for file in self.files_in(window) {
             let source = self.owner(file);
             if whom.covers(source) && !self.has_receipt(source, window) && self.unnamed(file, window) > 0 {
-                self.say(Fact::Excused(file, self.excused_through(file).max(Some(window))));
+                self.say(Fact::Excused(file, window, true));
             }
         }
     }
@@ -131,6 +149,11 @@ impl Model {
     }
 
     pub(super) fn declare_lost(&mut self, whom: Whom, only: Option<Window>) {
+        let has_gone =
+            |it| self.is_expired(it) && !self.has_record(it) && self.holdings(it).iter().any(|it| it.rows > 0);
+        if only.is_some_and(has_gone) {
+            return;
+        }
         let owing = self.owing(whom);
         if owing.is_empty() || !owing.iter().all(|&it| self.has_untaken_files(it)) {
             WINDOWS.filter(|&it| only.is_none_or(|only| only == it)).for_each(|window| self.excuse(whom, window));

@@ -1,6 +1,6 @@
 //! Who owes receipts.
 
-use super::{Fact, Model, Standing};
+use super::{Fact, Model, Standing, last};
 use crate::step::*;
 
 impl Model {
@@ -28,7 +28,7 @@ impl Model {
         self.facts.iter().rev().map(|it| it.1).take_while(is_no_break).any(|it| it == fact)
     }
 
-    fn collects(&self, source: Source) -> bool {
+    pub(super) fn collects(&self, source: Source) -> bool {
         self.has_lately(source, Fact::Collects(source))
     }
 
@@ -63,13 +63,24 @@ impl Model {
 
     pub(super) fn hear_from(&mut self, source: Source, via: Option<BoxId>, is_pushed: bool) {
         via.filter(|_| source == Source::Named).into_iter().for_each(|node| self.say(Fact::Through(node)));
-        self.say(Fact::Stands(source, Standing::Feeding));
+        self.feed(source);
         if !is_pushed {
             self.say(Fact::Collects(source));
         }
         if let Source::Spool(node) = source {
             self.say(Fact::HeldFiles(node));
         }
+    }
+
+    fn feed(&mut self, source: Source) {
+        let last_word =
+            last!(self, Fact::Stands(it, now @ (Standing::Feeding | Standing::Stopped)) if it == source => now);
+        let closed = self.facts().filter_map(|it| match it.1 {
+            Fact::Receipt(by, window) if by != source && last_word == Some(Standing::Stopped) => Some(window),
+            _ => None,
+        });
+        closed.max().into_iter().for_each(|through| self.say(Fact::Paused(source, through)));
+        self.say(Fact::Stands(source, Standing::Feeding));
     }
 
     pub(super) fn announce(&mut self, source: Source) {
@@ -110,7 +121,7 @@ impl Model {
         let has_fed = self.standing(own) == Standing::Feeding || is_unheard && has_stood_alone;
         let goes_on = has_fed && folders.iter().all(|it| it.0 == Source::Named);
         if goes_on || has_held_files || !has_held_folders {
-            self.say(Fact::Stands(own, Standing::Feeding));
+            self.feed(own);
             self.say(Fact::Collects(own));
         } else if self.standing(own) != Standing::Stopped {
             self.say(Fact::Stands(own, Standing::Absent));

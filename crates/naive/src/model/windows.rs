@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
-use super::{End, Fact, File, Listing, Model, Standing, last};
+use super::{End, Fact, File, Listing, Model, Standing};
 use crate::step::*;
 
 /// What a window lacks of one source.
@@ -56,17 +56,17 @@ impl Model {
             return Lack::default();
         }
         let is_owed = self.is_owed(source);
+        let paused_at =
+            self.when_any(|fact| matches!(fact, Fact::Paused(it, through) if it == source && window <= through));
         let is_stood_in_for = (self.vouches(Fact::StoodIn(source, Some(window)), source, window)
-            || self.when(Fact::StoodIn(source, None)) > self.when(Fact::Stands(source, Standing::Unknown)))
+            || self.when(Fact::StoodIn(source, None)).max(paused_at)
+                > self.when(Fact::Stands(source, Standing::Unknown)))
             && !self.has_untaken_files(source);
         let own = self.files_in(window).into_iter().filter(|&file| self.owner(file) == source);
         Lack {
             receipt: is_owed && !self.has_receipt(source, window) && !is_stood_in_for,
             awaited_files: if is_owed { self.awaited(source, window).len() } else { 0 },
-            unnamed_files: own
-                .filter(|&it| self.excused_through(it) < Some(window))
-                .map(|it| self.unnamed(it, window))
-                .sum(),
+            unnamed_files: own.filter(|&it| !self.is_excused(it, window)).map(|it| self.unnamed(it, window)).sum(),
         }
     }
 
@@ -92,8 +92,8 @@ impl Model {
         self.live().filter(|it| it.window == window).map(|it| it.file).collect()
     }
 
-    pub(super) fn excused_through(&self, file: File) -> Option<Window> {
-        last!(self, Fact::Excused(it, through) if it == file => through).flatten()
+    pub(super) fn is_excused(&self, file: File, window: Window) -> bool {
+        self.when(Fact::Excused(file, window, true)) > self.when(Fact::Excused(file, window, false))
     }
 
     /// The lines of a window's receipts: whose, the file, its name, and whether the receipt was pushed.
@@ -131,15 +131,13 @@ impl Model {
         self.is_acknowledged(file) && !has_expired || is_pushed && pushed.count() >= self.pushed_names(file, window)
     }
 
+    pub(super) fn is_struck_off(&self, file: File, window: Window) -> bool {
+        let ends = [Fact::Emptied(window), Fact::Awaits(file, window), Fact::AwaitedAgain(file, window)];
+        self.when(Fact::StruckOff(file, window)) > self.when_any(|it| ends.contains(&it))
+    }
+
     pub(super) fn awaited(&self, source: Source, window: Window) -> BTreeSet<(File, bool)> {
-        let is_given_up = |file| {
-            self.is_withdrawn(file)
-                || self.when(Fact::StruckOff(file, window))
-                    > self
-                        .when(Fact::Emptied(window))
-                        .max(self.when(Fact::Awaits(file, window)))
-                        .max(self.when(Fact::AwaitedAgain(file, window)))
-        };
+        let is_given_up = |file| self.is_withdrawn(file) || self.is_struck_off(file, window);
         let own = self.lines(window).into_iter().filter(|line| line.0 == source);
         own.filter(|&(_, file, _, is_pushed)| !self.has_come(file, window, is_pushed) && !is_given_up(file))
             .map(|line| (line.1, line.3))
@@ -157,7 +155,7 @@ impl Model {
             > self.when_any(
                 |fact| matches!(fact, Fact::Unnamed(it, from) if it == file && from.is_none_or(|from| from <= window && !is_any_enough)),
             ) {
-            true => self.pushed_names(file, window).max(1),
+            true => self.pushed_names(file, window).max((!self.is_pushed_whole(file) || !self.has(Fact::PushedApart(file))).into()),
             false => 0,
         };
         listings.len().saturating_sub(named)
@@ -233,17 +231,27 @@ impl Model {
     /// Until an operator says that it has been filled again, and there is a sign of that.
     pub fn is_expired(&self, window: Window) -> bool {
         let rows_at = |at| self.listed_at(window, at).map(|it| it.rows).sum::<u64>();
-        let expiries = self.facts().filter(|it| it.1 == Fact::Expired { window, was_whole: true });
-        let Some(most_rows) = expiries.map(|(at, _)| rows_at(at)).max() else { return false };
+        let Some(most_rows) = self.most_rows_expired(window) else { return false };
         let has_its_files = || {
             let had = self.held_since(window, self.when(Fact::Expired { window, was_whole: true }));
             Listing::content(had.iter()) == Listing::content(self.listed_at(window, self.now))
         };
         let is_stood_in_for = |it| self.vouches(Fact::StoodIn(it, Some(window)), it, window);
         let has_no_copies = || !self.traits().has_key || has_its_files() || Source::all().any(is_stood_in_for);
-        let has_a_sign =
-            rows_at(self.now) >= most_rows && has_no_copies() || Source::all().any(|it| self.has_receipt(it, window));
+        let has_a_sign = self.has(Fact::ThinnedWhole(window)) && has_its_files()
+            || rows_at(self.now) >= most_rows && has_no_copies()
+            || Source::all().any(|it| self.has_receipt(it, window));
         !(self.when(Fact::Dismissed(window)) > self.when(Fact::Emptied(window)) && has_a_sign)
+    }
+
+    fn most_rows_expired(&self, window: Window) -> Option<u64> {
+        let expiries = self.facts().filter(|it| it.1 == Fact::Expired { window, was_whole: true });
+        expiries.map(|(at, _)| self.listed_at(window, at).map(|it| it.rows).sum()).max()
+    }
+
+    pub(super) fn knows_all_that_expired(&self, window: Window) -> bool {
+        let had = self.held_since(window, self.when(Fact::Expired { window, was_whole: true }));
+        self.most_rows_expired(window).is_some_and(|most| had.iter().map(|it| it.rows).sum::<u64>() >= most)
     }
 
     pub fn is_lost(&self, window: Window) -> bool {
@@ -262,10 +270,8 @@ impl Model {
         self.is_left_open |= !named.difference(&listed).all(is_still_named);
         for file in &named | &listed {
             self.say(Fact::Unnamed(file, Some(window).filter(|_| !self.is_pushed_by_time(file))));
-            self.say(Fact::Excused(
-                file,
-                self.excused_through(file).min(window.checked_sub(1)).filter(|_| !self.is_pushed_by_time(file)),
-            ));
+            let first = if self.is_pushed_by_time(file) { 0 } else { window };
+            (first..WINDOWS.end).for_each(|it| self.say(Fact::Excused(file, it, false)));
             // Or no operator could stand in for the receipts that named it.
             for later in Vec::from_iter(self.live_of(file).map(|it| it.window).filter(|&it| it > window)) {
                 self.say(Fact::TakenBack(file.0, later));

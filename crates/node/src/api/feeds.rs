@@ -116,7 +116,7 @@ pub struct StopFeeding {
     pub source: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Withdraw {
     pub table: String,
@@ -127,6 +127,22 @@ pub struct Withdraw {
     pub window: String,
     /// Its name, or at least 8 digits of its SHA-256.
     pub file: String,
+    /// Take it out though its copies have been withdrawn, so that none of its rows stay.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub last_copy: bool,
+}
+
+/// A file that a withdrawal or a dismissal has changed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct SettledFile {
+    /// As `table feeds` shows it.
+    pub source: String,
+    pub name: String,
+    /// Its first half.
+    pub sha256: String,
+    pub rows: u64,
+    /// Its rows count. Otherwise results do without them.
+    pub is_kept: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
@@ -144,7 +160,7 @@ pub struct SendReceipt {
     pub sent_unix_ms: Option<i64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DismissRefusals {
     pub table: String,
@@ -152,6 +168,16 @@ pub struct DismissRefusals {
     /// The rows of flawed files and of equal files count: none has come twice.
     #[serde(default)]
     pub keep_rows: bool,
+    /// Only this box's files. Without it, `source` or `all_nodes`, the files must all be of one source.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub node: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub all_nodes: bool,
+    /// Only this file: its name, or at least 8 digits of its SHA-256.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]

@@ -31,6 +31,13 @@ struct TableParams {
     table: String,
 }
 
+#[derive(Deserialize, JsonSchema)]
+struct ListParams {
+    /// Answer with the files that were changed, in place of null.
+    #[serde(default)]
+    list: bool,
+}
+
 async fn feeds(State(api): State<Api>, Params(params): Params<TableParams>) -> Result<Json<Vec<api::Feed>>> {
     api.node.feeds(&params.table).await.map(Json)
 }
@@ -47,9 +54,10 @@ async fn receipt(
 async fn withdraw(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
+    Params(params): Params<ListParams>,
     Payload(request): Payload<api::Withdraw>,
-) -> Result<Json<()>> {
-    api.node.withdraw(&caller.0, request).await.map(Json)
+) -> Result<Json<Option<Vec<api::SettledFile>>>> {
+    api.node.withdraw(&caller.0, request).await.map(|files| Json(params.list.then_some(files)))
 }
 
 async fn set_retention(
@@ -91,9 +99,10 @@ async fn declare_lost(
 async fn dismiss_refusals(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
+    Params(params): Params<ListParams>,
     Payload(request): Payload<api::DismissRefusals>,
-) -> Result<Json<()>> {
-    api.node.dismiss_refusals(&caller.0, request).await.map(Json)
+) -> Result<Json<Option<Vec<api::SettledFile>>>> {
+    api.node.dismiss_refusals(&caller.0, request).await.map(|files| Json(params.list.then_some(files)))
 }
 
 async fn write_off(

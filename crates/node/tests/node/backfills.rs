@@ -105,7 +105,7 @@ async fn a_window_that_is_filled_again_keeps_the_query_of_its_backfill() {
     backfill(-1).await;
 
     site.deliver(0..5, -4).await;
-    let request = DismissRefusals { table: "t".into(), window: window(-4).to_string(), keep_rows: false };
+    let request = DismissRefusals { table: "t".into(), window: window(-4).to_string(), ..Default::default() };
     site.nodes[0].dismiss_refusals("test", request).await.unwrap();
     sleep(Duration::from_secs(30)).await;
     let result = site.nodes[0].result("s", Some(window(-4)), true).await.unwrap().job;

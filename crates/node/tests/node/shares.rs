@@ -105,6 +105,7 @@ async fn a_job_by_hand_has_no_share_once_a_box_was_given_up_or_a_file_withdrawn(
     };
     assert_eq!([share(-2).await, share(-1).await], [None, Some(0.0)]);
     let request = Withdraw {
+        last_copy: false,
         source: None,
         table: "t".into(),
         node: Some("n001".into()),

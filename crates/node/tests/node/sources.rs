@@ -29,7 +29,7 @@ async fn a_withdrawal_reaches_the_log_when_its_box_has_left_the_grid() {
     let intake = Intake::StopFeeding { whom: Whom::Box(gone), by: Default::default() };
     site.propose(Command::Intake { table: "t".into(), intake }).await;
     let (table, node, window) = ("t".into(), Some(gone.to_string()), window(-1).to_string());
-    let request = xorcast_node::api::Withdraw { table, node, source: None, window, file: "b".into() };
+    let request = xorcast_node::api::Withdraw { table, node, window, file: "b".into(), ..Default::default() };
     let refusal = site.nodes[0].withdraw("test", request).await.unwrap_err();
     assert!(refusal.message.contains("has no file"), "the log was not asked: {refusal}");
 }

@@ -58,12 +58,17 @@ async fn a_history_whose_newest_rows_were_listed_counts_once_when_it_is_mended()
     deliver(&root.path().join("t"), &windows, HUGE_KEY).await;
     assert_eq!(newest().await, (1, 1));
     deliver(&root.path().join("t"), &windows, 1).await;
-    let request = DismissRefusals { table: "t".into(), window: window(-11).to_string(), keep_rows: false };
+    let request = DismissRefusals { table: "t".into(), window: window(-11).to_string(), ..Default::default() };
     assert!(site.nodes[0].dismiss_refusals("test", request.clone()).await.unwrap_err().message.contains("is flawed"));
     let gaps = site.nodes[0].feeds("t").await.unwrap().into_iter().flat_map(|feed| feed.gaps);
     let file = gaps.flat_map(|gap| gap.files_in_doubt).next().unwrap().sha256;
-    let request =
-        Withdraw { table: request.table, node: Some("n000".into()), source: None, window: request.window, file };
+    let request = Withdraw {
+        table: request.table,
+        node: Some("n000".into()),
+        window: request.window,
+        file,
+        ..Default::default()
+    };
     site.nodes[0].withdraw("test", request).await.unwrap();
     assert_eq!(newest().await, (1, 0));
 }

@@ -199,7 +199,14 @@ impl Service<'_> {
             (file.content.sha256.clone(), file.spooled.is_some() && !file.was_ever_pushed)
         };
         let (node, source) = (id.0.map(|node| node.to_string()), id.0.is_none().then(|| NAMED.to_owned()));
-        let request = api::Withdraw { table: TABLE.into(), node, source, window: window.to_string(), file: digest };
+        let request = api::Withdraw {
+            table: TABLE.into(),
+            node,
+            source,
+            window: window.to_string(),
+            file: digest,
+            last_copy: true,
+        };
         let withdraw = async |node: &Node| node.withdraw(WHO, request.clone()).await;
         if self.request(None, &format!("withdraw {} from {window}", self.name_of(id)), withdraw).await.is_some() {
             self.world.history.count("operators: files withdrawn or struck off");
@@ -209,6 +216,15 @@ impl Service<'_> {
                 file.withdrawn.get_or_insert(Instant::now());
             }
         }
+    }
+
+    /// The receipt that would have named it is lost, and this window's own came too early for it.
+    async fn keep(&self, id: FileId, window: Window) {
+        let (table, file) = (TABLE.into(), Some(self.record.borrow().files[&id].content.sha256.clone()));
+        let request =
+            api::DismissRefusals { table, window: window.to_string(), keep_rows: true, file, ..Default::default() };
+        self.request(None, &format!("{request:?}"), async |node| node.dismiss_refusals(WHO, request.clone()).await)
+            .await;
     }
 
     fn files_of(&self, window: Window, is_wanted: impl Fn(&FileId, &File) -> bool) -> Vec<FileId> {
@@ -255,6 +271,11 @@ impl Service<'_> {
                 // Its files of a later window may correct this one.
                 for &outage in collector.outages.iter().filter(|&&outage| outage >= window) {
                     self.declare_lost(source, false, outage).await;
+                    let corrects = |id: &FileId, file: &File| {
+                        (file.author == index && !file.is_wrong() && file.content.rows.contains_key(&outage))
+                            && (outage > window && shortfall.unnamed_files > 0 && input.contains_key(id))
+                    };
+                    join_all(self.files_of(window, corrects).into_iter().map(|id| self.keep(id, window))).await;
                 }
             }
         }
@@ -276,7 +297,12 @@ impl Service<'_> {
         }
         if !gaps.expired.is_empty() {
             self.record.borrow_mut().refilled.push(window);
-            let request = api::DismissRefusals { table: TABLE.into(), window: window.to_string(), keep_rows: false };
+            let request = api::DismissRefusals {
+                table: TABLE.into(),
+                window: window.to_string(),
+                all_nodes: true,
+                ..Default::default()
+            };
             let dismiss = async |node: &Node| node.dismiss_refusals(WHO, request.clone()).await;
             self.request(None, &format!("call {window} whole again"), dismiss).await;
         }

@@ -106,7 +106,7 @@ impl<'a> Oracle<'a> {
     pub async fn withdraw_one(&self, window: Window) -> Rc<Written> {
         let (world, file) = (self.world, self.newest_of(self.world.any_box()));
         let (table, node, window) = (TABLE.into(), Some(file.node.to_string()), window.to_string());
-        let request = api::Withdraw { table, node, source: None, window, file: file.name.clone() };
+        let request = api::Withdraw { table, node, source: None, window, file: file.name.clone(), last_copy: true };
         insist(world, file.node, async |node| node.withdraw(WHO, request.clone()).await).await;
         self.withdrawn.borrow_mut().insert(file.sha256[..32].to_owned(), world.unix_ms());
         file

@@ -7,8 +7,8 @@ use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
 use xorcast_node::api::{
-    AlterTable, CreateTable, DeclareLost, DismissRefusals, DropTable, Feed, SetRetention, StartFeeding, StopFeeding,
-    Table, WindowTotals, Withdraw, WriteOff, WrittenOff,
+    AlterTable, CreateTable, DeclareLost, DismissRefusals, DropTable, Feed, SetRetention, SettledFile, StartFeeding,
+    StopFeeding, Table, WindowTotals, Withdraw, WriteOff, WrittenOff,
 };
 
 use super::ClusterArg;
@@ -92,6 +92,9 @@ pub enum Command {
         /// Its name, or at least 8 digits of its SHA-256
         #[arg(long, value_name = "NAME")]
         file: String,
+        /// Take it out though its copies have been withdrawn, so that none of its rows stay
+        #[arg(long)]
+        last_copy: bool,
     },
     /// Let closed windows be final with what a source has delivered, because the rest will never come
     DeclareLost {
@@ -115,9 +118,20 @@ pub enum Command {
         table: TableArg,
         #[arg(long, value_name = "W")]
         window: Window,
-        /// No row has come twice: the good rows of flawed files count, and so do equal files of two sources
+        /// No row has come twice: files in doubt count, and so do those that only an earlier window's receipt names
         #[arg(long)]
         keep_rows: bool,
+        /// Only this box's files. Without it, --source or --all-nodes, the files must all be of one source
+        #[arg(long)]
+        node: Option<String>,
+        #[command(flatten)]
+        source: SourceArg,
+        /// The files of every source
+        #[arg(long, conflicts_with_all = ["node", "source"])]
+        all_nodes: bool,
+        /// Only this file: its name, or at least 8 digits of its SHA-256. With --keep-rows, no receipt need name it
+        #[arg(long, value_name = "NAME")]
+        file: Option<String>,
     },
     /// Let windows be final without the files that were lost with a segment. Files that can be read stay
     WriteOff {
@@ -218,9 +232,15 @@ pub async fn execute(command: Command) -> Result<()> {
             .client()?
             .post("/v1/table/stop-feeding", &StopFeeding { table, node, source: source.source })
             .await?),
-        Command::Withdraw { table: TableArg { cluster, table }, whom: WhomArgs { node, source }, window, file } => {
-            let request = Withdraw { table, node, source: source.source, window: window.to_string(), file };
-            Ok(cluster.client()?.post("/v1/table/withdraw", &request).await?)
+        Command::Withdraw {
+            table: TableArg { cluster, table },
+            whom: WhomArgs { node, source },
+            window,
+            file,
+            last_copy,
+        } => {
+            let request = Withdraw { table, node, source: source.source, window: window.to_string(), file, last_copy };
+            withdraw(&cluster.client()?, request).await
         }
         Command::DeclareLost {
             table: TableArg { cluster, table },
@@ -250,8 +270,18 @@ pub async fn execute(command: Command) -> Result<()> {
             }
             Ok(())
         }
-        Command::Dismiss { table: TableArg { cluster, table }, window, keep_rows } => {
-            dismiss(&cluster.client()?, DismissRefusals { table, window: window.to_string(), keep_rows }).await
+        Command::Dismiss {
+            table: TableArg { cluster, table },
+            window,
+            keep_rows,
+            node,
+            source: SourceArg { source },
+            all_nodes,
+            file,
+        } => {
+            let request =
+                DismissRefusals { table, window: window.to_string(), keep_rows, node, source, all_nodes, file };
+            dismiss(&cluster.client()?, request).await
         }
         Command::WriteOff { cluster, segment, table, window, accept_loss } => {
             let request =
@@ -308,16 +338,20 @@ async fn write_off(client: &Client, table: Option<String>, request: WriteOff) ->
     Ok(())
 }
 
-/// Names every file that it keeps, since the operator may have known of only one.
-async fn dismiss(client: &Client, request: DismissRefusals) -> anyhow::Result<()> {
-    let query = [("table", request.table.clone())];
-    let feeds: Vec<Feed> = if request.keep_rows { client.get("/v1/feeds", &query).await? } else { Vec::new() };
-    let () = client.post("/v1/table/dismiss", &request).await?;
-    for feed in &feeds {
-        let source = feed.label();
-        for file in feed.gaps.iter().filter(|gap| gap.from == request.window).flat_map(|gap| &gap.files_in_doubt) {
-            eprintln!("xorcast: kept the rows of {:?} ({:.16}) from {source}", file.name, file.sha256);
-        }
+/// Names every file, since the operator may have known of only one.
+async fn dismiss(client: &Client, request: DismissRefusals) -> Result<()> {
+    let files: Option<Vec<SettledFile>> = client.post("/v1/table/dismiss?list=true", &request).await?;
+    for SettledFile { source, name, sha256, is_kept, .. } in files.into_iter().flatten() {
+        let verb = if is_kept { "kept the rows of" } else { "gave up" };
+        eprintln!("xorcast: {verb} {name:?} ({sha256:.16}) from {source}");
+    }
+    Ok(())
+}
+
+async fn withdraw(client: &Client, request: Withdraw) -> Result<()> {
+    let files: Option<Vec<SettledFile>> = client.post("/v1/table/withdraw?list=true", &request).await?;
+    for SettledFile { source, name, sha256, rows, .. } in files.into_iter().flatten() {
+        eprintln!("xorcast: withdrew {name:?} ({sha256:.16}) from {source}, with {rows} rows");
     }
     Ok(())
 }

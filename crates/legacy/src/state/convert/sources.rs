@@ -34,6 +34,7 @@ impl Ledger {
             let facts = SourceFacts {
                 stream: None,
                 standing,
+                paused_at: None,
                 is_collector: is_feeding && (source.is_spool() || source.is_announced()),
                 via: Some(node),
                 receipts: source.receipts,

@@ -62,8 +62,14 @@ impl Checker<'_> {
     /// Withdraws the files that came after the job's pin, and runs its query anew with the plain shuffle.
     async fn run_without(&self, table: &str, job: &Job, later: Files) -> Result<String> {
         for (node, file) in later {
-            let request =
-                Withdraw { table: table.to_owned(), node: Some(node), source: None, window: WINDOW.to_string(), file };
+            let request = Withdraw {
+                table: table.to_owned(),
+                node: Some(node),
+                source: None,
+                window: WINDOW.to_string(),
+                file,
+                last_copy: true,
+            };
             self.client.post::<serde_json::Value>("/v1/table/withdraw", &request).await?;
         }
         let request = self.task.submission(&format!("check {}", job.job_id), WINDOW, Shuffle::Plain);

@@ -18,6 +18,7 @@ mod lone_columns;
 mod losses;
 mod lost_results;
 mod odd_places;
+mod operators;
 mod pushed;
 mod refusals;
 mod resending;

@@ -1,0 +1,63 @@
+//! Content that was withdrawn or dismissed reaches no final result unasked, under any name, packing or route.
+
+use xorcast_input::*;
+
+use crate::commands::*;
+
+#[track_caller]
+fn assert_in_doubt(state: &State, why: &str) {
+    assert!(lacks(state).contains(why), "{}", lacks(state));
+}
+
+#[test]
+fn with_a_key_a_withdrawal_reaches_a_copy_that_is_packed_otherwise() {
+    let packed = |via, id| deliver(Delivery { unpacked: Some(sha256(9)), ..spooled_on(via, ".", id, &[WINDOW]) });
+    for copy in [packed(OTHER, 2), deliver(spooled_on(OTHER, ".", 9, &[WINDOW]))] {
+        let mut state = after([packed(BOX, 1), copy]);
+        alter_to(&mut state, Traits { has_key: true, ..PLAIN });
+        apply(&mut state, [withdraw("1.csv")]);
+        assert_in_doubt(&state, "was withdrawn from n000");
+    }
+}
+
+#[test]
+fn a_withdrawal_reaches_a_copy_that_has_expired() {
+    let copy = || deliver(spooled_on(OTHER, ".", 1, &[WINDOW]));
+    let state = after([copy(), expire(0), expire(2_000_000), spool(1, &[WINDOW]), withdraw("1.csv"), copy()]);
+    assert_in_doubt(&state, "was withdrawn from n000");
+}
+
+#[test]
+fn a_withdrawn_twin_that_fails_over_is_in_doubt_until_it_is_withdrawn_again() {
+    let pushed = |node, name: &str| {
+        let parts = vec![(WINDOW, File { name: name.into(), ..file(node, 1) })];
+        deliver(Delivery { route: Route::Pushed, ..delivery("@x", parts) })
+    };
+    let mut state = after([pushed(0, "a"), pushed(0, "copy"), withdraw("copy"), pushed(1, "a")]);
+    assert!(by_hand(&state).is_whole());
+    apply(&mut state, [pushed(1, "copy")]);
+    assert_in_doubt(&state, "was withdrawn");
+    apply(&mut state, [withdraw("copy")]);
+    assert!(by_hand(&state).is_whole() && rows(&state) == [5]);
+}
+
+#[test]
+fn a_dismissed_file_that_can_be_read_after_all_may_repeat_its_mended_copy() {
+    let rejection = Rejection { name: "1.csv".into(), reason: "no".into(), windows: [WINDOW].into() };
+    let reject = intake(Intake::Reject { source: Source::new(BOX, "."), via: BOX, sha256: sha256(1), rejection });
+    for via in [BOX, OTHER] {
+        let mut state = after([reject.clone(), spool(2, &[WINDOW]), receipt(WINDOW, &[1, 2]), dismiss()]);
+        apply(&mut state, sent(via, ".", 1));
+        assert_in_doubt(&state, "was dismissed");
+        assert_eq!(lacks_after(&mut state, keep()), "");
+    }
+}
+
+#[test]
+fn a_push_that_would_undo_the_withdrawal_of_a_named_source_must_name_it() {
+    let mut state = after([deliver(spooled("@x", 1, &[WINDOW, NEXT])), withdraw("1.csv")]);
+    assert!(state.apply(add(file(0, 1))).unwrap_err().to_string().contains("--source @x"));
+    apply(&mut state, [deliver(Delivery { route: Route::Pushed, ..delivery("@x", vec![(WINDOW, file(0, 1))]) })]);
+    apply(&mut state, [deliver(spooled("@x", 1, &[WINDOW, NEXT])), receipt_via(BOX, "@x", WINDOW, &[1]), keep()]);
+    assert_eq!((rows(&state), lacks(&state)), (vec![5, 5], String::new()));
+}
