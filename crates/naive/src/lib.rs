@@ -2,7 +2,7 @@
 //!
 //! A seed gives a history (`draw`) of steps (`step`). `play` says each to the `real` state and to the `model`, and
 //! `compare` then asks both what every window holds and how every job stands (`results`). `waiting` checks
-//! that results come. `promise` knows neither the rules nor the model.
+//! that results come. `promise` knows neither the rules nor the model. Nor does `rows`, which has histories of its own.
 
 mod compare;
 mod draw;
@@ -12,6 +12,7 @@ mod play;
 mod promise;
 mod real;
 mod results;
+pub mod rows;
 mod sealing;
 mod step;
 mod waiting;

@@ -7,7 +7,8 @@ use clap::Parser;
 use itertools::Itertools;
 use rayon::iter::Either;
 use rayon::prelude::*;
-use xorcast_naive::{Counts, Failure, play_seed};
+use xorcast_input::Rules;
+use xorcast_naive::{Counts, Failure, play_seed, rows};
 
 /// Of each kind of failure, so many are shrunk and the shortest are shown.
 const SHRUNK_MAX: usize = 24;
@@ -24,10 +25,28 @@ struct Arguments {
     /// How many failures of each kind to print
     #[arg(long, default_value_t = 1)]
     show: usize,
+    /// Play histories with real rows, loads and streams, and check them by what clients sent
+    #[arg(long)]
+    rows: bool,
+}
+
+fn follow_rows(seeds: std::ops::Range<u64>, show: usize) -> ExitCode {
+    let mut breaches: Vec<_> =
+        seeds.clone().into_par_iter().filter_map(|seed| rows::play_seed(seed, Rules::V2).err()).collect();
+    breaches.sort_by_key(|it| (it.rule, it.story.lines().count()));
+    for alike in breaches.chunk_by(|one, other| one.rule == other.rule) {
+        alike.iter().take(show).for_each(|breach| println!("{}", breach.story));
+        println!("{:9}  failed: {:?}", alike.len(), alike[0].rule);
+    }
+    println!("{} histories, {} failed", seeds.count(), breaches.len());
+    if breaches.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn main() -> ExitCode {
-    let (Arguments { seeds, from, show }, began) = (Arguments::parse(), Instant::now());
+    let (Arguments { seeds, from, show, rows }, began) = (Arguments::parse(), Instant::now());
+    if rows {
+        return follow_rows(from..from + seeds, show);
+    }
     let (passed, mut failures): (Vec<Counts>, Vec<Failure>) = (from..from + seeds)
         .into_par_iter()
         .partition_map(|seed| play_seed(seed).map_or_else(Either::Right, Either::Left));

@@ -13,7 +13,7 @@ use crate::step::*;
 pub const TABLE: &str = "meters";
 pub const LOOKUP: &str = "feeders";
 pub const LENIENT: &str = "lenient";
-const WINDOW_S: u32 = 900;
+pub const WINDOW_S: u32 = 900;
 const FIRST_UNIX_S: i64 = 1_800_000_000;
 
 pub fn window(index: Window) -> real::Window {
@@ -273,19 +273,16 @@ impl Sender<'_> {
 
     fn file(&self, via: BoxId, name: String, content: Digest, index: Window, rows: u64) -> input::File {
         let (node, id) = (NodeId(via), ObjectId(self.nonce << 8 | index as u64));
-        let (cell, keepers) =
-            (Cell { members: vec![node], design: Design::Subsets { r: 1 } }, vec![real::Keeper { node, shard: 0 }]);
-        let placement = Placement { cell, first_slot: 0, k: 1, shards: 1, keepers };
-        let objects = Vec::from_iter((rows > 0).then_some(Object {
-            id,
-            digest: content,
-            chunks: 1,
-            bytes: rows,
-            placement,
-            excerpt: None,
-        }));
+        let objects = Vec::from_iter((rows > 0).then(|| object(id, node, content, rows)));
         input::File { node, segment: SegmentId(segment_of(via)), name, content, rows, objects }
     }
+}
+
+pub fn object(id: ObjectId, node: NodeId, digest: Digest, bytes: u64) -> Object {
+    let (cell, keepers) =
+        (Cell { members: vec![node], design: Design::Subsets { r: 1 } }, vec![real::Keeper { node, shard: 0 }]);
+    let placement = Placement { cell, first_slot: 0, k: 1, shards: 1, keepers };
+    Object { id, digest, chunks: 1, bytes, placement, excerpt: None }
 }
 
 fn label(bytes: Bytes) -> String {

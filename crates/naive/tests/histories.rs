@@ -1,7 +1,9 @@
 //! About half a minute of histories on four cores. The program plays more.
 
 use rayon::prelude::*;
+use xorcast_input::Rules;
 use xorcast_naive::play_seed;
+use xorcast_naive::rows::{self, Rule};
 
 const SEEDS: u64 = 8_000;
 
@@ -16,4 +18,27 @@ fn the_state_agrees_with_the_model_and_keeps_its_promise() {
     }
     let ended_early = counts.iter().filter(|counts| counts.contains_key(xorcast_naive::ENDED_EARLY)).count();
     assert!(ended_early as f64 <= SEEDS as f64 * xorcast_naive::ENDED_EARLY_SHARE_MAX, "{ended_early} ended early");
+}
+
+#[test]
+fn acknowledged_rows_stay_and_count_once_and_withdrawn_ones_stay_out() {
+    let played: Result<Vec<_>, _> = (0..SEEDS).into_par_iter().map(|seed| rows::play_seed(seed, Rules::V2)).collect();
+    let counts = played.unwrap_or_else(|breach| panic!("{}", breach.story));
+    for outcome in [
+        "acknowledged files that came again",
+        "final rows of collectors",
+        "final rows of loads",
+        "final rows of streams",
+    ] {
+        let histories = counts.iter().filter(|counts| counts.contains_key(outcome)).count() as u64;
+        assert!(histories > SEEDS / 50, "{outcome}: {histories}");
+    }
+}
+
+#[test]
+fn the_same_checks_find_the_faults_of_version_1() {
+    for rule in [Rule::RowsStay, Rule::RowsCountOnce, Rule::WithdrawnRowsStayOut] {
+        let breaks_it = |seed| rows::play_seed(seed, Rules::V1).is_err_and(|breach| breach.rule == rule);
+        assert!((0..SEEDS).into_par_iter().any(breaks_it), "{rule:?}");
+    }
 }
