@@ -230,12 +230,14 @@ impl TimedFile<'_> {
 
     /// A sender may name any window, however old.
     fn plausible(&self) -> RangeInclusive<Window> {
-        if let Some((first, last)) = self.ingester.first_reading.as_ref().and_then(|it| it.windows) {
+        let first_reading = self.ingester.first_reading.as_ref();
+        if let Some((first, last)) = first_reading.and_then(|it| it.windows) {
             return first..=last;
         } else if self.route == Route::Loaded {
             return Window::ALL;
         }
-        let named_unix_s = self.pushed_for.map_or(self.now_unix_s, |window| window.start_unix_s);
+        let named = first_reading.and_then(|it| it.pushed_into).or(self.pushed_for);
+        let named_unix_s = named.map_or(self.now_unix_s, |window| window.start_unix_s);
         let [now, then] = [self.now_unix_s, named_unix_s].map(|it| plausible_windows(it, self.table.window_s));
         *now.start().min(then.start())..=*now.end().max(then.end())
     }

@@ -44,6 +44,10 @@ impl TableData {
 
         let suspicion = self.earlier_withdrawal(&delivery, &self.shelf.blocks[&place.0].holder);
         let suspicion = suspicion.or_else(|| self.earlier_dismissal(&delivery));
+        if rules.has_v2() && suspicion.is_some() && self.is_withdrawn(source, sha256) {
+            // It loses its tombstone now, though nobody has undone the withdrawal.
+            self.dismissed.get_or_insert_default().insert(delivery.unpacked.unwrap_or(sha256));
+        }
         let defined_at = self.defined_at();
         let (mut delivered, grown) = self.edit(place, |file, expiries| {
             if suspicion.is_some()
@@ -152,8 +156,7 @@ impl TableData {
     fn earlier_dismissal(&self, delivery: &Delivery) -> Option<String> {
         let dismissed = self.dismissed.as_ref()?;
         let was_dismissed = delivery.unpacked.iter().chain([&delivery.sha256]).any(|it| dismissed.contains(it));
-        was_dismissed
-            .then(|| "was dismissed when it could not be read, and may have come as a mended file since".to_owned())
+        was_dismissed.then(|| "was dismissed or withdrawn before, and may have come as a mended file since".to_owned())
     }
 
     /// It would be another source's file, and the withdrawal would stand.

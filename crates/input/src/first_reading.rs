@@ -25,6 +25,12 @@ pub struct FirstReading {
     /// The first and the last that got its rows, if all of it has been listed by time.
     #[n(2)]
     pub windows: Option<(Window, Window)>,
+    /// The window that got all of it, if it was pushed so. Rows of that time are plausible.
+    #[n(3)]
+    pub pushed_into: Option<Window>,
+    /// With any folders, whose names may have given its rows values.
+    #[n(4)]
+    pub name: String,
 }
 
 /// How a delivery stands to earlier ones of its bytes.
@@ -67,7 +73,9 @@ impl TableData {
         let mut counting = file.parts().filter(|it| it.head.withdrawn_at.is_none() && it.head.added_at > file.table);
         match (file.route, pushed_as) {
             (Route::Pushed, Some(pushed_as)) => counting.filter(|it| (it.window, &*it.head.name) == pushed_as).last(),
-            (Route::Pushed, None) => counting.find(|part| self.expiries.is_live(part)),
+            (Route::Pushed, None) => {
+                counting.filter(|part| !part.head.is_by_time).min_by_key(|part| !self.expiries.is_live(part))
+            }
             // A push whose split was broken off.
             _ if file.progress == Progress::Awaited => {
                 counting.find(|it| it.head.is_by_time && it.head.read_at.is_some() && file.flaw.is_none())
@@ -80,10 +88,13 @@ impl TableData {
         let is_split = file.route != Route::Pushed && file.progress == Progress::Acknowledged;
         let windows = || file.parts().filter(|part| is_split && file.belongs(part)).map(|part| part.window);
         let at = head.first_read_at();
+        let pushed_into = file.parts().filter(|part| !part.head.is_by_time).last().map(|part| part.window);
         FirstReading {
             at,
             definition: self.definition_at(at).to_owned(),
             windows: windows().min().zip(windows().max()),
+            pushed_into,
+            name: head.name.clone(),
         }
     }
 
@@ -106,7 +117,11 @@ impl TableData {
         let is_split = pushed_as.is_none() && (file.route == Route::Pushed || file.progress == Progress::Awaited);
         let options = self.definition_at(first.head.first_read_at());
         let is_alike = options == self.definition_at(delivery.read_at.unwrap_or(Position::MAX))
-            && (is_split || has_the_same_rows(delivery, file, &first));
+            && if is_split {
+                delivery.read_at.is_some() || delivery.set_aside_rows <= file.set_aside_rows
+            } else {
+                has_the_same_rows(delivery, file, &first)
+            };
         // A stream's rows were read as they were written, and its file only carries them.
         if !is_alike && delivery.word.is_none() {
             return Err(Refusal::ReadBefore(self.first_reading(file, first.head)));

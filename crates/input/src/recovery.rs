@@ -196,7 +196,7 @@ impl TableData {
                 self.hear_from(&source, None, source.name != Source::INGEST);
             }
             let place = self.find_or_add(&source, sha256, window);
-            let windows = self.take_out(place, window, is_meant, at, now);
+            let windows = self.take_out(place, window, is_meant, at, rules, now);
             self.lose(windows.into_iter().collect());
         }
         if rules.has_v2() {

@@ -93,7 +93,7 @@ pub(crate) struct TableData {
     /// The outermost windows of later loads, each with its file's SHA-256, so that a withdrawal can take it back.
     #[n(21)]
     pub load_ends: Option<Shared<BTreeSet<(Window, Digest)>>>,
-    /// The SHA-256 of each refused file that an operator has given up.
+    /// By SHA-256: refused files that an operator has given up, and withdrawn content that has come back in doubt.
     #[n(22)]
     pub dismissed: Option<Shared<BTreeSet<Digest>>>,
     /// [`Self::fed_since`] on the grid whose backup was restored. A restore dates all input anew.

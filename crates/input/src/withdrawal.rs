@@ -69,7 +69,7 @@ impl TableData {
                 .filter(|it| it.head.is_by_time || it.window == window)
                 .for_each(|it| self.note_thinning(it.window, now));
         }
-        for window in self.take_out(place, window, |name| answers_to(text, name, &file), now, now) {
+        for window in self.take_out(place, window, |name| answers_to(text, name, &file), now, rules, now) {
             self.losses.entry(window).or_default().withdrawn_at = now;
             if rules.has_v2() {
                 self.await_mended_file(window);
@@ -77,9 +77,6 @@ impl TableData {
                     self.spills.remove(&window);
                 }
             }
-        }
-        if rules.has_v2() {
-            self.follow_withdrawal(place, now);
         }
         changed(true)
     }
@@ -132,10 +129,15 @@ impl TableData {
         window: Window,
         is_meant: impl Fn(&str) -> bool,
         at: Position,
+        rules: Rules,
         now: Position,
     ) -> Vec<Window> {
         let windows = self.edit(place, |file, expiries| {
-            let goes = |part: &Part| part.head.is_by_time || (part.window == window && is_meant(&part.head.name));
+            // Earlier jobs may hold it as it was pushed, before it was split.
+            let goes_whole = rules.has_v2() && file.route != Route::Pushed && file.parts().any(|it| file.belongs(&it));
+            let goes = |part: &Part| {
+                goes_whole || part.head.is_by_time || (part.window == window && is_meant(&part.head.name))
+            };
             let mut windows = Vec::from_iter(file.parts().filter(goes).map(|part| part.window).chain([window]));
             file.take_back(goes, at, now);
             file.struck_off.insert(window, now);
@@ -147,11 +149,15 @@ impl TableData {
             windows
         });
         self.touched.extend(&windows);
-        self.suspect_equals(place, now);
+        if rules.has_v2() {
+            self.follow_withdrawal(place, now)
+        } else {
+            self.suspect_equals(place, now)
+        };
         windows
     }
 
-    /// With a key, nobody has been told of a withdrawn file's copies, and they would keep its rows in.
+    /// Version 1 finds only the copies that have the same bytes, and rows that count just now.
     fn suspect_equals(&mut self, place: Place, now: Position) {
         let FileFacts { source, sha256, route, progress, .. } = self.file_at(place);
         if !self.table.has_key || progress != Progress::Withdrawn {
@@ -177,8 +183,7 @@ impl TableData {
         });
     }
 
-    /// What version 2 adds to [`Self::take_out`].
-    pub fn follow_withdrawal(&mut self, place: Place, now: Position) {
+    fn follow_withdrawal(&mut self, place: Place, now: Position) {
         let file = self.file_at(place);
         if file.progress != Progress::Withdrawn {
             // The twins that stay were there before the one that made it suspect.
@@ -188,7 +193,7 @@ impl TableData {
             return;
         }
         self.load_ends.iter_mut().for_each(|ends| ends.retain(|it| it.1 != file.sha256));
-        // Nor has anybody been told of a copy that is packed otherwise, or of one that has gone and may come again.
+        // Nobody has been told of its copies if the table has a key, or if they have gone and may come again.
         for (other, equal) in self.equals_of(place, &file) {
             let is_alike = self.table.has_key && (equal.route == Route::Pushed) == (file.route == Route::Pushed);
             let is_live = equal.live_parts(&self.expiries).next().is_some();

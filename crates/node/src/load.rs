@@ -70,7 +70,7 @@ fn source_of(name: Option<&str>) -> Result<Source> {
 
 /// A loaded file is its bytes and the folders such as `day=2027-01-05` directly above it, which are part of its rows.
 /// Those that the table does not read count too, so a file stays the same one when the table gains a column.
-fn identity(name: &str, bytes: Digest) -> Digest {
+pub(crate) fn identity(name: &str, bytes: Digest) -> Digest {
     let folders = Vec::from_iter(name.rsplit('/').skip(1).take_while(|folder| folder.contains('='))).join("/");
     if folders.is_empty() { bytes } else { Digest::of(&[&bytes.0[..], folders.as_bytes()].concat()) }
 }

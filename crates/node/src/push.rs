@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xorcast_catalog::{Delivered, File, FirstReading, NAME_BYTES_MAX, Position, Refusal, Route, Source, input};
-use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Ingester, Lane, TimedFile, check_start};
+use xorcast_ingest::{Delivery, Digests, FILES_AT_ONCE_MAX, Ingester, Lane, TimedFile, check_start};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, TableInfo};
 use xorcast_vault::Protection;
 
 use crate::api::Acknowledged;
 use crate::feeds::check_source_name;
+use crate::load::identity;
 use crate::{Error, ErrorKind, Node, Result};
 
 const REFUSALS_NAMED_MAX: usize = 10;
@@ -183,8 +184,34 @@ impl Node {
             return Err(xorcast_ingest::Error::invalid(flaw));
         }
         let (rows, set_aside_rows) = (pass.tally.good_rows(), pass.tally.set_aside_rows());
+        self.check_folders(&file, digests, &notes).await?;
         let delivered = file.list(&file.name, digests, &notes, pass).await?;
+        if !delivered.is_new {
+            // The other may have been on its way too.
+            self.check_folders(&file, digests, &notes).await?;
+        }
         Ok(Listed { rows, set_aside_rows, delivered }.acknowledge(file.name.clone(), notes))
+    }
+
+    /// A file that goes by time is its bytes. Under other folders they are other rows, which would be taken for a repeat.
+    async fn check_folders(
+        &self,
+        file: &TimedFile<'_>,
+        digests: Digests,
+        notes: &FileNotes,
+    ) -> xorcast_ingest::Result<()> {
+        if !notes.has_folder_values || !self.catalog.rules().has_v2() {
+            return Ok(());
+        }
+        let (table, digests) = (file.table.name.clone(), [digests.sha256, digests.blake3]);
+        let first = self.catalog.first_reading(table, file.source.clone(), digests, None, self.deadline()).await?;
+        match first.filter(|first| identity(&first.name, digests[0]) != identity(&file.name, digests[0])) {
+            None => Ok(()),
+            Some(first) => Err(xorcast_ingest::Error::invalid(format!(
+                "{}: it has the same bytes as {}, and a source's receipts could not tell them apart. Use `xorcast load`",
+                file.name, first.name
+            ))),
+        }
     }
 
     /// `listed` is what the source has pushed under this name before.

@@ -108,6 +108,9 @@ impl Model {
             let follows_a_twin = (source == Source::Named && whole_into.is_some() && first.is_none())
                 && (self.is_pushed_whole(file) || self.is_acknowledged(file))
                 && self.all_listings().any(|it| it.file == file && it.is_withdrawn);
+            if self.is_withdrawn(file) && was_withdrawn {
+                self.say(Fact::GivenUp(bytes));
+            }
             if is_new && (was_withdrawn || was_dismissed) || follows_a_twin {
                 self.say(Fact::Suspect(file));
             }
@@ -137,7 +140,7 @@ impl Model {
     }
 
     /// They may have ended since.
-    fn counted(&self, file: File) -> impl Iterator<Item = &Listing> {
+    pub(super) fn counted(&self, file: File) -> impl Iterator<Item = &Listing> {
         self.all_listings().filter(move |it| it.file == file && !it.is_withdrawn)
     }
 
@@ -146,7 +149,7 @@ impl Model {
         if let Some(window) = delivery.whole_into(traits) {
             return self.counted(file).filter(|it| (it.window, it.name) == (window, delivery.name())).last().copied();
         } else if self.is_pushed_whole(file) {
-            return self.live_of(file).next().copied();
+            return self.counted(file).min_by_key(|it| it.end.is_some()).copied();
         } else if !self.is_acknowledged(file) {
             return self.counted(file).find(|it| it.is_by_time && it.is_repeat && !self.is_flawed(file)).copied();
         }

@@ -74,7 +74,7 @@ enum Fact {
     PushedApart(File),
     /// It is no longer suspect.
     Cleared(File),
-    /// As refused.
+    /// As refused, or by a withdrawal that they have come back from in doubt.
     GivenUp(Bytes),
     Kept(File, Window),
     /// From that window on, or altogether.

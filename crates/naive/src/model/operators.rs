@@ -18,16 +18,6 @@ impl Model {
                 self.say(Fact::ThinnedWhole(it));
             }
             self.take_out(file, window, target);
-            if !self.is_withdrawn(file) && self.live_of(file).all(|it| it.suspected_at.is_none()) {
-                self.say(Fact::Cleared(file));
-            }
-            for copy in Source::all().map(|source| (source, file.1)) {
-                let has_gone =
-                    (self.is_acknowledged(copy) || self.is_pushed_whole(copy)) && self.live_of(copy).next().is_none();
-                if has_gone && self.is_withdrawn(file) {
-                    self.say(Fact::Suspect(copy));
-                }
-            }
         }
     }
 
@@ -68,8 +58,10 @@ impl Model {
     }
 
     pub(super) fn take_out(&mut self, file: File, window: Window, target: Target) {
-        let goes =
-            |it: &Listing| it.file == file && (it.is_by_time || it.window == window && target.fits(file.1, it.name));
+        let goes_whole = self.counted(file).last().is_some_and(|it| it.is_by_time);
+        let goes = |it: &Listing| {
+            it.file == file && (goes_whole || it.is_by_time || it.window == window && target.fits(file.1, it.name))
+        };
         let was_pushed_whole = self.is_pushed_whole(file);
         self.end(End::Withdrawn, goes);
         let names_it =
@@ -102,6 +94,16 @@ impl Model {
                 .chain(&mut self.given_up)
                 .filter(|it| goes(it) && reached.contains(&it.window))
                 .for_each(|it| it.is_withdrawn = true);
+        }
+        if !self.is_withdrawn(file) && self.live_of(file).all(|it| it.suspected_at.is_none()) {
+            self.say(Fact::Cleared(file));
+        }
+        for copy in Source::all().map(|source| (source, file.1)) {
+            let has_gone =
+                (self.is_acknowledged(copy) || self.is_pushed_whole(copy)) && self.live_of(copy).next().is_none();
+            if has_gone && self.is_withdrawn(file) {
+                self.say(Fact::Suspect(copy));
+            }
         }
     }
 

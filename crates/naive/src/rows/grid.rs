@@ -39,7 +39,7 @@ pub struct Answer {
 }
 
 impl Source {
-    fn real(self) -> input::Source {
+    pub fn real(self) -> input::Source {
         match self {
             Self::Spool(node) => input::Source::new(NodeId(node), input::Source::SPOOL),
             other => input::Source::named(&format!("@{other:?}")),
@@ -152,8 +152,9 @@ impl Grid {
         let definition = first.map_or(self.definitions.len() - 1, |it| it.definition.parse().expect("it is a number"));
         // A stream's rows were read when they were written.
         let options = if file.source == Source::Stream { Options::default() } else { self.definitions[definition] };
+        let was_pushed = !is_split || first.is_some_and(|it| it.pushed_into.is_some());
         let oldest =
-            if way == Way::Load || !is_split || file.source == Source::Stream { 0 } else { self.oldest_plausible };
+            if way == Way::Load || was_pushed || file.source == Source::Stream { 0 } else { self.oldest_plausible };
         let plausible =
             first.and_then(|it| it.windows).map_or(oldest..=WINDOWS.end, |it| index_of(it.0)..=index_of(it.1));
         let row = |line: u8| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use xorcast_input::{Applied, Intake, Reading, Stamp};
+use xorcast_input::{Applied, Intake, Reading, Stamp, Wholeness};
 use xorcast_model::SegmentId;
 
 use super::grid::{Answer, Grid, Row};
@@ -31,7 +31,7 @@ pub struct Ledger {
     /// Expired or written off, and not sent since.
     gone: BTreeSet<(File, Window)>,
     /// By content, the files that may go on counting: the copies that the operator was shown, and left.
-    withdrawn: BTreeMap<u8, BTreeSet<File>>,
+    withdrawn: BTreeMap<(u8, bool), BTreeSet<File>>,
     /// An operator has said that their rows count.
     kept: BTreeSet<File>,
     /// Those that an operator has been shown as refused, and has then given up.
@@ -73,19 +73,24 @@ impl Ledger {
             Step::Age => grid.oldest_plausible = 1,
             Step::Withdraw(file, window) if grid.withdraw(file, window) => {
                 let stays =
-                    |it: &File| !grid.has_key && self.withdrawn.get(&file.content).is_none_or(|left| left.contains(it));
+                    |it: &File| !grid.has_key && self.withdrawn.get(&file.text()).is_none_or(|left| left.contains(it));
                 let left = WINDOWS.flat_map(|it| files_in(grid, it)).filter(|it| *it != file && stays(it)).collect();
-                self.withdrawn.insert(file.content, left);
+                self.withdrawn.insert(file.text(), left);
                 self.acknowledged.remove(&file);
-                self.kept.retain(|it| *it != file && !(grid.has_key && it.content == file.content));
+                self.kept.retain(|it| *it != file && !(grid.has_key && it.text() == file.text()));
                 self.jobs.iter_mut().for_each(|job| job.holds_withdrawn |= job.rows.iter().any(|it| it.1 == file));
             }
             Step::Withdraw(..) => {}
             Step::Dismiss { window, keep_rows } => {
                 let dismiss = Intake::Dismiss { window: real::window(window), keep_rows, by: Stamp::default() };
-                let shown = grid.input.wholeness(TABLE, real::window(window), true).refused_files;
+                let Wholeness { refused_files: shown, shortfalls, .. } =
+                    grid.input.wholeness(TABLE, real::window(window), true);
                 if grid.take_in(dismiss) == Ok(Applied::Changed) {
-                    self.kept.extend(files_in(grid, window).filter(|_| keep_rows));
+                    let doubts = |file: File| {
+                        shortfalls.iter().filter(move |it| it.0 == file.source.real()).flat_map(|it| &it.1.doubts)
+                    };
+                    let is_kept = |file: &File| keep_rows && doubts(*file).any(|it| it.name == file.name());
+                    self.kept.extend(WINDOWS.flat_map(|it| files_in(grid, it)).filter(is_kept));
                     let is_shown = |file: &&File| {
                         shown.iter().any(|it| (Source::Spool(it.node.0), &it.name) == (file.source, &file.name()))
                     };
@@ -168,7 +173,7 @@ impl Ledger {
                 copies.iter().map(|it| it.1).all_unique() && copies.iter().all(|it| self.kept.contains(&it.1));
             ensure!(has_key || copies.len() == 1 || are_meant, Rule::RowsCountOnce, "a final result has {copies:?}");
             let may_count =
-                self.withdrawn.get(&row.content).is_none_or(|left| left.contains(&file)) || self.kept.contains(&file);
+                self.withdrawn.get(&file.text()).is_none_or(|left| left.contains(&file)) || self.kept.contains(&file);
             ensure!(may_count, Rule::WithdrawnRowsStayOut, "a final result has {row:?} of {file:?}");
             let kind = match file.source {
                 Source::Stream => "final rows of streams",

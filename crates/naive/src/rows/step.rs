@@ -79,6 +79,11 @@ pub enum Step {
 }
 
 impl File {
+    /// Its content, unpacked.
+    pub fn text(self) -> (u8, bool) {
+        (self.content, self.has_footer)
+    }
+
     pub fn first_window(self) -> Window {
         usize::from(self.content % 2)
     }

@@ -98,3 +98,15 @@ fn a_lookup_version_that_is_stored_again_keeps_its_values() {
     spools.fault(&format!("restart {away}"));
     spools.run("audit verify --job-id j");
 }
+
+#[test]
+fn equal_bytes_under_folders_that_give_other_values_are_not_taken_for_a_repeat() {
+    let spools = Spools::with_schema(&SCHEMA.replace("v BIGINT", "v BIGINT, PRIMARY KEY (k, ts)"), &["n000"]);
+    for key in ["a", "b"] {
+        std::fs::create_dir_all(spools.site.path(&format!("in/k={key}"))).unwrap();
+        spools.site.write(&format!("in/k={key}/r.csv"), &format!("ts,v\n{},1\n", spools.time(0)));
+    }
+    spools.site.fails(&format!("{} in", spools.ingest("n001", 0, &[], None)), 2, "xorcast load");
+    spools.run("load --table t in");
+    assert_eq!(spools.totals(), "2,2");
+}
