@@ -6,7 +6,7 @@
 
 **Cause.** Feeding again erased that it had been stopped.
 
-**Fix.** It is excused from the windows that other sources have closed by then.
+**Fix.** It is excused from the windows that other sources have closed by then, up to the first of which it delivers a file.
 
 **Test.** `debts::a_source_that_resumes_does_not_owe_its_pause` of `input`.
 

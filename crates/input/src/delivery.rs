@@ -39,6 +39,7 @@ impl TableData {
         }
         if !is_loaded && (source.name != Source::INGEST || self.shelf.files(place.0)[place.1].source == *source) {
             self.hear_from(source, Some(delivery.via), route == Route::Spooled);
+            self.shorten_pause(source, home);
         }
         parts.iter().map(|&(window, _)| window).chain([home]).for_each(|it| self.renew(it, route != Route::Pushed));
 

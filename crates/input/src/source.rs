@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
@@ -161,6 +162,9 @@ pub struct SourceFacts {
     /// When an operator stopped it, if it has not fed since. Version 1 does not say.
     #[n(15)]
     pub paused_at: Option<Position>,
+    /// From after its last receipt before that, until it fed again. It owes no window that starts before the end.
+    #[n(16)]
+    pub pause: Option<Range<Window>>,
 }
 
 impl SourceFacts {
@@ -196,6 +200,8 @@ impl SourceFacts {
             receipts: None,
             resumed_with: None,
             excused_before: None,
+            pause: None,
+            paused_at: None,
             stream: None,
             ..self.clone()
         })
@@ -255,8 +261,15 @@ impl TableData {
             let others = self.sources.iter().filter(|it| it.0 != source).filter_map(|(_, facts)| facts.receipts);
             let end = others.map(|(_, last)| crate::window_after(last, 1)).max();
             let facts = self.source_mut(source);
-            facts.excused_before = facts.excused_before.max(end);
+            let start = facts.receipts.map_or(Window::EARLIEST, |(_, last)| crate::window_after(last, 1));
+            facts.pause = end.map(|end| start..end);
         }
+    }
+
+    /// A file whose newest rows are of its source's pause shows that it collected again by then, and may have a backlog.
+    pub fn shorten_pause(&mut self, source: &Source, window: Window) {
+        let pause = self.source_mut(source).pause.as_mut().filter(|pause| pause.contains(&window));
+        pause.into_iter().for_each(|pause| pause.end = window);
     }
 
     pub fn presume(&mut self, node: NodeId) {

@@ -138,7 +138,7 @@ impl TableData {
 }
 
 fn standing_voucher(source: &SourceFacts, window: Window) -> Option<Voucher> {
-    (Some(window) < source.excused_before).then_some(Voucher::Operator)
+    (Some(window) < source.excused_before.max(source.pause.as_ref().map(|it| it.end))).then_some(Voucher::Operator)
 }
 
 impl Input {

@@ -116,6 +116,7 @@ impl Model {
             }
             if !matches!(source, Source::Pusher(_)) || !self.is_claimed(file) {
                 self.hear_from(source, Some(delivery.via), delivery.is_pushed());
+                self.has_collected(source, windows.clone().rfind(has_part).unwrap_or(delivery.arrived_in()));
             }
 
             self.say(Fact::Came(file, delivery.name()));

@@ -91,8 +91,8 @@ enum Fact {
     /// For one window, or for all and for good.
     StoodIn(Source, Option<Window>),
     TakenBack(Source, Window),
-    /// It was stopped while others closed the windows through this one.
-    Paused(Source, Window),
+    /// It was stopped while others closed the windows before this one. Its last receipt until then comes first.
+    Paused(Source, Option<Window>, Window),
     /// It has a file, or was vouched for.
     Begun(Window),
 

@@ -79,8 +79,16 @@ impl Model {
             Fact::Receipt(by, window) if by != source && last_word == Some(Standing::Stopped) => Some(window),
             _ => None,
         });
-        closed.max().into_iter().for_each(|through| self.say(Fact::Paused(source, through)));
+        let own = WINDOWS.rev().find(|&it| self.has(Fact::Receipt(source, it)));
+        closed.max().into_iter().for_each(|through| self.say(Fact::Paused(source, own, through + 1)));
         self.say(Fact::Stands(source, Standing::Feeding));
+    }
+
+    pub(super) fn has_collected(&mut self, source: Source, window: Window) {
+        let pause = last!(self, Fact::Paused(it, own, end) if it == source => (own, end));
+        if let Some((own, _)) = pause.filter(|&(own, end)| own < Some(window) && window < end) {
+            self.say(Fact::Paused(source, own, window));
+        }
     }
 
     pub(super) fn announce(&mut self, source: Source) {

@@ -56,8 +56,8 @@ impl Model {
             return Lack::default();
         }
         let is_owed = self.is_owed(source);
-        let paused_at =
-            self.when_any(|fact| matches!(fact, Fact::Paused(it, through) if it == source && window <= through));
+        let pause = self.facts().rfind(|it| matches!(it.1, Fact::Paused(it, ..) if it == source));
+        let paused_at = pause.filter(|it| matches!(it.1, Fact::Paused(.., end) if window < end)).map(|it| it.0);
         let is_stood_in_for = (self.vouches(Fact::StoodIn(source, Some(window)), source, window)
             || self.when(Fact::StoodIn(source, None)).max(paused_at)
                 > self.when(Fact::Stands(source, Standing::Unknown)))

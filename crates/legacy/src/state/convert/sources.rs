@@ -35,6 +35,7 @@ impl Ledger {
                 stream: None,
                 standing,
                 paused_at: None,
+                pause: None,
                 is_collector: is_feeding && (source.is_spool() || source.is_announced()),
                 via: Some(node),
                 receipts: source.receipts,
