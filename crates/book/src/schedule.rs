@@ -88,13 +88,26 @@ pub struct Reach {
     /// The columns of each table of results, as they were when the schedule was set.
     #[n(2)]
     pub results: BTreeMap<String, Vec<String>>,
+    /// Cluster version 1 does not record it.
+    #[n(3)]
+    pub given_lookback: Option<GivenLookback>,
+}
+
+/// The seconds that the operator gave, if any, whatever the SQL needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct GivenLookback(#[n(0)] pub Option<u32>);
+
+impl Reach {
+    pub fn is_one_window(&self) -> bool {
+        self.lookback_s == 0 && self.step_s.is_none() && self.results.is_empty()
+    }
 }
 
 impl RankedSchedule {
     /// The range that the job of a window reads, unless it reads just that window.
     pub fn range(&self, window: Window) -> Option<Range<Window>> {
         let (back_s, on_s) = (i64::from(self.reach.lookback_s), i64::from(self.schedule.window_s));
-        (self.reach != Reach::default()).then(|| window_after(window, -back_s)..window_after(window, on_s))
+        (!self.reach.is_one_window()).then(|| window_after(window, -back_s)..window_after(window, on_s))
     }
 
     /// The windows whose jobs read this one of a table: its own, and those that look back over it.

@@ -198,6 +198,16 @@ pub struct Outline {
     pub scans: Vec<Scan>,
     /// It has one scan, of which any so many rows will do.
     pub any_rows: Option<u64>,
+    /// Of a query that has a window.
+    pub lookback: Lookback,
+}
+
+/// How far before its window a query asks for rows, wherever on the calendar a window of that length lies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lookback {
+    pub seconds: u32,
+    /// It also compares times with its window in a way that may ask for more.
+    pub is_unclear: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -553,6 +563,11 @@ pub trait Plan: Send + Sync {
 
     /// `None` if the stage's result depends on more than its input, as on the job's time.
     fn reuse(&self, info: &StageInfo) -> Option<Reuse>;
+
+    /// Whether it gives the answer of this query too, whose window or time may be another.
+    fn also_answers(&self, _query: &Query) -> bool {
+        false
+    }
 
     /// Another plan for the same answer, whose first stage has the lender's map. Given the same chunks, and the same side
     /// inputs where both name one, the two stages give the same streams, and each can cut them from the other's map output.

@@ -35,6 +35,7 @@ pub struct SqlPlan {
     /// Of the SQL and the tables' definitions. A query that reads the time has none.
     fingerprint: Option<Digest>,
     definitions: BTreeMap<String, String>,
+    tables: Arc<[Table]>,
     /// The map of another query, which the first stage has in place of its own.
     lent: Option<InputSpec>,
     lost_bets: StageId,
@@ -56,6 +57,7 @@ impl SqlPlan {
             lookups,
             fingerprint: reuse::of_query(query, &tables),
             definitions: query.tables.iter().map(|table| (table.name.clone(), table.definition.clone())).collect(),
+            tables: tables.into(),
             lent: None,
             lost_bets: 0,
         };
@@ -140,6 +142,10 @@ impl Plan for SqlPlan {
         Some(reuse::of_stage(self.fingerprint?, &self.spec(info).ok()?))
     }
 
+    fn also_answers(&self, query: &Query) -> bool {
+        self.fingerprint.is_some() && self.fingerprint == reuse::of_query(query, &self.tables)
+    }
+
     fn borrowing(&self, lender: &Lender) -> Option<Arc<dyn Plan>> {
         let agrees = |it: &QueryTable| self.definitions.get(&it.name).is_none_or(|own| *own == it.definition);
         if !lender.query.tables.iter().all(agrees) {
@@ -150,7 +156,9 @@ impl Plan for SqlPlan {
         let (own, borrowed) = (self.cut(Sizes::ALL_LARGE).ok()?.stages, plan.cut(Sizes::ALL_LARGE).ok()?.stages);
         // A further stage would store and shuffle again what was borrowed.
         let is_gain = borrowed.len() <= own.len() && cut::has_map(borrowed.first()?, &lent);
-        is_gain.then(|| Arc::new(plan) as Arc<dyn Plan>)
+        // The lender's streams go to the stage that really runs first, and a bet may put another in front.
+        let first = plan.cut(Sizes { behind: plan.lost_bets, measured: &[] }).ok()?.stages.into_iter().next()?;
+        (is_gain && cut::has_map(&first, &lent)).then(|| Arc::new(plan) as Arc<dyn Plan>)
     }
 
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {

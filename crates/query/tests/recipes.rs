@@ -260,3 +260,18 @@ fn the_windows_of_a_register_add_up_with_any_lookback() {
         assert_eq!(register_by_quarter(spiky, quarters_back), ["M,13.000,0", "M,-8.000,1", "M,4.000,-1"]);
     }
 }
+
+#[test]
+fn a_window_of_one_reading_takes_back_the_blip_before_it() {
+    let start: Window = format!("{DAY}10:30Z").parse().unwrap();
+    let rows = ["09:52,M,F1,0,10", "10:07,M,F1,0,11", "10:22,M,F1,0,62", "10:37,M,F1,0,13"];
+    let (table, sql) = (example!("recipes/registers_schema"), example!("recipes/register_energy"));
+    let lines = run_for(Some(OwnWindow::OfTables(start..=start)), table, "ts,meter_id,feeder_id,rev,kwh", &rows, sql);
+    assert_eq!(lines[1..], ["M,-49.000,0"]);
+}
+
+#[test]
+fn a_reading_whose_correction_changes_its_feeder_counts_once() {
+    let rows = ["10:15:00,M1,F1,0,5,,", "10:15:00,M1,F2,1,6,,"];
+    assert_eq!(on_readings(example!("recipes/deduplicate"), &rows)[1..], ["F2,M1,10:15:00Z,6.000,,"]);
+}

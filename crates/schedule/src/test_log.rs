@@ -163,7 +163,12 @@ impl Log {
 pub fn setting(name: &str, tables: &[&str], from: i64, window_s: u32, lookback_s: u32) -> Command {
     let (columns, tables) = (vec!["n".to_owned()], tables.iter().map(|&it| it.to_owned()));
     let results = tables.clone().filter(|it| schedule_behind(it).is_some()).map(|it| (it, columns.clone()));
-    let reach = Reach { lookback_s, step_s: (window_s != 900).then_some(900), results: results.collect() };
+    let reach = Reach {
+        lookback_s,
+        step_s: (window_s != 900).then_some(900),
+        results: results.collect(),
+        given_lookback: None,
+    };
     let (sql, (format, options, by)) = (tables.clone().collect(), Default::default());
     let (tables, from) = (tables.collect(), nth(from));
     let schedule = Schedule {

@@ -4,7 +4,7 @@ use futures::{StreamExt, stream};
 use minicbor::{Decode, Encode};
 use xorcast_archive::Writer;
 use xorcast_catalog::{PinnedInput, Volume};
-use xorcast_model::engine::{Query, STAGE_SEMANTICS};
+use xorcast_model::engine::STAGE_SEMANTICS;
 use xorcast_model::{Blob, Window, cbor};
 
 use crate::services::RUN_BATCH;
@@ -59,17 +59,11 @@ impl Node {
             return Err(Error::unavailable("it runs another release"));
         }
         let _room = self.room_for_volume(self.volume_weight_max()).await?;
-        // A plan is refused without a window only if it asks for that.
-        let windowless = |input: &PinnedInput| {
-            let tables =
-                input.query.tables.iter().map(|it| xorcast_model::engine::QueryTable { bytes: 0, ..it.clone() });
-            Query { window: None, tables: tables.collect(), ..input.query.clone() }
-        };
-        let common = jobs.first().map(|(.., input)| windowless(input)).unwrap_or_default();
-        let (common, shared) = (&common, &self.plan_for_here(common.clone()).await.ok());
+        let first = jobs.first().map(|(.., input)| input.query.clone()).unwrap_or_default();
+        let shared = &self.plan_for_here(first).await.ok();
         let run = |(window, revision, input): (Window, u32, PinnedInput)| async move {
             let output = async {
-                let plan = match shared.clone().filter(|_| windowless(&input) == *common) {
+                let plan = match shared.clone().filter(|plan| plan.also_answers(&input.query)) {
                     Some(plan) => plan,
                     None => self.plan_for_here(input.query.clone()).await?,
                 };

@@ -1,45 +1,62 @@
 //! How far before its window a schedule's job reads.
 
-use xorcast_catalog::{RankedSchedule, window_after};
-use xorcast_model::engine::{OutputFormat, Query};
+use xorcast_catalog::{GivenLookback, RankedSchedule, window_after};
+use xorcast_model::engine::{Lookback, OutputFormat};
 use xorcast_model::{OwnWindow, Window};
 
 use crate::trial::Outlining;
-use crate::{ErrorKind, Node, Result};
-
-/// Two days, 28 years apart, that follow the longest month and the longest year: 2001-02-01 and 2029-02-01.
-const TRIED_UNIX_S: [i64; 2] = [980_985_600, 1_864_598_400];
+use crate::{Error, ErrorKind, Node, Result};
 
 impl Node {
-    /// What was asked for beyond what its SQL needs. Only that may pass to other SQL, which would count the rows.
-    pub(super) async fn chosen_lookback_s(&self, of: &RankedSchedule) -> Result<u32> {
-        if of.reach.lookback_s == 0 {
-            return Ok(0);
-        }
-        let needed_s = match self.needed_lookback_s(&of.schedule.sql, of.schedule.window_s).await {
-            Err(error) if error.kind == ErrorKind::Invalid => 0,
-            needed_s => needed_s?,
+    /// In whole windows, and with what the operator gave. Only that passes to other SQL, which would count the rows.
+    pub(super) async fn lookback_s(
+        &self,
+        sql: &str,
+        window_s: u32,
+        asked_s: Option<u32>,
+        earlier: Option<&RankedSchedule>,
+    ) -> Result<(u32, Option<GivenLookback>)> {
+        let needed = self.needed_lookback(sql, window_s).await?;
+        let given = match (asked_s, earlier) {
+            (None, Some(earlier)) => self.given_lookback(earlier).await?,
+            _ => Some(GivenLookback(asked_s)),
         };
-        Ok(if of.reach.lookback_s > needed_s { of.reach.lookback_s } else { 0 })
+        let earlier_s = earlier.map_or(0, |it| it.reach.lookback_s);
+        match given {
+            Some(GivenLookback(Some(given_s))) => Ok((given_s.max(needed.seconds), given)),
+            _ if needed.is_unclear => Err(Error::invalid(
+                "the SQL compares times with its window, but does not show how far back it reads: give --lookback \
+                 SECONDS, or --lookback 0 to read only its own window",
+            )),
+            None if needed.seconds < earlier_s => Err(Error::invalid(format!(
+                "the schedule looks back {earlier_s} s, and this SQL does not ask for that: give --lookback \
+                 {earlier_s} to keep it, or --lookback 0"
+            ))),
+            _ => Ok((needed.seconds, given)),
+        }
     }
 
-    /// In whole windows, what a test such as `ts >= window_start() - INTERVAL '1 hour'` asks for.
-    pub(super) async fn needed_lookback_s(&self, sql: &str, window_s: u32) -> Result<u32> {
+    /// `None` if it was not recorded, and the SQL may have been the only reason.
+    async fn given_lookback(&self, of: &RankedSchedule) -> Result<Option<GivenLookback>> {
+        if of.reach.given_lookback.is_some() || of.reach.lookback_s == 0 {
+            return Ok(Some(of.reach.given_lookback.unwrap_or(GivenLookback(None))));
+        }
+        let needed_s = match self.needed_lookback(&of.schedule.sql, of.schedule.window_s).await {
+            Err(error) if error.kind == ErrorKind::Invalid => 0,
+            needed => needed?.seconds,
+        };
+        Ok((of.reach.lookback_s > needed_s).then_some(GivenLookback(Some(of.reach.lookback_s))))
+    }
+
+    async fn needed_lookback(&self, sql: &str, window_s: u32) -> Result<Lookback> {
         if !sql.to_lowercase().contains("window_") {
-            return Ok(0);
+            return Ok(Lookback::default());
         }
         let mut query = self.query(sql, OutputFormat::Csv).await?;
         self.add_result_tables(&mut query).await?;
-        let mut bounds = Vec::new();
-        for start in TRIED_UNIX_S.map(|start_unix_s| Window { start_unix_s }) {
-            let window = Some(OwnWindow::Between(start..window_after(start, window_s.into())));
-            let trial = Outlining { query: Query { window, ..query.clone() }, all_tables: Vec::new() };
-            let scans = self.try_out(trial).await?.0.scans;
-            bounds.push(Vec::from_iter(scans.into_iter().map(|it| it.times_unix_s.map_or(i64::MIN, |it| it.start))));
-        }
-        // A bound that does not move with the window is a fixed date.
-        let moving = bounds[0].iter().zip(&bounds[1]).filter(|(early, late)| early != late);
-        let back_s = moving.map(|(_, &late)| TRIED_UNIX_S[1].saturating_sub(late)).max().unwrap_or(0);
-        Ok((back_s.clamp(0, u32::MAX.into()) as u32).div_ceil(window_s).saturating_mul(window_s))
+        let start = Window::containing(query.now_unix_ms / 1000, window_s);
+        query.window = Some(OwnWindow::Between(start..window_after(start, window_s.into())));
+        let needed = self.try_out(Outlining { query, all_tables: Vec::new() }).await?.0.lookback;
+        Ok(Lookback { seconds: needed.seconds.div_ceil(window_s).saturating_mul(window_s), ..needed })
     }
 }

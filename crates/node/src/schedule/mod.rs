@@ -81,14 +81,11 @@ impl Node {
             (grace_s.ok_or_else(|| Error::invalid("the grace must be from 0 to 86,400 s"))? * 1e3).round() as u32;
         let (plan, results) = self.plan_sql(&sql, format).await?;
         let tables: BTreeSet<_> = plan.tables.into_iter().collect();
-        let lookback_s = match (lookback_s, &earlier) {
-            (None, Some(earlier)) => self.chosen_lookback_s(earlier).await?,
-            (asked_s, _) => asked_s.unwrap_or(0),
-        };
-        let (window_s, _) = self.window_lengths(&tables, every_s, lookback_s).await?;
-        let lookback_s = lookback_s.max(self.needed_lookback_s(&sql, window_s).await?);
+        let (window_s, _) = self.window_lengths(&tables, every_s, lookback_s.unwrap_or(0)).await?;
+        let (lookback_s, given) = self.lookback_s(&sql, window_s, lookback_s, earlier.as_ref()).await?;
+        let given_lookback = given.filter(|_| self.catalog.rules().has_v2());
         let (window_s, step_s) = self.window_lengths(&tables, every_s, lookback_s).await?;
-        let reach = Reach { lookback_s, step_s: Some(step_s).filter(|&it| it != window_s), results };
+        let reach = Reach { lookback_s, step_s: Some(step_s).filter(|&it| it != window_s), results, given_lookback };
         let header = match format {
             OutputFormat::Csv => plan.output_header,
             OutputFormat::Parquet => self.plan_sql(&sql, OutputFormat::Csv).await?.0.output_header,

@@ -2,11 +2,12 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan};
 
 use crate::rewrite::named;
+use crate::sql::{Step, rounding};
 
 /// A key is worked out for every row, before any filter, so it may use only functions that have a value for all.
 const CANNOT_FAIL: [&str; 8] =
@@ -131,22 +132,9 @@ pub fn is_minute(expr: &Expr) -> bool {
 
 /// The time and the width, if `expr` rounds down to a whole part of a day. Whatever their origin, such buckets start at midnight.
 fn bucket_of_day(expr: &Expr) -> Option<(&Expr, i64)> {
-    let Expr::ScalarFunction(call) = expr else { return None };
-    let [width, time] = &call.args[..] else { return None };
-    let width_ns = match (call.name(), width.as_literal()?) {
-        ("date_trunc", unit) => match unit.try_as_str()??.to_lowercase().as_str() {
-            "second" => SECOND_NS,
-            "minute" => 60 * SECOND_NS,
-            "hour" => 3600 * SECOND_NS,
-            "day" => DAY_NS,
-            _ => return None,
-        },
-        ("date_bin" | "time_bucket", ScalarValue::IntervalMonthDayNano(Some(step))) if step.months == 0 => {
-            i64::from(step.days).checked_mul(DAY_NS)?.checked_add(step.nanoseconds)?
-        }
-        _ => return None,
-    };
-    (width_ns > 0 && width_ns % SECOND_NS == 0 && DAY_NS % width_ns == 0).then_some((time, width_ns))
+    let (time, Step::Microseconds(width_us)) = rounding(expr)? else { return None };
+    let width_ns = width_us.checked_mul(1000)?;
+    (width_ns % SECOND_NS == 0 && DAY_NS % width_ns == 0).then_some((time, width_ns))
 }
 
 pub fn type_of(expr: &Expr, schema: &DFSchema) -> Option<DataType> {

@@ -13,10 +13,10 @@ use xorcast_codec::JoinKind;
 
 use super::flow::Branch;
 use super::key::{self, Lineage};
-use super::ship::is_whole_minutes;
 use crate::leaf::{self, Joined, Leaf, Origin};
 use crate::rewrite::{self, named};
 use crate::sql::can_fail;
+use crate::sql::is_whole_minutes;
 
 /// A join by equal keys, seen from the side whose rows stay where they are.
 pub struct LookupJoin<'a> {

@@ -34,7 +34,6 @@ pub use self::borrow::{has_map, lent_by};
 use self::bound::{RECURSION_ROWS_MAX, SERIES_ROWS_MAX, bounded};
 use self::flow::{Branch, Flow, Keyed};
 pub use self::lookup::looks_up_on_heads;
-pub use self::ship::is_whole_minutes;
 pub use self::spec::{Cut, InputSpec, PrintSpec, Role, StageSpec, Tokens};
 use crate::leaf::{self, Leaf, Origin};
 use crate::rewrite::with_inputs;

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::functions::datetime::expr_fn::date_trunc;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, SortExpr, lit};
 use itertools::Itertools;
@@ -13,7 +13,7 @@ use super::key::{self, Lineage};
 use super::{InputSpec, Role, StageSpec, Tokens, cutoff};
 use crate::leaf::{self, Leaf, Origin};
 use crate::rewrite;
-use crate::sql::{self, Compiled};
+use crate::sql::{self, Compiled, is_whole_minutes};
 
 pub fn by_hash(keyed: Keyed) -> Result<StageSpec> {
     let (mut inputs, mut reduce, mut shape) = (Vec::new(), keyed.plan, None);
@@ -167,18 +167,4 @@ fn before_cheap_steps(plan: &LogicalPlan, key: &[Expr]) -> Option<(LogicalPlan, 
     let is_no_wider = node.schema().fields().len() <= plan.schema().fields().len();
     (is_no_wider && (Leaf::of(node).is_some() || key.iter().all(|part| key::cannot_fail(part, node.schema()))))
         .then(|| (node.clone(), key))
-}
-
-/// Whether `expr` rounds a time down to a whole number of minutes.
-pub fn is_whole_minutes(expr: &Expr) -> bool {
-    let Expr::ScalarFunction(call) = expr else { return false };
-    match (call.name(), call.args.first().and_then(Expr::as_literal), call.args.len()) {
-        ("date_trunc", Some(unit), 2) => {
-            unit.try_as_str().flatten().is_some_and(|unit| !unit.to_lowercase().contains("second"))
-        }
-        ("date_bin" | "time_bucket", Some(ScalarValue::IntervalMonthDayNano(Some(step))), 2) => {
-            step.nanoseconds % 60_000_000_000 == 0
-        }
-        _ => false,
-    }
 }

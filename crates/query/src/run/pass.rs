@@ -14,9 +14,9 @@ use xorcast_model::engine::Result;
 
 use super::rank::Splitters;
 use super::token::Tokenizer;
-use crate::cut::is_whole_minutes;
 use crate::leaf::{self, Leaf};
 use crate::rewrite::only_columns;
+use crate::sql::is_whole_minutes;
 
 pub struct PassThrough {
     pub stored: SchemaRef,

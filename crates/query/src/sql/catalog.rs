@@ -116,7 +116,8 @@ impl ContextProvider for Catalog<'_> {
     }
 
     fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
-        let name = &*name.to_lowercase();
+        // A series has its bounds behind its name.
+        let name = &*name.trim_matches('"').split(' ').next().unwrap_or_default().to_lowercase();
         let function = SESSION.table_functions().get(name).filter(|_| matches!(name, "generate_series" | "range"));
         let function = function.ok_or_else(|| plan_datafusion_err!("there is no table function {name}"))?;
         let simplifier = ExprSimplifier::new(SimplifyContext::default());

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::clauses::Verdict;
-use super::spellings::{call_of, respell, respell_series};
+use super::spellings::{call_of, has_column, has_own, is_aggregate, respell, respell_series};
 use super::stars;
 use super::unify::TYPED;
 
@@ -48,6 +48,7 @@ impl VisitorMut for Dialect {
         }
         name_twins(&mut select.projection);
         spell_out_places(select)?;
+        drop_group_of_constants(select);
         stars::respell(select)
     }
 
@@ -123,6 +124,19 @@ fn name_twins(items: &mut [SelectItem]) {
             let alias = Ident::with_quote('"', format!("{name}_{twins}"));
             *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
         }
+    }
+}
+
+/// `GROUP BY ALL` leaves constants out, so with no other key there is one group even of no rows.
+fn drop_group_of_constants(select: &mut Select) {
+    let is_no_key = |item: &SelectItem| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+            !has_column(expr) || has_own(expr, is_aggregate)
+        }
+        _ => false,
+    };
+    if matches!(select.group_by, GroupByExpr::All(_)) && select.projection.iter().all(is_no_key) {
+        select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
     }
 }
 

@@ -17,6 +17,7 @@ mod kernel;
 mod keys;
 mod layers;
 mod lists;
+mod lookback;
 mod misparsed;
 mod names;
 mod nested_cases;
@@ -32,6 +33,7 @@ mod picks;
 mod planner;
 mod repairs;
 mod repeats;
+mod schemas;
 mod semantics;
 mod shares;
 mod skipping_nulls;
@@ -60,16 +62,20 @@ use xorcast_model::Window;
 use xorcast_model::engine::Query;
 use xorcast_table::Table;
 
+use self::names::Marks;
+
 pub use arithmetic::checked;
 pub use bounds::{USUAL_ROW_BYTES_MAX, copied_constant_bytes, may_swell};
 pub use catalog::SESSION;
 pub use functions::canonical_floats;
 pub use guards::can_fail;
 pub use keys::with_copies;
+pub use lookback::lookback;
 pub use order::{sort, total_order};
 pub use own_window::is_edge_of_window;
 pub use parameters::{numeric_parameters, parameter_types};
 pub use ties::relies_on_row_order;
+pub use time::{Step, is_whole_minutes, rounding};
 pub use wording::message;
 
 #[derive(Clone)]
@@ -116,8 +122,8 @@ fn read<'a>(
     window: Option<Range<Window>>,
     prepare: fn(&mut Statement),
 ) -> Result<(LogicalPlan, Vec<String>, Vec<&'a Table>)> {
-    let attempt = |has_clash, makes_chains| {
-        let mut parsed = text::parse(sql, names::Names::new(has_clash))?;
+    let attempt = |marks, makes_chains| -> Result<_> {
+        let mut parsed = text::parse(sql, names::Names::new(marks))?;
         prepare(&mut parsed.statement);
         let catalog = catalog::Catalog::new(
             tables,
@@ -127,19 +133,22 @@ fn read<'a>(
         let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&SESSION.config_options().sql_parser))
             .sql_statement_to_plan(parsed.statement)?;
         let tables = catalog.used();
-        let header =
-            plan.schema().fields().iter().map(|field| parsed.spellings.header(field.name(), &tables)).collect();
+        let header = plan
+            .schema()
+            .fields()
+            .iter()
+            .map(|field| parsed.spellings.header(&names::unmarked(field.name()), &tables))
+            .collect();
         Ok((plan, header, tables))
     };
-    let (mut has_clash, mut makes_chains) = (false, true);
-    loop {
-        match attempt(has_clash, makes_chains) {
-            Err(error) if !has_clash && wording::is_clash_of_names(&error) => has_clash = true,
-            // A group's key may be the start of a chain, where it cannot be found.
-            Err(error) if makes_chains && error.message().contains("must appear in the GROUP BY") => {
-                makes_chains = false
-            }
-            outcome => return outcome,
-        }
-    }
+    let with = |marks| match attempt(marks, true) {
+        // A group's key may be the start of a chain, where it cannot be found.
+        Err(error) if error.message().contains("must appear in the GROUP BY") => attempt(marks, false),
+        outcome => outcome,
+    };
+    // A mark can keep a group's key from being found too, and has no place in an error's text.
+    with(Marks::OnExpressions).or_else(|_| match with(Marks::None) {
+        Err(error) if wording::is_clash_of_names(&error) => with(Marks::ForAClash),
+        outcome => outcome,
+    })
 }

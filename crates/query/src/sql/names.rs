@@ -8,10 +8,10 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::common::{Column, DFSchema, ScalarValue};
-use datafusion::logical_expr as logical;
+use datafusion::logical_expr::{self as logical, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
-    JoinConstraint, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value, VisitMut, VisitorMut,
+    BinaryOperator, CastKind, Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr,
+    Ident, JoinConstraint, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value, VisitMut, VisitorMut,
     visit_expressions,
 };
 use itertools::Itertools;
@@ -39,16 +39,24 @@ pub fn settle(mut args: Vec<logical::Expr>, schema: &DFSchema) -> logical::Expr 
     logical::Expr::Column(Column::from(found[0]))
 }
 
+/// How far to go in telling expressions apart.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Marks {
+    None,
+    OnExpressions,
+    /// Sort keys also become columns of their own.
+    ForAClash,
+}
+
 pub struct Names {
-    /// Whether to go to the lengths that only a query with a clash of names needs.
-    has_clash: bool,
+    marks: Marks,
     /// The text of each aggregate or window function that holds a subquery.
     calls: Vec<String>,
 }
 
 impl Names {
-    pub fn new(has_clash: bool) -> Self {
-        Self { has_clash, calls: Vec::new() }
+    pub fn new(marks: Marks) -> Self {
+        Self { marks, calls: Vec::new() }
     }
 
     /// DataFusion leaves most of a subquery out of a name.
@@ -124,7 +132,7 @@ impl VisitorMut for Names {
         };
         let aliases: BTreeMap<_, _> = select.projection.iter().filter_map(alias).collect();
         // One select list cannot hold both an alias and the column that it hides, so the key becomes a column.
-        let hides = self.has_clash && matches!(select.distinct, None | Some(Distinct::All));
+        let hides = self.marks == Marks::ForAClash && matches!(select.distinct, None | Some(Distinct::All));
         for key in keys.iter_mut().map(|key| &mut key.expr) {
             while let Expr::Nested(inner) = key {
                 *key = *inner.clone();
@@ -184,7 +192,7 @@ impl VisitorMut for Names {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-        if !self.has_clash {
+        if self.marks == Marks::None {
             return ControlFlow::Continue(());
         }
         let stop_at_subquery =
@@ -195,17 +203,58 @@ impl VisitorMut for Names {
         {
             self.mark_subqueries(call);
         }
-        let mark = match &*expr {
-            Expr::Cast { data_type, .. } => data_type.to_string(),
-            Expr::Nested(inner) if matches!(**inner, Expr::BinaryOp { .. }) => "()".to_owned(),
-            Expr::BinaryOp { op: BinaryOperator::DuckIntegerDivide, .. } => "//".to_owned(),
-            _ => return ControlFlow::Continue(()),
-        };
-        if has_column(expr) {
-            *expr = call_of(NAMED.name, [expr.clone(), text(&mark)]);
+        match expr {
+            Expr::BinaryOp { left, right, .. } => [left, right].into_iter().for_each(|side| mark_brackets(side)),
+            Expr::UnaryOp { expr: operand, .. }
+            | Expr::IsNull(operand)
+            | Expr::IsNotNull(operand)
+            | Expr::IsTrue(operand)
+            | Expr::IsNotTrue(operand)
+            | Expr::IsFalse(operand)
+            | Expr::IsNotFalse(operand) => mark_brackets(operand),
+            Expr::Nested(_) if self.marks == Marks::ForAClash => mark_brackets(expr),
+            _ => {}
+        }
+        match expr {
+            Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, .. } => mark(expr, "try"),
+            Expr::Cast { .. } => mark(expr, "as"),
+            Expr::BinaryOp { op: BinaryOperator::DuckIntegerDivide, .. } => mark(expr, "//"),
+            _ => {}
         }
         ControlFlow::Continue(())
     }
+}
+
+fn mark_brackets(expr: &mut Expr) {
+    let mut inner = &*expr;
+    while let Expr::Nested(deeper) = inner {
+        inner = deeper;
+    }
+    if matches!((&*expr, inner), (Expr::Nested(_), Expr::BinaryOp { .. })) {
+        mark(expr, "[]");
+    }
+}
+
+fn mark(expr: &mut Expr, mark: &str) {
+    if has_column(expr) {
+        *expr = call_of(NAMED.name, [std::mem::replace(expr, text("")), text(mark)]);
+    }
+}
+
+/// Adds the value's type to its mark, in one spelling however the cast was written.
+pub fn with_type(args: &mut [logical::Expr], schema: &DFSchema) {
+    if let [value, logical::Expr::Literal(ScalarValue::Utf8(Some(mark)), _)] = args {
+        let data_type = value.get_type(schema).map(|it| it.to_string()).unwrap_or_default();
+        *mark = format!("#{mark} {}", data_type.replace('"', ""));
+    }
+}
+
+/// A name that DataFusion has made of an expression, as it would be without marks.
+pub fn unmarked(name: &str) -> String {
+    let name = name.replace(&format!("{}(", NAMED.name), "");
+    let mut pieces = name.split(",Utf8(\"#");
+    let first = pieces.next().unwrap_or_default().to_owned();
+    pieces.fold(first, |all, piece| all + piece.split_once("\"))").map_or(piece, |(_, rest)| rest))
 }
 
 /// The columns that the joins of a SELECT merge.

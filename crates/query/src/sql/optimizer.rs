@@ -8,8 +8,8 @@ use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{NullEquality, Result, Spans};
 use datafusion::execution::FunctionRegistry;
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{Expr, Filter, JoinType, LogicalPlan, Projection, Subquery};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{BinaryExpr, Expr, Filter, JoinType, LogicalPlan, Operator, Projection, Subquery};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
@@ -17,7 +17,7 @@ use itertools::Itertools;
 use super::SESSION;
 use super::guards::can_fail;
 use super::layers::APART;
-use super::uniqueness::Forget;
+use super::uniqueness::{Forget, forget, forget_at_top};
 use crate::rewrite::size;
 
 /// The first would round a float sum twice. The second moves a LIMIT to where its rows have no order.
@@ -31,7 +31,25 @@ pub fn optimize(plan: LogicalPlan, now_unix_ms: i64) -> Result<LogicalPlan> {
     let now = DateTime::from_timestamp_millis(now_unix_ms).unwrap_or_default();
     let rules = SESSION.optimizers().iter().filter(|rule| !RULES_LEFT_OUT.contains(&rule.name()));
     let rules = rules.flat_map(|rule| [Arc::new(Forget) as Rule, Arc::new(Restrained(rule.clone()))]).collect();
-    Optimizer::with_rules(rules).optimize(plan, &Context { now, aliases: Arc::default() }, |_, _| {})
+    let plan = Optimizer::with_rules(rules).optimize(plan, &Context { now, aliases: Arc::default() }, |_, _| {})?;
+    Ok(plan.transform_up_with_subqueries(hide_circular_equalities)?.data)
+}
+
+/// After `f(x) = x`, the physical planner writes each `x` as `f(x)` and back, and no longer knows its own sort orders.
+fn hide_circular_equalities(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let is_circular = |test: &Expr| {
+        matches!(test, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
+            if !left.column_refs().is_disjoint(&right.column_refs()))
+    };
+    match node {
+        LogicalPlan::Filter(mut filter) if split_conjunction(&filter.predicate).into_iter().any(is_circular) => {
+            let tests = split_conjunction_owned(filter.predicate).into_iter();
+            filter.predicate =
+                conjunction(tests.map(|it| if is_circular(&it) { it.is_true() } else { it })).unwrap_or_default();
+            Ok(Transformed::yes(LogicalPlan::Filter(filter)))
+        }
+        node => Ok(Transformed::no(node)),
+    }
 }
 
 #[derive(Debug)]
@@ -46,7 +64,15 @@ impl OptimizerRule for Restrained {
         self.0.apply_order()
     }
 
+    /// A change below a node has its schema worked out again, with the keys that were forgotten.
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let rewritten = self.rewrite_node(forget_at_top(plan)?, config)?;
+        if rewritten.transformed { rewritten.map_data(forget) } else { Ok(rewritten) }
+    }
+}
+
+impl Restrained {
+    fn rewrite_node(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         match (self.name(), plan) {
             // An `=` that joined these keys would match NULL with NULL, as they do.
             ("extract_equijoin_predicate", LogicalPlan::Join(join))

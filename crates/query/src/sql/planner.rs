@@ -131,6 +131,10 @@ impl ExprPlanner for Planner {
             (name, args) if own_window::is_edge_of_window(name) => {
                 return planned(own_window::edge(name, args, self.window.as_ref())?);
             }
+            (name, args) if name == names::NAMED.name => {
+                names::with_type(args, schema);
+                return planned(call.func.call(call.args));
+            }
             (name, _) if name == names::COLUMN.name => return planned(names::settle(call.args, schema)),
             (name, [Expr::Literal(column, _), own, outer]) if name == using::OWN_OR_OUTER.name => {
                 let is_own = schema.has_column_with_unqualified_name(&column.to_string());

@@ -2,11 +2,15 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{NullEquality, Result};
+use datafusion::common::utils::{base_type, list_ndims};
+use datafusion::common::{NullEquality, Result, plan_err};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, ExprSchemable, Join, LogicalPlan, Window, cast};
+use datafusion::logical_expr::{
+    Cast, Distinct, Expr, ExprFunctionExt, ExprSchemable, Join, LogicalPlan, TryCast, Window, cast,
+};
 
 use super::names::NAMED;
 use super::unify::{self, Meeting};
@@ -29,6 +33,15 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
                     }
                 }
             }
+            if let Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) = &expr
+                && field.data_type().is_nested()
+                && expr.get_type(&schema).is_ok_and(|from| wraps_in_list(&from, field.data_type()))
+            {
+                return plan_err!(
+                    "a text or a number cannot be cast to a list, and an array cannot be a parameter: write \
+                     IN ('a', 'b'), ['a', 'b'] or string_split(text, ',')"
+                );
+            }
             match expr {
                 Expr::ScalarFunction(mut call) if call.name() == NAMED.name => Ok(call.args.swap_remove(0)),
                 expr => unify::operands(expr, &schema),
@@ -50,6 +63,11 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
         }))
     })?;
     Ok(repaired.data)
+}
+
+/// Arrow would make the value its list's only item, even if it spells several.
+fn wraps_in_list(from: &DataType, to: &DataType) -> bool {
+    list_ndims(from) < list_ndims(to) && !base_type(from).is_null()
 }
 
 /// DataFusion plans EXCEPT ALL and INTERSECT ALL as if one row on the right matched all its twins on the left.

@@ -27,34 +27,39 @@ pub fn repeatable(plan: LogicalPlan) -> Result<LogicalPlan> {
     keeping(plan, all)
 }
 
-fn keeping(plan: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
-    let breaks_ties = plan.exists(|node| {
+fn breaks_ties(plan: &LogicalPlan) -> Result<bool> {
+    plan.exists(|node| {
         Ok(match node {
             LogicalPlan::Limit(_) | LogicalPlan::AsOfJoin(_) | LogicalPlan::Distinct(Distinct::On(_)) => true,
             LogicalPlan::Window(window) => window.window_expr.iter().any(ties::sees_order),
             LogicalPlan::Aggregate(aggregate) => aggregate.aggr_expr.iter().any(ties::sees_order),
             _ => false,
         })
-    })?;
-    if !breaks_ties || columns.is_empty() {
+    })
+}
+
+fn keeping(plan: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
+    if !breaks_ties(&plan)? || columns.is_empty() {
         return Ok(plan);
     }
     Filter::try_new(KEEP.call(columns), Arc::new(plan)).map(LogicalPlan::Filter)
 }
 
-/// It runs first, while the uses of a CTE still point to one plan.
+/// It runs first, while the uses of a CTE still have equal plans.
 pub fn in_ctes(plan: &LogicalPlan) -> Result<LogicalPlan> {
     let mut uses = HashMap::new();
     plan.apply_with_subqueries(|node| {
         let LogicalPlan::SubqueryAlias(alias) = node else { return Ok(TreeNodeRecursion::Continue) };
-        let count = uses.entry(Arc::as_ptr(&alias.input)).and_modify(|count| *count += 1).or_insert(1);
+        if !breaks_ties(&alias.input)? {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        let count = uses.entry(alias.input.clone()).and_modify(|count| *count += 1).or_insert(1);
         Ok(if *count > 1 { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
     })?;
     let mut named_outside = HashMap::new();
     let rewritten = plan.clone().transform_down_with_subqueries(|node| match node {
-        LogicalPlan::SubqueryAlias(mut alias) if uses.get(&Arc::as_ptr(&alias.input)) > Some(&1) => {
-            let names =
-                named_outside.entry(Arc::as_ptr(&alias.input)).or_insert_with(|| names_outside(plan, &alias.input));
+        LogicalPlan::SubqueryAlias(mut alias) if uses.get(&alias.input) > Some(&1) => {
+            let names = named_outside.entry(alias.input.clone()).or_insert_with(|| names_outside(plan, &alias.input));
             let named = columns(alias.input.schema()).into_iter().zip(alias.schema.fields());
             let read = named.filter(|(_, field)| names.contains(field.name())).map(|(column, _)| column).collect();
             alias.input = Arc::new(keeping(Arc::unwrap_or_clone(alias.input), read)?);
@@ -69,7 +74,7 @@ pub fn in_ctes(plan: &LogicalPlan) -> Result<LogicalPlan> {
 fn names_outside(plan: &LogicalPlan, cte: &Arc<LogicalPlan>) -> HashSet<String> {
     let mut names = HashSet::new();
     _ = plan.apply_with_subqueries(|node| {
-        if matches!(node, LogicalPlan::SubqueryAlias(alias) if Arc::ptr_eq(&alias.input, cte)) {
+        if matches!(node, LogicalPlan::SubqueryAlias(alias) if alias.input == *cte) {
             return Ok(TreeNodeRecursion::Jump);
         }
         node.apply_expressions(|expr| {

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use itertools::Itertools;
 
 use super::clauses::Verdict;
 use super::dialect::{cast, text};
@@ -253,11 +254,15 @@ pub fn respell_series(table: &mut TableFactor) {
         TableFactor::Function { name, args, alias, .. } => (name, &*args, alias),
         _ => return,
     };
-    let name = name.to_string().to_lowercase();
-    let is_integer = |arg: &FunctionArg| arg.to_string().parse::<i64>().is_ok();
-    if !matches!(name.as_str(), "generate_series" | "range") || args.iter().all(is_integer) {
+    let written = name.to_string().to_lowercase();
+    if !matches!(written.as_str(), "generate_series" | "range") {
+        return;
+    } else if args.iter().all(|arg| arg.to_string().parse::<i64>().is_ok()) {
+        // Plans compare their scans by name.
+        *name = Ident::with_quote('"', format!("{written} {}", args.iter().join(" "))).into();
         return;
     }
+    let name = written;
     let lateral = has_column(args);
     let mut subquery = parser("SELECT 1").parse_query().expect("it is SQL");
     if let SetExpr::Select(select) = &mut *subquery.body {
@@ -268,17 +273,28 @@ pub fn respell_series(table: &mut TableFactor) {
     *table = TableFactor::Derived { lateral, subquery, alias: Some(alias.take().unwrap_or(unnamed)), sample: None };
 }
 
+pub fn is_aggregate(expr: &Expr) -> bool {
+    let Expr::Function(call @ Function { over: None, .. }) = expr else { return false };
+    let name = call.name.to_string().to_lowercase();
+    let ours = SYNONYMS.iter().find(|(theirs, _)| *theirs == name).map_or(&*name, |(_, ours)| ours);
+    matches!(ours, "count_if" | "countif") || super::SESSION.aggregate_functions().contains_key(ours)
+}
+
 pub fn has_column(node: &impl Visit) -> bool {
-    node.visit(&mut FindsColumn::default()).is_break()
+    has_own(node, |expr| matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_)))
 }
 
-/// Stops at the first column that is not inside a subquery.
-#[derive(Default)]
-struct FindsColumn {
+/// Whether some part that is not inside a subquery passes the test.
+pub fn has_own(node: &impl Visit, test: fn(&Expr) -> bool) -> bool {
+    node.visit(&mut Finds { depth: 0, test }).is_break()
+}
+
+struct Finds {
     depth: usize,
+    test: fn(&Expr) -> bool,
 }
 
-impl Visitor for FindsColumn {
+impl Visitor for Finds {
     type Break = ();
 
     fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
@@ -292,8 +308,7 @@ impl Visitor for FindsColumn {
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-        let is_column = self.depth == 0 && matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-        if is_column { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if self.depth == 0 && (self.test)(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 }
 

@@ -181,6 +181,7 @@ pub fn parse(sql: &str, mut names: Names) -> Result<Parsed> {
     };
     misparsed::after_parsing(&mut query);
     spellings.name_columns(&mut query.body);
+    _ = VisitMut::visit(&mut query, &mut super::schemas::Schemas::default());
     let mut respell = || {
         Visit::visit(&query, &mut Clauses::default())?;
         VisitMut::visit(&mut query, &mut Dialect::default())

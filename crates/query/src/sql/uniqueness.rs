@@ -26,7 +26,7 @@ pub fn forget(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Other nodes show the schema of their input.
-fn forget_at_top(mut node: LogicalPlan) -> Result<LogicalPlan> {
+pub fn forget_at_top(mut node: LogicalPlan) -> Result<LogicalPlan> {
     if let LogicalPlan::Aggregate(logical::Aggregate { schema, .. })
     | LogicalPlan::AsOfJoin(logical::AsOfJoin { schema, .. })
     | LogicalPlan::Distinct(Distinct::On(logical::DistinctOn { schema, .. }))

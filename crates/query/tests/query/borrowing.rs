@@ -85,3 +85,16 @@ fn rows_with_a_lookups_values_serve_only_the_same_join() {
         assert!(!borrows(&joined("median(r.kw), median(r.volts)", &other), &lender), "{other}");
     }
 }
+
+#[test]
+fn a_first_stage_that_bets_on_a_narrower_key_does_not_reduce_the_lenders_streams() {
+    let meters = "SELECT feeder_id, meter_id, max(rev) AS rev, median(kw) AS kw FROM readings GROUP BY 1, 2";
+    let sql = format!(
+        "WITH m AS ({meters}), g AS (SELECT feeder_id, rev, count(*) AS n, sum(kw) AS total FROM m GROUP BY 1, 2)
+         SELECT meter_id, kw, n, total FROM m JOIN g ON m.feeder_id = g.feeder_id AND m.rev = g.rev ORDER BY 1"
+    );
+    let (tables, lender) = (corpus::tables(1), format!("{meters} ORDER BY kw"));
+    for seed in [1, 5, 9] {
+        assert_eq!(run(&tables, &sql, Some(&lender), seed).0, run(&tables, &sql, None, seed).0);
+    }
+}

@@ -264,3 +264,13 @@ fn an_instant_is_not_taken_for_a_clock_reading() {
         assert!(error.contains(reason), "{sql}: {error}");
     }
 }
+
+#[test]
+fn a_cast_of_one_value_to_a_list() {
+    assert_refused(&[
+        ("SELECT * FROM meters WHERE meter_id = ANY('{M03,M04}'::text[])", "cannot be cast to a list"),
+        ("SELECT TRY_CAST(tariff AS VARCHAR[]) FROM meters", "cannot be cast to a list"),
+        ("SELECT 5::INTEGER[]", "cannot be cast to a list"),
+        ("SELECT ['[1, 2]']::VARCHAR[][]", "cannot be cast to a list"),
+    ]);
+}

@@ -66,6 +66,8 @@ fn a_schedule_looks_back_as_far_as_its_sql_asks_and_no_longer_than_that() {
     assert_eq!(lookback_s("ts > window_end() - INTERVAL '31 minutes'", "--lookback 0"), 1800);
     assert_eq!(lookback_s(from_just_before, "--lookback 3600"), 3600);
     assert_eq!(lookback_s("true", ""), 3600);
+    assert_eq!(lookback_s(from_just_before, "--lookback 900"), 900);
+    assert_eq!(lookback_s("true", ""), 900);
 }
 
 #[test]
@@ -80,4 +82,31 @@ fn other_jobs_have_the_window_that_they_name_or_are_refused() {
         site.fails(&format!("{command} --output out.csv"), 2, "needs a job that is for a window");
         assert_eq!(row(&site, &format!("{command} --window 2027-01-05T10:30Z")), "10:30,10:45,4");
     }
+}
+
+#[test]
+fn a_schedule_looks_back_to_a_rounded_edge_and_asks_where_it_cannot_tell() {
+    let site = site();
+    site.write("s.sql", &format!("{EDGES} WHERE ts >= date_trunc('hour', window_start()) AND ts >= '2020-01-01'"));
+    site.ok(&format!("{SET} --name hour"));
+    assert_eq!(result(&site, "hour", "10:00"), "10:00,10:15,2");
+    assert_eq!(result(&site, "hour", "10:15"), "10:15,10:30,6");
+    site.write("s.sql", &format!("{EDGES} WHERE epoch(window_start()) - epoch(ts) <= 900"));
+    site.fails(&format!("{SET} --name unclear"), 2, "--lookback");
+    site.ok(&format!("{SET} --name unclear --lookback 900"));
+    site.ok(&format!("{SET} --name unclear --priority 1"));
+    assert_eq!(result(&site, "unclear", "10:15"), "10:15,10:30,6");
+}
+
+#[test]
+fn windows_that_run_side_by_side_each_have_their_own() {
+    let site = site();
+    site.write("k.sql", "CREATE TABLE k (ts TIMESTAMP, kw BIGINT, PRIMARY KEY (ts))");
+    site.ok("table create --cluster c --schema k.sql");
+    let rows = String::from_iter((0..48).map(|at| format!("2027-01-05T{:02}:{:02}:01Z,1\n", at / 4, at % 4 * 15)));
+    site.write("k.csv", &format!("ts,kw\n{rows}"));
+    site.ok("load --cluster c --table k k.csv");
+    site.write("s.sql", "SELECT strftime(window_start('2000-01-01'), '%H:%M') AS a, sum(kw) AS kw FROM k");
+    site.ok("schedule set --cluster c --sql s.sql --from 2027-01-05T00:00Z --name s");
+    assert_eq!(result(&site, "s", "03:15"), "03:15,1");
 }

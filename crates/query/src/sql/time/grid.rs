@@ -6,7 +6,7 @@ use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, Int64Array};
 use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use chrono::Datelike;
-use datafusion::common::{DFSchema, Result, exec_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_err};
 use datafusion::functions::datetime::expr_fn::date_trunc;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable};
@@ -38,7 +38,7 @@ pub const KERNELS: [Kernel; 6] = [
 ];
 
 #[derive(Clone, Copy, PartialEq)]
-enum Step {
+pub enum Step {
     Microseconds(i64),
     Months(i64),
     IsoYear,
@@ -113,6 +113,26 @@ impl Step {
             clock::instant(zone, start, Repeated::Earlier)
         }
     }
+}
+
+/// The time and the step, if `expr` rounds a time down on a grid with its usual origin, which is a midnight.
+pub fn rounding(expr: &Expr) -> Option<(&Expr, Step)> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let [width, time] = &call.args[..] else { return None };
+    let step = match (call.name(), width.as_literal()?) {
+        ("date_trunc" | "datetrunc", unit) => Step::of_unit(unit.try_as_str()??),
+        ("date_bin" | "time_bucket", ScalarValue::IntervalMonthDayNano(width)) => Step::of_width((*width)?),
+        _ => return None,
+    };
+    Some((time, step.ok()?))
+}
+
+/// Whether `expr` rounds a time down to a whole number of minutes.
+pub fn is_whole_minutes(expr: &Expr) -> bool {
+    rounding(expr).is_some_and(|(_, step)| match step {
+        Step::Microseconds(length) => length % (60 * SECOND_US) == 0,
+        Step::Months(_) | Step::IsoYear => true,
+    })
 }
 
 fn units(args: &Args) -> Result<Values<Step>> {

@@ -22,7 +22,7 @@ use datafusion::logical_expr::ScalarUDF;
 
 use super::kernel::{Args, Kernel, Values};
 use clock::DAY_US;
-pub use grid::{ROUND, plain_truncation};
+pub use grid::{ROUND, Step, is_whole_minutes, plain_truncation, rounding};
 pub use patterns::with_our_parser;
 pub use text::{is_time, read_all, read_interval};
 
