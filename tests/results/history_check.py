@@ -10,6 +10,7 @@ import io
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -221,8 +222,7 @@ class Queries(unittest.TestCase):
             deliver(index, meters, "twice")
         self.assertEqual(len(set(rows("SELECT * FROM twice LIMIT 6"))), 6)
         # All of the table would take in the windows that its source still owes.
-        with self.assertRaisesRegex(AssertionError, "not complete"):
-            rows("SELECT * FROM twice LIMIT 9")
+        self.assertEqual(len(set(rows("SELECT * FROM twice LIMIT 9"))), 8)
 
     def test_a_read_token_gets_the_history_of_any_key(self) -> None:
         def history(key: str, column: str = "n") -> list[str]:
@@ -267,6 +267,48 @@ class Server:
         self.process.wait()
 
 
+def start_postgresql(test: unittest.TestCase) -> tuple[Server, str]:
+    programs, data, port = (
+        max(Path("/usr/lib/postgresql").glob("*/bin")),
+        ROOT / uuid.uuid4().hex,
+        free_port(),
+    )
+    user = "postgres" if os.geteuid() == 0 else None
+    data.mkdir(mode=0o700)
+    shutil.chown(data, user or os.geteuid())
+    initdb = [
+        str(programs / "initdb"),
+        "-D",
+        str(data),
+        "-U",
+        "me",
+        "--no-sync",
+        "-A",
+        "trust",
+    ]
+    subprocess.check_output(initdb, user=user, cwd=data)
+    words = [
+        str(programs / "postgres"),
+        "-D",
+        str(data),
+        "-h",
+        "127.0.0.1",
+        "-p",
+        str(port),
+        "-c",
+        "timezone=America/New_York",
+        "-k",
+        "",
+    ]
+    server, url = (
+        Server(test, words, user=user, cwd=data),
+        f"postgresql://me@127.0.0.1:{port}/postgres",
+    )
+    test.addCleanup(server.kill, 3)
+    until(lambda: psycopg.connect(url).execute("SELECT 1"))
+    return server, url
+
+
 class Following(unittest.TestCase):
     def check(
         self,
@@ -282,7 +324,6 @@ class Following(unittest.TestCase):
         follower.kill()
         revise(3)
         follower.start()
-        # A follower that cannot reach its sink at the start says so, and ends.
         until(lambda: copy() == truth())
         revise(3)
         crash()
@@ -297,41 +338,7 @@ class Following(unittest.TestCase):
         self.check("--to copy", lambda: in_files(ROOT / "copy"), lambda: None)
 
     def test_postgresql(self) -> None:
-        programs, data, port = (
-            max(Path("/usr/lib/postgresql").glob("*/bin")),
-            ROOT / "pg",
-            free_port(),
-        )
-        user = "postgres" if os.geteuid() == 0 else None
-        data.mkdir(mode=0o700)
-        shutil.chown(data, user or os.geteuid())
-        initdb = [
-            str(programs / "initdb"),
-            "-D",
-            str(data),
-            "-U",
-            "me",
-            "--no-sync",
-            "-A",
-            "trust",
-        ]
-        subprocess.check_output(initdb, user=user, cwd=data)
-        words = [
-            str(programs / "postgres"),
-            "-D",
-            str(data),
-            "-h",
-            "127.0.0.1",
-            "-p",
-            str(port),
-            "-k",
-            "",
-        ]
-        server, url = (
-            Server(self, words, user=user, cwd=data),
-            f"postgresql://me@127.0.0.1:{port}/postgres",
-        )
-        self.addCleanup(server.kill, 3)
+        server, url = start_postgresql(self)
 
         def ask(sql: str) -> Copy:
             with psycopg.connect(url) as connection:
@@ -344,7 +351,6 @@ class Following(unittest.TestCase):
             server.kill(3)  # It stops at once, and recovers as after a power cut.
             server.start()
 
-        until(lambda: ask("SELECT 1"))
         self.check(
             f"--to {url}",
             lambda: ask(
@@ -437,6 +443,224 @@ class Following(unittest.TestCase):
             copy,
             lambda: refusals.extend([500, 302]),
         )
+
+
+class OwnSchedule(unittest.TestCase):
+    """Each test has a table and a schedule of one name."""
+
+    def setUp(self) -> None:
+        self.name = f"t{uuid.uuid4().hex[:8]}"
+        schema = f"CREATE TABLE {self.name} (ts TIMESTAMP, kw INTEGER)"
+        call("POST", "/v1/tables", json={"statement": schema})
+
+    def load(self, file: str, kw: int, *indexes: int) -> None:
+        rows = (f"{window(it).replace('Z', ':30Z')},{kw}\n" for it in indexes)
+        (ROOT / file).write_text("ts,kw\n" + "".join(rows))
+        xorcast(f"load --table {self.name} {file}")
+
+    def schedule(self, columns: str, **more: object) -> None:
+        sql = f"SELECT {columns} FROM {self.name}"
+        request = {"name": self.name, "sql": sql, "from": window(0), **more}
+        call("POST", "/v1/schedules", json=request)
+
+    def await_changes(self, count: int, kind: str = "committed") -> None:
+        def kinds() -> list[str]:
+            feed = call("GET", "/v1/changes", params={"schedule": self.name})
+            return [it["kind"] for it in feed.json()["changes"]]
+
+        until(lambda: kinds().count(kind) >= count)
+
+    def expire(self, columns: str) -> None:
+        self.schedule(columns, keep_s=3600)
+        job = {"id": f"{self.name}@{window(0)}"}
+        until(lambda: call("GET", "/v1/job", params=job).json()["output_expired"])
+
+    def words(self, sink: str) -> str:
+        return f"schedule follow --name {self.name} {sink}"
+
+    def follow(self, sink: str) -> None:
+        words = command(self.words(f"{sink} --once"))
+        subprocess.run(words, cwd=ROOT, check=True, timeout=240)
+
+    def refusal(self, sink: str) -> str:
+        words = command(self.words(f"{sink} --once"))
+        with subprocess.Popen(words, cwd=ROOT, stderr=subprocess.PIPE, text=True) as it:
+            assert it.stderr
+            line = it.stderr.readline()
+            it.kill()
+        return str(line)
+
+    def in_folder(self, columns: str) -> list[Any]:
+        files = f"read_parquet('{ROOT}/{self.name}/*.parquet', union_by_name = true)"
+        sql = f"SELECT {columns} FROM {files} ORDER BY window_start"
+        return duckdb.execute(sql).fetchall()
+
+
+class Ranges(OwnSchedule):
+    def test_a_table_without_a_start_hides_no_expired_results(self) -> None:
+        self.load("a.csv", 1, 0)
+        self.schedule("sum(kw) AS kw")
+        self.await_changes(1)
+        self.expire("sum(kw) AS kw")
+        sql = f"SELECT sum(kw), (SELECT max(n) FROM results.s) FROM results.{self.name} WHERE window_start >= '{window(0)}'"
+        before = f"window_start < '{window(1)}'"
+        sql = sql.replace("results.s)", f"results.s WHERE {before})") + f" AND {before}"
+        with self.assertRaisesRegex(AssertionError, "expired"):
+            call("POST", "/v1/sql", json={"sql": sql})
+        answer = call("POST", "/v1/sql", json={"sql": sql, "provisional": True})
+        self.assertEqual(answer.headers["xorcast-provisional"], "true")
+
+    def test_the_latest_result_does_not_stand_in_for_a_named_window(self) -> None:
+        with self.assertRaisesRegex(AssertionError, "does not ask for"):
+            small("SELECT * FROM latest.s", to=window(1))
+
+    def test_a_backfill_takes_the_window_in_which_it_starts(self) -> None:
+        self.load("a.csv", 1, 0, 1)
+        self.schedule("sum(kw) AS kw")
+        span = {"from": window(0).replace(":00Z", ":07Z"), "to": window(2)}
+        done = call("POST", "/v1/schedule/backfill", json={"name": self.name, **span})
+        self.assertEqual(done.json()["windows"], [window(0), window(1)])
+
+    def test_an_outdated_result_is_provisional_in_queries_and_copies(self) -> None:
+        self.load("a.csv", 1, 0)
+        self.schedule("sum(6 // kw) AS kw")
+        self.await_changes(1)
+        self.follow(f"--to {self.name}")
+        # The window's next job fails on this row.
+        self.load("b.csv", 0, 0)
+        self.await_changes(1, "outdated")
+        sql = f"SELECT kw, provisional FROM results.{self.name}"
+        self.assertEqual(small(sql, provisional=True), "kw,provisional\n6,True\n")
+        self.follow(f"--to {self.name}")
+        self.assertEqual(self.in_folder("kw, provisional"), [(6, True)])
+
+    def test_a_natural_join_does_not_compare_missing_shares(self) -> None:
+        self.load("a.csv", 1, 0)
+        self.schedule("sum(6 // kw) AS kw")
+        self.await_changes(1)
+        self.load("b.csv", 0, 0)
+        self.await_changes(1, "outdated")
+        sql = f"SELECT kw, a.missing_share FROM results.{self.name} a NATURAL JOIN results.{self.name} b"
+        self.assertEqual(small(sql, provisional=True), "kw,missing_share\n6,\n")
+
+
+class Copies(OwnSchedule):
+    def test_a_revision_keeps_the_columns_of_its_own_sql(self) -> None:
+        self.load("a.csv", 1, 0)
+        self.schedule("sum(kw) AS kw, avg(kw) / 8 AS mean")
+        self.await_changes(1)
+        self.schedule("sum(kw) AS total, avg(kw)::DECIMAL(9, 1) AS mean")
+        self.load("b.csv", 2, 0, 1)
+        self.await_changes(3)
+        self.follow(f"--to {self.name}")
+        self.assertEqual(
+            self.in_folder("kw, total, mean"), [(3, None, 0.1875), (None, 2, 2)]
+        )
+
+    def test_a_result_outlives_its_table(self) -> None:
+        self.load("a.csv", 1, 0)
+        self.schedule("sum(kw) AS kw, sum(kw) / 2 AS half")
+        self.await_changes(1)
+        other = {"sql": "SELECT count(*) AS kw, 1 AS half FROM r", "from": window(99)}
+        self.schedule("", **other)
+        xorcast(f"table drop --table {self.name}")
+        self.follow(f"--to {self.name}")
+        self.assertEqual(self.in_folder("kw, half"), [(1, "0.5")])
+
+    def test_an_expired_result_that_becomes_void_is_marked(self) -> None:
+        self.load("a.csv", 1, 0)
+        self.load("wrong.csv", 999, 0)
+        self.schedule("sum(kw) AS kw")
+        self.await_changes(1)
+        self.follow(f"--to {self.name}")
+        self.expire("sum(kw) AS kw")
+        xorcast(
+            f"table withdraw --table {self.name} --source @load --window {window(0)} --file wrong.csv"
+        )
+        self.await_changes(1, "void")
+        self.follow(f"--to {self.name}")
+        self.assertEqual(self.in_folder("kw, provisional"), [(1000, True)])
+
+    def test_a_lost_cursor_starts_again_and_an_unknown_one_stops(self) -> None:
+        self.load("a.csv", 1, 0)
+        self.schedule("sum(kw) AS kw")
+        cursor, sink = ROOT / self.name / "_cursor", f"--to {self.name}"
+        follower = Server(self, command(self.words(sink)), cwd=ROOT)
+        until(lambda: " 1-" in cursor.read_text())
+        for file in list(cursor.parent.iterdir()):
+            file.unlink()
+        self.load("b.csv", 2, 1)
+        until(lambda: (2,) in self.in_folder("kw"))
+        self.assertEqual(self.in_folder("kw"), [(1,), (2,)])
+        follower.kill()
+        cursor.write_text(f"{self.name} 9-0000000000000001")
+        self.assertIn("delete its cursor", self.refusal(sink))
+
+    def test_postgresql_keeps_every_window_and_every_value(self) -> None:
+        _, url = start_postgresql(self)
+        db = self.enterContext(psycopg.connect(url, autocommit=True))
+        db.execute(f"CREATE TABLE {self.name} (kw integer, window_start timestamp)")
+        self.load("a.csv", 7, 0)
+        self.schedule("sum(kw) AS kw")
+        # New York is 20 windows behind.
+        for count, index in [(1, 0), (2, 20)]:
+            self.load("a.csv", 7, index)
+            self.await_changes(count)
+            self.follow(f"--to {url}")
+        rows = f"SELECT kw FROM {self.name}"
+        self.assertEqual(db.execute(rows).fetchall(), [(7,)] * 2)
+        db.execute(f"DROP TABLE {self.name}")
+        self.follow(f"--to {url}")
+        self.schedule("'00' || sum(kw) AS kw")
+        self.load("b.csv", 7, 21)
+        self.await_changes(3)
+        self.assertIn("it would change 007", self.refusal(f"--to {url}"))
+        db.execute(f"ALTER TABLE {self.name} ALTER kw TYPE text")
+        self.follow(f"--to {url}")
+        self.assertCountEqual(db.execute(rows).fetchall(), [("7",), ("7",), ("007",)])
+        self.assertIn("would cut", self.refusal(f"--to {url} --table {'x' * 64}"))
+
+    def test_a_follower_that_hangs_does_not_lock_out_the_next(self) -> None:
+        _, url = start_postgresql(self)
+        db = self.enterContext(psycopg.connect(url, autocommit=True))
+        self.load("a.csv", 1, 0)
+        self.schedule("sum(kw) AS kw")
+        self.await_changes(1)
+        with ThreadPoolExecutor(6) as pool:
+            list(pool.map(self.follow, [f"--to {url} --table t{n}" for n in range(6)]))
+        first = Server(self, command(self.words(f"--to {url}")), cwd=ROOT)
+        until(lambda: db.execute("SELECT * FROM xorcast_cursors").rowcount == 7)
+        first.process.send_signal(signal.SIGSTOP)
+        self.load("b.csv", 2, 1)
+        self.await_changes(2)
+        until(lambda: not self.refusal(f"--to {url}"))
+        self.assertEqual(db.execute(f"SELECT * FROM {self.name}").rowcount, 2)
+
+    def test_a_webhook_gets_each_result_once_past_a_rate_limit(self) -> None:
+        posts: list[tuple[str, Any]] = []
+        schedule = self.schedule
+
+        class Receiver(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                posts.append((self.headers["Idempotency-Key"], body))
+                if len(posts) == 2:
+                    schedule("1 AS other")
+                self.send_response(429 if len(posts) == 2 else 204)
+                self.end_headers()
+
+        self.load("a.csv", 1, 0, 1, 2)
+        self.schedule("sum(kw) / 0e0 AS loading")
+        self.await_changes(3)
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Receiver))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        self.follow(f"--webhook http://127.0.0.1:{server.server_port}/")
+        self.assertEqual(posts.pop(1), posts[1])
+        self.assertEqual(len({key for key, _ in posts}), 3)
+        loadings = [body["rows"][0]["loading"] for _, body in posts]
+        self.assertEqual(loadings, ["Infinity"] * 3)
+        self.assertFalse(any(body["is_revision"] for _, body in posts))
 
 
 if __name__ == "__main__":

@@ -43,6 +43,12 @@ pub struct Change {
     /// `None` for its commit, and otherwise how it has come to stand since.
     #[n(4)]
     pub standing: Option<Standing>,
+    /// After it. A leader of release 0.6.0 gives neither this nor the next.
+    #[n(5)]
+    pub cursor: Option<Cursor>,
+    /// Whether an earlier job of its window has committed.
+    #[n(6)]
+    pub is_revision: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -90,10 +96,14 @@ impl State {
             Refusal::Invalid(format!("cursor {after} is not one of schedule {schedule:?}, or went in a forced recovery: start again without a cursor"))
         })?;
         let end = series.feed_entries.min(first + limit.min(PAGE_ITEMS_MAX));
-        let change = |Entry { job, standing, .. }| {
-            let job = self.jobs.at(job);
+        let change = |index: usize, Entry { job: position, standing, .. }| {
+            let job = self.jobs.at(position);
             let (window, committed_unix_ms) = (job.slot()?.1, job.committed()?.unix_ms);
+            let is_earlier_result =
+                |&(_, other): &(_, _)| other < position && self.jobs.at(other).committed().is_some();
             Some(Change {
+                cursor: Some(self.cursor(series, index + 1)),
+                is_revision: Some(series.slot(window).jobs.iter().any(is_earlier_result)),
                 job_id: job.id.clone(),
                 window,
                 is_provisional: job.is_provisional(),
@@ -101,7 +111,7 @@ impl State {
                 standing,
             })
         };
-        let changes = series.feed.range(first..end).filter_map(|(_, entry)| change(*entry)).collect();
+        let changes = series.feed.range(first..end).filter_map(|(index, entry)| change(index, *entry)).collect();
         Ok(Some(Changes { changes, cursor: self.cursor(series, end) }))
     }
 

@@ -427,6 +427,16 @@ pub trait Engine: Send + Sync {
         Ok(false)
     }
 
+    /// Those of a table of results that holds just this one. A CSV column has its type in `likely` if it fits, or else is text.
+    fn columns_of_result(&self, _file: &ResultFile, likely: &[String]) -> Result<Vec<String>> {
+        Ok(likely.to_vec())
+    }
+
+    /// Their rows in such a table, in order.
+    fn results_as_parquet(&self, _definition: &str, _files: &[ResultFile], _parquet: Sink<'_>) -> Result<()> {
+        Err(EngineError::Invalid("this engine writes no Parquet".into()))
+    }
+
     /// Some columns of a Parquet output. `None` if it lacks one, or they take more than `bytes_max`.
     fn columns_as_csv(&self, _parquet: Bytes, _names: &[&str], _bytes_max: usize) -> Result<Option<Vec<u8>>> {
         Ok(None)

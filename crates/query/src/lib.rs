@@ -11,6 +11,7 @@ mod explain;
 mod files;
 mod leaf;
 mod merge;
+mod one_result;
 mod outline;
 mod plan;
 mod print;
@@ -138,6 +139,14 @@ impl Engine for SqlEngine {
 
     fn has_lone_empty_cell(&self, file: &ResultFile) -> Result<bool> {
         xorcast_table::has_lone_empty_cell(file)
+    }
+
+    fn columns_of_result(&self, file: &ResultFile, likely: &[String]) -> Result<Vec<String>> {
+        one_result::columns(file, likely)
+    }
+
+    fn results_as_parquet(&self, definition: &str, files: &[ResultFile], parquet: Sink<'_>) -> Result<()> {
+        one_result::as_parquet(&Table::parse(definition)?, files, parquet)
     }
 
     fn columns_as_csv(&self, parquet: Bytes, names: &[&str], bytes_max: usize) -> Result<Option<Vec<u8>>> {

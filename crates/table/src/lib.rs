@@ -21,7 +21,7 @@ pub use key::Key;
 pub use read::{BadRows, MessageRow, Reader, infer, measurements, message_rows};
 pub use write::{
     ParquetWriter, columns_as_csv, csv_header, has_lone_empty_cell, read_result, result_columns, result_places,
-    share_column, write_csv_rows,
+    result_schema, share_column, write_csv_rows,
 };
 
 const SECOND_US: i64 = 1_000_000;

@@ -116,6 +116,21 @@ pub struct Change {
     /// The result lacked something when it was made, or is void.
     pub provisional: bool,
     pub committed_unix_ms: i64,
+    /// For what follows this change. Null while a box of release 0.6.0 leads, as is the next.
+    pub cursor: Option<String>,
+    /// The window had a result before this one.
+    pub is_revision: Option<bool>,
+}
+
+/// Asks for a result's rows in its own columns, with `window_start`, `provisional` and `missing_share`.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResultRows {
+    /// Of a schedule's job.
+    pub id: String,
+    /// Marks the rows as provisional even if the job was not, as for a result that is no longer current.
+    #[serde(default)]
+    pub mark: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -18,6 +18,7 @@ pub(super) fn add_to(routes: &mut Routes) {
         result_output,
         "That result's file. The header Xorcast-Job-Id names its job",
     );
+    routes.get("/v1/result/rows", Role::Read, rows, "One result as Parquet, with the further columns of results.NAME");
     routes.get("/v1/result/history", Role::Read, history, "One key's highest value in each window, as CSV");
     routes.get(
         "/v1/changes",
@@ -105,6 +106,10 @@ async fn history(
     Params(request): Params<api::History>,
 ) -> Result<Response> {
     send_file(api.node.history(&caller.0, request).await?).await
+}
+
+async fn rows(State(api): State<Api>, Params(request): Params<api::ResultRows>) -> Result<Response> {
+    send_file(api.node.result_as_parquet(request).await?).await
 }
 
 async fn missing(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Json<api::Missing>> {

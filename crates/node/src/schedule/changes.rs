@@ -50,7 +50,9 @@ impl Node {
     }
 }
 
-fn view(Change { job_id, window, is_provisional, committed_unix_ms, standing }: Change) -> api::Change {
+fn view(
+    Change { job_id, window, is_provisional, committed_unix_ms, standing, cursor, is_revision }: Change,
+) -> api::Change {
     let kind = match standing {
         None => api::ChangeKind::Committed,
         Some(Standing::Outdated) => api::ChangeKind::Outdated,
@@ -58,5 +60,13 @@ fn view(Change { job_id, window, is_provisional, committed_unix_ms, standing }: 
         Some(Standing::Current) => api::ChangeKind::Current,
     };
     let provisional = is_provisional || kind == api::ChangeKind::Void;
-    api::Change { kind, job_id, window: window.to_string(), provisional, committed_unix_ms }
+    api::Change {
+        kind,
+        job_id,
+        window: window.to_string(),
+        provisional,
+        committed_unix_ms,
+        cursor: cursor.map(|it| it.to_string()),
+        is_revision,
+    }
 }

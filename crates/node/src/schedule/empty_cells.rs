@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use tokio::sync::Mutex;
-use xorcast_catalog::{Job, JobState, results_definition};
-use xorcast_model::engine::{EmptyCell, QueryTable};
+use xorcast_catalog::{Job, JobState};
+use xorcast_model::engine::EmptyCell;
 
 use crate::audit::Of;
-use crate::{ErrorKind, Node, Result};
+use crate::{Node, Result};
 
 /// By SQL, so that the results of one schedule share a plan.
 #[derive(Default)]
@@ -31,16 +31,5 @@ impl EmptyCells {
 }
 
 async fn by_its_sql(node: &Node, job: &Job) -> Result<EmptyCell> {
-    let mut query = node.query(&job.sql, job.format).await?;
-    query.tables.extend(job.pin.results.iter().map(|(name, pinned)| QueryTable {
-        name: name.clone(),
-        definition: results_definition(name, &pinned.columns),
-        bytes: 0,
-    }));
-    match node.plan(query).await {
-        Ok(plan) => Ok(plan.empty_cell()),
-        // Its table is gone, or this release refuses it.
-        Err(error) if error.kind == ErrorKind::Invalid => Ok(EmptyCell::Either),
-        Err(error) => Err(error),
-    }
+    Ok(node.plan_again(job).await?.map_or(EmptyCell::Either, |plan| plan.empty_cell()))
 }

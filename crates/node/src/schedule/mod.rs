@@ -5,6 +5,7 @@ mod empty_cells;
 mod history;
 mod lookback;
 mod missing;
+mod one_result;
 mod result_columns;
 mod result_fetches;
 pub(crate) mod result_rows;

@@ -72,7 +72,7 @@ impl Node {
         Ok(files)
     }
 
-    async fn whole_file(
+    pub(super) async fn whole_file(
         &self,
         reading: &Reading,
         result: Bundled,

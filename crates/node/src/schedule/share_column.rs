@@ -16,6 +16,8 @@ use crate::{Error, Node, Result};
 /// For a cell that is not a whole number. It outlasts sums and comparisons.
 const NO_COUNT: u64 = u64::MAX;
 const FETCHES_AT_ONCE_MAX: usize = 64;
+/// The shares of a result with more are unknown.
+const KEYS_MAX: usize = 200_000;
 /// Of keys in results, which is about 50 MB.
 const COUNTS_MAX: usize = 2_000_000;
 
@@ -32,6 +34,7 @@ struct Counts {
     /// By the key's cell, in order once all are in.
     by_key: BTreeMap<Vec<u8>, Vec<(Edition, u64)>>,
     total: usize,
+    keys_of: BTreeMap<Edition, usize>,
 }
 
 impl Counts {
@@ -40,18 +43,25 @@ impl Counts {
             return Ok(());
         };
         for (row, (key, count)) in cells_at(text, key).zip(cells_at(text, count)).enumerate() {
+            let edition = edition_of(row);
+            if !self.counted.contains(&edition) {
+                continue;
+            }
             let count = str::from_utf8(count).ok().and_then(|it| it.parse().ok()).unwrap_or(NO_COUNT);
             if !self.by_key.contains_key(key) {
                 self.by_key.insert(key.to_vec(), Vec::new());
                 self.total += 4;
             }
-            let (counts, edition) = (self.by_key.get_mut(key).expect("it was just added"), edition_of(row));
+            let counts = self.by_key.get_mut(key).expect("it was just added");
             // A window's revisions take turns.
             match counts.iter_mut().rev().take_while(|(it, _)| it.0 == edition.0).find(|(it, _)| *it == edition) {
                 Some((_, sum)) => *sum = sum.saturating_add(count),
                 None => {
                     counts.push((edition, count));
                     self.total += 1;
+                    if *self.keys_of.entry(edition).and_modify(|keys| *keys += 1).or_insert(1) > KEYS_MAX {
+                        self.forget(edition);
+                    }
                 }
             }
         }
@@ -61,6 +71,15 @@ impl Counts {
                 "missing_share would need the counts of too many keys: name some, or leave that column out",
             )),
         }
+    }
+
+    fn forget(&mut self, edition: Edition) {
+        self.counted.remove(&edition);
+        self.by_key.retain(|_, counts| {
+            counts.retain(|(it, _)| *it != edition);
+            !counts.is_empty()
+        });
+        self.total = self.by_key.values().map(|counts| 4 + counts.len()).sum();
     }
 
     fn of(&self, key: &[u8], edition: Edition) -> Option<u64> {
@@ -135,6 +154,11 @@ impl Node {
         let results = Vec::from_iter(
             bundles.iter().flat_map(|it| &it.results).map(|it| ((it.window, it.revision), it.is_provisional)),
         );
+        self.add_shares_of(reading, results).await
+    }
+
+    /// Each result comes with whether it is read as provisional.
+    pub(super) async fn add_shares_of(&self, reading: &Reading, results: Vec<(Edition, bool)>) -> Result<()> {
         let asked = self.catalog.yardsticks(reading.table.name.clone(), results.clone(), self.deadline());
         let Yardsticks { runs, bundles } =
             asked.await?.ok_or_else(|| Error::unavailable("the results have expired"))?;

@@ -11,7 +11,7 @@ use arrow::array::{
     TimestampMicrosecondArray, new_null_array,
 };
 use arrow::compute::cast_with_options;
-use arrow::datatypes::{DataType, FieldRef, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use bytes::Bytes;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
@@ -153,6 +153,20 @@ pub fn result_places(table: &Table, header: &[u8]) -> Result<Vec<Option<usize>>>
     Records::new(header).read(|_, name| names.push(name.unwrap_or_default().to_owned()))?;
     let names = column_names(names.iter().map(String::as_str));
     Ok(names.iter().map(|name| field_named(table, name).map(|(column, _)| column)).collect())
+}
+
+/// Every column of a CSV result is text.
+pub fn result_schema(file: &ResultFile) -> Result<Schema> {
+    if file.format == OutputFormat::Parquet {
+        let mut whole = Vec::new();
+        Pieces::of(file).read_to_end(&mut whole)?;
+        let reader = ParquetRecordBatchReaderBuilder::try_new(Bytes::from(whole));
+        return Ok(Schema::clone(reader.map_err(|it| EngineError::Query(it.to_string()))?.schema()));
+    }
+    let mut fields = Vec::new();
+    Records::new(BufReader::new(Pieces::of(file)))
+        .read(|_, name| fields.push(Field::new(name.unwrap_or_default(), DataType::Utf8, true)))?;
+    Ok(Schema::new(fields))
 }
 
 pub fn has_lone_empty_cell(file: &ResultFile) -> Result<bool> {

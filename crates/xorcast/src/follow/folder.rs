@@ -1,17 +1,16 @@
-//! A folder with a Parquet file for each window. Readers of such folders pass over names that start with `_` or `.`.
+//! Files in a folder.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Result;
 use async_trait::async_trait;
+use bytes::Bytes;
 use xorcast_model::Window;
 
-use super::{Delivery, Sink, file_name};
+use super::files::{CURSOR_FILE, Files, file_name};
 use crate::exit::bad_file;
 use crate::files::WholeFile;
-
-pub const CURSOR_FILE: &str = "_cursor";
 
 pub struct Folder(PathBuf);
 
@@ -26,24 +25,22 @@ impl Folder {
     }
 }
 
-pub fn read_if_there(path: &Path) -> Result<Option<String>> {
-    match fs::read_to_string(path) {
+pub fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        text => Ok(Some(text.map_err(bad_file(path))?)),
+        content => Ok(Some(content.map_err(bad_file(path))?)),
     }
 }
 
 #[async_trait]
-impl Sink for Folder {
-    async fn cursor(&mut self) -> Result<Option<String>> {
-        read_if_there(&self.0.join(CURSOR_FILE))
+impl Files for Folder {
+    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        Ok(read_if_there(&self.0.join(name))?.map(Bytes::from))
     }
 
-    async fn replace(&mut self, delivery: &Delivery) -> Result<()> {
-        self.write(delivery.window, &delivery.parquet)
-    }
-
-    async fn save_cursor(&mut self, cursor: &str) -> Result<()> {
-        WholeFile::create(&self.0.join(CURSOR_FILE))?.finish_with(cursor.as_bytes())
+    async fn put(&self, name: &str, content: Bytes) -> Result<()> {
+        // It may have been deleted, to have everything copied again.
+        fs::create_dir_all(&self.0).map_err(bad_file(&self.0))?;
+        WholeFile::create(&self.0.join(name))?.finish_with(&content)
     }
 }

@@ -1,28 +1,45 @@
-//! A table in PostgreSQL. Each window is replaced in one transaction.
+//! A table in PostgreSQL. One transaction checks the table and the cursor, replaces a window and moves the cursor.
+//! Nothing is held or remembered between two.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 
-use anyhow::{Context, Result};
-use arrow::datatypes::{DataType, SchemaRef};
+use anyhow::{Context, Result, bail};
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::SinkExt;
 use itertools::Itertools;
-use tokio_postgres::{Client, Config};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Config, Transaction};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use xorcast_model::Digest;
 
-use super::{Delivery, Sink};
+use super::Sink;
+use super::delivery::{Delivery, PROVISIONAL, Rows, reader};
 use crate::exit::bad_input;
 
 const NAME_BYTES_MAX: usize = 63;
+const INSTANT: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 const CURSORS: &str = "xorcast_cursors";
+/// The timeouts end the transaction of a follower whose machine has died, which would keep its lock for hours.
+const SETTINGS: &str = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL timezone = 'UTC';
+    SET LOCAL datestyle = 'ISO'; SET LOCAL extra_float_digits = 3; SET LOCAL synchronous_commit = on;
+    SET LOCAL lock_timeout = '30s'; SET LOCAL statement_timeout = '300s';
+    SET LOCAL idle_in_transaction_session_timeout = '60s'";
 
 pub struct Postgres {
     client: Client,
     name: String,
-    /// The table is known to have these columns.
-    schema: Option<SchemaRef>,
+}
+
+/// The table, in a transaction that no other follower of it has.
+struct Locked<'a> {
+    transaction: Transaction<'a>,
+    name: &'a str,
+    quoted: String,
 }
 
 fn quoted(name: &str) -> String {
@@ -35,15 +52,31 @@ fn type_of(data_type: &DataType) -> &'static str {
         DataType::Float32 | DataType::Float64 => "double precision",
         DataType::Decimal128(..) => "numeric",
         DataType::Date32 => "date",
-        DataType::Time64(_) => "time",
-        DataType::Timestamp(..) => "timestamptz",
+        DataType::Time64(_) => "time without time zone",
+        DataType::Timestamp(..) => "timestamp with time zone",
         integer if integer.is_integer() => "bigint",
         _ => "text",
     }
 }
 
+fn check_length(what: &str, name: &str, remedy: &str) -> Result<()> {
+    if name.len() > NAME_BYTES_MAX {
+        return Err(bad_input(format!(
+            "PostgreSQL would cut the name of {what} {name:?}: give it a shorter one with {remedy}"
+        )));
+    }
+    Ok(())
+}
+
+pub fn is_login_refused(error: &tokio_postgres::Error) -> bool {
+    let refusals =
+        [SqlState::INVALID_PASSWORD, SqlState::INVALID_AUTHORIZATION_SPECIFICATION, SqlState::INVALID_CATALOG_NAME];
+    error.code().is_some_and(|code| refusals.contains(code))
+}
+
 impl Postgres {
     pub async fn connect(url: &str, table: &str) -> Result<Self> {
+        check_length("table", table, "--table")?;
         let mut config: Config = url.parse().map_err(bad_input)?;
         if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
             config.password(password);
@@ -52,88 +85,157 @@ impl Postgres {
             MakeRustlsConnect::with_native_certs().map_err(|errors| anyhow::anyhow!("no certificates: {errors:?}"))?;
         let (client, connection) = config.connect(tls).await.context("cannot connect to PostgreSQL")?;
         tokio::spawn(connection);
-        // The session of a follower that was killed may still be at work.
-        let lock = u128::from_le_bytes(Digest::of(table.as_bytes()).0) as i64;
-        client.batch_execute("SET synchronous_commit = on; SET lock_timeout = '30s'").await?;
-        client
-            .execute("SELECT pg_advisory_lock($1)", &[&lock])
-            .await
-            .context("another follower writes to this table")?;
-        client
-            .batch_execute(&format!(
-                "CREATE TABLE IF NOT EXISTS {CURSORS} (table_name text PRIMARY KEY, cursor text NOT NULL)"
-            ))
-            .await?;
-        Ok(Self { client, name: table.to_owned(), schema: None })
+        Ok(Self { client, name: table.to_owned() })
     }
 
-    async fn has_table(&self) -> Result<bool> {
-        Ok(self.client.query_one("SELECT to_regclass($1) IS NOT NULL", &[&quoted(&self.name)]).await?.get(0))
+    async fn begin(&mut self) -> Result<Locked<'_>> {
+        let table =
+            Locked { transaction: self.client.transaction().await?, name: &self.name, quoted: quoted(&self.name) };
+        table.transaction.batch_execute(SETTINGS).await?;
+        table.lock(table.name).await.context("another follower writes to this table")?;
+        Ok(table)
+    }
+}
+
+impl Locked<'_> {
+    async fn lock(&self, name: &str) -> Result<()> {
+        let key = u128::from_le_bytes(Digest::of(name.as_bytes()).0) as i64;
+        Ok(self.transaction.execute("SELECT pg_advisory_xact_lock($1)", &[&key]).await.map(drop)?)
     }
 
-    /// Columns are added as the schedule gains them, and never dropped or changed.
-    async fn make_room_for(&mut self, schema: &SchemaRef) -> Result<()> {
-        if let Some(long) = schema.fields().iter().map(|it| it.name()).find(|it| it.len() > NAME_BYTES_MAX) {
-            let message = format!("PostgreSQL would cut the name of column {long:?}: give it a shorter one with AS");
-            return Err(xorcast_node::Error::invalid(message).into());
+    async fn exists(&self, table: &str) -> Result<bool> {
+        Ok(self.transaction.query_one("SELECT to_regclass($1) IS NOT NULL", &[&table]).await?.get(0))
+    }
+
+    /// A table that was dropped is filled again from the start.
+    async fn cursor(&self) -> Result<Option<String>> {
+        if !self.exists(CURSORS).await? {
+            self.lock(CURSORS).await?;
+            let create =
+                format!("CREATE TABLE IF NOT EXISTS {CURSORS} (table_name text PRIMARY KEY, cursor text NOT NULL)");
+            self.transaction.batch_execute(&create).await?;
         }
-        let table = quoted(&self.name);
+        let own = format!("FROM {CURSORS} WHERE table_name = $1");
+        if self.exists(&self.quoted).await? {
+            self.transaction.batch_execute(&format!("LOCK {} IN ROW EXCLUSIVE MODE", self.quoted)).await?;
+        } else {
+            self.transaction.execute(&format!("DELETE {own}"), &[&self.name]).await?;
+        }
+        let row = self.transaction.query_opt(&format!("SELECT cursor {own} FOR UPDATE"), &[&self.name]).await?;
+        Ok(row.map(|row| row.get(0)))
+    }
+
+    /// Columns are added as results gain them, and never dropped or changed.
+    async fn make_room_for(&self, schema: &Schema, batches: &[RecordBatch]) -> Result<()> {
+        schema.fields().iter().try_for_each(|it| check_length("column", it.name(), "AS"))?;
         let definitions = schema.fields().iter().map(|it| format!("{} {}", quoted(it.name()), type_of(it.data_type())));
-        if !self.has_table().await? {
-            let create = format!(
-                "CREATE TABLE {table} ({}); CREATE INDEX ON {table} (window_start)",
-                definitions.clone().join(", ")
-            );
-            self.client.batch_execute(&create).await?;
+        let (table, definitions) = (&self.quoted, definitions.collect_vec());
+        if !self.exists(table).await? {
+            let create =
+                format!("CREATE TABLE {table} ({}); CREATE INDEX ON {table} (window_start)", definitions.join(", "));
+            self.transaction.batch_execute(&create).await?;
         }
-        let known = "SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass($1)";
-        let known = self.client.query(known, &[&table]).await?.iter().map(|row| row.get::<_, String>(0)).collect_vec();
-        for (_, definition) in
-            schema.fields().iter().zip(definitions).filter(|(it, _)| !known.contains(it.name())).collect_vec()
-        {
-            self.client.batch_execute(&format!("ALTER TABLE {table} ADD COLUMN {definition}")).await?;
+        let types =
+            "SELECT attname::text, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = to_regclass($1)";
+        let types = self.transaction.query(types, &[table]).await?;
+        let types = BTreeMap::<String, String>::from_iter(types.iter().map(|row| (row.get(0), row.get(1))));
+        for (place, field) in schema.fields().iter().enumerate() {
+            let (name, needed) = (field.name(), type_of(field.data_type()));
+            match types.get(name) {
+                None => {
+                    self.transaction
+                        .batch_execute(&format!("ALTER TABLE {table} ADD COLUMN {}", definitions[place]))
+                        .await?
+                }
+                Some(found) if found == needed => {}
+                Some(found) => {
+                    let advice =
+                        || format!("its column {name:?} is {found}, and the result's is {needed}: alter it there");
+                    self.check_fit(batches, place, needed, found).await.with_context(advice)?;
+                }
+            }
         }
-        self.schema = Some(schema.clone());
         Ok(())
+    }
+
+    /// `COPY` would round or cut a value without a word.
+    async fn check_fit(&self, batches: &[RecordBatch], place: usize, needed: &str, found: &str) -> Result<()> {
+        let changed =
+            format!("SELECT v FROM unnest($1::text[]) v WHERE v::{found}::text::{needed} <> v::{needed} LIMIT 1");
+        // A whole number may come back as 5.00.
+        let changed = changed.replace("::text::bigint", "::text::numeric");
+        for column in batches.iter().map(|it| it.column(place)) {
+            let texts = {
+                let formatter = ArrayFormatter::try_new(column, &FormatOptions::new())?;
+                (0..column.len())
+                    .filter(|&row| column.is_valid(row))
+                    .map(|row| formatter.value(row).to_string())
+                    .collect_vec()
+            };
+            if let Some(row) = self.transaction.query_opt(&changed, &[&texts]).await? {
+                bail!("it would change {}", row.get::<_, &str>(0));
+            }
+        }
+        Ok(())
+    }
+
+    async fn deliver(&self, delivery: &Delivery) -> Result<()> {
+        let (table, start) = (&self.quoted, chrono::DateTime::from_timestamp(delivery.window.start_unix_s, 0));
+        let own = "WHERE window_start = $1::timestamptz";
+        let reader = match &delivery.rows {
+            Rows::Replace(parquet) => reader(parquet)?,
+            Rows::MarkProvisional if self.exists(table).await? => {
+                let mark = format!("UPDATE {table} SET {PROVISIONAL} = true {own}");
+                return Ok(self.transaction.execute(&mark, &[&start]).await.map(drop)?);
+            }
+            // A cursor does not count without its table.
+            _ => {
+                return self
+                    .make_room_for(
+                        &Schema::new(vec![
+                            Field::new("window_start", INSTANT, true),
+                            Field::new(PROVISIONAL, DataType::Boolean, true),
+                        ]),
+                        &[],
+                    )
+                    .await;
+            }
+        };
+        let schema = reader.schema().clone();
+        let batches: Vec<_> = reader.build()?.try_collect()?;
+        self.make_room_for(&schema, &batches).await?;
+        self.transaction.execute(&format!("DELETE FROM {table} {own}"), &[&start]).await?;
+        let names = schema.fields().iter().map(|it| quoted(it.name())).join(", ");
+        let mut copy =
+            pin!(self.transaction.copy_in(&format!("COPY {table} ({names}) FROM STDIN (FORMAT csv)")).await?);
+        for batch in &batches {
+            let mut csv = Vec::new();
+            xorcast_table::write_csv_rows(batch, &mut csv)?;
+            copy.send(Bytes::from(csv)).await?;
+        }
+        Ok(copy.finish().await.map(drop)?)
     }
 }
 
 #[async_trait]
 impl Sink for Postgres {
-    /// A table that was dropped is filled again from the start.
     async fn cursor(&mut self) -> Result<Option<String>> {
-        if !self.has_table().await? {
-            self.client.execute(&format!("DELETE FROM {CURSORS} WHERE table_name = $1"), &[&self.name]).await?;
-        }
-        let row = self
-            .client
-            .query_opt(&format!("SELECT cursor FROM {CURSORS} WHERE table_name = $1"), &[&self.name])
-            .await?;
-        Ok(row.map(|row| row.get(0)))
+        let table = self.begin().await?;
+        let cursor = table.cursor().await?;
+        Ok(table.transaction.commit().await.map(|()| cursor)?)
     }
 
-    async fn replace(&mut self, delivery: &Delivery) -> Result<()> {
-        let reader = delivery.reader()?;
-        let (schema, table) = (reader.schema().clone(), quoted(&self.name));
-        if self.schema.as_ref() != Some(&schema) {
-            self.make_room_for(&schema).await?;
+    async fn advance(&mut self, from: Option<&str>, delivery: &Delivery, to: &str) -> Result<bool> {
+        let table = self.begin().await?;
+        if table.cursor().await?.as_deref() != from {
+            return Ok(false);
         }
-        let transaction = self.client.transaction().await?;
-        let start = chrono::DateTime::from_timestamp(delivery.window.start_unix_s, 0);
-        transaction.execute(&format!("DELETE FROM {table} WHERE window_start = $1::timestamptz"), &[&start]).await?;
-        let names = schema.fields().iter().map(|it| quoted(it.name())).join(", ");
-        let mut copy = pin!(transaction.copy_in(&format!("COPY {table} ({names}) FROM STDIN (FORMAT csv)")).await?);
-        for batch in reader.build()? {
-            let mut csv = Vec::new();
-            xorcast_table::write_csv_rows(&batch?, &mut csv)?;
-            copy.send(Bytes::from(csv)).await?;
-        }
-        copy.finish().await.with_context(|| format!("PostgreSQL does not take window {}", delivery.window))?;
-        Ok(transaction.commit().await?)
-    }
-
-    async fn save_cursor(&mut self, cursor: &str) -> Result<()> {
+        table
+            .deliver(delivery)
+            .await
+            .with_context(|| format!("PostgreSQL does not take window {}", delivery.window))?;
         let save = format!("INSERT INTO {CURSORS} VALUES ($1, $2) ON CONFLICT (table_name) DO UPDATE SET cursor = $2");
-        Ok(self.client.execute(&save, &[&self.name, &cursor]).await.map(drop)?)
+        table.transaction.execute(&save, &[&table.name, &to]).await?;
+        Ok(table.transaction.commit().await.map(|()| true)?)
     }
 }

@@ -2,13 +2,12 @@
 
 use anyhow::Result;
 use async_trait::async_trait;
+use bytes::Bytes;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, RetryConfig};
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
 use url::Url;
 
-use super::folder::CURSOR_FILE;
-use super::{Delivery, Sink, file_name};
 use crate::exit::bad_input;
 
 pub struct Bucket {
@@ -45,19 +44,26 @@ impl Bucket {
 }
 
 #[async_trait]
-impl Sink for Bucket {
-    async fn cursor(&mut self) -> Result<Option<String>> {
-        match self.store.get(&self.path(CURSOR_FILE)).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            found => Ok(Some(String::from_utf8(found?.bytes().await?.into())?)),
+impl super::files::Files for Bucket {
+    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        match self.store.get(&self.path(name)).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(found?.bytes().await?)),
         }
     }
 
-    async fn replace(&mut self, delivery: &Delivery) -> Result<()> {
-        Ok(self.store.put(&self.path(&file_name(delivery.window)), delivery.parquet.clone().into()).await.map(drop)?)
-    }
-
-    async fn save_cursor(&mut self, cursor: &str) -> Result<()> {
-        Ok(self.store.put(&self.path(CURSOR_FILE), cursor.to_owned().into()).await.map(drop)?)
+    /// It names what it replaces, since a request that was given up may still arrive after later ones.
+    async fn put(&self, name: &str, content: Bytes) -> Result<()> {
+        let path = self.path(name);
+        let mode = match self.store.head(&path).await {
+            Err(Error::NotFound { .. }) => PutMode::Create,
+            found => found.map(|it| PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version }))?,
+        };
+        match self.store.put_opts(&path, content.clone().into(), mode.into()).await {
+            // By `AWS_CONDITIONAL_PUT=disabled`.
+            Err(Error::NotImplemented { .. }) => self.store.put(&path, content.into()).await?,
+            outcome => outcome?,
+        };
+        Ok(())
     }
 }

@@ -1,19 +1,25 @@
 //! Posts each result as JSON, until the receiver answers with a success. One may come twice, under the same key.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use arrow::array::{Array, AsArray, Float64Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, FieldRef};
+use arrow::error::ArrowError;
 use arrow::json::WriterBuilder;
-use arrow::json::writer::JsonArray;
+use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, JsonArray, NullableEncoder};
 use async_trait::async_trait;
 use reqwest::header::CONTENT_TYPE;
 use url::Url;
 use xorcast_model::Digest;
 use xorcast_node::api::ChangeKind;
 
+use super::delivery::{Delivery, Rows, has_no_rows, reader};
 use super::folder::read_if_there;
-use super::{Args, Delivery, Sink};
+use super::{Args, Sink};
 use crate::exit::bad_input;
 use crate::files::WholeFile;
 
@@ -41,42 +47,85 @@ impl Webhook {
             reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ANSWER_WAIT_MAX).build()?;
         Ok(Self { http, url: url.clone(), schedule: args.name.clone(), cursor_path, skips_empty: args.skip_empty })
     }
-}
 
-#[async_trait]
-impl Sink for Webhook {
-    async fn cursor(&mut self) -> Result<Option<String>> {
-        read_if_there(&self.cursor_path)
-    }
-
-    async fn replace(&mut self, delivery: &Delivery) -> Result<()> {
-        let change = &delivery.change;
-        let is_first = change.kind == ChangeKind::Committed && change.job_id.ends_with(&change.window);
-        if self.skips_empty && is_first && delivery.is_empty()? {
-            return Ok(());
-        }
-        let mut head = serde_json::to_value(change)?;
+    async fn post(&self, delivery: &Delivery) -> Result<()> {
+        let mut head = serde_json::to_value(&delivery.change)?;
         head["schedule"] = self.schedule.clone().into();
         let mut body = serde_json::to_vec(&head)?;
         body.pop();
         body.extend(b",\"rows\":");
-        let mut rows = WriterBuilder::new()
-            .with_explicit_nulls(true)
-            .with_timestamp_format("%Y-%m-%dT%H:%M:%S%.fZ".into())
-            .build::<_, JsonArray>(body);
-        delivery.reader()?.build()?.try_for_each(|batch| rows.write(&batch?))?;
-        rows.finish()?;
-        let mut body = rows.into_inner();
+        if let Some(parquet) = delivery.parquet() {
+            let mut rows = WriterBuilder::new()
+                .with_explicit_nulls(true)
+                .with_timestamp_format("%Y-%m-%dT%H:%M:%S%.fZ".into())
+                .with_encoder_factory(Arc::new(NotFiniteAsText))
+                .build::<_, JsonArray>(&mut body);
+            reader(parquet)?.build()?.try_for_each(|batch| rows.write(&batch?))?;
+            rows.finish()?;
+        } else {
+            body.extend(b"null");
+        }
         body.push(b'}');
+        let key = Digest::of(format!("{} {}", self.schedule, delivery.cursor).as_bytes());
         let request = self.http.post(self.url.clone()).header(CONTENT_TYPE, "application/json");
-        let request = request.header("idempotency-key", Digest::of(&body).to_string()).body(body);
+        let request = request.header("idempotency-key", key.to_string()).body(body);
         // Its address is often its secret.
         let status = request.send().await.map_err(reqwest::Error::without_url)?.status();
         ensure!(status.is_success(), "the webhook answered {status}");
         Ok(())
     }
+}
 
-    async fn save_cursor(&mut self, cursor: &str) -> Result<()> {
-        WholeFile::create(&self.cursor_path)?.finish_with(cursor.as_bytes())
+#[async_trait]
+impl Sink for Webhook {
+    async fn cursor(&mut self) -> Result<Option<String>> {
+        Ok(read_if_there(&self.cursor_path)?.map(String::from_utf8).transpose()?)
+    }
+
+    async fn advance(&mut self, from: Option<&str>, delivery: &Delivery, to: &str) -> Result<bool> {
+        let is_first = delivery.change.kind == ChangeKind::Committed && delivery.change.is_revision == Some(false);
+        match &delivery.rows {
+            Rows::Keep => {}
+            Rows::Replace(parquet) if self.skips_empty && is_first && has_no_rows(parquet)? => {}
+            _ => self.post(delivery).await?,
+        }
+        if self.cursor().await?.as_deref() != from {
+            return Ok(false);
+        }
+        WholeFile::create(&self.cursor_path)?.finish_with(to.as_bytes()).map(|()| true)
+    }
+}
+
+/// JSON has no such numbers, and null would mean that the value is not known.
+#[derive(Debug)]
+struct NotFiniteAsText;
+
+impl EncoderFactory for NotFiniteAsText {
+    fn make_default_encoder<'a>(
+        &self,
+        _: &'a FieldRef,
+        array: &'a dyn Array,
+        _: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        if !array.data_type().is_floating() {
+            return Ok(None);
+        }
+        let floats: Float64Array = cast(array, &DataType::Float64)?.as_primitive().clone();
+        let has_one = floats.iter().flatten().any(|it| !it.is_finite());
+        Ok(has_one.then(|| NullableEncoder::new(Box::new(Floats(floats)), array.nulls().cloned())))
+    }
+}
+
+struct Floats(Float64Array);
+
+impl Encoder for Floats {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        let value = match self.0.value(row) {
+            f64::INFINITY => "Infinity".into(),
+            f64::NEG_INFINITY => "-Infinity".into(),
+            float if float.is_nan() => "NaN".into(),
+            float => serde_json::Value::from(float),
+        };
+        out.extend(value.to_string().bytes());
     }
 }

@@ -1,0 +1,90 @@
+//! One result in the columns of its own SQL, for those who keep a copy. The schedule may have other columns by now.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use xorcast_catalog::{Bundled, Job, results_definition};
+use xorcast_model::engine::{EmptyCell, OutputFormat, Plan, QueryTable, RESULTS_PREFIX, ResultFile};
+
+use super::result_rows::Reading;
+use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
+
+impl Node {
+    pub async fn result_as_parquet(&self, api::ResultRows { id, mark }: api::ResultRows) -> Result<OutputFile> {
+        let job = self.find_job(&id).await?;
+        let (schedule, window) = job.slot().ok_or_else(|| Error::invalid(format!("job {id:?} is not a schedule's")))?;
+        let is_provisional = mark || job.is_provisional();
+        let result = Bundled { window, revision: job.revision, member: 0, is_provisional, dropped_columns: Vec::new() };
+        let (output, scratch) = (self.output_of(&job, 0)?, self.scratch.for_job());
+        let keep = |piece| {
+            let scratch = scratch.clone();
+            async move { Ok(self.cpu.brief(move || scratch.keep(piece)).await?) }
+        };
+        let pieces: Vec<_> = output.pieces.and_then(keep).try_collect().await?;
+
+        let name = format!("{RESULTS_PREFIX}{schedule}");
+        let table = |columns: &[String]| QueryTable {
+            name: name.clone(),
+            definition: results_definition(&name, columns),
+            bytes: 0,
+        };
+        let (engine, likely) = (self.engine.clone(), self.likely_columns(&job, &name).await?);
+        let file = Reading::new(table(&[]), None).file(&result, pieces.clone(), job.format);
+        let columns = self.cpu.heavy(move || engine.columns_of_result(&file, &likely)).await?;
+
+        let reading = Arc::new(Reading::new(table(&columns), None));
+        match self.add_shares_of(&reading, vec![((window, job.revision), is_provisional)]).await {
+            // Its keys are too many to count, so its shares are unknown.
+            Err(error) if error.kind == ErrorKind::Invalid => {}
+            outcome => outcome?,
+        }
+        let (fetched, engine) = (self.whole_file(&reading, result, pieces, job.format).await?, self.engine.clone());
+        let convert = move || {
+            let (mut files, mut parquet) = (Vec::new(), Vec::new());
+            reading.files(vec![fetched], &mut |file| {
+                let is_text = file.lone_empty_cell == EmptyCell::Text;
+                let lone_empty_cell = if is_text { EmptyCell::Text } else { EmptyCell::Null };
+                files.push(ResultFile { lone_empty_cell, ..file.clone() });
+                Ok(())
+            })?;
+            engine.results_as_parquet(&reading.table.definition, &files, &mut |piece| {
+                parquet.push(scratch.keep(piece)?);
+                Ok(())
+            })?;
+            Result::Ok(parquet)
+        };
+        let parquet = self.cpu.heavy(convert).await?;
+        Ok(OutputFile {
+            format: OutputFormat::Parquet,
+            is_provisional,
+            since_pin: job.since_pin,
+            bytes: parquet.iter().map(|it| it.len() as u64).sum(),
+            pieces: stream::iter(parquet).map(|it| Ok(it.read_all()?)).boxed(),
+        })
+    }
+
+    /// CSV has no types. Its SQL tells them, or else that of its schedule.
+    async fn likely_columns(&self, job: &Job, table: &str) -> Result<Vec<String>> {
+        if let Some(plan) = self.plan_again(job).await? {
+            return Ok(plan.result_columns());
+        }
+        match self.add_result_tables(&mut self.query(table, job.format).await?).await {
+            Err(error) if error.kind == ErrorKind::Invalid => Ok(Vec::new()),
+            columns => Ok(columns?.remove(table).unwrap_or_default()),
+        }
+    }
+
+    /// On the tables as they are now. `None` if one is gone, or this release refuses the SQL.
+    pub(super) async fn plan_again(&self, job: &Job) -> Result<Option<Arc<dyn Plan>>> {
+        let mut query = self.query(&job.sql, job.format).await?;
+        query.tables.extend(job.pin.results.iter().map(|(name, pinned)| QueryTable {
+            name: name.clone(),
+            definition: results_definition(name, &pinned.columns),
+            bytes: 0,
+        }));
+        match self.plan(query).await {
+            Err(error) if error.kind == ErrorKind::Invalid => Ok(None),
+            plan => plan.map(Some),
+        }
+    }
+}

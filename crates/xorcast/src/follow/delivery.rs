@@ -1,0 +1,58 @@
+//! What one change means for its window in a copy.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use xorcast_model::Window;
+use xorcast_node::ErrorKind;
+use xorcast_node::api::{Change, ChangeKind, Job, ResultRows};
+
+use crate::client::Client;
+
+pub const PROVISIONAL: &str = "provisional";
+const OLD_BOX: &str = "a box of release 0.6.0 answered, and this follower needs a later one";
+
+pub struct Delivery {
+    pub change: Change,
+    pub window: Window,
+    /// After the change.
+    pub cursor: String,
+    pub rows: Rows,
+}
+
+/// A result that has expired has no rows to give, which must not empty the copy.
+pub enum Rows {
+    Replace(Bytes),
+    MarkProvisional,
+    Keep,
+}
+
+impl Delivery {
+    pub async fn fetch(client: &Client, change: Change, is_from_start: bool) -> Result<Self> {
+        let cursor = change.cursor.clone().context(OLD_BOX)?;
+        let window = change.window.parse().map_err(anyhow::Error::msg)?;
+        let mark = matches!(change.kind, ChangeKind::Outdated | ChangeKind::Void);
+        let rows = match client.download("/v1/result/rows", &ResultRows { id: change.job_id.clone(), mark }).await {
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                anyhow::ensure!(client.get::<Job>("/v1/job", &[("id", &change.job_id)]).await?.output_expired, OLD_BOX);
+                let was_missed =
+                    change.kind == ChangeKind::Committed && change.is_revision == Some(true) && !is_from_start;
+                if mark || was_missed { Rows::MarkProvisional } else { Rows::Keep }
+            }
+            parquet => Rows::Replace(parquet?),
+        };
+        Ok(Self { change, window, cursor, rows })
+    }
+
+    pub fn parquet(&self) -> Option<&Bytes> {
+        if let Rows::Replace(parquet) = &self.rows { Some(parquet) } else { None }
+    }
+}
+
+pub fn reader(parquet: &Bytes) -> Result<ParquetRecordBatchReaderBuilder<Bytes>> {
+    Ok(ParquetRecordBatchReaderBuilder::try_new(parquet.clone())?)
+}
+
+pub fn has_no_rows(parquet: &Bytes) -> Result<bool> {
+    Ok(reader(parquet)?.metadata().file_metadata().num_rows() == 0)
+}
