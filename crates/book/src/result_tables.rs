@@ -97,7 +97,10 @@ impl State {
                     true => self.lacks_only_time_before_schedules(&job) && !comparison.of(&job).is_void,
                     false => comparison.is_final(&job),
                 };
-                lacking.provisional.extend((!is_whole).then_some(window));
+                // A roll-up is outdated with it, and runs again. Nothing would correct any other reader.
+                let must_be_current = self.rules().has_v2() && !matches!(asker, Asker::Schedule);
+                let is_behind = must_be_current && comparison.of(&job).is_outdated;
+                lacking.provisional.extend((is_behind || !is_whole).then_some(window));
                 gaps.missing_boxes.extend(&job.pin.gaps.missing_boxes);
             }
         }

@@ -8,8 +8,8 @@ use ring::rand::{SystemRandom, generate};
 use tokio::sync::oneshot;
 use xorcast_catalog::Error::Refused;
 use xorcast_catalog::{
-    Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, RankedSchedule, Refusal, Stamp,
-    Submission, window_after,
+    Bundle, Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, RankedSchedule, Refusal,
+    Stamp, Submission, has_no_start, window_after,
 };
 use xorcast_ingest::check_start;
 use xorcast_model::engine::{
@@ -27,6 +27,7 @@ const WAIT_STEP: Duration = Duration::from_secs(30);
 const PREFIXES: [&str; 2] = [RESULTS_PREFIX, LATEST_PREFIX];
 /// A box plans many small queries at once.
 const PLANNING_HERE_BYTES_MAX: usize = 4 << 20;
+const PINS_MAX: u32 = 16;
 const WINDOWS_NAMED_MAX: usize = 5;
 const ALL_TIME: Range<Window> = Window::EARLIEST..Window { start_unix_s: i64::MAX };
 const NO_TIME: Range<Window> = Window::EARLIEST..Window { start_unix_s: i64::MIN + 1 };
@@ -58,15 +59,14 @@ impl Following {
 
 /// A query whose windows are chosen.
 struct Prepared {
+    who: String,
+    request: api::Sql,
+    study: Study,
     submission: Submission,
-    columns: Vec<Column>,
-    /// As they were defined then.
-    tables: Vec<QueryTable>,
-    /// The open window of each.
-    open: BTreeMap<String, Window>,
     /// Those that do not depend on its pin.
     notices: Vec<String>,
     is_in_doubt: bool,
+    is_sample: bool,
 }
 
 /// What is known of a statement before its windows are chosen.
@@ -92,6 +92,8 @@ impl Study {
 struct Choice {
     windows: BTreeSet<Window>,
     of_results: Option<Range<Window>>,
+    /// The tables of results whose ranges have a start, where `of_results` has none.
+    own_starts: Vec<(String, Range<Window>)>,
     /// These have rows of the time asked for, and are not read.
     passed_over: BTreeSet<Window>,
     /// By table, the newest window of the range from before its first receipt.
@@ -100,15 +102,17 @@ struct Choice {
     in_doubt: BTreeSet<NodeId>,
     /// Any others with as many rows would have done.
     is_sample: bool,
+    /// For a `LIMIT` alone, the whole windows, which have too few rows.
+    short_sample: BTreeSet<Window>,
 }
 
 impl Node {
     /// Returns as soon as it has been admitted, and its input is pinned.
     pub async fn start_query(&self, who: &str, request: api::Sql) -> Result<api::StartedQuery> {
-        let prepared =
+        let mut prepared =
             self.prepare(who, self.study(&request.sql, request.format).await?, request, Following::Detached).await?;
         let _turn = self.admit_query(&prepared.submission).await?;
-        let job = self.pin_query(&prepared).await?;
+        let job = self.pin_query(&mut prepared).await?;
         let (notices, provisional) = (self.notices(&prepared, &job), job.is_provisional() || prepared.is_in_doubt);
         Ok(api::StartedQuery { job: api::Job { provisional, ..self.view(job) }, notices })
     }
@@ -117,8 +121,8 @@ impl Node {
     pub async fn answer(&self, who: &str, request: api::Sql) -> Result<Answer> {
         let study = self.study(&request.sql, request.format).await?;
         let (is_small, only_if_small) = (study.planning_bytes <= PLANNING_HERE_BYTES_MAX, request.only_if_small);
-        let prepared = self.prepare(who, study, request, Following::Attached).await?;
-        if is_small && let Some(answer) = self.answer_if_small(&prepared).await? {
+        let mut prepared = self.prepare(who, study, request, Following::Attached).await?;
+        if is_small && let Some(answer) = self.answer_if_small(&mut prepared).await? {
             return Ok(answer);
         } else if only_if_small {
             return Err(Error::new(ErrorKind::NotNow, "the query needs a job"));
@@ -126,13 +130,13 @@ impl Node {
         let turn = self.admit_query(&prepared.submission).await?;
         let ((mut reply, replied), node, who) = (oneshot::channel(), self.clone(), who.to_owned());
         self.spawn_for_request(async move {
-            let pinned = node.pin_query(&prepared).await;
+            let pinned = node.pin_query(&mut prepared).await;
             drop(turn);
             let outcome = match pinned {
                 Err(error) => Err(error),
                 Ok(job) => {
                     let answer = async {
-                        let columns = node.pinned_columns(&job, &prepared.tables).await?;
+                        let columns = node.pinned_columns(&job, &prepared.study.tables).await?;
                         let answer = node.answer_of(&prepared, &job, node.output_when_done(&job.id).await?);
                         Ok(Answer { columns: columns.unwrap_or(answer.columns), ..answer })
                     };
@@ -156,16 +160,34 @@ impl Node {
         let asked = Digest::of(&wire::encode(&(&study.outline.scans, &request.from, &request.to, &request.windows)));
         let prepared = self.prepare(who, study, request, Following::Attached).await?;
         let found = self.catalog.pin_digest(prepared.submission.clone().into(), self.deadline()).await?;
-        Ok(Some(Input { asked, found: found.map_err(|refusal| self.refusal(&prepared, refusal))? }))
+        let (found, Study { tables, outline, .. }) =
+            (found.map_err(|refusal| self.refusal(&prepared, refusal))?, &prepared.study);
+        let definitions =
+            Vec::from_iter(tables.iter().filter(|it| outline.tables.contains(&it.name)).map(|it| &it.definition));
+        Ok(Some(Input { asked, found: Digest::of(&wire::encode(&(found, definitions))) }))
     }
 
     /// `None` leaves it to a job.
-    async fn answer_if_small(&self, prepared: &Prepared) -> Result<Option<Answer>> {
-        let glance = self.catalog.glance(prepared.submission.clone().into(), self.deadline()).await?;
-        let glance = glance.map_err(|refusal| self.refusal(prepared, refusal))?;
-        // Only this SQL on these tables has had its trial.
-        let was_studied = |it: &QueryTable| prepared.tables.iter().any(|own| own.definition == it.definition);
-        let Some(glance) = glance.filter(|it| it.input.query.tables.iter().all(was_studied)) else { return Ok(None) };
+    async fn answer_if_small(&self, prepared: &mut Prepared) -> Result<Option<Answer>> {
+        let mut attempts = 1..PINS_MAX;
+        let glance = loop {
+            let glance = self.catalog.glance(prepared.submission.clone().into(), self.deadline()).await?;
+            let glance = glance.map_err(|refusal| self.refusal(prepared, refusal))?;
+            // Only this SQL on these tables has had its trial.
+            let was_studied = |it: &QueryTable| prepared.study.tables.iter().any(|own| own.definition == it.definition);
+            let Some(glance) = glance.filter(|it| it.input.query.tables.iter().all(was_studied)) else {
+                return Ok(None);
+            };
+            check_latest(
+                prepared,
+                glance.input.results.values().flat_map(|it| Bundle::all_of(it)).map(|it| it.0).collect(),
+            )?;
+            if self.choice_holds(prepared, &glance.job).await? {
+                break glance;
+            } else if attempts.next().is_none() {
+                return Ok(None);
+            }
+        };
         let file =
             self.answer_here(&glance).await.inspect_err(|error| tracing::debug!(%error, "a query is left to a job"));
         Ok(file.ok().map(|file| self.answer_of(prepared, &glance.job, file)))
@@ -173,7 +195,7 @@ impl Node {
 
     fn answer_of(&self, prepared: &Prepared, job: &Job, file: OutputFile) -> Answer {
         let file = OutputFile { is_provisional: job.is_provisional() || prepared.is_in_doubt, ..file };
-        Answer { columns: prepared.columns.clone(), notices: self.notices(prepared, job), file }
+        Answer { columns: prepared.study.outline.columns.clone(), notices: self.notices(prepared, job), file }
     }
 
     /// The columns that a statement would give.
@@ -263,7 +285,38 @@ impl Node {
         })
     }
 
-    async fn pin_query(&self, prepared: &Prepared) -> Result<Job> {
+    async fn pin_query(&self, prepared: &mut Prepared) -> Result<Job> {
+        let id = prepared.submission.id.clone();
+        for attempt in 1..=PINS_MAX {
+            let job = self.pin_once(prepared).await?;
+            let results = job.pin.results.values().flat_map(|it| &it.read).map(|it| it.0).collect();
+            let holds = match check_latest(prepared, results) {
+                Ok(()) => self.choice_holds(prepared, &job).await,
+                Err(error) => Err(error),
+            };
+            if matches!(holds, Ok(true)) {
+                return Ok(job);
+            } else if prepared.request.key.is_none() {
+                // With a key, another box may have handed the job out. It is given up if nobody asks about it.
+                _ = self.cancel(&prepared.who, &job.id).await;
+            }
+            holds?;
+            prepared.submission.id = format!("{id}-{attempt}");
+        }
+        Err(Error::new(ErrorKind::NotNow, "the range keeps gaining windows: ask again once its loads have ended"))
+    }
+
+    /// Chooses the windows again, after the pin. A load that came between the first choice and the pin would count only in
+    /// the windows that were known before.
+    async fn choice_holds(&self, prepared: &mut Prepared, pinned: &Job) -> Result<bool> {
+        if prepared.is_sample {
+            return Ok(true);
+        }
+        self.choose(prepared).await?;
+        Ok(prepared.submission.windows.is_subset(&pinned.windows))
+    }
+
+    async fn pin_once(&self, prepared: &Prepared) -> Result<Job> {
         match self.catalog.propose(Command::Submit(prepared.submission.clone()), self.deadline()).await {
             // The same request came through another box first, at another time.
             Err(Refused(Refusal::JobIdTaken(_))) => self.find_job(&prepared.submission.id).await,
@@ -275,12 +328,12 @@ impl Node {
     fn refusal(&self, prepared: &Prepared, refusal: Refusal) -> Error {
         let Refusal::Incomplete(gaps) = refusal else { return refusal.into() };
         let advice = "to accept that, give --provisional, provisional=true, or SET xorcast.provisional = on";
-        let gaps = self.link.grid().with_names(&describe(*gaps, &prepared.open));
+        let gaps = self.link.grid().with_names(&describe(*gaps, &prepared.study));
         Error::new(ErrorKind::NotNow, format!("the input is not complete: {gaps}; {advice}"))
     }
 
     fn notices(&self, prepared: &Prepared, job: &Job) -> Vec<String> {
-        let gaps = || self.link.grid().with_names(&describe(job.pin.gaps.clone(), &prepared.open));
+        let gaps = || self.link.grid().with_names(&describe(job.pin.gaps.clone(), &prepared.study));
         let mut notices =
             Vec::from_iter(job.is_provisional().then(|| format!("the answer is provisional: {}", gaps())));
         if job.since_pin.later_rows > 0 && !job.pin.results.is_empty() {
@@ -291,22 +344,14 @@ impl Node {
     }
 
     async fn prepare(&self, who: &str, study: Study, request: api::Sql, following: Following) -> Result<Prepared> {
-        let Choice { windows, of_results, passed_over, unvouched, in_doubt, is_sample } =
-            self.choose_windows(who, &request, &study).await?;
-        let first_sampled = windows.first().copied().filter(|_| is_sample);
-        let open: BTreeMap<_, _> =
-            study.outline.scans.iter().map(|it| (it.table.clone(), study.open_window(it.window_s))).collect();
-        let Study { outline: Outline { sql, columns, tables: names, .. }, tables, now_unix_ms, results, .. } = study;
         // The job's `now()` must be the one that chose its windows.
-        let by = Stamp { who: who.to_owned(), unix_ms: now_unix_ms };
+        let by = Stamp { who: who.to_owned(), unix_ms: study.now_unix_ms };
         let (s, deadline_ms) = (self.policy.faults_max.into(), DEFAULT_DEADLINE.as_millis() as u64);
         let submission = Submission {
             id: query_id(who, &request, following)?,
-            sql,
-            windows,
-            range: of_results,
-            results,
-            tables: names.into_iter().collect(),
+            sql: study.outline.sql.clone(),
+            results: study.results.clone(),
+            tables: study.outline.tables.iter().cloned().collect(),
             format: request.format,
             options: JobOptions { s, deadline_ms, ..JobOptions::default() },
             provisional: request.provisional,
@@ -314,9 +359,48 @@ impl Node {
             by,
             ..Submission::default()
         };
-        let mut notices = Vec::from_iter(first_sampled.map(|first| {
+        let (who, (notices, is_in_doubt, is_sample)) = (who.to_owned(), Default::default());
+        let mut prepared = Prepared { who, request, study, submission, notices, is_in_doubt, is_sample };
+        self.choose(&mut prepared).await?;
+        Ok(prepared)
+    }
+
+    /// What a final answer would be refused for.
+    async fn gaps_of(&self, submission: Submission) -> Result<Option<Box<Gaps>>> {
+        let submission = Submission { provisional: false, ..submission };
+        match self.catalog.pin_digest(submission.into(), self.deadline()).await? {
+            Err(Refusal::Incomplete(gaps)) => Ok(Some(gaps)),
+            outcome => Ok(outcome.map(|_| None)?),
+        }
+    }
+
+    async fn choose(&self, prepared: &mut Prepared) -> Result<()> {
+        let Choice { windows, of_results, own_starts, passed_over, unvouched, in_doubt, is_sample, short_sample } =
+            self.choose_windows(&prepared.who, &prepared.request, &prepared.study).await?;
+        (prepared.submission.windows, prepared.submission.range) = (windows, of_results);
+        (prepared.is_sample, prepared.is_in_doubt) = (is_sample, !in_doubt.is_empty());
+        if !short_sample.is_empty()
+            && !prepared.request.provisional
+            && self.gaps_of(prepared.submission.clone()).await?.is_some()
+        {
+            (prepared.submission.windows, prepared.is_sample, prepared.is_in_doubt) = (short_sample, true, false);
+            prepared.notices =
+                vec!["the query has no bounds, so its rows are of the whole windows; others may have more".into()];
+            return Ok(());
+        }
+        let mut notices = Vec::from_iter(prepared.submission.windows.first().filter(|_| is_sample).map(|first| {
             format!("the query has no bounds, so its rows are of the newest whole windows, from {first} on")
         }));
+        // The pin has one range for all tables, and would take it that each asks only for what is kept.
+        for (table, range) in own_starts {
+            let alone = Submission { tables: [table].into(), range: Some(range), ..prepared.submission.clone() };
+            let Some(gaps) = self.gaps_of(alone).await? else { continue };
+            if !prepared.request.provisional {
+                return Err(self.refusal(prepared, Refusal::Incomplete(gaps)));
+            }
+            prepared.is_in_doubt = true;
+            notices.push(format!("the answer is provisional: {}", self.link.grid().with_names(&gaps.to_string())));
+        }
         if !in_doubt.is_empty() {
             notices.push(format!(
                 "the answer is provisional: boxes that are down ({}) may have rows from before the first receipt; give the \
@@ -336,7 +420,8 @@ impl Node {
                 named.join(", ")
             ));
         }
-        Ok(Prepared { submission, columns, tables, open, notices, is_in_doubt: !in_doubt.is_empty() })
+        prepared.notices = notices;
+        Ok(())
     }
 
     async fn choose_windows(&self, who: &str, request: &api::Sql, study: &Study) -> Result<Choice> {
@@ -345,12 +430,16 @@ impl Node {
             return Err(Error::invalid("give either windows or a range, not both"));
         } else if !named.is_empty() {
             return self.needed_among(named, study).await;
-        } else if given.is_none()
-            && let Some(windows) = self.sample(who, study).await?
-        {
-            return Ok(Choice { windows, is_sample: true, ..Choice::default() });
         }
         let mut choice = Choice::default();
+        if given.is_none()
+            && let Some((windows, is_enough)) = self.sample(who, study).await?
+        {
+            if is_enough {
+                return Ok(Choice { windows, is_sample: true, ..choice });
+            }
+            choice.short_sample = windows;
+        }
         let (mut result_ranges, mut spilling, mut unguarded) = (Vec::new(), BTreeSet::new(), Vec::new());
         for scan in study.outline.scans.iter().filter(|it| !it.table.starts_with(LATEST_PREFIX)) {
             let result_window_s = study.result_window_s.get(&scan.table).copied();
@@ -364,7 +453,7 @@ impl Node {
                 .ok_or_else(|| unbounded(scan))?;
             let open = study.open_window(result_window_s.unwrap_or(scan.window_s));
             if result_window_s.is_some() {
-                result_ranges.push(range.start..range.end.min(open));
+                result_ranges.push((scan.table.clone(), range.start..range.end.min(open)));
                 continue;
             }
             let spilled = self.choose_in(&scan.table, range.clone(), scan.window_s, study, &mut choice).await?;
@@ -380,21 +469,24 @@ impl Node {
             self.check_untouched(scan, &spilling, study).await?;
         }
         choice.windows.append(&mut spilling);
-        let hull =
-            result_ranges.into_iter().filter(|it| !it.is_empty()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        result_ranges.retain(|(_, range)| !range.is_empty());
+        let hull = result_ranges.iter().map(|it| it.1.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        if hull.as_ref().is_some_and(has_no_start) {
+            choice.own_starts = result_ranges.into_iter().filter(|(_, range)| !has_no_start(range)).collect();
+        }
         choice.of_results = (!study.results.is_empty()).then(|| hull.unwrap_or(NO_TIME));
         choice.passed_over.retain(|window| !choice.windows.contains(window));
         check_count(choice.windows.len()).map(|()| choice)
     }
 
-    async fn sample(&self, who: &str, study: &Study) -> Result<Option<BTreeSet<Window>>> {
+    async fn sample(&self, who: &str, study: &Study) -> Result<Option<(BTreeSet<Window>, bool)>> {
         let (Some(rows), [scan], true) = (study.outline.any_rows, &study.outline.scans[..], study.results.is_empty())
         else {
             return Ok(None);
         };
         let Some(table) = study.tables.iter().find(|it| it.name == scan.table) else { return Ok(None) };
         let has_key = self.table_info(table.definition.clone()).await?.has_key;
-        self.windows_with_rows(who, &scan.table, has_key, rows, study.open_window(scan.window_s)).await
+        self.windows_with_rows(who, &scan.table, has_key, rows, study.open_window(scan.window_s)).await.map(Some)
     }
 
     /// A job reads the same windows of all its tables, so those that one scan adds must mean nothing to this one.
@@ -423,7 +515,7 @@ impl Node {
         study: &Study,
         choice: &mut Choice,
     ) -> Result<BTreeSet<Window>> {
-        let (has_start, open) = (!xorcast_catalog::has_no_start(&range), study.open_window(window_s));
+        let (has_start, open) = (!has_no_start(&range), study.open_window(window_s));
         let needed = self.catalog.windows_needed(table.to_owned(), range, open, self.deadline()).await??;
         // A source that is away may have rows from before the table's first receipt.
         if let Some((window, mut away)) = needed.unvouched {
@@ -462,8 +554,24 @@ impl Node {
     }
 }
 
+/// Windows that are named cannot choose for `latest.NAME`. If the query reads no other table, they were meant to.
+fn check_latest(Prepared { request, study, .. }: &Prepared, results_read: Vec<Window>) -> Result<()> {
+    if !study.outline.scans.iter().all(|it| it.table.starts_with(LATEST_PREFIX)) {
+        return Ok(());
+    }
+    let (named, range) =
+        (parse_windows(&request.windows)?, parse_range(&request.from, &request.to)?.unwrap_or(ALL_TIME));
+    match results_read.iter().find(|it| !range.contains(it) || !(named.is_empty() || named.contains(it))) {
+        Some(other) => Err(Error::invalid(format!(
+            "the latest result is of window {other}, which the query does not ask for: read results.NAME instead"
+        ))),
+        None => Ok(()),
+    }
+}
+
 /// Every source owes a window that is still open, and naming them all would read like so many faults.
-fn describe(mut gaps: Gaps, open: &BTreeMap<String, Window>) -> String {
+fn describe(mut gaps: Gaps, study: &Study) -> String {
+    let open = BTreeMap::from_iter(study.outline.scans.iter().map(|it| (&it.table, study.open_window(it.window_s))));
     let unclosed: Vec<_> = gaps.shortfalls.extract_if(.., |it| open.get(&it.table) == Some(&it.window)).collect();
     let Some(window) = unclosed.first().map(|it| it.window) else { return gaps.to_string() };
     unclosed

@@ -10,7 +10,7 @@ use crate::{Error, ErrorKind, Node, Result, api};
 const PAGES_MAX: usize = 10;
 
 impl Node {
-    /// `None` if the whole windows before `open` have too few rows, so that the answer depends on all of the table.
+    /// Whole windows before `open`, and whether they have that many rows.
     pub(crate) async fn windows_with_rows(
         &self,
         who: &str,
@@ -18,7 +18,7 @@ impl Node {
         has_key: bool,
         rows: u64,
         open: Window,
-    ) -> Result<Option<BTreeSet<Window>>> {
+    ) -> Result<(BTreeSet<Window>, bool)> {
         let is_whole = |it: &&WindowSummary| it.totals.rows > 0 && it.missing_boxes.is_empty() && it.refused_files == 0;
         let (mut chosen, mut stored, mut needed, mut before) = (BTreeSet::new(), 0, rows, open);
         for _ in 0..PAGES_MAX {
@@ -29,7 +29,7 @@ impl Node {
                 if stored >= needed {
                     // A table with a key may have stored a row several times.
                     if !has_key || self.has_rows(who, table, rows, &chosen).await? {
-                        return Ok(Some(chosen));
+                        return Ok((chosen, true));
                     }
                     needed = stored.saturating_mul(2);
                 }
@@ -37,7 +37,8 @@ impl Node {
             let Some(last) = page.last() else { break };
             before = last.window;
         }
-        Ok((stored >= rows.max(1) && self.has_rows(who, table, rows, &chosen).await?).then_some(chosen))
+        let is_enough = stored >= rows.max(1) && self.has_rows(who, table, rows, &chosen).await?;
+        Ok((chosen, is_enough))
     }
 
     async fn has_rows(&self, who: &str, table: &str, rows: u64, windows: &BTreeSet<Window>) -> Result<bool> {

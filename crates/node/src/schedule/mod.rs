@@ -155,7 +155,7 @@ impl Node {
         let seen = self.catalog.position(self.deadline()).await?;
         let window_s = self.find_schedule(&name).await?.ok_or_else(|| no_schedule(&name))?.schedule.window_s;
         let open = Window::containing(self.grid_unix_ms().await? / 1000, window_s);
-        let to = to.map_or(open, |to| to.min(open));
+        let (from, to) = (Window::containing(from.start_unix_s, window_s), to.map_or(open, |to| to.min(open)));
         let plan = self.catalog.backfill_plan(name.clone(), from, to, self.deadline()).await?;
         let plan = plan.ok_or_else(|| no_schedule(&name))?;
         let texts = |windows: &BTreeSet<Window>| windows.iter().map(Window::to_string).collect();
