@@ -949,5 +949,88 @@ class ChangingTables(unittest.TestCase):
         self.assertEqual(set(lasts), {7})
 
 
+class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
+    INSERT = "INSERT INTO w VALUES ('2027-01-05 10:00', 1)"
+    SUM = f"SELECT sum(kw) FROM w WHERE {WINDOW}"
+
+    def setUp(self) -> None:
+        (ROOT / "w.sql").write_text("CREATE TABLE w (ts TIMESTAMP, kw DECIMAL(30, 16))")
+        xorcast("table create --schema w.sql")
+        self.addCleanup(xorcast, "table drop --table w")
+        self.db = self.enterContext(connect("admin"))
+
+    def test_casts_keep_what_postgresql_keeps(self) -> None:
+        sql = """SELECT %s::FLOAT = 0.1e0, 100000 * %s::NUMERIC, CAST(%s AS DECIMAL), '1.00001'::numeric,
+                        round(2.67505e0::numeric, 4), 'F1-A'::varchar(2), 1 AS numeric"""
+        row = self.db.execute(sql, ["0.1", "0.0824", Decimal("0.00001")]).fetchone()
+        exact = [Decimal(it) for it in ["0.00001", "1.00001", "2.6751"]]
+        self.assertEqual(row, (True, 8240, *exact, "F1", 1))
+        with self.assertRaisesRegex(psycopg.Error, "array cannot be a parameter"):
+            self.db.execute("SELECT 'a' = ANY(%s::text[])", [["a", "b"]])
+
+    def test_set_takes_only_constants(self) -> None:
+        for value, parameters in [("%s", ["a"]), ("gen_random_uuid()", None)]:
+            with self.assertRaisesRegex(psycopg.Error, "no parameter"):
+                self.db.execute(f"SET xorcast.request_id = {value}", parameters)
+
+    def test_a_transaction_keeps_its_modes(self) -> None:
+        for change in ["RESET ALL", "SET default_transaction_read_only = off"]:
+            self.db.execute("SET default_transaction_read_only = on")
+            self.db.execute(f"BEGIN; {change}")
+            self.assertRaises(errors.ReadOnlySqlTransaction, self.db.execute, self.INSERT)
+            self.db.execute("ROLLBACK")
+        self.db.execute("RESET default_transaction_read_only")
+        self.db.execute(self.INSERT)
+        with self.assertRaises(errors.ActiveSqlTransaction):
+            self.db.execute("BEGIN; SELECT 1; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+
+    def test_a_repeatable_read_notices_a_new_key(self) -> None:
+        self.db.execute(self.INSERT)
+        self.db.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {self.SUM}")
+        self.alter("ADD PRIMARY KEY (ts)")
+        self.assertRaises(errors.SerializationFailure, self.db.execute, self.SUM)
+        self.db.execute("ROLLBACK")
+
+    def alter(self, change: str) -> None:
+        command = [PROGRAM, "table", "alter", "--cluster", "c", "--sql"]
+        subprocess.check_output([*command, f"ALTER TABLE w {change}"], cwd=ROOT)
+
+    async def test_settings_at_login_hold(self) -> None:
+        settings = {"default_transaction_read_only": "on"}
+        db = await asyncpg.connect(**address("admin"), server_settings=settings)
+        self.addAsyncCleanup(db.close)
+        with self.assertRaises(asyncpg.ReadOnlySQLTransactionError):
+            await db.execute(self.INSERT)
+
+    async def test_a_binary_fraction_that_its_column_holds_stays_whole(self) -> None:
+        db, value = await asyncpg.connect(**address("admin")), Decimal(12345 + 2**-16)
+        self.addAsyncCleanup(db.close)
+        await db.execute(self.INSERT.replace(" 1)", " $1)"), value)
+        self.assertEqual(await db.fetchval(f"{self.SUM} AND kw = $1", value), value)
+
+    def test_short_parameters_cannot_grow_without_bound(self) -> None:
+        huge, count = bytes.fromhex("0001 0112 0000 044c 0001"), 1000
+        answer = self.db.pgconn.exec_params(b"SELECT 1", [huge] * count, [1700] * count, [1] * count)
+        self.assertIn(b"has over", answer.error_message)
+
+    def test_a_query_sees_a_transaction_whole_or_not_at_all(self) -> None:
+        def write() -> None:
+            for count in range(1, 100):
+                new = TEN - dt.timedelta(minutes=15 * count)
+                self.db.execute(f"{self.INSERT}, (%s, -1)", [new])
+
+        def read(_: int) -> set[Any]:
+            sql, sums = "SELECT coalesce(sum(kw), 0) FROM w WHERE ts > '2027-01-01'", set()
+            with connect(dbname="provisional") as db:
+                while not (sums and writing.done()):
+                    sums.add(db.execute(sql).fetchone())
+            return sums
+
+        with ThreadPoolExecutor(4) as pool:
+            writing = pool.submit(write)
+            self.assertEqual(list(pool.map(read, range(3))), [{(0,)}] * 3)
+            writing.result()
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -13,6 +13,7 @@ mod object;
 mod outcome;
 mod own_window;
 mod parts;
+pub mod postgres;
 mod runs;
 mod scratch;
 pub mod vital;

@@ -10,6 +10,8 @@ use crate::parameters::quoted;
 /// Whatever else stands before a bracket is a function.
 const BEFORE_BRACKETS: &str = "all and any array by distinct exists filter from having in join not on or select using where \
     numeric varying abs avg bool_and bool_or count date_trunc length max min sum";
+/// Its name is repeated for each item of an array.
+const TYPE_BYTES_MAX: usize = 32;
 const OPERATORS: &str = "= <> < <= > >= + - * % ( ) [ ] , . ::";
 
 /// Gives the SQL in the engine's dialect, or else what differs.
@@ -27,7 +29,8 @@ pub fn translated(sql: &str) -> Result<String, String> {
                 [_, _, _, list, ..],
                 [sign @ "=", "any", "(", _, "::", rest @ ..] | [sign @ "<>", "all", "(", _, "::", rest @ ..],
             ) if let Some(items) = string(list).and_then(items_of)
-                && let Some(end) = rest.windows(3).position(|it| it == ["[", "]", ")"]) =>
+                && let Some(end) = rest.windows(3).take(TYPE_BYTES_MAX).position(|it| it == ["[", "]", ")"])
+                && rest[..end].iter().map(|it| it.len()).sum::<usize>() <= TYPE_BYTES_MAX =>
             {
                 // The column on the other side gives them their type, and must not round a number.
                 let is_number = ["numeric", "integer", "bigint", "smallint"].contains(&rest[0]);
@@ -46,6 +49,7 @@ pub fn translated(sql: &str) -> Result<String, String> {
                 (words[at].clone(), 3)
             }
             (_, ["::", "numeric", after, ..]) if *after != "(" => return Err("a cast to numeric".into()),
+            (_, ["[", "]", ..]) => return Err("an array that is empty or no constant".into()),
             ([_, pattern, ..], [like @ ("~~" | "!~~"), ..]) if string(pattern).is_some_and(|it| !it.contains('\\')) => {
                 (if *like == "~~" { "LIKE" } else { "NOT LIKE" }.into(), 1)
             }

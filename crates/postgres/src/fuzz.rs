@@ -44,7 +44,7 @@ pub fn run(input: &[u8]) {
     let (kind, format) = (TYPES[usize::from(choice / 2) % TYPES.len()].clone(), i16::from(choice % 2));
     let bind = Bind::new(None, None, vec![format], vec![value.map(Bytes::copy_from_slice)], Vec::new());
     let portal = Portal::try_new(&bind, Arc::new(StoredStatement::new(String::new(), (), vec![Some(kind.clone())])));
-    let Ok(values) = portal.and_then(|portal| values(&portal, &Default::default())) else { return };
+    let Ok(values) = portal.and_then(|portal| values(&portal, &Default::default(), 0)) else { return };
     let literals = Vec::from_iter(values.into_iter().map(|it| it.as_number.unwrap_or(it.literal)));
     let own_tokens = tokens(&literals[0]).expect("a literal is whole");
     assert!(!own_tokens.contains(&Token::SemiColon));

@@ -21,7 +21,7 @@ use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
 use tokio::sync::OnceCell;
 
 use crate::inference::Inferred;
-use crate::parameters::{Types, Value};
+use crate::parameters::{DECIMAL_PLACES_MAX, EXACT_PLACES_MAX, Types, Value};
 use crate::promise::Promise;
 use crate::session::Session;
 use crate::settings::SERVER_VERSION;
@@ -93,10 +93,22 @@ impl Session {
     }
 
     async fn values(&self, portal: &Portal<Prepared>) -> PgWireResult<Vec<Value>> {
-        if portal.statement.statement.inferred.initialized() || parameters::needs_inference(portal) {
-            return parameters::values(portal, self.inferred(&portal.statement).await?);
+        let Prepared { statement, inferred, .. } = &portal.statement.statement;
+        if !inferred.initialized() && !parameters::needs_inference(portal) {
+            return parameters::values(portal, &Inferred::new(), DECIMAL_PLACES_MAX);
         }
-        parameters::values(portal, &Inferred::new())
+        let inferred = self.inferred(&portal.statement).await?;
+        let values = |places_max| parameters::values(portal, inferred, places_max);
+        let exact = values(DECIMAL_PLACES_MAX)?;
+        if exact.iter().zip(values(EXACT_PLACES_MAX)?).all(|(exact, short)| exact.literal == short.literal) {
+            return Ok(exact);
+        }
+        // It is a float, unless a column that it may meet can hold it.
+        let text = if let Statement::Insert(text) = statement { Some(text) } else { statement.query() };
+        let sql = text.map(Text::without_values).unwrap_or_default().to_lowercase();
+        let tables = self.server.node.tables().await.map_err(crate::refusal)?;
+        let named = tables.iter().filter(|it| sql.contains(&it.name.to_lowercase())).map(|it| &it.definition);
+        values(named.chain([&sql]).map(|it| parameters::declared_places(it)).fold(EXACT_PLACES_MAX, usize::max))
     }
 
     async fn respond<C>(

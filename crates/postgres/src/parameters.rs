@@ -7,6 +7,9 @@ use chrono::{DateTime, NaiveDate, NaiveDateTime, Utc};
 use pgwire::api::portal::{Format, Portal};
 use pgwire::error::PgWireResult;
 use postgres_types::{FromSql, Kind, Type};
+use sqlparser::dialect::GenericDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, Tokenizer};
 
 use crate::inference::Inferred;
 use crate::{code, error, rows};
@@ -15,7 +18,10 @@ use crate::{code, error, rows};
 const NUMERIC_DIGITS_MAX: usize = 1_100;
 
 /// A decimal with more places is a binary fraction by chance less than once in a million.
-const EXACT_PLACES_MAX: usize = 9;
+pub const EXACT_PLACES_MAX: usize = 9;
+pub const DECIMAL_PLACES_MAX: usize = 38;
+/// Of all of a statement's parameters, spelled out.
+const LITERALS_BYTES_MAX: usize = 1 << 20;
 
 type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -82,12 +88,12 @@ impl Types<'_> {
     }
 
     /// A client that is told `numeric` writes out all of a float's binary fraction, so that 0.1 is more than a DECIMAL's 0.1.
-    fn without_float_noise(&self, index: usize, text: String) -> String {
+    fn without_float_noise(&self, index: usize, text: String, places_max: usize) -> String {
         let places = text.split_once('.').map_or(0, |(_, fraction)| fraction.len());
         let was_told = self.given(index).is_none() && self.on_wire(index) == Type::NUMERIC;
         let is_all_of = |float: f64| format!("{float:.NUMERIC_DIGITS_MAX$}").trim_end_matches('0') == text;
         match text.parse::<f64>() {
-            Ok(float) if was_told && places > EXACT_PLACES_MAX && is_all_of(float) => float.to_string(),
+            Ok(float) if was_told && places > places_max && is_all_of(float) => float.to_string(),
             _ => text,
         }
     }
@@ -154,13 +160,29 @@ fn check_formats<S>(portal: &Portal<S>) -> PgWireResult<()> {
     Ok(())
 }
 
-pub fn values<S>(portal: &Portal<S>, inferred: &Inferred) -> PgWireResult<Vec<Value>> {
+/// The most that any `DECIMAL` has which the SQL declares or casts to.
+pub fn declared_places(sql: &str) -> usize {
+    let mut tokens = Tokenizer::new(&GenericDialect, sql).tokenize().unwrap_or_default();
+    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
+    let places = tokens.windows(5).filter_map(|tokens| match tokens {
+        [Token::Word(word), Token::LParen, _, Token::Comma, Token::Number(places, _)] => {
+            places.parse().ok().filter(|_| matches!(word.keyword, Keyword::DECIMAL | Keyword::NUMERIC | Keyword::DEC))
+        }
+        _ => None,
+    });
+    places.max().unwrap_or(0)
+}
+
+/// A `NUMERIC` of up to `places_max` places is never taken for a float.
+pub fn values<S>(portal: &Portal<S>, inferred: &Inferred, places_max: usize) -> PgWireResult<Vec<Value>> {
     check_formats(portal)?;
     let types = Types { given: &portal.statement.parameter_types, inferred };
     let value = |(index, value): (usize, &Option<bytes::Bytes>)| {
         let is_binary = portal.parameter_format.is_binary(index);
         let text = value.as_deref().map(|bytes| match is_binary {
-            true => text_of(&types.on_wire(index), bytes).map(|text| types.without_float_noise(index, text)),
+            true => {
+                text_of(&types.on_wire(index), bytes).map(|text| types.without_float_noise(index, text, places_max))
+            }
             false => Ok(str::from_utf8(bytes)?.to_owned()),
         });
         let value = text.transpose().and_then(|text| {
@@ -174,7 +196,18 @@ pub fn values<S>(portal: &Portal<S>, inferred: &Inferred) -> PgWireResult<Vec<Va
         });
         value.map_err(|problem| error(code::INVALID_VALUE, format!("parameter ${}: {problem}", index + 1)))
     };
-    portal.parameters.iter().enumerate().map(value).collect()
+    let mut bytes = 0;
+    let counted = |value: PgWireResult<Value>| {
+        bytes += value.as_ref().map_or(0, |it| it.literal.len());
+        if bytes > LITERALS_BYTES_MAX {
+            return Err(error(
+                code::PAST_LIMIT,
+                format!("with its parameters, the SQL has over {LITERALS_BYTES_MAX} bytes"),
+            ));
+        }
+        value
+    };
+    portal.parameters.iter().enumerate().map(value).map(counted).collect()
 }
 
 fn literal(kind: &Type, text: Option<&str>) -> Outcome<String> {

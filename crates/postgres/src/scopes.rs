@@ -7,7 +7,7 @@ use pgwire::messages::response::TransactionStatus;
 use xorcast_node::Snapshot;
 
 use crate::cursors::Cursors;
-use crate::settings::Settings;
+use crate::settings::{Modes, Settings};
 use crate::writes::Pending;
 use crate::{code, error};
 
@@ -26,6 +26,7 @@ pub struct Scopes {
     pub cursors: Cursors,
     /// What it has read, under REPEATABLE READ.
     pub snapshot: Snapshot,
+    pub has_queried: bool,
     must_close_portals: bool,
 }
 
@@ -40,8 +41,25 @@ impl Scopes {
         Self { now: at_login.clone(), committed: at_login.clone(), at_login, ..Self::default() }
     }
 
-    pub fn begin(&mut self) {
+    /// Later changes of the session's defaults are for later transactions.
+    pub fn begin(&mut self, modes: Modes) -> PgWireResult<()> {
+        self.set(|now, _| {
+            now.transaction = modes.or(now.transaction).or(now.defaults).or(Modes::USUAL);
+            Ok(())
+        })?;
         self.block.get_or_insert(Block::Open);
+        Ok(())
+    }
+
+    /// `change` is given the settings of now, and those at login.
+    pub fn set(&mut self, change: impl FnOnce(&mut Settings, &Settings) -> PgWireResult<()>) -> PgWireResult<()> {
+        let mut new = self.now.clone();
+        change(&mut new, &self.at_login)?;
+        if self.is_in_block() && self.has_queried && new.isolation() != self.now.isolation() {
+            return Err(error(code::ACTIVE_TRANSACTION, "the isolation level must be set before any query"));
+        }
+        self.now = new;
+        Ok(())
     }
 
     /// A transaction that has failed is rolled back instead, and this returns false.
@@ -58,7 +76,7 @@ impl Scopes {
     pub fn roll_back(&mut self) {
         (self.now, self.block, self.must_close_portals) = (self.committed.clone(), None, true);
         self.savepoints.clear();
-        (self.pending, self.cursors, self.snapshot) = Default::default();
+        (self.pending, self.cursors, self.snapshot, self.has_queried) = Default::default();
     }
 
     pub fn save(&mut self, name: &str) -> PgWireResult<()> {

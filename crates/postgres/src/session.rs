@@ -176,10 +176,10 @@ impl Session {
                 let (rows, notices) = self.query(&who, text, values, &format).await?;
                 Ok((Response::CopyOut(copy_out::response(rows, layout.clone())), notices))
             }
-            Statement::Declare(name, own, translated) => {
+            Statement::Declare(name, own, written) => {
                 self.scopes.lock().cursors.check_room(name)?;
                 let is_foreign = self.scopes.lock().now.is_of_foreign_server();
-                let text = if is_foreign { translated.as_ref().map_err(|what| not_for_foreign(what))? } else { own };
+                let text = if is_foreign { &Text::of_foreign_server(written)? } else { own };
                 let (rows, notices) = self.query(&who, text, values, &Format::UnifiedText).await?;
                 self.scopes.lock().cursors.add(name.clone(), rows);
                 Ok((done("DECLARE CURSOR"), notices))
@@ -202,16 +202,11 @@ impl Session {
                     Vec::new(),
                 ))
             }
-            Statement::Set(name, value) => self.change(|scopes| {
-                match value {
-                    Some(value) => scopes.now.set(name, value)?,
-                    None => scopes.now.set(name, &scopes.at_login.get(name)?)?,
-                }
-                Ok(done("SET"))
-            }),
-            Statement::ResetAll => self.change(|scopes| {
-                scopes.now = scopes.at_login.clone();
-                Ok(done("RESET"))
+            Statement::Set(name, Some(value)) => self.set("SET", |now, _| now.set(name, value)),
+            Statement::Set(name, None) => self.set("SET", |now, at_login| now.reset(name, at_login)),
+            Statement::ResetAll => self.set("RESET", |now, at_login| {
+                now.transaction = std::mem::replace(now, at_login.clone()).transaction;
+                Ok(())
             }),
             Statement::DiscardAll => self.change(|scopes| {
                 if scopes.status() != TransactionStatus::Idle {
@@ -220,17 +215,16 @@ impl Session {
                 scopes.now = scopes.at_login.clone();
                 Ok(done("DISCARD ALL"))
             }),
-            Statement::SetTransaction(modes) => self.change(|scopes| {
-                scopes.now.transaction = modes.or(scopes.now.transaction);
-                Ok(done("SET"))
+            Statement::SetTransaction(modes) => self.set("SET", |now, _| {
+                now.transaction = modes.or(now.transaction);
+                Ok(())
             }),
             Statement::SetSessionCharacteristics(modes) => self.change(|scopes| {
                 scopes.now.defaults = modes.or(scopes.now.defaults);
                 Ok(done("SET"))
             }),
             Statement::Begin(modes) => self.change(|scopes| {
-                scopes.begin();
-                scopes.now.transaction = modes.or(scopes.now.transaction);
+                scopes.begin(*modes)?;
                 Ok(Response::TransactionStart(Tag::new("BEGIN")))
             }),
             Statement::Commit => {
@@ -265,6 +259,14 @@ impl Session {
         Ok((change(&mut self.scopes.lock())?, Vec::new()))
     }
 
+    fn set(
+        &self,
+        command: &str,
+        change: impl FnOnce(&mut Settings, &Settings) -> PgWireResult<()>,
+    ) -> PgWireResult<(Response, Vec<String>)> {
+        self.change(|scopes| scopes.set(change).map(|()| done(command)))
+    }
+
     async fn answer(&self, who: &str, request: api::Sql, is_repeatable: bool) -> PgWireResult<Answer> {
         if !is_repeatable {
             return self.server.node.answer(who, request).await.map_err(refusal);
@@ -284,6 +286,7 @@ impl Session {
         format: &Format,
     ) -> PgWireResult<(QueryResponse, Vec<String>)> {
         let (sql, settings) = (self.sql(text, values).await?, self.scopes.lock().now.clone());
+        self.scopes.lock().has_queried = true;
         let is_repeatable = settings.isolation() == Isolation::RepeatableRead;
         let Settings { provisional, from, to, statement_timeout, .. } = settings;
         let request = api::Sql { sql, from, to, provisional, format: OutputFormat::Parquet, ..api::Sql::default() };
@@ -300,11 +303,6 @@ impl Session {
         let rows = self.server.answers.of_parquet(rows::fields(&columns, format)?, parquet.into_std().await);
         Ok((rows, notices))
     }
-}
-
-fn not_for_foreign(what: &str) -> PgWireError {
-    let advice = "have PostgreSQL compute it, over a subquery with OFFSET 0";
-    error(code::NOT_SUPPORTED, format!("{what} may not mean here what it does in PostgreSQL: {advice}"))
 }
 
 fn done(command: &str) -> Response {

@@ -85,6 +85,8 @@ pub struct Modes {
 }
 
 impl Modes {
+    pub const USUAL: Self = Self { isolation: Some(Isolation::ReadCommitted), is_read_only: Some(false) };
+
     pub fn among(words: &[&str]) -> Self {
         let is_read_only = words.iter().rfind(|it| ["only", "write"].contains(it)).map(|&it| it == "only");
         Self { isolation: Isolation::among(words), is_read_only }
@@ -100,15 +102,16 @@ impl Settings {
     pub fn at_login(parameters: &HashMap<String, String>) -> PgWireResult<Self> {
         let database = shortened(parameters.get("database").map_or(DATABASES[0], String::as_str));
         let mut settings = Self { provisional: database == PROVISIONAL_DATABASE, database, ..Self::default() };
-        let own = parameters.iter().filter(|(name, _)| {
-            name.starts_with("xorcast.")
-                || ["search_path", "statement_timeout"].contains(&name.as_str())
-                || IDLE.contains(&name.as_str())
-        });
-        own.into_iter().try_for_each(|(name, value)| settings.set(name, value))?;
-        for option in
-            parameters.get("options").into_iter().flat_map(|it| it.split_whitespace()).filter(|&it| it != "-c")
-        {
+        for (name, value) in parameters {
+            let name = name.to_lowercase();
+            let is_ours = ["xorcast.", "transaction_", "default_transaction_"].iter().any(|it| name.starts_with(it));
+            if is_ours || ["search_path", "statement_timeout"].contains(&&*name) || IDLE.contains(&&*name) {
+                settings.set(&name, value)?;
+            }
+        }
+        // A backslash keeps a space in its value. No parameter has a NUL.
+        let options = parameters.get("options").map(|it| it.replace("\\ ", "\0")).unwrap_or_default();
+        for option in options.split_whitespace().filter(|&it| it != "-c").map(|it| it.replace('\0', " ")) {
             let pair = option.trim_start_matches("--").trim_start_matches("-c").split_once('=');
             let (name, value) = pair.ok_or_else(|| error(code::INVALID_VALUE, "options are written -c name=value"))?;
             settings.set(&name.to_lowercase(), value)?;
@@ -155,9 +158,22 @@ impl Settings {
             "search_path" => self.search_path.as_deref().unwrap_or(DEFAULT_SCHEMA).into(),
             "transaction_isolation" => self.isolation().name().into(),
             "default_transaction_isolation" => self.defaults.isolation.unwrap_or_default().name().into(),
+            "transaction_read_only" if self.transaction.or(self.defaults).is_read_only == Some(false) => "off".into(),
+            "default_transaction_read_only" if self.defaults.is_read_only == Some(false) => "off".into(),
             _ if IDLE.contains(&name) => self.idle.get(name).cloned().unwrap_or_default(),
             _ => fixed(name)?[0].into(),
         })
+    }
+
+    pub fn reset(&mut self, name: &str, at_login: &Self) -> PgWireResult<()> {
+        match name {
+            "default_transaction_read_only" => self.defaults.is_read_only = at_login.defaults.is_read_only,
+            _ if name.starts_with("transaction_") => {
+                return Err(error(code::NOT_SUPPORTED, format!("{name} cannot be reset")));
+            }
+            _ => self.set(name, &at_login.get(name)?)?,
+        }
+        Ok(())
     }
 
     pub fn set(&mut self, name: &str, value: &str) -> PgWireResult<()> {

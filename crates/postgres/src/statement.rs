@@ -3,7 +3,9 @@
 
 use pgwire::error::PgWireResult;
 use sqlparser::dialect::GenericDialect;
+use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
+use xorcast_model::postgres as dialect;
 
 use crate::parameters::quoted;
 use crate::settings::{Modes, SERVER_VERSION, Settings, shortened};
@@ -17,8 +19,8 @@ pub enum Statement {
     Insert(Text),
     Copy(writes::Target, writes::Layout),
     CopyOut(Text, writes::Layout),
-    /// The last is the query as `postgres_fdw` means it, or what keeps the engine from that.
-    Declare(String, Text, Result<Text, String>),
+    /// The last is the query as it was written, for [`Text::of_foreign_server`].
+    Declare(String, Text, String),
     Fetch(String, usize),
     /// Without a name, all cursors.
     Close(Option<String>),
@@ -63,6 +65,16 @@ enum Piece {
 }
 
 impl Text {
+    /// The query as `postgres_fdw` means it.
+    pub fn of_foreign_server(sql: &str) -> PgWireResult<Self> {
+        let translated = foreign::translated(sql).map_err(|what| {
+            let advice = "have PostgreSQL compute it, over a subquery with OFFSET 0";
+            error(code::NOT_SUPPORTED, format!("{what} may not mean here what it does in PostgreSQL: {advice}"))
+        })?;
+        let Self(pieces) = text(&spelled(&translated)?)?;
+        Ok(Self([Piece::Sql(dialect::FOREIGN_SERVER.into())].into_iter().chain(pieces).collect()))
+    }
+
     pub fn parameter_count(&self) -> usize {
         self.0.iter().map(|piece| if let Piece::Parameter(index) = piece { index + 1 } else { 0 }).max().unwrap_or(0)
     }
@@ -83,6 +95,10 @@ impl Text {
         let sql = |at: usize| if let Some(Piece::Sql(text)) = self.0.get(at) { text.trim() } else { "" };
         let passing = self.0.iter().enumerate().filter(|(at, _)| test(sql(at.wrapping_sub(1)), sql(at + 1)));
         passing.filter_map(|(_, piece)| if let Piece::Parameter(index) = piece { Some(*index) } else { None }).collect()
+    }
+
+    pub fn without_values(&self) -> String {
+        self.0.iter().map(|piece| if let Piece::Sql(sql) = piece { sql } else { " " }).collect()
     }
 
     pub fn has_values(&self) -> bool {
@@ -167,11 +183,7 @@ fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
         ["transaction", "isolation", "level"] => "transaction_isolation".to_owned(),
         _ => words.concat(),
     };
-    let set = |name: String, from: usize| {
-        let value =
-            tokens[from..].iter().map(|(token, _)| if *token == Token::Comma { ", ".into() } else { plain(token) });
-        Statement::Set(name, (words[from..] != ["default"]).then(|| value.collect()))
-    };
+    let set = |name: String, from: usize| setting_value(&tokens[from..]).map(|value| Statement::Set(name, value));
     let unsupported = |what: &str| Err(error(code::NOT_SUPPORTED, what));
     Ok(match words[..] {
         ["begin", ..] | ["start", "transaction", ..] => Statement::Begin(Modes::among(&words)),
@@ -203,14 +215,14 @@ fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
         ["deallocate", .., "all"] => Statement::Deallocate(None),
         ["deallocate", .., _] => Statement::Deallocate(Some(name_in(&tokens[tokens.len() - 1]))),
         ["show", ref setting @ ..] if setting != ["tables"] => Statement::Show(name(setting)),
-        ["set", "time", "zone", ..] => set("timezone".into(), 3),
-        ["set", "names", _] => set("client_encoding".into(), 2),
-        ["set", "schema", _] => set("search_path".into(), 2),
+        ["set", "time", "zone", ..] => set("timezone".into(), 3)?,
+        ["set", "names", _] => set("client_encoding".into(), 2)?,
+        ["set", "schema", _] => set("search_path".into(), 2)?,
         ["set", ..] => {
             let first = if words.get(1) == Some(&"session") { 2 } else { 1 };
             // The last part of `xorcast.to` is no keyword.
             match (first..words.len()).find(|&at| matches!(words[at], "=" | "to") && words[at - 1] != ".") {
-                Some(sign) if words[1] != "local" => set(name(&words[first..sign]), sign + 1),
+                Some(sign) if words[1] != "local" => set(name(&words[first..sign]), sign + 1)?,
                 _ => return unsupported("the only form of SET is SET name = value"),
             }
         }
@@ -233,6 +245,50 @@ fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
     })
 }
 
+/// `None` for `DEFAULT`. As in PostgreSQL, it is a list of constants and names.
+fn setting_value(tokens: &[Spelled]) -> PgWireResult<Option<String>> {
+    use Token::{EscapedStringLiteral, Minus, Number, Plus, SingleQuotedString, Word};
+    if matches!(tokens, [(Word(word), _)] if word.keyword == Keyword::DEFAULT) {
+        return Ok(None);
+    }
+    let item = |item: &[Spelled]| match item {
+        [(token @ (Word(_) | Number(..) | SingleQuotedString(_)), _)] => Ok(plain(token)),
+        [(EscapedStringLiteral(text), _)] => Ok(text.clone()),
+        [(sign @ (Minus | Plus), _), (Number(digits, _), _)] => Ok(format!("{sign}{digits}")),
+        _ => Err(error(code::BAD_SQL, "SET takes no parameter or expression: write the value itself, in quotes")),
+    };
+    let items: PgWireResult<Vec<_>> = tokens.split(|(token, _)| *token == Token::Comma).map(item).collect();
+    Ok(Some(items?.join(", ")))
+}
+
+/// The engine's name for the type that starts `rest`, if it would read PostgreSQL's otherwise, and the words that this replaces.
+fn own_type(rest: &[&str]) -> Option<(&'static str, usize)> {
+    match rest {
+        ["varchar", "(", ..] => Some((dialect::CUT_TEXT, 1)),
+        ["character", "varying", "(", ..] => Some((dialect::CUT_TEXT, 2)),
+        [_, "(", ..] | ["numeric" | "decimal", "[", ..] => None,
+        ["float", ..] => Some(("float8", 1)),
+        ["numeric" | "decimal", ..] => Some((dialect::ANY_NUMERIC, 1)),
+        _ => None,
+    }
+}
+
+/// Whether a cast's type follows these tokens.
+fn ends_in_cast(tokens: &[Spelled]) -> bool {
+    let is = |token: &Token, keyword| matches!(token, Token::Word(word) if word.keyword == keyword);
+    let (mut back, mut depth) = (tokens.iter().rev().map(|(token, _)| token), 0);
+    let is_opening = |token: &Token| {
+        depth += i32::from(*token == Token::RParen) - i32::from(*token == Token::LParen);
+        depth < 0
+    };
+    match back.next() {
+        Some(last) if is(last, Keyword::AS) => {
+            back.any(is_opening) && back.next().is_some_and(|it| is(it, Keyword::CAST))
+        }
+        last => last == Some(&Token::DoubleColon),
+    }
+}
+
 fn lowercase(tokens: &[Spelled]) -> Vec<String> {
     tokens.iter().map(|(token, _)| plain(token).to_lowercase()).collect()
 }
@@ -249,8 +305,7 @@ fn name_in((token, _): &Spelled) -> String {
 
 fn declare(tokens: &[Spelled], query_at: usize) -> PgWireResult<Statement> {
     let query = &tokens[query_at..];
-    let translate = |sql: String| spelled(&sql).and_then(|it| text(&it)).map_err(|problem| problem.to_string());
-    Ok(Statement::Declare(name_in(&tokens[1]), text(query)?, foreign::translated(&joined(query)).and_then(translate)))
+    Ok(Statement::Declare(name_in(&tokens[1]), text(query)?, joined(query)))
 }
 
 fn fetch_count(how: &[&str]) -> Option<usize> {
@@ -327,6 +382,12 @@ fn text(tokens: &[Spelled]) -> PgWireResult<Text> {
             ) => (Piece::Sql(format!("CAST({} AS {}) ", quoted(time), name.trim_start_matches("to_"))), call + 6),
             ([_, (Token::LParen, _), (Token::Placeholder(_), _), (Token::RParen, _), ..], ["any" | "all", ..]) => {
                 return Err(error(code::NOT_SUPPORTED, "an array cannot be a parameter: write IN ($1, $2)"));
+            }
+            ([(Token::Word(_), _), ..], rest)
+                if let Some((name, words)) = own_type(rest)
+                    && ends_in_cast(&tokens[..at]) =>
+            {
+                (Piece::Sql(format!("{name} ")), call + words)
             }
             _ => match &tokens[at] {
                 (Token::Placeholder(name), _) => {

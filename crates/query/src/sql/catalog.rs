@@ -27,7 +27,8 @@ use super::{bounds, lists, names, own_window, stars, time, unify, uniqueness, us
 use crate::leaf::{Leaf, Origin};
 
 /// Functions that the rewriting of the text calls, or that the planner replaces.
-const RESPELLED: [Kernel; 9] = [
+const RESPELLED: [Kernel; 10] = [
+    super::postgres::NUMERIC,
     names::COLUMN,
     names::NAMED,
     stars::REPLACES,
@@ -107,6 +108,10 @@ impl ContextProvider for Catalog<'_> {
             let known = self.tables.iter().map(Table::name).join(", ");
             return plan_err!("there is no table {name}; the tables are: {known}");
         };
+        if let Some(twin) = self.tables.iter().filter(is_named).find(|it| it.name() != table.name()) {
+            let (one, other) = (table.name(), twin.name());
+            return plan_err!("SQL cannot tell the tables {one:?} and {other:?} apart: drop one of them");
+        }
         self.used.borrow_mut().insert(table.name(), table);
         let lower = |field: &FieldRef| {
             Field::new(field.name().to_lowercase(), field.data_type().clone(), field.is_nullable() || self.all_nullable)

@@ -63,6 +63,7 @@ impl VisitorMut for Dialect {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> Verdict {
         respell(expr)?;
+        super::postgres::respell_cast(expr);
         if let Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) = expr {
             bare_offsets(window);
         }

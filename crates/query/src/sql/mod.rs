@@ -31,6 +31,7 @@ mod parameters;
 mod physical;
 mod picks;
 mod planner;
+mod postgres;
 mod repairs;
 mod repeats;
 mod schemas;
@@ -128,7 +129,11 @@ fn read<'a>(
         let catalog = catalog::Catalog::new(
             tables,
             parsed.is_recursive,
-            planner::Planner { makes_chains, window: window.clone() },
+            planner::Planner {
+                makes_chains,
+                window: window.clone(),
+                widens_reals: sql.starts_with(xorcast_model::postgres::FOREIGN_SERVER),
+            },
         );
         let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&SESSION.config_options().sql_parser))
             .sql_statement_to_plan(parsed.statement)?;

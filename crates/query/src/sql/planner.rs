@@ -34,6 +34,7 @@ const SPELL_ANYTHING: [&str; 10] = [
 #[derive(Debug)]
 pub struct Planner {
     pub makes_chains: bool,
+    pub widens_reals: bool,
     pub window: Option<Range<Window>>,
 }
 
@@ -51,6 +52,12 @@ impl ExprPlanner for Planner {
         };
         let both = |test: fn(&DataType) -> bool| [&left, &right].iter().all(|side| test(side) || side.is_null());
         let double = |expr| cast(expr, DataType::Float64);
+        if self.widens_reals
+            && both(DataType::is_numeric)
+            && (left == DataType::Float32) != (right == DataType::Float32)
+        {
+            (raw.left, raw.right) = (double(raw.left), double(raw.right));
+        }
         Ok(PlannerResult::Planned(match raw.op {
             Divide if both(|side| side.is_numeric() || side.is_string()) => double(raw.left) / double(raw.right),
             Divide if is_span(&left) => intervals::DIVIDE.call(vec![raw.left, raw.right]),
@@ -134,6 +141,9 @@ impl ExprPlanner for Planner {
             (name, args) if name == names::NAMED.name => {
                 names::with_type(args, schema);
                 return planned(call.func.call(call.args));
+            }
+            (name, [value]) if name == super::postgres::NUMERIC.name => {
+                return planned(super::postgres::as_numeric(std::mem::take(value), schema));
             }
             (name, _) if name == names::COLUMN.name => return planned(names::settle(call.args, schema)),
             (name, [Expr::Literal(column, _), own, outer]) if name == using::OWN_OR_OUTER.name => {
