@@ -55,6 +55,9 @@ def newest_load(
         # 409 means that the wait is over and there is nothing new.
         if response.status_code in (HTTPStatus.CONFLICT, HTTPStatus.SERVICE_UNAVAILABLE):
             return None
+        if path == "/v1/live" and response.status_code == HTTPStatus.NOT_FOUND:
+            print("The schedule has no live results. Waiting for the log.", file=sys.stderr)
+            return None
         response.raise_for_status()
         return response
 

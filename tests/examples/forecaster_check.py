@@ -2,7 +2,7 @@
 """Runs examples/forecaster.py against a stand-in box that knows no shares.
 
 Its first answer is cut short, its next result holds a withdrawn file, and its first download is cut short.
-Then it loses the log.
+Then it loses the log, and at first has no live results.
 """
 
 import json
@@ -17,12 +17,13 @@ RESULT = {"job_id": "load@1", "provisional": False, "withdrawn_input": False, "o
 ANSWERS = [b'{"job', json.dumps({**RESULT, "job_id": "wrong", "withdrawn_input": True}).encode()]
 LIVE = b"feeder_id,minute,feeder_peak_kw,missing_share\nF1,2027-01-05T10:00:00Z,1,0.1\nF2,,,1\n"
 STATUS: dict[str, int | None] = {"adrift_s": None}
+LIVE_STATUSES = [404, 200]
 DOWNLOADS = [OUTPUT[: OUTPUT.index(b"N/A")], OUTPUT]
 
 
 class Box(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
-        self.send_response(200)
+        self.send_response(LIVE_STATUSES.pop(0) if self.path.startswith("/v1/live") else 200)
         if self.path.startswith("/v1/live"):
             self.send_header("Content-Length", str(len(LIVE)))
             self.send_header("Xorcast-Live-Id", "live-1")

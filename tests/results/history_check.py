@@ -510,6 +510,16 @@ class Ranges(OwnSchedule):
         answer = call("POST", "/v1/sql", json={"sql": sql, "provisional": True})
         self.assertEqual(answer.headers["xorcast-provisional"], "true")
 
+    def test_a_table_with_other_windows_is_not_read_in_part(self) -> None:
+        schema = "CREATE TABLE hours (ts TIMESTAMP) WITH (window_seconds = 3600)"
+        call("POST", "/v1/tables", json={"statement": schema})
+        sql = "SELECT count(*) FROM r JOIN hours USING (ts)"
+        spans: list[dict[str, Any]] = [{"windows": [window(1)]}, {"from": window(1), "to": window(2)}]
+        for span in spans:
+            for path, more in [("/v1/sql", {}), ("/v1/jobs", {"job_id": "part"})]:
+                with self.assertRaisesRegex(AssertionError, "would not be read"):
+                    call("POST", path, json={"sql": sql, "provisional": True, **span, **more})
+
     def test_the_latest_result_does_not_stand_in_for_a_named_window(self) -> None:
         with self.assertRaisesRegex(AssertionError, "does not ask for"):
             small("SELECT * FROM latest.s", to=window(1))

@@ -18,6 +18,7 @@ from functools import partial
 from pathlib import Path
 
 import duckdb
+from lookalikes import Lookalikes
 from sharing import Sharing
 from stacks import Stacks
 
@@ -376,7 +377,7 @@ def duckdb_rows(folder: Path, sql: str) -> list[list[str]]:
         )
 
 
-Kind = type[Generator | Stacks | Sharing]
+Kind = type[Generator | Stacks | Sharing | Lookalikes]
 
 
 def check(program: str, generator: Kind, seed: int) -> tuple[str, str]:
@@ -432,7 +433,7 @@ def main() -> None:
     first, last = map(int, sys.argv[2:] or ["0", "999"])
     seeds = range(first, last + 1)
     verdicts = [agrees(sys.argv[1], it, seeds) for it in (Generator, Stacks)]
-    verdicts.append(agrees(sys.argv[1], Sharing, seeds[::4]))
+    verdicts += [agrees(sys.argv[1], it, seeds[::4]) for it in (Sharing, Lookalikes)]
     if not all(verdicts):
         sys.exit(1)
 

@@ -269,6 +269,7 @@ pub fn schedule_behind(table: &str) -> Option<&str> {
 }
 
 /// The output of a schedule for one window.
+#[derive(Clone)]
 pub struct ResultFile {
     pub pieces: Vec<Blob>,
     pub format: OutputFormat,

@@ -46,6 +46,7 @@ pub mod trial;
 mod unknown_ids;
 mod upgrade;
 mod upkeep;
+mod window_lengths;
 mod write_off;
 
 pub use audit::Change;

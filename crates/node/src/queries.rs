@@ -21,6 +21,7 @@ use xorcast_schedule::ResultColumns;
 use crate::jobs::{DEFAULT_DEADLINE, parse_windows};
 use crate::snapshots::Input;
 use crate::trial::{Numbering, Outlining, Typing};
+use crate::window_lengths::{Lengths, check_from, check_named};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
 const WAIT_STEP: Duration = Duration::from_secs(30);
@@ -82,6 +83,11 @@ struct Study {
 }
 
 impl Study {
+    fn lengths(&self) -> Lengths {
+        let of_readings = self.outline.scans.iter().filter(|it| !self.results.contains_key(&it.table));
+        of_readings.map(|it| (it.table.clone(), it.window_s)).collect()
+    }
+
     fn open_window(&self, window_s: u32) -> Window {
         Window::containing(self.now_unix_ms.div_euclid(1000), window_s)
     }
@@ -429,6 +435,7 @@ impl Node {
         if !named.is_empty() && given.is_some() {
             return Err(Error::invalid("give either windows or a range, not both"));
         } else if !named.is_empty() {
+            check_named(&study.lengths(), &named)?;
             return self.needed_among(named, study).await;
         }
         let mut choice = Choice::default();
@@ -455,6 +462,9 @@ impl Node {
             if result_window_s.is_some() {
                 result_ranges.push((scan.table.clone(), range.start..range.end.min(open)));
                 continue;
+            }
+            if !has_no_start(&range) && bounded.as_ref().is_none_or(|it| it.start < range.start) {
+                check_from(&study.lengths(), &scan.table, range.start)?;
             }
             let spilled = self.choose_in(&scan.table, range.clone(), scan.window_s, study, &mut choice).await?;
             // Another window can be read only if WHERE keeps its other rows out.

@@ -81,6 +81,10 @@ async fn run(node: &Node, lead: Leadership) {
                 has_gained |= !unfit.is_empty();
                 left.extend(unfit);
                 let Some(volume) = volume else { return Ok(()) };
+                // It may have waited minutes for its turn, and no survey looks after it until it is listed.
+                if !node.vault.is_still_stored(&volume.objects).await {
+                    return Err(Error::unavailable("their volume has lost pieces"));
+                }
                 let unix_ms = node.best_unix_ms();
                 let batch = lead.study(move |state| state.batch(seen, volume, jobs, unix_ms)).await;
                 has_gained |= matches!(lead.propose(Command::CommitBatch(batch)).await?, Applied::Volume(_));

@@ -25,8 +25,9 @@ impl Node {
         match given {
             Some(GivenLookback(Some(given_s))) => Ok((given_s.max(needed.seconds), given)),
             _ if needed.is_unclear => Err(Error::invalid(
-                "the SQL compares times with its window, but does not show how far back it reads: give --lookback \
-                 SECONDS, or --lookback 0 to read only its own window",
+                "the SQL compares times with its window, but does not show how far back each use of a table reads, or \
+                 asks for times after the window, which no job reads: bound each use, as in ts >= window_start(), or \
+                 give --lookback SECONDS, which holds for all tables and may be 0",
             )),
             None if needed.seconds < earlier_s => Err(Error::invalid(format!(
                 "the schedule looks back {earlier_s} s, and this SQL does not ask for that: give --lookback \

@@ -33,14 +33,19 @@ pub fn lookback(sql: &str, tables: &[Table], window_s: i64) -> Result<Lookback> 
     let mut walk = Walk { tables, window_us: window_s.saturating_mul(SECOND_US), ..Walk::default() };
     walk.columns(&repairs::apply(plan)?);
     let seconds = walk.from_us.unsigned_abs().div_ceil(SECOND_US as u64).try_into().unwrap_or(u32::MAX);
-    Ok(Lookback { seconds, is_unclear: walk.is_unclear || walk.until_us < walk.from_us })
+    // A job reads as far back in all its tables, and a scan without a test is usually meant to have one window.
+    let widens_another = seconds > 0 && walk.untested != 0;
+    Ok(Lookback { seconds, is_unclear: walk.is_unclear || widens_another || walk.until_us < walk.from_us })
 }
+
+/// A bit for each.
+type Scans = u128;
 
 /// What a value has to do with time.
 #[derive(Clone, Copy, PartialEq)]
 enum Value {
-    /// A row's time, or that rounded down.
-    Time,
+    /// A row's time, or that rounded down, from any of these scans.
+    Time(Scans),
     Edge(Edge),
     Computed {
         from_time: bool,
@@ -61,7 +66,7 @@ impl Value {
     const UNRELATED: Self = Self::Computed { from_time: false, from_edge: false };
 
     fn has_time(self) -> bool {
-        matches!(self, Self::Time | Self::Computed { from_time: true, .. })
+        matches!(self, Self::Time(_) | Self::Computed { from_time: true, .. })
     }
 
     fn has_edge(self) -> bool {
@@ -81,7 +86,7 @@ impl Value {
                 earliest_us: a.earliest_us.min(b.earliest_us),
                 grain_us: gcd(a.grain_us, b.grain_us),
             }),
-            _ if self == other => self,
+            (Self::Time(a), Self::Time(b)) => Self::Time(a | b),
             _ => Self::computed(&[self, other]),
         }
     }
@@ -126,6 +131,9 @@ struct Walk<'a> {
     /// The earliest of the times from which rows are wanted, and of those until which they are.
     from_us: i64,
     until_us: i64,
+    scans: u32,
+    /// Those whose time has been compared with no edge.
+    untested: Scans,
     is_unclear: bool,
 }
 
@@ -177,13 +185,15 @@ impl Walk<'_> {
     }
 
     /// Any column may stand for the time in a table that names none.
-    fn stored(&self, plan: &LogicalPlan) -> Option<Vec<Value>> {
+    fn stored(&mut self, plan: &LogicalPlan) -> Option<Vec<Value>> {
         let (leaf @ Leaf { origin: Origin::Stored(Source::Table(name)), .. }, scan) = Leaf::of(plan)? else {
             return None;
         };
         let table = self.tables.iter().find(|it| it.name() == name && !it.is_lookup())?;
+        let own = Scans::rotate_left(1, self.scans);
+        (self.scans, self.untested) = (self.scans + 1, self.untested | own);
         let value = |place| match table.time_column() {
-            Some(time) if time == place => Value::Time,
+            Some(time) if time == place => Value::Time(own),
             time => {
                 let from_time = time.is_none() || leaf.schema.field(place).data_type().is_temporal();
                 Value::Computed { from_time, from_edge: false }
@@ -264,11 +274,18 @@ impl Walk<'_> {
     fn compare(&mut self, left: Value, op: Operator, right: Value) {
         use Operator::{Eq, Gt, GtEq, IsNotDistinctFrom};
         match (left, op, right) {
-            (Value::Edge(_), _, Value::Time) => self.compare(right, op.swap().unwrap_or(op), left),
-            (Value::Time, Eq | IsNotDistinctFrom | Gt | GtEq, Value::Edge(edge)) => {
-                self.from_us = self.from_us.min(edge.earliest_us);
+            (Value::Edge(_), _, Value::Time(_)) => self.compare(right, op.swap().unwrap_or(op), left),
+            (Value::Time(scans), _, Value::Edge(Edge { earliest_us, .. })) => {
+                self.untested &= !scans;
+                // No job reads beyond its window's end.
+                if matches!(op, Eq | IsNotDistinctFrom | Gt | GtEq) {
+                    self.from_us = self.from_us.min(earliest_us);
+                    self.is_unclear |= earliest_us >= self.window_us;
+                } else {
+                    self.until_us = self.until_us.min(earliest_us);
+                    self.is_unclear |= earliest_us > self.window_us;
+                }
             }
-            (Value::Time, _, Value::Edge(edge)) => self.until_us = self.until_us.min(edge.earliest_us),
             _ => {
                 let both = Value::computed(&[left, right]);
                 self.is_unclear |= both.has_time() && both.has_edge();
@@ -368,6 +385,10 @@ mod tests {
             ("ts >= (SELECT $S - INTERVAL '1 hour')", Some(3600)),
             ("m IN (SELECT m FROM l WHERE since > $S - INTERVAL '1 year') AND hour($S) = 3", Some(0)),
             ("ts < $S - INTERVAL '1 hour'", None),
+            ("ts >= $E", None),
+            ("ts < $E + INTERVAL '1 hour'", None),
+            ("kw > (SELECT avg(kw) FROM r WHERE ts >= $S - INTERVAL '1 hour')", None),
+            ("ts >= $S AND kw > (SELECT avg(kw) FROM r WHERE ts >= $S - INTERVAL '1 hour')", Some(3600)),
             ("ts + INTERVAL '1 hour' >= $S", None),
             ("date_diff('minute', ts, $E) < 60", None),
             ("ts >= $S - ($E - $S)", None),

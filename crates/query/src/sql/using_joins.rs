@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::ast::{
     Expr, JoinConstraint, JoinOperator, ObjectNamePart, TableFactor, TableWithJoins, Value,
 };
 use itertools::Itertools;
+use xorcast_model::engine::SHARE_COLUMN;
 
 use super::clauses::{constraint, merges};
 
@@ -46,7 +47,15 @@ impl RelationPlanner for Planner {
         let (left, right) = (visible(left), visible(right));
         let names = match written {
             JoinConstraint::Using(names) => names.iter().map(|name| name.0.iter().map(lower).join(".")).collect_vec(),
-            _ => right.iter().map(|it| it.name.clone()).filter(|name| left.iter().any(|it| it.name == *name)).collect(),
+            _ => {
+                let names = right.iter().map(|it| it.name.clone());
+                let mut names = names.filter(|name| left.iter().any(|it| it.name == *name)).collect_vec();
+                // A table of results ends in an estimate, often NULL, which says nothing of what a row is.
+                if let Some(before) = names.windows(2).position(|it| it == ["provisional", SHARE_COLUMN]) {
+                    names.remove(before + 1);
+                }
+                names
+            }
         };
         if names.is_empty() {
             return plan_err!("the sides of a NATURAL JOIN have no column in common: write ON, or CROSS JOIN");

@@ -65,3 +65,41 @@ fn check_all(seeds: u64, query: fn(&mut StdRng, usize) -> String) {
     let shortest = complaints.iter().sorted_by_key(|text| text.lines().next().map(str::len)).take(10);
     assert!(complaints.is_empty(), "{} failed:\n{}", complaints.len(), shortest.format("\n"));
 }
+
+/// The lender is a step of the query itself, which the query uses twice, so that most plans may borrow.
+#[test]
+fn a_step_that_is_used_twice_gives_the_same_with_and_without_a_loan() {
+    let check = |seed: u64| {
+        let (rng, mut tables) = (&mut StdRng::seed_from_u64(seed), Tables::default());
+        let key = [")", ", PRIMARY KEY (k, ts, i))"][usize::from(seed.is_multiple_of(3))];
+        let data = (0..20).flat_map(|_| rows(rng)).filter(|row| row[..3].iter().all(Option::is_some)).collect_vec();
+        tables.add(&definition("a").replace(')', key), &csv(&data), 2, rng);
+        let mut pick = |choices: &[&'static str]| *choices.choose(rng).unwrap();
+        let unit = pick(&["s", "ms", "second", "min", "minute", "h"]);
+        let (columns, groups) =
+            [("i, max(ts) AS ts", "1, 2"), ("max(i) AS i, T AS ts", "1, 3"), ("i, T AS ts", "1, 2, 3")]
+                [seed as usize / 3 % 3];
+        let columns = columns.replace("T ", &format!("date_trunc('{unit}', ts) "));
+        let step = format!(
+            "SELECT k, {columns}, {} AS x FROM a GROUP BY {groups}",
+            pick(&["median(x)", "median(x)", "sum(x)"])
+        );
+        let shared = pick(&["k", "k, i", "k, ts", "i, ts"]);
+        let sql = format!(
+            "WITH m AS ({step}), g AS (SELECT {shared}, count(*) AS n, sum(x) AS total FROM {} GROUP BY ALL)
+             SELECT k, i, ts, x, n, total FROM {} USING ({shared}) ORDER BY {}",
+            pick(&["m", "m", "a"]),
+            pick(&["m JOIN g", "g JOIN m", "m LEFT JOIN g"]),
+            pick(&["k", "i", "x"])
+        );
+        let [alone, lent] = [None, Some(format!("{step} ORDER BY {}", pick(&["x", "k"])))].map(|lender_sql| {
+            let mut cluster = Cluster::new(seed);
+            (cluster.large_share, cluster.lender_sql) = (1.0, lender_sql);
+            (String::from_utf8(cluster.run(&tables, &sql).unwrap()).unwrap(), cluster.has_borrowed)
+        });
+        assert_eq!(lent.0, alone.0, "seed {seed}: {sql}");
+        lent.1
+    };
+    let borrowers = (0..240).into_par_iter().filter(|&seed| check(seed)).count();
+    assert!(borrowers >= 24, "only {borrowers} borrow");
+}
