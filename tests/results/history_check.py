@@ -207,9 +207,10 @@ class Queries(unittest.TestCase):
 
         newest = window(WINDOWS - 1).replace("Z", ":00Z")
         self.assertEqual(rows("SELECT ts FROM r LIMIT 3"), [newest] * 3)
-        self.assertEqual(len(set(rows("SELECT * FROM r LIMIT 90 OFFSET 9"))), 90)
+        self.assertEqual(len(set(rows("SELECT * FROM r LIMIT 90"))), 90)
         for sql in [
             "FROM r",
+            "FROM r LIMIT 3 OFFSET 3",
             "FROM r ORDER BY kw LIMIT 3",
             "FROM r WHERE kw = 0 LIMIT 3",
         ]:
@@ -520,6 +521,10 @@ class Ranges(OwnSchedule):
                 with self.assertRaisesRegex(AssertionError, "would not be read"):
                     call("POST", path, json={"sql": sql, "provisional": True, **span, **more})
 
+    def test_no_schedule_takes_anothers_name_in_sql(self) -> None:
+        with self.assertRaisesRegex(AssertionError, "letter case"):
+            self.schedule("1 AS one", name="S")
+
     def test_the_latest_result_does_not_stand_in_for_a_named_window(self) -> None:
         with self.assertRaisesRegex(AssertionError, "does not ask for"):
             small("SELECT * FROM latest.s", to=window(1))
@@ -660,7 +665,7 @@ class Copies(OwnSchedule):
                 self.end_headers()
 
         self.load("a.csv", 1, 0, 1, 2)
-        self.schedule("sum(kw) / 0e0 AS loading")
+        self.schedule("sum(kw) / 0e0 AS loading, '24:00'::TIME AS ends")
         self.await_changes(3)
         server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Receiver))
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -669,6 +674,7 @@ class Copies(OwnSchedule):
         self.assertEqual(posts.pop(1), posts[1])
         self.assertEqual(len({key for key, _ in posts}), 3)
         loadings = [body["rows"][0]["loading"] for _, body in posts]
+        self.assertEqual(posts[0][1]["rows"][0]["ends"], "24:00:00")
         self.assertEqual(loadings, ["Infinity"] * 3)
         self.assertFalse(any(body["is_revision"] for _, body in posts))
 

@@ -65,7 +65,14 @@ impl Node {
             return Err(Error::invalid(format!("a schedule's name is 1 to {NAME_BYTES_MAX} letters, digits, - and _")));
         }
         let seen = self.catalog.position(self.deadline()).await?;
-        let earlier = self.find_schedule(&name).await?;
+        let all = self.catalog.ranked_schedules(self.deadline()).await?;
+        let earlier = all.iter().find(|it| it.name == name).cloned();
+        if let Some(twin) = all.iter().find(|it| earlier.is_none() && it.name.to_lowercase() == name.to_lowercase()) {
+            let twin = &twin.name;
+            return Err(Error::invalid(format!(
+                "there is a schedule {twin:?}, and SQL does not tell names apart by letter case"
+            )));
+        }
         let kept = earlier.as_ref().map(|it| &it.schedule);
         let format = format.or(kept.map(|it| it.format)).unwrap_or_default();
         if deadline_s.is_some_and(|it| !(0.001..=86_400.0).contains(&it)) {

@@ -1,21 +1,25 @@
 //! Finds the queries that any few rows of a table will answer, such as `SELECT * FROM readings LIMIT 10`.
 
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{LogicalPlan, SkipType};
 use xorcast_model::engine::Source;
 
 use crate::leaf::{Leaf, Origin};
 
 /// How many rows it needs. The statement must have no `ORDER BY`, so that a sort is only how a `LIMIT` chooses.
 pub fn rows_needed(mut plan: &LogicalPlan) -> Option<u64> {
-    let mut rows = None;
+    let (mut rows, mut skips) = (None, false);
     while Leaf::of(plan).is_none() {
         plan = match (crate::sql::with_copies(plan), plan) {
             (Some(copies), _) => copies,
             (_, LogicalPlan::Sort(sort)) => {
-                rows = sort.fetch;
+                // The pages of an OFFSET must all be cut from the same rows.
+                rows = sort.fetch.filter(|_| !skips);
                 &sort.input
             }
-            (_, LogicalPlan::Limit(it)) => &it.input,
+            (_, LogicalPlan::Limit(it)) => {
+                skips = !matches!(it.get_skip_type(), Ok(SkipType::Literal(0)));
+                &it.input
+            }
             (_, LogicalPlan::Projection(it)) => &it.input,
             (_, LogicalPlan::SubqueryAlias(it)) => &it.input,
             (_, other) => {
@@ -43,7 +47,8 @@ mod tests {
                 Vec::from(tables.map(|(name, definition)| QueryTable { name: name.into(), definition, bytes: 0 }));
             for (sql, rows) in [
                 ("SELECT * FROM r LIMIT 10", Some(10)),
-                ("SELECT kw * 2 FROM (SELECT * FROM r) t LIMIT 10 OFFSET 5", Some(15)),
+                ("SELECT kw * 2 FROM (SELECT * FROM r) t LIMIT 10 OFFSET 0", Some(10)),
+                ("SELECT * FROM r LIMIT 10 OFFSET 5", None),
                 ("SELECT count(*) FROM (SELECT 1 FROM r LIMIT 7) WHERE true", Some(7)),
                 ("SELECT * FROM r", None),
                 ("SELECT * FROM r OFFSET 5", None),

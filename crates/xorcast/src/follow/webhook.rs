@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use arrow::array::{Array, AsArray, Float64Array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, FieldRef};
+use arrow::datatypes::{DataType, FieldRef, Time64MicrosecondType, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::json::WriterBuilder;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, JsonArray, NullableEncoder};
@@ -58,7 +58,7 @@ impl Webhook {
             let mut rows = WriterBuilder::new()
                 .with_explicit_nulls(true)
                 .with_timestamp_format("%Y-%m-%dT%H:%M:%S%.fZ".into())
-                .with_encoder_factory(Arc::new(NotFiniteAsText))
+                .with_encoder_factory(Arc::new(OddValuesAsText))
                 .build::<_, JsonArray>(&mut body);
             reader(parquet)?.build()?.try_for_each(|batch| rows.write(&batch?))?;
             rows.finish()?;
@@ -96,36 +96,49 @@ impl Sink for Webhook {
     }
 }
 
-/// JSON has no such numbers, and null would mean that the value is not known.
+/// Arrow would write a float that is not finite as null, and an error's text for the end of the day.
 #[derive(Debug)]
-struct NotFiniteAsText;
+struct OddValuesAsText;
 
-impl EncoderFactory for NotFiniteAsText {
+impl EncoderFactory for OddValuesAsText {
     fn make_default_encoder<'a>(
         &self,
         _: &'a FieldRef,
         array: &'a dyn Array,
         _: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
-        if !array.data_type().is_floating() {
-            return Ok(None);
-        }
-        let floats: Float64Array = cast(array, &DataType::Float64)?.as_primitive().clone();
-        let has_one = floats.iter().flatten().any(|it| !it.is_finite());
-        Ok(has_one.then(|| NullableEncoder::new(Box::new(Floats(floats)), array.nulls().cloned())))
+        let values = match array.data_type() {
+            float if float.is_floating() => {
+                let floats: Float64Array = cast(array, &DataType::Float64)?.as_primitive().clone();
+                if floats.iter().flatten().all(f64::is_finite) {
+                    return Ok(None);
+                }
+                floats.values().iter().map(|&it| of_float(it)).collect()
+            }
+            DataType::Time64(TimeUnit::Microsecond) => {
+                let times = array.as_primitive::<Time64MicrosecondType>();
+                let text = |row| times.value_as_time(row).map_or("24:00:00".into(), |it| it.to_string());
+                (0..times.len()).map(|row| text(row).into()).collect()
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(NullableEncoder::new(Box::new(Values(values)), array.nulls().cloned())))
     }
 }
 
-struct Floats(Float64Array);
+fn of_float(float: f64) -> serde_json::Value {
+    match float {
+        f64::INFINITY => "Infinity".into(),
+        f64::NEG_INFINITY => "-Infinity".into(),
+        _ if float.is_nan() => "NaN".into(),
+        _ => float.into(),
+    }
+}
 
-impl Encoder for Floats {
+struct Values(Vec<serde_json::Value>);
+
+impl Encoder for Values {
     fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
-        let value = match self.0.value(row) {
-            f64::INFINITY => "Infinity".into(),
-            f64::NEG_INFINITY => "-Infinity".into(),
-            float if float.is_nan() => "NaN".into(),
-            float => serde_json::Value::from(float),
-        };
-        out.extend(value.to_string().bytes());
+        out.extend(self.0[row].to_string().bytes());
     }
 }
