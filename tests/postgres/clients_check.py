@@ -968,6 +968,10 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(psycopg.Error, "array cannot be a parameter"):
             self.db.execute("SELECT 'a' = ANY(%s::text[])", [["a", "b"]])
 
+    def test_a_session_is_told_whether_it_may_write(self) -> None:
+        for role, wanted in [("admin", "read-write"), ("analyst", "read-only")]:
+            connect(role, target_session_attrs=wanted).close()
+
     def test_set_takes_only_constants(self) -> None:
         for value, parameters in [("%s", ["a"]), ("gen_random_uuid()", None)]:
             with self.assertRaisesRegex(psycopg.Error, "no parameter"):
@@ -977,12 +981,16 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         for change in ["RESET ALL", "SET default_transaction_read_only = off"]:
             self.db.execute("SET default_transaction_read_only = on")
             self.db.execute(f"BEGIN; {change}")
-            self.assertRaises(errors.ReadOnlySqlTransaction, self.db.execute, self.INSERT)
+            self.assertRaises(
+                errors.ReadOnlySqlTransaction, self.db.execute, self.INSERT
+            )
             self.db.execute("ROLLBACK")
         self.db.execute("RESET default_transaction_read_only")
         self.db.execute(self.INSERT)
         with self.assertRaises(errors.ActiveSqlTransaction):
-            self.db.execute("BEGIN; SELECT 1; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+            self.db.execute(
+                "BEGIN; SELECT 1; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
+            )
 
     def test_a_repeatable_read_notices_a_new_key(self) -> None:
         self.db.execute(self.INSERT)
@@ -1010,7 +1018,9 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
 
     def test_short_parameters_cannot_grow_without_bound(self) -> None:
         huge, count = bytes.fromhex("0001 0112 0000 044c 0001"), 1000
-        answer = self.db.pgconn.exec_params(b"SELECT 1", [huge] * count, [1700] * count, [1] * count)
+        answer = self.db.pgconn.exec_params(
+            b"SELECT 1", [huge] * count, [1700] * count, [1] * count
+        )
         self.assertIn(b"has over", answer.error_message)
 
     def test_a_query_sees_a_transaction_whole_or_not_at_all(self) -> None:
@@ -1020,7 +1030,8 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
                 self.db.execute(f"{self.INSERT}, (%s, -1)", [new])
 
         def read(_: int) -> set[Any]:
-            sql, sums = "SELECT coalesce(sum(kw), 0) FROM w WHERE ts > '2027-01-01'", set()
+            sql = "SELECT coalesce(sum(kw), 0) FROM w WHERE ts > '2027-01-01'"
+            sums: set[Any] = set()
             with connect(dbname="provisional") as db:
                 while not (sums and writing.done()):
                     sums.add(db.execute(sql).fetchone())

@@ -515,15 +515,27 @@ class Ranges(OwnSchedule):
         schema = "CREATE TABLE hours (ts TIMESTAMP) WITH (window_seconds = 3600)"
         call("POST", "/v1/tables", json={"statement": schema})
         sql = "SELECT count(*) FROM r JOIN hours USING (ts)"
-        spans: list[dict[str, Any]] = [{"windows": [window(1)]}, {"from": window(1), "to": window(2)}]
+        spans: list[dict[str, Any]] = [
+            {"windows": [window(1)]},
+            {"from": window(1), "to": window(2)},
+        ]
         for span in spans:
             for path, more in [("/v1/sql", {}), ("/v1/jobs", {"job_id": "part"})]:
                 with self.assertRaisesRegex(AssertionError, "would not be read"):
-                    call("POST", path, json={"sql": sql, "provisional": True, **span, **more})
+                    call(
+                        "POST",
+                        path,
+                        json={"sql": sql, "provisional": True, **span, **more},
+                    )
 
     def test_no_schedule_takes_anothers_name_in_sql(self) -> None:
         with self.assertRaisesRegex(AssertionError, "letter case"):
             self.schedule("1 AS one", name="S")
+
+    def test_a_table_does_not_owe_the_windows_of_another(self) -> None:
+        self.load("a.csv", 7, WINDOWS + 9)
+        sql = f"SELECT count(*), (SELECT sum(kw) FROM {self.name} WHERE ts >= '{window(WINDOWS)}') FROM r WHERE ts = '{window(0)}'"
+        self.assertIn("\n20,7\n", call("POST", "/v1/sql", json={"sql": sql}).text)
 
     def test_the_latest_result_does_not_stand_in_for_a_named_window(self) -> None:
         with self.assertRaisesRegex(AssertionError, "does not ask for"):

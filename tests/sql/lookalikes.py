@@ -52,7 +52,9 @@ class Lookalikes:
 
     def alike_series(self) -> str:
         name = self.pick("range", "generate_series")
-        one, other = (f"(SELECT * FROM {name}({it}, 3))" for it in self.rng.sample(range(4), 2))
+        one, other = (
+            f"(SELECT * FROM {name}({it}, 3))" for it in self.rng.sample(range(4), 2)
+        )
         return f"SELECT count(*) FILTER (WHERE i IN {one}) AS x, count(*) FILTER (WHERE i IN {other}) AS y FROM a"
 
     def units(self) -> str:

@@ -55,7 +55,13 @@ pub struct Submission {
     /// By table, single files of other segments than those of `leave_out`.
     #[n(15)]
     pub leave_out_files: BTreeMap<String, BTreeSet<ListedFile>>,
+    /// Of a query, from cluster version 2 on.
+    #[n(20)]
+    pub bounds: Option<Bounds>,
 }
+
+/// By table, the windows outside which its rows make no difference, so that it lacks nothing there.
+pub type Bounds = BTreeMap<String, Vec<Range<Window>>>;
 
 /// How an attempt runs. None of this changes the result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]

@@ -127,7 +127,12 @@ impl State {
         let gaps = Gaps {
             left_out: leave_out.clone(),
             left_out_files: submission.leave_out_files.clone(),
-            ..self.gaps_for(asker, tables, Extent { windows, range: range.as_ref() })
+            ..self.gaps_for(
+                asker,
+                tables,
+                Extent { windows, range: range.as_ref() },
+                submission.bounds.as_ref().filter(|_| self.rules().has_v2()),
+            )
         };
         let mut pin = Pin {
             position: self.position,

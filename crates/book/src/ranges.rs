@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use xorcast_model::Window;
 
-use crate::{Gaps, Job, RANGE_WINDOWS_MAX, State, schedule_behind, window_after};
+use crate::{Bounds, Gaps, Job, RANGE_WINDOWS_MAX, State, schedule_behind, window_after};
 
 pub(crate) const LATEST: Window = Window { start_unix_s: i64::MAX };
 pub(crate) const ALL_TIME: Range<Window> = Window::EARLIEST..LATEST;
@@ -80,17 +80,31 @@ impl State {
         range: Option<&Range<Window>>,
         is_scheduled: bool,
     ) -> Gaps {
-        self.gaps_for(if is_scheduled { Asker::Schedule } else { Asker::Job }, tables, Extent { windows, range })
+        self.gaps_for(if is_scheduled { Asker::Schedule } else { Asker::Job }, tables, Extent { windows, range }, None)
     }
 
-    pub(crate) fn gaps_for(&self, asker: Asker, tables: &BTreeSet<String>, extent: Extent) -> Gaps {
+    pub(crate) fn gaps_for(
+        &self,
+        asker: Asker,
+        tables: &BTreeSet<String>,
+        extent: Extent,
+        bounds: Option<&Bounds>,
+    ) -> Gaps {
         let (mut gaps, is_query) = (Gaps::default(), matches!(asker, Asker::Query { .. }));
         for table in tables {
+            let own = bounds.and_then(|it| it.get(table));
             if schedule_behind(table).is_some() {
-                self.add_result_gaps(&mut gaps, table, extent, asker);
+                let hull = own.and_then(|it| it.iter().cloned().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)));
+                self.add_result_gaps(
+                    &mut gaps,
+                    table,
+                    Extent { range: hull.as_ref().or(extent.range), ..extent },
+                    asker,
+                );
             } else if self.input.window_s(table) > 0 {
                 for window in self.windows_read(table, extent.windows, extent.range.filter(|_| !is_query)) {
-                    if tables.len() == 1 || !self.is_part_of_another(table, window, extent.windows) {
+                    let matters = own.is_none_or(|it| it.iter().any(|range| range.contains(&window)));
+                    if matters && (tables.len() == 1 || !self.is_part_of_another(table, window, extent.windows)) {
                         gaps.add(
                             table,
                             window,

@@ -8,8 +8,8 @@ use ring::rand::{SystemRandom, generate};
 use tokio::sync::oneshot;
 use xorcast_catalog::Error::Refused;
 use xorcast_catalog::{
-    Bundle, Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, RankedSchedule, Refusal,
-    Stamp, Submission, has_no_start, window_after,
+    Bounds, Bundle, Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, RankedSchedule,
+    Refusal, Stamp, Submission, has_no_start, window_after,
 };
 use xorcast_ingest::check_start;
 use xorcast_model::engine::{
@@ -100,6 +100,7 @@ struct Choice {
     of_results: Option<Range<Window>>,
     /// The tables of results whose ranges have a start, where `of_results` has none.
     own_starts: Vec<(String, Range<Window>)>,
+    bounds: Bounds,
     /// These have rows of the time asked for, and are not read.
     passed_over: BTreeSet<Window>,
     /// By table, the newest window of the range from before its first receipt.
@@ -381,9 +382,19 @@ impl Node {
     }
 
     async fn choose(&self, prepared: &mut Prepared) -> Result<()> {
-        let Choice { windows, of_results, own_starts, passed_over, unvouched, in_doubt, is_sample, short_sample } =
-            self.choose_windows(&prepared.who, &prepared.request, &prepared.study).await?;
+        let Choice {
+            windows,
+            of_results,
+            own_starts,
+            bounds,
+            passed_over,
+            unvouched,
+            in_doubt,
+            is_sample,
+            short_sample,
+        } = self.choose_windows(&prepared.who, &prepared.request, &prepared.study).await?;
         (prepared.submission.windows, prepared.submission.range) = (windows, of_results);
+        prepared.submission.bounds = Some(bounds).filter(|it| it.len() > 1 && self.catalog.rules().has_v2());
         (prepared.is_sample, prepared.is_in_doubt) = (is_sample, !in_doubt.is_empty());
         if !short_sample.is_empty()
             && !prepared.request.provisional
@@ -467,6 +478,8 @@ impl Node {
                 check_from(&study.lengths(), &scan.table, range.start)?;
             }
             let spilled = self.choose_in(&scan.table, range.clone(), scan.window_s, study, &mut choice).await?;
+            let strays = spilled.first().zip(spilled.last()).map(|(&first, &last)| first..window_after(last, 1));
+            choice.bounds.entry(scan.table.clone()).or_default().extend([range.clone()].into_iter().chain(strays));
             // Another window can be read only if WHERE keeps its other rows out.
             if bounded.is_some_and(|bounded| range.start <= bounded.start && bounded.end <= range.end) {
                 spilling.extend(spilled);
@@ -480,6 +493,9 @@ impl Node {
         }
         choice.windows.append(&mut spilling);
         result_ranges.retain(|(_, range)| !range.is_empty());
+        for (table, range) in &result_ranges {
+            choice.bounds.entry(table.clone()).or_default().push(range.clone());
+        }
         let hull = result_ranges.iter().map(|it| it.1.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
         if hull.as_ref().is_some_and(has_no_start) {
             choice.own_starts = result_ranges.into_iter().filter(|(_, range)| !has_no_start(range)).collect();

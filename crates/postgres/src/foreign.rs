@@ -101,3 +101,13 @@ fn items_of(array: &str) -> Option<Vec<Option<String>>> {
     }
     (!is_quoted).then_some(items)
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_long_type_is_not_repeated_for_each_item() {
+        let with = |name: &str| super::translated(&format!("m = ANY ('{{a,b}}'::{name}[])"));
+        assert_eq!(with("text").unwrap(), "m IN ('a'::text, 'b'::text)");
+        assert!(with(&"t".repeat(1000)).is_err());
+    }
+}

@@ -77,7 +77,8 @@ impl StartupHandler for Session {
                 self.log_in(client, message.into_password()?.password)?;
                 let mut server = DefaultServerParameterProvider::default();
                 (server.server_version, server.time_zone) = (SERVER_VERSION.into(), "UTC".into());
-                (server.is_superuser, server.default_transaction_read_only) = (false, true);
+                (server.is_superuser, server.default_transaction_read_only) =
+                    (false, self.scopes.lock().now.only_reads_by_default());
                 server.date_style = "ISO, MDY".into();
                 auth::finish_authentication(client, &server).await
             }

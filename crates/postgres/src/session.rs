@@ -72,7 +72,7 @@ impl Session {
         let _place = self.server.sessions.clone().try_acquire_owned().map_err(full)?;
         let (mut settings, (pid, key)) =
             (Settings::at_login(client.metadata())?, self.server.cancel_keys.generate(client));
-        settings.pid = pid;
+        (settings.pid, settings.may_write) = (pid, self.server.tokens.admit(&token, Role::Write).is_ok());
         *self.scopes.lock() = Scopes::new(settings);
         client.set_pid_and_secret_key(pid, key.clone());
         let (canceller, _registered) = self.server.cancellers.register(pid, key);

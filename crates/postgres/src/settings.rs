@@ -17,11 +17,10 @@ const PROVISIONAL_DATABASE: &str = "provisional";
 /// Any other name will do for the first.
 pub const DATABASES: [&str; 2] = ["xorcast", PROVISIONAL_DATABASE];
 /// Each has its value, and then the other spellings of that.
-const FIXED: [(&str, &[&str]); 13] = [
+const FIXED: [(&str, &[&str]); 11] = [
     ("client_encoding", &["UTF8", "utf-8", "unicode"]),
     ("datestyle", &["ISO, MDY", "iso"]),
     ("default_table_access_method", &["heap"]),
-    ("default_transaction_read_only", &["on"]),
     ("integer_datetimes", &["on"]),
     ("intervalstyle", &["postgres"]),
     ("max_identifier_length", &["63"]),
@@ -30,7 +29,6 @@ const FIXED: [(&str, &[&str]); 13] = [
     ("server_version_num", &["160000"]),
     ("standard_conforming_strings", &["on"]),
     ("timezone", &["UTC", "etc/utc", "gmt"]),
-    ("transaction_read_only", &["on"]),
 ];
 const REQUEST_ID_BYTES_MAX: usize = 255;
 /// These are only remembered.
@@ -74,6 +72,8 @@ pub struct Settings {
     search_path: Option<String>,
     database: String,
     pub pid: i32,
+    /// By its token.
+    pub may_write: bool,
     idle: BTreeMap<String, String>,
 }
 
@@ -127,6 +127,10 @@ impl Settings {
         self.transaction.or(self.defaults).is_read_only == Some(true)
     }
 
+    pub fn only_reads_by_default(&self) -> bool {
+        self.defaults.is_read_only == Some(true) || !self.may_write
+    }
+
     /// Those of the search path that have tables.
     pub fn schemas(&self) -> Vec<String> {
         let named = self.search_path.as_deref().unwrap_or(DEFAULT_SCHEMA).split(',');
@@ -149,8 +153,9 @@ impl Settings {
     }
 
     pub fn get(&self, name: &str) -> PgWireResult<String> {
+        let flag = |is_on| if is_on { "on" } else { "off" }.to_owned();
         Ok(match name {
-            "xorcast.provisional" => if self.provisional { "on" } else { "off" }.into(),
+            "xorcast.provisional" => flag(self.provisional),
             "xorcast.from" => self.from.clone().unwrap_or_default(),
             "xorcast.to" => self.to.clone().unwrap_or_default(),
             "xorcast.request_id" => self.request_id.clone().unwrap_or_default(),
@@ -158,22 +163,18 @@ impl Settings {
             "search_path" => self.search_path.as_deref().unwrap_or(DEFAULT_SCHEMA).into(),
             "transaction_isolation" => self.isolation().name().into(),
             "default_transaction_isolation" => self.defaults.isolation.unwrap_or_default().name().into(),
-            "transaction_read_only" if self.transaction.or(self.defaults).is_read_only == Some(false) => "off".into(),
-            "default_transaction_read_only" if self.defaults.is_read_only == Some(false) => "off".into(),
+            "transaction_read_only" => flag(self.is_read_only() || !self.may_write),
+            "default_transaction_read_only" => flag(self.only_reads_by_default()),
             _ if IDLE.contains(&name) => self.idle.get(name).cloned().unwrap_or_default(),
             _ => fixed(name)?[0].into(),
         })
     }
 
     pub fn reset(&mut self, name: &str, at_login: &Self) -> PgWireResult<()> {
-        match name {
-            "default_transaction_read_only" => self.defaults.is_read_only = at_login.defaults.is_read_only,
-            _ if name.starts_with("transaction_") => {
-                return Err(error(code::NOT_SUPPORTED, format!("{name} cannot be reset")));
-            }
-            _ => self.set(name, &at_login.get(name)?)?,
+        if name.starts_with("transaction_") {
+            return Err(error(code::NOT_SUPPORTED, format!("{name} cannot be reset")));
         }
-        Ok(())
+        self.set(name, &at_login.get(name)?)
     }
 
     pub fn set(&mut self, name: &str, value: &str) -> PgWireResult<()> {

@@ -243,6 +243,7 @@ impl Outlook<'_> {
         let id = revisions.map(|it| scheduled_id(name, window, it)).find(|id| !self.state.has_job(id))?;
         let Query { sql, format, tables, lookups, range, results } = query;
         let submission = Submission {
+            bounds: None,
             id,
             sql: sql.to_owned(),
             windows,

@@ -207,3 +207,19 @@ impl Node {
         self.cpu.heavy(count).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_result_with_too_many_keys_is_not_counted() {
+        let (mut counts, coverage) = (Counts::default(), Coverage { key: "k".into(), count: "n".into() });
+        for (revision, keys) in [(1, 2), (2, COUNTS_MAX / 4)] {
+            let text = String::from_iter((0..keys).map(|key| format!("{key},7\n")));
+            counts.counted.insert((Window::UNTIMED, revision));
+            counts.add(&coverage, format!("k,n\n{text}").as_bytes(), &|_| (Window::UNTIMED, revision)).unwrap();
+        }
+        assert_eq!([1, 2].map(|revision| counts.of(b"1", (Window::UNTIMED, revision))), [Some(7), None]);
+    }
+}

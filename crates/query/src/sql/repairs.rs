@@ -20,6 +20,8 @@ use crate::rewrite::{columns, keeping_names, named, project};
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let repaired = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
+        // `grouping` does not find a key that has an alias.
+        let keeps_marks = matches!(&node, LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(is_grouping));
         let repair = |mut expr| {
             if let Expr::WindowFunction(call) = &mut expr {
                 frames::fit_key(&mut call.params, &schema)?;
@@ -43,7 +45,9 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
                 );
             }
             match expr {
-                Expr::ScalarFunction(mut call) if call.name() == NAMED.name => Ok(call.args.swap_remove(0)),
+                Expr::ScalarFunction(mut call) if call.name() == NAMED.name && !keeps_marks => {
+                    Ok(call.args.swap_remove(0))
+                }
                 expr => unify::operands(expr, &schema),
             }
             .map(Transformed::yes)
@@ -63,6 +67,10 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
         }))
     })?;
     Ok(repaired.data)
+}
+
+fn is_grouping(expr: &Expr) -> bool {
+    matches!(expr, Expr::AggregateFunction(call) if call.func.name() == "grouping")
 }
 
 /// Arrow would make the value its list's only item, even if it spells several.

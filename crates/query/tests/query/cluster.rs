@@ -186,7 +186,8 @@ impl Cluster {
                 }
             };
             if let Some(bet) = self.lost_bet(&info) {
-                coordinator = coordinator.losing(bet);
+                // As in a job, only the first stage that is tried gets the loan.
+                (coordinator, lender) = (coordinator.losing(bet), None);
                 continue;
             }
             self.stages.push(info.clone());
