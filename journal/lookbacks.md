@@ -10,6 +10,7 @@ A schedule that reads too little gives a short answer, and one that reads too mu
 | Follow times and edges through the plan, to each comparison | Chosen: `query/src/sql/lookback.rs` |
 
 An edge carries its earliest offset from the window's start, and the grain of which it is a multiple. So rounding a quarter hour down to an hour costs 45 minutes, in any window.
+Only a test that keeps rows out gives a lookback. The first version took any test for one, and an independent tester (a model) showed that a flag beside a plain sum then multiplied that sum.
 Any other comparison that has both a row's time and an edge in it is unclear, and the operator must give `--lookback`. Local midnights are among those.
 
 The lookback is worked out only by `schedule set`. A window that runs again keeps what it had, and is never refused.

@@ -39,6 +39,8 @@ SHORT = 20
 SCHEMA = "CREATE TABLE r (feeder VARCHAR, meter INTEGER, ts TIMESTAMP, kw DECIMAL(9, 3), PRIMARY KEY (meter, ts))"
 SQL = "SELECT feeder, count(*) AS n, sum(kw) AS kw, avg(kw) / 7 AS x, window_end() AS ends FROM r GROUP BY 1"
 KEYS = {"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"}
+# As it was before any test added to it.
+AUDIT: list[str] = []
 Copy = Counter[tuple[int, str, int]]
 
 
@@ -143,6 +145,7 @@ def setUpModule() -> None:
         f"schedule set --name s --sql s.sql --from {window(0)} --key feeder --count n"
     )
     until(truth)
+    AUDIT.append(call("GET", "/v1/audit").text)
 
 
 class Queries(unittest.TestCase):
@@ -150,7 +153,7 @@ class Queries(unittest.TestCase):
         self,
     ) -> None:
         self.assertIn(
-            f'jobs together, from \\"s@{window(0)}', call("GET", "/v1/audit").text
+            f'jobs together, from \\"s@{window(0)}', AUDIT[0]
         )
         for index in [0, SHORT]:
             job = f"s@{window(index)}"
@@ -306,7 +309,12 @@ def start_postgresql(test: unittest.TestCase) -> tuple[Server, str]:
         f"postgresql://me@127.0.0.1:{port}/postgres",
     )
     test.addCleanup(server.kill, 3)
-    until(lambda: psycopg.connect(url).execute("SELECT 1"))
+
+    def answers() -> object:
+        with psycopg.connect(url) as db:
+            return db.execute("SELECT 1").fetchone()
+
+    until(answers)
     return server, url
 
 

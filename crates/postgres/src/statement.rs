@@ -264,6 +264,7 @@ fn setting_value(tokens: &[Spelled]) -> PgWireResult<Option<String>> {
 /// The engine's name for the type that starts `rest`, if it would read PostgreSQL's otherwise, and the words that this replaces.
 fn own_type(rest: &[&str]) -> Option<(&'static str, usize)> {
     match rest {
+        [_, "(", _, ")", "[", ..] | [_, "varying", "(", _, ")", "[", ..] => None,
         ["varchar", "(", ..] => Some((dialect::CUT_TEXT, 1)),
         ["character", "varying", "(", ..] => Some((dialect::CUT_TEXT, 2)),
         [_, "(", ..] | ["numeric" | "decimal", "[", ..] => None,

@@ -142,6 +142,11 @@ impl Translator<'_> {
     fn plain_sql(&self, expr: &Expr) -> Option<String> {
         Some(match expr {
             Expr::Collate { expr, .. } => expr.to_string(),
+            Expr::Cast { data_type: DataType::Custom(name, _), .. }
+                if [ANY_NUMERIC, CUT_TEXT].contains(&&*name.to_string()) =>
+            {
+                return None;
+            }
             Expr::Cast { expr, data_type: data_type @ (DataType::Custom(..) | DataType::Regclass), .. } => {
                 cast(expr, data_type)
             }

@@ -132,7 +132,7 @@ fn name_twins(items: &mut [SelectItem]) {
 fn drop_group_of_constants(select: &mut Select) {
     let is_no_key = |item: &SelectItem| match item {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
-            !has_column(expr) || has_own(expr, is_aggregate)
+            !(has_column(expr) || has_own(expr, super::clauses::is_subquery)) || has_own(expr, is_aggregate)
         }
         _ => false,
     };

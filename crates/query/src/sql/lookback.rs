@@ -33,9 +33,9 @@ pub fn lookback(sql: &str, tables: &[Table], window_s: i64) -> Result<Lookback> 
     let mut walk = Walk { tables, window_us: window_s.saturating_mul(SECOND_US), ..Walk::default() };
     walk.columns(&repairs::apply(plan)?);
     let seconds = walk.from_us.unsigned_abs().div_ceil(SECOND_US as u64).try_into().unwrap_or(u32::MAX);
-    // A job reads as far back in all its tables, and a scan without a test is usually meant to have one window.
-    let widens_another = seconds > 0 && walk.untested != 0;
-    Ok(Lookback { seconds, is_unclear: walk.is_unclear || widens_another || walk.until_us < walk.from_us })
+    // A job reads as far back in all its tables, and a scan without a bound is usually meant to have one window.
+    let widens_another = seconds > 0 && walk.unbounded != 0;
+    Ok(Lookback { seconds, is_unclear: walk.is_unclear || widens_another || walk.compared_us < walk.from_us })
 }
 
 /// A bit for each.
@@ -47,10 +47,28 @@ enum Value {
     /// A row's time, or that rounded down, from any of these scans.
     Time(Scans),
     Edge(Edge),
+    Test(Test),
     Computed {
         from_time: bool,
         from_edge: bool,
     },
+}
+
+/// It is true only for rows of these scans that it has asked for, from this offset on.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Test {
+    scans: Scans,
+    from_us: i64,
+}
+
+impl Test {
+    fn and(self, other: Self) -> Self {
+        Self { scans: self.scans | other.scans, from_us: self.from_us.min(other.from_us) }
+    }
+
+    fn or(self, other: Self) -> Self {
+        Self { scans: self.scans & other.scans, ..self.and(other) }
+    }
 }
 
 /// A time that moves with the window.
@@ -128,22 +146,22 @@ struct Walk<'a> {
     window_us: i64,
     /// The columns that each node around this one reads, innermost last.
     scopes: Vec<HashMap<Column, Value>>,
-    /// The earliest of the times from which rows are wanted, and of those until which they are.
+    /// The earliest edge from which a filter takes rows, and the earliest with which a time is compared at all.
     from_us: i64,
-    until_us: i64,
+    compared_us: i64,
     scans: u32,
-    /// Those whose time has been compared with no edge.
-    untested: Scans,
+    unbounded: Scans,
     is_unclear: bool,
 }
 
 impl Walk<'_> {
     fn columns(&mut self, plan: &LogicalPlan) -> Vec<Value> {
         self.scopes.push(HashMap::new());
-        let mut inputs = Vec::new();
+        let (mut inputs, mut sides) = (Vec::new(), Vec::new());
         // The right side of a lateral join sees the left.
         for input in plan.inputs() {
-            let values = self.columns(input);
+            let (earlier, values) = (self.unbounded, self.columns(input));
+            sides.push(self.unbounded & !earlier);
             let depth = self.scopes.len() - 1;
             self.scopes[depth].extend(input.schema().columns().into_iter().zip(values.iter().copied()));
             inputs.push(values);
@@ -172,7 +190,29 @@ impl Walk<'_> {
             _ => plan.schema().columns().iter().map(|column| self.column(column)).collect(),
         };
         match plan {
-            LogicalPlan::Join(join) => join.on.iter().for_each(|(a, b)| self.test(a, Operator::Eq, b)),
+            LogicalPlan::Filter(filter) => {
+                let test = self.condition(&filter.predicate);
+                self.filter_by(test, Scans::MAX);
+            }
+            LogicalPlan::Join(join) => {
+                let tests = join.on.iter().map(|(a, b)| a.clone().eq(b.clone())).chain(join.filter.clone());
+                let test = tests.map(|it| self.condition(&it)).fold(Test::default(), Test::and);
+                let filtered = match join.join_type {
+                    JoinType::Left | JoinType::LeftAnti => sides[1],
+                    JoinType::Right | JoinType::RightAnti => sides[0],
+                    JoinType::Full => 0,
+                    _ => Scans::MAX,
+                };
+                self.filter_by(test, filtered);
+            }
+            LogicalPlan::Aggregate(aggregate) => {
+                let of_call = |expr: &Expr| match expr.clone().unalias() {
+                    Expr::AggregateFunction(call) if let Some(filter) = &call.params.filter => self.condition(filter),
+                    _ => Test::default(),
+                };
+                let test = aggregate.aggr_expr.iter().map(of_call).reduce(Test::or).unwrap_or_default();
+                self.filter_by(test, Scans::MAX);
+            }
             LogicalPlan::AsOfJoin(_) => {
                 let any = Value::computed(&Vec::from_iter(plan.expressions().iter().map(|expr| self.value(expr))));
                 self.is_unclear |= any.has_time() && any.has_edge();
@@ -191,7 +231,7 @@ impl Walk<'_> {
         };
         let table = self.tables.iter().find(|it| it.name() == name && !it.is_lookup())?;
         let own = Scans::rotate_left(1, self.scans);
-        (self.scans, self.untested) = (self.scans + 1, self.untested | own);
+        (self.scans, self.unbounded) = (self.scans + 1, self.unbounded | own);
         let value = |place| match table.time_column() {
             Some(time) if time == place => Value::Time(own),
             time => {
@@ -214,81 +254,102 @@ impl Walk<'_> {
         self.columns(&query.subquery).into_iter().reduce(Value::or).unwrap_or(Value::UNRELATED)
     }
 
+    fn filter_by(&mut self, test: Test, filtered: Scans) {
+        if test.scans & filtered != 0 {
+            self.unbounded &= !(test.scans & filtered);
+            self.from_us = self.from_us.min(test.from_us);
+        }
+    }
+
+    fn condition(&mut self, expr: &Expr) -> Test {
+        let value = self.value(expr);
+        self.is_unclear |= value.has_time() && value.has_edge();
+        if let Value::Test(test) = value { test } else { Test::default() }
+    }
+
     fn value(&mut self, expr: &Expr) -> Value {
-        use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
-        match expr {
+        use Operator::{And, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq, Or};
+        let (test, is_negated) = match expr {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => return self.column(column),
             Expr::Literal(ScalarValue::TimestampMicrosecond(Some(offset_us), None), _) => {
                 return Value::Edge(Edge { earliest_us: *offset_us, grain_us: self.window_us });
             }
             Expr::ScalarSubquery(query) => return self.subquery(query),
+            Expr::BinaryExpr(BinaryExpr { left, op: And, right }) => {
+                (self.condition(left).and(self.condition(right)), false)
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op: Or, right }) => {
+                (self.condition(left).or(self.condition(right)), false)
+            }
             Expr::BinaryExpr(BinaryExpr {
                 left,
                 op: op @ (Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom),
                 right,
-            }) => self.test(left, *op, right),
+            }) => {
+                let (left, right) = (self.value(left), self.value(right));
+                (self.compare(left, *op, right), false)
+            }
             Expr::Between(it) => {
                 let [value, low, high] = [&it.expr, &it.low, &it.high].map(|expr| self.value(expr));
-                self.compare(value, GtEq, low);
-                self.compare(value, LtEq, high);
+                (self.compare(value, GtEq, low).and(self.compare(value, LtEq, high)), it.negated)
             }
             Expr::InList(it) => {
-                let value = self.value(&it.expr);
-                for item in &it.list {
-                    let item = self.value(item);
-                    self.compare(value, Eq, item);
-                }
+                let (value, items) = (self.value(&it.expr), Vec::from_iter(it.list.iter().map(|it| self.value(it))));
+                (
+                    items.into_iter().map(|item| self.compare(value, Eq, item)).reduce(Test::or).unwrap_or_default(),
+                    it.negated,
+                )
             }
             Expr::InSubquery(it) => {
                 let (value, items) = (self.value(&it.expr), self.subquery(&it.subquery));
-                self.compare(value, Eq, items);
+                (self.compare(value, Eq, items), it.negated)
             }
             Expr::SetComparison(it) => {
                 let (value, items) = (self.value(&it.expr), self.subquery(&it.subquery));
-                self.compare(value, it.op, items);
+                (self.compare(value, it.op, items), false)
             }
-            Expr::Exists(it) => _ = self.subquery(&it.subquery),
+            Expr::Exists(it) => {
+                self.subquery(&it.subquery);
+                return Value::UNRELATED;
+            }
             _ => {
                 let mut parts = Vec::new();
                 _ = expr.apply_children(|part| {
                     parts.push(self.value(part));
                     Ok(TreeNodeRecursion::Continue)
                 });
-                if let Expr::Case(case) = expr
-                    && case.expr.is_some()
-                {
-                    let whens = parts[1..].iter().step_by(2).take(case.when_then_expr.len());
-                    whens.for_each(|&when| self.compare(parts[0], Eq, when));
+                if let Expr::Case(case) = expr {
+                    let (base, branches) = parts.split_at(case.expr.iter().len());
+                    for &when in branches.iter().step_by(2).take(case.when_then_expr.len()) {
+                        self.compare(base.first().copied().unwrap_or(Value::UNRELATED), Eq, when);
+                    }
                 }
                 return understood(expr, &parts).unwrap_or(Value::computed(&parts));
             }
-        }
-        Value::UNRELATED
+        };
+        if is_negated { Value::UNRELATED } else { Value::Test(test) }
     }
 
-    fn test(&mut self, left: &Expr, op: Operator, right: &Expr) {
-        let (left, right) = (self.value(left), self.value(right));
-        self.compare(left, op, right);
-    }
-
-    fn compare(&mut self, left: Value, op: Operator, right: Value) {
-        use Operator::{Eq, Gt, GtEq, IsNotDistinctFrom};
-        match (left, op, right) {
-            (Value::Edge(_), _, Value::Time(_)) => self.compare(right, op.swap().unwrap_or(op), left),
-            (Value::Time(scans), _, Value::Edge(Edge { earliest_us, .. })) => {
-                self.untested &= !scans;
+    fn compare(&mut self, left: Value, op: Operator, right: Value) -> Test {
+        use Operator::{Eq, Gt, GtEq, IsNotDistinctFrom, Lt, LtEq};
+        match (left, right) {
+            (Value::Edge(_), Value::Time(_)) => self.compare(right, op.swap().unwrap_or(op), left),
+            (Value::Time(scans), Value::Edge(Edge { earliest_us, .. })) => {
+                let is_start = matches!(op, Eq | IsNotDistinctFrom | Gt | GtEq);
+                self.compared_us = self.compared_us.min(earliest_us);
                 // No job reads beyond its window's end.
-                if matches!(op, Eq | IsNotDistinctFrom | Gt | GtEq) {
-                    self.from_us = self.from_us.min(earliest_us);
-                    self.is_unclear |= earliest_us >= self.window_us;
-                } else {
-                    self.until_us = self.until_us.min(earliest_us);
-                    self.is_unclear |= earliest_us > self.window_us;
+                self.is_unclear |= earliest_us > self.window_us - i64::from(is_start);
+                match op {
+                    _ if is_start => Test { scans, from_us: earliest_us },
+                    // It asks for whatever a lookback adds.
+                    Lt | LtEq if earliest_us <= 0 => Test { scans, from_us: 0 },
+                    _ => Test::default(),
                 }
             }
             _ => {
                 let both = Value::computed(&[left, right]);
                 self.is_unclear |= both.has_time() && both.has_edge();
+                Test::default()
             }
         }
     }
@@ -300,6 +361,8 @@ fn understood(expr: &Expr, parts: &[Value]) -> Option<Value> {
         Value::Edge(edge) => Value::Edge(Edge::rounded_down(edge, step)),
         other => other,
     };
+    // A test of another row's time keeps no row out.
+    let picked = |value| if let Value::Time(_) | Value::Test(_) = value { Value::Time(0) } else { value };
     Some(match (expr, parts) {
         _ if parts.iter().all(|it| matches!(it, Value::Computed { .. })) => return None,
         (Expr::Alias(_), &[value]) => value,
@@ -329,8 +392,8 @@ fn understood(expr: &Expr, parts: &[Value]) -> Option<Value> {
             }
             _ => return None,
         },
-        (Expr::AggregateFunction(call), &[value, ..]) if PICK_A_ROW.contains(&call.func.name()) => value,
-        (Expr::WindowFunction(call), &[value, ..]) if PICK_A_ROW.contains(&call.fun.name()) => value,
+        (Expr::AggregateFunction(call), &[value, ..]) if PICK_A_ROW.contains(&call.func.name()) => picked(value),
+        (Expr::WindowFunction(call), &[value, ..]) if PICK_A_ROW.contains(&call.fun.name()) => picked(value),
         _ => return None,
     })
 }
@@ -400,16 +463,14 @@ mod tests {
     }
 
     #[test]
-    fn a_test_counts_wherever_it_stands_and_a_label_does_not() {
+    fn a_filter_counts_wherever_it_stands_and_a_label_does_not() {
         for (sql, expected) in [
             ("SELECT sum(kw) FILTER (WHERE ts >= $S - INTERVAL '1 hour') FROM r", 3600),
-            ("SELECT sum(CASE WHEN ts >= $S - INTERVAL '1 hour' THEN kw END) FROM r", 3600),
             (
                 "SELECT * FROM (SELECT ts AS t, lag(kw) OVER (ORDER BY ts) FROM r) WHERE t >= $S - INTERVAL '1 hour'",
                 3600,
             ),
             ("WITH w AS (SELECT $S AS s) SELECT sum(kw) FROM r, w WHERE ts >= s - INTERVAL '1 hour'", 3600),
-            ("SELECT m FROM r GROUP BY 1 HAVING max(ts) >= $S - INTERVAL '1 hour'", 3600),
             (
                 "SELECT t, sum(kw) FROM range($S - INTERVAL '1 hour', $E, INTERVAL '1 minute') AS g (t)
                  LEFT JOIN r ON date_trunc('minute', ts) = t GROUP BY 1",
@@ -419,6 +480,21 @@ mod tests {
             ("SELECT m FROM r GROUP BY 1 HAVING max(ts) < $E - INTERVAL '5 minutes'", 0),
         ] {
             assert_eq!(seconds(sql), Some(expected), "{sql}");
+        }
+    }
+
+    #[test]
+    fn a_test_that_would_leave_a_plain_sum_more_rows_is_unclear() {
+        for sql in [
+            "SELECT sum(kw), count(*) FILTER (WHERE ts >= $S - INTERVAL '1 hour') FROM r",
+            "SELECT sum(kw) FROM r GROUP BY m HAVING max(ts) >= $S - INTERVAL '1 hour'",
+            "SELECT sum(kw) FROM r WHERE ts >= $S - INTERVAL '1 hour' OR m = 1",
+            "SELECT sum(kw) FROM r WHERE ts NOT BETWEEN $S - INTERVAL '1 hour' AND $E",
+            "SELECT sum(kw) FROM r WHERE list_contains([$S - INTERVAL '1 hour'], ts)",
+            "SELECT sum(kw) FROM r LEFT JOIN l ON r.m = l.m AND ts >= $S - INTERVAL '1 hour'",
+            "SELECT sum(kw), (SELECT avg(kw) FROM r WHERE ts >= $S - INTERVAL '1 hour') FROM r WHERE ts < $E",
+        ] {
+            assert_eq!(seconds(sql), None, "{sql}");
         }
     }
 }

@@ -12,8 +12,10 @@ use super::planner::quoted;
 use super::spellings::call_of;
 
 pub const NUMERIC: Kernel = Kernel { name: "#numeric", ..IDENTITY };
-/// PostgreSQL keeps 15 of a float's digits.
-const UNKNOWN_PLACES: usize = 15;
+/// A product of three such values still has 11 digits before its point.
+const UNKNOWN_PLACES: usize = 9;
+/// A percentile has only the places of its values.
+const PLACES_MIN: i8 = 3;
 
 pub fn respell_cast(expr: &mut ast::Expr) {
     let ast::Expr::Cast { expr: value, data_type: ast::DataType::Custom(name, modifiers), .. } = expr else { return };
@@ -27,9 +29,16 @@ pub fn respell_cast(expr: &mut ast::Expr) {
     };
 }
 
+pub fn as_written(sql: String) -> String {
+    sql.replace(ANY_NUMERIC, "NUMERIC").replace(CUT_TEXT, "VARCHAR")
+}
+
 pub fn as_numeric(value: Expr, schema: &DFSchema) -> Expr {
     let widest = |places: usize| {
-        DataType::Decimal128(DECIMAL128_MAX_PRECISION, places.min(DECIMAL128_MAX_PRECISION.into()) as i8)
+        DataType::Decimal128(
+            DECIMAL128_MAX_PRECISION,
+            places.clamp(PLACES_MIN as usize, DECIMAL128_MAX_PRECISION.into()) as i8,
+        )
     };
     let written = quoted(
         if let Expr::Cast(it) = &value
@@ -42,8 +51,9 @@ pub fn as_numeric(value: Expr, schema: &DFSchema) -> Expr {
     );
     let places = written.and_then(places_of).unwrap_or(UNKNOWN_PLACES);
     match value.get_type(schema).unwrap_or(DataType::Null) {
+        DataType::Decimal128(_, ..PLACES_MIN) => cast(value, widest(0)),
         exact if exact.is_decimal() => value,
-        whole if whole.is_integer() => cast(value, DataType::Decimal128(20, 0)),
+        whole if whole.is_integer() => cast(value, widest(0)),
         float if float.is_floating() => cast(cast(value, DataType::Utf8), widest(places)),
         DataType::Null => cast(value, DataType::Decimal128(18, 3)),
         _ => cast(value, widest(places)),

@@ -85,7 +85,10 @@ impl Spellings {
                     };
                     let name = name.map(|name| name.value.to_lowercase());
                     if name.clone().is_none_or(|name| !taken.insert(name)) {
-                        let index = self.make_up(name.unwrap_or_else(|| default_name(expr)), &mut given);
+                        let index = self.make_up(
+                            name.unwrap_or_else(|| super::postgres::as_written(default_name(expr))),
+                            &mut given,
+                        );
                         let alias = Ident::with_quote('"', format!("{MADE_UP}{index}"));
                         *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
                     }

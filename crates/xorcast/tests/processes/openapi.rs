@@ -66,8 +66,11 @@ async fn the_description_matches_the_router_and_its_answers() {
 
     let sql = site.read("sum.sql");
     let live = site.ok("schedule live --cluster c --name s --output live.csv --wait 60");
+    let result: Value =
+        serde_json::from_str(&call(&site, "read", "get", "/v1/result?schedule=s", &Value::Null).await.1).unwrap();
     let example = |path: &str, name: &str| match name {
         "id" if path == "/v1/live/input" => json!(live.split(' ').next()),
+        "id" if path == "/v1/result/rows" => result["job_id"].clone(),
         "id" | "job_id" => json!("j"),
         "table" => json!("t"),
         "schedule" => json!("s"),
