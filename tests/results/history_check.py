@@ -152,9 +152,7 @@ class Queries(unittest.TestCase):
     def test_a_backlog_runs_together_and_each_window_has_its_own_jobs_bytes(
         self,
     ) -> None:
-        self.assertIn(
-            f'jobs together, from \\"s@{window(0)}', AUDIT[0]
-        )
+        self.assertIn(f'jobs together, from \\"s@{window(0)}', AUDIT[0])
         for index in [0, SHORT]:
             job = f"s@{window(index)}"
             xorcast(
@@ -544,6 +542,22 @@ class Ranges(OwnSchedule):
         self.load("a.csv", 7, WINDOWS + 9)
         sql = f"SELECT count(*), (SELECT sum(kw) FROM {self.name} WHERE ts >= '{window(WINDOWS)}') FROM r WHERE ts = '{window(0)}'"
         self.assertIn("\n20,7\n", call("POST", "/v1/sql", json={"sql": sql}).text)
+
+    def test_no_added_column_changes_a_schedules_join(self) -> None:
+        schema = "CREATE TABLE keyed (ts TIMESTAMP, PRIMARY KEY (ts))"
+        call("POST", "/v1/tables", json={"statement": schema})
+        sql = "SELECT count(*) FROM keyed NATURAL JOIN r WHERE kw > 0"
+        self.schedule("", sql=sql)
+        self.addCleanup(xorcast, f"schedule remove --name {self.name}")
+        words = [
+            *command("table alter"),
+            "--sql",
+            "ALTER TABLE keyed ADD COLUMN other INT",
+        ]
+        subprocess.check_output(words, cwd=ROOT)
+        words[-1] = "ALTER TABLE keyed ADD COLUMN kw DECIMAL(9, 3)"
+        refused = subprocess.run(words, cwd=ROOT, capture_output=True, check=False)
+        self.assertIn(b"would give other results", refused.stderr)
 
     def test_the_latest_result_does_not_stand_in_for_a_named_window(self) -> None:
         with self.assertRaisesRegex(AssertionError, "does not ask for"):

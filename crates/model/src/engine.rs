@@ -575,6 +575,11 @@ pub trait Plan: Send + Sync {
     /// `None` if the stage's result depends on more than its input, as on the job's time.
     fn reuse(&self, info: &StageInfo) -> Option<Reuse>;
 
+    /// Equal for the plans of one SQL before and after a change of its tables, unless a name now means another column.
+    fn meaning(&self) -> String {
+        self.explain()
+    }
+
     /// Whether it gives the answer of this query too, whose window or time may be another.
     fn also_answers(&self, _query: &Query) -> bool {
         false

@@ -68,7 +68,7 @@ impl Node {
         for scheduled in self.catalog.scheduled_queries(table.to_owned(), self.deadline()).await? {
             let (name, mut query) = (scheduled.schedule, self.query(&scheduled.sql, scheduled.format).await?);
             self.add_result_tables(&mut query).await?;
-            let shape = async |query: Query| self.plan(query).await.map(|plan| (plan.result_columns(), plan.explain()));
+            let shape = async |query: Query| self.plan(query).await.map(|plan| (plan.result_columns(), plan.meaning()));
             let before = match shape(query.clone()).await {
                 Err(error) if error.kind == ErrorKind::Invalid && scheduled.kept_from.is_some() => continue,
                 before => before?,

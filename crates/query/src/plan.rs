@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use xorcast_model::engine::{
@@ -140,6 +141,19 @@ impl Plan for SqlPlan {
 
     fn reuse(&self, info: &StageInfo) -> Option<Reuse> {
         Some(reuse::of_stage(self.fingerprint?, &self.spec(info).ok()?))
+    }
+
+    fn meaning(&self) -> String {
+        let mut steps = vec![self.query.order.iter().join(", ")];
+        _ = self.query.plan.apply_with_subqueries(|node| {
+            // The step that keeps one row of each key reads every column.
+            if sql::with_copies(node).is_some() {
+                return Ok(TreeNodeRecursion::Jump);
+            }
+            steps.push(node.display().to_string());
+            Ok(TreeNodeRecursion::Continue)
+        });
+        steps.join("\n")
     }
 
     fn also_answers(&self, query: &Query) -> bool {

@@ -275,3 +275,13 @@ fn a_reading_whose_correction_changes_its_feeder_counts_once() {
     let rows = ["10:15:00,M1,F1,0,5,,", "10:15:00,M1,F2,1,6,,"];
     assert_eq!(on_readings(example!("recipes/deduplicate"), &rows)[1..], ["F2,M1,10:15:00Z,6.000,,"]);
 }
+
+#[test]
+fn the_scheduled_load_is_the_main_job_but_counts_no_empty_reading() {
+    let mut rows = vec!["10:15:00,M1,F1,0,5,1,240", "10:15:00,M1,F1,1,6,1,240", "10:15:01,M2,F1,0,2,,"];
+    let load = |rows: &[&str]| on_readings(example!("recipes/measured_load"), rows);
+    assert_eq!(load(&rows), on_readings(example!("feeder_load"), &rows));
+    let before = load(&rows);
+    rows.push("10:15:02,M2,F1,0,,,");
+    assert_eq!(load(&rows), before);
+}

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use itertools::Itertools;
 use sqlparser::ast::*;
 use sqlparser::parser::{Parser, ParserError};
+use xorcast_model::postgres::{ANY_NUMERIC, CUT_TEXT};
 
 use super::{DEFAULT_SCHEMA, Table, empty, quotes, relations};
 use crate::parameters::quoted;

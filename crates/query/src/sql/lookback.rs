@@ -6,7 +6,7 @@ use std::collections::HashMap;
 
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, JoinType, Result, ScalarValue};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{BinaryExpr, Cast, Distinct, Expr, LogicalPlan, Operator, Subquery, TryCast};
@@ -206,7 +206,7 @@ impl Walk<'_> {
                 self.filter_by(test, filtered);
             }
             LogicalPlan::Aggregate(aggregate) => {
-                let of_call = |expr: &Expr| match expr.clone().unalias() {
+                let of_call = |expr: &Expr| match &expr.clone().unalias() {
                     Expr::AggregateFunction(call) if let Some(filter) = &call.params.filter => self.condition(filter),
                     _ => Test::default(),
                 };

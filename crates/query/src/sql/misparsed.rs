@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Word};
 use super::text::is;
 
 pub fn before_parsing(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    let mut mended: Vec<TokenWithSpan> = Vec::new();
+    let (mut mended, mut ends_of_items) = (Vec::<TokenWithSpan>::new(), Vec::new());
     for (place, TokenWithSpan { token, span }) in tokens.iter().cloned().enumerate() {
         let is_name = mended.last().is_some_and(|last| last.token == Token::Period || is(last, Keyword::AS));
         let words = |words: &str| words.split(' ').map(Token::make_keyword).collect();
@@ -30,11 +30,33 @@ pub fn before_parsing(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             Token::Word(ref word) if is_word("position") && is_plain_call(&tokens[place + 1..]) => {
                 vec![Token::Word(Word { keyword: Keyword::NoKeyword, ..word.clone() })]
             }
+            // The parser would take the list for that subquery.
+            Token::LParen
+                if let [.., word, bracket] = &tokens[..place]
+                    && is(word, Keyword::IN)
+                    && bracket.token == Token::LParen
+                    && let Some(end) = end_of_first_item(&tokens[place..]) =>
+            {
+                ends_of_items.push(place + end);
+                vec![Token::make_word("coalesce", None), Token::LParen, token]
+            }
+            Token::RParen if ends_of_items.contains(&place) => vec![token; 2],
             _ => vec![token],
         };
         mended.extend(new.into_iter().map(|token| TokenWithSpan { token, span }));
     }
     mended
+}
+
+/// The place of the closing bracket, if they begin with a subquery and a comma.
+fn end_of_first_item(tokens: &[TokenWithSpan]) -> Option<usize> {
+    tokens.get(1).filter(|it| is(it, Keyword::SELECT) || is(it, Keyword::WITH))?;
+    let mut depth = 0;
+    let end = tokens.iter().position(|token| {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        depth == 0
+    })?;
+    (tokens.get(end + 1)?.token == Token::Comma).then_some(end)
 }
 
 /// Whether they begin with brackets that have no IN of their own.

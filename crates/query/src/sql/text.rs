@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::SetQuantifier::{AllByName, ByName, DistinctByName};
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, ObjectName, Query, SelectItem, SetExpr, Statement, Visit, VisitMut, VisitorMut,
+    Expr, Ident, ObjectName, OrderBy, OrderByKind, Query, SelectItem, SetExpr, Statement, Visit, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::{self, GenericDialect};
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -63,18 +63,21 @@ impl Spellings {
         index
     }
 
-    /// Names each column that has no name, or the same name as one before it.
-    fn name_columns(&mut self, body: &mut SetExpr) {
+    /// Names each column that has no name, or the same name as one before it. To `order`, that name means its last alias.
+    fn name_columns(&mut self, body: &mut SetExpr, order: &mut Option<OrderBy>) {
         match body {
-            SetExpr::Query(query) => self.name_columns(&mut query.body),
+            SetExpr::Query(query) if query.order_by.is_some() => {
+                self.name_columns(&mut query.body, &mut query.order_by)
+            }
+            SetExpr::Query(query) => self.name_columns(&mut query.body, order),
             SetExpr::SetOperation { left, right, set_quantifier, .. } => {
-                self.name_columns(left);
+                self.name_columns(left, order);
                 if matches!(set_quantifier, ByName | AllByName | DistinctByName) {
-                    self.name_columns(right);
+                    self.name_columns(right, &mut None);
                 }
             }
             SetExpr::Select(select) => {
-                let (mut taken, mut given) = (BTreeSet::new(), BTreeSet::new());
+                let (mut taken, mut given, mut renamed) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
                 for item in &mut select.projection {
                     let (expr, name) = match &*item {
                         SelectItem::ExprWithAlias { expr, alias } => (expr, Some(alias)),
@@ -86,11 +89,21 @@ impl Spellings {
                     let name = name.map(|name| name.value.to_lowercase());
                     if name.clone().is_none_or(|name| !taken.insert(name)) {
                         let index = self.make_up(
-                            name.unwrap_or_else(|| super::postgres::as_written(default_name(expr))),
+                            name.clone().unwrap_or_else(|| super::postgres::as_written(default_name(expr))),
                             &mut given,
                         );
                         let alias = Ident::with_quote('"', format!("{MADE_UP}{index}"));
+                        let own = name.filter(|_| matches!(item, SelectItem::ExprWithAlias { .. }));
+                        renamed.extend(own.map(|own| (own, alias.clone())));
                         *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+                    }
+                }
+                let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order else { return };
+                for key in keys {
+                    if let Expr::Identifier(name) = &mut key.expr
+                        && let Some(alias) = renamed.get(&name.value.to_lowercase())
+                    {
+                        *name = alias.clone();
                     }
                 }
             }
@@ -183,7 +196,7 @@ pub fn parse(sql: &str, mut names: Names) -> Result<Parsed> {
         return plan_err!("a job is one SELECT statement; `xorcast explain` and `xorcast table` take others");
     };
     misparsed::after_parsing(&mut query);
-    spellings.name_columns(&mut query.body);
+    spellings.name_columns(&mut query.body, &mut query.order_by);
     _ = VisitMut::visit(&mut query, &mut super::schemas::Schemas::default());
     let mut respell = || {
         Visit::visit(&query, &mut Clauses::default())?;

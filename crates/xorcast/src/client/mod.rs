@@ -96,7 +96,7 @@ impl Client {
                 let request = self.request(node, Method::GET, path).query(query).timeout(DOWNLOAD_WAIT_MAX / 4);
                 Ok::<_, Miss>(send(request).await?.bytes().await?)
             };
-            match ask.await.map_err(|miss| miss.into_error(node)) {
+            match self.unless_silent(node, ask).await {
                 Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < give_up => {
                     sleep_until(Instant::now() + HEDGE_DELAY).await
                 }

@@ -52,6 +52,17 @@ impl Client {
         self.in_turn(build, async |response: Response| Ok(response.json().await?)).await
     }
 
+    pub(super) async fn unless_silent<T>(
+        &self,
+        node: &NodeState,
+        ask: impl Future<Output = Result<T, Miss>>,
+    ) -> Result<T, Error> {
+        tokio::select! {
+            answer = ask => answer.map_err(|miss| miss.into_error(node)),
+            error = self.silence_of(node) => Err(error),
+        }
+    }
+
     /// It stays with a box for as long as that answers.
     async fn in_turn<T>(
         &self,
@@ -65,7 +76,7 @@ impl Client {
                 send(self.request(&node, Method::GET, "/ready").timeout(ONE_BOX_WAIT_MAX)).await?;
                 read(send(build(&node)).await?).await
             };
-            match ask.await.map_err(|miss| miss.into_error(&node)) {
+            match self.unless_silent(&node, ask).await {
                 Err(error)
                     if error.kind == ErrorKind::Unavailable
                         && Instant::now() < *give_up.get_or_insert(Instant::now() + PATIENCE) =>
