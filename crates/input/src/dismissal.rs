@@ -81,11 +81,13 @@ impl Files<'_> {
                     own.iter().all(|it| matches!(it.1.cause, Cause::EqualTo(_) | Cause::CopiedBy(_))),
                 );
             }
-            if has(|it| matches!(it, Note::Refused { .. })) {
+            let voucher = data.voucher(&file.source, window);
+            if has(|it| matches!(it, Note::Refused { is_awaited: true, .. }))
+                || (voucher.is_none() && has(|it| matches!(it, Note::Refused { .. })))
+            {
                 add(Hindrance::Refused, false);
             }
-            let has_receipt = data.voucher(&file.source, window) == Some(Voucher::Receipt);
-            if choice.keep_rows && has_receipt && has(|it| *it == Note::Unnamed) {
+            if choice.keep_rows && voucher == Some(Voucher::Receipt) && has(|it| *it == Note::Unnamed) {
                 // One that no receipt has ever named may be half written.
                 match file.named_through.is_some() || choice.file.is_some() {
                     true => add(Hindrance::Unnamed, false),

@@ -58,7 +58,9 @@ impl Input {
             Command::SetRetention { table, retention_s, .. } => {
                 changed(std::mem::replace(&mut self.data_mut(&table)?.table.retention_s, retention_s) != retention_s)
             }
-            Command::LoadLookup { table, files, seen, by } => self.data_mut(&table)?.load_lookup(files, seen, by, now),
+            Command::LoadLookup { table, files, seen, by } => {
+                self.data_mut(&table)?.load_lookup(files, seen, by, rules, now)
+            }
             Command::RestoreLookup { table, version, files } => self.data_mut(&table)?.restore_lookup(version, files),
             Command::NoteSpills { table, window, spills } => {
                 let known = self.windowed_mut(&table)?.spills.entry(window).or_default();

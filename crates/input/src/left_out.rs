@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use minicbor::{Decode, Encode};
 use xorcast_model::{Digest, NodeId, Object, SegmentId, Window};
 
+use crate::file::FileFacts;
 use crate::listing::{Head, Part};
 use crate::table::TableData;
 use crate::window::Removal;
@@ -63,6 +64,21 @@ impl<'a> LeftOut<'a> {
 
     pub fn has(self, file: &ListedFile) -> bool {
         self.segments.contains(&file.segment) || self.files.is_some_and(|files| files.contains(file))
+    }
+
+    /// The single files among a file's parts. One that is stored again may take other bytes.
+    pub(crate) fn parts_of(self, file: &FileFacts) -> Vec<Part<'_>> {
+        let Some(files) = self.files else { return Vec::new() };
+        let without_bytes = |mut it: ListedFile| {
+            it.content.totals.bytes = 0;
+            it
+        };
+        let is_meant = |part: &Part| {
+            let own = without_bytes(ListedFile::of(part, file.blake3));
+            let alike = files.range(&own..).take_while(|it| (it.window, it.added_at) == (own.window, own.added_at));
+            alike.cloned().map(without_bytes).any(|it| it == own)
+        };
+        file.parts().filter(is_meant).collect()
     }
 
     pub(crate) fn has_removed(self, window: Window, removal: &Removal) -> bool {

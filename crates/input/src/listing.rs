@@ -110,6 +110,13 @@ impl Part<'_> {
         join(&[*self], blake3)
     }
 
+    /// Whether `other` is this part, or took its place when the same rows were stored through another box.
+    pub fn lives_on_as(&self, other: &Part) -> bool {
+        (self.window, self.rows, &self.head.name, self.head.reading)
+            == (other.window, other.rows, &other.head.name, other.head.reading)
+            && [Some(self.head.added_at), self.head.ended_at].contains(&Some(other.head.added_at))
+    }
+
     /// Whether `next` has the following chunks of the same object.
     pub fn leads_to(&self, next: &Self) -> bool {
         let ([own], [other]) = (self.slices, next.slices) else { return false };

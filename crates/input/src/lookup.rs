@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::recovery::check_seen;
 use crate::table::TableData;
-use crate::{File, Input, Position, Refusal, Stamp, Verdict, changed};
+use crate::{File, Input, Position, Refusal, Rules, Stamp, Verdict, changed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct LookupVersion {
@@ -37,15 +37,24 @@ impl Input {
 }
 
 impl TableData {
-    pub fn load_lookup(&mut self, files: Vec<File>, seen: Position, loaded: Stamp, now: Position) -> Verdict {
+    pub fn load_lookup(
+        &mut self,
+        files: Vec<File>,
+        seen: Position,
+        loaded: Stamp,
+        rules: Rules,
+        now: Position,
+    ) -> Verdict {
         check_seen(seen, self.defined_at(), now)?;
         if !self.table.is_lookup {
             return Err(Refusal::NotLookup(self.table.name.clone()));
         }
         let stored = |files: &[File]| Vec::from_iter(files.iter().flat_map(|it| &it.objects).map(|it| it.digest));
         let is_current = self.versions.get_max().is_some_and(|(version, current)| {
-            // The same files may have a column that the table has gained since.
-            let has_more = *version < self.defined_at() && stored(&current.loaded.files) != stored(&files);
+            // The same files may have a column that the table has gained since, or other values in their folders' names.
+            let is_moved = rules.has_v2() && current.loaded.files.iter().map(folders).ne(files.iter().map(folders));
+            let has_more =
+                (*version < self.defined_at() || is_moved) && stored(&current.loaded.files) != stored(&files);
             current.loaded.has_contents_of(&files) && !has_more
         });
         if !is_current {
@@ -59,4 +68,8 @@ impl TableData {
         lost.ok_or(Refusal::ObjectMoved)?.loaded.files = files;
         changed(true)
     }
+}
+
+fn folders(file: &File) -> Option<&str> {
+    file.name.rsplit_once('/').map(|(folders, _)| folders)
 }

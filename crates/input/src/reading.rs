@@ -243,8 +243,8 @@ impl Files<'_> {
         let (mut files, mut content) = (Vec::new(), Content::default());
         for id in data.blocks_outside(windows, left_out.segments) {
             for file in data.shelf.files(id).iter() {
-                let is_read =
-                    |part: &Part| left_out.files.is_none() || !left_out.has(&ListedFile::of(part, file.blake3));
+                let unread = left_out.parts_of(file);
+                let is_read = |part: &Part| !unread.iter().any(|it| it.lives_on_as(part));
                 let parts = Vec::from_iter(file.parts().filter(counted).filter(is_read));
                 content += parts.iter().map(|part| part.content(file.blake3)).sum();
                 files.extend(parts.chunk_by(Part::leads_to).map(|run| (run[0].window, join(run, file.blake3))));

@@ -317,7 +317,7 @@ impl Node {
         let Some((version, loaded)) = current.filter(|(_, loaded)| loaded.has_contents_of(files)) else {
             return Ok(());
         };
-        let old: Vec<_> = loaded.files.into_iter().flat_map(|file| file.objects).collect();
+        let old: Vec<_> = loaded.files.iter().flat_map(|file| file.objects.clone()).collect();
         if self.vault.is_confirmed(&old, Protection::Shards).await {
             return Ok(());
         }
@@ -327,7 +327,8 @@ impl Node {
         } else if self.catalog.rules().has_v2() {
             let definition = self.catalog.definition_at(table.name.clone(), version, self.deadline()).await?;
             let then = TableInfo { definition: definition.ok_or_else(table_has_changed)?, ..table.clone() };
-            for delivery in sent {
+            for (delivery, File { name, .. }) in sent.into_iter().zip(loaded.files) {
+                let delivery = Delivery { name, ..delivery };
                 reread.push(self.ingester().store(&then, LOOKUP_WINDOW, delivery).await?.0);
             }
             &mut reread

@@ -80,3 +80,33 @@ fn a_push_of_a_file_that_goes_by_time_is_not_taken_for_one_window() {
     let now = state.advance();
     assert!(matches!(state.input.apply(push(NEXT, file(0, 1)), now), Err(Refusal::NeedsSplit { .. })));
 }
+
+#[test]
+fn a_file_that_a_job_leaves_out_stays_out_when_it_is_stored_again() {
+    for (via, is_pinned_first) in [(0, true), (1, false)] {
+        let (mut state, windows) = (after([deliver(from(0))]), [WINDOW].into());
+        let files = state.unsealed().unwrap().listed_files(TABLE, WINDOW).into_iter().map(|it| it.0).collect();
+        let left_out = LeftOut { segments: &[].into(), files: Some(&files) };
+        let mut again = Delivery { replaces: [ObjectId(1)].into(), ..from(via) };
+        again.parts[0].1.objects = vec![Object { bytes: 104, ..object(2) }];
+        let read = |state: &mut State| {
+            let now = state.advance();
+            state.read(TABLE, &windows, left_out, now).unwrap()
+        };
+        let first = is_pinned_first.then(|| read(&mut state));
+        apply(&mut state, [deliver(again)]);
+        let reading = first.unwrap_or_else(|| read(&mut state));
+        assert_eq!(state.unsealed().unwrap().files_read(TABLE, &reading, &windows, left_out), Some(Vec::new()));
+    }
+}
+
+#[test]
+fn the_same_bytes_under_a_folder_with_another_value_are_a_new_lookup_version() {
+    let load = |name: &str, id| {
+        let files = vec![File { name: name.into(), objects: vec![object(id)], ..file(0, 1) }];
+        Command::LoadLookup { table: "meters".into(), files, seen: Position::MAX, by: Stamp::default() }
+    };
+    let mut state = after([create("meters", true), load("feeder=a/1.csv", 1)]);
+    assert_eq!(state.apply(load("feeder=a/1.csv", 2)), Ok(Applied::Unchanged));
+    assert_eq!(state.apply(load("feeder=b/1.csv", 3)), Ok(Applied::Changed));
+}

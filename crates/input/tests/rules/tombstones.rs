@@ -61,3 +61,14 @@ fn a_push_that_would_undo_the_withdrawal_of_a_named_source_must_name_it() {
     apply(&mut state, [deliver(spooled("@x", 1, &[WINDOW, NEXT])), receipt_via(BOX, "@x", WINDOW, &[1]), keep()]);
     assert_eq!((rows(&state), lacks(&state)), (vec![5, 5], String::new()));
 }
+
+#[test]
+fn a_dismissal_leaves_alone_a_refused_file_that_holds_nothing_back() {
+    let reject = |via| {
+        let rejection = Rejection { name: "1.csv".into(), reason: "no".into(), windows: [WINDOW].into() };
+        intake(Intake::Reject { source: Source::new(via, "."), via, sha256: sha256(1), rejection })
+    };
+    let state = after([reject(BOX), reject(OTHER), receipt(WINDOW, &[1]), receipt_via(OTHER, ".", WINDOW, &[])]);
+    let files = state.unsealed().unwrap().dismissal(TABLE, WINDOW, &Choice::default()).unwrap();
+    assert_eq!(Vec::from_iter(files.iter().map(|it| it.0.source.node)), [Some(BOX)]);
+}

@@ -1,5 +1,8 @@
 //! A file that comes again keeps its rows, whatever its route and the table's options are by then.
 
+use reqwest::Method;
+use serde_json::json;
+
 use super::{File, SCHEMA, Spools};
 use crate::harness::expect;
 
@@ -99,14 +102,21 @@ fn a_lookup_version_that_is_stored_again_keeps_its_values() {
     spools.run("audit verify --job-id j");
 }
 
-#[test]
-fn equal_bytes_under_folders_that_give_other_values_are_not_taken_for_a_repeat() {
+#[tokio::test]
+async fn equal_bytes_under_folders_that_give_other_values_are_not_taken_for_a_repeat() {
     let spools = Spools::with_schema(&SCHEMA.replace("v BIGINT", "v BIGINT, PRIMARY KEY (k, ts)"), &["n000"]);
-    for key in ["a", "b"] {
-        std::fs::create_dir_all(spools.site.path(&format!("in/k={key}"))).unwrap();
-        spools.site.write(&format!("in/k={key}/r.csv"), &format!("ts,v\n{},1\n", spools.time(0)));
+    let (client, token) = (reqwest::Client::builder().no_proxy().build().unwrap(), spools.site.read("c/admin.token"));
+    let call = async |method, path: &str, body: String| {
+        let url = format!("{}/v1/{path}", spools.site.node(1)["api"].as_str().unwrap());
+        client.request(method, url).bearer_auth(token.trim()).body(body).send().await.unwrap().text().await.unwrap()
+    };
+    for (key, folder, answer) in
+        [("k1", "k=a", "\"is_new\":true"), ("k2", "k=a", "\"is_new\":false"), ("k3", "k=b", "xorcast load")]
+    {
+        call(Method::PUT, &format!("upload?key={key}"), format!("ts,v\n{},1\n", spools.time(0))).await;
+        let files = [json!({ "name": format!("{folder}/r.csv"), "key": key })];
+        let request = json!({ "table": "t", "window": spools.window(0).to_string(), "files": files });
+        let said = call(Method::POST, "ingest", request.to_string()).await;
+        assert!(said.contains(answer), "{said}");
     }
-    spools.site.fails(&format!("{} in", spools.ingest("n001", 0, &[], None)), 2, "xorcast load");
-    spools.run("load --table t in");
-    assert_eq!(spools.totals(), "2,2");
 }
