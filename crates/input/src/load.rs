@@ -1,11 +1,11 @@
 //! Loads: history, corrections and forecasts. A load vouches for its own rows, and its source owes nothing for it.
 
 use itertools::Itertools;
-use xorcast_model::Window;
+use xorcast_model::{Digest, Window};
 
 use crate::source::Standing;
 use crate::table::TableData;
-use crate::{Delivered, Delivery, Position, Refusal, Route, Rules};
+use crate::{Delivered, Delivery, Position, Refusal, Route, Rules, Source};
 
 /// Counting a window once for each file that has rows of it. One entry of the log lists them all.
 pub const LOAD_PARTS_MAX: usize = 40_000;
@@ -52,10 +52,12 @@ impl TableData {
     }
 
     fn note_load_ends(&mut self, deliveries: &[Delivery]) {
-        let windows = deliveries.iter().flat_map(|it| it.parts.iter().map(|&(window, _)| (it.sha256, window)));
+        let windows = deliveries
+            .iter()
+            .flat_map(|it| std::iter::repeat(key_of(&it.source, it.sha256)).zip(it.parts.iter().map(|part| part.0)));
         let ends = self.load_ends.get_or_insert_default();
-        for (sha256, span) in windows.into_grouping_map().minmax() {
-            ends.extend(span.into_option().into_iter().flat_map(|(first, last)| [(first, sha256), (last, sha256)]));
+        for (key, span) in windows.into_grouping_map().minmax() {
+            ends.extend(span.into_option().into_iter().flat_map(|(first, last)| [(first, key), (last, key)]));
         }
         let (inner, mut places) = (LOAD_ENDS_MAX..ends.len().saturating_sub(LOAD_ENDS_MAX), 0..);
         ends.retain(|_| places.next().is_none_or(|place| !inner.contains(&place)));
@@ -77,6 +79,11 @@ impl TableData {
             || self.is_between_loads(window)
             || self.loaded.containing(window.start_unix_s.saturating_mul(1000)).is_some()
     }
+}
+
+/// A load's source belongs to no box, so its name will do.
+pub(crate) fn key_of(source: &Source, sha256: Digest) -> Digest {
+    Digest::of(&[&sha256.0, source.name.as_bytes()].concat())
 }
 
 pub fn too_large() -> Refusal {

@@ -90,7 +90,7 @@ pub(crate) struct TableData {
     /// From the first to the last window of each load of version 1.
     #[n(20)]
     pub loaded: crate::Spans,
-    /// The outermost windows of later loads, each with its file's SHA-256, so that a withdrawal can take it back.
+    /// The outermost windows of later loads, each with its file's key, so that a withdrawal can take it back.
     #[n(21)]
     pub load_ends: Option<Shared<BTreeSet<(Window, Digest)>>>,
     /// By SHA-256: refused files that an operator has given up, and withdrawn content that has come back in doubt.

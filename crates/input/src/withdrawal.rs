@@ -192,7 +192,9 @@ impl TableData {
             }
             return;
         }
-        self.load_ends.iter_mut().for_each(|ends| ends.retain(|it| it.1 != file.sha256));
+        self.load_ends
+            .iter_mut()
+            .for_each(|ends| ends.retain(|it| it.1 != crate::load::key_of(&file.source, file.sha256)));
         // Nobody has been told of its copies if the table has a key, or if they have gone and may come again.
         for (other, equal) in self.equals_of(place, &file) {
             let is_alike = self.table.has_key && (equal.route == Route::Pushed) == (file.route == Route::Pushed);

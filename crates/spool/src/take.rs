@@ -105,6 +105,11 @@ impl Taker {
         }
     }
 
+    /// All its rows have been listed before, and any others set aside. Nothing that this reading finds may put them in doubt.
+    fn is_repeat(&self) -> bool {
+        self.ingester.first_reading.as_ref().is_some_and(|first| first.windows.is_some())
+    }
+
     pub fn name(&self) -> String {
         self.entry.name.to_string_lossy().into_owned()
     }
@@ -133,10 +138,10 @@ impl Taker {
         let label = Label::new(&self.name(), digests.sha256);
         // Other options may read all of it, so such a file is kept whole.
         let bad_values = pass.tally.bad_values();
-        if bad_values.is_none() {
+        if bad_values.is_none() && !self.is_repeat() {
             self.set_strays_aside(&label, &mut pass.tally).await?;
         }
-        if let Some(flaw) = pass.tally.flaw(&file.name).filter(|_| pass.tally.rows.is_empty()) {
+        if let Some(flaw) = pass.tally.flaw(&file.name).filter(|_| pass.tally.rows.is_empty() && !self.is_repeat()) {
             self.reject(digests.sha256, &label.of_strays(), flaw, BTreeSet::new()).await?;
             return self.remove().map(|()| Taken::Listed(notes));
         }
@@ -168,6 +173,10 @@ impl Taker {
         }
         let sha256 = sha256.unwrap_or_else(|| self.stand_in_digest());
         let label = Label::new(&self.name(), sha256);
+        if self.is_repeat() {
+            let advice = "The rows of its first copy still count, so withdraw that before you send a mended file";
+            return self.set_aside(label, format!("{reason}. {advice}")).await;
+        }
         self.reject(sha256, &label, reason.clone(), windows).await?;
         self.set_aside(label, reason).await
     }

@@ -112,3 +112,12 @@ fn no_roll_is_called_for_a_table_that_has_only_streams() {
     let state = after([stream_that_a_box_holds(), start_feeding(BOX, "@y")]);
     assert_eq!(state.unheard(TABLE, [BOX, OTHER].into_iter()), []);
 }
+
+#[test]
+fn a_load_goes_on_vouching_when_its_copy_is_withdrawn() {
+    let load = |via, source| {
+        intake(Intake::Load { files: vec![spooled_on(via, source, 1, &[nth(1), nth(3)])], by: Stamp::default() })
+    };
+    let state = after([load(OTHER, "@load"), load(BOX, "@copy"), withdraw("1.csv")]);
+    assert!(state.wholeness(TABLE, NEXT, true).is_whole());
+}

@@ -4,7 +4,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use super::{File, SCHEMA, Spools};
-use crate::harness::expect;
+use crate::harness::{eventually, expect};
 
 const YEAR_S: i64 = 366 * 86_400;
 
@@ -119,4 +119,22 @@ async fn equal_bytes_under_folders_that_give_other_values_are_not_taken_for_a_re
         let said = call(Method::POST, "ingest", request.to_string()).await;
         assert!(said.contains(answer), "{said}");
     }
+}
+
+#[test]
+fn a_copy_that_cannot_be_read_as_the_first_was_leaves_its_window_final() {
+    let spools = Spools::new(&["n000"]);
+    let [some, all] = [("a", "9"), ("b", "NA")].map(|(key, value)| {
+        File::new(key, format!("ts,k,v,pf\n{0},{key},1,{value}\n{0},{key},1,NA\n", spools.time(0)))
+    });
+    spools.vouch("n000", 0, &[&some, &all]);
+    let send = || [&some, &all].into_iter().for_each(|file| spools.deliver("n000", file));
+    send();
+    spools.alter("ADD COLUMN pf INTEGER, SET (null = 'NA')");
+    eventually("both are set aside", || {
+        send();
+        spools.folder("n000").join("refused").exists() && spools.refused("n000").len() == 2
+    });
+    spools.ends_final(0, "a,2,2\nb,2,2\n");
+    assert!(spools.refused("n000").iter().all(|(_, why)| why.contains("still count")));
 }
