@@ -72,3 +72,12 @@ fn a_dismissal_leaves_alone_a_refused_file_that_holds_nothing_back() {
     let files = state.unsealed().unwrap().dismissal(TABLE, WINDOW, &Choice::default()).unwrap();
     assert_eq!(Vec::from_iter(files.iter().map(|it| it.0.source.node)), [Some(BOX)]);
 }
+
+/// Only a reading gives a compressed file's content, so the log cannot tell that the two are equal.
+#[test]
+fn known_issue_withdrawing_a_compressed_file_that_was_never_read_leaves_a_copy_in_another_packing() {
+    let copy = deliver(Delivery { unpacked: Some(sha256(9)), ..spooled(".", 2, &[WINDOW]) });
+    let mut state = after([copy, receipt(WINDOW, &[1, 2])]);
+    alter_to(&mut state, Traits { has_key: true, ..PLAIN });
+    assert_eq!((lacks_after(&mut state, withdraw("1.csv")), rows(&state)), (String::new(), vec![5]));
+}
