@@ -97,3 +97,20 @@ fn an_inferred_type_gives_every_cell_back() {
         assert!(draft.contains(column) && draft.contains(note), "{draft}");
     }
 }
+
+#[test]
+fn a_padded_file_that_is_cut_before_its_last_value_is_refused() {
+    assert_refused("(meter VARCHAR, kw DOUBLE)", "meter, kw\nM1, 1\nM2, ", "looks cut short");
+}
+
+#[test]
+fn a_default_of_influxdb_is_not_taken_for_null() {
+    let file = |default: &str| {
+        format!("#datatype,string,string,double\n#default,_result,{default},\n,result,meter,kw\n,,,1\n")
+    };
+    let table = "(result VARCHAR, meter VARCHAR, kw DOUBLE)";
+    assert_eq!(read(table, file("")).unwrap(), ",,1.0\n");
+    for file in [file("M1"), file("") + "\n" + &file("M1")] {
+        assert_refused(table, file, "gives a default");
+    }
+}

@@ -9,6 +9,8 @@ use crate::options::Options;
 use crate::{excerpt, literal, visible};
 
 pub const MISSING: &str = "the value is missing, but the column is NOT NULL";
+pub const DEFAULT: &str = "it gives a default for empty cells, which would be NULL; write the values into the rows, \
+    or if none is empty, declare comment = '#'";
 pub const STRAY_QUOTE: &str = "a stray quote takes the lines below it into one cell; double those inside quotes";
 pub const ZERO_BYTE: &str = "has a zero byte, so the file is damaged";
 pub const NOT_UTF8: &str = "is not UTF-8; declare the file's encoding, such as encoding = 'windows-1252'";

@@ -192,6 +192,7 @@ impl CsvFile {
                     self.skipping_advice(first_cell)
                 ),
                 Misfit::LongFooter => format!("the footer is over the limit of {FOOTER_LINES_MAX} lines"),
+                Misfit::Default => advice::DEFAULT.into(),
                 Misfit::StrayQuote => advice::STRAY_QUOTE.into(),
             };
             Fault::at(self.text.line_at(first_cell.start), problem)

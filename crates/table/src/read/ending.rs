@@ -11,8 +11,8 @@ const WITNESSES_MIN: usize = 5;
 /// `is_read` says whether the table has that column, so that a cut would change the row.
 pub fn looks_cut(last_column: &[&[u8]], is_read: bool) -> bool {
     let Some((last, above)) = last_column.split_last() else { return false };
-    if last.is_empty() {
-        let filled = above.iter().rev().take_while(|cell| !cell.is_empty()).count();
+    if last.trim_ascii().is_empty() {
+        let filled = above.iter().rev().take_while(|cell| !cell.trim_ascii().is_empty()).count();
         return if is_read { filled > 0 } else { filled == above.len() && filled >= WITNESSES_MIN };
     }
     // What a program that writes fixed widths keeps constant: the places of a number, or else the whole length.

@@ -1,6 +1,7 @@
 //! Tells a CSV file's rows from its other lines: blank ones, repeated headers and titles, comments and the footer.
 
 use super::header::{self, Header};
+use super::origin::Origin;
 use super::plain_rows::PlainRows;
 use super::rows::{self, Span};
 use crate::limits::{FOOTER_LINES_MAX, HEADER_LINES_MAX};
@@ -37,6 +38,7 @@ pub enum Misfit {
     Width,
     LongFooter,
     StrayQuote,
+    Default,
 }
 
 impl Sieve {
@@ -120,6 +122,8 @@ impl Sieve {
         if filled == named && row.iter().zip(&header.keys).all(|(cell, key)| is_name(cell.of(text), key)) {
             self.footer_lines = 0;
             self.part_ends.push(first);
+        } else if self.annotations.iter().any(|it| it == row[0].of(text)) && self.gives_default(text, header, row) {
+            return Err(Misfit::Default);
         } else if filled == 0
             || self.is_remark(line, row[0].of(text))
             || self.is_padded_title(line, &text[end as usize..])
@@ -151,6 +155,15 @@ impl Sieve {
         }
         cells.truncate(first);
         Ok(())
+    }
+
+    /// Whether it is InfluxDB's line that says what the empty cells of a column that is read stand for. Every export
+    /// names its result so.
+    pub fn gives_default(&self, text: &[u8], header: &Header, row: &[Span]) -> bool {
+        let mut cells = header.origins.iter().flat_map(Origin::positions).filter_map(|position| row.get(position));
+        row[0].of(text) == b"#default"
+            && !begins_with_any(row[0].of(text), &self.comments)
+            && cells.any(|cell| !matches!(rows::content(cell.of(text)), b"" | b"_result"))
     }
 
     fn is_remark(&self, line: &[u8], first_cell: &[u8]) -> bool {

@@ -77,6 +77,9 @@ impl CsvFile {
             if sieve::begins_with_any(line, &self.options.comments) {
                 continue;
             }
+            if self.sieve.gives_default(text, header, &row) {
+                return Err(Fault::at(self.text.line_at(start as u32), advice::DEFAULT));
+            }
             if header.keys[0].is_empty() && first_cell.starts_with(b"#") && self.fit(&row) != Fit::Typed {
                 self.sieve.add_annotation(first_cell);
                 continue;
