@@ -187,6 +187,19 @@ class Collector(unittest.TestCase):
         broker.start_collector(user="meters%40utility@")
         self.assertIn(b"meters@utility", broker.accept(has_session=False))
 
+    def test_a_missing_file_of_authorities_is_named(self) -> None:
+        port = Broker(self, "t").server.getsockname()[1]
+        words = f"collect --mqtt mqtts://127.0.0.1:{port} --topic m --table t --spool"
+        done = subprocess.run(
+            [PROGRAM, *words.split(), ROOT],
+            env=os.environ | {"SSL_CERT_FILE": str(ROOT / "none.crt")},
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        self.assertEqual(done.returncode, 2, done.stderr)
+        self.assertIn("SSL_CERT_FILE", done.stderr)
+
     def test_the_boxs_group_may_take_the_files_whatever_the_umask(self) -> None:
         broker = Broker(self, "grouped")
         self.addCleanup(shutil.rmtree, broker.folder.parent)

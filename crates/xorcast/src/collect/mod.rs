@@ -121,6 +121,10 @@ fn options(args: &Args, folder: &Folder) -> Result<MqttOptions> {
     if !url.query_pairs().any(|(name, _)| name == "client_id") {
         url.query_pairs_mut().append_pair("client_id", &id);
     }
+    // The library panics if it cannot read the system's authorities.
+    if let Some(path) = std::env::var_os("SSL_CERT_FILE").filter(|_| !["mqtt", "tcp"].contains(&url.scheme())) {
+        fs::read(&path).map_err(|error| bad_input(format!("SSL_CERT_FILE, {}: {error}", path.display())))?;
+    }
     #[allow(deprecated, reason = "it is the provider that the rest of the program uses")]
     let provider = tokio_rustls::rustls::crypto::ring::default_provider();
     _ = provider.install_default();
