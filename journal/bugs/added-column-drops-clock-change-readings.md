@@ -6,8 +6,10 @@
 
 **Cause.** With any fraction in the table, every integer was taken for an ID.
 
-**Fix.** The key tells a series. Without one, optional columns change nothing.
+**Fix.** Optional columns, as added ones are, change nothing about the others.
 
 **Test.** `crates/table/tests/guesses.rs`: `a_whole_number_stays_a_reading_beside_a_fraction`.
 
 **Cost.** None.
+
+**Tried.** Letting the key tell a series. A whole-number feeder outside the key then passed for a reading, and sound files were refused.

@@ -11,3 +11,5 @@
 **Test.** `tests/streams/senders_check.py`: `test_a_long_copy_is_read_as_one_file`.
 
 **Cost.** A long `COPY` takes its size on the box's disk for a while, and is read only once it has all come.
+
+**Tried.** Batches that ignore the pieces. They changed the digest by which a request is known, so one that was repeated over the upgrade counted twice.

@@ -6,8 +6,8 @@
 
 **Cause.** The search stopped at the first other cell, and two starts with one end counted as proof of an offset.
 
-**Fix.** Every cell is seen. One of those with the same end must be no interval that cuts the day evenly.
+**Fix.** Every cell is seen. Two with the same end must be of one meter, or one of them must be no interval that cuts the day evenly.
 
-**Test.** `crates/table/tests/guesses.rs`: `an_interval_is_no_offset_wherever_it_stands`. `values.rs` took `04:00-05:00` with `04:30-05:00`, which is this very case, and now has `04:15`.
+**Test.** `crates/table/tests/guesses.rs`: `an_interval_is_no_offset_wherever_it_stands`.
 
 **Cost.** A look at the end of each timestamp.

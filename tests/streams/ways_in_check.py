@@ -73,8 +73,7 @@ class Broker:
         self.reader = self.test.enterContext(self.peer.makefile("rb"))
         greeting = self.receive(1)
         self.peer.sendall(bytes([0x20, 2, has_session, 0]))
-        if not has_session:
-            self.receive(8)
+        self.receive(8)
         return greeting
 
     def send(

@@ -50,8 +50,8 @@ fn a_row_without_its_key_is_bad_also_where_fillers_are_dropped() {
 
 #[test]
 fn a_whole_number_stays_a_reading_beside_a_fraction() {
-    for (key, option) in [(", PRIMARY KEY (meter, ts)", ""), ("", ", optional = 'pf'")] {
-        let options = format!("time_zone = 'Europe/Paris', skipped_hour = 'filler'{option}");
+    for key in [", PRIMARY KEY (meter, ts)", ""] {
+        let options = "time_zone = 'Europe/Paris', skipped_hour = 'filler', optional = 'pf'";
         let table = format!("(meter VARCHAR, ts TIMESTAMP, wh INTEGER, pf DOUBLE{key}) WITH ({options})");
         assert_refused(&table, "meter,ts,wh,pf\nM1,2026-03-29 02:15,500,\n", "this row has a reading");
     }
@@ -72,9 +72,10 @@ fn a_doubtful_value_is_refused_in_every_spelling() {
 #[test]
 fn an_interval_is_no_offset_wherever_it_stands() {
     for times in [["10:00", "10:00-10:15"], ["09:45-10:00", "09:00-10:00"]] {
-        let file = format!("ts\n2027-01-05 {}\n2027-01-05 {}\n", times[0], times[1]);
-        assert_refused("(ts TIMESTAMP)", file, "may name an interval");
+        let file = format!("meter,ts\nM1,2027-01-05 {}\nM2,2027-01-05 {}\n", times[0], times[1]);
+        assert_refused("(meter VARCHAR, ts TIMESTAMP)", file, "may name an interval");
     }
+    read("(meter VARCHAR, ts TIMESTAMP)", "meter,ts\nM1,2027-01-05 04:45-05:00\nM1,2027-01-05 04:50-05:00\n").unwrap();
 }
 
 #[test]
@@ -113,4 +114,11 @@ fn a_default_of_influxdb_is_not_taken_for_null() {
     for file in [file("M1"), file("") + "\n" + &file("M1")] {
         assert_refused(table, file, "gives a default");
     }
+}
+
+#[test]
+fn a_files_details_are_no_other_part() {
+    let (unix, rows) = ("(ts TIMESTAMP, kw DOUBLE) WITH (timestamp_format = '%s')", "ts,kw\n1799143200,1\n");
+    assert_eq!(read(unix, format!("VT1 ratio,11000,110,V\nVT2 ratio,11000,110,V\n{rows}")), read(unix, rows));
+    assert_eq!(read(TABLE, format!("Meter,kW,Exported\nM1,peak,2027-01-06\n\n{PART}")), read(TABLE, PART));
 }

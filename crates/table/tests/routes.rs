@@ -132,6 +132,7 @@ const ROUTES: [fn(&mut Taken, &[Row]); 10] = [
 fn a_message_of_csv_has_the_checks_of_a_file() {
     for (message, good, bad) in [
         ("meter,ts,kw,size\na,2027-01-15,1,\"3\"\"\nb,2027-01-15,1,none\n", "", 2),
+        ("meter,ts,kw,note\nTotal,2027-01-15,1,\n", "Total,2027-01-15T00:00:00Z,1.000,\n", 0),
         ("meter,ts,kw,kw\na,2027-01-15,1,2\n", "", 1),
         ("ts, meter, kw\n2027-01-15, a, 1\n", "a,2027-01-15T00:00:00Z,1.000,\n", 0),
     ] {
@@ -139,6 +140,13 @@ fn a_message_of_csv_has_the_checks_of_a_file() {
         taken.publish(&[message.into()]);
         assert_eq!((&*common::read(COLUMNS, taken.file()).unwrap(), taken.bad_rows), (good, bad), "{message}");
     }
+}
+
+#[test]
+fn a_statement_keeps_the_pieces_by_which_a_repeated_request_is_known() {
+    let (mut taken, row) = (Taken::new(COLUMNS), ["a", "2027-01-15", "1", ""].map(String::from));
+    taken.copy(&[row.clone(), row]);
+    assert_eq!(taken.rows.len(), 2);
 }
 
 /// Pieces of every format, in any order.

@@ -2,7 +2,8 @@
 
 use arrow::array::{Array, BooleanArray, RecordBatch, UInt32Array};
 use arrow::compute::{filter, take};
-use arrow::datatypes::{Field, SchemaRef};
+use arrow::datatypes::{DataType, Field, SchemaRef};
+use arrow::util::display::array_value_to_string;
 use itertools::Itertools;
 
 use super::column::{BadCell, Cells, Column, Converted, Quoting};
@@ -23,6 +24,8 @@ pub struct Assembler {
     columns: Vec<(Field, Markers)>,
     takes_null: Vec<bool>,
     labels: Vec<Labels>,
+    /// Those that may tell one meter from another.
+    meter_columns: Vec<usize>,
     local_times: Option<LocalTimes>,
     interval_end: Option<IntervalEnd>,
 }
@@ -42,7 +45,14 @@ impl Assembler {
             let is_nullable = table.takes_null(field) || drops_rows;
             (Field::clone(field).with_nullable(is_nullable), Markers::new(options, field.data_type()))
         });
+        let names_meter = |&column: &usize| {
+            let kind = schema.field(column).data_type();
+            table.key().map_or(*kind == DataType::Utf8 || kind.is_integer(), |key| {
+                key.columns.contains(&column) && !kind.is_temporal()
+            })
+        };
         Self {
+            meter_columns: (0..schema.fields().len()).filter(names_meter).collect(),
             columns: columns.collect(),
             takes_null: schema.fields().iter().map(|field| table.takes_null(field)).collect(),
             labels: vec![Labels::default(); schema.fields().len()],
@@ -89,6 +99,9 @@ impl Assembler {
         mut columns: Vec<Converted>,
     ) -> Result<(RecordBatch, Vec<usize>), BadValue> {
         self.labels.iter_mut().zip(&mut columns).for_each(|(all, column)| all.add(std::mem::take(&mut column.labels)));
+        let names = self.meter_columns.iter().map(|&column| &columns[column].array);
+        let meter_of = |row| names.clone().map(|it| array_value_to_string(it, row).unwrap_or_default()).collect();
+        self.labels.iter_mut().for_each(|labels| labels.compare_rows(meter_of));
         let was_local = self.interval_end.as_ref().map(|it| columns[it.column].is_local.clone());
         let (mut arrays, dropped) = match &mut self.local_times {
             Some(local_times) => local_times.settle(columns)?,

@@ -41,6 +41,8 @@ pub struct CsvFile {
     /// What must stand above some of the file's rows for the table to read them as it does here.
     pub head: Vec<u8>,
     pub is_compressed: bool,
+    /// Its rows are judged later, each by itself, so a last one that looks like a total is given too.
+    pub gives_any_last_row: bool,
     /// What is wrong with the last row so far, should its part end with it.
     odd_ending: Option<ends::OddEnding>,
     /// The last line, if it has no end, and a cut there would have changed a value. It is known once all is read.
@@ -80,6 +82,7 @@ impl CsvFile {
             thousands,
             head,
             is_compressed,
+            gives_any_last_row: false,
             odd_ending,
             open_last_line,
             doubtful_titles,

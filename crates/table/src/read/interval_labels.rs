@@ -1,6 +1,6 @@
 //! `10:00-10:15` names an interval, but is also ISO 8601 for 10:00 at an offset of -10:15.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
@@ -53,6 +53,10 @@ pub struct Labels {
     /// With its row in its batch.
     first: Option<(usize, String)>,
     all: BTreeSet<Label>,
+    /// Those of one batch, until its rows have been compared.
+    rows: Vec<(usize, Label)>,
+    /// One meter has two that end alike.
+    has_overlap: bool,
 }
 
 impl Labels {
@@ -71,7 +75,8 @@ impl Labels {
                 return Err(BadCell { row, problem: format!("{} {PROBLEM}", excerpt(cell)) });
             }
             labels.first.get_or_insert_with(|| (row, excerpt(cell)));
-            labels.all.insert(label);
+            labels.all.insert(label.clone());
+            labels.rows.push((row, label));
         }
         Ok(labels)
     }
@@ -79,6 +84,14 @@ impl Labels {
     pub fn add(&mut self, later: Self) {
         self.first = self.first.take().or(later.first);
         self.all.extend(later.all);
+        self.rows.extend(later.rows);
+    }
+
+    /// After each batch. `meter_of` gives all in a row that may tell its meter.
+    pub fn compare_rows(&mut self, meter_of: impl Fn(usize) -> Vec<String>) {
+        let (mut rows, mut starts) = (std::mem::take(&mut self.rows).into_iter(), BTreeMap::new());
+        self.has_overlap = self.has_overlap
+            || rows.any(|(row, it)| *starts.entry((meter_of(row), it.end)).or_insert(it.start) != it.start);
     }
 
     pub fn first(&self) -> Option<BadCell> {
@@ -89,7 +102,8 @@ impl Labels {
     pub fn problem(&self) -> Option<String> {
         let differ = |alike: &Vec<&Label>| !alike.iter().map(|it| it.start).all_equal();
         let by_end = self.all.iter().into_group_map_by(|it| it.end);
-        let shows_offset = by_end.into_values().filter(differ).flatten().any(|it| !it.is_usual_interval());
+        let shows_offset =
+            self.has_overlap || by_end.into_values().filter(differ).flatten().any(|it| !it.is_usual_interval());
         let is_one_iso_time = self.all.iter().all(|it| it.is_iso) && self.all.iter().map(|it| it.start).all_equal();
         self.first().filter(|_| !shows_offset && !is_one_iso_time).map(|cell| cell.problem)
     }

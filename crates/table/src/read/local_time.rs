@@ -85,17 +85,15 @@ impl LocalTimes {
         let (schema, options) = (table.schema(), &table.options);
         let fields = schema.fields();
         let first_timestamp = fields.iter().position(|field| matches!(field.data_type(), DataType::Timestamp(..)));
-        // Without a key: where a table has fractional numbers, those are its readings, and its integers are IDs and
+        // Where a table has fractional numbers, those are its readings, and its integers are IDs and
         // revisions. A column that files may lack changes nothing about the others.
         let is_optional = |field: &FieldRef| options.optional.contains(&match_key(field.name()));
         let is_fraction = |field: &FieldRef| field.data_type().is_numeric() && !field.data_type().is_integer();
         let has_fractions = fields.iter().any(|it| is_fraction(it) && !is_optional(it));
         let is_id = |field: &FieldRef| field.data_type().is_integer() && has_fractions && !is_optional(field);
-        let series_columns = fields.iter().enumerate().positions(|(column, field)| match table.key() {
-            _ if !options.series.is_empty() => options.series.contains(&match_key(field.name())),
-            Some(_) if field.data_type().is_temporal() => false,
-            Some(key) => key.columns.contains(&column) || key.version == Some(column),
-            None => *field.data_type() == DataType::Utf8 || is_id(field),
+        let series_columns = fields.iter().positions(|field| match options.series.is_empty() {
+            true => *field.data_type() == DataType::Utf8 || is_id(field),
+            false => options.series.contains(&match_key(field.name())),
         });
         let series_columns = series_columns.collect_vec();
         let numeric_columns = fields.iter().positions(|field| field.data_type().is_numeric());

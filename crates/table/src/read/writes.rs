@@ -58,16 +58,19 @@ impl Table {
     /// Reads a statement's rows as one file. `rows` is given pieces like [`Written::rows`], and the bad ones are left out.
     pub fn read_cells(&self, cells: &Cells, rows: Sink<'_>) -> Result<Refusals> {
         let (time_column, mut untimed) = (self.needed_time_column()?, Refusals::default());
-        let mut keep = |batch: &RecordBatch, place: &dyn Fn(usize) -> String| {
+        // A repeated request is known by a digest that depends on these pieces and their batches, even the empty ones.
+        let (mut encoder, mut has_rows) = (self.encoder()?, false);
+        let mut keep = |batch: &RecordBatch, place: &dyn Fn(usize) -> String, ends_piece: bool| {
             let has_time = is_not_null(batch.column(time_column)).map_err(failed)?;
             let lacking = (0..batch.num_rows()).filter(|&row| !has_time.value(row));
             lacking.for_each(|row| untimed.add(|| format!("{}: it has no time", place(row))));
-            if has_time.true_count() == 0 {
+            encoder.write(&filter_record_batch(batch, &has_time).map_err(failed)?).map_err(failed)?;
+            has_rows |= has_time.true_count() > 0;
+            if !ends_piece {
                 return Ok(());
             }
-            let mut encoder = self.encoder()?;
-            encoder.write(&filter_record_batch(batch, &has_time).map_err(failed)?).map_err(failed)?;
-            rows(encoded(encoder)?)
+            let piece = std::mem::replace(&mut encoder, self.encoder()?);
+            if std::mem::take(&mut has_rows) { rows(encoded(piece)?) } else { Ok(()) }
         };
         let mut bad = records::read(self, cells, Doubts::AsInFile, &mut keep)?.bad;
         bad.join(untimed);
@@ -192,7 +195,7 @@ fn read_records<'a>(table: &'a Table, write: &'a Write, format: &impl Format) ->
     let read = |doubts| {
         let mut intake = Intake::new(table, write)?;
         let LeftOut { bad, unread_columns } =
-            records::read(table, format, doubts, &mut |batch, place| intake.add(batch, place))?;
+            records::read(table, format, doubts, &mut |batch, place, _| intake.add(batch, place))?;
         (intake.written.bad, intake.written.unread_columns) = (bad, unread_columns);
         Ok(intake)
     };

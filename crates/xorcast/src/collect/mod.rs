@@ -200,11 +200,9 @@ impl Collector {
         }
         // This connection may end at any step. And messages may come before the subscription is granted.
         self.note(&plan.meanwhile, plan.has_lost_messages).await?;
-        let topics = plan.subscribe.iter().map(|it| SubscribeFilter::new(it.clone(), QoS::AtLeastOnce));
-        match plan.subscribe.is_empty() {
-            true => self.settle(&plan).await?,
-            false => _ = client.subscribe_many(topics).await,
-        }
+        // A broker that has crashed may have the session as it was before a topic was added.
+        let topics = self.args.topic.iter().map(|it| SubscribeFilter::new(it.clone(), QoS::AtLeastOnce));
+        _ = client.subscribe_many(topics).await;
         // Last, so that a topic which is only narrowed has no gap.
         for topic in &plan.unsubscribe {
             _ = client.unsubscribe(topic).await;

@@ -15,7 +15,6 @@ pub struct Session {
 /// One connection's.
 #[derive(Debug)]
 pub struct Plan {
-    pub subscribe: Vec<String>,
     pub unsubscribe: Vec<String>,
     /// The broker has dropped what was published meanwhile.
     pub has_lost_messages: bool,
@@ -39,8 +38,6 @@ impl Session {
         let former_topics = Vec::from_iter(others.iter().filter(|it| is_present && !topics.contains(it)).cloned());
         let is_lost = self.is_lost || (!is_present && self != Self::default());
         Plan {
-            // Asking again would queue every retained message in front of the new ones.
-            subscribe: topics.iter().filter(|it| !kept.contains(it)).cloned().collect(),
             unsubscribe: former_topics.clone(),
             has_lost_messages: is_lost,
             meanwhile: Self { topics: kept, former_topics: others, is_lost },
@@ -77,7 +74,7 @@ mod tests {
     #[test]
     fn a_session_of_which_nothing_was_noted_may_have_had_any_topic() {
         let kept = plan(Session::unknown(), "$share/boxes/meters/+", true);
-        assert!(!kept.has_lost_messages && kept.subscribe.len() == 1);
+        assert!(!kept.has_lost_messages);
         assert!(kept.wants("meters/a", false) && !kept.wants("meters/a", true) && !kept.wants("bench/a", false));
         assert!(!plan(kept.session, "meters/+", true).wants("bench/a", false));
         assert!(plan(Session::unknown(), "meters/+", false).has_lost_messages);

@@ -19,7 +19,8 @@ impl CsvFile {
             self.check_last_line()?;
         }
         let (part_ends, mut before) = (std::mem::take(&mut self.sieve.part_ends), self.odd_ending.take());
-        let mut odd_ending = |end| if end == 0 { before.take() } else { self.odd_ending(end, &part_ends) };
+        let mut odd_ending =
+            |end| if end == 0 || self.gives_any_last_row { before.take() } else { self.odd_ending(end, &part_ends) };
         if let Some(odd) = part_ends.iter().dedup().find_map(|&end| odd_ending(end)) {
             return Err(odd.fault);
         }

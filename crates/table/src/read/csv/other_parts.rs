@@ -17,6 +17,8 @@ const OTHER_HEADER: &str = "it is a header that differs from the first; send the
 const NO_READINGS: [&str; 9] = ["n/a", "#n/a", "na", "nan", "null", "none", "err", "error", "missing"];
 /// In a table without times, so many like lines are rows.
 const LIST_LINES_MIN: usize = 3;
+/// `20270105` is a date.
+const TIME_NUMBER_MIN: f64 = 1e7;
 
 impl CsvFile {
     /// Among the block's rows. A header fails to convert unless every column is text, so only then are all searched.
@@ -76,8 +78,13 @@ impl CsvFile {
             let rows = starts.iter().filter_map(|&start| header::row_at(text, start, delimiter));
             let rows = rows.filter(|row| filled(row) > 1).collect_vec();
             let has_header = |run: &[Vec<Span>]| {
-                let is_row = |row: &[Span]| !self.names_most(row, &read) && self.has_any_time(row) != Some(false);
-                run.windows(2).position(|pair| self.names_most(&pair[0], &read) && is_row(&pair[1]))
+                // A block of the file's details may name its meter and give a date, but it has no column for the rows' times.
+                let dated = || self.typed_positions().filter(|it| is_dated(it.1));
+                let is_row = |names: &[Span], row: &[Span]| match self.has_any_time(row) {
+                    Some(true) => dated().any(|it| self.names(names, &self.header.keys[it.0])),
+                    has_time => has_time.is_none() && !self.names_most(row, &read),
+                };
+                run.windows(2).position(|pair| self.names_most(&pair[0], &read) && is_row(&pair[0], &pair[1]))
             };
             let has_rows = |run: &[Vec<Span>]| {
                 let is_row = |row: &Vec<Span>| match self.has_any_time(row) {
@@ -139,8 +146,10 @@ impl CsvFile {
         let mut dated = self.assembler.columns().filter(|it| is_dated(it.0.data_type()));
         let reads =
             |(field, markers)| Column { cells, field, options, numbers: Numbers::PLAIN, markers }.convert().is_ok();
-        // Any small number would read as a Unix time.
-        cell.of(text).iter().filter(|it| it.is_ascii_digit()).count() >= 5
+        // Any number would read as a Unix time.
+        let is_small = Numbers::PLAIN.float::<f64>(content(cell.of(text))).is_ok_and(|it| it < TIME_NUMBER_MIN);
+        !is_small
+            && cell.of(text).iter().any(u8::is_ascii_digit)
             && (dated.any(reads) || Times::new(options).date(content(cell.of(text))).is_ok())
     }
 }

@@ -32,6 +32,7 @@ impl Format for Cells {
                 number += 1;
                 if is_text { records.keep(number)? } else { records.refuse(number, "it is not UTF-8") }
             }
+            records.convert(true)?;
         }
         Ok(())
     }

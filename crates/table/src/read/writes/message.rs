@@ -103,6 +103,7 @@ fn objects(first: &[u8], text: Bytes, refuse: impl Fn(&[u8], &str) -> MessageRow
         });
     let (mut file, mut rows) = (CsvFile::open(&table, source, "").map_err(problem)?, Vec::new());
     let (names, mut bad) = (names.into_iter().map(Value::from).collect_vec(), BadRows::default());
+    file.gives_any_last_row = true;
     while let Some(batch) = file.next_batch(Some(&mut bad)).map_err(problem)? {
         for row in 0..batch.num_rows() {
             let cells = batch.columns().iter().map(|column| Value::from(column.as_string::<i32>().value(row)));

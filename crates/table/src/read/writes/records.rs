@@ -43,8 +43,8 @@ pub enum Doubts {
     BadIntervalsToo,
 }
 
-/// Takes good rows, and what says where each is.
-pub type RowSink<'a> = &'a mut dyn FnMut(&RecordBatch, &dyn Fn(usize) -> String) -> Result<()>;
+/// Takes good rows, what says where each is, and whether they end a piece of the input.
+pub type RowSink<'a> = &'a mut dyn FnMut(&RecordBatch, &dyn Fn(usize) -> String, bool) -> Result<()>;
 
 pub struct LeftOut {
     pub bad: Refusals,
@@ -58,16 +58,16 @@ pub fn read(table: &Table, format: &impl Format, doubts: Doubts, sink: RowSink) 
     if let Some(spring_ends) = records.assembler.spring_ends() {
         let (table, format) = (table.clone(), format.clone());
         spring_ends.look_ahead_with(move || {
-            let ignore: RowSink = &mut |_, _| Ok(());
+            let ignore: RowSink = &mut |_, _, _| Ok(());
             let mut again = Records::new(&table, doubts, ignore);
             again.assembler.spring_ends()?.is_looking_ahead = true;
             // The first reading will meet any fault too, and report it.
-            _ = format.cut(&mut again).and_then(|()| again.convert());
+            _ = format.cut(&mut again).and_then(|()| again.convert(true));
             again.assembler.spring_ends().map(std::mem::take)
         });
     }
     format.cut(&mut records)?;
-    records.convert()?;
+    records.convert(true)?;
     records.assembler.finish().map_err(|fault| fault.in_file(super::BODY))?;
     let mut unread = Vec::from_iter(records.columns.into_iter().filter(|it| it.1.is_none()).map(|it| it.0));
     unread.sort();
@@ -200,7 +200,7 @@ impl<'a> Records<'a> {
         }
         self.numbers.push(number);
         if self.spans.len() >= BATCH_CELLS || self.text.len() >= BATCH_BYTES {
-            self.convert()?;
+            self.convert(false)?;
         }
         self.spans.resize((self.numbers.len() + 1) * self.width, Span::default());
         self.draft = Draft { text_start: self.text.len(), ..Draft::default() };
@@ -259,10 +259,11 @@ impl<'a> Records<'a> {
     }
 
     /// Hands on the whole records so far.
-    fn convert(&mut self) -> Result<()> {
+    pub fn convert(&mut self, ends_piece: bool) -> Result<()> {
         self.spans.truncate(self.numbers.len() * self.width);
         let (text, spans, numbers) =
             (std::mem::take(&mut self.text), std::mem::take(&mut self.spans), std::mem::take(&mut self.numbers));
+        (self.spans, self.draft) = (vec![Span::default(); self.width], Draft::default());
         let all = Cells { text: &text, spans: &spans, position: 0, width: self.width, quoting: Quoting::Csv };
         let doubtful = self.thousands.doubtful_columns(
             &self.assembler,
@@ -280,7 +281,7 @@ impl<'a> Records<'a> {
         sifted.bad.iter().for_each(|value| self.bad.add(|| reason(&self.assembler, value)));
         let assembled = sifted.assemble(&mut self.assembler);
         let (batch, place) = assembled.map_err(|value| EngineError::Invalid(reason(&self.assembler, &value)))?;
-        (self.sink)(&batch, &|row| format!("{unit} {}", numbers[place(row)]))
+        (self.sink)(&batch, &|row| format!("{unit} {}", numbers[place(row)]), ends_piece)
     }
 
     fn columns_of(&self, cells: Cells, doubtful: &[usize]) -> std::result::Result<Vec<Converted>, BadValue> {
