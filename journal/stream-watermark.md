@@ -24,9 +24,10 @@ A sender that fails over, or takes any box for each write. Each of them live or 
 | A quorum has rows on both sides | With meters that are read in turn, each restart loses a fifth of their pace |
 | A gap if half of those due are missing | A sender with two boxes shows each only half of its meters |
 | A stretch has a tenth of its usual meters | One busy meter among slow ones has no usual number |
-| **Any row, unless so many meters were overdue then that no quorum was left** | Chosen |
+| Any row, unless so many meters were overdue then that no quorum was left | A wrong clock's row between two readings hides the loss of the second |
+| **The same, but no row of a meter that is now far ahead of the others, or far behind** | Chosen |
 
-Only the first of each table, and the chosen ones, were run. The others were rejected on paper.
+Only the old rules and the last two here were run, with the chosen one above. The others were rejected on paper.
 
 Two things bear a row out all the same. A meter that agrees with the front now, and did before, was right in between: so one of two meters may be away. And a write whose rows are all
 of the last few seconds covers them: a sender of a few meters that takes any box would otherwise have gaps. Neither moves the front.

@@ -24,7 +24,7 @@ def check_stopped_clock(restart_s: int | None) -> None:
             if second in (0, restart_s):
                 outbox = example["Outbox"](Path(folder, "outbox"), spool)
                 collector = example["Collector"](outbox, HEADER, 10, 1, meters, second)
-            collector.add(FROZEN % second)
+            collector.add(FROZEN % second + b"\n")
             collector.wake(second + 1)
         receipts = [path.read_text().splitlines() for path in spool.glob("*.receipt")]
         assert len(receipts) == (5 if restart_s else 6), receipts
@@ -82,8 +82,25 @@ def check_interval_ends() -> None:
     assert found == {0: (13, 2), 10: (23, 4)}, found
 
 
+def check_backlog() -> None:
+    # The broker is down from 12 s to 27 s, and then gives two readings a second.
+    made = readings(range(60))
+    lines = {it: made[it] for it in [*range(12), *range(42, 60)]}
+    lines |= {27 + it: made[12 + 2 * it] + made[13 + 2 * it] for it in range(15)}
+    found = first_receipts(lines, silence_s=2)
+    seconds = {window: second for window, (second, _) in found.items()}
+    assert seconds == {0: 10, 10: 31, 20: 36, 30: 41, 40: 50}, found
+
+
+def check_slow_clock() -> None:
+    found = first_receipts(readings(range(30, 90), lag_s=-30), silence_s=4)
+    assert not found, found
+
+
 def main() -> None:
     check_silence()
+    check_backlog()
+    check_slow_clock()
     check_interval_ends()
     check_stopped_clock(restart_s=None)
     # The window of the restart gets no receipt, and the frozen meter's is full.

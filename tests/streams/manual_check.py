@@ -9,16 +9,6 @@ from pathlib import Path
 
 PROGRAM = Path(sys.argv.pop(1)).resolve()
 PROJECT = Path(__file__).resolve().parents[2]
-CUT = "xorcast cluster fault --cluster grid isolate 2\n"
-# A reader gives a new schedule the second that it needs to reach every box. A script must wait for that.
-UNTIL_SCHEDULE_IS_KNOWN = """
-for api in "${API[@]}"; do
-  until curl -fsS "$api/v1/live/schedules" -H "Authorization: Bearer $(<grid/read.token)" | grep -q peaks; do
-    ((SECONDS < 300)) || exit 1
-    sleep 0.1
-  done
-done
-"""
 
 
 def blocks(text: str, language: str) -> list[str]:
@@ -45,16 +35,13 @@ class Manual(unittest.TestCase):
     def test_the_guide_prints_what_it_shows(self) -> None:
         page = (PROJECT / "docs/guide.md").read_text()
         *steps, stop = blocks(page, "sh")
-        before, after = "".join(steps).split(CUT)
         (panel,) = blocks(page, "sql")
         panel = re.sub(
             r"\$__timeFilter\((\w+)\)", r"\1 BETWEEN '$(at -3600)' AND '$LAST'", panel
         )
         console = 'curl -fsS "${API[0]}"\n'
         grafana = f'psql "postgresql://me@$PG/provisional" --csv <<SQL\n{panel}SQL\n'
-        printed = run(
-            before + UNTIL_SCHEDULE_IS_KNOWN + CUT + after + console + grafana + stop
-        )
+        printed = run("".join(steps) + console + grafana + stop)
         provisional, final, answers = blocks(page, "csv")
         # The island's missing shares depend on which results it had heard of.
         island = "feeder,readings,peak_kw,missing_share\nF2,1,9.9,"

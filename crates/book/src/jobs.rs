@@ -58,13 +58,37 @@ impl State {
 
     /// Newest first. For the next page, pass the last job's `pin.position`.
     pub fn jobs(&self, filter: &JobFilter, before: Option<Position>, limit: usize) -> Vec<Job> {
+        self.page_of_jobs(filter, before, limit).collect()
+    }
+
+    /// The same, with one part for each object of an output, which can then not be read. It may have one for each key.
+    pub fn job_outlines(&self, filter: &JobFilter, before: Option<Position>, limit: usize) -> Vec<Job> {
+        let outline = |mut job: Job| {
+            if let JobState::Committed(committed) = &mut job.state {
+                let parts = &mut committed.output.parts;
+                parts.sort_unstable_by_key(|part| part.object.id);
+                parts.dedup_by(|later, first| {
+                    let is_same = later.object.id == first.object.id;
+                    first.bytes += if is_same { later.bytes } else { 0 };
+                    is_same
+                });
+                parts.shrink_to_fit();
+            }
+            job
+        };
+        self.page_of_jobs(filter, before, limit).map(outline).collect()
+    }
+
+    fn page_of_jobs(&self, filter: &JobFilter, before: Option<Position>, limit: usize) -> impl Iterator<Item = Job> {
         let before = before.unwrap_or(Position::MAX);
         let older = match filter.only_running {
-            true => Either::Left(self.jobs.running().rev().filter(|job| job.pin.position < before).map(Cow::Borrowed)),
+            true => {
+                Either::Left(self.jobs.running().rev().filter(move |job| job.pin.position < before).map(Cow::Borrowed))
+            }
             false => Either::Right(self.jobs.before(before)),
         };
         let page = older.filter(|job| filter.takes(job)).take(limit.min(PAGE_ITEMS_MAX));
-        page.map(|job| self.read_job(job.pin.position)).collect()
+        page.map(|job| self.read_job(job.pin.position))
     }
 
     /// In the order of their first submission.

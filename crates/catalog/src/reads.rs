@@ -69,7 +69,7 @@ reads! {
         |state| state.input().dismissal(&table, window, &choice).map_err(Refusal::from);
     11 fn job(0 id: String) -> Option<Job> = |state| state.job(&id);
     12 fn jobs(0 filter: JobFilter, 1 before: Option<Position>, 2 limit: usize) -> Vec<Job> =
-        |state| state.jobs(&filter, before, limit);
+        |state| state.job_outlines(&filter, before, limit);
     13 fn pinned_input(0 job: String) -> Result<PinnedInput, Refusal> = |state| state.pinned_input(&job);
     14 fn baselines(0 job: String) -> Baselines = |state| state.baselines(&job);
     15 fn schedules() -> BTreeMap<String, Schedule> = |state| state.schedules();

@@ -23,6 +23,8 @@ use crate::{Digests, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, late_ro
 const STRAY_SHARE_MAX: f64 = 0.01;
 /// A year's history goes into the log in several entries.
 const PARTS_PER_ENTRY_MAX: usize = 256;
+/// A load is one entry anyway, and lists a file in pieces of this many excerpts.
+const LOADED_SLICES_MAX: usize = 1 << 14;
 
 /// What reading a file gave besides its chunks.
 #[derive(Default)]
@@ -153,6 +155,16 @@ impl TimedFile<'_> {
     ) -> Result<Vec<Delivery>> {
         let mut entries = Vec::new();
         self.finish(listed_name, digests, notes, first, Some(&mut entries)).await?;
+        // Each entry costs the log as much as all of its file that is listed already.
+        let slices = |it: &Delivery| it.parts.iter().map(|(_, file)| file.objects.len().max(1)).sum::<usize>();
+        entries.dedup_by(|earlier, later| {
+            let fits = slices(earlier) + slices(later) <= LOADED_SLICES_MAX;
+            if fits {
+                later.parts.splice(..0, earlier.parts.drain(..));
+                later.is_complete = earlier.is_complete;
+            }
+            fits
+        });
         Ok(entries)
     }
 

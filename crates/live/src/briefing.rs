@@ -61,9 +61,13 @@ pub(crate) struct Held {
 }
 
 impl Briefing {
+    pub(crate) fn covers(ranked: &RankedSchedule) -> bool {
+        ranked.range(ranked.schedule.from).is_none()
+    }
+
     pub(crate) fn of(state: &WithFiles<'_>, now_unix_s: i64, usual: &BTreeMap<String, Arc<Usual>>) -> Self {
         let mut briefing = Self { schedules: state.ranked_schedules(), ..Self::default() };
-        briefing.schedules.retain(|it| it.range(it.schedule.from).is_none());
+        briefing.schedules.retain(Self::covers);
         for RankedSchedule { name, schedule, .. } in &briefing.schedules {
             briefing
                 .usual

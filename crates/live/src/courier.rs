@@ -22,6 +22,7 @@ const TRANSFER_WAIT_MAX: Duration = Duration::from_secs(30);
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
 const SURVEY_WAIT_MAX: Duration = Duration::from_secs(1);
+const BRIEFING_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Is answered once the box has a better one.
 #[derive(Encode, Decode)]
@@ -81,6 +82,28 @@ pub(crate) async fn run(live: &Live) {
 }
 
 impl Live {
+    /// Returns once every box in reach could go on with the present schedules on an island, or after a few seconds.
+    pub async fn until_all_are_briefed(&self) {
+        let wait = async {
+            let mut schedules = self.catalog.ranked_schedules(self.catalog.deadline()).await.ok()?;
+            schedules.retain(Briefing::covers);
+            while self.briefing().schedules != schedules {
+                sleep(LOOK_INTERVAL / 20).await;
+            }
+            let (edition, mut boxes) = (self.stamp().edition, Vec::from_iter(self.link.grid().nodes()));
+            loop {
+                boxes.retain(|&it| self.link.is_up(it));
+                let stamps: BTreeMap<_, _> = self.ask_all(&boxes, &WhichStamp, SURVEY_WAIT_MAX).collect().await;
+                boxes.retain(|it| stamps.get(it).is_some_and(|stamp| stamp.edition < edition));
+                if boxes.is_empty() {
+                    return Some(());
+                }
+                sleep(LOOK_INTERVAL / 5).await;
+            }
+        };
+        _ = timeout(BRIEFING_WAIT_MAX, wait).await;
+    }
+
     async fn follow(&self) {
         let mut trusts_parent = true;
         loop {

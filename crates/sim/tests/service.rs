@@ -62,6 +62,11 @@ fn a_table_may_be_made_at_any_moment_of_the_spools_polling() {
 #[test]
 fn streams_lose_no_row_and_no_window_is_final_without_one() {
     let check = |seed| xorcast_sim::run_streams(&xorcast_sim::streams_scenario(seed)).violation;
-    // The last ones put a box back on an older copy of its disk.
-    (0..8).chain([39]).chain(1_000..1_004).par_bridge().for_each(|seed| assert_eq!(check(seed), None, "seed {seed}"));
+    // From 1,000 on, a box is put back on an older copy of its disk. From 2,000 on, sources and commands are varied.
+    (0..8)
+        .chain([39, 7_300_003])
+        .chain(1_000..1_004)
+        .chain(2_000..2_006)
+        .par_bridge()
+        .for_each(|seed| assert_eq!(check(seed), None, "seed {seed}"));
 }

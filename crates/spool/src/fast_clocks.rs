@@ -4,7 +4,7 @@
 //! Such a receipt waits until its collector has written another after the true close, and the files before that are taken.
 //! The box writes what it saw into the receipt's name, as in `WINDOW.early-8000ms.receipt`, since no later look could tell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use xorcast_ingest::{ReceiptDate, plausible_windows};
 use xorcast_model::Window;
@@ -23,6 +23,8 @@ pub(crate) struct Dated<'a> {
     written_unix_ms: i64,
     /// By the box's clock, at the latest. A copy that keeps a file's date does not keep this.
     came_unix_ms: i64,
+    /// A box has judged it, and renamed it.
+    is_claimed: bool,
 }
 
 impl<'a> Dated<'a> {
@@ -30,7 +32,13 @@ impl<'a> Dated<'a> {
         let name = is_receipt(&entry.name).then(|| ReceiptName::parse(&entry.name, window_s).ok());
         let [written_unix_ms, came_unix_ms] =
             [entry.status.modified_ns, entry.status.changed_ns].map(|it| (it / 1_000_000) as i64);
-        Self { source: &entry.folder.source, receipt: name.flatten(), written_unix_ms, came_unix_ms }
+        Self {
+            source: &entry.folder.source,
+            receipt: name.flatten(),
+            written_unix_ms,
+            came_unix_ms,
+            is_claimed: entry.is_claimed,
+        }
     }
 }
 
@@ -47,6 +55,9 @@ pub(crate) struct FastClocks {
     /// By source and window, the first sighting of the last receipt, which may release a held one even if it has been taken.
     later: BTreeMap<(String, Window), Sighting>,
     last_scan_unix_ms: Option<i64>,
+    /// Those that were copied while the box was not looking, so that nothing shows when they were written. Each waits for a
+    /// later receipt of its source, or until the next window has closed. Its last files have come by then.
+    copied: BTreeSet<(String, Window, i64)>,
 }
 
 impl FastClocks {
@@ -59,7 +70,7 @@ impl FastClocks {
             self.last_scan_unix_ms.replace(now_unix_ms).is_some_and(|it| now_unix_ms - it <= SCAN_GAP_MS_MAX);
         let lead_ms = if was_looking { 0 } else { lead_ms.min(i64::from(window_s) * 1000) };
         let (mut oldest_files, plausible) = (BTreeMap::new(), plausible_windows(now_unix_ms / 1000, window_s));
-        for &Dated { source, receipt, written_unix_ms, came_unix_ms } in files {
+        for &Dated { source, receipt, written_unix_ms, came_unix_ms, is_claimed } in files {
             let Some(ReceiptName { window, early_ms }) = receipt else {
                 let oldest = oldest_files.entry(source).or_insert(written_unix_ms);
                 *oldest = written_unix_ms.min(*oldest);
@@ -69,6 +80,10 @@ impl FastClocks {
             if let Some(&known) = before.get(&key) {
                 self.receipts.insert(key, known);
             } else if plausible.contains(&window) && (early_ms.is_some() || !self.receipts.contains_key(&key)) {
+                let is_copy = !was_looking && !is_claimed && came_unix_ms - written_unix_ms > SCAN_GAP_MS_MAX;
+                if is_copy && early_ms.is_none() && written_unix_ms >= window.close_unix_ms(window_s) {
+                    self.copied.insert(key.clone());
+                }
                 let came_unix_ms = if was_looking { now_unix_ms } else { now_unix_ms.min(came_unix_ms - lead_ms) };
                 let date = ReceiptDate::new(written_unix_ms, early_ms.unwrap_or(lead_ms), came_unix_ms);
                 let is_held = early_ms.is_some() || date.is_premature(window.close_unix_ms(window_s));
@@ -76,6 +91,12 @@ impl FastClocks {
                 self.receipts.insert(key, Sighting { date, is_held });
             }
         }
+        self.copied.retain(|key @ (source, window, written_unix_ms)| {
+            let next_close_unix_ms = window.close_unix_ms(window_s) + i64::from(window_s) * 1000;
+            let has_later =
+                || self.receipts.keys().any(|it| it.0 == *source && it.1 >= *window && it.2 > *written_unix_ms);
+            self.receipts.contains_key(key) && now_unix_ms < next_close_unix_ms && !has_later()
+        });
         let mut first_held = BTreeMap::new();
         for ((source, window, _), sighting) in self.receipts.iter_mut().filter(|(_, it)| it.is_held) {
             let oldest_file = oldest_files.get(source.as_str());
@@ -93,7 +114,9 @@ impl FastClocks {
     }
 
     pub fn holds_back(&self, file: Dated) -> bool {
-        self.held(&file).is_some()
+        let is_copy =
+            |it: ReceiptName| self.copied.contains(&(file.source.to_owned(), it.window, file.written_unix_ms));
+        self.held(&file).is_some() || file.receipt.is_some_and(is_copy)
     }
 
     fn held(&self, file: &Dated) -> Option<ReceiptDate> {
@@ -123,7 +146,13 @@ mod tests {
     fn dated(window_start_s: Option<i64>, written_unix_s: i64) -> Dated<'static> {
         let receipt =
             window_start_s.map(|start_unix_s| ReceiptName { window: Window { start_unix_s }, early_ms: None });
-        Dated { source: ".", receipt, written_unix_ms: written_unix_s * 1000, came_unix_ms: written_unix_s * 1000 }
+        Dated {
+            source: ".",
+            receipt,
+            written_unix_ms: written_unix_s * 1000,
+            came_unix_ms: written_unix_s * 1000,
+            is_claimed: false,
+        }
     }
 
     #[test]
@@ -137,6 +166,18 @@ mod tests {
             let mut restarted = FastClocks::default();
             restarted.observe(&[copy(), renamed(), copy()], 1_000_000, 0, 900);
             assert!(restarted.holds_back(renamed()) && restarted.holds_back(copy()));
+        }
+    }
+
+    #[test]
+    fn a_receipt_that_was_copied_while_the_box_was_down_waits_for_the_next_or_for_a_window() {
+        let copy = || Dated { came_unix_ms: 950_000, ..dated(Some(0), 900) };
+        for (now_unix_s, next) in [(1_800, None), (1_100, Some(dated(Some(0), 1_100)))] {
+            let mut clocks = FastClocks::default();
+            clocks.observe(&[copy()], 1_000_000, 0, 900);
+            assert!(clocks.holds_back(copy()));
+            clocks.observe(&Vec::from_iter([copy()].into_iter().chain(next)), now_unix_s * 1000, 0, 900);
+            assert!(!clocks.holds_back(copy()));
         }
     }
 

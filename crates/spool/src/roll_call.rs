@@ -42,7 +42,7 @@ async fn has_handed_in(catalog: &Catalog) -> bool {
     was_never_recovered || catalog.unlisted(Vec::new(), catalog.deadline()).await.is_ok()
 }
 
-/// Has every spool look a table up again. One that misses this learns of the change from its next file.
+/// Has every spool look a table up again. One that misses this learns of the change before it lists or refuses a file.
 pub async fn tell_of_change(link: &Link, table: &str) {
     let boxes: Vec<_> = link.grid().nodes().filter(|&id| link.is_up(id)).collect();
     _ = timeout(

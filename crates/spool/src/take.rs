@@ -167,10 +167,6 @@ impl Taker {
 
     /// Tells the log, and then sets the file aside. `windows` are where its rows belong, as far as can be told.
     pub async fn refuse(&self, sha256: Option<Digest>, reason: String, windows: BTreeSet<Window>) -> Result<()> {
-        // If the table has been made anew, the file may fit its new definition.
-        if self.ingester.table(&self.table.name).await?.created_at > self.position {
-            return Err(Refusal::Swept.into());
-        }
         let sha256 = sha256.unwrap_or_else(|| self.stand_in_digest());
         let label = Label::new(&self.name(), sha256);
         if self.is_repeat() {
@@ -193,6 +189,11 @@ impl Taker {
     }
 
     async fn reject(&self, sha256: Digest, label: &Label, reason: String, windows: BTreeSet<Window>) -> Result<()> {
+        // The box may have missed a change of the table, and the file may fit its new definition.
+        let table = self.ingester.table(&self.table.name).await?;
+        if table.created_at > self.position || self.ingester.table_info(table.definition).await? != self.table {
+            return Err(Refusal::Swept.into());
+        }
         let mut windows: BTreeSet<_> = windows.into_iter().rev().take(SUSPECT_WINDOWS_MAX).collect();
         if windows.is_empty() {
             // The last file of a window is written just after its close.

@@ -8,7 +8,7 @@ mod meter;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use xorcast_catalog::input::Spans;
 use xorcast_model::Patience;
@@ -50,9 +50,10 @@ impl Front {
         let is_live = times.iter().all(|&it| (0..=silence_ms / 4).contains(&(now_unix_ms - it)));
         let stays_live = std::mem::replace(&mut self.was_live, is_live) && is_live;
         let mut covered = if stays_live { runs(&times, silence_ms).collect() } else { Vec::new() };
-        self.doubted = distinct([times, std::mem::take(&mut self.doubted)].concat());
 
         let heard = self.hear(sightings, silence_ms);
+        self.doubted =
+            distinct([self.times_by_right_clocks(sightings, silence_ms), std::mem::take(&mut self.doubted)].concat());
         self.settle(silence_ms, &mut covered);
         let before_unix_ms = std::mem::replace(&mut self.aged_unix_ms, self.unix_ms).unwrap_or(i64::MIN);
         let front_unix_ms = self.unix_ms.unwrap_or(i64::MIN);
@@ -126,19 +127,37 @@ impl Front {
         sample.into_iter().map(hear).collect()
     }
 
-    fn settle(&mut self, silence_ms: i64, covered: &mut Vec<(i64, i64)>) {
-        self.unix_ms = self.passed(silence_ms);
+    /// A wrong clock's rows would shorten a gap by up to a reading, in which no other meter is due yet.
+    fn times_by_right_clocks(&self, sightings: &[Sighting], silence_ms: i64) -> Vec<i64> {
+        let (front, is_plausible) = (self.passed(silence_ms), self.plausibility());
+        let is_ahead = |it: &&Sighting| Some(it.unix_ms) > front && !is_plausible(&it.unix_ms);
+        let fast = BTreeSet::from_iter(sightings.iter().filter(is_ahead).map(|it| it.meter));
+        let is_slow = |it: &Sighting| match self.meters.get(&it.meter) {
+            Some(meter) => {
+                meter.pace_ms().is_some_and(|pace_ms| Some(meter.latest_unix_ms + pace_ms.max(silence_ms)) < front)
+            }
+            None => Some(it.unix_ms + silence_ms) < self.unix_ms,
+        };
+        sightings.iter().filter(|it| !fast.contains(&it.meter) && !is_slow(it)).map(|it| it.unix_ms).collect()
+    }
+
+    /// Tells whether a quorum was left at a time, without the meters that were missing.
+    fn plausibility(&self) -> impl Fn(&i64) -> bool + use<> {
         let (mut starts, mut ends): (Vec<_>, Vec<_>) = self.meters.values().flat_map(Meter::absences).unzip();
         starts.sort_unstable();
         ends.sort_unstable();
-        let missing_at =
-            |unix_ms| starts.partition_point(|&it| it <= unix_ms) - ends.partition_point(|&it| it < unix_ms);
+        let spare = self.meters.len() - self.quorum();
+        move |unix_ms| starts.partition_point(|it| it <= unix_ms) - ends.partition_point(|it| it < unix_ms) <= spare
+    }
+
+    fn settle(&mut self, silence_ms: i64, covered: &mut Vec<(i64, i64)>) {
+        self.unix_ms = self.passed(silence_ms);
         // A meter that has come only once is never missing. It still shows where the source's rows begin and end.
         let spare = self.meters.len() - self.quorum();
         let first =
             self.nth(self.quorum().saturating_sub(1), Meter::first_unix_ms).map_or(i64::MAX, |it| it - silence_ms);
         let last = self.nth(spare, |it| it.latest_unix_ms).max(self.unix_ms).map_or(i64::MIN, |it| it + silence_ms);
-        let is_plausible = |unix_ms: &i64| missing_at(*unix_ms) <= spare;
+        let is_plausible = &self.plausibility();
         let latest = self.meters.values().map(|it| it.latest_unix_ms);
         let plausible = distinct(self.doubted.iter().copied().chain(latest).filter(is_plausible).collect());
         let mut inside = runs(&plausible, silence_ms).filter(|&(begin, end)| begin <= last && first <= end);

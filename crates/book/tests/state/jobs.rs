@@ -199,3 +199,15 @@ fn a_recent_job_of_sixteen_cells_keeps_its_timeline_in_under_two_kilobytes() {
         assert!(matches!(job.state, JobState::Committed(it) if it.stats == stats));
     }
 }
+
+#[test]
+fn a_list_of_jobs_has_each_object_of_an_output_once() {
+    let parts = (0..1_000).map(|index| OutputPart { object: object(10 + index % 2), bytes: 3 }).collect();
+    let mut commit = commit(1, 10);
+    if let Command::Commit { output, .. } = &mut commit {
+        *output = Output { parts };
+    }
+    let state = after([add(file(0, 1)), Command::Submit(submission("j")), commit]);
+    let listed = &state.job_outlines(&JobFilter::default(), None, 1)[0];
+    assert_eq!((listed.output_bytes(), listed.stored_objects().count()), (Some(3_000), 2));
+}

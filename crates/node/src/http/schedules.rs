@@ -55,7 +55,9 @@ async fn set_schedule(
     Extension(caller): Extension<Caller>,
     Payload(request): Payload<api::SetSchedule>,
 ) -> Result<Json<api::Schedule>> {
-    api.node.set_schedule(&caller.0, request).await.map(Json)
+    let schedule = api.node.set_schedule(&caller.0, request).await?;
+    api.node.live.until_all_are_briefed().await;
+    Ok(Json(schedule))
 }
 
 async fn remove_schedule(

@@ -32,6 +32,9 @@ const WINDOW_S: u32 = 20;
 const WINDOWS: i64 = 6;
 /// From this seed on, the first box that is struck is put back on a copy of its disk.
 const FIRST_SEED_WITH_COPIES: u64 = 1_000;
+/// With these, sources also have several wrong clocks or report by intervals, the table is altered, boxes hand their rows on as
+/// for a drain, and pages are damaged.
+const VARIED_SEEDS: std::ops::Range<u64> = 2_000..1_000_000;
 
 pub fn scenario(seed: u64) -> Scenario {
     let storm = crate::storm::scenario(seed);
@@ -46,12 +49,16 @@ pub async fn run(world: &World<'_>) {
     let (lateness_s, end_unix_ms) = (world.pick(&[0, 0, 3, 25]), windows[windows.len() - 1].close_unix_ms(WINDOW_S));
     // `sort` gives every row. The toy engine has no keys, so the oracle takes equal rows for one.
     let (name, sql, from) = (SCHEDULE.into(), format!("sort {TABLE}"), Some(first.to_string()));
-    let (definition, schedule) =
-        (format!("{TABLE} {WINDOW_S}{STREAM}{lateness_s}"), api::SetSchedule { name, sql, from, ..Default::default() });
+    let interval_s = if is_varied(world) { world.pick(&[0, 0, 10, 20]) } else { 0 };
+    let interval = if interval_s > 0 { format!(" interval {interval_s}") } else { String::new() };
+    let (definition, schedule) = (
+        format!("{TABLE} {WINDOW_S}{STREAM}{lateness_s}{interval}"),
+        api::SetSchedule { name, sql, from, ..Default::default() },
+    );
     insist(world, NodeId(0), async |node| node.create_table(WHO, definition.clone()).await).await;
     insist(world, NodeId(0), async |node| node.set_schedule(WHO, schedule.clone()).await).await;
 
-    let senders = Vec::from_iter((0..world.pick(&[1, 2, 4])).map(|it| Sender::new(world, it, lateness_s)));
+    let senders = Vec::from_iter((0..world.pick(&[1, 2, 4])).map(|it| Sender::new(world, it, lateness_s, interval_s)));
     let judge = async {
         // A source is owed from its first write.
         script::until(PROGRESS_LIMIT, async || senders.iter().all(Sender::has_written)).await;
@@ -60,14 +67,39 @@ pub async fn run(world: &World<'_>) {
         for &window in &windows {
             let is_whole = !may_have_lost_rows && !senders.iter().any(|it| it.was_deaf_near(window, lateness_s));
             await_last_result(world, &senders, window, is_whole).await;
+            world.history.count(format!("windows that had to be final unaided: {is_whole}"));
         }
         check_finals(world, &senders).await;
+        // Whatever was lost, an operator can end the wait.
+        for source in senders.iter().map(Sender::source) {
+            let request =
+                || api::DeclareLost { table: TABLE.into(), node: None, source: Some(source.clone()), window: None };
+            insist(world, world.box_for_attempt(2), async |node| node.declare_lost(WHO, request()).await).await;
+        }
+        for &window in windows.iter().filter(|&&it| !promised(&senders, it).is_empty()) {
+            await_last_result(world, &senders, window, true).await;
+        }
     };
     tokio::select! { biased; () = judge => {}, _ = join_all(senders.iter().map(Sender::run)) => {} }
 }
 
+fn is_varied(world: &World<'_>) -> bool {
+    VARIED_SEEDS.contains(&world.scenario.seed)
+}
+
+/// An operator's command, which may meet a box that is away.
+async fn operate(world: &World<'_>, holder: NodeId) {
+    let (alters, request) = (world.chance(0.7), api::HandOver { node: holder.to_string() });
+    let command = async |node: &Node| match alters {
+        true => node.alter_table(WHO, format!("{TABLE} shift 0")).await.is_ok(),
+        false => node.hand_over(request).await.is_ok(),
+    };
+    let is_done = world.ask(world.box_for_attempt(2), Duration::from_secs(10), command).await == Some(true);
+    world.history.count(format!("{} that succeeded: {is_done}", if alters { "alters" } else { "hand-overs" }));
+}
+
 fn puts_back_copies(world: &World<'_>) -> bool {
-    world.scenario.seed >= FIRST_SEED_WITH_COPIES
+    world.scenario.seed >= FIRST_SEED_WITH_COPIES && !is_varied(world)
 }
 
 /// Gives whether a disk was lost that may have had rows to itself.
@@ -104,14 +136,22 @@ async fn strike(world: &World<'_>, senders: &[Sender<'_>], end_unix_ms: i64) -> 
         }
         // A box that answers only for listed rows is not missed.
         let stays = fault == Crash && !holds_rows && !has_lost_one && world.chance(0.3);
-        has_wiped |= fault.loses_disk();
+        let damages_page = is_varied(world) && !has_lost_one && !stays && world.chance(0.1);
+        let fault = if damages_page { Damage } else { fault };
+        has_wiped |= fault.loses_disk() && senders.iter().any(|it| it.may_have_rows_on(victim));
         inflict(world, fault, &[victim], stays, &images);
+        let pages =
+            world.disks[&victim].files().into_iter().filter(|it| damages_page && it.name.starts_with("streams/"));
+        pages.take(1).for_each(|page| _ = world.disks[&victim].corrupt(&page.name, None));
+        if is_varied(world) && world.chance(0.3) {
+            operate(world, senders[0].node()).await;
+        }
         if !stays {
             sleep(Duration::from_secs(world.pick(&[0, 1, 4, 12, 35]))).await;
             relieve(world, fault, &[victim]).await;
         }
     }
-    has_wiped && holds_rows
+    has_wiped
 }
 
 async fn await_last_result(world: &World<'_>, senders: &[Sender<'_>], window: Window, is_whole: bool) {
@@ -135,7 +175,6 @@ async fn await_last_result(world: &World<'_>, senders: &[Sender<'_>], window: Wi
         let promise = if last.as_ref().is_some_and(|it| it.0 > 0) { Promise::Durable } else { Promise::Progress };
         world.history.broke(promise, format!("{window} does not settle: {last:?}"));
     }
-    world.history.count(format!("windows that had to be final: {is_whole}"));
 }
 
 fn promised(senders: &[Sender<'_>], window: Window) -> BTreeSet<Row> {

@@ -1,6 +1,7 @@
 //! One source: its meters, a broker that may be down, and a sender that retries with other batches through other boxes.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,11 +11,9 @@ use xorcast_model::{NodeId, Window};
 use xorcast_node::stream::{Ack, Request};
 use xorcast_toy::{Row, timed_file};
 
-use super::{TABLE, WINDOW_S};
+use super::{TABLE, WINDOW_S, is_varied};
 use crate::engine::SILENCE_S;
 use crate::world::World;
-
-const METERS: u32 = 4;
 
 pub struct Sender<'a> {
     world: &'a World<'a>,
@@ -24,7 +23,11 @@ pub struct Sender<'a> {
     /// It writes to any box each time, as behind a load balancer.
     roams: bool,
     /// How far each meter's rows are ahead of the time when they are made.
-    leads_s: [i64; METERS as usize],
+    leads_s: Vec<i64>,
+    /// Each row is made at the end of an interval this long. With 0, one is made each second.
+    interval_s: i64,
+    /// It has sent rows to these.
+    boxes: RefCell<BTreeSet<NodeId>>,
     /// What the meters say then is gone for good.
     deaf_unix_s: Range<i64>,
     /// Then it waits at the broker.
@@ -41,25 +44,30 @@ struct Reading {
 }
 
 impl<'a> Sender<'a> {
-    pub fn new(world: &'a World<'a>, number: u32, lateness_s: u32) -> Self {
+    pub fn new(world: &'a World<'a>, number: u32, lateness_s: u32, interval_s: i64) -> Self {
         let outage = |share, lengths_s: &[i64]| {
             let from_unix_s = world.unix_ms() / 1000 + 10 + world.random(|rng| rand::Rng::random_range(rng, 0..100));
             from_unix_s..from_unix_s + if world.chance(share) { world.pick(lengths_s) } else { 0 }
         };
         let deaf_unix_s = outage(0.15, &[i64::from(SILENCE_S), 12, 30]);
-        // A slow meter's rows would fill a part of that gap.
-        let slow_s = if deaf_unix_s.is_empty() { world.pick(&[0, i64::from(lateness_s)]) } else { 0 };
-        let sender = Self {
+        let slow_s =
+            if deaf_unix_s.is_empty() || is_varied(world) { world.pick(&[0, i64::from(lateness_s)]) } else { 0 };
+        let mut sender = Self {
             world,
             number,
             ack: world.pick(&[Ack::Grid, Ack::Box]),
             node: Cell::new(world.any_box()),
             roams: world.chance(0.2),
-            leads_s: [0, 0, -slow_s, world.pick(&[0, 45, 3_600])],
+            leads_s: vec![0, 0, -slow_s, world.pick(&[0, 45, 3_600])],
+            interval_s,
+            boxes: RefCell::default(),
             deaf_unix_s,
             down_unix_s: outage(0.4, &[3, 20, 50]),
             readings: RefCell::default(),
         };
+        if is_varied(world) && world.chance(0.7) {
+            sender.leads_s.extend([0; 45].into_iter().chain([-slow_s, world.pick(&[45, 70]), 70]));
+        }
         let Self { ack, roams, leads_s, deaf_unix_s, down_unix_s, .. } = &sender;
         world.history.note(format_args!(
             "@{number}: {ack:?}, roams: {roams}, {leads_s:?}, deaf {deaf_unix_s:?}, down {down_unix_s:?}"
@@ -79,7 +87,7 @@ impl<'a> Sender<'a> {
             if world.chance(0.02) {
                 next -= next.min(world.pick(&[3, 40]));
             }
-            let end = self.readings.borrow().len().min(next + world.pick(&[8, 50, 1_000]));
+            let end = self.readings.borrow().len().min(next + world.pick(&[8, 50, 1_000]) * self.leads_s.len() / 4);
             if end > next && !self.down_unix_s.contains(&now_unix_s) {
                 let is_answered = self.write(next..end, patience).await;
                 world.history.count(format!("writes that were answered: {is_answered}"));
@@ -88,14 +96,18 @@ impl<'a> Sender<'a> {
                     self.node.set(world.any_box());
                 }
             }
-            let is_behind = next + 2 * METERS as usize <= self.readings.borrow().len();
+            let is_behind = next + 2 * self.leads_s.len() <= self.readings.borrow().len();
             sleep(Duration::from_millis(if is_behind { 100 } else { pause_ms })).await;
         }
     }
 
     fn make(&self, unix_s: i64) {
-        for (meter, lead_s) in (self.number * METERS..).zip(self.leads_s) {
-            let (row, is_heard) = ((meter, (unix_s + lead_s) as u64), !self.deaf_unix_s.contains(&unix_s));
+        if unix_s % self.interval_s.max(1) != 0 {
+            return;
+        }
+        for (meter, &lead_s) in (self.number * self.leads_s.len() as u32..).zip(&self.leads_s) {
+            let (row, is_heard) =
+                ((meter, (unix_s + lead_s - self.interval_s) as u64), !self.deaf_unix_s.contains(&unix_s));
             // A fast meter's lost rows leave a gap in that meter alone, which no box can see.
             if is_heard || lead_s == 0 {
                 self.readings.borrow_mut().push(Reading { row, is_heard, answers: Vec::new() });
@@ -106,8 +118,9 @@ impl<'a> Sender<'a> {
     async fn write(&self, places: Range<usize>, patience: Duration) -> bool {
         let timed = |it: &Reading| it.is_heard.then_some((it.row, Some(it.row.1 as i64)));
         let body = timed_file(&Vec::from_iter(self.readings.borrow()[places.clone()].iter().filter_map(timed))).into();
-        let (request, node) = (Request { source: format!("@{}", self.number), ack: self.ack, body }, self.node.get());
+        let (request, node) = (Request { source: self.source(), ack: self.ack, body }, self.node.get());
         let began = Instant::now();
+        self.boxes.borrow_mut().insert(node);
         let answer =
             self.world.ask(node, patience, async |it| it.streams().write(TABLE, WriteFormat::File, request).await);
         let is_answered = matches!(answer.await, Some(Ok(_)));
@@ -121,6 +134,14 @@ impl<'a> Sender<'a> {
         self.node.get()
     }
 
+    pub fn may_have_rows_on(&self, node: NodeId) -> bool {
+        self.ack == Ack::Box && self.boxes.borrow().contains(&node)
+    }
+
+    pub fn source(&self) -> String {
+        format!("@{}", self.number)
+    }
+
     pub fn has_written(&self) -> bool {
         self.readings.borrow().iter().any(|it| !it.answers.is_empty())
     }
@@ -128,8 +149,8 @@ impl<'a> Sender<'a> {
     pub fn was_deaf_near(&self, window: Window, lateness_s: u32) -> bool {
         let due_unix_s = window.start_unix_s + i64::from(WINDOW_S + lateness_s);
         !self.deaf_unix_s.is_empty()
-            && self.deaf_unix_s.start <= due_unix_s
-            && window.start_unix_s <= self.deaf_unix_s.end
+            && self.deaf_unix_s.start - self.interval_s <= due_unix_s
+            && window.start_unix_s <= self.deaf_unix_s.end + self.interval_s
     }
 
     pub fn made_rows(&self, window: Window) -> Vec<Row> {

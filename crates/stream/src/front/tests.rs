@@ -156,6 +156,14 @@ fn wrong_clocks_neither_hide_an_outage_nor_make_one() {
 }
 
 #[test]
+fn a_wrong_clock_between_the_others_readings_does_not_hide_a_single_lost_one() {
+    for (right, lead_s) in [(2, 645), (30, 645), (30, -555)] {
+        let wrong = Meters { lead_s, dead: 1_190..1_210, ..meters(right..right + 1, 60) };
+        check(&rows(&[Meters { dead: 1_190..1_210, ..meters(0..right, 60) }, wrong]), [true, false, true, true]);
+    }
+}
+
+#[test]
 fn the_first_row_after_a_start_passes_nothing() {
     let front = &mut Front::default();
     write(front, &[(0, 1, 60)], 60);

@@ -52,3 +52,16 @@ fn a_spooled_file_of_several_windows_brings_the_column_by_ingest_too() {
         assert_eq!(String::from_utf8(output.stdout).unwrap(), rows);
     }
 }
+
+#[test]
+fn a_box_that_missed_an_alter_asks_before_it_refuses_a_file() {
+    let spools = Spools::new(&["n002"]);
+    spools.fault("cut n002");
+    crate::harness::eventually("it is missed", || spools.run("status").contains("2 of 3 boxes up"));
+    let mut alter = spools.site.command("table alter --cluster c --sql");
+    assert!(alter.arg("ALTER TABLE t SET (delimiter = '|', null = 'none')").status().unwrap().success());
+    spools.fault("heal n002");
+    spools.deliver_whole("n002", 0, &super::File::new("a.csv", format!("ts|k|v\n{}|a|none\n", spools.time(0))));
+    assert!(!spools.folder("n002").join("refused").exists());
+    spools.ends_final(0, "a,1,\n");
+}
