@@ -14,28 +14,28 @@ A sender that fails over, or takes any box for each write. Each of them live or 
 | Any fresh row | In a backlog, a fast meter's old row seems fresh |
 | 2% of a sample | The sample has more than 2% of fast meters in one source of five |
 | A quorum of those that are due | With meters that are read in turn, few are due, and the fast ones are a quorum of those |
-| **A tenth of all, and more than one clock's three phases; or any one, if all are steady and none is due** | Chosen |
+| A tenth of all, or any one if all are steady and none is due | One key that reports on change stalls a busy meter for hours |
+| **A tenth of all, and more than one clock's three phases; or a meter that has long gone on alone, and that no later row has contradicted** | Chosen |
 
 ## Covering a time
 
 | Rule | Counter-example |
 |---|---|
 | Any row behind the front | A slow meter fills an outage. Rows ahead of the front are lost at a failover, which makes a false gap |
-| A quorum has rows on both sides | With meters that are read in turn, each restart loses a fifth of their pace |
-| A gap if half of those due are missing | A sender with two boxes shows each only half of its meters |
-| A stretch has a tenth of its usual meters | One busy meter among slow ones has no usual number |
-| Any row, unless so many meters were overdue then that no quorum was left | A wrong clock's row between two readings hides the loss of the second |
-| **The same, but no row of a meter that is now far ahead of the others, or far behind** | Chosen |
+| A quorum has rows on both sides (on paper) | With meters that are read in turn, each restart loses a fifth of their pace |
+| A gap if half of those due are missing (on paper) | A sender with two boxes shows each only half of its meters |
+| Any row, unless so many meters were overdue then, each by its pace, that no quorum was left | Built, and broken by a tester in seven ways. Keys that report for a while are always overdue. Meters that are read in turn are so only after most of their pace, and a fast clock fills that time |
+| **Any row of a meter that is in step with those that come with it** | Chosen |
 
-Only the old rules and the last two here were run, with the chosen one above. The others were rejected on paper.
+A meter's absence says little. A wrong clock shows in the order of arrival: other meters' new rows keep coming behind it, or ahead of it. So a meter that is ahead has its rows withheld
+until a quorum's next rows have reached it. If they fall short, it is fast, and must be borne out twice, since an outage does that once. A meter whose new rows are late is slow while it is behind.
 
-Two things bear a row out all the same. A meter that agrees with the front now, and did before, was right in between: so one of two meters may be away. And a write whose rows are all
-of the last few seconds covers them: a sender of a few meters that takes any box would otherwise have gaps. Neither moves the front.
+A write whose rows are all of the last few seconds covers them anyway: a sender of a few meters that takes any box would otherwise have gaps. That does not move the front.
 
 ## Cost and limits
 
-If meters are read in turn and some are late, a final comes up to a tenth of their pace later. If one of two meters stops, it comes twice `silence_seconds` later, once.
-If their sender also fails over just then, in a backlog, the window has a false gap.
+If meters are read in turn, a final comes a tenth of their pace later. If one of two meters stops, it comes up to three times `silence_seconds` later, once.
+Withheld rows cover nothing if their sender fails over just then. Sending them again fills that gap.
 
-Of two meters, the slow one is taken to be right. A clock that is wrong by less than its pace looks like a meter that is read in turn.
+Of two meters, the slow one is taken to be right. A clock that is wrong by less than its pace, or than `silence_seconds`, can pass for a meter that is read in turn, and shorten a gap by that much.
 A box knows only the meters that it has heard since it started, so if its first write has mostly wrong clocks, and two keys or more, it believes them.

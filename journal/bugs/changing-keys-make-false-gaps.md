@@ -6,7 +6,7 @@
 
 **Cause.** The sample filled with old keys, and rows ahead of its front never counted.
 
-**Fix.** Keys are forgotten by the rows' own time. A key that came once is never missing. See [the watermark](../stream-watermark.md).
+**Fix.** Keys are forgotten by the rows' own time. Rows cover their time without waiting for the front. See [the watermark](../stream-watermark.md).
 
 **Test.** `so_do_keys_that_never_come_again` in `crates/stream/src/front/tests.rs`.
 

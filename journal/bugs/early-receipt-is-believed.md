@@ -10,4 +10,4 @@
 
 **Test.** `a_receipt_that_was_copied_while_the_box_was_down...` in `crates/spool/src/fast_clocks.rs`.
 
-**Cost.** After a move to a new disk, the newest window may be final a window later. A copy that keeps no dates, or is made while the box runs, still hides a fast clock.
+**Cost.** After a move to a new disk, the newest window may be final a window later. A copy that keeps no dates, or is made while the box runs, still hides a fast clock. So does a collector that writes nothing more for a whole window. Waiting without an end would strand the last receipt of every `--resend` to a box that is down.

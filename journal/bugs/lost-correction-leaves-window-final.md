@@ -6,7 +6,7 @@
 
 **Cause.** A loss only keeps receipts from being made. The log cannot know of which windows late rows were.
 
-**Fix.** A write with rows of a window that may have its receipt is answered only once it is listed.
+**Fix.** A write with rows of a window that may have its receipt, or was declared lost, is answered only once it is listed.
 
 **Test.** `rows_for_a_final_window_are_in_the_grid_before_their_answer` in `crates/sim/src/streams/stories/disks.rs`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Every row behind the front covered its time.
 
-**Fix.** A source has passed what a tenth of its meters have, and a row covers nothing while nearly all the others are overdue. See [the watermark](../stream-watermark.md).
+**Fix.** A source has passed what a tenth of its meters have, and a meter that is out of step with the others covers nothing. See [the watermark](../stream-watermark.md).
 
 **Test.** `wrong_clocks_neither_hide_an_outage_nor_make_one` in `crates/stream/src/front/tests.rs`.
 

@@ -37,7 +37,8 @@ impl TableData {
         if let Some(unnamed) = self.find(source, blake3).filter(|&it| it != place) {
             self.learn_sha256(unnamed, place);
         }
-        if !is_loaded && (source.name != Source::INGEST || self.shelf.files(place.0)[place.1].source == *source) {
+        let is_heard = !is_loaded && !self.is_from_before_stop(source, delivery.via, delivery.word.as_ref());
+        if is_heard && (source.name != Source::INGEST || self.shelf.files(place.0)[place.1].source == *source) {
             self.hear_from(source, Some(delivery.via), route == Route::Spooled);
             self.shorten_pause(source, home);
         }

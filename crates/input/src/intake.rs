@@ -344,6 +344,7 @@ impl TableData {
                 Ok(Applied::Sources(sources))
             }
             Intake::RollCall { presumed, without } => {
+                presumed.iter().filter(|_| rules.has_v2()).for_each(|&node| self.presume_again(node));
                 presumed.into_iter().for_each(|node| self.presume(node));
                 without.into_iter().for_each(|node| self.deny(node));
                 changed(true)

@@ -46,6 +46,11 @@ impl Marks {
         }
     }
 
+    /// Whether it is from before the runs that are kept, as one is that a witness heard long ago.
+    pub fn have_outlived(&self, known: Mark) -> bool {
+        self.0.len() == RUNS_MAX && known.serial < self.0[0].serial
+    }
+
     /// A box's messages may overtake each other, so those of the `speaking_run` show nothing against it.
     pub fn lack(&self, known: Mark, speaking_run: u64) -> bool {
         known.run != speaking_run && !self.iter().any(|it| it.run == known.run && it.serial >= known.serial)

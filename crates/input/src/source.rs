@@ -184,6 +184,10 @@ impl SourceFacts {
         matches!(&self.standing, Standing::Undecided(boxes) if boxes.values().any(|&has_files| has_files))
     }
 
+    fn has_only_denied(&self) -> bool {
+        self.standing == Standing::ABSENT && !self.has_held_sources
+    }
+
     fn collects(&self) -> bool {
         self.is_undecided() || (self.standing == Standing::Feeding && self.is_collector)
     }
@@ -279,6 +283,12 @@ impl TableData {
         }
     }
 
+    /// A box that has denied a folder may have been given one since.
+    pub fn presume_again(&mut self, node: NodeId) {
+        let own = self.sources.get_mut(&Source::new(node, Source::SPOOL));
+        own.into_iter().filter(|it| it.has_only_denied()).for_each(|it| it.standing = Standing::Presumed);
+    }
+
     pub fn deny(&mut self, node: NodeId) {
         let facts = self.source_mut(&Source::new(node, Source::SPOOL));
         if facts.standing == Standing::Presumed {
@@ -370,6 +380,18 @@ impl Input {
             None => has_spool.then_some((node, false)),
         };
         boxes.filter_map(unheard).collect()
+    }
+
+    /// Those of the `silent` boxes that have denied a folder for a table which most of all `boxes` feed. Any other table
+    /// would wait for every dead box.
+    pub fn may_feed_by_now(&self, table: &str, silent: &BTreeSet<NodeId>, boxes: usize) -> BTreeSet<NodeId> {
+        let collectors =
+            self.sources(table).filter(|(_, facts)| facts.collects()).filter_map(|(source, _)| source.node);
+        let feeders = BTreeSet::from_iter(collectors);
+        let deniers =
+            self.sources(table).filter(|(source, facts)| source.name == Source::SPOOL && facts.has_only_denied());
+        let is_meant = |node: &NodeId| 2 * feeders.len() > boxes && silent.contains(node) && !feeders.contains(node);
+        deniers.filter_map(|(source, _)| source.node).filter(is_meant).collect()
     }
 
     /// The boxes with a source that has sent no receipt for any window before `end`.

@@ -86,6 +86,12 @@ pub struct Stream {
     /// Earlier windows are left to an operator.
     #[n(6)]
     trusted_from_unix_ms: Option<i64>,
+    /// When an operator stopped the source, if it has not written since. Version 1 forgets a stopped stream.
+    #[n(7)]
+    pub stopped_unix_ms: Option<i64>,
+    /// Only in a read: the last window that has had its receipt, or an operator's word.
+    #[n(8)]
+    pub excused_through: Option<Window>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -175,6 +181,13 @@ impl Stream {
         boxes.iter().for_each(|&node| _ = self.holders.entry(node).or_insert(presumed.clone()));
     }
 
+    /// A box that was away still holds its rows, and is waited for again if the source goes on.
+    pub(crate) fn stopped(mut self: Box<Self>, unix_ms: i64) -> Box<Self> {
+        self.holders.retain(|_, it| it.has_rows);
+        self.stopped_unix_ms = Some(unix_ms);
+        self
+    }
+
     /// An operator has given up a box.
     pub(crate) fn drop_holder(&mut self, node: NodeId, unix_ms: i64) -> bool {
         let holder = self.holders.remove(&node);
@@ -251,7 +264,8 @@ impl Stream {
 impl TableData {
     /// Gives the boxes that lag.
     pub fn hear_word(&mut self, source: &Source, via: NodeId, word: Word, now: Position) -> Vec<NodeId> {
-        if !matches!(word.hold, Hold::Nothing { .. }) {
+        if !matches!(word.hold, Hold::Nothing { .. }) && !self.is_from_before_stop(source, via, Some(&word)) {
+            self.source_mut(source).stream.iter_mut().for_each(|stream| stream.stopped_unix_ms = None);
             self.hear_from(source, Some(via), true);
             let amnesia_unix_ms = self.amnesia.as_ref().and_then(|it| it.until_unix_ms);
             let stream = self.source_mut(source).stream.get_or_insert_default();
@@ -267,6 +281,18 @@ impl TableData {
         lagging
     }
 
+    /// Whether a box only hands on what it held when the source was stopped. Before it answers another write, it says a word
+    /// without rows.
+    pub fn is_from_before_stop(&self, source: &Source, via: NodeId, word: Option<&Word>) -> bool {
+        let stream = self.sources.get(source).and_then(|facts| facts.stream.as_deref());
+        stream.zip(word).is_some_and(|(stream, word)| {
+            let is_announcement = word.through_unix_ms == i64::MIN && word.spans == Spans::default();
+            stream.holders.contains_key(&via)
+                && Some(word.through_unix_ms) <= stream.stopped_unix_ms
+                && !is_announcement
+        })
+    }
+
     /// Gives whether any of them changed.
     pub fn change_streams(&mut self, change: impl Fn(&mut Stream) -> bool) -> bool {
         let streams = self.sources_of(None).filter(|(_, facts)| facts.stream.is_some());
@@ -277,6 +303,17 @@ impl TableData {
 
 impl Input {
     pub fn stream(&self, table: &str, source: &Source) -> Option<Stream> {
-        self.data(table)?.sources.get(source)?.stream.as_deref().cloned()
+        let data = self.data(table)?;
+        let facts = data.sources.get(source)?;
+        let stream = facts.stream.as_deref()?;
+        let newest = data.windows.keys().rev().take(RECEIPTS_PER_WORD_MAX).copied();
+        let mut unpassed = newest.take_while(|&it| {
+            stream.patience.due_unix_ms(it, data.table.window_s).is_none_or(|due| Some(due) > stream.passed_unix_ms)
+        });
+        let standing = facts.excused_before.map(|it| window_after(it, -i64::from(data.table.window_s)));
+        let vouched =
+            stream.vouched.iter().last().map(|it| Window::containing(it.1.div_euclid(1000), data.table.window_s));
+        let excused_through = unpassed.find(|&it| data.voucher(source, it).is_some()).max(standing).max(vouched);
+        Some(Stream { excused_through, ..stream.clone() })
     }
 }

@@ -90,7 +90,8 @@ impl Node {
             let reason = format!("window {open} has not closed, so its readings may yet come");
             return Err(Error::new(ErrorKind::NotNow, reason));
         }
-        self.take_in(&table.name, Intake::DeclareLost { whom, window, before, by }).await
+        let declare = self.take_in(&table.name, Intake::DeclareLost { whom: whom.clone(), window, before, by });
+        self.with_holders_told(&table.name, &whom, declare).await
     }
 
     /// Gives the file, unless it was withdrawn before or the cluster has version 1.

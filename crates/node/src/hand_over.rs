@@ -39,6 +39,23 @@ impl Node {
         self.streams().hand_over(boxes, HandOver::LetGo { table: table.to_owned(), source }).await;
     }
 
+    /// For a command that makes a stream's windows final. No rows of those may stay on one box, from before or after it.
+    pub(crate) async fn with_holders_told(
+        &self,
+        table: &str,
+        whom: &Whom,
+        command: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let Whom::Source(source @ Source { node: None, .. }) = whom else { return command.await };
+        let Some(stream) = self.catalog.stream(table.to_owned(), source.clone(), self.deadline()).await? else {
+            return command.await;
+        };
+        self.streams().hand_over(stream.holders.into_keys(), HandOver::GoOn).await;
+        command.await?;
+        self.streams().tell_of_change(table, None).await;
+        Ok(())
+    }
+
     async fn sources_held_by(&self, table: &str, id: NodeId) -> Result<Vec<Source>> {
         let before = Window { start_unix_s: self.best_unix_ms() / 1000 };
         let feeds = self.catalog.feeds(table.to_owned(), before, self.deadline()).await?;

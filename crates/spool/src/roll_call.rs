@@ -69,7 +69,12 @@ async fn keep_calling(link: &Link, lead: Leadership) {
 /// Whether some box that is up has still to be heard from.
 async fn call(link: &Link, lead: &Leadership, table: String, patience: Duration) -> Result<bool> {
     let unheard = lead.state(|state| state.input().unheard(&table, link.grid().nodes()));
-    let presumed: BTreeSet<_> = unheard.iter().filter(|(_, is_counted)| !is_counted).map(|&(id, _)| id).collect();
+    let mut presumed: BTreeSet<_> = unheard.iter().filter(|(_, is_counted)| !is_counted).map(|&(id, _)| id).collect();
+    let (grid, has_v2) = (link.grid(), lead.state(|state| state.input().rules().has_v2()));
+    let silent = BTreeSet::from_iter(grid.nodes().filter(|&id| has_v2 && !link.is_up(id)));
+    if !silent.is_empty() {
+        presumed.extend(lead.state(|state| state.input().may_feed_by_now(&table, &silent, grid.members.len())));
+    }
     let asked: Vec<_> = unheard.into_iter().map(|(id, _)| id).filter(|&id| link.is_up(id)).collect();
     let mut without = BTreeSet::new();
     let answers = link.multicall_by_segment(&asked, HAS_FOLDER, Class::Control, wire::encode(&table));

@@ -6,14 +6,23 @@ use std::{fs, io};
 
 use tokio::time::sleep;
 
-use crate::stream::Stream;
-use crate::{INBOX_FOLDER, OWN_SOURCE, Streams};
+use crate::stream::{Event, Stream};
+use crate::{INBOX_FOLDER, OWN_SOURCE, Streams, check_takes_writes};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Streams {
     pub fn set_spool(&self, spool: &Path) {
         _ = self.0.inbox.set(spool.join(INBOX_FOLDER));
+    }
+
+    /// Has the table's windows wait for a source whose folder cannot be read.
+    pub(crate) async fn owe(&self, table: &str, source: &str) {
+        if let Some(known) = self.0.tables.get(table).await.ok().filter(|it| check_takes_writes(&it.info).is_ok()) {
+            let (done, is_done) = tokio::sync::oneshot::channel();
+            _ = self.0.send(known.clone(), source, Event::Owe { known, done });
+            _ = is_done.await;
+        }
     }
 }
 

@@ -86,7 +86,8 @@ impl Stream {
             let named = Vec::from_iter(head.witnesses.iter().flatten().filter(|it| grid.members.contains_key(it)));
             let has_word = named.is_empty() || named.iter().any(|it| testimony.by_box.contains_key(it));
             drop(testimony);
-            let verdict = match known.into_iter().any(|it| self.marks.lock().lack(it, self.shared.run)) {
+            let own = self.marks.lock().clone();
+            let verdict = match known.into_iter().any(|it| own.lack(it, self.shared.run) && !own.have_outlived(it)) {
                 false if has_word => DiskCheck::Settled,
                 false if asks < ASKS_MAX => {
                     DiskCheck::Waiting(Vec::from_iter(named.iter().map(|&&it| grid.name(it))).join(" or "))
@@ -109,11 +110,21 @@ impl Stream {
     pub async fn save_head(&self, table: &Table, is_held: bool) -> io::Result<()> {
         let mut saved = self.head.lock().await;
         let (table, source, witnesses) = (table.clone(), self.source.name.clone(), Some(self.shared.witnesses()));
+        let spellings = Some(self.shared.tables.spellings(&self.table));
         let head = match saved.clone() {
             Some(head) => Head { table, is_held, ..head },
             None => {
                 let began = self.shared.next_mark();
-                Head { table, source, is_held, marks: Marks::default().with(began), began, id: Some(began), witnesses }
+                Head {
+                    table,
+                    source,
+                    is_held,
+                    marks: Marks::default().with(began),
+                    began,
+                    id: Some(began),
+                    witnesses,
+                    spellings,
+                }
             }
         };
         self.shared.journal.save_head(&head).await?;
@@ -135,7 +146,7 @@ impl Stream {
     pub async fn remove_pages(&self, pages: &mut Vec<Page>) {
         let mut saved = self.head.lock().await;
         if let Some(head) = saved.as_mut().filter(|_| !pages.is_empty()) {
-            let mut new = head.clone();
+            let mut new = Head { spellings: Some(self.shared.tables.spellings(&self.table)), ..head.clone() };
             if *self.disk.borrow() == DiskCheck::Settled {
                 new.witnesses = Some(self.shared.witnesses());
             }

@@ -41,6 +41,8 @@ pub(crate) struct Cutter {
     cut_unix_ms: i64,
     held: Option<Held>,
     has_had_rows: bool,
+    /// Some intervals reach across a close, so their ends do not show that a window is whole.
+    has_odd_intervals: bool,
 }
 
 struct Held {
@@ -53,11 +55,23 @@ struct Held {
 impl Cutter {
     pub fn new(window_s: u32, rules: IntakeRules) -> Self {
         let (floor_unix_ms, cut_unix_ms) = (i64::MIN, i64::MIN);
-        Self { window_s, rules, front: Front::default(), floor_unix_ms, cut_unix_ms, held: None, has_had_rows: false }
+        Self {
+            window_s,
+            rules,
+            front: Front::default(),
+            floor_unix_ms,
+            cut_unix_ms,
+            held: None,
+            has_had_rows: false,
+            has_odd_intervals: false,
+        }
     }
 
     /// Also gives the times that the write covers. One that `is_awaited` ends its file.
     pub fn add(&mut self, sightings: &[Sighting], bytes: u64, is_awaited: bool, now_unix_ms: i64) -> (Cut, Spans) {
+        let (interval_ms, window_ms) = (self.rules.sighting_lag_ms + 1, i64::from(self.window_s) * 1000);
+        self.has_odd_intervals |= interval_ms.max(window_ms) % interval_ms.min(window_ms) != 0
+            || sightings.iter().any(|it| (it.unix_ms + 1) % interval_ms != 0);
         let spans = self.front.observe(sightings, now_unix_ms, self.rules.patience, self.window_s);
         let earliest_unix_ms = self.earliest_unix_ms(sightings);
         let mark = self.crossed_mark(now_unix_ms);
@@ -79,14 +93,16 @@ impl Cutter {
         (cut, spans)
     }
 
-    /// When the first of these rows' windows is due.
-    pub fn first_due_unix_ms(&self, sightings: &[Sighting]) -> Option<i64> {
-        self.due_unix_ms(self.earliest_unix_ms(sightings))
+    pub fn first_window(&self, sightings: &[Sighting]) -> Window {
+        Window::containing(self.earliest_unix_ms(sightings).div_euclid(1000), self.window_s)
     }
 
     /// How far the source's rows have come. Those that end a long interval do not pass their own window, as more may follow.
     pub fn front_unix_ms(&self) -> Option<i64> {
         let unix_ms = self.front.unix_ms?;
+        if self.has_odd_intervals {
+            return Some(unix_ms - self.rules.sighting_lag_ms);
+        }
         Some(self.due_unix_ms(unix_ms - self.rules.sighting_lag_ms).map_or(unix_ms, |due| unix_ms.min(due - 1)))
     }
 
@@ -170,6 +186,17 @@ mod tests {
         let cuts = Vec::from_iter(cuts.filter(|(_, cut)| *cut != Cut::No));
         assert_eq!(Vec::from_iter(cuts.iter().map(|it| it.0)), [770, 780, 840, 885, 895, 899, 900, 960]);
         assert_eq!(cuts[6].1, Cut::Before { through_unix_ms: 900_000 });
+    }
+
+    #[test]
+    fn a_sole_meter_ends_the_same_files_once_it_has_come_twice() {
+        let cutter = &mut cutter(0);
+        let mut cut =
+            |second: i64| cutter.add(&[Sighting { meter: 0, unix_ms: second * 1000 }], 10, false, second * 1000 + 20).0;
+        assert_eq!(
+            Vec::from_iter((770..=961).filter(|&it| cut(it) != Cut::No)),
+            [770, 771, 780, 840, 885, 895, 899, 900, 960]
+        );
     }
 
     #[test]

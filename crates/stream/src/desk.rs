@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_catalog::Refusal;
 use xorcast_catalog::input::Hold;
 use xorcast_ingest::{Error, Result};
+use xorcast_model::Window;
 
 use crate::Ack;
 use crate::custody::DiskCheck;
@@ -154,6 +155,7 @@ impl<'a> Desk<'a> {
                     self.speak().await;
                 }
                 Event::Defined(known) => _ = self.keep_definition(known).await,
+                Event::Owe { known, done: _done } => _ = self.announce(known, Ack::Box).await,
                 Event::Speak => self.speak().await,
                 Event::Disowned => {
                     self.announced = None;
@@ -204,14 +206,11 @@ impl<'a> Desk<'a> {
             let (bytes, row_count, now_unix_ms) =
                 (written.rows.len() as u64, written.sightings.len() as u64, self.now_unix_ms());
             // No window would wait for such rows, if they were lost with this disk.
-            let [logged, said] =
-                [&self.stream.logged_unix_ms, &self.stream.said_unix_ms].map(|it| it.load(Ordering::Relaxed));
-            let vouched_unix_ms = logged.min(now_unix_ms).max(said);
             let is_late = ack == Ack::Box
-                && self.cutter.first_due_unix_ms(&written.sightings).is_some_and(|it| it <= vouched_unix_ms)
+                && self.may_be_final(self.cutter.first_window(&written.sightings), now_unix_ms)
                 && !self.stream.shared.ingester.live.is_adrift();
             let (cut, spans) = self.cutter.add(&written.sightings, bytes, ack == Ack::Grid || is_late, now_unix_ms);
-            self.stream.lead_ms.store(self.cutter.front.lead_ms(now_unix_ms), Ordering::Relaxed);
+            self.stream.lead_ms.store(self.cutter.front.lead_ms, Ordering::Relaxed);
             if let Cut::Before { through_unix_ms } = cut {
                 self.parcel.spans = spans.clone();
                 self.cut(through_unix_ms).await;
@@ -237,6 +236,15 @@ impl<'a> Desk<'a> {
         if self.announced.is_none() && self.last_write.is_none() {
             self.release_at = self.release_at.min(Instant::now() + MOVED_AFTER);
         }
+    }
+
+    fn may_be_final(&self, window: Window, now_unix_ms: i64) -> bool {
+        let (stream, Cutter { rules, window_s, .. }) = (self.stream, &self.cutter);
+        let [logged, said, excused] = [&stream.logged_unix_ms, &stream.said_unix_ms, &stream.excused_unix_ms]
+            .map(|it| it.load(Ordering::Relaxed));
+        let given_up = rules.give_up_after_s.map_or(i64::MIN, |it| now_unix_ms - i64::from(it) * 1000);
+        window.close_unix_ms(*window_s) <= excused.min(now_unix_ms).max(given_up)
+            || rules.patience.due_unix_ms(window, *window_s).is_some_and(|due| due <= logged.min(now_unix_ms).max(said))
     }
 
     /// Holds an answer back until the next file is listed, or the box has lost the log.
@@ -286,7 +294,7 @@ impl<'a> Desk<'a> {
             stream.look_up().await?;
             self.save_head(true).await?;
         }
-        self.announced = Some((ack, epoch));
+        (self.announced, self.release_at) = (Some((ack, epoch)), Instant::now() + IDLE_MAX);
         Ok(())
     }
 

@@ -128,6 +128,9 @@ impl Streams {
             self.0.inbox_errors.lock().retain(|folder, _| is_there(folder));
             for (folder, error) in found {
                 if let Some(error) = error {
+                    // Which sources it has is not known, so the box's own stands for them.
+                    let link = &self.0.ingester.link;
+                    self.owe(&name(&folder), &format!("@{}", link.grid().name(link.id()))).await;
                     let trouble = (name(&folder), format!("{}: {error}", folder.display()));
                     self.0.inbox_errors.lock().insert(folder, trouble);
                     continue;
@@ -165,7 +168,11 @@ impl Streams {
             let files = entries(&own, fs::FileType::is_file)?.into_iter().filter(|it| *it <= last);
             io::Result::Ok((files.collect(), uncounted_rows(&own)?))
         };
-        let (mut files, mut uncounted) = ingester.cpu.brief(list).await.map_err(ingest::Error::from)?;
+        let listed = ingester.cpu.brief(list).await;
+        if listed.is_err() {
+            self.owe(table, &source).await;
+        }
+        let (mut files, mut uncounted) = listed.map_err(ingest::Error::from)?;
         while !files.is_empty() {
             let known = self.0.tables.get(table).await?;
             check_takes_writes(&known.info)?;

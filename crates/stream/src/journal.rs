@@ -64,6 +64,9 @@ pub(crate) struct Head {
     /// The boxes that its next marks go to first.
     #[n(6)]
     pub witnesses: Option<Vec<NodeId>>,
+    /// The names in writes that have meant this table.
+    #[n(7)]
+    pub spellings: Option<Vec<String>>,
 }
 
 /// One write.

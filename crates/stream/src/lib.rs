@@ -112,7 +112,10 @@ impl Streams {
             stop,
         });
         for (head, pages) in kept {
-            let (known, source) = (shared.tables.recall(head.table.clone()).await?, head.source.clone());
+            let (known, source) = (
+                shared.tables.recall(head.table.clone(), head.spellings.clone().unwrap_or_default()).await?,
+                head.source.clone(),
+            );
             let key = (known.table.name.clone(), source.clone());
             shared.streams.lock().insert(key, Stream::start(&shared, known, &source, Some((head, pages))));
         }

@@ -72,6 +72,7 @@ async fn hear(shared: &Arc<Shared>, news: News) -> Option<()> {
             for stream in shared.all_streams().into_iter().filter(|it| it.table == table) {
                 dropped.into_iter().for_each(|id| _ = stream.events.send(Event::Dropped(id)));
                 stream.is_unsure.send_replace(dropped.is_none());
+                stream.excused_unix_ms.store(i64::MAX, Ordering::Relaxed);
             }
             // In case it is cut off next.
             if shared.tables.cached(&table).is_some() {
@@ -168,6 +169,9 @@ impl Stream {
         let stream = catalog.stream(self.table.clone(), self.source.clone(), catalog.deadline()).await?;
         self.logged_unix_ms
             .store(stream.as_ref().and_then(|it| it.passed_unix_ms).unwrap_or(i64::MIN), Ordering::Relaxed);
+        let (excused, window_s) =
+            (stream.as_ref().and_then(|it| it.excused_through), self.known.borrow().info.window_s);
+        self.excused_unix_ms.store(excused.map_or(i64::MIN, |it| it.close_unix_ms(window_s)), Ordering::Relaxed);
         Ok(stream)
     }
 
@@ -185,7 +189,9 @@ impl Stream {
                 match futures::join!(self.shared.tables.refresh(&self.table), self.look_up()) {
                     (Err(Error::Refused(Refusal::NoTable(_))), _) => break Event::FoundDropped(table),
                     (Ok(known), _) if known.table.created_at != table => break Event::FoundDropped(table),
-                    (Ok(known), Ok(Some(stream))) if stream.holders.contains_key(&own) => {
+                    (Ok(known), Ok(Some(stream)))
+                        if stream.holders.contains_key(&own) && stream.stopped_unix_ms.is_none() =>
+                    {
                         let passed =
                             stream.passed_unix_ms.filter(|_| stream.lagging(known.info.window_s).contains(&own));
                         passed.into_iter().for_each(|unix_ms| _ = self.passed_elsewhere.send_replace(unix_ms));

@@ -37,6 +37,8 @@ pub(crate) struct Stream {
     /// either may have their receipts.
     pub logged_unix_ms: AtomicI64,
     pub said_unix_ms: AtomicI64,
+    /// Windows that had closed by then may be final, as by an operator's word or an earlier lateness.
+    pub excused_unix_ms: AtomicI64,
     /// The other boxes that should be told how far the source has come, and that time.
     pub lagging: watch::Sender<(Vec<NodeId>, i64)>,
     /// Whether to ask the log what it knows of the stream.
@@ -56,6 +58,11 @@ pub(crate) enum Event {
     FoundDropped(TableId),
     /// The log has this definition, which the box must still know if it restarts on an island.
     Defined(Arc<Known>),
+    /// A collector may have acknowledged rows that the box cannot read.
+    Owe {
+        known: Arc<Known>,
+        done: oneshot::Sender<()>,
+    },
     Wake,
     /// The log should hear how far the box has come.
     Speak,
@@ -91,6 +98,7 @@ impl Stream {
             passed_elsewhere: watch::Sender::new(i64::MIN),
             // Until the log has been asked.
             logged_unix_ms: AtomicI64::new(i64::MAX),
+            excused_unix_ms: AtomicI64::new(i64::MAX),
             said_unix_ms: AtomicI64::new(i64::MIN),
             lagging: watch::Sender::default(),
             is_unsure: watch::Sender::new(kept.is_some()),

@@ -89,10 +89,16 @@ impl Tables {
     }
 
     /// From before a restart.
-    pub async fn recall(&self, table: Table) -> Result<Arc<Known>> {
+    pub async fn recall(&self, table: Table, spellings: Vec<String>) -> Result<Arc<Known>> {
+        self.state.lock().leases.extend(spellings.into_iter().map(|it| (it, (table.name.clone(), Instant::now()))));
         let known = self.parse(table.created_at, table).await?;
         self.keep(known.clone());
         Ok(Arc::new(known))
+    }
+
+    /// How senders have spelled a table's name.
+    pub fn spellings(&self, table: &str) -> Vec<String> {
+        self.state.lock().leases.iter().filter(|(_, lease)| lease.0 == table).map(|it| it.0.clone()).collect()
     }
 
     pub fn end_leases(&self) {

@@ -1,5 +1,6 @@
 //! Each source is judged in many cuttings of its rows into writes, as they are made and as a backlog. Times are in seconds.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::*;
@@ -127,8 +128,8 @@ fn so_does_a_source_some_of_whose_meters_stop() {
 
 #[test]
 fn so_does_a_sender_that_takes_any_box_for_each_write() {
-    for (count, boxes) in [(1, 2), (2, 2), (3, 3), (50, 2), (50, 5)] {
-        let rows = rows(&[Meters { is_staggered: true, ..meters(0..count, 30) }]);
+    for (count, pace_s, boxes) in [(1, 30, 2), (2, 30, 2), (3, 30, 3), (10, 300, 3), (50, 30, 2), (50, 30, 5)] {
+        let rows = rows(&[Meters { is_staggered: true, ..meters(0..count, pace_s) }]);
         for rows_per_write in [1, count as usize, 500] {
             let any_box = |number: usize, _| (number.wrapping_pow(3).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) % boxes;
             assert_eq!(
@@ -164,6 +165,43 @@ fn a_wrong_clock_between_the_others_readings_does_not_hide_a_single_lost_one() {
 }
 
 #[test]
+fn fast_clocks_do_not_hide_an_outage_of_meters_that_are_read_in_turn() {
+    let right = Meters { is_staggered: true, dead: 1_100..1_700, ..meters(0..1_800, 900) };
+    let one = rows(&[right.clone(), Meters { lead_s: 600, dead: 1_100..1_700, ..meters(1_800..1_801, 30) }]);
+    let some =
+        Vec::from_iter(rows(&[right]).into_iter().map(|it| (it.0, it.1, it.2 + if it.1 % 100 == 0 { 600 } else { 0 })));
+    [one, some].iter().for_each(|rows| check(rows, [true, false, true, true]));
+}
+
+#[test]
+fn keys_that_report_for_a_while_or_begin_late_or_are_rare_leave_no_gap() {
+    for key in [|second: i64| second / 60 % 8, |second| second / 30] {
+        check(&Vec::from_iter(LIFE.step_by(10).map(|it| (it, key(it + 600) as u64, it))), [true; 4]);
+    }
+    check(&rows(&[meters(0..3, 30), Meters { dead: -900..2_000, is_staggered: true, ..meters(3..33, 30) }]), [true; 4]);
+    for (busy, all) in [(1, 2), (3, 13), (1, 2_000)] {
+        check(&rows(&[meters(0..busy, 5), meters(busy..all, 3_000)]), [true; 4]);
+    }
+}
+
+#[test]
+fn a_few_meters_that_take_over_from_others_pass_in_their_first_long_write() {
+    let front = &mut Front::default();
+    write(front, &[2, 3, 4, 5].map(|key| (-330, key, -330)), 9_000);
+    assert_eq!(Vec::from_iter(write(front, &rows(&[meters(0..2, 30)]), 9_000).iter()), [(-300_000, 3_870_000)]);
+    assert_eq!(front.unix_ms, Some(3_870_000));
+}
+
+#[test]
+fn one_row_from_the_future_is_forgotten() {
+    let front = &mut Front::default();
+    write(front, &[(0, 1, 0), (0, 2, 0), (0, 3, 80_000)], 0);
+    assert_eq!(front.lead_ms, 80_000_000);
+    (0..2_000).step_by(60).for_each(|second| _ = write(front, &[(0, 1, second), (0, 2, second)], second));
+    assert_eq!(front.lead_ms, 0);
+}
+
+#[test]
 fn the_first_row_after_a_start_passes_nothing() {
     let front = &mut Front::default();
     write(front, &[(0, 1, 60)], 60);
@@ -181,4 +219,40 @@ fn missing_rows_fill_their_gap_whenever_they_come() {
         missing.chunks(7).for_each(|rows| spans.join(&write(front, rows, 9_000), PATIENCE.silence_ms()));
         assert_eq!(spans.iter().count(), 1);
     }
+}
+
+#[test]
+fn a_gap_of_a_millisecond_over_the_silence_shows() {
+    let sightings = [270_000, 0, 90_000, 180_001].map(|unix_ms| Sighting { meter: 1, unix_ms });
+    let spans = Front::default().observe(&sightings, 3_600_000, PATIENCE, WINDOW_S as u32);
+    assert_eq!(Vec::from_iter(spans.iter()), [(0, 90_000), (180_001, 270_000)]);
+}
+
+#[test]
+fn a_fast_clock_covers_nothing_whether_its_rows_are_from_the_future_or_in_a_backlog() {
+    for now_s in [5, 32_400] {
+        let front = &mut Front::default();
+        let mut spans = |rows: &[Row], now_s| Vec::from_iter(write(front, rows, now_s).iter());
+        assert_eq!(spans(&[(0, 1, 0), (0, 2, 3_600)], now_s), [(0, 0)]);
+        assert!(spans(&[(0, 2, 3_601)], now_s + 1_800).is_empty());
+        assert_eq!(spans(&[(0, 1, 1)], now_s + 1_800), [(1_000, 1_000)]);
+    }
+}
+
+#[test]
+fn a_few_fast_clocks_among_many_meters_do_not_move_the_front() {
+    let rows = Vec::from_iter((0..9_000).map(|key| (0, key, if key % 200 == 0 { 3_600 } else { 0 })));
+    let front = &mut Front::default();
+    assert_eq!(Vec::from_iter(write(front, &rows, 7_200).iter()), [(0, 0)]);
+    assert_eq!((front.unix_ms, front.sample.votes_needed()), (Some(0), sample::quorum(sample::METERS_MAX)));
+}
+
+#[test]
+fn a_fast_clock_does_not_bridge_a_gap_inside_a_write() {
+    let right = Meters { dead: 1_000..1_300, ..meters(0..2, 10) };
+    let rows = rows(&[Meters { keys: 2..3, lead_s: 450, ..right.clone() }, right]);
+    assert_eq!(
+        Vec::from_iter(write(&mut Front::default(), &rows, 3_890).iter()),
+        [(-300_000, 990_000), (1_300_000, 3_890_000)]
+    );
 }

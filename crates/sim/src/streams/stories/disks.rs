@@ -105,3 +105,33 @@ fn rows_for_a_final_window_are_in_the_grid_before_their_answer() {
         });
     }
 }
+
+#[test]
+fn a_mark_that_a_witness_heard_many_starts_ago_shows_no_loss() {
+    play(async |story| {
+        story.strike(Fault::Cut, &[NodeId(4)]);
+        wait(10).await;
+        story.hold_rows().await;
+        story.relieve(Fault::Cut, &[NodeId(4)]).await;
+        for second in 13..32 {
+            story.strike(Fault::Crash, &[HOLDER]);
+            story.relieve(Fault::Crash, &[HOLDER]).await;
+            story.write(HOLDER, Ack::Box, [second]).await;
+        }
+        story.write(HOLDER, Ack::Grid, 32..=900).await;
+        assert_eq!(story.first_window().await, (900, true));
+    });
+}
+
+#[test]
+fn late_rows_are_listed_before_their_answer_after_the_lateness_was_raised() {
+    play(async |story| {
+        story.write(HOLDER, Ack::Box, (0..=900).step_by(2)).await;
+        wait(5).await;
+        story.ask(async |it| it.alter_table(WHO, format!("{TABLE} lateness 600")).await).await;
+        wait(5).await;
+        story.write(HOLDER, Ack::Box, [1]).await;
+        story.strike(Fault::Wipe, &[HOLDER]);
+        assert_eq!(story.first_window().await, (451, true));
+    });
+}

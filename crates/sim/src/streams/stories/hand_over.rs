@@ -48,3 +48,42 @@ fn a_withdrawn_batch_counts_when_it_is_sent_again() {
         assert_eq!(story.first_window().await.0, 11);
     });
 }
+
+#[test]
+fn a_holder_that_was_away_neither_revives_a_stopped_source_nor_is_forgotten() {
+    for goes_on in [false, true] {
+        play(async |story| {
+            story.hold_rows().await;
+            story.strike(Fault::Crash, &[HOLDER]);
+            story.stop_source().await;
+            if goes_on {
+                story.write(OTHER, Ack::Grid, 13..=900).await;
+                assert!(!story.first_window().await.1);
+            }
+            story.relieve(Fault::Crash, &[HOLDER]).await;
+            assert_eq!(
+                (story.first_window().await.0, story.is_owed().await),
+                (if goes_on { 900 } else { 13 }, goes_on)
+            );
+        });
+    }
+}
+
+#[test]
+fn a_backlog_for_a_window_that_was_declared_lost_is_in_the_grid_before_its_answer() {
+    for window in [None, Some(Window { start_unix_s: FIRST_UNIX_S }.to_string())] {
+        play(async |story| {
+            story.hold_rows().await;
+            let request = || api::DeclareLost {
+                table: TABLE.into(),
+                node: None,
+                source: Some(SOURCE.into()),
+                window: window.clone(),
+            };
+            story.ask(async |it| it.declare_lost(WHO, request()).await).await;
+            story.write(HOLDER, Ack::Box, 13..20).await;
+            story.strike(Fault::Wipe, &[HOLDER]);
+            assert_eq!(story.first_window().await, (20, true));
+        });
+    }
+}

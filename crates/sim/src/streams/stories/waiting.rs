@@ -56,3 +56,20 @@ fn a_box_does_not_speak_for_messages_that_still_lie_in_its_spool() {
         assert_eq!(story.first_window().await, (900, true));
     });
 }
+
+#[test]
+fn a_collectors_folder_that_cannot_be_read_holds_windows_back() {
+    play(async |story| {
+        let spool = tempfile::tempdir().unwrap();
+        let folder = spool.path().join(format!(".streams/{TABLE}/south"));
+        std::fs::create_dir_all(&folder).unwrap();
+        // No mode keeps root out, but a count that is no text fails the look too.
+        [".uncounted", "1.json"].iter().for_each(|name| std::fs::write(folder.join(name), [0xff]).unwrap());
+        let watch = tokio::spawn(story.node(HOLDER).streams().clone().watch_inbox(spool.path().into()));
+        story.node(HOLDER).streams().set_spool(spool.path());
+        wait(30).await;
+        story.write(OTHER, Ack::Grid, 0..=900).await;
+        assert_eq!(story.first_window().await, (900, false));
+        watch.abort();
+    });
+}

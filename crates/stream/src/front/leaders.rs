@@ -1,0 +1,139 @@
+//! The meters that are ahead of the rest. One may be fast, or only the busiest. The rows that come next tell which.
+
+use std::collections::BTreeMap;
+
+use xorcast_catalog::input::Spans;
+use xorcast_model::Patience;
+
+use super::sample::News;
+use super::{Series, is_fresh, jitter_ms, lateness_ms, spans_of};
+
+/// The rows of any more cover nothing.
+const LEADERS_MAX: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Leaders(BTreeMap<u64, Leader>);
+
+struct Leader {
+    clock: Clock,
+    latest_unix_ms: i64,
+    /// Its rows that cover nothing yet.
+    withheld: Spans,
+    /// It has gone on from here without the others.
+    alone_from_unix_ms: i64,
+    trial: Option<Trial>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Clock {
+    Fast,
+    /// It was fast, and has since been borne out once. An outage would do that too.
+    Doubtful,
+    Unknown,
+    Right,
+    /// The others are so rare that it alone moves the front.
+    Leading,
+}
+
+/// Each other meter's next row says whether the source had really come this far.
+struct Trial {
+    unix_ms: i64,
+    write: u64,
+    against: usize,
+    in_favour: usize,
+}
+
+pub(super) struct Write {
+    pub number: u64,
+    /// The earliest row of its meters that are in step.
+    pub opening_unix_ms: Option<i64>,
+    /// The latest such row before it.
+    pub earlier_edge_unix_ms: Option<i64>,
+    pub now_unix_ms: i64,
+}
+
+impl Leaders {
+    pub fn has(&self, meter: u64) -> bool {
+        self.0.contains_key(&meter)
+    }
+
+    pub fn is_fast(&self, meter: u64) -> bool {
+        self.0.get(&meter).is_some_and(|it| it.clock < Clock::Unknown)
+    }
+
+    pub fn passed(&self) -> Option<i64> {
+        self.0.values().filter(|it| it.clock == Clock::Leading).map(|it| it.latest_unix_ms).max()
+    }
+
+    pub fn judge(&mut self, news: &[News], votes_needed: usize, patience: Patience, covered: &mut Spans) {
+        for (&meter, leader) in &mut self.0 {
+            let Some(trial) = &mut leader.trial else { continue };
+            for vote in news.iter().filter(|it| it.meter != meter && it.previous_write <= trial.write) {
+                *if vote.unix_ms + jitter_ms(patience) < trial.unix_ms {
+                    &mut trial.against
+                } else {
+                    &mut trial.in_favour
+                } += 1;
+            }
+            leader.clock = match leader.clock {
+                _ if trial.against >= votes_needed => Clock::Fast,
+                _ if trial.in_favour < votes_needed => continue,
+                Clock::Fast => Clock::Doubtful,
+                clock => clock.max(Clock::Right),
+            };
+            (leader.trial, leader.alone_from_unix_ms) = (None, i64::MAX);
+            let withheld = std::mem::take(&mut leader.withheld);
+            if leader.clock >= Clock::Right {
+                covered.join(&withheld, patience.silence_ms());
+            }
+        }
+    }
+
+    pub fn hear(&mut self, series: Series, write: &Write, patience: Patience, covered: &mut Spans) {
+        let Write { number: write, opening_unix_ms: opening, earlier_edge_unix_ms, now_unix_ms } = *write;
+        let (silence_ms, last) = (patience.silence_ms(), series.last());
+        if !self.make_room_for(&series) {
+            return;
+        }
+        let leader = self.0.entry(series.meter()).or_insert_with(|| Leader {
+            clock: if Some(series.first() - silence_ms / 4) <= opening { Clock::Right } else { Clock::Unknown },
+            latest_unix_ms: series.first(),
+            withheld: Spans::default(),
+            alone_from_unix_ms: if opening.is_none() && Some(series.first() - silence_ms) <= earlier_edge_unix_ms {
+                series.first()
+            } else {
+                last
+            },
+            trial: None,
+        });
+        let runs = spans_of(series.times(), silence_ms);
+        if runs.iter().any(|it| it.0 > leader.latest_unix_ms + silence_ms) {
+            // It may have been set wrong.
+            (leader.clock, leader.alone_from_unix_ms) = (leader.clock.min(Clock::Unknown), last);
+        }
+        leader.alone_from_unix_ms = leader.alone_from_unix_ms.min(last);
+        leader.latest_unix_ms = leader.latest_unix_ms.max(last);
+        leader.trial.take_if(|it| it.against + it.in_favour == 0);
+        leader.trial.get_or_insert(Trial { unix_ms: last, write, against: 0, in_favour: 0 });
+        leader.withheld.join(&runs, silence_ms);
+        let silences = if leader.clock == Clock::Right { 1 } else { 2 };
+        let is_alone = last - leader.alone_from_unix_ms > lateness_ms(patience) + silences * silence_ms;
+        if is_alone
+            && last <= now_unix_ms + silence_ms
+            && (leader.clock >= Clock::Unknown || is_fresh(last, now_unix_ms, silence_ms))
+        {
+            leader.clock = Clock::Leading;
+        }
+        if leader.clock >= Clock::Right {
+            covered.join(&std::mem::take(&mut leader.withheld), silence_ms);
+        }
+    }
+
+    fn make_room_for(&mut self, series: &Series) -> bool {
+        if self.0.len() < LEADERS_MAX || self.0.contains_key(&series.meter()) {
+            return true;
+        }
+        let judged = self.0.iter().filter(|(_, it)| it.trial.is_none());
+        judged.min_by_key(|(_, it)| it.latest_unix_ms).map(|it| *it.0).is_some_and(|it| self.0.remove(&it).is_some())
+    }
+}
