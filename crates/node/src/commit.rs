@@ -84,6 +84,9 @@ async fn yardstick(lead: &Leadership, job: &Job) -> Result<Option<Box<Yardstick>
 async fn have_witnessed(lead: &Leadership, job: &Job) -> Result<(), JobError> {
     let mut deadline = None;
     while let Err(error) = lead.have_witnessed(&job.id).await {
+        if deadline.is_none() {
+            tracing::warn!(job = ?job.id, %error, "a job commits only once more than a quarter of all boxes have noted it");
+        }
         if Instant::now() >= *deadline.get_or_insert(Instant::now() + Duration::from_millis(job.options.deadline_ms)) {
             return Err(JobError::Unavailable { reason: error.to_string(), nodes: Default::default() });
         }

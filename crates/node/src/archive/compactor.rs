@@ -176,6 +176,10 @@ impl Node {
         let reply = reply.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
         let volume = cbor::decode::<Written>(&reply).map_err(Error::unavailable)?.map_err(Error::unavailable)?;
         let (members, bytes) = (volume.members.len(), volume.objects.iter().map(|it| it.bytes).sum::<u64>());
+        // It takes the place of sound outputs, and no survey has looked after its first objects since they were written.
+        if !self.vault.is_still_stored(&volume.objects).await {
+            return Err(Error::unavailable("their volume has lost pieces"));
+        }
         match lead.propose(Command::AddVolume(volume)).await? {
             Applied::Volume(_) => {
                 tracing::info!(schedule = order.schedule, members, bytes, "put old results together");

@@ -1,0 +1,13 @@
+# With a quarter of the boxes left, no job commits (open), and nothing said why
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** A segment of 25 boxes was cut off from two of 4. The log served and took files, but no result came.
+
+**Cause.** More than a quarter of all boxes must note a job, so that any three quarters know of it after a power cut.
+
+**Fix.** The leader's log says so, as do the promises and the runbook. **The wait remains.** With fewer witnesses, a job ID could be used twice.
+
+**Test.** `known_issue_a_quarter_of_the_boxes_commits_no_job_though_it_has_every_voter` in `crates/node/tests/node/segments.rs`.
+
+**Cost.** None.
