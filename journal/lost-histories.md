@@ -25,3 +25,8 @@ A client that submits an ID again must get the same bytes, or a refusal. A resto
 have run before, so clients of fresh windows go on unchanged. One word of an operator for all clients was the other way, but only the client knows which IDs it has used.
 
 A grid whose every disk is old does not know that it forgot, so [that case](bugs/second-output-for-an-id.md) remains.
+
+## Tests that changed
+
+The simulators' clients now pass `new_id` for an ID that has given them no output. The check that sends old jobs again does not, and the oracles are as they were.
+Two process tests pass `--new-id`, after a restore and after a recovery with most boxes wiped.

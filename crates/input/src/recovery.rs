@@ -200,17 +200,18 @@ impl TableData {
             self.lose(windows.into_iter().collect());
         }
         if rules.has_v2() {
-            self.go_by_last_word(&source, sha256, (at, BTreeSet::new()), now);
+            self.go_by_last_word(&source, sha256, (at, BTreeSet::new()));
         }
     }
 
     /// Cautions come in any order. A file whose withdrawal was undone is awaited, since its new listing is lost.
-    fn go_by_last_word(&mut self, source: &Source, sha256: Digest, word: (Position, BTreeSet<Window>), now: Position) {
+    fn go_by_last_word(&mut self, source: &Source, sha256: Digest, word: (Position, BTreeSet<Window>)) {
         let last = self.amnesia.get_or_insert_default().files.entry((source.holder(), sha256)).or_default();
         *last = word.max(std::mem::take(last));
-        let windows = last.1.clone();
+        let (at, windows) = last.clone();
+        // By a withdrawal in a later history, if a box hands this in late.
         let is_overruled =
-            windows.iter().filter_map(|it| self.losses.get(it)).any(|it| !was_recovered_between(it.withdrawn_at, now));
+            windows.iter().filter_map(|it| self.losses.get(it)).any(|it| was_recovered_between(at, it.withdrawn_at));
         let Some(&window) = windows.first().filter(|_| self.is_withdrawn(source, sha256) && !is_overruled) else {
             return;
         };
@@ -367,7 +368,7 @@ impl Input {
             Caution::Counted { table, table_id, at, files } => {
                 if let Some(data) = self.tables.get_mut(&table).filter(|it| it.table.created_at == table_id) {
                     for (source, sha256, windows) in files {
-                        data.go_by_last_word(&source, sha256, (at, windows), now);
+                        data.go_by_last_word(&source, sha256, (at, windows));
                     }
                 }
             }

@@ -221,6 +221,17 @@ fn a_withdrawal_that_was_undone_bars_its_file_no_longer_unless_it_was_made_again
 }
 
 #[test]
+fn an_undoing_holds_though_it_is_handed_in_before_the_new_epoch_begins() {
+    let mut state = after([spool(1, &[WINDOW])]);
+    let again = File { objects: vec![object(9)], ..file(0, 1) };
+    for caution in cautions_of(&mut state.clone(), [withdraw("1.csv"), add(again)]) {
+        let now = state.advance();
+        state.input.recall(caution, now);
+    }
+    recovered(&state).apply(spool(1, &[WINDOW])).unwrap();
+}
+
+#[test]
 fn a_recalled_withdrawal_voids_a_result_whose_pushed_file_had_expired() {
     let mut old = after(vouched(WINDOW, 1));
     let job = pin(&mut old, WINDOW);

@@ -57,16 +57,16 @@ async fn a_window_of_which_nothing_can_be_read_has_no_result_until_it_can() {
 /// With fewer witnesses, the boxes that start the log after a power cut might not know of the job.
 #[tokio::test(start_paused = true)]
 async fn known_issue_a_quarter_of_the_boxes_commits_no_job_though_it_has_every_voter() {
-    let site = Site::start(Grid::uniform(1, 12), 1, |_| 0).await;
+    let site = Site::start(Grid::uniform(1, 16), 1, |_| 0).await;
     site.schedule(0).await;
     let (clients, voters): (Vec<_>, Vec<_>) =
-        (0..12).partition(|&node| site.nodes[node].catalog.status().role == Role::Client);
-    clients.iter().for_each(|&node| site.network.cut(NodeId(node as u16)));
+        (0..16).partition(|&node| site.nodes[node].catalog.status().role == Role::Client);
+    clients[1..].iter().for_each(|&node| site.network.cut(NodeId(node as u16)));
     site.ingest(voters[0], 0, "a").await;
     site.until_after_close(30_000).await;
     let job = site.nodes[voters[0]].jobs(None, 1).await.unwrap().remove(0);
     assert_eq!(job.state, JobState::Running);
-    site.network.heal(NodeId(clients[0] as u16));
+    site.network.heal(NodeId(clients[1] as u16));
     let job = site.nodes[voters[0]].job(&job.job_id, Duration::from_secs(20)).await.unwrap();
     assert_eq!(job.state, JobState::Committed);
 }

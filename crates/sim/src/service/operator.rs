@@ -142,8 +142,15 @@ impl Service<'_> {
     pub(super) async fn submit(&self, window: Window) -> Option<String> {
         let (job_id, windows) = (format!("by-hand-{}", self.world.history.now()), vec![window.to_string()]);
         let deadline_s = Some(JOB_DEADLINE.as_secs_f64());
-        let request =
-            api::Submit { job_id, sql: self.query(), windows, deadline_s, provisional: true, ..Default::default() };
+        let request = api::Submit {
+            job_id,
+            sql: self.query(),
+            windows,
+            deadline_s,
+            provisional: true,
+            new_id: true,
+            ..Default::default()
+        };
         let submit = async |node: &Node| node.submit(WHO, request.clone()).await;
         Some(self.request(None, &format!("submit {} for {window}", request.job_id), submit).await?.job_id)
     }

@@ -88,11 +88,19 @@ impl Grid {
 
     /// The client sets its table up again, delivers the next file, and repeats its submission.
     fn assert_first_output_stands(&self, id: &str) {
+        self.assert_same_output(id);
+        self.assert_new_job_runs("");
+    }
+
+    fn assert_same_output(&self, id: &str) {
         self.site.ok("table create --cluster c --schema t.sql");
         self.site.ok(&format!("ingest --cluster c --node n000 --table t --window {WINDOW} b.csv"));
         self.site.ok(&format!("{SUBMIT} --job-id {id} --sql sum.sql --output again.csv"));
         assert_eq!(self.site.read("again.csv"), FIRST);
-        self.site.ok(&format!("{SUBMIT} --job-id new --sql sum.sql --output new.csv"));
+    }
+
+    fn assert_new_job_runs(&self, options: &str) {
+        self.site.ok(&format!("{SUBMIT} --job-id new --sql sum.sql --output new.csv{options}"));
         assert!(self.site.read("new.csv").ends_with("z,9\n"));
     }
 }
@@ -122,7 +130,10 @@ fn no_empty_log_forms_while_the_boxes_that_remember_are_off() {
     grid.fault("restart", kept);
     grid.assert_refuses("lacks commits that");
     grid.site.ok(RECOVER);
-    grid.assert_first_output_stands(&id);
+    grid.assert_same_output(&id);
+    // Most boxes were wiped, so they may have taken every trace of a job with them.
+    grid.site.fails(&format!("{SUBMIT} --job-id new --sql sum.sql --output new.csv"), 4, "--new-id");
+    grid.assert_new_job_runs(" --new-id");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::stored_formats::{assert_jobs_are_as_stored, start_stored_cluster, unp
 /// A job's final output over one window of 8 January.
 fn totals(site: &Site, table: &str, window: &str) -> String {
     site.write("totals.sql", &format!("SELECT count(*) AS n, sum(kw) AS kw FROM {table}"));
-    let job = format!("--job-id totals-{} --window 2027-01-08T{window}Z", rand::random::<u32>());
+    let job = format!("--job-id totals-{} --new-id --window 2027-01-08T{window}Z", rand::random::<u32>());
     site.ok(&format!("submit --cluster c {job} --sql totals.sql --output out.csv"));
     site.read("out.csv").replace("n,kw\n", "")
 }
