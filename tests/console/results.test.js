@@ -188,6 +188,38 @@ test("a result that lacks late rows is marked everywhere, and says why its rerun
   await shows(await open(t, { address: { schedule: "late" } }), "#feeders thead", new RegExp(`Highest at \\S*${whole.slice(11)}`, "i"));
 });
 
+test("the chart follows an old window: it marks an outdated result, leaves out a wrong one, and shows the next", async (t) => {
+  const [window, newest] = [windowBack(LONG_AGO), windowBack(2)];
+  createTable("charted");
+  const digest = await feedWhole("charted", window);
+  await feed("charted", "n002", newest, SMALL);
+  schedule("charted", window, "count(*) AS readings, sum(CAST(kw AS SMALLINT)) AS peak_kw");
+  await Promise.all([window, newest].map((it) => resultOnce("charted", it)));
+  const page = await open(t, { address: { schedule: "charted" } });
+  await page.getByLabel("Find").fill("mill");
+  await shows(page, "#history-text", new RegExp(`Highest of 2 windows: 5020 at ${window}\\.`));
+
+  write("late.csv", readings(window, [["mill", "40000"]]));
+  xorcast(`ingest --node n001 --table charted --window ${window} late.csv`);
+  await shows(page, "#history-text", new RegExp(`5020 at ${window} \\(outdated`));
+  withdraw("charted", window, digest);
+  await shows(page, "#history-text", /Highest of 1 window: 20 at .* Left out, as they are wrong: 1\./);
+  xorcast(`table withdraw --table charted --node n001 --window ${window} --file late.csv`);
+  await shows(page, "#history-text", /Highest of 2 windows: 20 at/);
+});
+
+test("every row of live figures has its share, and so has a feeder without readings", async (t) => {
+  createTable("listed");
+  await feed("listed", "n002", windowBack(2), [...SMALL, ["dark", "1"]]);
+  schedule("listed", windowBack(2));
+  await resultOnce("listed", windowBack(2));
+  const page = await open(t, { address: { live: "listed" } });
+  await shows(page, "#feeders", /dark\s+0%/);
+  await feed("listed", "n002", windowBack(1), SMALL.slice(10));
+  await page.getByLabel("Every row").check();
+  await shows(page, "#feeders", /missing_share\s+mill\s+10\s+10\s+0\.5\s+dark[^]*\s1\s*$/i);
+});
+
 test("a schedule's first result says that there is nothing to compare with", async (t) => {
   const window = windowBack(2);
   createTable("first");

@@ -150,6 +150,8 @@ export const missing = ({ job_id }) => json("/v1/job/missing", { id: job_id });
 export const output = ({ job_id }) => request("/v1/job/output", { id: job_id, provisional: "true" });
 /** @type {(query: Record<string, string>) => Promise<string>} */
 export const history = async (query) => (await request("/v1/result/history", query)).text();
+/** @type {(schedule: string, cursor: string) => Promise<{changes: {kind: string, window: string}[], cursor: string}>} */
+export const changes = (schedule, cursor) => json("/v1/changes", { schedule, ...(cursor && { cursor }) });
 /** @type {() => Promise<Schedule[]>} As this box last heard of them. */
 export const liveSchedules = () => json("/v1/live/schedules");
 

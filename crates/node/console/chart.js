@@ -4,14 +4,14 @@ import { toNumber } from "./csv.js";
 import { el, shape } from "./dom.js";
 import { percent } from "./format.js";
 
-/** @typedef {{unixMs: number, cell: string, isProvisional: boolean, share: number | null}} Point One for each window that has the feeder. */
+/** @typedef {{unixMs: number, cell: string, isProvisional: boolean, isOutdated: boolean, isWrong: boolean, share: number | null}} Point One for each window that has the feeder. */
 /** @typedef {{fromUnixMs: number, toUnixMs: number, windowMs: number}} Span From the first window to the last. */
 
 /** Beyond these, marks would hide the line. */
 const MARKED_POINTS_MAX = 200;
 
 /** @type {(point: Point) => boolean} */
-export const mayBeShort = ({ isProvisional, share }) => isProvisional || Boolean(share);
+export const mayBeShort = ({ isProvisional, isOutdated, share }) => isProvisional || isOutdated || Boolean(share);
 
 /** @type {(point: Point) => boolean} */
 const isFinite = ({ cell }) => cell !== "" && Number.isFinite(toNumber(cell));
@@ -23,8 +23,8 @@ export const timeIn = (unixMs, { windowMs }) => `${new Date(unixMs).toISOString(
  * @param {Point} point
  * @param {Span} span
  */
-export function inWords({ unixMs, cell, isProvisional, share }, span) {
-  const doubts = [isProvisional && "provisional", share && `${percent(share)} probably missing`].filter(Boolean);
+export function inWords({ unixMs, cell, isProvisional, isOutdated, isWrong, share }, span) {
+  const doubts = [isWrong && "wrong", isOutdated && "outdated", isProvisional && "provisional", share && `${percent(share)} probably missing`].filter(Boolean);
   return `${cell || "no value"} at ${timeIn(unixMs, span)}${doubts.length ? ` (${doubts.join(", ")})` : ""}`;
 }
 

@@ -5,6 +5,7 @@ import * as api from "./api.js";
 import { chart, inWords, mayBeShort, timeIn } from "./chart.js";
 import { compareNumbers, parseCsv } from "./csv.js";
 import { alarm, draw, find, note } from "./dom.js";
+import { standingsOf } from "./feed.js";
 import { count, counted, legible } from "./format.js";
 
 /**
@@ -14,9 +15,8 @@ import { count, counted, legible } from "./format.js";
  * @property {string} keyColumn
  * @property {string} key
  * @property {string} column
- * @property {string} basis It changes when a result does.
  */
-/** @typedef {{wish: Wish, span: Span, points: Point[] | null, failure: string, isLoading: boolean}} History */
+/** @typedef {{wish: Wish, span: Span, points: Point[] | null, cursor: string | null, failure: string, isLoading: boolean}} History */
 
 const USUAL_WINDOWS = 96;
 /** Each key of a search that is being typed would otherwise be a query. */
@@ -41,37 +41,54 @@ function spanOf({ schedule, window }) {
 }
 
 /**
- * What failed is tried again at the next call.
+ * Each call looks for results that have changed, and tries again what failed.
  * @param {Wish | null} wish
  */
 export function showHistory(wish) {
   const span = wish && spanOf(wish);
   const isSame = JSON.stringify([wish, span]) === JSON.stringify([shown?.wish ?? null, shown?.span ?? null]);
-  if (isSame && (!shown?.failure || shown.isLoading)) return;
+  if (isSame) {
+    if (shown && !shown.isLoading) void load(shown);
+    return;
+  }
   // The same feeder's line stays while its next window is fetched.
   const points = wish && shown && subjectOf(wish) === subjectOf(shown.wish) ? shown.points : null;
-  shown = wish && span && { wish, span, points, failure: isSame ? (shown?.failure ?? "") : "", isLoading: true };
+  shown = wish && span && { wish, span, points, cursor: null, failure: "", isLoading: true };
   if (shown) void load(shown);
   redraw();
 }
 
 /** @param {History} history */
 async function load(history) {
+  history.isLoading = true;
   await new Promise((resolve) => setTimeout(resolve, SETTLE_MS));
   if (history !== shown) return;
-  const { wish, span } = history;
-  const [from, to] = [timeIn(span.fromUnixMs, span), timeIn(span.toUnixMs + span.windowMs, span)];
+  const before = history.cursor;
   try {
-    const [, ...rows] = parseCsv(await api.history({ schedule: wish.schedule.name, key_column: wish.keyColumn, key: wish.key, column: wish.column, from, to }));
-    history.points = rows.map(([start = "", cell = "", provisional, share]) => {
-      return { unixMs: Date.parse(start), cell, isProvisional: provisional === "True", share: share ? Number(share) : null };
-    });
-    history.failure = "";
+    const { cursor, faults } = await standingsOf(history.wish.schedule.name);
+    if (cursor !== before) Object.assign(history, { points: await fetchPoints(history, faults), cursor, failure: "" });
   } catch (error) {
-    Object.assign(history, { points: null, failure: /** @type {Error} */ (error).message });
+    Object.assign(history, { points: null, cursor: null, failure: /** @type {Error} */ (error).message });
   }
   history.isLoading = false;
-  if (history === shown) redraw();
+  if (history === shown && (history.failure || history.cursor !== before)) redraw();
+}
+
+/**
+ * A wrong result has no value.
+ * @param {History} history
+ * @param {Map<number, string>} faults
+ * @returns {Promise<Point[]>}
+ */
+async function fetchPoints({ wish, span }, faults) {
+  const [from, to] = [timeIn(span.fromUnixMs, span), timeIn(span.toUnixMs + span.windowMs, span)];
+  const [, ...rows] = parseCsv(await api.history({ schedule: wish.schedule.name, key_column: wish.keyColumn, key: wish.key, column: wish.column, from, to }));
+  return rows.map(([start = "", cell = "", provisional, share]) => {
+    const unixMs = Date.parse(start);
+    const [isWrong, isOutdated] = [faults.get(unixMs) === "void", faults.get(unixMs) === "outdated"];
+    if (isWrong) return { unixMs, cell: "", isProvisional: false, share: null, isWrong, isOutdated };
+    return { unixMs, cell, isProvisional: provisional === "True", share: share ? Number(share) : null, isWrong, isOutdated };
+  });
 }
 
 /** @type {(history: History) => Point[]} */
@@ -95,15 +112,17 @@ function redraw() {
  * @param {Point[]} points
  */
 function caption(history, points) {
-  const [{ failure, isLoading }, span, last] = [history, drawnSpan(history), points.at(-1)];
+  const [{ failure }, isLoading, span, last] = [history, history.cursor === null, drawnSpan(history), points.at(-1)];
   if (failure) return alarm(`Its history cannot be loaded: ${failure}`);
   if (!last) return note(isLoading ? "Loading its history…" : "No result of that time has it.");
-  const peak = points.reduce((best, it) => (compareNumbers(it.cell, best.cell) >= 0 ? it : best));
+  const sound = points.filter((it) => !it.isWrong);
+  const peak = sound.reduce((best, it) => (compareNumbers(it.cell, best.cell) >= 0 ? it : best), sound[0] ?? last);
   const [short, absent] = [points.filter(mayBeShort).length, Math.round((span.toUnixMs - span.fromUnixMs) / span.windowMs) + 1 - points.length];
   return note(
     chosen ? `${inWords(chosen, span)}.` : `Last: ${inWords(last, span)}.`,
-    ` Highest of ${counted(points.length, "window")}: ${inWords(peak, span)}.`,
+    ` Highest of ${counted(sound.length, "window")}: ${inWords(peak, span)}.`,
     short ? ` Amber, as they may be short: ${count(short)}.` : "",
+    sound.length < points.length ? ` Left out, as they are wrong: ${count(points.length - sound.length)}.` : "",
     absent > 0 && !isLoading ? ` Without a value: ${count(absent)}.` : "",
   );
 }

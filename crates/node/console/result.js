@@ -9,7 +9,7 @@ import { alarm, draw, el, find, note, table } from "./dom.js";
 import { feedersOf, feederTable, sheetOf, summary } from "./feeders.js";
 import { count, legible, size } from "./format.js";
 import { showHistory } from "./history.js";
-import { hasResult, shownRun, stateOf } from "./state.js";
+import { shownRun, stateOf } from "./state.js";
 import { baselineOf, earlierResults } from "./subject.js";
 
 const RESULT_BYTES_MAX = 16e6;
@@ -24,6 +24,7 @@ const measure = /** @type {HTMLSelectElement} */ (find("#measure"));
  * @typedef {object} Result
  * @property {Job} job For live figures, one that stands in.
  * @property {Live} [live]
+ * @property {string[][]} [liveLines] The whole file, with its shares and the keys that have no readings.
  * @property {Subject} [subject]
  * @property {string} keyColumn
  * @property {Sheet | null} sheet
@@ -90,7 +91,7 @@ export async function showLive(live, keyColumn) {
   const lines = keyColumn ? [header, ...rows.filter(hasValues)].map((row) => row.slice(0, -1)) : [header, ...rows];
   const sheet = fits(job) ? sheetOf(lines, keyColumn ?? "feeder_id") : null;
   if (!shown?.live) page = 0;
-  shown = { job, live, keyColumn: keyColumn ?? "feeder_id", sheet, missing, before: null, judgedBy: null, feeders: [], isLoading: false, failure: "" };
+  shown = { job, live, liveLines: [header, ...rows], keyColumn: keyColumn ?? "feeder_id", sheet, missing, before: null, judgedBy: null, feeders: [], isLoading: false, failure: "" };
   rank();
 }
 
@@ -186,7 +187,7 @@ function redraw() {
   const hasHistory = hasValues && Boolean(shown.subject?.schedule);
   const layout = { keyName, hasValues, timeBefore: timeBefore(shown), hasShares, isProvisional: job.provisional, hasHistory, charted };
   const content = isByRow
-    ? table(sheet.header, turnTo(matching(sheet.rows, (row) => row[sheet.key] ?? "")).map((row) => row.map(legible)))
+    ? table(shown.liveLines?.[0] ?? sheet.header, turnTo(matching(shown.liveLines?.slice(1) ?? sheet.rows, (row) => row[sheet.key] ?? "")).map((row) => row.map(legible)))
     : feederTable(turnTo(found), layout);
   find("#feeders").classList.toggle("every-row", Boolean(isByRow));
   draw(find("#feeders"), [sheet || feeders.length ? content : ""]);
@@ -215,8 +216,7 @@ function matching(items, nameOf) {
 function chartFeeder({ job, subject }, keyColumn, key) {
   const [schedule, window] = [subject?.schedule, job.windows.at(-1)];
   if (!subject || !schedule || !window || key === undefined) return showHistory(null);
-  const basis = JSON.stringify(subject.slots.filter(hasResult).map(shownRun));
-  showHistory({ schedule, window, keyColumn, key, column: measure.value, basis });
+  showHistory({ schedule, window, keyColumn, key, column: measure.value });
 }
 
 /**

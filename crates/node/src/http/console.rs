@@ -9,7 +9,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 19] = [
+const FILES: [(&str, &str, &str); 20] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
     ("/console/api.js", SCRIPT, include_str!("../../console/api.js")),
@@ -18,6 +18,7 @@ const FILES: [(&str, &str, &str); 19] = [
     ("/console/dom.js", SCRIPT, include_str!("../../console/dom.js")),
     ("/console/feeders.js", SCRIPT, include_str!("../../console/feeders.js")),
     ("/console/format.js", SCRIPT, include_str!("../../console/format.js")),
+    ("/console/feed.js", SCRIPT, include_str!("../../console/feed.js")),
     ("/console/history.js", SCRIPT, include_str!("../../console/history.js")),
     ("/console/job.js", SCRIPT, include_str!("../../console/job.js")),
     ("/console/jobs.js", SCRIPT, include_str!("../../console/jobs.js")),
