@@ -18,6 +18,8 @@ use crate::voter::Voter;
 const ROUND: Duration = Duration::from_millis(500);
 /// For so long the other voters may commit what this box has yet to sync, while it syncs nothing.
 const OUTRUN_TIME_MAX: Duration = Duration::from_secs(3);
+/// Ports are also compared when entries wait for so long, and none commits.
+const STANDSTILL_MAX: Duration = Duration::from_secs(2);
 /// In heartbeats. Ports are compared only when most voters' last answer is older.
 const PROMPT_ANSWER_AGE_MAX: u32 = 2;
 /// A port is slow if an echo takes this long, and so many times as long as the neighbour's.
@@ -32,6 +34,7 @@ pub async fn watch(context: &Context, voter: &Voter, leadership: &Leadership) ->
     tokio::select! { biased;
         never = watch_disk(voter, leadership) => never,
         never = watch_port(context, voter, leadership) => never,
+        never = watch_commits(context, voter, leadership) => never,
     }
 }
 
@@ -59,6 +62,25 @@ async fn watch_port(context: &Context, voter: &Voter, leadership: &Leadership) -
             if let Some(judge) = finds_port_slow(context, leadership).await {
                 tracing::warn!("this box's port is slow, so it hands over the lead");
                 leadership.hand_over(judge).await;
+            }
+            sleep(context.pace.stretch(COMPARISON_PAUSE)).await;
+        }
+    }
+}
+
+/// Heartbeats are short, and pass a port that loses every entry.
+async fn watch_commits(context: &Context, voter: &Voter, leadership: &Leadership) -> ! {
+    let mut moved = (None, Instant::now());
+    loop {
+        sleep(ROUND).await;
+        let applied = voter.machine.applied().map(|it| it.index);
+        if applied != moved.0 || voter.metrics(|it| it.last_log_index) <= applied {
+            moved = (applied, Instant::now());
+        } else if moved.1.elapsed() >= context.pace.stretch(STANDSTILL_MAX) {
+            if let Some(judge) = finds_port_slow(context, leadership).await {
+                tracing::warn!("this box's port does not pass its entries, so it gives up the lead");
+                // It has the longest log, so no other voter can simply take over.
+                leadership.resign(judge, |it| it == context.link.id()).await;
             }
             sleep(context.pace.stretch(COMPARISON_PAUSE)).await;
         }

@@ -224,13 +224,11 @@ impl Leadership {
     }
 
     /// For a box that the others can hardly hear. They may miss a hand-over, so it also falls silent, and no voter
-    /// of its segment stands for a while. They have the longest logs, and would win.
-    pub async fn resign(&self, successor: NodeId) {
+    /// that `is_badly_joined` stands for a while. They have the longest logs, and would win.
+    pub async fn resign(&self, successor: NodeId, is_badly_joined: impl Fn(NodeId) -> bool) {
         self.hand_over(successor).await;
-        let (context, grid) = (&self.context, self.context.link.grid());
-        let shares_uplink = |node: &NodeId| grid.segment_of(*node) == grid.segment_of(context.link.id());
-        let voters = Vec::from_iter(self.voters().into_iter().filter(shares_uplink));
-        context.survey::<()>(&voters, &Request::Abstain).count().await;
+        let voters = Vec::from_iter(self.voters().into_iter().filter(|&it| is_badly_joined(it)));
+        self.context.survey::<()>(&voters, &Request::Abstain).count().await;
     }
 
     pub fn applied(&self) -> LogId {

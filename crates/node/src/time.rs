@@ -20,7 +20,8 @@ const PEERS_ASKED_MAX: usize = 8;
 /// Clocks that agree, this box's included. Fewer wild ones cannot mislead it, however quickly they answer.
 const QUORUM_MIN: usize = 3;
 const QUORUM_MAX: usize = 5;
-const ANSWER_WAIT_MAX: Duration = Duration::from_millis(500);
+/// Twice the longest round trip that a site may have.
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(1);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 /// A clock this close to the median is better than the median, which has the network's delay in it.
 const TRUSTED_ERROR_MS_MAX: i64 = 1_000;

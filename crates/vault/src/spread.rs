@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use tokio::time::{Instant, timeout_at};
 use xorcast_model::{Keeper, NodeId, Object, wire};
-use xorcast_net::Lateness;
+use xorcast_net::{Airtime, Lateness};
 
 use crate::abridged::Turn;
 use crate::keeper::{Chunks, KeepChunks, Kept, Refusal, reply};
@@ -41,6 +41,8 @@ const DISK_WAIT_MAX: Duration = Duration::from_secs(5);
 const LAST_RESORT_WAIT: Duration = Duration::from_secs(60);
 /// How often a wait looks at which boxes are down.
 const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
+/// Fewer may be no more than answers to other boxes.
+const MOVED_BYTES_MIN: u64 = 4 << 10;
 
 pub struct Spread<'a> {
     vault: &'a Vault,
@@ -65,6 +67,10 @@ pub struct Spread<'a> {
     first_answer_time: Duration,
     started: Instant,
     progressed: Instant,
+    /// What this box had sent when the attempt began.
+    sent_before: Airtime,
+    /// When its queue was last seen to move with the object still in it, and what it had sent by then.
+    moved: (Instant, Airtime),
     turn: Option<Turn>,
 }
 
@@ -79,6 +85,7 @@ impl<'a> Spread<'a> {
         let (answers, pending, lagging, unheard, first_answer_time) = Default::default();
         let (started, progressed) = (Instant::now(), Instant::now());
         let (top_ups, backlog_bytes) = (0, vault.0.sending_bytes.fetch_add(object.bytes, Relaxed));
+        let sent_before = vault.0.link.counters().sent;
         Self {
             vault,
             content,
@@ -95,6 +102,8 @@ impl<'a> Spread<'a> {
             first_answer_time,
             started,
             progressed,
+            sent_before,
+            moved: (started, sent_before),
             turn: None,
         }
     }
@@ -171,6 +180,21 @@ impl<'a> Spread<'a> {
             .any(|node| self.pending.contains(node) && !self.lagging.contains(node))
     }
 
+    /// Beside other traffic, a file may queue for far longer than its size says. A top-up would only join that queue.
+    fn is_on_its_way(&mut self) -> bool {
+        if self.content.protection != Protection::Shards || !self.is_queueing() {
+            return false;
+        }
+        let (sent, class) = (self.vault.0.link.counters().sent, self.content.class);
+        let (own, new) = (sent.since(&self.sent_before)[class], sent.since(&self.moved.1));
+        let moved = if own < self.backlog_bytes / 2 { new.total() - new.control } else { new[class] };
+        if moved >= MOVED_BYTES_MIN && own < 2 * self.backlog_bytes {
+            self.moved = (Instant::now(), sent);
+        }
+        self.moved.0.elapsed() < FIRST_ANSWER_WAIT + self.queueing_time_max()
+            && self.started.elapsed() < LAST_RESORT_WAIT + 4 * self.queueing_time_max()
+    }
+
     fn patience(&self, least: Duration) -> Duration {
         if self.is_queueing() {
             FIRST_ANSWER_WAIT + self.queueing_time_max()
@@ -244,7 +268,10 @@ impl<'a> Spread<'a> {
                 self.watches.entry(node).or_insert_with(|| link.straggles(node).boxed());
             }
             self.backlog_bytes = self.backlog_bytes.max(self.vault.0.sending_bytes.load(Relaxed));
-            let deadline = self.progressed + patience(self);
+            let mut deadline = self.progressed + patience(self);
+            if self.is_on_its_way() {
+                deadline = deadline.max(Instant::now() + 2 * HEALTH_INTERVAL);
+            }
             let mut straggling: FuturesUnordered<_> =
                 self.watches.iter_mut().map(|(&node, watch)| watch.map(move |()| node)).collect();
             let event = tokio::select! { biased;

@@ -210,3 +210,16 @@ async fn a_leader_hands_over_if_its_own_port_is_slow_and_not_if_the_whole_segmen
     assert!(lead.lost().now_or_never().is_some());
     cluster.write("second").await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_port_loses_long_frames_gives_up_the_lead() {
+    let cluster = Cluster::up(1, 6, Config::new(2, 1)).await;
+    let (leader, name) =
+        (cluster.leader(), String::from_iter((0..40u8).map(|it| xorcast_model::Digest::of(&[it]).to_string())));
+    let lead = cluster.running[&leader].lead().await;
+    cluster.network.set_cable_of(leader, xorcast_net::sim::Cable { loss: 0.0, mtu: 500 });
+    let long_entry = lead.propose(xorcast_catalog::Command::Cancel { job: name, by: Default::default() });
+    _ = tokio::join!(tokio::time::timeout(Duration::from_secs(20), long_entry), wait(20));
+    assert!(lead.lost().now_or_never().is_some());
+    assert_ne!(cluster.leader(), leader);
+}

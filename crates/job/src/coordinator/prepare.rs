@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::StreamExt;
+use futures::future::{OptionFuture, try_join_all};
+use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
 use xorcast_coding::{Mask, members_of};
 use xorcast_model::engine::{Token, TokenRange};
 use xorcast_model::{JobError, NodeId, Scratch};
-use xorcast_net::{Class, Link};
+use xorcast_net::{Class, Lateness, Link};
 
 use super::buckets::{self, CellCensus};
 use super::deal;
@@ -21,6 +25,8 @@ use crate::protocol::*;
 pub const UNASKED_SPEC_BYTES_MAX: usize = 32 << 10;
 /// Of all cells. Nothing waits for an announcement, so a longer one must not go ahead of a job's commit.
 const PROMPTLY_ANNOUNCED_BYTES_MAX: usize = 256 << 10;
+/// A delegate that answers sooner needs no pings. It doubles with each stand-in, since all boxes may be slow.
+const WATCH_DELAY: Duration = Duration::from_millis(200);
 
 /// What the coordinator has kept from before a suspension, which need not cross the air again.
 #[derive(Default)]
@@ -60,10 +66,7 @@ async fn prepare_cell(
     let mut sends_spec = outlined.spec.len() <= UNASKED_SPEC_BYTES_MAX;
     let can_wait =
         !counts && outlined.manifests.iter().map(|it| it.len()).sum::<usize>() > PROMPTLY_ANNOUNCED_BYTES_MAX;
-    loop {
-        let usable = outline.members_where(|node| link.is_up(node)) & !failed;
-        // The first boxes of a segment are the likeliest to be voters, with other work to do.
-        let Some(delegate) = members_of(usable).last() else { break };
+    let ask = |delegate: u8, usable, sends_spec: bool| {
         let (spec, manifest) = (sends_spec.then(|| outlined.spec.clone()), outlined.manifests[cell].clone());
         let request = Prepare {
             stage,
@@ -76,12 +79,36 @@ async fn prepare_cell(
             knows_census: known.censuses.contains_key(&cell),
         };
         let class = if can_wait { Class::Plain } else { request.class() };
-        match call(link, outline.node(delegate), class, &PrepareCell(request)).await {
+        async move { (delegate, sends_spec, call(link, outline.node(delegate), class, &PrepareCell(request)).await) }
+    };
+    let (mut asked, mut calls): (Mask, _) = (0, FuturesUnordered::new());
+    loop {
+        let usable = outline.members_where(|node| link.is_up(node)) & !failed;
+        // The first boxes of a segment are the likeliest to be voters, with other work to do.
+        let next = members_of(usable & !asked).max_by_key(|&member| !link.is_avoided(outline.node(member)));
+        let delay = WATCH_DELAY * (1 << calls.len().min(16));
+        let falls_behind = OptionFuture::from(next.map(|delegate| {
+            asked |= 1 << delegate;
+            calls.push(ask(delegate, usable, sends_spec));
+            async move {
+                sleep(delay).await;
+                link.keeps_straggling(outline.node(delegate)).await;
+                link.note_late(outline.node(delegate), Lateness::Costly);
+            }
+        }));
+        // One that falls behind gets a stand-in, and its answer is still welcome.
+        let (delegate, had_spec, answer) = tokio::select! { biased;
+            Some(answer) = calls.next() => answer,
+            Some(()) = falls_behind => continue,
+            else => break,
+        };
+        asked &= !(1 << delegate);
+        match answer {
             Ok(prepared) if prepared.ready == 0 => {
                 excuse = prepared.excuse;
                 break;
             }
-            Err(Failure::Box(_)) if !sends_spec => sends_spec = true,
+            Err(Failure::Box(_)) if !had_spec => sends_spec = true,
             Err(Failure::Box(reason)) => (failed, excuse) = (failed | 1 << delegate, Some(reason)),
             Err(failure) => return Err(failure),
             Ok(prepared) => {

@@ -260,3 +260,18 @@ async fn the_next_job_evicts_one_whose_end_was_missed() {
     cluster.run("combine").await;
     assert!(cluster.boxes.iter().all(|member| member.worker.stages_kept() == 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delegate_that_is_up_but_slow_gets_a_stand_in() {
+    let cluster = Cluster::start(Setup { rows_per_box: 2_000, ..SMALL }).await;
+    cluster.network.intercept(NodeId(15), |_, handler| {
+        std::sync::Arc::new(move |from, request| {
+            let handler = handler.clone();
+            Box::pin(async move {
+                sleep(Duration::from_secs(60)).await;
+                handler(from, request).await
+            })
+        })
+    });
+    timeout(Duration::from_secs(15), cluster.run("group")).await.expect("no job waits for one box");
+}

@@ -263,7 +263,7 @@ impl Lookout {
                     (!self.link.is_up(it), grid.segment_of(it).map(|it| verdict.total_time(it, poor)))
                 }) {
                     tracing::warn!(%successor, "this segment is badly joined to the others, so it hands over the lead");
-                    lead.resign(successor).await;
+                    lead.resign(successor, is_poor).await;
                 }
                 continue;
             }

@@ -22,6 +22,8 @@ pub struct Cluster {
     pub disks: Vec<MemoryDisk>,
     pub cpus: Vec<Cpu>,
     pub vaults: Vec<Vault>,
+    /// In the order in which they were attached.
+    pub links: Vec<xorcast_net::Link>,
     pub config: VaultConfig,
 }
 
@@ -41,6 +43,7 @@ impl Cluster {
             disks: (0..boxes).map(|node| MemoryDisk::new(seed + node as u64)).collect(),
             cpus: (0..boxes).map(|_| Cpu::simulated()).collect(),
             vaults: Vec::new(),
+            links: Vec::new(),
             config: VaultConfig {
                 s,
                 r: Some(r),
@@ -51,14 +54,16 @@ impl Cluster {
             },
         };
         for node in 0..boxes {
-            cluster.vaults.push(cluster.boot(node).await);
+            let vault = cluster.boot(node).await;
+            cluster.vaults.push(vault);
         }
         settle().await;
         cluster
     }
 
-    async fn boot(&self, node: usize) -> Vault {
+    async fn boot(&mut self, node: usize) -> Vault {
         let link = self.network.attach(id(node));
+        self.links.push(link.clone());
         Vault::open(self.config, link, self.disks[node].mount(), self.cpus[node].clone()).await.unwrap()
     }
 

@@ -232,3 +232,16 @@ async fn a_jobs_results_are_freed_even_after_a_restart() {
         assert!(!vault.has(freed.id) && vault.has(kept.id) && disk.files().len() == 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_queues_behind_other_traffic_is_not_sent_to_other_segments() {
+    use xorcast_net::{Class, Service, sim::Network};
+    let cluster = Cluster::on(Network::with_rate(xorcast_model::Grid::uniform(2, 4), 0, 5_000_000), 1, 2, 0).await;
+    let send = |_| cluster.links[0].call(id(1), Service(200), Class::Plain, vec![0; 500_000].into());
+    let put = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.vaults[0].put(chunks(1, 20), INPUT).await.unwrap()
+    };
+    let (_, object) = tokio::join!(join_all((0..40).map(send)), put);
+    assert_eq!((keepers(&object), cluster.airtime(1).ingest), ((0..4).collect(), 0));
+}
