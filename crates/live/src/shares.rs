@@ -1,5 +1,6 @@
 //! What share of each key a live result probably lacks, judged by the schedule's committed results.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
@@ -12,6 +13,8 @@ const KEYS_MAX: usize = 200_000;
 const COLUMN: &str = "missing_share";
 /// Collectors deliver about once a minute. Older readings are due, however few any box has had.
 const DUE_AFTER_MS: i64 = 90_000;
+/// A key that has more than this, times what is due, does not report evenly through its window.
+const EVEN_PACE_MAX: f64 = 1.05;
 
 /// The count of each key.
 pub type Tally = Keyed<u64>;
@@ -30,6 +33,9 @@ pub struct Usual {
     /// Each with its age in results.
     #[n(3)]
     counts: Keyed<(u64, u8)>,
+    /// Of each key whose highest count is not its newest: the last ones, newest first.
+    #[cbor(n(4), default)]
+    since: Keyed<[u64; BASELINE_WINDOWS]>,
 }
 
 fn query_of(schedule: &Schedule) -> Digest {
@@ -43,6 +49,7 @@ impl Usual {
             last: (Window::EARLIEST, false),
             has_had_whole: false,
             counts: Keyed::default(),
+            since: Keyed::default(),
         }
     }
 
@@ -55,13 +62,19 @@ impl Usual {
     }
 
     pub(crate) fn with(&self, window: Window, is_whole: bool, tally: &Tally) -> Self {
-        let mut counts = BTreeMap::from_iter(self.counts.iter());
-        counts.values_mut().for_each(|(_, age)| *age = age.saturating_add((window > self.last.0).into()));
-        counts.retain(|_, (_, age)| usize::from(*age) < BASELINE_WINDOWS || (self.has_had_whole && !is_whole));
-        for (key, count) in tally.iter() {
-            let usual = counts.entry(key).or_default();
-            if count >= usual.0 {
-                *usual = (count, 0);
+        let (is_new, mut counts, mut since) = (window > self.last.0, BTreeMap::new(), BTreeMap::new());
+        for key in self.counts.keys().chain(tally.keys().filter(|key| self.counts.get(key).is_none())) {
+            let (mut last, count) = (self.since.get(key).unwrap_or_default(), tally.get(key));
+            last.rotate_right(is_new.into());
+            last[0] = count.unwrap_or(0);
+            let (highest, age) = self.counts.get(key).unwrap_or_default();
+            let age = age.saturating_add(is_new.into());
+            let stays = usize::from(age) < BASELINE_WINDOWS || (self.has_had_whole && !is_whole);
+            let candidates = last.into_iter().zip(0..).chain(stays.then_some((highest, age)));
+            let best = candidates.max_by_key(|&(count, age)| (count, Reverse(age)));
+            if let Some(best) = best.filter(|it| it.0 > 0 || count.is_some()) {
+                counts.insert(key, best);
+                since.extend((best.1 > 0).then_some((key, last)));
             }
         }
         Self {
@@ -69,12 +82,18 @@ impl Usual {
             last: (window, is_whole),
             has_had_whole: self.has_had_whole || is_whole,
             counts: counts.into(),
+            since: since.into(),
         }
     }
 
     /// To a hundredth of a percent, rounded up. Results that may have lacked rows themselves cannot show that none are missing.
     fn share(&self, key: &str, count: u64, progress: f64) -> Option<f64> {
-        let expected = (self.counts.get(key)?.0 as f64 * progress).round().max(1.0);
+        let whole = self.counts.get(key)?.0;
+        let expected = (whole as f64 * progress).round().max(1.0);
+        // All of its readings may be due already.
+        if count < whole && count as f64 > (expected * EVEN_PACE_MAX).ceil() {
+            return None;
+        }
         Some(((expected - count as f64).max(0.0) * 1e4 / expected).ceil() / 1e4)
             .filter(|&it| self.has_had_whole || it > 0.0)
     }
@@ -163,7 +182,13 @@ mod tests {
 
     fn usual(results: &[(bool, &[(&str, u64)])]) -> Usual {
         let last = (Window::EARLIEST, false);
-        let none = Usual { query: Digest::default(), last, has_had_whole: false, counts: Keyed::default() };
+        let none = Usual {
+            query: Digest::default(),
+            last,
+            has_had_whole: false,
+            counts: Keyed::default(),
+            since: Keyed::default(),
+        };
         (0..).zip(results).fold(none, |usual, (start_unix_s, (is_whole, counts))| {
             usual.with(Window { start_unix_s }, *is_whole, &tally(counts))
         })
@@ -176,6 +201,20 @@ mod tests {
             |is_whole, times| usual(&[vec![(true, full)], vec![(is_whole, short); times]].concat()).share("a", 50, 1.0);
         assert_eq!([share(false, 300), share(true, 3), share(true, 4)], [Some(0.5), Some(0.5), Some(0.0)]);
         assert_eq!([50, 25].map(|count| usual(&[(false, short)]).share("a", count, 1.0)), [None, Some(0.5)]);
+    }
+
+    #[test]
+    fn the_highest_count_gives_way_to_the_highest_of_those_after_it() {
+        let counts = [100, 99, 98, 97, 10, 10, 10, 10].map(|count| [("a", count)]);
+        let results = Vec::from_iter(counts.iter().map(|it| (true, &it[..])));
+        let highest = |results| usual(results).counts.get("a").unwrap().0;
+        assert_eq!([4, 5, 6, 7, 8].map(|taken| highest(&results[..taken])), [100, 99, 98, 97, 10]);
+    }
+
+    #[test]
+    fn a_key_that_reports_early_in_its_window_is_not_called_whole_until_it_is() {
+        let usual = usual(&[(true, &[("a", 40)])]);
+        assert_eq!([5, 10, 30, 40].map(|count| usual.share("a", count, 0.25)), [Some(0.5), Some(0.0), None, Some(0.0)]);
     }
 
     #[test]

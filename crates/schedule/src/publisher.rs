@@ -2,12 +2,13 @@
 //! after a round, and then finds all the shuffling and reducing done.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
 use xorcast_catalog::{RankedSchedule, window_after};
 use xorcast_job::passing_key;
-use xorcast_live::{FIGURES_BYTES_MAX, Figures, Gathered, Label, NoFigures, Question, Shift, progress};
+use xorcast_live::{FIGURES_BYTES_MAX, Figures, Gathered, Label, NoFigures, Question, Shift, Usual, progress};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{Digest, JobError, NodeId, Window, cbor};
 
@@ -16,7 +17,7 @@ use crate::turn::Turn;
 
 /// How far back the newest window with rows is looked for.
 const WINDOWS_SEARCHED: i64 = 5;
-/// A segment may come back into reach, or the usual counts change, with no new file.
+/// A segment may come back into reach, the usual counts change, or more readings fall due, with no new file.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(20);
 const REST_MIN: Duration = Duration::from_secs(1);
 /// For what a job has stored on boxes that do not hear of its end.
@@ -31,6 +32,8 @@ struct Published {
     answer: Option<Result<Figures, NoFigures>>,
     /// The change of input that it reflects, the digest of all else that it depends on, and when that was checked.
     basis: Option<(u64, Digest, Instant)>,
+    /// What its shares go by: the usual counts, and the percent of those that were due.
+    judged_by: (Option<Arc<Usual>>, u8),
     /// Live results leave half the time to other work.
     rests_until: Option<Instant>,
 }
@@ -114,9 +117,16 @@ impl Published {
         let lookups = gathered.input.files.iter().filter(|it| !gathered.files.contains_key(it.0)).flat_map(|it| it.1);
         let lookups = Vec::from_iter(lookups.map(|file| file.content));
         let definitions = Vec::from_iter(gathered.input.query.tables.iter().map(|it| &it.definition));
-        let id = shift.name(gathered.files.clone(), Digest::of(&cbor::encode(&(rest, lookups, definitions)))).await;
+        // A file that is read again keeps its name and its bytes.
+        let objects = gathered.files.keys().flat_map(|table| gathered.input.objects(table));
+        let objects = objects.fold(0, |sum: u128, it| sum.wrapping_add(u128::from_le_bytes(it.digest.0)));
+        let others = cbor::encode(&(rest, lookups, definitions, Digest(objects.to_le_bytes())));
+        let id = shift.name(gathered.files.clone(), Digest::of(&others)).await;
         let (log_heard_unix_ms, rows) = (live.log_heard_unix_ms().filter(|_| is_of_island), rows_by_box(gathered));
-        let label = Label {
+        let before = if is_closed || usual.is_none() { BTreeMap::new() } else { rows_before(turn, window).await };
+        let progress = progress(now_unix_ms - window.start_unix_s * 1000, schedule.window_s, &rows, &before);
+        let judged_by = (usual.clone(), usual.as_ref().map_or(0, |_| (progress * 100.0) as u8));
+        let mut label = Label {
             id,
             window,
             as_of_unix_ms: now_unix_ms,
@@ -128,8 +138,12 @@ impl Published {
         if let Some(Ok(figures)) = &mut self.answer
             && figures.label.id.starts_with(&label.id)
         {
-            (figures.label.log_heard_unix_ms, self.basis) = (label.log_heard_unix_ms, Some((change, rest, began)));
-            return;
+            (figures.label.log_heard_unix_ms, label.as_of_unix_ms) =
+                (label.log_heard_unix_ms, figures.label.as_of_unix_ms);
+            if self.judged_by == judged_by {
+                self.basis = Some((change, rest, began));
+                return;
+            }
         }
         let key =
             passing_key(Digest::of(&cbor::encode(&(&label.id, now_unix_ms))), now_unix_ms / 1000 + LEFTOVERS_LAST_S);
@@ -141,9 +155,7 @@ impl Published {
         let failed = |error: &JobError| NoFigures::NotNow(format!("schedule {name:?} has no live result: {error}"));
         match outcome {
             Some(Ok(frames)) => {
-                let before =
-                    if is_closed || usual.is_none() { BTreeMap::new() } else { rows_before(turn, window).await };
-                let progress = progress(now_unix_ms - window.start_unix_s * 1000, schedule.window_s, &rows, &before);
+                self.judged_by = judged_by;
                 let coverage = schedule.coverage.clone();
                 let compose = move || Figures::new(label, &frames, coverage.as_ref(), usual.as_deref(), progress);
                 (self.answer, self.basis) = (Some(live.cpu.heavy(compose).await), Some((change, rest, began)));

@@ -1,0 +1,31 @@
+//! Live results follow what their files were read into.
+
+use chrono::{DateTime, Utc};
+use xorcast_model::Window;
+
+use crate::harness::{Site, eventually};
+
+#[test]
+fn a_live_result_follows_a_file_that_is_read_again() {
+    let (site, window) = (Site::new(), Window::containing(Utc::now().timestamp() - 900, 900));
+    let time = DateTime::from_timestamp(window.start_unix_s, 0).unwrap().format("%FT%TZ");
+    site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, kw INTEGER)");
+    site.write("s.sql", "SELECT count(kvar) AS n FROM r");
+    site.write("a.csv", &format!("ts,kw,kvar\n{time},1,10\n"));
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --threads 1");
+    site.ok("table create --cluster c --schema r.sql");
+    let send = || site.ok(&format!("ingest --cluster c --node n000 --table r --window {window} a.csv"));
+    let expect = |figures: &str| {
+        eventually(figures, || {
+            let mut ask = site.command("schedule live --cluster c --name s --output out.csv");
+            ask.output().unwrap().status.success() && site.read("out.csv") == figures
+        });
+    };
+    send();
+    let add = "ALTER TABLE r ADD COLUMN kvar INTEGER";
+    assert!(site.command("table alter --cluster c --sql").arg(add).output().unwrap().status.success());
+    site.ok(&format!("schedule set --cluster c --name s --sql s.sql --from {window}"));
+    expect("n\n0\n");
+    send();
+    expect("n\n1\n");
+}
