@@ -1,6 +1,6 @@
 //! The earlier results by which a result's missing shares are judged.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use xorcast_model::NodeId;
@@ -21,13 +21,22 @@ pub struct Baselines {
     /// The results just before, and the last whole one. Their boxes include those that have become sources since.
     #[n(1)]
     pub earlier: Vec<(Job, BTreeSet<NodeId>)>,
+    /// By job, the rows behind its own window, if they can still be told from those of a lookback.
+    #[cbor(n(2), default)]
+    pub own_rows: BTreeMap<String, Option<u64>>,
+}
+
+impl Job {
+    pub(crate) fn looks_back(&self) -> bool {
+        self.slot().is_some_and(|(_, window)| self.span().start < window)
+    }
 }
 
 impl State {
     pub fn baselines(&self, id: &str) -> Baselines {
         let Some(job) = self.jobs.get(id) else { return Baselines::default() };
         let given_up = job.pin.given_up.clone();
-        let Some(name) = &job.schedule else { return Baselines { given_up, earlier: Vec::new() } };
+        let Some(name) = &job.schedule else { return Baselines { given_up, ..Baselines::default() } };
         let before = |job: &Job| job.windows.last().map(|&window| window_after(window, -1));
         let final_before = |job: &Job| {
             let through = before(job).filter(|&it| self.has_final_among(name, it, WINDOWS_SEARCHED_MAX))?;
@@ -41,7 +50,39 @@ impl State {
             let unseen = &it.pin.given_up | &self.later_sources(&it);
             (it, unseen)
         };
-        Baselines { given_up, earlier: earlier.into_iter().map(with_unseen).collect() }
+        let own_rows = earlier.iter().chain([&*job]).map(|it| (it.id.clone(), self.own_rows(it))).collect();
+        Baselines { given_up, earlier: earlier.into_iter().map(with_unseen).collect(), own_rows }
+    }
+
+    /// A pin has only the sum over all that it reads, in which a loss in the newest window would hardly show.
+    fn own_rows(&self, job: &Job) -> Option<u64> {
+        let (_, own) = job.slot()?;
+        if !job.looks_back() && job.pin.results.is_empty() {
+            return Some(job.pin.window_rows());
+        }
+        let of_readings = job.pin.reads.iter().map(|(table, pinned)| {
+            if !job.looks_back() {
+                return Some(pinned.read.totals.rows);
+            }
+            let read = |windows: &BTreeSet<_>| {
+                self.input.read(table, windows, job.pin.gaps.left_out_of(table), self.position).ok()
+            };
+            let all = self.windows_of(job, table);
+            let newest = all.range(own..).copied().collect();
+            (read(&all)?.read == pinned.read).then_some(read(&newest)?.read.totals.rows)
+        });
+        let of_results = job.pin.results.iter().map(|(table, pinned)| {
+            let name = schedule_behind(table)?;
+            if !job.looks_back() && self.schedules.get(name).is_none_or(|it| it.reach.lookback_s == 0) {
+                return Some(job.pin.tables.get(table)?.rows);
+            }
+            let rows_of = |&(window, revision): &(_, u32)| {
+                let position = self.slot(name, window)?.position_of(revision).filter(|&it| it < job.pin.position)?;
+                self.own_rows(&self.jobs.at(position))
+            };
+            pinned.read.iter().filter(|(window, _)| *window >= own).map(rows_of).sum()
+        });
+        of_readings.chain(of_results).sum()
     }
 
     /// The boxes with a source that was not known to this job. A table of results stands for those that its schedule reads.

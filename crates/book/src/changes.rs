@@ -249,10 +249,17 @@ impl State {
     fn needs_no_other(&self, name: &str, window: Window, result: &Job) -> bool {
         let (slot, readings) = (self.series[name].slot(window), &result.pin.reads);
         let has_expired = || readings.keys().any(|table| self.input.window(table, result.span().start).is_expired);
+        // A void result below may have become good again, with no new revision.
+        let could_be_final = || {
+            let tables = result.pin.tables.keys().cloned().collect();
+            self.rules().has_v2() && self.gaps_in(&tables, &result.windows, result.pin.range.as_ref(), true).is_empty()
+        };
         slot.jobs.last().is_some_and(|&(_, last)| last == result.pin.position)
             && slot.backfilled_at < Some(result.pin.position)
             && (!result.is_provisional()
                 || has_expired()
-                || (readings.is_empty() && !result.pin.gaps.leaves_out_more_than(&Default::default())))
+                || (readings.is_empty()
+                    && !result.pin.gaps.leaves_out_more_than(&Default::default())
+                    && !could_be_final()))
     }
 }

@@ -2,10 +2,10 @@
 
 use minicbor::{Decode, Encode};
 use xorcast_input::Totals;
-use xorcast_model::{Digest, cbor};
+use xorcast_model::{Digest, Moment, cbor};
 
 use crate::ranges::ALL_TIME;
-use crate::{Job, Pin, PinnedInput, Refusal, State, Submission, WithFiles, schedule_behind};
+use crate::{Job, Pin, PinnedInput, RankedSchedule, Refusal, State, Submission, WithFiles, schedule_behind};
 
 /// Of readings and lookup tables together. More are better read where they lie.
 const FILES_MAX: u64 = 200;
@@ -13,6 +13,8 @@ const ROWS_MAX: u64 = 250_000;
 const BYTES_MAX: u64 = 2 << 20;
 /// Of outputs and volumes.
 const BUNDLES_MAX: usize = 2_000;
+/// Before and after a close, and at most a tenth and a half of a window.
+const PRESSED_MS_MAX: [i64; 2] = [2_000, 60_000];
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Glance {
@@ -23,6 +25,9 @@ pub struct Glance {
     pub input: PinnedInput,
     #[n(2)]
     pub read: Digest,
+    /// The first schedule's window is closing, or has just closed and has no result yet.
+    #[cbor(n(3), default)]
+    pub is_pressed: bool,
 }
 
 impl Glance {
@@ -53,11 +58,27 @@ impl WithFiles<'_> {
         let input = WithFiles { state: &state, files: self.files }.input_of(&job);
         let input = input.filter(|it| it.results.values().map(Vec::len).sum::<usize>() <= BUNDLES_MAX);
         job.pin.results.values_mut().for_each(|it| it.read = Vec::new());
-        Ok(input.map(|input| Glance { job, input, read }))
+        let is_pressed = state.is_result_due(job.submitted.unix_ms);
+        Ok(input.map(|input| Glance { job, input, read, is_pressed }))
     }
 }
 
 impl State {
+    fn is_result_due(&self, now_unix_ms: i64) -> bool {
+        self.ranked_schedules().first().is_some_and(|RankedSchedule { name, schedule, .. }| {
+            let Moment { closed, open, since_close_ms, until_close_ms } = Moment::new(now_unix_ms, schedule.window_s);
+            let ([before_ms, after_ms], window_ms) = (PRESSED_MS_MAX, i64::from(schedule.window_s) * 1000);
+            let is_due = |window| {
+                let own = window..crate::window_after(window, schedule.window_s.into());
+                window >= schedule.from
+                    && self.result(name, window).is_none()
+                    && schedule.tables.iter().any(|it| self.rows_in(it, own.clone()).is_some())
+            };
+            (until_close_ms < before_ms.min(window_ms / 10) && is_due(open))
+                || (since_close_ms < after_ms.min(window_ms / 2) && is_due(closed))
+        })
+    }
+
     /// That of a [`Glance`], however large the input is.
     pub fn pin_digest(&self, submission: &Submission) -> Result<Digest, Refusal> {
         Ok(Glance::digest(&Self { position: self.position + 1, ..self.clone() }.pin(submission)?))

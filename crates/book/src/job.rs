@@ -41,7 +41,10 @@ pub struct Submission {
     /// The files that these segments took in are not read. Only a provisional job may leave any out.
     #[n(10)]
     pub leave_out: BTreeSet<SegmentId>,
-    /// Nor are these results, by table.
+    /// The set-aside rows of `leave_out_files`, from cluster version 2 on.
+    #[n(21)]
+    pub set_aside_left_out: Option<u64>,
+    /// By table, the results that are not read.
     #[n(11)]
     pub unreadable_results: BTreeMap<String, BTreeSet<Window>>,
     /// The schedule that asked for it.
@@ -274,6 +277,11 @@ impl Pin {
 impl Job {
     pub fn is_provisional(&self) -> bool {
         !self.pin.gaps.is_empty()
+    }
+
+    /// Whether the two would make the same output of the same readings.
+    pub fn has_query_of(&self, other: &Self) -> bool {
+        self.sql == other.sql && self.format == other.format && self.pin.versions == other.pin.versions
     }
 
     /// The schedule and the window that it is for.

@@ -14,6 +14,7 @@
 //! | `transplant` | Fits a backup's state to a new grid |
 
 mod applier;
+mod awaited_results;
 mod backfills;
 mod baselines;
 mod batches;

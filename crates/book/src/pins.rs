@@ -62,8 +62,7 @@ impl WithFiles<'_> {
         }
         let window = OwnWindow::of_job(&job.windows, job.pin.range.as_ref(), job.schedule.is_some())
             .filter(|_| !is_query_id(&job.id));
-        let query =
-            Query { sql: job.sql.clone(), window, tables, now_unix_ms: job.submitted.unix_ms, format: job.format };
+        let query = Query { sql: job.sql.clone(), window, tables, now_unix_ms: self.now_of(job), format: job.format };
         Some(PinnedInput { query, files, results })
     }
 
@@ -94,7 +93,18 @@ impl WithFiles<'_> {
     }
 }
 
+/// Jobs of earlier engines each had their own `now()`, and must still be reproduced so.
+const FIRST_ENGINE_TO_KEEP_NOW: u32 = 8;
+
 impl State {
+    /// A window keeps the `now()` of its first result by this query, as it keeps its lookup tables.
+    fn now_of(&self, job: &Job) -> i64 {
+        let slot = job.slot().filter(|_| job.revision > 1 && job.engine >= FIRST_ENGINE_TO_KEEP_NOW);
+        let earlier = slot.into_iter().flat_map(|(name, window)| self.revisions(name, window));
+        let alike = earlier.filter(|it| it.revision < job.revision && it.output().is_some() && it.has_query_of(job));
+        alike.last().map_or(job.submitted.unix_ms, |first| first.submitted.unix_ms)
+    }
+
     /// Whether it is plain, without walking its files, that a job cannot be tried again.
     pub(crate) fn has_lost_its_input(&self, job: &Job) -> bool {
         let has_lost = |(table, reading): (&String, &Reading)| {
@@ -149,6 +159,8 @@ impl State {
                 (None, None) => return Err(Refusal::NoTable(name.clone())),
             }
         }
+        let left_out = submission.set_aside_left_out.filter(|_| self.rules().has_v2());
+        pin.set_aside_rows = pin.set_aside_rows.saturating_sub(left_out.unwrap_or(0));
         // In a range, a window without files is no mistake.
         if range.is_none() && !is_query_id(id) {
             self.check_named_windows(&pin, submission)?;

@@ -13,12 +13,16 @@ pub const COUNTED_BYTES_MAX: u64 = 32 << 20;
 impl Baselines {
     /// By the input rows alone.
     pub fn share_of_rows(&self, job: &Job) -> Option<f64> {
-        let Self { given_up, earlier } = self;
+        let Self { given_up, earlier, own_rows } = self;
+        // A leader with an earlier release does not count them.
+        let rows_of =
+            |it: &Job| own_rows.get(&it.id).copied().unwrap_or((!it.looks_back()).then(|| it.pin.window_rows()));
         let (alike, others): (Vec<_>, Vec<_>) =
             earlier.iter().partition(|(it, _)| windowed_tables(it).eq(windowed_tables(job)));
-        let most_rows = |results: &[&Baseline]| results.iter().map(|(it, _)| it.pin.window_rows()).max();
-        let usual_rows = Usual { alike: most_rows(&alike), other: most_rows(&others).filter(|_| alike.is_empty()) };
-        Evidence::of(job, given_up, &alike).share(job.pin.window_rows(), usual_rows)
+        let most = alike.iter().filter_map(|(it, _)| rows_of(it)).max();
+        let other = alike.iter().chain(&others).map(|(it, _)| rows_of(it).unwrap_or(u64::MAX)).max();
+        Evidence::of(job, given_up, &alike)
+            .share(rows_of(job)?, Usual { alike: most, other: other.filter(|_| most.is_none()) })
     }
 }
 
@@ -33,7 +37,7 @@ pub type Baseline = (Job, BTreeSet<NodeId>);
 #[derive(Clone, Copy)]
 pub struct Usual {
     pub alike: Option<u64>,
-    /// Of those that ran another query. A fall from it may be the query's doing, so it only rules out a share of 0.
+    /// Of those with other SQL or lookup tables. A fall from it may be their doing, so it only rules out a share of 0.
     pub other: Option<u64>,
 }
 

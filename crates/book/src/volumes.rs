@@ -81,7 +81,9 @@ impl State {
         let due = |(name, keep_s, window_s): (&String, u64, u32)| {
             let now = Window { start_unix_s: now_unix_ms.div_euclid(1000) };
             let end = window_after(now, 1 - i64::from(window_s) - keep_s.min(u32::MAX.into()) as i64);
-            self.series[name].slots_in(self.kept_from(name)..end).next().map(|_| (name.clone(), end))
+            let (first, _) = self.series[name].slots_in(self.kept_from(name)..end).next()?;
+            let end = self.first_awaited(name, first..end).unwrap_or(end);
+            (first < end).then(|| (name.clone(), end))
         };
         let limited =
             self.schedules.iter().filter_map(|(name, it)| Some((name, it.schedule.keep_s?, it.schedule.window_s)));

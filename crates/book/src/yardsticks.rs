@@ -62,8 +62,7 @@ impl State {
         let Some(coverage) = self.schedules.get(name).and_then(|it| it.schedule.coverage.clone()) else {
             return Some(Yardstick::Overall(baselines.share_of_rows(&job)));
         };
-        let (alike, others): (Vec<_>, Vec<_>) =
-            baselines.earlier.iter().partition(|(it, _)| it.sql == job.sql && it.format == job.format);
+        let (alike, others): (Vec<_>, Vec<_>) = baselines.earlier.iter().partition(|(it, _)| it.has_query_of(&job));
         let relative = |all: &[&Baseline]| {
             all.iter()
                 .filter_map(|(it, _)| Some((window.start_unix_s - it.slot()?.1.start_unix_s, it.revision)))

@@ -101,6 +101,22 @@ impl TableData {
 }
 
 impl Files<'_> {
+    /// Of the single files that are left out of all these windows. The windows' sums have them, as they go by segments.
+    pub fn set_aside_rows_of(&self, table: &str, windows: &BTreeSet<Window>, left_out: LeftOut) -> u64 {
+        let (Some(data), mut rows) = (self.data(table), std::collections::BTreeMap::new()) else { return 0 };
+        for id in data.blocks_in(BTreeSet::from_iter(left_out.files().map(|it| it.window)), |_| true) {
+            for file in data.shelf.files(id).iter().filter(|it| it.set_aside_rows > 0) {
+                let parts = file.live_parts(&data.expiries).filter(|part| windows.contains(&part.window));
+                let parts = Vec::from_iter(parts.map(|part| ListedFile::of(&part, file.blake3)));
+                let is_in_sum = parts.first().is_some_and(|it| !left_out.segments.contains(&it.segment));
+                if is_in_sum && parts.iter().all(|it| left_out.has(it)) {
+                    rows.insert(parts[0].clone(), file.set_aside_rows);
+                }
+            }
+        }
+        rows.into_values().fold(0, u64::saturating_add)
+    }
+
     /// Those with rows that a job would read now, each with its objects.
     pub fn listed_files(&self, table: &str, window: Window) -> Vec<(ListedFile, Vec<Object>)> {
         let (Some(data), mut listed) = (self.data(table), Vec::new()) else { return Vec::new() };

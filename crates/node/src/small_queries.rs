@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, oneshot};
 use xorcast_catalog::{Glance, PinnedInput};
+use xorcast_job::Conflicts;
 use xorcast_model::Blob;
 use xorcast_model::engine::{self, EngineError, Plan, Query, Resources, Sink, Source, Step, TokenRange};
 use xorcast_net::Class;
@@ -22,6 +23,8 @@ use crate::{Error, Node, OutputFile, Result};
 /// To fetch for one query, and for all of a box's together.
 const FETCHED_BYTES_MAX: u64 = 16 << 20;
 const AIRTIME_MAX: Duration = Duration::from_secs(1);
+/// Of readings, for one query while a schedule's result is due. All boxes may be fetching as much.
+const PRESSED_AIRTIME_MAX: Duration = Duration::from_millis(5);
 /// A query counts for at least this, which bounds their number.
 const FETCHED_BYTES_MIN: u64 = FETCHED_BYTES_MAX / 64;
 const FETCHES_AT_ONCE_MAX: usize = 128;
@@ -55,7 +58,11 @@ fn too_large() -> Error {
 
 impl Node {
     /// After an error, a job may still answer.
-    pub(crate) async fn answer_here(&self, Glance { job, input, .. }: &Glance) -> Result<OutputFile> {
+    pub(crate) async fn answer_here(&self, Glance { job, input, is_pressed, .. }: &Glance) -> Result<OutputFile> {
+        let bytes = input.files.keys().flat_map(|table| input.objects(table)).map(|it| it.bytes).sum();
+        if *is_pressed && self.link.airtime(self.link.grid().segment_of(self.link.id()), bytes) > PRESSED_AIRTIME_MAX {
+            return Err(Error::unavailable("a schedule needs the air"));
+        }
         let node = self.in_background();
         let (pieces, _) = node.run_here(input, node.plan_for_here(input.query.clone()).await?).await?;
         Ok(OutputFile {
@@ -168,7 +175,7 @@ fn run_alone(
     resources: &Resources,
     file: Sink<'_>,
 ) -> engine::Result<u64> {
-    let (mut finished, mut conflicts) = (Vec::new(), 0);
+    let (mut finished, mut conflicts) = (Vec::new(), Conflicts::default());
     loop {
         let chunks_of =
             |all: &[Source]| Vec::from_iter(all.iter().map(|it| sources.get(it).cloned().unwrap_or_default()));
@@ -177,7 +184,7 @@ fn run_alone(
             Step::Finish(last) => {
                 return plan
                     .finish(&finished, &last, chunks_of(&last), resources, &resources.abandoned, file)
-                    .map(|()| conflicts);
+                    .map(|()| conflicts.total());
             }
         };
         let (stage, mut streams) = (plan.stage(&info, chunks_of(&info.sides), resources)?, Vec::new());
@@ -191,15 +198,15 @@ fn run_alone(
         }
         if info.writes_output {
             file(plan.output_header())?;
-            return stage.reduce(&[TokenRange::ALL], streams, &resources.abandoned, file).map(|it| it.max(conflicts));
+            return stage
+                .reduce(&[TokenRange::ALL], streams, &resources.abandoned, file)
+                .map(|it| conflicts.add(&info, it));
         }
         let mut result = Vec::new();
-        conflicts = conflicts.max(stage.reduce(
-            &[TokenRange::ALL],
-            streams,
-            &resources.abandoned,
-            &mut keeper(&mut result, resources),
-        )?);
+        conflicts.add(
+            &info,
+            stage.reduce(&[TokenRange::ALL], streams, &resources.abandoned, &mut keeper(&mut result, resources))?,
+        );
         finished
             .push((info.id, result.iter().map(|it| stage.weigh_result(&it.read_all()?)).sum::<engine::Result<_>>()?));
         sources.insert(Source::Stage(info.id), result);

@@ -217,7 +217,7 @@ impl Outlook<'_> {
         let reason = self.reason(closed, &query, &gaps).filter(|_| !input.is_empty() || gaps.is_empty())?;
         let (result, is_late) = (history.result(), self.is_late(closed.of, window));
         let obstacles = self.obstacles(&query.tables, window, range);
-        let skips_slow = reason != Reason::Behind && obstacles.may_skip_slow(result, is_late);
+        let skips_slow = reason != Reason::Behind && self.may_skip_slow(&obstacles, result, is_late);
         let left_out_from = if skips_slow { Access::Slow } else { Access::Unreadable };
         let leave_out = obstacles.gaps(left_out_from);
         let is_behind = !skips_slow && obstacles.has(Access::Slow) && (is_late || result.is_some());
@@ -227,10 +227,9 @@ impl Outlook<'_> {
             None => *rows > 0,
         };
         let would_be_a_result = match result {
-            // A rerun must not lack input that the last result had.
             Some(result) => {
                 gaps.expired.is_empty()
-                    && obstacles.are_missing_from(result, Access::Unreadable)
+                    && self.would_improve(result, &obstacles, left_out_from)
                     && (history.is_backfilling() || !self.state.lacks_input_of(result))
             }
             None => (gaps.is_empty() && leave_out.is_empty()) || input.iter().any(has_rows),
@@ -241,6 +240,7 @@ impl Outlook<'_> {
         // Someone may have taken an ID by hand.
         let revisions = history.jobs.first().map_or(1, |last| last.revision).max(self.state.first_revision())..u32::MAX;
         let id = revisions.map(|it| scheduled_id(name, window, it)).find(|id| !self.state.has_job(id))?;
+        let set_aside_left_out = self.set_aside_rows_of(&leave_out, &windows, range);
         let Query { sql, format, tables, lookups, range, results } = query;
         let submission = Submission {
             bounds: None,
@@ -255,6 +255,7 @@ impl Outlook<'_> {
             options: JobOptions { s: schedule.options.s.min(self.faults_max as u16), ..schedule.options },
             provisional: true,
             leave_out: leave_out.left_out,
+            set_aside_left_out,
             leave_out_files: leave_out.left_out_files,
             unreadable_results: leave_out.results.into_iter().map(|(table, it)| (table, it.unreadable)).collect(),
             schedule: Some(name.clone()),

@@ -3,7 +3,7 @@
 //! Unreadable input is left out at once. Slow input is left out once the window is late. The job that reads it too then
 //! comes *behind* that result, and holds nothing up. This owns no clock and no socket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -67,6 +67,7 @@ impl Verdicts {
                 part: Part::Files(segment, files.into()),
                 access,
                 has_rows: true,
+                has_unlisted: least.get(&segment) == Some(&access),
             };
             alike.into_iter().map(portion).collect()
         })
@@ -80,7 +81,8 @@ impl Verdicts {
             || {
                 let portion = |(read, job): (Window, Job)| {
                     let access = self.reach.access(job.stored_objects());
-                    Portion { table: table.into(), part: Part::Result(read), access, has_rows: read >= window }
+                    let (part, has_rows) = (Part::Result(read), read >= window);
+                    Portion { table: table.into(), part, access, has_rows, has_unlisted: false }
                 };
                 state.results_read(table, &[window].into(), range).map(portion).collect()
             },
@@ -140,6 +142,60 @@ impl Outlook<'_> {
         self.is_late(of, window) && self.now_unix_ms < deadline_unix_ms
     }
 
+    /// Whether a job without the slow input would be of use.
+    pub(crate) fn may_skip_slow(&self, obstacles: &Obstacles, result: Option<&Job>, is_late: bool) -> bool {
+        let Some(result) = result else { return is_late && obstacles.leave_rows(Access::Slow) };
+        !obstacles.has(Access::Slow)
+            || ((is_late || obstacles.are_missing_from(result, Access::Slow))
+                && self.would_improve(result, obstacles, Access::Slow))
+    }
+
+    /// Whether a job without the input that is this bad or worse should take the result's place. If it leaves out more, the
+    /// log takes it only for having as many rows. A sound final result loses no file, whatever else would be gained.
+    pub(crate) fn would_improve(&self, result: &Job, obstacles: &Obstacles, from: Access) -> bool {
+        let leave_out = obstacles.gaps(from);
+        let loses_nothing = [from, Access::Unreadable].into_iter().all(|it| obstacles.are_missing_from(result, it));
+        if loses_nothing && (is_partial(result) || leave_out.is_empty()) {
+            return true;
+        }
+        (loses_nothing || result.is_provisional() || self.state.since_pin(result).is_void)
+            && self.rows_without(result, &leave_out) > result.pin.window_rows()
+    }
+
+    pub(crate) fn set_aside_rows_of(
+        &self,
+        leave_out: &Gaps,
+        windows: &BTreeSet<Window>,
+        range: Option<&Range<Window>>,
+    ) -> Option<u64> {
+        let of_table = |table: &String| {
+            let (windows, left_out) = (self.state.windows_read(table, windows, range), leave_out.left_out_of(table));
+            self.verdicts
+                .manifests
+                .read_at_once(self.state, |it| it.input().set_aside_rows_of(table, &windows, left_out))
+                .0
+        };
+        let rows = leave_out.left_out_files.keys().map(of_table).fold(0, u64::saturating_add);
+        (rows > 0 && self.state.rules().has_v2()).then_some(rows)
+    }
+
+    /// Those that a job with the same query would read now.
+    fn rows_without(&self, job: &Job, leave_out: &Gaps) -> u64 {
+        let (state, range) = (self.state, job.pin.range.as_ref());
+        let of_readings = job.pin.reads.keys().filter_map(|table| {
+            let windows = state.windows_read(table, &job.windows, range);
+            let reading = state.input().read(table, &windows, leave_out.left_out_of(table), state.position());
+            Some(reading.ok()?.read.totals.rows)
+        });
+        let of_results = job.pin.results.keys().flat_map(|table| {
+            let is_read =
+                |window: &Window| leave_out.results.get(table).is_none_or(|it| !it.unreadable.contains(window));
+            let read = state.results_read(table, &job.windows, range).filter(move |(window, _)| is_read(window));
+            read.map(|(_, result)| result.pin.window_rows())
+        });
+        of_readings.chain(of_results).fold(0, u64::saturating_add)
+    }
+
     pub(crate) fn course(&self, of: &RankedSchedule, job: &Job) -> Course {
         let Some(&window) = job.windows.last() else { return Course::Clear };
         let obstacles = self.obstacles(job.pin.tables.keys(), window, job.pin.range.as_ref());
@@ -153,7 +209,7 @@ impl Outlook<'_> {
         // Rows that sound segments have delivered since the result must not wait for the slow ones either.
         let has_had_its_time = self.has_passed(job.submitted.unix_ms, Deadline::of(&of.schedule).late_ms());
         let is_awaited = result.is_none_or(|it| has_had_its_time && self.state.has_other_input(it));
-        if is_awaited && obstacles.may_skip_slow(result, is_late) {
+        if is_awaited && self.may_skip_slow(&obstacles, result, is_late) {
             // Jobs that begin anew fill the air themselves. So the longer the deadline has been missed, the longer each may try.
             let deadline_unix_ms = window.close_unix_ms(of.schedule.window_s) + Deadline::of(&of.schedule).ms;
             let patience_ms = (job.submitted.unix_ms - deadline_unix_ms).min(PATIENCE_MS_MAX);

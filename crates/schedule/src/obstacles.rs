@@ -19,6 +19,8 @@ pub(crate) struct Portion {
     pub access: Access,
     /// For the job's own window, and not only for its lookback.
     pub has_rows: bool,
+    /// It also stands for files of a manifest that could not be read.
+    pub has_unlisted: bool,
 }
 
 #[derive(Clone)]
@@ -29,13 +31,13 @@ pub(crate) enum Part {
 }
 
 impl Portion {
-    /// Whether a job has left all of it out. Files that came after its pin count if it left out others of their segment.
+    /// Whether a job reads none of it: it left it out, or it came after its pin.
     fn is_missing_from(&self, job: &Job) -> bool {
         let (gaps, left_out) = (&job.pin.gaps, job.pin.gaps.left_out_of(&self.table));
         match &self.part {
             Part::Files(segment, _) if gaps.left_out.contains(segment) => true,
             Part::Files(segment, files) => {
-                left_out.files().any(|it| it.segment == *segment)
+                (!self.has_unlisted || left_out.files().any(|it| it.segment == *segment))
                     && files.iter().all(|it| left_out.has(it) || it.added_at > job.pin.position)
             }
             Part::Result(window) => gaps.results.get(&*self.table).is_some_and(|it| it.unreadable.contains(window)),
@@ -73,11 +75,6 @@ impl Obstacles {
 
     pub fn are_partly_among(&self, gaps: &Gaps, access: Access) -> bool {
         self.0.iter().any(|it| it.access == access && it.is_partly_among(gaps))
-    }
-
-    /// Whether a job without the slow input would be of use: the window is late, or its result lacks that input too.
-    pub fn may_skip_slow(&self, result: Option<&Job>, is_late: bool) -> bool {
-        result.map_or(is_late && self.leave_rows(Access::Slow), |it| self.are_missing_from(it, Access::Slow))
     }
 
     /// What a job must leave out to do without them. A segment of which it would read nothing is named as a whole.

@@ -13,3 +13,4 @@ mod roll_ups;
 mod tables;
 mod troubles;
 mod volumes;
+mod yardsticks;

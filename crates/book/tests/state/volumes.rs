@@ -109,6 +109,7 @@ fn an_expired_result_is_missed_by_a_query_that_names_its_time_and_leaves_its_rea
     let mut state = with_results(4);
     apply(&mut state, [sum(), add_volume(200, 0..2)]);
     let roll_up = run(&mut state, "sum", nth(0));
+    run(&mut state, "sum", nth(2));
     let keep = |state: &State, keep_s| {
         let Command::Schedules(mut change) = load(nth(0)) else { unreachable!() };
         let ScheduleChange::Set { schedule, .. } = &mut change else { unreachable!() };

@@ -34,7 +34,7 @@ use crate::batches::Dealing;
 use crate::protocol::*;
 use crate::results::Results;
 use crate::worker::Shared;
-use crate::{Env, JobSpec, output};
+use crate::{Conflicts, Env, JobSpec, output};
 
 const FETCHES_AT_ONCE: usize = 8;
 /// An increment begins anew after each, so then it stays on.
@@ -125,7 +125,7 @@ impl<'a> Run<'a> {
             Some((plan, loan)) => (plan, Some(loan)),
             None => (self.as_rounds_left_it(plan).await, None),
         };
-        let mut finished: Vec<(StageId, u64)> = Vec::new();
+        let (mut finished, mut all_conflicts) = (Vec::<(StageId, u64)>::new(), Conflicts::default());
         loop {
             self.timeline.enter(Phase::Plan);
             let (planner, so_far) = (plan.clone(), finished.clone());
@@ -143,7 +143,7 @@ impl<'a> Run<'a> {
                 }
             };
             if let [ledger::Kept::Output(output)] = &outputs[..] {
-                self.timeline.count_at_least("conflicting_rows", output.conflicting_rows);
+                self.timeline.count_at_least("conflicting_rows", all_conflicts.add(&info, output.conflicting_rows));
                 return Ok(output.parts.clone());
             }
             if info.writes_output {
@@ -169,8 +169,7 @@ impl<'a> Run<'a> {
                     _ => unreachable!("a stage ends with its results stored"),
                 }
             }
-            // Two stages may read the same rows.
-            self.timeline.count_at_least("conflicting_rows", conflicts);
+            self.timeline.count_at_least("conflicting_rows", all_conflicts.add(&info, conflicts));
             self.datasets.insert(Source::Stage(info.id), dataset);
             if printed.is_empty() {
                 finished.push((info.id, bytes));

@@ -52,12 +52,11 @@ impl Node {
         let (schedules, baselines) =
             try_join(self.catalog.schedules(self.deadline()), self.catalog.baselines(job.id.clone(), self.deadline()))
                 .await?;
-        let (missing_share, Baselines { given_up, earlier }) = (baselines.share_of_rows(job), &baselines);
+        let (missing_share, Baselines { given_up, earlier, .. }) = (baselines.share_of_rows(job), &baselines);
         let Some(coverage) = job.schedule.as_ref().and_then(|name| schedules.get(name)?.coverage.as_ref()) else {
             return Ok(overall(missing_share));
         };
-        let (alike, others): (Vec<_>, Vec<_>) =
-            earlier.iter().partition(|(it, _)| it.sql == job.sql && it.format == job.format);
+        let (alike, others): (Vec<_>, Vec<_>) = earlier.iter().partition(|(it, _)| it.has_query_of(job));
         // The result itself must not be held back, and shares that are unknown mislead nobody.
         let tally = async |job: &Job| self.tally_in_reach(job, coverage).await;
         let tally_all = |results: &[&'_ Baseline]| {

@@ -179,3 +179,32 @@ async fn one_unreadable_file_takes_no_other_of_its_segment_with_it() {
     [13, 14].into_iter().for_each(|node| site.network.heal(NodeId(node)));
     assert!(site.job(-1, ".2", 30).await.left_out_files.is_empty());
 }
+
+/// The cut segment's only file comes before the first result, or after it.
+#[tokio::test(start_paused = true)]
+async fn one_file_of_a_cut_segment_keeps_no_late_rows_of_the_others_out() {
+    for was_read in [true, false] {
+        let site = Site::start(Grid::uniform(3, 5), 2, |_| 0).await;
+        site.deliver(0..1, -1).await;
+        site.deliver(10..10 + usize::from(was_read), -1).await;
+        site.schedule(-1).await;
+        assert!(site.job(-1, "", 30).await.provisional);
+        site.deliver(10..10 + usize::from(!was_read), -1).await;
+        (10..15).for_each(|node| site.network.cut(NodeId(node)));
+        site.deliver(1..10, -1).await;
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        let job = site.nodes[0].result("s", None, true).await.unwrap().job;
+        assert_eq!(job.left_out_segments, [2]);
+        site.assert_output(&job, 0..10).await;
+        site.nodes.iter().for_each(Node::shut_down);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_schedule_runs_over_the_longest_round_trip_that_is_allowed() {
+    let site = Site::start(Grid::uniform(4, 2), 1, |_| 0).await;
+    site.network.set_round_trip_between_segments(Duration::from_millis(500));
+    site.deliver(0..8, -1).await;
+    site.schedule(-1).await;
+    site.assert_output(&site.job(-1, "", 30).await, 0..8).await;
+}

@@ -48,7 +48,9 @@ impl Operator for FirstRow {
         }
         let Some(frame) = Frame::concat(held)? else { return Ok(single(None)) };
         let Picks { mut keep, rivals } = self.pick(&frame)?;
-        input.note_conflicting_rows(rivals.len() as u64);
+        if self.table_key.is_some() {
+            input.note_conflicting_rows(rivals.len() as u64);
+        }
         Ok(single(Some(frame.filter(keep.finish())?)))
     }
 }

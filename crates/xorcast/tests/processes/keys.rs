@@ -62,3 +62,31 @@ fn a_row_counts_once_in_rounds_revisions_and_audits() {
     vouch(NODES[0], &[&first, &correction]);
     expect("F1,2,6\nF2,1,400\n", None);
 }
+
+#[test]
+fn conflicting_rows_of_two_tables_add_up_and_outlast_a_querys_own_choice_of_rows() {
+    let (site, window) = (Site::new(), Window::containing(Utc::now().timestamp() - 900, 900));
+    let time = DateTime::from_timestamp(window.start_unix_s, 0).unwrap().format("%FT%TZ");
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --threads 1");
+    for (table, conflicts) in [("north", 7), ("south", 5)] {
+        let rows = (0..20).map(|meter| (meter, 5)).chain((0..conflicts).map(|meter| (meter, 4)));
+        let rows = String::from_iter(rows.map(|(meter, kw)| format!("{time},m{meter},{kw}\n")));
+        site.write(
+            "t.sql",
+            &format!("CREATE TABLE {table} (ts TIMESTAMP, meter VARCHAR, kw INTEGER, PRIMARY KEY (meter, ts))"),
+        );
+        site.write("a.csv", &format!("ts,meter,kw\n{rows}"));
+        site.ok("table create --cluster c --schema t.sql");
+        site.ok(&format!("ingest --cluster c --node n000 --table {table} --window {window} a.csv"));
+    }
+    let both = "SELECT sum(kw) FROM (SELECT * FROM north UNION ALL SELECT * FROM south)";
+    let first = "SELECT meter, sum(kw) FROM (SELECT *, row_number() OVER (PARTITION BY meter, ts ORDER BY kw) AS place \
+                 FROM north) WHERE place = 1 GROUP BY 1";
+    for (sql, conflicts) in [(both, 12), (first, 7)] {
+        site.write("q.sql", sql);
+        site.ok(&format!(
+            "submit --cluster c --job-id j{conflicts} --window {window} --sql q.sql --output o.csv --report o.json"
+        ));
+        assert_eq!(site.json("o.json")["counts"]["conflicting_rows"], conflicts, "{sql}");
+    }
+}

@@ -1,0 +1,97 @@
+//! What a result is compared with, and what it keeps from earlier ones.
+
+use xorcast_book::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+use crate::roll_ups::*;
+
+/// `load` with a change to its settings.
+fn load_with(change: impl FnOnce(&mut Schedule)) -> Command {
+    let mut command = load(nth(0));
+    let Command::Schedules(ScheduleChange::Set { schedule, .. }) = &mut command else { unreachable!() };
+    change(schedule);
+    command
+}
+
+#[test]
+fn a_lookback_does_not_hide_what_a_window_lacks() {
+    let mut state = after([load(nth(0)), set("back", &[TABLE], nth(0), 900, 900)]);
+    apply(&mut state, [set("over", &["results.load"], nth(0), 900, 9_000)]);
+    let files = [(-1, 8), (-1, 9), (0, 1), (0, 2), (1, 3), (1, 4), (2, 5)];
+    apply(&mut state, files.into_iter().flat_map(|(index, id)| vouched(nth(index), id)));
+    for name in ["load", "back", "over"] {
+        let [.., job] = [0, 1, 2].map(|index| run(&mut state, name, nth(index)));
+        assert_eq!(state.baselines(&job.id).share_of_rows(&job), Some(0.5), "{name}");
+    }
+}
+
+#[test]
+fn counts_by_another_version_of_a_lookup_table_prove_no_loss() {
+    let joined = load_with(|it| {
+        it.tables.insert("names".into());
+        it.coverage = Some(Coverage { key: "k".into(), count: "n".into() });
+    });
+    let mut state = after([create("names", true), load_names(90), joined]);
+    apply(&mut state, (0..3).flat_map(|index| vouched(nth(index), index as u64)));
+    run(&mut state, "load", nth(0));
+    apply(&mut state, [load_names(91)]);
+    let [_, job] = [1, 2].map(|index| run(&mut state, "load", nth(index)));
+    let Some(Yardstick::ByKey { alike, others, .. }) = state.yardstick(&job.id) else { panic!() };
+    assert_eq!((alike.len(), others.len()), (1, 1));
+}
+
+#[test]
+fn a_window_keeps_the_now_of_its_first_result_until_its_query_changes() {
+    let mut state = after([load(nth(0))].into_iter().chain(vouched(WINDOW, 1)));
+    let nows = [(1, "q"), (2, "q"), (3, "other")].map(|(revision, sql)| {
+        let (id, by) = (scheduled_id("load", WINDOW, revision), Stamp { who: "ops".into(), unix_ms: revision.into() });
+        let scheduled = Submission { schedule: Some("load".into()), sql: sql.into(), engine: 8, by, ..submission(&id) };
+        apply(&mut state, [Command::Submit(scheduled)]);
+        let now_unix_ms = state.unsealed().unwrap().pinned_input(&id).unwrap().query.now_unix_ms;
+        let (output, stats) = (Output { parts: Vec::new() }, JobStats::default());
+        apply(&mut state, [Command::Commit { job: id, attempt: 1, output, stats, unix_ms: 0, yardstick: None }]);
+        now_unix_ms
+    });
+    assert_eq!(nows, [1, 1, 3]);
+}
+
+#[test]
+fn results_outlast_their_time_until_the_roll_up_over_them_is_final() {
+    let mut state = after([load_with(|it| it.keep_s = Some(1_800)), sum()].into_iter().chain(vouched(nth(0), 1)));
+    apply(&mut state, [push(nth(1), file(0, 2))]);
+    for (name, index) in [("load", 0), ("load", 1), ("sum", 0)] {
+        run(&mut state, name, nth(index));
+    }
+    assert!(state.due_to_expire(9_000_000).is_empty());
+    apply(&mut state, vouched(nth(1), 2));
+    run(&mut state, "load", nth(1));
+    assert!(state.due_to_expire(9_000_000).is_empty());
+    assert!(!run(&mut state, "sum", nth(0)).is_provisional());
+    assert!(state.due_to_expire(9_000_000)["load"] > nth(1));
+}
+
+#[test]
+fn a_roll_up_over_a_result_that_is_good_again_is_still_owed_a_job() {
+    let mut state = after([load(nth(0)), sum()].into_iter().chain(vouched(nth(0), 1)).chain(vouched(nth(1), 2)));
+    for index in [0, 1] {
+        run(&mut state, "load", nth(index));
+    }
+    apply(&mut state, [withdraw(nth(0), 1)]);
+    assert!(run(&mut state, "sum", nth(0)).is_provisional());
+    apply(&mut state, vouched(nth(0), 1));
+    state.settle_all();
+    assert_eq!(Vec::from_iter(state.unsettled_windows(&ranked(&state, "sum"), nth(2))), [nth(0)]);
+}
+
+#[test]
+fn a_small_query_hears_that_a_result_is_due() {
+    let mut state = after([load(nth(0))].into_iter().chain(vouched(WINDOW, 1)));
+    let is_pressed = |state: &State, unix_s: i64| {
+        let query = Submission { by: Stamp { who: "ops".into(), unix_ms: unix_s * 1000 }, ..submission("q") };
+        state.unsealed().unwrap().glance(query).unwrap().unwrap().is_pressed
+    };
+    assert_eq!([1_700, 1_799, 1_810, 1_900].map(|at| is_pressed(&state, at)), [false, true, true, false]);
+    run(&mut state, "load", WINDOW);
+    assert!(!is_pressed(&state, 1_810));
+}

@@ -1,0 +1,22 @@
+//! Adds up the conflicting rows that a job's stages have met.
+
+use std::collections::BTreeMap;
+
+use xorcast_model::engine::{Source, StageInfo};
+
+/// By the input whose key they conflict under.
+#[derive(Default)]
+pub struct Conflicts(BTreeMap<Option<Source>, u64>);
+
+impl Conflicts {
+    /// Gives the total so far. Two stages of one table may have read the same rows, so only the higher of those counts.
+    pub fn add(&mut self, stage: &StageInfo, rows: u64) -> u64 {
+        let most = self.0.entry(stage.inputs.first().cloned()).or_default();
+        *most = rows.max(*most);
+        self.total()
+    }
+
+    pub fn total(&self) -> u64 {
+        self.0.values().sum()
+    }
+}
