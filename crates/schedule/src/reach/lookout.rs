@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use xorcast_catalog::Leadership;
 use xorcast_model::{NodeId, Object, ObjectId, SegmentId};
 use xorcast_net::{Lateness, Link};
-use xorcast_vault::{Vault, margin};
+use xorcast_vault::{Vault, margin, may_be_readable};
 
 use super::distances::Distances;
 use super::routes::{Routes, Verdict};
@@ -175,15 +175,18 @@ impl Lookout {
     /// One that does not answer is held to its last word.
     async fn unreadable<'a>(&self, objects: &'a [Object]) -> Vec<(&'a Object, BTreeSet<NodeId>)> {
         let words = self.vault.words_of_keepers(objects).await;
-        let is_short = |it: &&Object| margin(it, |node| words.get(&(it.id, node)) != Some(&true)) < 0;
-        let whole = self.vault.whole_on_keepers(objects.iter().filter(is_short).collect()).await;
-        let (findings, grid) = (self.findings.borrow(), self.link.grid());
+        let (findings, grid) = (self.findings.borrow().clone(), self.link.grid());
+        let is_poor = |node| grid.segment_of(node).is_some_and(|it| findings.poor.contains(&it));
+        let is_lost = |object: &Object, node| words.get(&(object.id, node)) != Some(&true) || is_poor(node);
+        // To ask takes long if a keeper is on a poor segment.
+        let rests_on_whole_copies =
+            |it: &&Object| margin(it, |node| is_lost(it, node)) < 0 && may_be_readable(it, |node| is_lost(it, node));
+        let whole = self.vault.whole_on_keepers(objects.iter().filter(rests_on_whole_copies).collect()).await;
         let judge = |object: &'a Object| {
             let did_lack = |node| findings.unreadable.get(&object.id).is_some_and(|it| it.contains(&node));
             let lacks = |&node: &NodeId| words.get(&(object.id, node)).map_or_else(|| did_lack(node), |has| !has);
             let lacking: BTreeSet<_> = object.placement.keepers.iter().map(|it| it.node).filter(lacks).collect();
-            let is_poor = |node| grid.segment_of(node).is_some_and(|it| findings.poor.contains(&it));
-            let margin = margin(object, |node| words.get(&(object.id, node)) != Some(&true) || is_poor(node));
+            let margin = margin(object, |node| is_lost(object, node));
             (margin < 0 && !whole.contains(&object.id)).then_some((margin, (object, lacking)))
         };
         let mut found = Vec::from_iter(objects.iter().filter_map(judge));

@@ -40,13 +40,6 @@ impl Routes {
         self.times.retain(|pair, _| !pair.contains(&segment));
     }
 
-    /// The segments that have several routes, and of which no sample came back. No queue or stall explains that.
-    fn silent(&self) -> BTreeSet<SegmentId> {
-        let has_several = |segment: &SegmentId| self.times.keys().filter(|it| it.contains(segment)).nth(1).is_some();
-        let lost = self.times.iter().filter(|(_, took)| **took == NEVER).flat_map(|(&route, _)| route);
-        lost.filter(|it| !self.reaches(*it) && has_several(it)).collect()
-    }
-
     fn slow(&self) -> impl Iterator<Item = Route> {
         let mut times = Vec::from_iter(self.times.values().copied().filter(|&it| it != NEVER));
         times.sort_unstable();
@@ -56,7 +49,7 @@ impl Routes {
     }
 }
 
-/// What the last few soundings say together. One alone seldom proves anything: any box may stall, and a sample may pass a lossy
+/// What the last few soundings say together. One alone proves nothing: any box may stall, and a sample may pass a lossy
 /// route by luck.
 #[derive(Default)]
 pub struct Verdict {
@@ -102,8 +95,7 @@ impl Verdict {
         let mut slow_times = BTreeMap::from_iter(self.times().map(|(route, _)| (route, 0)));
         self.soundings.iter().flat_map(Routes::slow).for_each(|it| *slow_times.entry(it).or_default() += 1);
         // A poor segment stays so until two soundings in a row have found nothing against it.
-        let suspects = &self.poor | &self.soundings[0].silent();
-        let is_bad = |route: &Route| slow_times[route] > 1 || touches(route, &suspects);
+        let is_bad = |route: &Route| slow_times[route] > 1 || touches(route, &self.poor);
         let mut bad = BTreeSet::from_iter(self.soundings.iter().take(2).flat_map(Routes::slow).filter(is_bad));
         let mut poor = BTreeSet::new();
         loop {
@@ -150,9 +142,7 @@ mod tests {
 
     #[test]
     fn it_takes_two_soundings_to_blame_a_segment_and_two_to_clear_it() {
-        let [calm, one, other] =
-            &[9, 2, 3].map(|bad| sounding(5, |a, b| Some(if a == bad || b == bad { 700 } else { 9 })));
-        assert_eq!(poor_after(&[&sounding(5, |a, b| (a != 4 && b != 4).then_some(9))]), [4], "unless it is silent");
+        let [calm, one, other] = &[9, 2, 3].map(|bad| sounding(5, |a, b| (a != bad && b != bad).then_some(9)));
         assert!(poor_after(&[one]).is_empty() && poor_after(&[one, calm, calm, other]).is_empty());
         assert_eq!(poor_after(&[one, calm, one, calm]), [2]);
         assert!(poor_after(&[one, one, calm, calm]).is_empty());
