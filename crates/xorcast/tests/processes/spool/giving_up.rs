@@ -5,13 +5,14 @@ use std::time::Duration;
 use super::{SCHEMA, Spools, WINDOW_S};
 use crate::harness::eventually;
 
-fn impatient() -> Spools {
-    Spools::with_schema(&SCHEMA.replace("WITH (", "WITH (give_up_after_seconds = 600, "), &["n000"])
+fn impatient(stretch: i64) -> Spools {
+    let schema = SCHEMA.replace("WITH (", "WITH (give_up_after_seconds = 600, ");
+    Spools::stretched(stretch, &schema, "--nodes-per-segment 3", &["n000"])
 }
 
 #[test]
 fn time_in_which_the_grid_was_down_does_not_count() {
-    let spools = impatient();
+    let spools = impatient(1);
     let times = || spools.run("audit log --limit 1000").matches("give_up_after_seconds").count();
     spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..5));
     eventually("the silent source is given up", || times() > 0);
@@ -25,14 +26,16 @@ fn time_in_which_the_grid_was_down_does_not_count() {
 
 #[test]
 fn a_debt_is_given_up_behind_any_number_of_newer_windows() {
-    let spools = impatient();
-    for window in 1..13 {
+    let spools = impatient(60);
+    for window in -5..6 {
         spools.deliver_whole("n000", window, &spools.file("a.csv", "a", window * 10..window * 10 + 1));
     }
-    let (came, lost) = (spools.file("came.csv", "a", 0..5), spools.file("lost.csv", "a", 5..9));
+    let (came, lost) = (spools.file("came.csv", "a", -60..-55), spools.file("lost.csv", "a", -55..-51));
     spools.deliver("n000", &came);
-    spools.deliver("n000", &spools.receipt(0, &[&came, &lost]));
-    spools.result(0, "", |rows, _| rows == "a,5,5\n");
+    spools.deliver("n000", &spools.receipt(-6, &[&came, &lost]));
+    let submit = format!("submit --cluster c --job-id j --window {} --sql job.sql --output j.csv", spools.window(-6));
+    eventually("the window is whole", || spools.site.command(&submit).output().unwrap().status.success());
+    assert_eq!(spools.site.read("j.csv"), "k,n,v\na,5,5\n");
 }
 
 #[test]
