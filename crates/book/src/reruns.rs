@@ -73,15 +73,18 @@ impl State {
             let has_fewer = self.rows_in(table, result.span()).unwrap_or(0) < pinned.read.totals.rows;
             let is_short_after_recovery =
                 has_fewer && kept().any(|it| self.input.has_lost_pin(table, it, pinned.position));
-            if refilled.is_empty()
-                && !is_short_after_recovery
-                && !(was_final && has_fewer && kept().any(|window| !self.input.given_up(table, window).is_empty()))
-            {
+            // A file that is back leaves its removal, but is no longer given up.
+            let is_written_off = was_final
+                && kept().any(|window| !self.input.given_up(table, window).is_empty())
+                && (has_fewer || self.has_written_off_input(result));
+            if refilled.is_empty() && !is_short_after_recovery && !is_written_off {
                 false
             } else if self.since_pin(result).has_withdrawn_input {
                 !refilled.into_iter().all(|window| self.input.has_met_receipts(table, window))
             } else {
-                has_fewer || !refilled.into_iter().all(|window| self.input.has_every_receipt(table, window))
+                let is_whole =
+                    |it| self.input.has_every_receipt(table, it) && !self.input.lacks_retired_source(table, it);
+                has_fewer || is_written_off || !refilled.into_iter().all(is_whole)
             }
         })
     }

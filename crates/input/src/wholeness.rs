@@ -174,6 +174,16 @@ impl Input {
         vouchers.all(|(_, facts, voucher)| !facts.is_owed() || voucher == Some(Voucher::Receipt))
     }
 
+    /// Whether a source that sent receipts in the window's time, and has been stopped since, has none for it.
+    pub fn lacks_retired_source(&self, table: &str, window: Window) -> bool {
+        let Some(data) = self.data(table) else { return false };
+        data.sources.iter().any(|(source, facts)| {
+            !facts.is_owed()
+                && facts.receipts.is_some_and(|(first, last)| (first..=last).contains(&window))
+                && data.voucher(source, window) != Some(Voucher::Receipt)
+        })
+    }
+
     /// Whether the window is whole by its sources' own receipts, and every file that they name has come or was withdrawn.
     pub fn has_met_receipts(&self, table: &str, window: Window) -> bool {
         let mut notes = self.data(table).into_iter().flat_map(|data| data.notes(window));

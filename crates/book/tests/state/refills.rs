@@ -117,3 +117,16 @@ fn a_forecast_does_not_hide_that_a_windows_readings_went_with_a_former_grid() {
     assert!(state.may_have_lost_all_rows(&[TABLE.into(), "forecast".into()].into(), &(nth(2)..nth(3))));
     assert!(!state.may_have_lost_all_rows(&["forecast".into()].into(), &(nth(2)..nth(3))));
 }
+
+#[test]
+fn a_refill_lacks_a_retired_source_however_many_rows_another_brings() {
+    let mut state = after(vouched(nth(1), 1).into_iter().chain([load(nth(1))]));
+    let (result, by) = (run(&mut state, "load", nth(1)), Stamp::default());
+    let stop = intake(Intake::StopFeeding { whom: Whom::Box(BOX), by: by.clone() });
+    apply(&mut state, [expire(1 << 40), expire(1 << 41), stop, push(nth(1), file(1, 2)), push(nth(1), file(1, 3))]);
+    let (via, files) = (NodeId(1), [2, 3].map(|id| delivery(Source::INGEST, vec![(nth(1), file(1, id))])));
+    let (source, files) = (files[0].source.clone(), files.map(|it| (it.sha256, it.parts[0].1.name.clone())).into());
+    let receipt = Intake::Receipt { source, window: nth(1), via, is_pushed: true, seen: Position::MAX, files };
+    apply(&mut state, [receipt, Intake::Dismiss { keep_rows: false, window: nth(1), by }].map(intake));
+    assert!(state.lacks_input_of(&result));
+}

@@ -131,3 +131,13 @@ fn an_outdated_result_is_named_if_its_lookback_has_expired() {
     apply(&mut state, vouched(nth(1), 3));
     assert_eq!(troubles(&state), [(nth(1), TroubleKind::Expired(nth(0)))]);
 }
+
+#[test]
+fn later_rows_do_not_make_up_for_a_file_that_was_written_off_but_that_file_does() {
+    let mut state = with_two_files();
+    let result = run(&mut state, "load", nth(1));
+    apply(&mut state, [write_off(1)].into_iter().chain([3, 4].into_iter().flat_map(|id| vouched(nth(1), id))));
+    assert!(state.lacks_input_of(&result));
+    apply(&mut state, [push(nth(1), File { objects: vec![object(9)], ..file(0, 1) })]);
+    assert!(!state.lacks_input_of(&result));
+}
