@@ -6,7 +6,7 @@
 
 **Cause.** Only tokens were judged.
 
-**Fix.** The planner is told whose query it is, and widens a REAL as PostgreSQL does. `varchar(n)` cuts. An array that is empty or no constant is refused.
+**Fix.** The planner is told whose query it is, and widens a REAL as PostgreSQL does. `varchar(n)` cuts. An array that is no constant is refused.
 
 **Test.** `test_postgres_fdw_gets_postgresqls_answers`.
 

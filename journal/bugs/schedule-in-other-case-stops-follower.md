@@ -6,7 +6,7 @@
 
 **Cause.** SQL cannot tell the names apart, and offered neither.
 
-**Fix.** The second name is refused.
+**Fix.** The second name is refused, as is a table's. SQL that names such a table from an earlier release is refused too.
 
 **Test.** `test_no_schedule_takes_anothers_name_in_sql` in `tests/results/history_check.py`.
 

@@ -1003,6 +1003,26 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         command = [PROGRAM, "table", "alter", "--cluster", "c", "--sql"]
         subprocess.check_output([*command, f"ALTER TABLE w {change}"], cwd=ROOT)
 
+    def test_a_request_counts_once_however_it_is_repeated(self) -> None:
+        rows = b"2027-01-05 10:00:00.000000,1\n" * 60_000
+        for piece in [8192, 100_000, 65_536]:
+            with self.db.transaction():
+                self.db.execute("SET xorcast.request_id = 'a'")
+                with self.db.cursor().copy("COPY w (ts, kw) FROM STDIN CSV") as copy:
+                    for at in range(0, len(rows), piece):
+                        copy.write(rows[at : at + piece])
+                self.db.execute("RESET xorcast.request_id")
+            self.alter(f"ADD COLUMN c{piece} DOUBLE")
+        self.assertEqual(self.db.execute(self.SUM).fetchone(), (60_000,))
+
+    def test_a_transaction_does_not_outlive_its_table(self) -> None:
+        self.db.execute(f"BEGIN; {self.INSERT}")
+        xorcast("table drop --table w")
+        with (ROOT / "w.sql").open("a") as schema:
+            schema.write(" WITH (time_zone = 'Asia/Tokyo')")
+        xorcast("table create --schema w.sql")
+        self.assertRaises(errors.SerializationFailure, self.db.execute, "COMMIT")
+
     async def test_settings_at_login_hold(self) -> None:
         settings = {"default_transaction_read_only": "on"}
         db = await asyncpg.connect(**address("admin"), server_settings=settings)

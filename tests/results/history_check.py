@@ -537,6 +537,10 @@ class Ranges(OwnSchedule):
     def test_no_schedule_takes_anothers_name_in_sql(self) -> None:
         with self.assertRaisesRegex(AssertionError, "letter case"):
             self.schedule("1 AS one", name="S")
+        with self.assertRaisesRegex(AssertionError, "letter case"):
+            call(
+                "POST", "/v1/tables", json={"statement": SCHEMA.replace(" r ", ' "R" ')}
+            )
 
     def test_a_table_does_not_owe_the_windows_of_another(self) -> None:
         self.load("a.csv", 7, WINDOWS + 9)
@@ -591,6 +595,46 @@ class Ranges(OwnSchedule):
         self.await_changes(1, "outdated")
         sql = f"SELECT kw, a.missing_share FROM results.{self.name} a NATURAL JOIN results.{self.name} b"
         self.assertEqual(small(sql, provisional=True), "kw,missing_share\n6,\n")
+
+
+class Loads(OwnSchedule):
+    def stage(self, role: str, key: str, kw: int, windows: int = 1) -> None:
+        rows = (f"{window(it).replace('Z', ':00Z')},{kw}\n" for it in range(windows))
+        call(
+            "PUT",
+            "/v1/upload",
+            role,
+            params={"key": key},
+            data="ts,kw\n" + "".join(rows),
+        )
+        files = [{"name": f"{kw}.csv", "key": key}]
+        call("POST", "/v1/load/stage", role, json={"table": self.name, "files": files})
+
+    def commit(self, role: str, *keys: str) -> str:
+        files = [{"node": "n001", "key": key} for key in keys]
+        call("POST", "/v1/load", role, json={"table": self.name, "files": files})
+        return small(f"SELECT sum(kw) FROM {self.name}").split()[1]
+
+    def test_each_token_has_keys_of_its_own(self) -> None:
+        self.stage("admin", "part", 1)
+        self.stage("write", "part", 10)
+        self.assertEqual(
+            [self.commit(it, "part") for it in ["admin", "write"]], ["1", "11"]
+        )
+        call("PUT", "/v1/upload", params={"key": "own"}, data="ts,kw\n")
+        request = {"table": self.name, "files": [{"name": "a.csv", "key": "own"}]}
+        with self.assertRaisesRegex(AssertionError, "no upload"):
+            call("POST", "/v1/load/stage", "write", json=request)
+
+    def test_files_that_were_given_up_make_room(self) -> None:
+        for kw in [2, 3]:
+            self.stage("admin", f"large-{kw}", kw, windows=40_000)
+        self.stage("admin", "small", 1)
+        self.assertEqual(self.commit("admin", "small"), "1")
+
+    def test_a_key_that_is_named_again_counts_once(self) -> None:
+        self.stage("admin", "part", 1, windows=50)
+        self.assertEqual(self.commit("admin", *["part"] * 1000), "50")
 
 
 class Copies(OwnSchedule):

@@ -51,6 +51,7 @@ mod write_off;
 
 pub use audit::Change;
 pub use error::{Error, ErrorKind, Result};
+pub use load::Batch;
 pub use node::{Clock, Node, Parts, check_data_folder};
 pub use output::OutputFile;
 pub use policy::{DesignKind, Policy};

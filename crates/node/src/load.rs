@@ -1,13 +1,15 @@
 //! A load's files are *staged* on any boxes: stored, but not listed. One entry of the log then lists them all.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write as _;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use ring::digest::{Context, SHA256};
+use tokio::time::{Instant, sleep};
 use xorcast_catalog::{self as catalog, Applied, Intake, Refusal, Route, Source, input};
 use xorcast_ingest::{Delivery, Digests, TimedFile};
 use xorcast_model::engine::TableInfo;
@@ -18,7 +20,7 @@ use xorcast_net::Class;
 use crate::feeds::check_source_name;
 use crate::push::{Listed, Pushed, check_file_name};
 use crate::services::STAGED;
-use crate::{Error, Node, Result, api};
+use crate::{Error, ErrorKind, Node, Result, api};
 
 const DEFAULT_SOURCE: &str = "@load";
 const STAGED_FOR: Duration = Duration::from_secs(3600);
@@ -26,17 +28,26 @@ const STAGED_FOR: Duration = Duration::from_secs(3600);
 const STAGED_PARTS_MAX: usize = 2 * input::LOAD_PARTS_MAX;
 /// Of rows as [`Node::read_cells`] gives them.
 const FILE_BYTES_MAX: usize = 16 << 20;
+/// Of rows as a client sent them.
+const FILE_SENT_BYTES_MAX: usize = 128 << 20;
+/// What a batch counts for besides its cells.
+const BATCH_BYTES_MIN: usize = 16 << 10;
 const SHORT_STATEMENT_PIECES: usize = 64;
 
-/// By the key of each file's upload.
+/// By the key of each file's upload, and the name of its token.
 #[derive(Default)]
-pub(crate) struct Stage(Mutex<BTreeMap<String, Staged>>);
+pub(crate) struct Stage(Mutex<BTreeMap<(String, String), Staged>>);
 
 struct Staged {
+    since: Instant,
     table: TableInfo,
     entries: Vec<catalog::Delivery>,
     /// Keeps its objects from the sweep.
     _hold: xorcast_vault::Hold,
+}
+
+fn parts_of(entries: &[catalog::Delivery]) -> usize {
+    entries.iter().map(|it| it.parts.len().max(1)).sum()
 }
 
 #[derive(Encode, Decode)]
@@ -48,6 +59,39 @@ struct Request {
     /// The log lists them now. Have their keepers confirm them, and forget them.
     #[n(2)]
     is_committed: bool,
+    /// A box of release 0.6.0 gives neither this nor the next.
+    #[n(3)]
+    who: Option<String>,
+    /// The log will never list them, so forget them.
+    #[n(4)]
+    is_refused: Option<bool>,
+}
+
+/// Some of a statement's rows.
+pub struct Batch {
+    pub rows: Blob,
+    refused_rows: u64,
+    /// Of the statement's columns and cells, whatever the table has made of them.
+    sent: Digest,
+    sent_bytes: usize,
+}
+
+pub struct LoadError {
+    pub error: Error,
+    /// It came after the log was asked to list the files.
+    pub may_have_counted: bool,
+}
+
+impl LoadError {
+    fn unknown(outcome: &str, cause: impl std::fmt::Display) -> Self {
+        Self { error: Error::unavailable(format!("the load {outcome}: {cause}")), may_have_counted: true }
+    }
+}
+
+impl<E: Into<Error>> From<E> for LoadError {
+    fn from(error: E) -> Self {
+        Self { error: error.into(), may_have_counted: false }
+    }
 }
 
 type Reply = std::result::Result<Vec<catalog::Delivery>, String>;
@@ -79,18 +123,20 @@ impl Node {
     /// Stores a file's rows in the windows of their times, however old or far ahead. They count once a load names `key`.
     pub async fn stage(
         &self,
+        who: &str,
         table: &str,
         source: Option<&str>,
         key: &str,
         pushed: Pushed,
     ) -> Result<api::Acknowledged> {
-        self.stage_without(0, table, source, key, pushed).await
+        self.stage_without(0, who, table, source, key, pushed).await
     }
 
     /// `refused_rows` were left out before the file was made.
     async fn stage_without(
         &self,
         refused_rows: u64,
+        who: &str,
         table: &str,
         source: Option<&str>,
         key: &str,
@@ -130,41 +176,62 @@ impl Node {
         }
         let (rows, set_aside_rows) = (pass.tally.good_rows(), pass.tally.set_aside_rows());
         let entries = file.prepare(&file.name, digests, &notes, pass).await?;
-        self.keep_staged(key, Staged { table: table.clone(), entries, _hold })?;
+        self.keep_staged(
+            (key.into(), who.into()),
+            Staged { since: Instant::now(), table: table.clone(), entries, _hold },
+        );
         Ok(Listed { rows, set_aside_rows, delivered: Default::default() }.acknowledge(file.name.clone(), notes))
     }
 
-    fn keep_staged(&self, key: &str, new: Staged) -> Result<()> {
-        let mut staged = self.stage.0.lock();
-        let entries = staged.values().chain([&new]).flat_map(|it| &it.entries);
-        if entries.map(|it| it.parts.len().max(1)).sum::<usize>() > STAGED_PARTS_MAX {
-            return Err(Error::unavailable("this box has too many files that wait for their load"));
+    /// Nothing tells of a load that its client has given up. So the token that holds most makes room, with its oldest files.
+    fn keep_staged(&self, key: (String, String), new: Staged) {
+        let (mut staged, since) = (self.stage.0.lock(), new.since);
+        loop {
+            let mut held = BTreeMap::<&String, usize>::new();
+            staged.iter().for_each(|((_, who), it)| *held.entry(who).or_default() += parts_of(&it.entries));
+            let is_full = held.values().sum::<usize>() + parts_of(&new.entries) > STAGED_PARTS_MAX;
+            let first = staged.iter().filter(|_| is_full).max_by_key(|((_, who), it)| (held[who], Reverse(it.since)));
+            let Some(first) = first.map(|(key, _)| key.clone()) else { break };
+            staged.remove(&first);
         }
-        staged.insert(key.to_owned(), new);
-        let (stage, key) = (self.stage.clone(), key.to_owned());
+        staged.insert(key.clone(), new);
+        let stage = self.stage.clone();
         self.spawn_for_request(async move {
             sleep(STAGED_FOR).await;
-            stage.0.lock().remove(&key);
+            let mut staged = stage.0.lock();
+            if staged.get(&key).is_some_and(|it| it.since == since) {
+                staged.remove(&key);
+            }
         });
-        Ok(())
     }
 
     /// Makes all these files count at once. Gives whether any of them is new.
-    pub async fn load_input(&self, who: &str, request: api::Load) -> Result<bool> {
+    pub async fn load_input(&self, who: &str, request: api::Load) -> std::result::Result<bool, LoadError> {
         let (table, grid) = (self.table(&request.table).await?.name, self.link.grid());
-        let mut keys = BTreeMap::<NodeId, Vec<String>>::new();
+        let mut keys = BTreeMap::<NodeId, BTreeSet<String>>::new();
         for api::StagedFile { node, key } in request.files {
             let id = grid.find(&node).ok_or_else(|| Error::invalid(format!("there is no box {node:?}")))?;
-            keys.entry(id).or_default().push(key);
+            keys.entry(id).or_default().insert(key);
         }
-        let ask_all = |is_committed| {
-            let request = |keys: &Vec<String>| Request { table: table.clone(), keys: keys.clone(), is_committed };
-            try_join_all(Vec::from_iter(keys.iter().map(|(&id, keys)| self.ask_for_staged(id, request(keys)))))
+        let ask = |(&id, keys): (&NodeId, &BTreeSet<String>), is_committed, is_refused| {
+            let (table, keys, who) = (table.clone(), keys.iter().cloned().collect(), Some(who.to_owned()));
+            self.ask_for_staged(id, Request { table, keys, is_committed, who, is_refused })
         };
-        let load = Intake::Load { files: ask_all(false).await?.concat(), by: self.stamp(who) };
-        let applied = self.ingester().take_in(&table, load).await?;
-        let unconfirmed = |error| Error::unavailable(format!("the load counts, but may not be safe yet: {error}"));
-        ask_all(true).await.map_err(unconfirmed)?;
+        let ask_all = |is_committed, is_refused| {
+            try_join_all(Vec::from_iter(keys.iter().map(|it| ask(it, is_committed, is_refused))))
+        };
+        let load = Intake::Load { files: ask_all(false, None).await?.concat(), by: self.stamp(who) };
+        let applied = match self.ingester().take_in(&table, load).await.map_err(Error::from) {
+            Err(error) if error.kind == ErrorKind::Unavailable => {
+                return Err(LoadError::unknown("may have counted", error));
+            }
+            Err(error) => {
+                _ = ask_all(false, Some(true)).await;
+                return Err(error.into());
+            }
+            Ok(applied) => applied,
+        };
+        ask_all(true, None).await.map_err(|error| LoadError::unknown("counts, but may not be safe yet", error))?;
         Ok(matches!(applied, Applied::Delivered(delivered) if delivered.is_new))
     }
 
@@ -182,19 +249,27 @@ impl Node {
         cbor::decode_compressed::<Reply>(&reply).map_err(|error| failed(error.to_string()))?.map_err(failed)
     }
 
-    async fn hand_out(&self, Request { table, keys, is_committed }: Request) -> Result<Vec<catalog::Delivery>> {
+    async fn hand_out(
+        &self,
+        Request { table, keys, is_committed, who, is_refused }: Request,
+    ) -> Result<Vec<catalog::Delivery>> {
         let (ingester, mut all) = (self.ingester(), Vec::new());
-        for key in keys {
-            let own = self
-                .stage
-                .0
-                .lock()
-                .get(&key)
-                .filter(|it| it.table.name == table)
-                .map(|it| (it.table.clone(), it.entries.clone()));
-            let gone =
-                || Error::unavailable(format!("the file {key} is not staged, perhaps after a restart: load it again"));
-            let (info, mut entries) = own.ok_or_else(gone)?;
+        for key in BTreeSet::from_iter(keys) {
+            let first = (key.clone(), who.clone().unwrap_or_default());
+            if is_refused == Some(true) {
+                self.stage.0.lock().remove(&first);
+                continue;
+            }
+            let is_meant = |(own, holder): &(String, String)| *own == key && who.as_ref().is_none_or(|it| it == holder);
+            let own = (self.stage.0.lock().range(first..).next())
+                .filter(|(own, it)| is_meant(own) && it.table.name == table)
+                .map(|(own, it)| (own.clone(), it.table.clone(), it.entries.clone()));
+            let gone = || {
+                Error::unavailable(format!(
+                    "the file {key} is not staged, as after a restart or if too many wait: load it again, or fewer at a time"
+                ))
+            };
+            let (key, info, mut entries) = own.ok_or_else(gone)?;
             if is_committed {
                 // This lists nothing new. It is how any file's keepers are asked, and a lost copy is replaced.
                 for entry in entries {
@@ -229,7 +304,7 @@ impl Node {
     }
 
     /// The good rows are kept for [`Self::load_rows`].
-    pub async fn read_cells(&self, table: &TableInfo, cells: Cells) -> Result<(Vec<Blob>, Refusals)> {
+    pub async fn read_cells(&self, table: &TableInfo, cells: Cells) -> Result<(Vec<Batch>, Refusals)> {
         let (engine, definition, scratch) = (self.engine.clone(), table.definition.clone(), self.scratch.clone());
         // A long statement is one piece of work, which must hold up neither a schedule nor fresh readings.
         let cpu =
@@ -238,7 +313,19 @@ impl Node {
             let mut rows = Vec::new();
             let mut keep = |piece| Ok(scratch.keep(piece).map(|it| rows.push(it))?);
             let bad = engine.read_cells(&definition, &cells, &mut keep)?;
-            Ok((rows, bad))
+            let mut sent = Context::new(&SHA256);
+            sent.update(&cbor::encode(&cells.columns));
+            cells.pieces.iter().try_for_each(|piece| piece.read_all().map(|it| sent.update(&it)))?;
+            let sent = Digest::of(sent.finish().as_ref());
+            let sent_bytes = BATCH_BYTES_MIN + cells.pieces.iter().map(Blob::len).sum::<usize>() / rows.len().max(1);
+            let refused = [bad.rows].into_iter().chain(std::iter::repeat(0));
+            let batches = rows.into_iter().zip(refused).map(|(rows, refused_rows)| Batch {
+                rows,
+                refused_rows,
+                sent,
+                sent_bytes,
+            });
+            Ok((batches.collect(), bad))
         };
         cpu.heavy(read).await
     }
@@ -250,16 +337,22 @@ impl Node {
         table: &str,
         source: &str,
         request_id: Option<String>,
-        rows: Vec<Blob>,
-        mut refused_rows: u64,
-    ) -> Result<()> {
+        rows: Vec<Batch>,
+    ) -> std::result::Result<(), LoadError> {
+        // A box of cluster version 1 knows a request by its Parquet files, which change with the table.
+        let is_by_request = self.catalog.rules().has_v2();
+        let bytes_max = if is_by_request { FILE_SENT_BYTES_MAX } else { FILE_BYTES_MAX };
+        let bytes = |it: &Batch| if is_by_request { it.sent_bytes } else { it.rows.len() };
         let (table, node) = (self.windowed_table(table).await?, self.link.grid().name(self.link.id()));
         let (mut files, mut rest) = (Vec::new(), &rows[..]);
         while !rest.is_empty() {
-            let sums = rest.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + it.len())));
+            let sums = rest.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + bytes(it))));
             let writes;
-            (writes, rest) = rest.split_at(sums.take_while(|&before| before < FILE_BYTES_MAX).count());
-            let (engine, definition, writes) = (self.engine.clone(), table.definition.clone(), writes.to_vec());
+            (writes, rest) = rest.split_at(sums.take_while(|&before| before < bytes_max).count());
+            let sent = Digest::of(&cbor::encode(&Vec::from_iter(writes.iter().map(|it| (it.sent, it.sent_bytes)))));
+            let refused_rows = writes.iter().map(|it| it.refused_rows).sum();
+            let writes = Vec::from_iter(writes.iter().map(|it| it.rows.clone()));
+            let (engine, definition) = (self.engine.clone(), table.definition.clone());
             let mut file = tempfile::NamedTempFile::new_in(self.scratch.folder())?;
             let join = move || {
                 let (writes, mut content) =
@@ -272,10 +365,11 @@ impl Node {
             };
             let (path, content) = self.cpu.for_intake().heavy(join).await?;
             let key = Digest::of(format!("{:?}", (&node, self.best_unix_ms(), &path)).as_bytes()).to_string();
+            let content = if is_by_request { sent } else { content };
             let content = Some(Digest::of(&cbor::encode(&(request_id.as_ref().unwrap_or(&key), files.len(), content))));
             let name = format!("{}-{}.rows", Window { start_unix_s: self.best_unix_ms() / 1000 }, files.len() + 1);
             let pushed = Delivery { name, path: path.to_path_buf(), content }.into();
-            self.stage_without(std::mem::take(&mut refused_rows), &table.name, Some(source), &key, pushed).await?;
+            self.stage_without(refused_rows, who, &table.name, Some(source), &key, pushed).await?;
             files.push(api::StagedFile { node: node.clone(), key });
         }
         self.load_input(who, api::Load { table: table.name, files }).await.map(drop)

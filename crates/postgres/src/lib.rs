@@ -97,6 +97,7 @@ impl Server {
 /// The SQLSTATE codes of PostgreSQL's manual.
 mod code {
     pub const WARNING: &str = "01000";
+    pub const OUTCOME_UNKNOWN: &str = "08007";
     pub const PROTOCOL_VIOLATION: &str = "08P01";
     pub const NOT_SUPPORTED: &str = "0A000";
     pub const INVALID_VALUE: &str = "22023";

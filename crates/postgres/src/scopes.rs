@@ -120,7 +120,8 @@ impl Scopes {
     /// The rows to commit, and their request's ID.
     pub fn take_pending(&mut self) -> (Pending, Option<String>) {
         let pending = std::mem::take(&mut self.pending);
-        (if self.has_failed() { Pending::default() } else { pending }, self.now.request_id.clone())
+        let request_id = pending.request_id.clone().or(self.now.request_id.clone());
+        (if self.has_failed() { Pending::default() } else { pending }, request_id)
     }
 
     pub fn has_failed(&self) -> bool {

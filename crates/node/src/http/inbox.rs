@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use tempfile::NamedTempFile;
 use tokio::io::AsyncWriteExt;
 use tokio::task::spawn_blocking;
-use xorcast_model::DiskReserve;
+use xorcast_model::{Digest, DiskReserve};
 
 use crate::{Error, Result};
 
@@ -36,24 +36,26 @@ impl Inbox {
     }
 
     /// A restart empties the inbox, which is no fault of the file.
-    pub fn claim(&self, key: &str) -> Result<Claimed> {
-        let path = self.path_of(key)?;
+    pub fn claim(&self, who: &str, key: &str) -> Result<Claimed> {
+        let (upload, link) = (self.path_of(who, key)?, self.0.join(key));
+        let path = if !upload.exists() && link.is_symlink() { link } else { upload };
         let gone =
             |_| Error::unavailable(format!("this box has no upload {key}, perhaps after a restart: send it again"));
         path.symlink_metadata().map_err(gone).map(|_| Claimed(path))
     }
 
-    fn path_of(&self, key: &str) -> Result<PathBuf> {
+    /// Each token has keys of its own.
+    fn path_of(&self, who: &str, key: &str) -> Result<PathBuf> {
         if !(1..=KEY_BYTES_MAX).contains(&key.len()) || !key.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-') {
             return Err(Error::invalid(format!("an upload's key is 1 to {KEY_BYTES_MAX} letters, digits and hyphens")));
         }
-        Ok(self.0.join(key))
+        Ok(self.0.join(format!("{key}.{}", Digest::of(who.as_bytes()))))
     }
 
     /// The file gets its key only once all of it has arrived.
-    pub async fn receive(&self, key: &str, body: Body, reserve: &DiskReserve) -> Result<()> {
+    pub async fn receive(&self, who: &str, key: &str, body: Body, reserve: &DiskReserve) -> Result<()> {
         reserve.admit(0)?;
-        let (inbox, path) = (self.clone(), self.path_of(key)?);
+        let (inbox, path) = (self.clone(), self.path_of(who, key)?);
         let create = move || inbox.remove_older_than(AGE_MAX).and_then(|()| NamedTempFile::new_in(&inbox.0));
         let (file, draft) = spawn_blocking(create).await.map_err(Error::unavailable)??.into_parts();
         let mut file = tokio::fs::File::from_std(file);
@@ -91,17 +93,17 @@ mod tests {
     async fn an_upload_leaves_the_log_its_room() {
         let dir = tempfile::tempdir().unwrap();
         let (inbox, reserve) = (Inbox::open(dir.path()).unwrap(), DiskReserve::on(dir.path().into()));
-        inbox.receive("a", "rows".into(), &reserve).await.unwrap();
+        inbox.receive("me", "a", "rows".into(), &reserve).await.unwrap();
         reserve.note_log_bytes(1 << 60);
-        assert_eq!(inbox.receive("b", "rows".into(), &reserve).await.unwrap_err().kind, ErrorKind::Unavailable);
+        assert_eq!(inbox.receive("me", "b", "rows".into(), &reserve).await.unwrap_err().kind, ErrorKind::Unavailable);
     }
 
     #[test]
     fn an_upload_that_a_restart_removed_can_be_sent_again() {
         let dir = tempfile::tempdir().unwrap();
-        Inbox::open(dir.path()).unwrap();
-        std::fs::write(dir.path().join(INBOX_FOLDER).join("key"), "rows").unwrap();
+        let inbox = Inbox::open(dir.path()).unwrap();
+        std::fs::write(inbox.path_of("me", "key").unwrap(), "rows").unwrap();
         let restarted = Inbox::open(dir.path()).unwrap();
-        assert_eq!(restarted.claim("key").err().map(|error| error.kind), Some(ErrorKind::Unavailable));
+        assert_eq!(restarted.claim("me", "key").err().map(|error| error.kind), Some(ErrorKind::Unavailable));
     }
 }

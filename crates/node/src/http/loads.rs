@@ -25,9 +25,9 @@ async fn stage(
     let (table, source, mut staged) =
         (holder.table_for(&request.table)?, holder.source_for(request.source)?, Vec::new());
     for api::Upload { name, key, is_whole } in request.files {
-        let claimed = api.inbox.claim(&key)?;
+        let claimed = api.inbox.claim(&holder.name, &key)?;
         let pushed = Pushed { is_whole, ..Delivery { name, path: claimed.0.clone(), content: None }.into() };
-        staged.push(api.node.stage(table, source.as_deref(), &key, pushed).await?);
+        staged.push(api.node.stage(&holder.name, table, source.as_deref(), &key, pushed).await?);
     }
     Ok(Json(staged))
 }
@@ -39,5 +39,8 @@ async fn load(
 ) -> Result<Json<bool>> {
     let (request, node) =
         (api::Load { table: holder.table_for(&request.table)?.to_owned(), ..request }, api.node.clone());
-    api.node.to_the_end(async move { node.load_input(&holder.name, request).await }).await.map(Json)
+    api.node
+        .to_the_end(async move { node.load_input(&holder.name, request).await.map_err(|it| it.error) })
+        .await
+        .map(Json)
 }

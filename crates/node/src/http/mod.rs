@@ -280,8 +280,13 @@ async fn windows(
     api.node.windows(&params.table, params.limit.unwrap_or(DEFAULT_PAGE_ITEMS)).await.map(Json)
 }
 
-async fn upload(State(api): State<Api>, Params(params): Params<UploadParams>, body: Body) -> Result<Json<()>> {
-    api.inbox.receive(&params.key, body, api.node.disk_reserve()).await.map(Json)
+async fn upload(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Params(params): Params<UploadParams>,
+    body: Body,
+) -> Result<Json<()>> {
+    api.inbox.receive(&caller.0, &params.key, body, api.node.disk_reserve()).await.map(Json)
 }
 
 async fn ingest(
@@ -293,7 +298,8 @@ async fn ingest(
     if holder.role == Role::Write && (request.is_unsplit || api.node.table(table).await?.is_lookup) {
         return Err(Error::new(ErrorKind::Forbidden, "this needs an admin token: a writer only adds rows to windows"));
     }
-    let claimed = request.files.iter().map(|file| api.inbox.claim(&file.key)).collect::<Result<Vec<_>>>()?;
+    let claimed =
+        request.files.iter().map(|file| api.inbox.claim(&holder.name, &file.key)).collect::<Result<Vec<_>>>()?;
     let window = request.window.map(|window| window.parse().map_err(Error::invalid)).transpose()?;
     let deliveries = request.files.into_iter().zip(&claimed);
     let deliveries = deliveries.map(|(file, claimed)| {

@@ -14,9 +14,9 @@ use pgwire::api::results::{CopyResponse, Response, Tag};
 use pgwire::error::{PgWireError, PgWireResult};
 use pgwire::messages::PgWireBackendMessage;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyFail};
-use xorcast_model::Blob;
 use xorcast_model::engine::{Column, TableInfo};
 use xorcast_model::writes::Cells;
+use xorcast_node::Batch;
 use xorcast_node::http::Role;
 
 use self::copy_data::Cutter;
@@ -39,8 +39,9 @@ const TRANSACTION_BATCHES_MAX: usize = 1 << 17;
 #[derive(Default)]
 pub struct Pending {
     table: Option<(TableInfo, Vec<Column>)>,
-    /// Each with a count of rows that were left out.
-    pub batches: Vec<(Blob, u64)>,
+    pub batches: Vec<Batch>,
+    /// The last that was set while rows were added.
+    pub request_id: Option<String>,
 }
 
 /// One statement's rows so far.
@@ -152,19 +153,26 @@ impl Session {
         if !table.intake.allows(bad.rows, count) || (good.is_empty() && bad.rows > 0) {
             return Err(error(code::INVALID_VALUE, &bad.reasons[0]));
         }
-        let batches = &mut self.scopes.lock().pending.batches;
-        batches.extend(good.into_iter().zip([bad.rows].into_iter().chain(std::iter::repeat(0))));
-        check_size(batches.len(), batches.iter().map(|it| it.0.len()).sum())?;
+        let scopes = &mut *self.scopes.lock();
+        let Pending { batches, request_id, .. } = &mut scopes.pending;
+        *request_id = scopes.now.request_id.clone().or(request_id.take().filter(|_| !batches.is_empty()));
+        batches.extend(good);
+        check_size(batches.len(), batches.iter().map(|it| it.rows.len()).sum())?;
         Ok(((count - bad.rows) as usize, Vec::from_iter((bad.rows > 0).then(|| bad.describe(count)))))
     }
 
     /// Makes the transaction's rows count. It cannot be cancelled, or nobody would know whether they do.
     pub async fn commit_rows(&self) -> PgWireResult<()> {
-        let (Pending { table, batches }, request_id) = self.scopes.lock().take_pending();
+        let (Pending { table, batches, .. }, request_id) = self.scopes.lock().take_pending();
         let Some((table, _)) = table.filter(|_| !batches.is_empty()) else { return Ok(()) };
         let (who, _uncancellable) = (self.holder(Role::Write)?.name, self.committing.lock().await);
-        let (refused, rows) = (batches.iter().map(|it| it.1).sum(), batches.into_iter().map(|it| it.0).collect());
-        self.server.node.load_rows(&who, &table.name, &self.source(), request_id, rows, refused).await.map_err(refusal)
+        let node = &self.server.node;
+        if node.windowed_table(&table.name).await.map_err(refusal)?.definition != table.definition {
+            return Err(error(code::NOT_REPEATABLE, "the table has changed during this transaction: run it again"));
+        }
+        node.load_rows(&who, &table.name, &self.source(), request_id, batches)
+            .await
+            .map_err(|it| if it.may_have_counted { error(code::OUTCOME_UNKNOWN, it.error) } else { refusal(it.error) })
     }
 
     /// At the end of a batch of statements.
