@@ -274,6 +274,7 @@ class BesidePostgresql(unittest.TestCase):
             "SELECT meter, sum(kw * n), sum(n), max(ts), count(DISTINCT n) FROM {0} GROUP BY 1 ORDER BY 1",
             "SELECT count(*) FROM {0} WHERE meter::varchar(2) = 'it'",
             "SELECT count(*) FROM {0} WHERE (kw + 0.1)::real <> kw + 0.1",
+            "SELECT count(*) FROM {0} WHERE meter <> ALL ('{{}}'::text[]) OR n = ANY ('{{}}'::int[])",
             "SELECT a.n, b.n FROM {0} a LEFT JOIN {0} b ON a.n = -b.n ORDER BY 1",
             "SELECT (SELECT count(*) FROM {0} WHERE kw > v) FROM (VALUES (1.4996), (1.5)) t(v)",
         ]:

@@ -208,6 +208,8 @@ pub struct Lookback {
     pub seconds: u32,
     /// It also compares times with its window in a way that may ask for more.
     pub is_unclear: bool,
+    /// Some use of a table has no start, and takes whatever the job reads.
+    pub has_unbounded_scan: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

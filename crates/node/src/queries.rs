@@ -205,6 +205,10 @@ impl Node {
         Answer { columns: prepared.study.outline.columns.clone(), notices: self.notices(prepared, job), file }
     }
 
+    pub fn may_have_old_boxes(&self) -> bool {
+        !self.catalog.rules().has_v2()
+    }
+
     /// The columns that a statement would give.
     pub async fn columns_of(&self, sql: &str) -> Result<Vec<Column>> {
         Ok(self.study(sql, OutputFormat::Parquet).await?.outline.columns)

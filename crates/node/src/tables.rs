@@ -17,6 +17,15 @@ impl Node {
         if let Some(schedule) = schedule_behind(&name) {
             return Err(Error::invalid(format!("the name {name:?} is kept for the results of schedule {schedule:?}")));
         }
+        let all = self.catalog.tables(self.deadline()).await?;
+        let is_new = all.iter().all(|it| it.name != name);
+        if let Some(Table { name: twin, .. }) =
+            all.iter().find(|it| is_new && it.name.to_lowercase() == name.to_lowercase())
+        {
+            return Err(Error::invalid(format!(
+                "there is a table {twin:?}, and SQL does not tell names apart by letter case"
+            )));
+        }
         let create = input::Command::CreateTable { name: name.clone(), definition, traits, by: self.stamp(who) };
         self.propose(Command::from(create).as_of(seen)).await?;
         // Writes that spell the name so have gone to the table in lower case.

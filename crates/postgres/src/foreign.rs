@@ -49,7 +49,12 @@ pub fn translated(sql: &str) -> Result<String, String> {
                 (words[at].clone(), 3)
             }
             (_, ["::", "numeric", after, ..]) if *after != "(" => return Err("a cast to numeric".into()),
-            (_, ["[", "]", ..]) => return Err("an array that is empty or no constant".into()),
+            (_, ["'{}'", "::", rest @ ..])
+                if let Some(end) = rest.iter().take(TYPE_BYTES_MAX).position(|&it| it == "]") =>
+            {
+                ("[]".into(), end + 3)
+            }
+            (_, ["[", "]", ..]) => return Err("an array that is no constant".into()),
             ([_, pattern, ..], [like @ ("~~" | "!~~"), ..]) if string(pattern).is_some_and(|it| !it.contains('\\')) => {
                 (if *like == "~~" { "LIKE" } else { "NOT LIKE" }.into(), 1)
             }

@@ -132,12 +132,18 @@ impl Session {
             return self.infer_insert(text).await;
         }
         let Some(text) = statement.query() else { return Ok(Inferred::new()) };
-        let settings = self.scopes.lock().now.clone();
+        let settings = self.settings();
         inference::infer(text, given, &settings, &self.server.node).await
     }
 
+    fn settings(&self) -> Settings {
+        let mut settings = self.scopes.lock().now.clone();
+        settings.may_meet_old_boxes = self.server.node.may_have_old_boxes();
+        settings
+    }
+
     async fn sql(&self, text: &Text, values: &[Value]) -> PgWireResult<String> {
-        let settings = self.scopes.lock().now.clone();
+        let settings = self.settings();
         untyped::statement(text, values, &settings, &self.server.node).await
     }
 

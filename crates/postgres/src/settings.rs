@@ -72,6 +72,8 @@ pub struct Settings {
     search_path: Option<String>,
     database: String,
     pub pid: i32,
+    /// Under cluster version 1, a job may run on boxes that know only DuckDB's types.
+    pub may_meet_old_boxes: bool,
     /// By its token.
     pub may_write: bool,
     idle: BTreeMap<String, String>,

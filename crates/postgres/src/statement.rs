@@ -62,6 +62,8 @@ enum Piece {
     Setting(String),
     /// A function that tells of the session.
     Call(String),
+    /// As the engine spells what PostgreSQL means by it, and as it was written.
+    Type(&'static str, String),
 }
 
 impl Text {
@@ -102,7 +104,7 @@ impl Text {
     }
 
     pub fn has_values(&self) -> bool {
-        self.0.iter().any(|piece| !matches!(piece, Piece::Sql(_)))
+        self.0.iter().any(|piece| !matches!(piece, Piece::Sql(_) | Piece::Type(..)))
     }
 
     pub fn fill(&self, values: &[String], settings: &Settings) -> PgWireResult<String> {
@@ -110,7 +112,8 @@ impl Text {
             (String::new(), |index| error(code::BAD_SQL, format!("there is no parameter ${}", index + 1)));
         for piece in &self.0 {
             match piece {
-                Piece::Sql(text) => sql += text,
+                Piece::Type(own, _) if !settings.may_meet_old_boxes => sql += &format!("{own} "),
+                Piece::Sql(text) | Piece::Type(_, text) => sql += text,
                 // The spaces keep a value from joining a word or another value.
                 Piece::Parameter(index) => sql += &format!(" {} ", values.get(*index).ok_or_else(|| unbound(index))?),
                 Piece::Setting(name) => sql += &format!(" {} ", quoted(&settings.get(name)?)),
@@ -388,7 +391,7 @@ fn text(tokens: &[Spelled]) -> PgWireResult<Text> {
                 if let Some((name, words)) = own_type(rest)
                     && ends_in_cast(&tokens[..at]) =>
             {
-                (Piece::Sql(format!("{name} ")), call + words)
+                (Piece::Type(name, joined(&tokens[call..call + words])), call + words)
             }
             _ => match &tokens[at] {
                 (Token::Placeholder(name), _) => {

@@ -21,13 +21,23 @@ impl Node {
             (None, Some(earlier)) => self.given_lookback(earlier).await?,
             _ => Some(GivenLookback(asked_s)),
         };
+        let is_given_for_this_sql = asked_s.is_some() || earlier.is_some_and(|it| it.schedule.sql == sql);
         let earlier_s = earlier.map_or(0, |it| it.reach.lookback_s);
         match given {
-            Some(GivenLookback(Some(given_s))) => Ok((given_s.max(needed.seconds), given)),
+            // A scan without a start is meant to have one window, unless the operator says otherwise.
+            _ if needed.has_unbounded_scan && given.and_then(|it| it.0).unwrap_or(0) < needed.seconds => {
+                Err(Error::invalid(format!(
+                    "the SQL looks back {0} s, which holds for all tables, and one use of a table has no start: add a test \
+                     such as ts >= window_start(), or give --lookback {0} to read those rows too",
+                    needed.seconds
+                )))
+            }
+            Some(GivenLookback(Some(given_s))) if given_s > 0 || is_given_for_this_sql => {
+                Ok((given_s.max(needed.seconds), given))
+            }
             _ if needed.is_unclear => Err(Error::invalid(
-                "the SQL compares times with its window, but does not show how far back each use of a table reads, or \
-                 asks for times after the window, which no job reads: bound each use, as in ts >= window_start(), or \
-                 give --lookback SECONDS, which holds for all tables and may be 0",
+                "the SQL compares times with its window, but does not show how far back it reads, or asks for later \
+                 times, which no job reads: give --lookback SECONDS, which may be 0",
             )),
             None if needed.seconds < earlier_s => Err(Error::invalid(format!(
                 "the schedule looks back {earlier_s} s, and this SQL does not ask for that: give --lookback \

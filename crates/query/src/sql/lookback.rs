@@ -33,9 +33,8 @@ pub fn lookback(sql: &str, tables: &[Table], window_s: i64) -> Result<Lookback> 
     let mut walk = Walk { tables, window_us: window_s.saturating_mul(SECOND_US), ..Walk::default() };
     walk.columns(&repairs::apply(plan)?);
     let seconds = walk.from_us.unsigned_abs().div_ceil(SECOND_US as u64).try_into().unwrap_or(u32::MAX);
-    // A job reads as far back in all its tables, and a scan without a bound is usually meant to have one window.
-    let widens_another = seconds > 0 && walk.unbounded != 0;
-    Ok(Lookback { seconds, is_unclear: walk.is_unclear || widens_another || walk.compared_us < walk.from_us })
+    let is_unclear = walk.is_unclear || walk.compared_us < walk.from_us;
+    Ok(Lookback { seconds, is_unclear, has_unbounded_scan: walk.unbounded != 0 })
 }
 
 /// A bit for each.
@@ -427,7 +426,7 @@ mod tests {
         ];
         let sql = sql.replace("$S", "window_start()").replace("$E", "window_end()");
         let found = lookback(&sql, &tables.map(|it| Table::parse(it).unwrap()), 900).unwrap();
-        (!found.is_unclear).then_some(found.seconds)
+        (!found.is_unclear && (found.seconds == 0 || !found.has_unbounded_scan)).then_some(found.seconds)
     }
 
     #[test]

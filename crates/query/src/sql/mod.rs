@@ -138,12 +138,11 @@ fn read<'a>(
         let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&SESSION.config_options().sql_parser))
             .sql_statement_to_plan(parsed.statement)?;
         let tables = catalog.used();
-        let header = plan
-            .schema()
-            .fields()
-            .iter()
-            .map(|field| parsed.spellings.header(&names::unmarked(field.name()), &tables))
-            .collect();
+        let marked = || plan.schema().fields().iter().map(|field| field.name());
+        let plain = |name: &String| {
+            Some(names::unmarked(name)).filter(|it| !marked().any(|other| other == it)).unwrap_or(name.clone())
+        };
+        let header = marked().map(|name| parsed.spellings.header(&plain(name), &tables)).collect();
         Ok((plan, header, tables))
     };
     let with = |marks| match attempt(marks, true) {

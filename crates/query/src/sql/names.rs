@@ -20,7 +20,7 @@ use super::SESSION;
 use super::clauses::{constraints, is_subquery};
 use super::dialect::text;
 use super::kernel::{IDENTITY, Kernel};
-use super::spellings::{call_of, has_column, parser};
+use super::spellings::{call_of, has_column, has_own, parser};
 
 /// Takes a name, how many tables may share it, and what it means if they do not have it.
 pub const COLUMN: Kernel = Kernel { name: "#column", ..IDENTITY };
@@ -218,6 +218,7 @@ impl VisitorMut for Names {
         match expr {
             Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, .. } => mark(expr, "try"),
             Expr::Cast { .. } => mark(expr, "as"),
+            Expr::Function(call) if call.name.to_string() == super::postgres::NUMERIC.name => mark(expr, "as"),
             Expr::BinaryOp { op: BinaryOperator::DuckIntegerDivide, .. } => mark(expr, "//"),
             _ => {}
         }
@@ -236,7 +237,9 @@ fn mark_brackets(expr: &mut Expr) {
 }
 
 fn mark(expr: &mut Expr, mark: &str) {
-    if has_column(expr) {
+    // The planner looks into casts of constants, and around parameters.
+    let is_parameter = |it: &Expr| matches!(it, Expr::Value(it) if matches!(it.value, Value::Placeholder(_)));
+    if has_column(expr) || (matches!(expr, Expr::Nested(_)) && !has_own(expr, is_parameter)) {
         *expr = call_of(NAMED.name, [std::mem::replace(expr, text("")), text(mark)]);
     }
 }
@@ -251,7 +254,7 @@ pub fn with_type(args: &mut [logical::Expr], schema: &DFSchema) {
 
 /// A name that DataFusion has made of an expression, as it would be without marks.
 pub fn unmarked(name: &str) -> String {
-    let name = name.replace(&format!("{}(", NAMED.name), "");
+    let name = name.replace(&format!("{}(", NAMED.name), "").replace(super::schemas::DOT, ".");
     let mut pieces = name.split(",Utf8(\"#");
     let first = pieces.next().unwrap_or_default().to_owned();
     pieces.fold(first, |all, piece| all + piece.split_once("\"))").map_or(piece, |(_, rest)| rest))

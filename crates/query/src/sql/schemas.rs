@@ -13,6 +13,9 @@ use itertools::Itertools;
 
 use super::dialect::name_of;
 
+/// It only looks like one. DataFusion would split an alias at a real dot.
+pub const DOT: &str = "\u{2024}";
+
 type Path = Vec<String>;
 
 #[derive(Default)]
@@ -26,7 +29,7 @@ fn path_of(name: &ObjectName) -> Path {
 }
 
 fn alias_of(path: &[String]) -> Ident {
-    Ident::with_quote('"', path.join("."))
+    Ident::with_quote('"', path.join(DOT))
 }
 
 fn each_table(from: &mut TableWithJoins, visit: &mut dyn FnMut(&mut TableFactor)) {

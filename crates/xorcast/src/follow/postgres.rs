@@ -59,6 +59,13 @@ fn type_of(data_type: &DataType) -> &'static str {
     }
 }
 
+/// Whether a column of this type keeps all that a text says, as an interval or a UUID does.
+fn only_respells(found: &str) -> bool {
+    let losing =
+        ["smallint", "integer", "bigint", "numeric", "real", "double", "money", "boolean", "date", "character"];
+    !losing.iter().any(|it| found.starts_with(it))
+}
+
 fn check_length(what: &str, name: &str, remedy: &str) -> Result<()> {
     if name.len() > NAME_BYTES_MAX {
         return Err(bad_input(format!(
@@ -147,7 +154,7 @@ impl Locked<'_> {
                         .batch_execute(&format!("ALTER TABLE {table} ADD COLUMN {}", definitions[place]))
                         .await?
                 }
-                Some(found) if found == needed => {}
+                Some(found) if found == needed || (needed == "text" && only_respells(found)) => {}
                 Some(found) => {
                     let advice =
                         || format!("its column {name:?} is {found}, and the result's is {needed}: alter it there");
