@@ -10,4 +10,4 @@
 
 **Test.** `test_a_request_counts_once_however_it_is_repeated` in `tests/postgres/clients_check.py`.
 
-**Cost.** A request that is repeated across `cluster upgrade --finalize` counts twice.
+**Cost.** A request's first file is made twice, to look up the name that version 1 gave it. A request that first counted under version 1 is known only as well as it was then: not after an `ALTER`, nor if 0.6.0 read it in other batches.

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use ring::digest::{Context, SHA256};
+use tempfile::{NamedTempFile, TempPath};
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{self as catalog, Applied, Intake, Refusal, Route, Source, input};
 use xorcast_ingest::{Delivery, Digests, TimedFile};
@@ -339,39 +340,76 @@ impl Node {
         request_id: Option<String>,
         rows: Vec<Batch>,
     ) -> std::result::Result<(), LoadError> {
-        // A box of cluster version 1 knows a request by its Parquet files, which change with the table.
-        let is_by_request = self.catalog.rules().has_v2();
-        let bytes_max = if is_by_request { FILE_SENT_BYTES_MAX } else { FILE_BYTES_MAX };
-        let bytes = |it: &Batch| if is_by_request { it.sent_bytes } else { it.rows.len() };
         let (table, node) = (self.windowed_table(table).await?, self.link.grid().name(self.link.id()));
+        let naming = self.naming_of(&table, source, request_id.as_deref(), &rows).await?;
         let (mut files, mut rest) = (Vec::new(), &rows[..]);
         while !rest.is_empty() {
-            let sums = rest.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + bytes(it))));
-            let writes;
-            (writes, rest) = rest.split_at(sums.take_while(|&before| before < bytes_max).count());
-            let sent = Digest::of(&cbor::encode(&Vec::from_iter(writes.iter().map(|it| (it.sent, it.sent_bytes)))));
-            let refused_rows = writes.iter().map(|it| it.refused_rows).sum();
-            let writes = Vec::from_iter(writes.iter().map(|it| it.rows.clone()));
-            let (engine, definition) = (self.engine.clone(), table.definition.clone());
-            let mut file = tempfile::NamedTempFile::new_in(self.scratch.folder())?;
-            let join = move || {
-                let (writes, mut content) =
-                    (writes.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>()?, Vec::new());
-                engine.join_writes(&definition, &writes, &mut |piece| {
-                    content.extend(Digest::of(&piece).0);
-                    Ok(file.write_all(&piece)?)
-                })?;
-                Result::Ok((file.into_temp_path(), Digest::of(&content)))
-            };
-            let (path, content) = self.cpu.for_intake().heavy(join).await?;
+            let own;
+            (own, rest) = rest.split_at(naming.batches_of_file(rest));
+            let (path, content) = self.file_of(&table, own, naming).await?;
             let key = Digest::of(format!("{:?}", (&node, self.best_unix_ms(), &path)).as_bytes()).to_string();
-            let content = if is_by_request { sent } else { content };
-            let content = Some(Digest::of(&cbor::encode(&(request_id.as_ref().unwrap_or(&key), files.len(), content))));
+            let content = Some(identity_of_rows(request_id.as_ref().unwrap_or(&key), files.len(), content));
             let name = format!("{}-{}.rows", Window { start_unix_s: self.best_unix_ms() / 1000 }, files.len() + 1);
             let pushed = Delivery { name, path: path.to_path_buf(), content }.into();
+            let refused_rows = own.iter().map(|it| it.refused_rows).sum();
             self.stage_without(refused_rows, who, &table.name, Some(source), &key, pushed).await?;
             files.push(api::StagedFile { node: node.clone(), key });
         }
         self.load_input(who, api::Load { table: table.name, files }).await.map(drop)
     }
+
+    /// A request that counted under cluster version 1 keeps the name that it got then.
+    async fn naming_of(&self, table: &TableInfo, source: &str, id: Option<&str>, rows: &[Batch]) -> Result<Naming> {
+        let Some(id) = id.filter(|_| self.catalog.rules().has_v2()) else { return Ok(Naming::ByParquet) };
+        let first = &rows[..Naming::ByParquet.batches_of_file(rows)];
+        let digest = identity_of_rows(id, 0, self.file_of(table, first, Naming::ByParquet).await?.1);
+        let known = self.catalog.first_reading(
+            table.name.clone(),
+            source_of(Some(source))?,
+            [digest; 2],
+            None,
+            self.deadline(),
+        );
+        Ok(if known.await?.is_some() { Naming::ByParquet } else { Naming::ByRequest })
+    }
+
+    async fn file_of(&self, table: &TableInfo, batches: &[Batch], naming: Naming) -> Result<(TempPath, Digest)> {
+        let sent = cbor::encode(&Vec::from_iter(batches.iter().map(|it| (it.sent, it.sent_bytes))));
+        let writes = Vec::from_iter(batches.iter().map(|it| it.rows.clone()));
+        let (engine, definition) = (self.engine.clone(), table.definition.clone());
+        let mut file = NamedTempFile::new_in(self.scratch.folder())?;
+        let join = move || {
+            let (writes, mut content) =
+                (writes.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>()?, Vec::new());
+            engine.join_writes(&definition, &writes, &mut |piece| {
+                content.extend(Digest::of(&piece).0);
+                Ok(file.write_all(&piece)?)
+            })?;
+            Ok((file.into_temp_path(), Digest::of(if naming == Naming::ByRequest { &sent[..] } else { &content[..] })))
+        };
+        self.cpu.for_intake().heavy(join).await
+    }
+}
+
+/// What names a request's files, and cuts its rows into them.
+#[derive(Clone, Copy, PartialEq)]
+enum Naming {
+    /// As in cluster version 1. It changes with the table.
+    ByParquet,
+    ByRequest,
+}
+
+impl Naming {
+    fn batches_of_file(self, rest: &[Batch]) -> usize {
+        let (bytes_max, bytes): (_, fn(&Batch) -> usize) = match self {
+            Self::ByParquet => (FILE_BYTES_MAX, |it| it.rows.len()),
+            Self::ByRequest => (FILE_SENT_BYTES_MAX, |it| it.sent_bytes),
+        };
+        let sums = rest.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + bytes(it))));
+        sums.take_while(|&before| before < bytes_max).count()
+    }
+}
+
+fn identity_of_rows(request_id: &str, file: usize, content: Digest) -> Digest {
+    Digest::of(&cbor::encode(&(request_id, file, content)))
 }
