@@ -72,8 +72,8 @@ struct Request {
 pub struct Batch {
     pub rows: Blob,
     refused_rows: u64,
-    /// Of the statement's columns and cells, whatever the table has made of them.
-    sent: Digest,
+    /// Of the statement's columns and cells, whatever the table has made of them. Only its first batch has it.
+    sent: Option<Digest>,
     sent_bytes: usize,
 }
 
@@ -319,8 +319,8 @@ impl Node {
             cells.pieces.iter().try_for_each(|piece| piece.read_all().map(|it| sent.update(&it)))?;
             let sent = Digest::of(sent.finish().as_ref());
             let sent_bytes = BATCH_BYTES_MIN + cells.pieces.iter().map(Blob::len).sum::<usize>() / rows.len().max(1);
-            let refused = [bad.rows].into_iter().chain(std::iter::repeat(0));
-            let batches = rows.into_iter().zip(refused).map(|(rows, refused_rows)| Batch {
+            let notes = [(bad.rows, Some(sent))].into_iter().chain(std::iter::repeat((0, None)));
+            let batches = rows.into_iter().zip(notes).map(|(rows, (refused_rows, sent))| Batch {
                 rows,
                 refused_rows,
                 sent,
@@ -342,11 +342,13 @@ impl Node {
     ) -> std::result::Result<(), LoadError> {
         let (table, node) = (self.windowed_table(table).await?, self.link.grid().name(self.link.id()));
         let naming = self.naming_of(&table, source, request_id.as_deref(), &rows).await?;
+        let sent = Digest::of(&cbor::encode(&Vec::from_iter(rows.iter().filter_map(|it| it.sent))));
         let (mut files, mut rest) = (Vec::new(), &rows[..]);
         while !rest.is_empty() {
             let own;
             (own, rest) = rest.split_at(naming.batches_of_file(rest));
-            let (path, content) = self.file_of(&table, own, naming).await?;
+            let (path, content) = self.file_of(&table, own).await?;
+            let content = if naming == Naming::ByRequest { sent } else { content };
             let key = Digest::of(format!("{:?}", (&node, self.best_unix_ms(), &path)).as_bytes()).to_string();
             let content = Some(identity_of_rows(request_id.as_ref().unwrap_or(&key), files.len(), content));
             let name = format!("{}-{}.rows", Window { start_unix_s: self.best_unix_ms() / 1000 }, files.len() + 1);
@@ -362,7 +364,7 @@ impl Node {
     async fn naming_of(&self, table: &TableInfo, source: &str, id: Option<&str>, rows: &[Batch]) -> Result<Naming> {
         let Some(id) = id.filter(|_| self.catalog.rules().has_v2()) else { return Ok(Naming::ByParquet) };
         let first = &rows[..Naming::ByParquet.batches_of_file(rows)];
-        let digest = identity_of_rows(id, 0, self.file_of(table, first, Naming::ByParquet).await?.1);
+        let digest = identity_of_rows(id, 0, self.file_of(table, first).await?.1);
         let known = self.catalog.first_reading(
             table.name.clone(),
             source_of(Some(source))?,
@@ -373,8 +375,7 @@ impl Node {
         Ok(if known.await?.is_some() { Naming::ByParquet } else { Naming::ByRequest })
     }
 
-    async fn file_of(&self, table: &TableInfo, batches: &[Batch], naming: Naming) -> Result<(TempPath, Digest)> {
-        let sent = cbor::encode(&Vec::from_iter(batches.iter().map(|it| (it.sent, it.sent_bytes))));
+    async fn file_of(&self, table: &TableInfo, batches: &[Batch]) -> Result<(TempPath, Digest)> {
         let writes = Vec::from_iter(batches.iter().map(|it| it.rows.clone()));
         let (engine, definition) = (self.engine.clone(), table.definition.clone());
         let mut file = NamedTempFile::new_in(self.scratch.folder())?;
@@ -385,7 +386,7 @@ impl Node {
                 content.extend(Digest::of(&piece).0);
                 Ok(file.write_all(&piece)?)
             })?;
-            Ok((file.into_temp_path(), Digest::of(if naming == Naming::ByRequest { &sent[..] } else { &content[..] })))
+            Ok((file.into_temp_path(), Digest::of(&content)))
         };
         self.cpu.for_intake().heavy(join).await
     }
