@@ -696,21 +696,22 @@ class Copies(OwnSchedule):
         self.load("a.csv", 7, 0)
         self.schedule("sum(kw) AS kw")
         # New York is 20 windows behind.
-        for count, index in [(1, 0), (2, 20)]:
-            self.load("a.csv", 7, index)
-            self.await_changes(count)
-            self.follow(f"--to {url}")
+        self.await_changes(1)
+        self.follow(f"--to {url}")
+        self.load("later.csv", 7, *range(1, 21))
+        self.await_changes(21)
+        self.follow(f"--to {url}")
         rows = f"SELECT kw FROM {self.name}"
-        self.assertEqual(db.execute(rows).fetchall(), [(7,)] * 2)
+        self.assertEqual(db.execute(rows).fetchall(), [(7,)] * 21)
         db.execute(f"DROP TABLE {self.name}")
         self.follow(f"--to {url}")
         self.schedule("'00' || sum(kw) AS kw")
         self.load("b.csv", 7, 21)
-        self.await_changes(3)
+        self.await_changes(22)
         self.assertIn("it would change 007", self.refusal(f"--to {url}"))
         db.execute(f"ALTER TABLE {self.name} ALTER kw TYPE text")
         self.follow(f"--to {url}")
-        self.assertCountEqual(db.execute(rows).fetchall(), [("7",), ("7",), ("007",)])
+        self.assertCountEqual(db.execute(rows).fetchall(), [("7",)] * 21 + [("007",)])
         self.assertIn("would cut", self.refusal(f"--to {url} --table {'x' * 64}"))
 
     def test_a_follower_that_hangs_does_not_lock_out_the_next(self) -> None:
