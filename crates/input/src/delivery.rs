@@ -79,8 +79,9 @@ impl TableData {
         if let Some(word) = delivery.word.clone().filter(|_| delivery.is_complete) {
             delivered.lagging = self.hear_word(source, delivery.via, word, now);
         }
-        delivered.starts_debt =
-            !was_owed && is_owed(self) && (self.expects_receipts() || self.loaded != Default::default());
+        delivered.starts_debt = !was_owed
+            && is_owed(self)
+            && (self.expects_receipts() || self.loaded != Default::default() || self.load_ends.is_some());
         Ok(delivered)
     }
 

@@ -100,8 +100,11 @@ impl Node {
         let (whom, window) = (self.whom(&table, request.node, request.source).await?, parse_window(&request.window)?);
         let (mut file, mut files) = (request.file, Vec::new());
         if self.catalog.rules().has_v2()
-            && let Some(it) =
-                self.catalog.withdrawal(table.clone(), whom.clone(), window, file.clone(), self.deadline()).await??
+            && let Some(it) = self
+                .catalog
+                .withdrawal(table.clone(), whom.clone(), window, file.clone(), self.deadline())
+                .await?
+                .map_err(|it| self.with_names(it.into()))?
         {
             if it.is_last_copy && !request.last_copy {
                 return Err(Error::invalid(self.link.grid().with_names(&format!(
@@ -123,7 +126,11 @@ impl Node {
         let (window, calls_refilled, by) = (parse_window(&window)?, whom.is_none() && file.is_none(), self.stamp(who));
         let (intake, files) = if self.catalog.rules().has_v2() {
             let choice = Choice { keep_rows, whom, file, is_for_all: all_nodes };
-            let files = self.catalog.dismissal(table.clone(), window, choice, self.deadline()).await??;
+            let files = self
+                .catalog
+                .dismissal(table.clone(), window, choice, self.deadline())
+                .await?
+                .map_err(|it| self.with_names(it.into()))?;
             let mut views =
                 Vec::from_iter(files.iter().map(|(file, why)| self.view_settled(file, *why != Hindrance::Refused)));
             views.dedup();

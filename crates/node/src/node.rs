@@ -215,12 +215,14 @@ impl Node {
 
     pub(crate) async fn propose(&self, command: Command) -> Result<Applied> {
         self.catalog.propose(command, self.deadline()).await.map_err(|error| match error {
-            xorcast_catalog::Error::Refused(refusal) => {
-                let error = crate::Error::from(refusal);
-                crate::Error { message: self.link.grid().with_names(&error.message), ..error }
-            }
+            xorcast_catalog::Error::Refused(refusal) => self.with_names(refusal.into()),
             error => error.into(),
         })
+    }
+
+    /// The log knows boxes only by their numbers.
+    pub(crate) fn with_names(&self, refusal: crate::Error) -> crate::Error {
+        crate::Error { message: self.link.grid().with_names(&refusal.message), ..refusal }
     }
 
     /// For an operator's change that would do harm if it landed after its own repeat.
