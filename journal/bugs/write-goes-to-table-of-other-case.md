@@ -8,6 +8,6 @@
 
 **Fix.** Each spelling is confirmed by the log, and kept in the stream's head for a restart on an island.
 
-**Test.** `a_name_in_other_letters_means_its_own_table...` in `crates/sim/src/streams/stories/definitions.rs`.
+**Test.** `a_name_in_other_letters_still_means_its_table...` in `crates/sim/src/streams/stories/definitions.rs`, for the restart only. Two such tables can no longer be made.
 
 **Cost.** None.

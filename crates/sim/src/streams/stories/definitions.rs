@@ -63,16 +63,14 @@ fn a_box_that_restarts_while_it_is_cut_off_goes_on_taking_writes() {
 }
 
 #[test]
-fn a_name_in_other_letters_means_its_own_table_if_there_is_one_and_also_after_a_restart_on_an_island() {
+fn a_name_in_other_letters_still_means_its_table_after_a_restart_on_an_island() {
     play(async |story| {
         let write = async |table: &str, second: i64| {
             let body = timed_file(&[((0, second as u64), Some(FIRST_UNIX_S + second))]).into();
             let request = Request { source: SOURCE.into(), ack: Ack::Box, body };
             story.node(HOLDER).streams().write(table, WriteFormat::File, request).await.unwrap();
         };
-        story.ask(async |it| it.create_table(WHO, format!("Meters {WINDOW_S}{STREAM}0")).await).await;
         write("METERS", 0).await;
-        write("Meters", 1).await;
         story.strike(Fault::Partition, &[HOLDER]);
         story.strike(Fault::Crash, &[HOLDER]);
         story.relieve(Fault::Crash, &[HOLDER]).await;

@@ -203,7 +203,14 @@ fn doctor_tells_two_rosters_of_one_number_apart() {
         grid.cut_short(&command, &format!("{folder}/grid.toml"));
     }
     let roster = |folder| hex::decode(grid.field(&format!("{folder}/authority.toml"), "roster")).unwrap();
-    [(3, "other"), (1, "c"), (2, "c")].into_iter().for_each(|(to, folder)| _ = grid.push(to, roster(folder)));
+    // A box that ran meanwhile could fetch the other side's roster before it is given its own.
+    let signal = |boxes: &[usize], signal| boxes.iter().for_each(|&index| grid.signal(index, signal));
+    signal(&[3], rustix::process::Signal::STOP);
+    [1, 2].into_iter().for_each(|to| _ = grid.push(to, roster("c")));
+    signal(&[1, 2], rustix::process::Signal::STOP);
+    signal(&[3], rustix::process::Signal::CONT);
+    grid.push(3, roster("other"));
+    signal(&[1, 2], rustix::process::Signal::CONT);
     let report = grid.site.doctor();
     assert!(report.contains("MEND  credentials: b3: a roster from another copy"), "{report}");
 }
