@@ -158,8 +158,24 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Fuzzing](fuzzing.md) | It found a request that ran twice, and writes that were lost after a forced recovery |
 | [What we rely on](what-we-rely-on.md) | Reading the code beside its libraries' contracts found faults that no test had |
 | [A day on the grid](soak.md) | Resident memory hides leaks, so the soak run judges what is allocated. Its past runs are here |
-| [After a storm](after-a-storm.md) | Segments that return with a backlog are busy, and soundings take them for poor ones. That is not mended |
+| [After a storm](after-a-storm.md) | Segments that return with a backlog are busy, and soundings take them for poor ones. [Poor segments](poor-segments.md) mends that |
 | [The standing clock](standing-clock.md) | A table for each window lets fixed files time a schedule from its close |
 | [The race against Spark](spark-race.md) | On segments that the kernel caps, a cold job was over 20 times as fast as on tuned Spark, at the median |
 | [The first working commit](baseline.md) | The baseline for later speed: 11 s on the quarter grid with 12 faults |
 | [The figures of 0.3.0](figures-of-0.3.0.md) | A job that starts at the close took 10.6 s on the full grid, 78% of it airtime |
+
+## Mending 0.6.0
+
+- [The first sound reading is the file](first-reading.md)
+- [What a follower copies](followers.md)
+- [Histories of real rows](histories-of-rows.md)
+- [How far a schedule looks back](lookbacks.md)
+- [What the loss of each command does](lost-histories.md)
+- [News that a box has missed](missed-news.md)
+- [One reader for every way in](one-reader.md)
+- [What time counts towards giving up](patience.md)
+- [Which segments are poor](poor-segments.md)
+- [Handing held rows on](stream-hand-over.md)
+- [How far a stream has come](stream-watermark.md)
+- [What counts as lost](what-is-lost.md)
+- [A CI that can be run twice](ci.md)
