@@ -105,7 +105,7 @@ impl Taker {
         }
     }
 
-    /// All its rows have been listed before, and any others set aside. Nothing that this reading finds may put them in doubt.
+    /// All its sound rows have been listed before. Nothing that this reading finds may put them in doubt.
     fn is_repeat(&self) -> bool {
         self.ingester.first_reading.as_ref().is_some_and(|first| first.windows.is_some())
     }
@@ -138,7 +138,7 @@ impl Taker {
         let label = Label::new(&self.name(), digests.sha256);
         // Other options may read all of it, so such a file is kept whole.
         let bad_values = pass.tally.bad_values();
-        if bad_values.is_none() && !self.is_repeat() {
+        if bad_values.is_none() {
             self.set_strays_aside(&label, &mut pass.tally).await?;
         }
         if let Some(flaw) = pass.tally.flaw(&file.name).filter(|_| pass.tally.rows.is_empty() && !self.is_repeat()) {
