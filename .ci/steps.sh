@@ -22,7 +22,7 @@ beside() {
   step "$1" unshare --net sh -c 'ip link set lo up && exec "$@"' - "${@:2}" &
 }
 
-has_failed() { grep -q ^FAILED "$logs"/*.verdict; }
+has_failed() { (($(grep -L ^ok "$logs"/*.verdict | wc -l))); }
 
 report() {
   wait

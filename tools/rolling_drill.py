@@ -86,6 +86,7 @@ class Rolling(Drill):
                 self.start(name)
             self.wait_for(batch)
             self.wait_for_a_job()
+            self.let_pass(1)
         print(f"{len(order)} boxes took {Path(program).name} in {time.monotonic() - began:.0f} s.")
 
     def stay_half_way(self) -> None:
