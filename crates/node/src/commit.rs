@@ -96,7 +96,7 @@ async fn have_witnessed(lead: &Leadership, job: &Job) -> Result<(), JobError> {
 }
 
 /// The manifests that list old files may be out of reach for a while.
-async fn input_of(lead: &Leadership, job: &Job) -> Result<PinnedInput, JobError> {
+async fn input_of(node: &Node, lead: &Leadership, job: &Job) -> Result<PinnedInput, JobError> {
     let mut deadline = None;
     loop {
         let id = job.id.clone();
@@ -107,6 +107,11 @@ async fn input_of(lead: &Leadership, job: &Job) -> Result<PinnedInput, JobError>
             }
             Err(error) => error.to_string(),
         };
+        // Their keepers may be up with empty disks. The scheduler must know that to go on without those files.
+        if let Some(id) = job.schedule.as_ref().map(|_| job.id.clone()) {
+            let manifests = lead.study(move |state| state.with_files(|it| it.pinned_input(&id)).1).await;
+            node.lookout.check_packs(&Vec::from_iter(manifests.iter().map(|it| it.stored.object.clone()))).await;
+        }
         if Instant::now() >= *deadline.get_or_insert(Instant::now() + Duration::from_millis(job.options.deadline_ms)) {
             return Err(JobError::Unavailable { reason, nodes: Vec::new() });
         }
@@ -121,7 +126,7 @@ async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Resu
     let mut may_reuse_output = true;
     loop {
         // On the job's own threads, so that the first schedule never waits behind a query over a day.
-        let input = input_of(lead, job).await?;
+        let input = input_of(node, lead, job).await?;
         let scheduled = job.schedule.as_deref().zip(job.windows.last().copied()).filter(|_| job.pin.range.is_none());
         let pinned_results = input.results.clone();
         let hindrance = Hindrance::watch(node, lead, job, &input);
