@@ -2,7 +2,7 @@
 
 **Found by.** The simulator, in storm seed 4.
 
-**How it showed.** A window's job never began, and there was no result by the deadline.
+**How it showed.** Two segments were cut off and a third was wiped. A window's job never began, and there was no result by the deadline.
 
 **Cause.** A manifest's keepers were up with empty disks. Keepers were asked for their packs only once a job had its list of files, so the scheduler took the manifest for readable.
 

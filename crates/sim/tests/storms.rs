@@ -11,16 +11,7 @@ fn check(seeds: Vec<u64>) {
 
 #[test]
 fn deadlines_are_kept_in_storms() {
-    check((0..16).filter(|&seed| seed != SEED_WITH_LOST_MANIFESTS).collect());
-}
-
-/// Two segments are cut off, and a third is wiped together with manifests of the open window.
-const SEED_WITH_LOST_MANIFESTS: u64 = 4;
-
-#[test]
-#[should_panic(expected = "has no result by its deadline")]
-fn known_issue_a_wiped_segment_with_lost_manifests_costs_a_deadline() {
-    check(vec![SEED_WITH_LOST_MANIFESTS]);
+    check((0..16).collect());
 }
 
 #[test]
