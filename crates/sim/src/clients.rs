@@ -77,7 +77,7 @@ fn submission(world: &World<'_>, Request { id, sql, window }: &Request) -> api::
         windows: vec![window.to_string()],
         shuffle: world.pick(&[Shuffle::Coded, Shuffle::Coded, Shuffle::Coded, Shuffle::Plain]),
         deadline_s: Some(JOB_DEADLINE.as_secs_f64()),
-        new_id: world.history.jobs().get(id).is_none_or(|it| it.output.is_none()),
+        new_id: world.may_have_forgotten() && world.history.jobs().get(id).is_none_or(|it| it.output.is_none()),
         ..Default::default()
     }
 }

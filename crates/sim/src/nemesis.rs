@@ -246,7 +246,9 @@ pub async fn relieve(world: &World<'_>, fault: Fault, victims: &[NodeId]) {
                 world.start(node).await;
             }
         }
-        world.faults.borrow_mut().now.remove(&node);
+        let faults = &mut *world.faults.borrow_mut();
+        faults.now.remove(&node);
+        faults.last_relieved.insert(node, Instant::now());
     };
     join_all(victims.iter().copied().map(relieve)).await;
 }

@@ -12,9 +12,9 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
-use xorcast_catalog::{Config, Role};
+use xorcast_catalog::{Catalog, Config, Role};
 use xorcast_model::engine::Resources;
-use xorcast_model::{Cpu, MemoryBudget, NodeId, Scratch};
+use xorcast_model::{Cpu, Digest, MemoryBudget, NodeId, Scratch};
 use xorcast_net::sim::Network;
 use xorcast_node::{Node, Parts};
 use xorcast_store::MemoryDisk;
@@ -42,6 +42,8 @@ pub struct World<'a> {
     /// Rings whenever a box in service is called about a job or a round.
     pub job_calls: Arc<Notify>,
     running: RefCell<BTreeMap<NodeId, Process>>,
+    /// Of every process that has run, so that a crash hides no manifest from the oracle.
+    catalogs: RefCell<Vec<Catalog>>,
     rng: RefCell<SmallRng>,
     began: Instant,
 }
@@ -55,6 +57,7 @@ pub struct Faults {
     /// Wiped, rolled back or damaged.
     pub disk_lost: BTreeSet<NodeId>,
     pub disk_last_lost: BTreeMap<NodeId, Instant>,
+    pub last_relieved: BTreeMap<NodeId, Instant>,
     pub has_partition: bool,
 }
 
@@ -82,7 +85,7 @@ impl<'a> World<'a> {
         disks.values().for_each(|disk| disk.set_sync_latencies(scenario.sync_latency.clone()));
         let in_service = disks.keys().filter(|_| scenario.is_service);
         let premises = in_service.map(|&node| (node, Premises::new(rng.random()))).collect();
-        let (faults, job_calls, running) = Default::default();
+        let (faults, job_calls, running, catalogs) = Default::default();
         Self {
             scenario,
             network,
@@ -92,6 +95,7 @@ impl<'a> World<'a> {
             faults,
             job_calls,
             running,
+            catalogs,
             rng: rng.into(),
             began: Instant::now(),
         }
@@ -147,6 +151,7 @@ impl<'a> World<'a> {
         self.premises.get(&id).inspect(|premises| premises.equip(&mut parts));
         match Node::start(parts).await {
             Ok(node) => {
+                self.catalogs.borrow_mut().push(node.catalog.clone());
                 if let Some(premises) = self.premises.get(&id) {
                     premises.watch(&node);
                     self.ring_for_job_calls(id);
@@ -180,6 +185,14 @@ impl<'a> World<'a> {
 
     pub fn process(&self, id: NodeId) -> Option<Process> {
         self.running.borrow().get(&id).cloned()
+    }
+
+    pub fn manifest(&self, digest: Digest) -> Option<bytes::Bytes> {
+        self.catalogs.borrow().iter().find_map(|it| it.manifests().kept(digest))
+    }
+
+    pub fn may_have_forgotten(&self) -> bool {
+        self.history.has_counted("forced recoveries")
     }
 
     /// Running, and under no fault now.

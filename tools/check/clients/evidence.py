@@ -132,6 +132,10 @@ class Evidence:
         for at in sorted({0, *(at for _, *span in spells for at in span)}):
             yield at, len({box for box, begin, end in spells if begin <= at < end})
 
+    def struck_on(self, segment: int, start: float, end: float) -> set[str]:
+        spells = (it for it in self.faulty_spells() if self.segments[it[0]] == segment)
+        return {box for box, began, ended in spells if began <= end and start < ended + SETTLE_S}
+
     def faults_between(self, start: float, end: float) -> int:
         earlier = [count for at, count in self.fault_counts if at <= start][-1]
         return max([earlier, *(count for at, count in self.fault_counts if start < at <= end)])

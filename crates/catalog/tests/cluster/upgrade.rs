@@ -94,9 +94,7 @@ async fn any_voter_may_come_back_late_with_its_old_log() {
 
 #[tokio::test(start_paused = true)]
 async fn the_power_may_fail_at_any_moment_of_the_upgrade_on_all_boxes_or_on_one() {
-    // From the first vote to the last voter's purge. A sync takes 5 ms.
-    let moments_ms = (0..60).step_by(2).chain((60..600).step_by(30));
-    for (name, (seed, after_ms)) in itertools::iproduct!(UNEVEN, (0..).zip(moments_ms)) {
+    for (name, seed) in itertools::iproduct!(UNEVEN, 0..240) {
         println!("{name}: seed {seed}");
         let (mut cluster, tables) = stopped(name, seed).await;
         let used = |cluster: &Cluster| cluster.disks.values().map(|disk| disk.used_bytes()).sum::<u64>();
@@ -105,7 +103,8 @@ async fn the_power_may_fail_at_any_moment_of_the_upgrade_on_all_boxes_or_on_one(
         while used(&cluster) == before {
             sleep(Duration::from_millis(1)).await;
         }
-        sleep(Duration::from_millis(after_ms)).await;
+        // From the first vote to the last voter's purge.
+        sleep(Duration::from_millis(seed * 5 / 2)).await;
         let struck = if seed % 2 == 0 { cluster.nodes() } else { vec![NodeId(seed as u16 / 2 % 5)] };
         cluster.crash(&struck);
         cluster.start(&struck);

@@ -1,5 +1,7 @@
 //! The oracle does not miss what a job says that it leaves out. So here each such file must have had a cause.
 
+use std::time::Duration;
+
 use xorcast_catalog::{Job, State};
 use xorcast_model::{NodeId, Window};
 use xorcast_vault::margin;
@@ -7,6 +9,9 @@ use xorcast_vault::margin;
 use super::Service;
 use super::oracle::with_files;
 use super::plot::TABLE;
+
+/// How long the scheduler may go on distrusting a box that is back.
+const DISTRUST_MAX: Duration = Duration::from_secs(30);
 
 impl Service<'_> {
     pub(super) fn check_left_out(&self, state: &State, job: &Job, window: Window) -> Result<(), String> {
@@ -17,7 +22,10 @@ impl Service<'_> {
             return Err("leaves input out, though it is final or was run by hand".into());
         }
         let (grid, faults) = (&self.world.scenario.grid, self.world.faults.borrow());
-        let is_struck = |node: NodeId| faults.ever.contains(&node);
+        let is_struck = |node: NodeId| {
+            let is_just_back = faults.last_relieved.get(&node).is_some_and(|at| at.elapsed() <= DISTRUST_MAX);
+            faults.now.contains(&node) || faults.disk_lost.contains(&node) || is_just_back
+        };
         let mut listed = with_files(state).input().listed_files(TABLE, window);
         listed.retain(|(file, _)| file.added_at < job.pin.position && left_out.has(file));
         for (file, objects) in &listed {
@@ -27,7 +35,7 @@ impl Service<'_> {
             let is_with_others =
                 left_out.segments.contains(&file.segment) && grid.nodes_on(file.segment).any(is_struck);
             if !is_hindered(objects) && !is_with_others {
-                return Err(format!("leaves out {}, though boxes that were never struck can give it", file.name));
+                return Err(format!("leaves out {}, though boxes that are sound can give it", file.name));
             }
         }
         Ok(())

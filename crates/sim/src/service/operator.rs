@@ -148,7 +148,7 @@ impl Service<'_> {
             windows,
             deadline_s,
             provisional: true,
-            new_id: true,
+            new_id: self.world.may_have_forgotten(),
             ..Default::default()
         };
         let submit = async |node: &Node| node.submit(WHO, request.clone()).await;

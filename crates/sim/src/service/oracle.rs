@@ -42,8 +42,8 @@ pub struct Oracle {
     manifests: BTreeMap<xorcast_model::Digest, bytes::Bytes>,
     /// The windows that the log has, each with its number of files and the time that this last grew, if that was seen.
     growth: BTreeMap<Window, (u64, Option<Instant>)>,
-    /// The log has listed one that none of its keepers had.
-    has_lost_a_manifest: bool,
+    /// The log has listed a manifest of these that none of its keepers had.
+    with_a_lost_manifest: BTreeSet<Window>,
 }
 
 impl Oracle {
@@ -67,7 +67,7 @@ impl Service<'_> {
         let follow = |mut lead: Leadership| async move {
             loop {
                 let state = lead.state(State::clone);
-                self.unsealed(state).inspect(|state| self.judge(self.observe(state)));
+                self.judge(self.unsealed(state).and_then(|state| self.observe(&state)));
                 lead.changed().await;
             }
         };
@@ -98,21 +98,22 @@ impl Service<'_> {
         (record.known, record.established, record.expected, record.first_receipt) = Default::default();
     }
 
-    /// Whoever has made a manifest has it in memory. `None` if that box has gone since.
-    fn unsealed(&self, mut state: State) -> Option<State> {
+    fn unsealed(&self, mut state: State) -> Check<State> {
         for manifest in Vec::from_iter(state.input().manifests().cloned()) {
-            let object = &manifest.stored.object;
+            let (object, oracle) = (&manifest.stored.object, &mut *self.oracle.borrow_mut());
             let lacks = |id| self.world.process(id).is_some_and(|it| !it.node.vault.has(object.id));
-            self.oracle.borrow_mut().has_lost_a_manifest |= object.placement.keepers.iter().all(|it| lacks(it.node));
-            let (digest, known) = (manifest.stored.digest, &mut self.oracle.borrow_mut().manifests);
-            if let Entry::Vacant(entry) = known.entry(digest) {
-                let kept = |id| self.world.process(id)?.node.catalog.manifests().kept(digest);
-                entry.insert(self.world.scenario.grid.nodes().find_map(kept)?);
+            if object.placement.keepers.iter().all(|it| lacks(it.node)) {
+                oracle.with_a_lost_manifest.extend(manifest.totals().map(|it| it.0).chain([manifest.window]));
+            }
+            let digest = manifest.stored.digest;
+            if let Entry::Vacant(entry) = oracle.manifests.entry(digest) {
+                entry.insert(self.world.manifest(digest).ok_or((Promise::Durable, format!("no box made {manifest}")))?);
                 self.world.history.count("manifests sealed");
             }
-            state.unseal(&manifest, xorcast_catalog::Sealed::open(&manifest.stored, &known[&digest]).ok()?);
+            let sealed = xorcast_catalog::Sealed::open(&manifest.stored, &oracle.manifests[&digest]);
+            state.unseal(&manifest, sealed.map_err(|why| (Promise::Durable, format!("{manifest}: {why}")))?);
         }
-        Some(state)
+        Ok(state)
     }
 
     fn observe(&self, state: &State) -> Check {
@@ -270,7 +271,6 @@ impl Service<'_> {
         Ok(())
     }
 
-    /// A file of the named source may have come through any segment.
     fn is_left_out(&self, id: &FileId, window: Window, gaps: &Gaps) -> bool {
         let is_meant = |it: &ListedFile| {
             let file = &self.record.borrow().files[id];
@@ -284,8 +284,11 @@ impl Service<'_> {
         if gaps.left_out_of(TABLE).files().any(is_meant) {
             return true;
         }
-        let Some(node) = id.0 else { return !gaps.left_out.is_empty() };
-        self.world.scenario.grid.segment_of(node).is_some_and(|segment| gaps.left_out.contains(&segment))
+        let is_on_one = |node| self.world.scenario.grid.segment_of(node).is_some_and(|it| gaps.left_out.contains(&it));
+        // Only its listing tells which box took a file of the named source.
+        let is_listed_on_one =
+            || self.oracle.borrow().files(window).iter().any(|it| it.content == id.1 && is_on_one(it.node));
+        !gaps.left_out.is_empty() && id.0.map_or_else(is_listed_on_one, is_on_one)
     }
 
     /// The rows come from the record. The cluster only says which files it has.
@@ -395,13 +398,13 @@ impl Service<'_> {
         oracle.expired.insert(window);
         // A forced recovery calls a window expired if it restores a scheduled result of other input than the log has.
         let is_scheduled = |it: &Pinned| it.job.schedule.is_some() && it.job.windows.contains(&window);
-        let may_have_recovered =
-            self.world.scenario.regime == Regime::Amnesia && self.world.history.has_counted("forced recoveries");
+        let may_have_recovered = self.world.scenario.regime == Regime::Amnesia && self.world.may_have_forgotten();
         if !has_gone && may_have_recovered && oracle.jobs.values().any(is_scheduled) {
             return Ok(());
         }
         // So does a leader that gives up a manifest, which takes more than s lost disks.
-        let may_have_given_up = self.world.scenario.regime == Regime::Amnesia && oracle.has_lost_a_manifest;
+        let may_have_given_up =
+            self.world.scenario.regime == Regime::Amnesia && oracle.with_a_lost_manifest.contains(&window);
         if !has_gone && may_have_given_up && state.input().is_lost(TABLE, window) {
             return Ok(());
         }
