@@ -323,7 +323,12 @@ impl Service<'_> {
                     self.note(format_args!("{node} refuses {what}: {error}"));
                     return None;
                 }
-                _ => sleep(Duration::from_millis(200)).await,
+                answer => {
+                    answer
+                        .and_then(Result::err)
+                        .inspect(|error| self.note(format_args!("{node} puts off {what}: {error}")));
+                    sleep(Duration::from_millis(200)).await
+                }
             }
         }
         self.note(format_args!("no answer to {what}"));
