@@ -23,6 +23,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Thin links](thin-links.md) | Stand-ins use what they overheard, outputs wait for their relay, and rounds leave short air to files |
 | [Jobs that get only short turns](short-turns.md) | Waves are cut to the time between two closes, so a suspension loses little |
 | [Live results](live-results.md) | A live result is an ordinary job that commits nothing. What an island keeps in place of the log |
+| [Stricter oracles](stricter-oracles.md) | Excuses that the checks no longer make, and the seeds that fail |
 | [Leaving out files](leaving-out-files.md) | A job leaves out what cannot be read, and not its whole segment |
 | [Receipts for streams](stream-receipts.md) | The boxes report, and the log decides |
 | [Loads, and the collector for MQTT](loads.md) | Files are stored first, and one entry lists them all |

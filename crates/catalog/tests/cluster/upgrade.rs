@@ -92,9 +92,18 @@ async fn any_voter_may_come_back_late_with_its_old_log() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_power_may_fail_at_any_moment_of_the_upgrade_on_all_boxes_or_on_one() {
-    for (name, seed) in itertools::iproduct!(UNEVEN, 0..240) {
+#[test]
+fn the_power_may_fail_at_any_moment_of_the_upgrade_on_all_boxes_or_on_one() {
+    std::thread::scope(|scope| {
+        for first in (0..240).step_by(15) {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build();
+            scope.spawn(move || runtime.unwrap().block_on(cut_the_power_in_the_upgrade(first..first + 15)));
+        }
+    });
+}
+
+async fn cut_the_power_in_the_upgrade(seeds: std::ops::Range<u64>) {
+    for (name, seed) in itertools::iproduct!(UNEVEN, seeds) {
         println!("{name}: seed {seed}");
         let (mut cluster, tables) = stopped(name, seed).await;
         let used = |cluster: &Cluster| cluster.disks.values().map(|disk| disk.used_bytes()).sum::<u64>();
