@@ -241,7 +241,7 @@ impl TableData {
         (!files.is_empty()).then_some(Caution::Counted { table, table_id, at, files })
     }
 
-    fn distrust_streams(&mut self, unix_ms: i64, boxes: &BTreeSet<NodeId>) {
+    pub(crate) fn distrust_streams(&mut self, unix_ms: i64, boxes: &BTreeSet<NodeId>) {
         let until = &mut self.amnesia.get_or_insert_default().until_unix_ms;
         *until = Some(unix_ms).max(*until);
         let streams = self.sources.iter().filter(|(_, facts)| facts.stream.is_some() && facts.is_owed());

@@ -287,6 +287,15 @@ fn after_a_recovery_a_stream_vouches_only_for_later_windows_and_once_every_box_h
 }
 
 #[test]
+fn after_a_restore_a_stream_vouches_only_for_later_windows_even_if_its_table_is_made_again() {
+    let mut state = State::default();
+    let now = state.advance();
+    state.input.transplant(&Transplant::default(), &[].into(), 1_000_000, now);
+    apply(&mut state, [create(TABLE, false), streamed(BOX, Hold::Writes, 3_000_000)]);
+    assert_eq!(are_whole(&state), [false, true]);
+}
+
+#[test]
 fn after_a_restore_a_stream_vouches_only_for_later_windows_even_if_the_backup_does_not_know_it() {
     for mut state in [after([]), after([streamed(BOX, Hold::Writes, 1_000)])] {
         let now = state.advance();
