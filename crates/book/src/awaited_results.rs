@@ -22,8 +22,10 @@ impl State {
     }
 
     fn awaits_a_job(&self, of: &RankedSchedule, window: Window) -> bool {
-        self.result(&of.name, window)
-            .map_or(window >= of.schedule.from, |result| result.is_provisional() || self.since_pin(&result).is_outdated)
+        self.result(&of.name, window).map_or(window >= of.schedule.from, |result| {
+            let may_become_final = result.is_provisional() && !self.lacks_only_time_before_schedules(&result);
+            may_become_final || self.since_pin(&result).is_outdated
+        })
     }
 
     /// Without any, nothing can change any more. So a roll-up that never gets better holds results no longer than readings last.

@@ -120,7 +120,7 @@ impl State {
     }
 
     /// A roll-up has no more than this for the window in which a schedule below it began.
-    fn lacks_only_time_before_schedules(&self, job: &Job) -> bool {
+    pub(crate) fn lacks_only_time_before_schedules(&self, job: &Job) -> bool {
         let is_too_early = |(table, lacking): (&String, &ResultGaps)| {
             let Some(of) = schedule_behind(table).and_then(|name| self.schedules.get(name)) else { return false };
             let began_within = |&window: &Window| {

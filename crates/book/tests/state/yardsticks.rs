@@ -57,6 +57,16 @@ fn a_window_keeps_the_now_of_its_first_result_until_its_query_changes() {
 }
 
 #[test]
+fn a_roll_up_that_lacks_only_the_time_before_its_schedule_holds_no_result() {
+    let from_half_way = load_with(|it| (it.from, it.keep_s) = (nth(1), Some(1_800)));
+    let mut state = after([from_half_way, sum()].into_iter().chain(vouched(nth(1), 1)));
+    run(&mut state, "load", nth(1));
+    assert!(state.due_to_expire(9_000_000).is_empty());
+    assert!(run(&mut state, "sum", nth(0)).is_provisional());
+    assert!(state.due_to_expire(9_000_000).get("load") > Some(&nth(1)));
+}
+
+#[test]
 fn results_outlast_their_time_until_the_roll_up_over_them_is_final() {
     let mut state = after([load_with(|it| it.keep_s = Some(1_800)), sum()].into_iter().chain(vouched(nth(0), 1)));
     apply(&mut state, [push(nth(1), file(0, 2))]);
