@@ -7,6 +7,7 @@ import csv
 import datetime as dt
 import hashlib
 import io
+import itertools
 import json
 import os
 import shutil
@@ -520,12 +521,18 @@ class Ranges(OwnSchedule):
     def test_a_table_with_other_windows_is_not_read_in_part(self) -> None:
         schema = "CREATE TABLE hours (ts TIMESTAMP) WITH (window_seconds = 3600)"
         call("POST", "/v1/tables", json={"statement": schema})
-        sql = "SELECT count(*) FROM r JOIN hours USING (ts)"
+        self.schedule("sum(kw) AS kw", every_s=3600)
+        queries = [
+            "SELECT count(*) FROM r JOIN hours USING (ts)",
+            f"SELECT count(*) FROM r JOIN results.{self.name} USING (kw)",
+            f"SELECT count(*) FROM results.s JOIN results.{self.name} USING (kw)",
+        ]
         spans: list[dict[str, Any]] = [
             {"windows": [window(1)]},
             {"from": window(1), "to": window(2)},
+            {"from": window(0), "to": window(2)},
         ]
-        for span in spans:
+        for sql, span in itertools.product(queries, spans):
             for path, more in [("/v1/sql", {}), ("/v1/jobs", {"job_id": "part"})]:
                 with self.assertRaisesRegex(AssertionError, "would not be read"):
                     call(
@@ -546,6 +553,22 @@ class Ranges(OwnSchedule):
         self.load("a.csv", 7, WINDOWS + 9)
         sql = f"SELECT count(*), (SELECT sum(kw) FROM {self.name} WHERE ts >= '{window(WINDOWS)}') FROM r WHERE ts = '{window(0)}'"
         self.assertIn("\n20,7\n", call("POST", "/v1/sql", json={"sql": sql}).text)
+
+    def test_two_times_of_one_schedule_do_not_owe_what_lies_between(self) -> None:
+        self.load("a.csv", 2, 0, 2)
+        # The job of this window fails.
+        self.load("b.csv", 0, 1)
+        self.schedule("sum(6 // kw) AS kw")
+        self.await_changes(2)
+
+        def both(*indexes: int) -> str:
+            one = f"(SELECT sum(kw) FROM results.{self.name} WHERE window_start = '%s')"
+            sql = "SELECT " + ", ".join(one % window(it) for it in indexes)
+            return call("POST", "/v1/sql", json={"sql": sql}).text
+
+        self.assertIn("\n3,3\n", both(0, 2))
+        for indexes in [(0, 1), (1, 2)]:
+            self.assertRaisesRegex(AssertionError, "has no result", both, *indexes)
 
     def test_no_added_column_changes_a_schedules_join(self) -> None:
         schema = "CREATE TABLE keyed (ts TIMESTAMP, PRIMARY KEY (ts))"
@@ -595,6 +618,45 @@ class Ranges(OwnSchedule):
         self.await_changes(1, "outdated")
         sql = f"SELECT kw, a.missing_share FROM results.{self.name} a NATURAL JOIN results.{self.name} b"
         self.assertEqual(small(sql, provisional=True), "kw,missing_share\n6,\n")
+
+
+class Shares(OwnSchedule):
+    def register(self, feeders: str) -> None:
+        """Meter 1 is on the first of them, and so on."""
+        rows = (f"{meter},{it}\n" for meter, it in enumerate(feeders, 1))
+        (ROOT / "m.csv").write_text("kw,feeder\n" + "".join(rows))
+        xorcast(f"ingest --node n000 --table m{self.name} m.csv")
+
+    def shares_with(self, index: int, meters: range) -> dict[str, float | None]:
+        ts = window(index).replace("Z", ":30Z")
+        (ROOT / "a.csv").write_text(
+            "ts,kw\n" + "".join(f"{ts},{it}\n" for it in meters)
+        )
+        xorcast(f"load --table {self.name} a.csv")
+        self.await_changes(index + 1)
+        keys = result(index, self.name)["keys"]
+        shares = {it["key"]: it["missing_share"] for it in keys}
+        sql = f"SELECT feeder, missing_share FROM results.{self.name} WHERE window_start = '{window(index)}' AND feeder = 'B'"
+        cell = small(sql, to=None).split()[1].removeprefix("B,")
+        self.assertEqual(float(cell) if cell else None, shares["B"])
+        return shares
+
+    def setUp(self) -> None:
+        super().setUp()
+        schema = f"CREATE TABLE m{self.name} (kw INTEGER, feeder VARCHAR) WITH (lookup = true)"
+        call("POST", "/v1/tables", json={"statement": schema})
+        self.register("ABBC")
+        sql = f"SELECT feeder, count(*) AS n FROM {self.name} JOIN m{self.name} USING (kw) GROUP BY 1"
+        self.schedule("", sql=sql, key_column="feeder", count_column="n")
+        self.shares_with(0, range(1, 5))
+
+    def test_a_new_meter_in_a_lookup_table_hides_no_loss(self) -> None:
+        self.register("ABBCD")
+        self.assertEqual(self.shares_with(1, range(1, 3)), {"A": 0, "B": 0.5, "C": 1})
+
+    def test_a_moved_meter_is_not_missing_when_another_is(self) -> None:
+        self.register("AABC")
+        self.assertIsNone(self.shares_with(1, range(1, 4))["B"])
 
 
 class Loads(OwnSchedule):

@@ -72,7 +72,7 @@ pub use restoring::RestoreStep;
 pub use result_tables::{results_definition, schedule_behind};
 pub use schedule::*;
 pub use series::Standing;
-pub use shares::{Baseline, COUNTED_BYTES_MAX, Evidence, Usual};
+pub use shares::{Baseline, COUNTED_BYTES_MAX, Evidence, Peers, Usual};
 pub use state::{AuditEntry, Setting, State};
 pub use troubles::{Trouble, TroubleKind};
 pub use volumes::Volume;

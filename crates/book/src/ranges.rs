@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use xorcast_model::Window;
 
-use crate::{Bounds, Gaps, Job, RANGE_WINDOWS_MAX, State, schedule_behind, window_after};
+use crate::{Bounds, GAP_WINDOWS_MAX, Gaps, Job, RANGE_WINDOWS_MAX, ResultGaps, State, schedule_behind, window_after};
 
 pub(crate) const LATEST: Window = Window { start_unix_s: i64::MAX };
 pub(crate) const ALL_TIME: Range<Window> = Window::EARLIEST..LATEST;
@@ -94,13 +94,15 @@ impl State {
         for table in tables {
             let own = bounds.and_then(|it| it.get(table));
             if schedule_behind(table).is_some() {
-                let hull = own.and_then(|it| it.iter().cloned().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)));
-                self.add_result_gaps(
-                    &mut gaps,
-                    table,
-                    Extent { range: hull.as_ref().or(extent.range), ..extent },
-                    asker,
-                );
+                for range in own.map_or(vec![extent.range], |it| it.iter().map(Some).collect()) {
+                    let earlier = gaps.results.remove(table);
+                    self.add_result_gaps(&mut gaps, table, Extent { range, ..extent }, asker);
+                    if let Some(ResultGaps { missing, provisional, .. }) = earlier {
+                        let all = gaps.results.entry(table.clone()).or_default();
+                        all.missing = all.missing.union(&missing).copied().take(GAP_WINDOWS_MAX).collect();
+                        all.provisional.extend(provisional);
+                    }
+                }
             } else if self.input.window_s(table) > 0 {
                 for window in self.windows_read(table, extent.windows, extent.range.filter(|_| !is_query)) {
                     let matters = own.is_none_or(|it| it.iter().any(|range| range.contains(&window)));

@@ -22,8 +22,32 @@ impl Baselines {
         let most = alike.iter().filter_map(|(it, _)| rows_of(it)).max();
         let other = alike.iter().chain(&others).map(|(it, _)| rows_of(it).unwrap_or(u64::MAX)).max();
         Evidence::of(job, given_up, &alike)
-            .share(rows_of(job)?, Usual { alike: most, other: other.filter(|_| most.is_none()) })
+            .share(rows_of(job)?, Usual { alike: most, other: other.filter(|_| most.is_none()), moved: None })
     }
+
+    /// The results that a job's keys are compared with. Those from before a change of a lookup table serve only if the
+    /// job may lack input, and they can tell more of that than those since.
+    pub fn peers(&self, job: &Job) -> Peers<'_> {
+        let (exact, across) = (self.peers_by(job, false), self.peers_by(job, true));
+        let tells_more =
+            across.alike.len() > exact.alike.len() && (exact.alike.is_empty() || across.evidence < exact.evidence);
+        if tells_more && self.share_of_rows(job) != Some(0.0) { across } else { exact }
+    }
+
+    pub(crate) fn peers_by(&self, job: &Job, span_lookups: bool) -> Peers<'_> {
+        let is_alike =
+            |it: &Job| it.has_query_of(job) || (span_lookups && it.sql == job.sql && it.format == job.format);
+        let (alike, others): (Vec<_>, Vec<_>) = self.earlier.iter().partition(|(it, _)| is_alike(it));
+        Peers { evidence: Evidence::of(job, &self.given_up, &alike), alike, others, span_lookups }
+    }
+}
+
+pub struct Peers<'a> {
+    pub evidence: Evidence,
+    pub alike: Vec<&'a Baseline>,
+    pub others: Vec<&'a Baseline>,
+    /// Some of `alike` have other versions of lookup tables, so [`Usual::moved`] is needed.
+    pub span_lookups: bool,
 }
 
 fn windowed_tables(job: &Job) -> impl Iterator<Item = &String> {
@@ -39,10 +63,12 @@ pub struct Usual {
     pub alike: Option<u64>,
     /// Of those with other SQL or lookup tables. A fall from it may be their doing, so it only rules out a share of 0.
     pub other: Option<u64>,
+    /// If a lookup table has changed: what all keys together have gained. So much may only have moved to another key.
+    pub moved: Option<u64>,
 }
 
-/// How much the earlier results can tell of this one. They say nothing about a box that they lacked too.
-#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+/// How much the earlier results can tell of this one. They say nothing about a box that they lacked too. Most comes first.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Encode, Decode)]
 #[cbor(index_only)]
 pub enum Evidence {
     /// Every source has vouched for it, so it lacks nothing that no comparison shows.
@@ -79,11 +105,14 @@ impl Evidence {
     }
 
     /// To a hundredth of a percent, rounded up.
-    pub fn share(self, count: u64, Usual { alike, other }: Usual) -> Option<f64> {
+    pub fn share(self, count: u64, Usual { alike, other, moved }: Usual) -> Option<f64> {
+        let fall = alike.unwrap_or(0).saturating_sub(count);
         let usual = alike.filter(|&usual| usual > 0).map(u128::from);
         let share = usual.map(|usual| (usual.saturating_sub(count.into()) * 10_000).div_ceil(usual) as f64 / 1e4);
         match self {
             Self::None => None,
+            // A level count may hide a loss behind a gain.
+            _ if Some(fall) <= moved && (fall > 0 || self != Self::Vouched) => None,
             Self::Vouched if Some(count) >= other => share.or(Some(0.0)),
             Self::Comparable if Some(count) >= other => share,
             _ => share.filter(|&it| it > 0.0),
@@ -144,7 +173,7 @@ mod tests {
 
     #[test]
     fn a_roll_up_that_lacks_windows_is_judged_only_by_a_whole_one() {
-        let ((job, given_up), usual) = (roll_up(true), Usual { alike: Some(300), other: None });
+        let ((job, given_up), usual) = (roll_up(true), Usual { alike: Some(300), other: None, moved: None });
         let share = |is_short, count| Evidence::of(&job, &given_up, &[&roll_up(is_short)]).share(count, usual);
         assert_eq!([share(true, 300), share(true, 150), share(false, 300)], [None, Some(0.5), Some(0.0)]);
     }

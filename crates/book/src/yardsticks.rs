@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 use xorcast_model::Window;
 
 use crate::{
-    BASELINE_WINDOWS, Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, State,
+    BASELINE_WINDOWS, Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, Peers, State,
     schedule_behind, window_after,
 };
 
@@ -29,6 +29,9 @@ pub enum Yardstick {
         alike: Vec<(i64, u32)>,
         #[n(3)]
         others: Vec<(i64, u32)>,
+        /// See [`Peers::span_lookups`]. From cluster version 2 on.
+        #[n(4)]
+        span_lookups: Option<bool>,
     },
 }
 
@@ -62,14 +65,15 @@ impl State {
         let Some(coverage) = self.schedules.get(name).and_then(|it| it.schedule.coverage.clone()) else {
             return Some(Yardstick::Overall(baselines.share_of_rows(&job)));
         };
-        let (alike, others): (Vec<_>, Vec<_>) = baselines.earlier.iter().partition(|(it, _)| it.has_query_of(&job));
+        let Peers { evidence, alike, others, span_lookups } =
+            if self.rules().has_v2() { baselines.peers(&job) } else { baselines.peers_by(&job, false) };
         let relative = |all: &[&Baseline]| {
             all.iter()
                 .filter_map(|(it, _)| Some((window.start_unix_s - it.slot()?.1.start_unix_s, it.revision)))
                 .collect()
         };
-        let evidence = Evidence::of(&job, &baselines.given_up, &alike);
-        Some(Yardstick::ByKey { coverage, evidence, alike: relative(&alike), others: relative(&others) })
+        let span_lookups = span_lookups.then_some(true);
+        Some(Yardstick::ByKey { coverage, evidence, alike: relative(&alike), others: relative(&others), span_lookups })
     }
 
     /// Each result comes with whether its reader has it as provisional. A final one is then void, and its share is unknown.

@@ -55,7 +55,7 @@ impl Node {
                     self.check_is_first_run(&id, &windows, range.as_ref()).await?;
                 }
                 let (plan, results) = self.plan_sql(&sql, format).await?;
-                self.check_lengths(&plan.tables, &windows, range.as_ref().map(|it| it.start)).await?;
+                self.check_lengths(&plan.tables, &windows, range.as_ref()).await?;
                 (plan.tables.into_iter().collect(), results)
             }
         };

@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use futures::future::{join_all, join3, try_join};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{BASELINE_WINDOWS, Baseline, Baselines, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Usual};
+use xorcast_catalog::{BASELINE_WINDOWS, Baseline, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Peers, Usual};
 use xorcast_live::Tally;
 use xorcast_model::engine::{Engine, OutputFormat};
 use xorcast_vault::margin;
@@ -52,11 +52,11 @@ impl Node {
         let (schedules, baselines) =
             try_join(self.catalog.schedules(self.deadline()), self.catalog.baselines(job.id.clone(), self.deadline()))
                 .await?;
-        let (missing_share, Baselines { given_up, earlier, .. }) = (baselines.share_of_rows(job), &baselines);
+        let (missing_share, given_up) = (baselines.share_of_rows(job), &baselines.given_up);
         let Some(coverage) = job.schedule.as_ref().and_then(|name| schedules.get(name)?.coverage.as_ref()) else {
             return Ok(overall(missing_share));
         };
-        let (alike, others): (Vec<_>, Vec<_>) = earlier.iter().partition(|(it, _)| it.has_query_of(job));
+        let Peers { alike, others, span_lookups, .. } = baselines.peers(job);
         // The result itself must not be held back, and shares that are unknown mislead nobody.
         let tally = async |job: &Job| self.tally_in_reach(job, coverage).await;
         let tally_all = |results: &[&'_ Baseline]| {
@@ -74,13 +74,15 @@ impl Node {
         // The query counts a corrected reading once, and the input has it twice.
         let total = |tally: &Arc<Tally>| tally.iter().fold(0, |sum: u64, (_, count)| sum.saturating_add(count));
         let usual_total =
-            Usual { alike: tallies.iter().map(total).max(), other: other_tallies.iter().map(total).max() };
+            Usual { alike: tallies.iter().map(total).max(), other: other_tallies.iter().map(total).max(), moved: None };
         let missing_share =
             usual_total.alike.filter(|_| has_all).map_or(missing_share, |_| evidence.share(total(&own), usual_total));
         let keys = BTreeSet::from_iter(tallies.iter().chain(&other_tallies).chain([&own]).flat_map(|it| it.keys()));
+        let most = |tallies: &[Arc<Tally>], key| tallies.iter().filter_map(|it| it.get(key)).max();
+        let gains = own.iter().map(|(key, count)| count.saturating_sub(most(&tallies, key).unwrap_or(0)));
+        let moved = span_lookups.then(|| gains.fold(0, u64::saturating_add));
         let keys = keys.into_iter().map(|key| {
-            let most = |tallies: &[Arc<Tally>]| tallies.iter().filter_map(|it| it.get(key)).max();
-            let usual = Usual { alike: most(&tallies), other: most(&other_tallies) };
+            let usual = Usual { alike: most(&tallies, key), other: most(&other_tallies, key), moved };
             api::KeyShare { key: key.to_owned(), missing_share: evidence.share(own.get(key).unwrap_or(0), usual) }
         });
         Ok(api::Missing { missing_share, key_column: Some(coverage.key.clone()), keys: keys.collect() })

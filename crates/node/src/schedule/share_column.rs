@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use xorcast_archive::{cells_at, place_of};
-use xorcast_catalog::{Bundle, Coverage, Edition, Usual, Yardstick, Yardsticks};
+use xorcast_catalog::{Bundle, Bundled, Coverage, Edition, Usual, Yardstick, Yardsticks};
 use xorcast_model::engine::{Engine, OutputFormat, ResultFile, RowNote};
 use xorcast_model::{Scratch, Window};
+use xorcast_vault::Unread;
 
 use super::missing::counts_as_csv;
 use super::result_rows::{Fetched, Reading, bytes_of};
@@ -25,6 +26,8 @@ pub(super) struct Shares {
     engine: Arc<dyn Engine>,
     yardsticks: BTreeMap<Window, (u32, Arc<Yardstick>)>,
     counts: Vec<(Coverage, Counts)>,
+    /// See [`Usual::moved`].
+    moved: BTreeMap<Window, u64>,
 }
 
 #[derive(Default)]
@@ -87,6 +90,12 @@ impl Counts {
         let own = counts[counts.partition_point(|(it, _)| *it < edition)..].iter().take_while(|(it, _)| *it == edition);
         own.map(|&(_, count)| count).reduce(u64::saturating_add)
     }
+
+    /// Each key's count in `own`, and its highest in the `earlier` results.
+    fn changes(&self, own: Edition, earlier: &[Edition]) -> impl Iterator<Item = (u64, u64)> {
+        let most = |key: &[u8], all: &[Edition]| all.iter().filter_map(|&it| self.of(key, it)).max().unwrap_or(0);
+        self.by_key.keys().map(move |key| (most(key, &[own]), most(key, earlier)))
+    }
 }
 
 impl Shares {
@@ -120,14 +129,15 @@ impl Shares {
             for (row, key) in keys.enumerate() {
                 let window = window_of(row);
                 let Some((revision, yardstick)) = self.yardsticks.get(&window) else { continue };
-                let Yardstick::ByKey { coverage: own, evidence, alike, others } = &**yardstick else { continue };
+                let Yardstick::ByKey { coverage: own, evidence, alike, others, .. } = &**yardstick else { continue };
                 let earlier = |all: &[(i64, u32)]| Vec::from_iter(all.iter().map(|&it| Yardstick::edition(window, it)));
                 let (alike, others) = (earlier(alike), earlier(others));
                 let most = |all: &[Edition]| all.iter().filter_map(|&it| counts.of(key, it)).max();
                 let is_known = |it: &Edition| counts.counted.contains(it);
                 let is_blind = alike.is_empty() && !others.is_empty() && !others.iter().any(is_known);
                 if own == coverage && !is_blind && alike.iter().all(is_known) {
-                    let usual = Usual { alike: most(&alike), other: most(&others) };
+                    let usual =
+                        Usual { alike: most(&alike), other: most(&others), moved: self.moved.get(&window).copied() };
                     let is_counted = |&count: &u64| ![Some(count), usual.alike, usual.other].contains(&Some(NO_COUNT));
                     shares[row] = counts
                         .of(key, (window, *revision))
@@ -162,28 +172,77 @@ impl Node {
         let asked = self.catalog.yardsticks(reading.table.name.clone(), results.clone(), self.deadline());
         let Yardsticks { runs, bundles } =
             asked.await?.ok_or_else(|| Error::unavailable("the results have expired"))?;
-        let mut shares = Shares { engine: self.engine.clone(), yardsticks: BTreeMap::new(), counts: Vec::new() };
+        let mut shares = Shares {
+            engine: self.engine.clone(),
+            yardsticks: BTreeMap::new(),
+            counts: Vec::new(),
+            moved: BTreeMap::new(),
+        };
         let mut results = results.into_iter();
         for (count, yardstick) in runs {
             let (own, yardstick) = (Vec::from_iter(results.by_ref().take(count)), yardstick.map(Arc::new));
             let Some(yardstick) = yardstick else { continue };
             shares
                 .yardsticks
-                .extend(own.into_iter().map(|((window, revision), _)| (window, (revision, yardstick.clone()))));
-            if let Yardstick::ByKey { coverage, .. } = &*yardstick
-                && shares.counts.iter().all(|(it, _)| it != coverage)
-            {
+                .extend(own.iter().map(|&((window, revision), _)| (window, (revision, yardstick.clone()))));
+            let Yardstick::ByKey { coverage, alike, span_lookups, .. } = &*yardstick else { continue };
+            let place = shares.counts.iter().position(|(it, _)| it == coverage).unwrap_or(shares.counts.len());
+            if place == shares.counts.len() {
                 shares.counts.push((coverage.clone(), self.count_keys(reading, coverage, bundles.clone()).await?));
+            }
+            for (own, _) in own.into_iter().filter(|_| *span_lookups == Some(true)) {
+                let earlier = Vec::from_iter(alike.iter().map(|&it| Yardstick::edition(own.0, it)));
+                let has_fall = shares.counts[place].1.changes(own, &earlier).any(|(count, usual)| count < usual);
+                let moved = if has_fall { self.gains(reading, coverage, &bundles, own, &earlier).await? } else { 0 };
+                shares.moved.insert(own.0, moved);
             }
         }
         reading.set_shares(shares);
         Ok(())
     }
 
+    /// Of all keys together, even those that the query does not read.
+    async fn gains(
+        &self,
+        reading: &Reading,
+        coverage: &Coverage,
+        bundles: &[Bundle],
+        own: Edition,
+        earlier: &[Edition],
+    ) -> Result<u64> {
+        let is_needed = |it: &&Bundled| (it.window, it.revision) == own || earlier.contains(&(it.window, it.revision));
+        let needed = bundles.iter().filter_map(|Bundle { store, results, bytes }| {
+            let results = Vec::from_iter(results.iter().filter(is_needed).cloned());
+            (!results.is_empty()).then(|| Bundle { store: store.clone(), results, bytes: *bytes })
+        });
+        let (all_keys, needed) = (Reading::new(reading.table.clone(), None), Vec::from_iter(needed));
+        let counts = self.count_keys(&all_keys, coverage, needed).await?;
+        Ok(counts.changes(own, earlier).map(|(count, usual)| count.saturating_sub(usual)).fold(0, u64::saturating_add))
+    }
+
+    /// Leaves out those that are lost for good, so that they make shares unknown and hold nothing up.
+    async fn fetch_unless_lost(&self, counting: &Arc<Reading>, mut bundles: Vec<Bundle>) -> Result<Vec<Fetched>> {
+        loop {
+            let fetch = async {
+                let needs = self.all_needs(counting, bundles.clone(), FETCHES_AT_ONCE_MAX).await?;
+                self.fetch_needs(counting, needs, FETCHES_AT_ONCE_MAX).await
+            };
+            let error = match fetch.await {
+                Err(error) => error,
+                fetched => return fetched,
+            };
+            let objects = Vec::from_iter(bundles.iter().flat_map(Bundle::objects));
+            let unread = self.vault.unreadable(objects).await?;
+            let is_lost = |bundle: &mut Bundle| bundle.objects().any(|it| unread.get(&it.id) == Some(&Unread::Lost));
+            if bundles.extract_if(.., is_lost).count() == 0 {
+                return Err(error);
+            }
+        }
+    }
+
     async fn count_keys(&self, reading: &Reading, coverage: &Coverage, bundles: Vec<Bundle>) -> Result<Counts> {
         let (counting, coverage) = (Arc::new(reading.for_counts(coverage.clone())), coverage.clone());
-        let needs = self.all_needs(&counting, bundles, FETCHES_AT_ONCE_MAX).await?;
-        let fetched = self.fetch_needs(&counting, needs, FETCHES_AT_ONCE_MAX).await?;
+        let fetched = self.fetch_unless_lost(&counting, bundles).await?;
         let engine = self.engine.clone();
         let count = move || {
             let mut counts = Counts::default();

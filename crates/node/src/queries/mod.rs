@@ -1,0 +1,340 @@
+//! Queries: jobs that need no ID, choose their own windows, and are forgotten soon after they end.
+
+mod windows;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ring::rand::{SystemRandom, generate};
+use tokio::sync::oneshot;
+use xorcast_catalog::Error::Refused;
+use xorcast_catalog::{
+    Bundle, Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RankedSchedule, Refusal, Stamp, Submission,
+};
+use xorcast_model::engine::{
+    Column, LATEST_PREFIX, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX, STAGE_SEMANTICS,
+};
+use xorcast_model::{Digest, JobError, wire};
+use xorcast_schedule::ResultColumns;
+
+pub(crate) use self::windows::parse_range;
+use crate::jobs::DEFAULT_DEADLINE;
+use crate::snapshots::Input;
+use crate::trial::{Numbering, Outlining, Typing};
+use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
+
+const WAIT_STEP: Duration = Duration::from_secs(30);
+const PREFIXES: [&str; 2] = [RESULTS_PREFIX, LATEST_PREFIX];
+/// A box plans many small queries at once.
+const PLANNING_HERE_BYTES_MAX: usize = 4 << 20;
+const PINS_MAX: u32 = 16;
+
+pub struct Answer {
+    pub columns: Vec<Column>,
+    pub notices: Vec<String>,
+    pub file: OutputFile,
+}
+
+/// How a client follows its query. The first digit of the ID says so, to every later leader too.
+#[derive(Clone, Copy)]
+pub(crate) enum Following {
+    /// On an open connection, for which a box waits.
+    Attached,
+    /// By the job's ID, when it likes.
+    Detached,
+}
+
+impl Following {
+    fn prefix(self) -> String {
+        format!("{QUERY_ID_PREFIX}{}", if matches!(self, Self::Attached) { 'a' } else { 'd' })
+    }
+
+    pub fn fits(self, id: &str) -> bool {
+        id.starts_with(&self.prefix())
+    }
+}
+
+/// A query whose windows are chosen.
+struct Prepared {
+    who: String,
+    request: api::Sql,
+    study: Study,
+    submission: Submission,
+    /// Those that do not depend on its pin.
+    notices: Vec<String>,
+    is_in_doubt: bool,
+    is_sample: bool,
+}
+
+/// What is known of a statement before its windows are chosen.
+struct Study {
+    outline: Outline,
+    planning_bytes: usize,
+    /// As they were defined then.
+    tables: Vec<QueryTable>,
+    now_unix_ms: i64,
+    results: ResultColumns,
+    /// By table of results.
+    result_window_s: BTreeMap<String, u32>,
+}
+
+impl Node {
+    /// Returns as soon as it has been admitted, and its input is pinned.
+    pub async fn start_query(&self, who: &str, request: api::Sql) -> Result<api::StartedQuery> {
+        let mut prepared =
+            self.prepare(who, self.study(&request.sql, request.format).await?, request, Following::Detached).await?;
+        let _turn = self.admit_query(&prepared.submission).await?;
+        let job = self.pin_query(&mut prepared).await?;
+        let (notices, provisional) = (self.notices(&prepared, &job), job.is_provisional() || prepared.is_in_doubt);
+        Ok(api::StartedQuery { job: api::Job { provisional, ..self.view(job) }, notices })
+    }
+
+    /// Waits for the output. The query is cancelled if this future is dropped first.
+    pub async fn answer(&self, who: &str, request: api::Sql) -> Result<Answer> {
+        let study = self.study(&request.sql, request.format).await?;
+        let (is_small, only_if_small) = (study.planning_bytes <= PLANNING_HERE_BYTES_MAX, request.only_if_small);
+        let mut prepared = self.prepare(who, study, request, Following::Attached).await?;
+        if is_small && let Some(answer) = self.answer_if_small(&mut prepared).await? {
+            return Ok(answer);
+        } else if only_if_small {
+            return Err(Error::new(ErrorKind::NotNow, "the query needs a job"));
+        }
+        let turn = self.admit_query(&prepared.submission).await?;
+        let ((mut reply, replied), node, who) = (oneshot::channel(), self.clone(), who.to_owned());
+        self.spawn_for_request(async move {
+            let pinned = node.pin_query(&mut prepared).await;
+            drop(turn);
+            let outcome = match pinned {
+                Err(error) => Err(error),
+                Ok(job) => {
+                    let answer = async {
+                        let columns = node.pinned_columns(&job, &prepared.study.tables).await?;
+                        let answer = node.answer_of(&prepared, &job, node.output_when_done(&job.id).await?);
+                        Ok(Answer { columns: columns.unwrap_or(answer.columns), ..answer })
+                    };
+                    tokio::select! {
+                        outcome = answer => outcome,
+                        () = reply.closed() => node.cancel(&who, &job.id).await.and(Err(Error::unavailable("cancelled"))),
+                    }
+                }
+            };
+            _ = reply.send(outcome);
+        });
+        replied.await.map_err(|_| Error::unavailable("this box is shutting down"))?
+    }
+
+    /// What a query would pin now, if it reads a table.
+    pub(crate) async fn input_of(&self, who: &str, request: api::Sql) -> Result<Option<Input>> {
+        let study = self.study(&request.sql, request.format).await?;
+        if study.outline.tables.is_empty() {
+            return Ok(None);
+        }
+        let asked = Digest::of(&wire::encode(&(&study.outline.scans, &request.from, &request.to, &request.windows)));
+        let prepared = self.prepare(who, study, request, Following::Attached).await?;
+        let found = self.catalog.pin_digest(prepared.submission.clone().into(), self.deadline()).await?;
+        let (found, Study { tables, outline, .. }) =
+            (found.map_err(|refusal| self.refusal(&prepared, refusal))?, &prepared.study);
+        let definitions =
+            Vec::from_iter(tables.iter().filter(|it| outline.tables.contains(&it.name)).map(|it| &it.definition));
+        Ok(Some(Input { asked, found: Digest::of(&wire::encode(&(found, definitions))) }))
+    }
+
+    /// `None` leaves it to a job.
+    async fn answer_if_small(&self, prepared: &mut Prepared) -> Result<Option<Answer>> {
+        let glance = self.catalog.glance(prepared.submission.clone().into(), self.deadline()).await?;
+        let glance = glance.map_err(|refusal| self.refusal(prepared, refusal))?;
+        // Only this SQL on these tables has had its trial.
+        let was_studied = |it: &QueryTable| prepared.study.tables.iter().any(|own| own.definition == it.definition);
+        let Some(glance) = glance.filter(|it| it.input.query.tables.iter().all(was_studied)) else { return Ok(None) };
+        let results = glance.input.results.values().flat_map(|it| Bundle::all_of(it)).map(|it| it.0).collect();
+        if !self.choice_holds(prepared, &glance.job, results).await? {
+            return Ok(None);
+        }
+        let file =
+            self.answer_here(&glance).await.inspect_err(|error| tracing::debug!(%error, "a query is left to a job"));
+        Ok(file.ok().map(|file| self.answer_of(prepared, &glance.job, file)))
+    }
+
+    fn answer_of(&self, prepared: &Prepared, job: &Job, file: OutputFile) -> Answer {
+        let file = OutputFile { is_provisional: job.is_provisional() || prepared.is_in_doubt, ..file };
+        Answer { columns: prepared.study.outline.columns.clone(), notices: self.notices(prepared, job), file }
+    }
+
+    pub fn may_have_old_boxes(&self) -> bool {
+        !self.catalog.rules().has_v2()
+    }
+
+    /// The columns that a statement would give.
+    pub async fn columns_of(&self, sql: &str) -> Result<Vec<Column>> {
+        Ok(self.study(sql, OutputFormat::Parquet).await?.outline.columns)
+    }
+
+    /// See [`xorcast_model::engine::Engine::numeric_parameters`].
+    pub async fn numeric_parameters(&self, sql: &str) -> Result<BTreeSet<String>> {
+        self.try_out(Numbering(self.query_with_results(sql).await?)).await
+    }
+
+    /// See [`xorcast_model::engine::Engine::parameter_types`].
+    pub async fn parameter_types(&self, sql: &str) -> Result<BTreeMap<String, String>> {
+        self.try_out(Typing(self.query_with_results(sql).await?)).await
+    }
+
+    async fn query_with_results(&self, sql: &str) -> Result<Query> {
+        Ok(self.query_over_all(sql, OutputFormat::Parquet).await?.0)
+    }
+
+    /// With the tables of results that it may name, and their columns.
+    async fn query_over_all(
+        &self,
+        sql: &str,
+        format: OutputFormat,
+    ) -> Result<(Query, ResultColumns, Vec<RankedSchedule>)> {
+        let (tables, schedules) = self.catalog.definitions(self.deadline()).await?;
+        let mut query = self.query_over(tables, sql, format).await?;
+        let results = self.add_tables_of(&schedules, &PREFIXES, &mut query).await?;
+        Ok((query, results, schedules))
+    }
+
+    /// The job's own columns, if a table may have changed between the study and the pin.
+    async fn pinned_columns(&self, job: &Job, studied: &[QueryTable]) -> Result<Option<Vec<Column>>> {
+        let read = Vec::from_iter(studied.iter().filter(|it| job.pin.tables.contains_key(&it.name)));
+        if read.is_empty() {
+            return Ok(None);
+        }
+        let now = self.catalog.tables(self.deadline()).await?;
+        let is_unchanged = |table: &QueryTable| {
+            let mut pinned = now.iter().filter(|it| it.name == table.name && it.created_at < job.pin.position);
+            job.pin.results.contains_key(&table.name) || pinned.any(|it| it.definition == table.definition)
+        };
+        if read.into_iter().all(is_unchanged) {
+            return Ok(None);
+        }
+        let query = self.catalog.pinned_input(job.id.clone(), self.deadline()).await??.query;
+        Ok(Some(self.try_out(Outlining { query, all_tables: Vec::new() }).await?.0.columns))
+    }
+
+    async fn output_when_done(&self, id: &str) -> Result<OutputFile> {
+        loop {
+            let job = self.job(id, WAIT_STEP).await?;
+            if let Some(reason) = job.reason {
+                let kind = match self.find_job(id).await?.state {
+                    // Asking again would not help.
+                    JobState::Failed(failure) if matches!(failure.error, JobError::Query(_)) => ErrorKind::Invalid,
+                    _ => ErrorKind::NotNow,
+                };
+                return Err(Error::new(kind, format!("the query failed: {reason}")));
+            } else if job.state == api::JobState::Committed {
+                return self.output(id, 0).await;
+            }
+        }
+    }
+
+    async fn study(&self, sql: &str, format: OutputFormat) -> Result<Study> {
+        let (mut query, mut results, mut schedules) = self.query_over_all(sql, format).await?;
+        schedules.sort_by(|a, b| a.name.cmp(&b.name));
+        let of_prefix = |prefix| schedules.iter().map(move |it| (format!("{prefix}{}", it.name), it.schedule.window_s));
+        let result_tables = Vec::from_iter(PREFIXES.into_iter().flat_map(of_prefix));
+        let stored = query.tables.iter().map(|it| &it.name).filter(|it| !results.contains_key(*it));
+        let all_tables = Vec::from_iter(stored.chain(result_tables.iter().map(|(name, _)| name)).cloned());
+        let (tables, now_unix_ms) = (query.tables.clone(), query.now_unix_ms);
+        // Its SQL chooses its windows, so it cannot ask for them.
+        query.window = None;
+        let (outline, planning_bytes) = self.try_out(Outlining { query, all_tables }).await?;
+        results.retain(|table, _| outline.tables.contains(table));
+        Ok(Study {
+            outline,
+            planning_bytes,
+            tables,
+            now_unix_ms,
+            results,
+            result_window_s: result_tables.into_iter().collect(),
+        })
+    }
+
+    async fn pin_query(&self, prepared: &mut Prepared) -> Result<Job> {
+        let id = prepared.submission.id.clone();
+        for attempt in 1..=PINS_MAX {
+            let job = self.pin_once(prepared).await?;
+            let results = job.pin.results.values().flat_map(|it| &it.read).map(|it| it.0).collect();
+            let holds = self.choice_holds(prepared, &job, results).await;
+            if matches!(holds, Ok(true)) {
+                return Ok(job);
+            } else if prepared.request.key.is_none() {
+                // With a key, another box may have handed the job out. It is given up if nobody asks about it.
+                _ = self.cancel(&prepared.who, &job.id).await;
+            }
+            holds?;
+            prepared.submission.id = format!("{id}-{attempt}");
+        }
+        Err(Error::new(ErrorKind::NotNow, "the range keeps gaining windows: ask again once its loads have ended"))
+    }
+
+    async fn pin_once(&self, prepared: &Prepared) -> Result<Job> {
+        match self.catalog.propose(Command::Submit(prepared.submission.clone()), self.deadline()).await {
+            // The same request came through another box first, at another time.
+            Err(Refused(Refusal::JobIdTaken(_))) => self.find_job(&prepared.submission.id).await,
+            Err(Refused(refusal)) => Err(self.refusal(prepared, refusal)),
+            applied => applied?.into_job().ok_or_else(|| Error::unavailable("the log did not return the job")),
+        }
+    }
+
+    fn refusal(&self, prepared: &Prepared, refusal: Refusal) -> Error {
+        let Refusal::Incomplete(gaps) = refusal else { return refusal.into() };
+        let advice = "to accept that, give --provisional, provisional=true, or SET xorcast.provisional = on";
+        let gaps = self.link.grid().with_names(&describe(*gaps, &prepared.study));
+        Error::new(ErrorKind::NotNow, format!("the input is not complete: {gaps}; {advice}"))
+    }
+
+    fn notices(&self, prepared: &Prepared, job: &Job) -> Vec<String> {
+        let gaps = || self.link.grid().with_names(&describe(job.pin.gaps.clone(), &prepared.study));
+        let mut notices =
+            Vec::from_iter(job.is_provisional().then(|| format!("the answer is provisional: {}", gaps())));
+        if job.since_pin.later_rows > 0 && !job.pin.results.is_empty() {
+            notices
+                .push(format!("the results that it reads lack {} rows that came after them", job.since_pin.later_rows));
+        }
+        [notices, prepared.notices.clone()].concat()
+    }
+
+    async fn prepare(&self, who: &str, study: Study, request: api::Sql, following: Following) -> Result<Prepared> {
+        // The job's `now()` must be the one that chose its windows.
+        let by = Stamp { who: who.to_owned(), unix_ms: study.now_unix_ms };
+        let (s, deadline_ms) = (self.policy.faults_max.into(), DEFAULT_DEADLINE.as_millis() as u64);
+        let submission = Submission {
+            id: query_id(who, &request, following)?,
+            sql: study.outline.sql.clone(),
+            results: study.results.clone(),
+            tables: study.outline.tables.iter().cloned().collect(),
+            format: request.format,
+            options: JobOptions { s, deadline_ms, ..JobOptions::default() },
+            provisional: request.provisional,
+            engine: STAGE_SEMANTICS,
+            by,
+            ..Submission::default()
+        };
+        let (who, (notices, is_in_doubt, is_sample)) = (who.to_owned(), Default::default());
+        let mut prepared = Prepared { who, request, study, submission, notices, is_in_doubt, is_sample };
+        self.choose(&mut prepared).await?;
+        Ok(prepared)
+    }
+}
+
+/// Every source owes a window that is still open, and naming them all would read like so many faults.
+fn describe(mut gaps: Gaps, study: &Study) -> String {
+    let open = BTreeMap::from_iter(study.outline.scans.iter().map(|it| (&it.table, study.open_window(it.window_s))));
+    let unclosed: Vec<_> = gaps.shortfalls.extract_if(.., |it| open.get(&it.table) == Some(&it.window)).collect();
+    let Some(window) = unclosed.first().map(|it| it.window) else { return gaps.to_string() };
+    unclosed
+        .iter()
+        .flat_map(|it| &it.sources)
+        .filter_map(|(_, it)| it.via)
+        .for_each(|node| _ = gaps.missing_boxes.remove(&node));
+    let rest = gaps.to_string();
+    format!("window {window} is still open{}{rest}", if rest.is_empty() { "" } else { "; " })
+}
+
+fn query_id(who: &str, request: &api::Sql, following: Following) -> Result<String> {
+    let drawn = request.key.is_none().then(|| generate::<[u8; 16]>(&SystemRandom::new()).map(|it| it.expose()));
+    let drawn = drawn.transpose().map_err(|_| Error::unavailable("this box has no source of random numbers"))?;
+    Ok(following.prefix() + &hex::encode(Digest::of(&wire::encode(&(who, request, drawn))).0)[1..])
+}
