@@ -60,7 +60,7 @@ impl Node {
     }
 
     async fn needed_lookback(&self, sql: &str, window_s: u32) -> Result<Lookback> {
-        if !sql.to_lowercase().contains("window_") {
+        if !["window_", "now", "current_", "today", "interval"].iter().any(|word| sql.to_lowercase().contains(word)) {
             return Ok(Lookback::default());
         }
         let mut query = self.query(sql, OutputFormat::Csv).await?;

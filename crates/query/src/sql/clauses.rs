@@ -106,7 +106,7 @@ impl Visitor for Clauses {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> Verdict {
-        const ORDINALITY: &str = "WITH ORDINALITY: use row_number()";
+        const ORDINALITY: &str = "WITH ORDINALITY: take list[n] for each n of generate_series";
         match factor {
             TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
                 refuse_if(true, "TABLESAMPLE is refused, because it would not give the same answer twice")

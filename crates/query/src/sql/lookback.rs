@@ -33,7 +33,7 @@ pub fn lookback(sql: &str, tables: &[Table], window_s: i64) -> Result<Lookback> 
     let mut walk = Walk { tables, window_us: window_s.saturating_mul(SECOND_US), ..Walk::default() };
     walk.columns(&repairs::apply(plan)?);
     let seconds = walk.from_us.unsigned_abs().div_ceil(SECOND_US as u64).try_into().unwrap_or(u32::MAX);
-    let is_unclear = walk.is_unclear || walk.compared_us < walk.from_us;
+    let is_unclear = walk.is_unclear || walk.compared_us < walk.from_us || (walk.reaches_out && seconds == 0);
     Ok(Lookback { seconds, is_unclear, has_unbounded_scan: walk.unbounded != 0 })
 }
 
@@ -45,6 +45,10 @@ type Scans = u128;
 enum Value {
     /// A row's time, or that rounded down, from any of these scans.
     Time(Scans),
+    /// Such a time, plus or minus something.
+    Shifted(Scans),
+    /// Made from `now()`, which may be any time after the window.
+    Now,
     Edge(Edge),
     Test(Test),
     Computed {
@@ -83,7 +87,7 @@ impl Value {
     const UNRELATED: Self = Self::Computed { from_time: false, from_edge: false };
 
     fn has_time(self) -> bool {
-        matches!(self, Self::Time(_) | Self::Computed { from_time: true, .. })
+        matches!(self, Self::Time(_) | Self::Shifted(_) | Self::Computed { from_time: true, .. })
     }
 
     fn has_edge(self) -> bool {
@@ -91,6 +95,9 @@ impl Value {
     }
 
     fn computed(parts: &[Self]) -> Self {
+        if parts.contains(&Self::Now) && !parts.iter().any(|it| it.has_time() || it.has_edge()) {
+            return Self::Now;
+        }
         Self::Computed {
             from_time: parts.iter().any(|it| it.has_time()),
             from_edge: parts.iter().any(|it| it.has_edge()),
@@ -151,6 +158,8 @@ struct Walk<'a> {
     scans: u32,
     unbounded: Scans,
     is_unclear: bool,
+    /// A row's time is compared with one that may lie before the window, and is not an edge.
+    reaches_out: bool,
 }
 
 impl Walk<'_> {
@@ -273,6 +282,7 @@ impl Walk<'_> {
             Expr::Literal(ScalarValue::TimestampMicrosecond(Some(offset_us), None), _) => {
                 return Value::Edge(Edge { earliest_us: *offset_us, grain_us: self.window_us });
             }
+            Expr::ScalarFunction(call) if matches!(call.name(), "now" | "current_date") => return Value::Now,
             Expr::ScalarSubquery(query) => return self.subquery(query),
             Expr::BinaryExpr(BinaryExpr { left, op: And, right }) => {
                 (self.condition(left).and(self.condition(right)), false)
@@ -332,7 +342,17 @@ impl Walk<'_> {
     fn compare(&mut self, left: Value, op: Operator, right: Value) -> Test {
         use Operator::{Eq, Gt, GtEq, IsNotDistinctFrom, Lt, LtEq};
         match (left, right) {
-            (Value::Edge(_), Value::Time(_)) => self.compare(right, op.swap().unwrap_or(op), left),
+            (Value::Edge(_) | Value::Now | Value::Shifted(_), Value::Time(_)) => {
+                self.compare(right, op.swap().unwrap_or(op), left)
+            }
+            (Value::Time(_), Value::Now) => {
+                self.reaches_out |= !matches!(op, Lt | LtEq);
+                Test::default()
+            }
+            (Value::Time(own @ 1..), Value::Shifted(other @ 1..)) => {
+                self.reaches_out |= own & other == 0;
+                Test::default()
+            }
             (Value::Time(scans), Value::Edge(Edge { earliest_us, .. })) => {
                 let is_start = matches!(op, Eq | IsNotDistinctFrom | Gt | GtEq);
                 self.compared_us = self.compared_us.min(earliest_us);
@@ -370,6 +390,10 @@ fn understood(expr: &Expr, parts: &[Value]) -> Option<Value> {
             DataType::Timestamp(_, zone) if zone.as_deref().is_none_or(|it| matches!(it, "UTC" | "+00:00")) => value,
             _ => return None,
         },
+        (
+            Expr::BinaryExpr(BinaryExpr { op: Operator::Plus | Operator::Minus, .. }),
+            &[Value::Time(scans), Value::UNRELATED],
+        ) => Value::Shifted(scans),
         (Expr::BinaryExpr(BinaryExpr { left, op, right }), _) => Value::Edge(match (parts, op) {
             ([Value::Edge(edge), _], Operator::Plus) => edge.plus(interval(right)?),
             ([_, Value::Edge(edge)], Operator::Plus) => edge.plus(interval(left)?),
@@ -448,6 +472,9 @@ mod tests {
             ("m IN (SELECT m FROM l WHERE since > $S - INTERVAL '1 year') AND hour($S) = 3", Some(0)),
             ("ts < $S - INTERVAL '1 hour'", None),
             ("ts >= $E", None),
+            ("ts >= now() - INTERVAL '5 minutes'", None),
+            ("ts <= now()", Some(0)),
+            ("EXISTS (SELECT 1 FROM r b WHERE b.ts = r.ts - INTERVAL '1 hour')", None),
             ("ts < $E + INTERVAL '1 hour'", None),
             ("kw > (SELECT avg(kw) FROM r WHERE ts >= $S - INTERVAL '1 hour')", None),
             ("ts >= $S AND kw > (SELECT avg(kw) FROM r WHERE ts >= $S - INTERVAL '1 hour')", Some(3600)),

@@ -140,9 +140,10 @@ fn read<'a>(
         let tables = catalog.used();
         let marked = || plan.schema().fields().iter().map(|field| field.name());
         let plain = |name: &String| {
-            Some(names::unmarked(name)).filter(|it| !marked().any(|other| other == it)).unwrap_or(name.clone())
+            let is_free = |it: &String| marks != Marks::AsWritten && !marked().any(|other| other == it);
+            Some(names::unmarked(name)).filter(is_free).unwrap_or_else(|| name.replace(schemas::DOT, "."))
         };
-        let header = marked().map(|name| parsed.spellings.header(&plain(name), &tables)).collect();
+        let header: Vec<_> = marked().map(|name| parsed.spellings.header(&plain(name), &tables)).collect();
         Ok((plan, header, tables))
     };
     let with = |marks| match attempt(marks, true) {
@@ -150,9 +151,38 @@ fn read<'a>(
         Err(error) if error.message().contains("must appear in the GROUP BY") => attempt(marks, false),
         outcome => outcome,
     };
-    // A mark can keep a group's key from being found too, and has no place in an error's text.
-    with(Marks::OnExpressions).or_else(|_| match with(Marks::None) {
-        Err(error) if wording::is_clash_of_names(&error) => with(Marks::ForAClash),
+    let plainly_or_with = |marks| match with(Marks::None) {
+        Err(error) if wording::is_clash_of_names(&error) => with(marks),
         outcome => outcome,
-    })
+    };
+    // A mark can keep a group's key from being found too, and has no place in an error's text.
+    let (plan, mut header, tables) = with(Marks::OnExpressions).or_else(|_| plainly_or_with(Marks::ForAClash))?;
+    // Stored results are read by their columns' names, so those must not change with the planner's marks.
+    if plan.schema().fields().iter().any(|field| field.name().contains(names::NAMED.name)) {
+        header = plainly_or_with(Marks::AsWritten)
+            .ok()
+            .map(|it| it.1)
+            .filter(|it| it.len() == header.len())
+            .unwrap_or(header);
+    }
+    Ok((plan, header, tables))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn columns_without_aliases_keep_the_names_that_stored_results_have() {
+        let tables = [Table::parse("CREATE TABLE r (kw DOUBLE)").unwrap()];
+        let (_, header, _) =
+            read("SELECT * FROM (SELECT sum(kw::INT), sum(kw) FROM r)", &tables, None, |_| {}).unwrap();
+        assert_eq!(header, ["sum(#named(r.kw,Utf8(\"INT\")))", "sum(r.kw)"]);
+    }
+
+    #[test]
+    fn a_union_is_ordered_by_the_first_of_two_columns_of_one_name() {
+        let (plan, ..) = read("SELECT 1 AS a, 2 AS a UNION ALL SELECT 3, 0 ORDER BY a", &[], None, |_| {}).unwrap();
+        assert!(plan.to_string().contains("Sort: a ASC"), "{plan}");
+    }
 }

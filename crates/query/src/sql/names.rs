@@ -46,6 +46,8 @@ pub enum Marks {
     OnExpressions,
     /// Sort keys also become columns of their own.
     ForAClash,
+    /// Only for the names of output columns that clash.
+    AsWritten,
 }
 
 pub struct Names {
@@ -132,7 +134,8 @@ impl VisitorMut for Names {
         };
         let aliases: BTreeMap<_, _> = select.projection.iter().filter_map(alias).collect();
         // One select list cannot hold both an alias and the column that it hides, so the key becomes a column.
-        let hides = self.marks == Marks::ForAClash && matches!(select.distinct, None | Some(Distinct::All));
+        let hides = matches!(self.marks, Marks::ForAClash | Marks::AsWritten)
+            && matches!(select.distinct, None | Some(Distinct::All));
         for key in keys.iter_mut().map(|key| &mut key.expr) {
             while let Expr::Nested(inner) = key {
                 *key = *inner.clone();
@@ -203,6 +206,10 @@ impl VisitorMut for Names {
         {
             self.mark_subqueries(call);
         }
+        if self.marks == Marks::AsWritten {
+            mark_as_written(expr);
+            return ControlFlow::Continue(());
+        }
         match expr {
             Expr::BinaryOp { left, right, .. } => [left, right].into_iter().for_each(|side| mark_brackets(side)),
             Expr::UnaryOp { expr: operand, .. }
@@ -216,14 +223,24 @@ impl VisitorMut for Names {
             _ => {}
         }
         match expr {
-            Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, .. } => mark(expr, "try"),
-            Expr::Cast { .. } => mark(expr, "as"),
-            Expr::Function(call) if call.name.to_string() == super::postgres::NUMERIC.name => mark(expr, "as"),
-            Expr::BinaryOp { op: BinaryOperator::DuckIntegerDivide, .. } => mark(expr, "//"),
+            Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, .. } => mark(expr, "#try"),
+            Expr::Cast { .. } => mark(expr, "#as"),
+            Expr::Function(call) if call.name.to_string() == super::postgres::NUMERIC.name => mark(expr, "#as"),
+            Expr::BinaryOp { op: BinaryOperator::DuckIntegerDivide, .. } => mark(expr, "#//"),
             _ => {}
         }
         ControlFlow::Continue(())
     }
+}
+
+fn mark_as_written(expr: &mut Expr) {
+    let written = match &*expr {
+        Expr::Cast { data_type, .. } => data_type.to_string(),
+        Expr::Nested(inner) if matches!(**inner, Expr::BinaryOp { .. }) && has_column(inner) => "()".to_owned(),
+        Expr::BinaryOp { op: BinaryOperator::DuckIntegerDivide, .. } => "//".to_owned(),
+        _ => return,
+    };
+    mark(expr, &written);
 }
 
 fn mark_brackets(expr: &mut Expr) {
@@ -232,7 +249,7 @@ fn mark_brackets(expr: &mut Expr) {
         inner = deeper;
     }
     if matches!((&*expr, inner), (Expr::Nested(_), Expr::BinaryOp { .. })) {
-        mark(expr, "[]");
+        mark(expr, "#[]");
     }
 }
 
@@ -246,9 +263,11 @@ fn mark(expr: &mut Expr, mark: &str) {
 
 /// Adds the value's type to its mark, in one spelling however the cast was written.
 pub fn with_type(args: &mut [logical::Expr], schema: &DFSchema) {
-    if let [value, logical::Expr::Literal(ScalarValue::Utf8(Some(mark)), _)] = args {
+    if let [value, logical::Expr::Literal(ScalarValue::Utf8(Some(mark)), _)] = args
+        && mark.starts_with('#')
+    {
         let data_type = value.get_type(schema).map(|it| it.to_string()).unwrap_or_default();
-        *mark = format!("#{mark} {}", data_type.replace('"', ""));
+        *mark = format!("{mark} {}", data_type.replace('"', ""));
     }
 }
 

@@ -63,7 +63,7 @@ impl Spellings {
         index
     }
 
-    /// Names each column that has no name, or the same name as one before it. To `order`, that name means its last alias.
+    /// Names each column that has no name, or the same name as one before it. To a SELECT's own `order`, that name means its last alias.
     fn name_columns(&mut self, body: &mut SetExpr, order: &mut Option<OrderBy>) {
         match body {
             SetExpr::Query(query) if query.order_by.is_some() => {
@@ -71,7 +71,7 @@ impl Spellings {
             }
             SetExpr::Query(query) => self.name_columns(&mut query.body, order),
             SetExpr::SetOperation { left, right, set_quantifier, .. } => {
-                self.name_columns(left, order);
+                self.name_columns(left, &mut None);
                 if matches!(set_quantifier, ByName | AllByName | DistinctByName) {
                     self.name_columns(right, &mut None);
                 }

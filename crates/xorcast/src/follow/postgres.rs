@@ -59,11 +59,24 @@ fn type_of(data_type: &DataType) -> &'static str {
     }
 }
 
-/// Whether a column of this type keeps all that a text says, as an interval or a UUID does.
-fn only_respells(found: &str) -> bool {
-    let losing =
-        ["smallint", "integer", "bigint", "numeric", "real", "double", "money", "boolean", "date", "character"];
-    !losing.iter().any(|it| found.starts_with(it))
+/// The type in which a text must mean the same once a column has taken it. Some only respell it, as a UUID does.
+fn meaning_of_text(found: &str) -> Option<&'static str> {
+    let widest = [("timestamp", "timestamptz"), ("time", "timetz"), ("interval", "interval")];
+    let exact = [
+        "smallint",
+        "integer",
+        "bigint",
+        "numeric",
+        "real",
+        "double",
+        "money",
+        "boolean",
+        "date",
+        "character",
+        "name",
+        "\"char\"",
+    ];
+    widest.into_iter().chain(exact.map(|it| (it, "text"))).find(|(it, _)| found.starts_with(it)).map(|it| it.1)
 }
 
 fn check_length(what: &str, name: &str, remedy: &str) -> Result<()> {
@@ -154,11 +167,14 @@ impl Locked<'_> {
                         .batch_execute(&format!("ALTER TABLE {table} ADD COLUMN {}", definitions[place]))
                         .await?
                 }
-                Some(found) if found == needed || (needed == "text" && only_respells(found)) => {}
+                Some(found) if found == needed => {}
                 Some(found) => {
                     let advice =
                         || format!("its column {name:?} is {found}, and the result's is {needed}: alter it there");
-                    self.check_fit(batches, place, needed, found).await.with_context(advice)?;
+                    let Some(meaning) = (if needed == "text" { meaning_of_text(found) } else { Some(needed) }) else {
+                        continue;
+                    };
+                    self.check_fit(batches, place, meaning, found).await.with_context(advice)?;
                 }
             }
         }
