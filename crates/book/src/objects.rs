@@ -145,7 +145,11 @@ impl State {
 
     /// The command that adds these to them.
     pub fn writing_off_results(&self, ids: &BTreeSet<ObjectId>, by: Stamp) -> Command {
-        let all = &self.written_off_results() | ids;
+        self.setting_written_off_results(&self.written_off_results() | ids, by)
+    }
+
+    /// The command that leaves only these written off.
+    pub fn setting_written_off_results(&self, all: BTreeSet<ObjectId>, by: Stamp) -> Command {
         let listed = Vec::from_iter(all.into_iter().filter(|id| self.outputs.0.contains_key(id)));
         let replaces_version = self.settings.get(WRITTEN_OFF_RESULTS).map_or(0, |it| it.version);
         Command::SetSetting {
@@ -154,6 +158,19 @@ impl State {
             value: cbor::encode(&listed).into(),
             by,
         }
+    }
+
+    /// Whether this output or volume was made from tables with windows, and this one is not among them.
+    pub fn is_result_of_other_tables(&self, owner: &Owner, table: &str) -> bool {
+        let read: Option<Vec<String>> = match owner {
+            Owner::Output { job } => self.jobs.get(job).map(|job| job.pin.tables.keys().cloned().collect()),
+            Owner::Volume { id } => {
+                let series = self.volume(*id).and_then(|volume| self.series.get(&volume.schedule));
+                series.map(|series| series.tables.iter().cloned().collect())
+            }
+            _ => None,
+        };
+        read.is_some_and(|read| read.iter().all(|it| it != table) && read.iter().any(|it| self.input.window_s(it) > 0))
     }
 
     pub fn object_count(&self) -> usize {

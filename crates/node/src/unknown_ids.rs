@@ -22,7 +22,8 @@ pub(crate) fn lend_clock(node: &Node) {
 }
 
 impl Node {
-    /// For an ID that the log does not have. A job that reads a window which began later cannot have run before.
+    /// For an ID that the log does not have. It passes if its job reads a window that has begun since the loss. One
+    /// that is still to come is a forecast's, which the lost history may have read too.
     pub(crate) async fn check_is_first_run(
         &self,
         id: &str,
@@ -35,7 +36,11 @@ impl Node {
         }
         let latest = windows.last().copied().max(range.map(|it| it.start));
         let until = self.catalog.ids_unknown_until(self.deadline()).await?;
-        let Some(until) = until.filter(|&until| latest <= Some(until)) else { return Ok(()) };
+        let Some(until) = until else { return Ok(()) };
+        let now = Window { start_unix_s: self.grid_unix_ms().await?.div_euclid(1000) };
+        if latest.is_some_and(|it| until < it && it <= now) {
+            return Ok(());
+        }
         let message = format!(
             "a restore or a forced recovery has lost jobs from before {until}, so {id:?} may have had an output already. \
              If you have never used this ID, add --new-id, which is new_id in the API"

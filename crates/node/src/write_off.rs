@@ -156,7 +156,7 @@ impl Node {
 
     /// Gives the number of outputs and volumes.
     async fn write_off_results(&self, lead: &Leadership, who: &str, request: &api::WriteOff) -> Result<u64> {
-        let (grid, segment) = (self.link.grid(), SegmentId(request.segment));
+        let (grid, segment, table) = (self.link.grid(), SegmentId(request.segment), request.table.clone());
         let results = lead.study(move |state| {
             let written_off = state.written_off_results();
             let was_there = |object: &Object| {
@@ -165,6 +165,7 @@ impl Node {
             };
             let results =
                 state.objects().take_while(|(it, _)| matches!(it, Owner::Output { .. } | Owner::Volume { .. }));
+            let results = results.filter(|(owner, _)| !state.is_result_of_other_tables(owner, &table));
             Vec::from_iter(results.filter(|(_, object)| was_there(object) && !written_off.contains(&object.id)))
         });
         let results = results.await;

@@ -179,11 +179,12 @@ impl Watcher<'_> {
         let whole = |(owner, object): (Owner, Object)| (owner, object.whole().into_owned());
         let mut listed = state.objects_since(survey.since()).map(whole).peekable();
         let (mut harms, mut lost_manifests) = (BTreeMap::new(), Vec::new());
-        let written_off = state.written_off_results();
+        let (written_off, mut still_gone) = (state.written_off_results(), BTreeSet::new());
         while listed.peek().is_some() {
             let (page_began, page) = (Instant::now(), Vec::from_iter(listed.by_ref().take(OBJECTS_PER_PAGE)));
             for shortfall in survey.check(page, length).await {
                 if shortfall.margin < 0 && written_off.contains(&shortfall.object.id) {
+                    still_gone.insert(shortfall.object.id);
                     continue;
                 }
                 if shortfall.is_exposed {
@@ -202,6 +203,10 @@ impl Watcher<'_> {
             if listed.peek().is_some() {
                 self.rest(page_began.elapsed()).await;
             }
+        }
+        // What is back must be missed if it goes again. After a refusal, the next survey tries anew.
+        if still_gone != written_off {
+            _ = self.lead.propose(state.setting_written_off_results(still_gone, self.node.stamp("repair"))).await;
         }
         harms.into_values().for_each(|harm| redundancy.count(harm));
         self.repairs.lost_manifests.set(lost_manifests);

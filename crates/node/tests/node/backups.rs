@@ -298,3 +298,55 @@ async fn a_restore_stores_again_what_the_grid_has_lost_meanwhile() {
     restore(&files, &operator, RestoreOptions { key: 1, ..Default::default() }).await.unwrap();
     assert_eq!(new.nodes[0].redundancy().await.unwrap().exposed, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_off_of_one_table_leaves_the_results_of_another_missed() {
+    let (site, files) = (Site::in_service().await, Files::default());
+    site.nodes[0].create_table("test", "other".into()).await.unwrap();
+    for node in &site.nodes {
+        node.vault.sweep(|_| false, Duration::ZERO, async |packs| packs.iter().map(|it| it.id).collect()).await;
+    }
+    let request = xorcast_node::api::WriteOff { table: "other".into(), ..Default::default() };
+    assert_eq!(site.nodes[0].write_off("ops", request).await.unwrap().results, 0);
+    take(&files, &site.operator(Duration::ZERO), TakeOptions::default()).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_that_can_be_read_again_is_no_longer_written_off() {
+    let site = Site::in_service().await;
+    let state = site.state().await;
+    let ids = BTreeSet::from([state.objects().next().unwrap().1.id]);
+    let lead = site.leader().catalog.lead().await;
+    lead.propose(state.writing_off_results(&ids, Stamp::default())).await.unwrap();
+    site.nodes[0].redundancy().await.unwrap();
+    assert_eq!(site.state().await.written_off_results(), BTreeSet::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restore_an_unknown_id_over_a_window_to_come_is_refused() {
+    let (old, files) = (Site::in_service().await, Files::default());
+    take(&files, &old.operator(Duration::ZERO), WITH_INPUT).await.unwrap();
+    let (new, _) = old.replaced(&files, Duration::ZERO).await;
+    new.ingest(0, 3, "a").await;
+    let refusal = new.nodes[0].submit("test", forecast_job()).await.map(drop).unwrap_err();
+    assert!(refusal.message.contains("may have had an output already"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_lost_id_over_a_forecast_runs_again_once_its_window_has_begun() {
+    let (old, files) = (Site::in_service().await, Files::default());
+    take(&files, &old.operator(Duration::ZERO), WITH_INPUT).await.unwrap();
+    old.ingest(2, 3, "a").await;
+    old.nodes[0].submit("test", forecast_job()).await.unwrap();
+    old.assert_output(&old.ended("ahead", 60).await, [2]).await;
+    let (new, _) = old.replaced(&files, Duration::ZERO).await;
+    sleep(60 * MINUTE).await;
+    new.ingest(0, 3, "a").await;
+    new.nodes[0].submit("test", forecast_job()).await.unwrap();
+    new.assert_output(&new.ended("ahead", 60).await, [0]).await;
+}
+
+fn forecast_job() -> Submit {
+    let windows = vec![window(3).to_string()];
+    Submit { job_id: "ahead".into(), sql: "sort t".into(), windows, provisional: true, ..Default::default() }
+}
