@@ -10,6 +10,6 @@
 
 A restore is in the log, so its time is read there. A table that was made since the last break goes by the date, or a grid that is fed its history would wait without cause.
 
-A source that returns after its time is another case: the grid was there. Its backlog was given up between a receipt and that receipt's files. So nothing is given up while an overdue window has had a file within ten seconds.
+A source that returns after its time is another case: the grid was there. Its backlog was given up between a receipt and that receipt's files. So files that receipts name are not given up while one of their windows has had a file within ten seconds. Files for other owed windows put it off by the option's value at most: [a wait without a limit](bugs/lagging-meter-stops-giving-up.md) need never end.
 
 Expiry still goes by the date that most boxes show. It keeps an owed window until its source's box has been up for a whole retention.

@@ -52,7 +52,8 @@ impl Look {
         };
         let (name, window_s, after_s) = (table.name.clone(), table.window_s, i64::from(after_s));
         let limit_unix_s = node.best_unix_ms() / 1000 - after_s;
-        let Some(before) = lead.study(move |state| self.end_of_debts(state, &table, limit_unix_s)).await else {
+        let Some(before) = lead.study(move |state| self.end_of_debts(state, &table, limit_unix_s, after_s)).await
+        else {
             return Ok(());
         };
         let before = before.min(Window::containing(node.agreed_unix_ms().await? / 1000 - after_s, window_s));
@@ -62,7 +63,7 @@ impl Look {
     }
 
     /// The end of the windows to give up now, of those that had closed by the limit.
-    fn end_of_debts(self, state: &State, table: &Table, limit_unix_s: i64) -> Option<Window> {
+    fn end_of_debts(self, state: &State, table: &Table, limit_unix_s: i64, after_s: i64) -> Option<Window> {
         let (input, before) = (state.input(), Window::containing(limit_unix_s, table.window_s));
         let is_overdue = input.is_overdue(&table.name, before);
         if state.restored_unix_s() > Some(limit_unix_s) || !(is_overdue || self.is_thorough) {
@@ -70,9 +71,54 @@ impl Look {
         }
         let shortfalls = input.feeds(&table.name, before, false).into_iter().flat_map(|it| it.shortfalls);
         let owed = shortfalls.filter(|(_, it)| !it.is_undecided && (it.lacks_receipt || it.awaited_files > 0));
-        let owed = Vec::from_iter(owed.map(|(window, _)| window));
-        let is_quiet = owed.iter().all(|&window| input.window(&table.name, window).changed_at <= self.quiet_from);
-        let after_last = owed.into_iter().max().map(|last| window_after(last, table.window_s.into()));
-        is_overdue.then_some(before).or(after_last).filter(|_| is_quiet)
+        let debts = Vec::from_iter(owed.map(|(window, it)| Debt {
+            window,
+            has_named_files: it.awaited_files > 0,
+            is_busy: input.window(&table.name, window).changed_at > self.quiet_from,
+        }));
+        let after_last = debts.iter().map(|it| window_after(it.window, table.window_s.into())).max();
+        let end = is_overdue.then_some(before).or(after_last)?;
+        match first_spared(&debts, Window::containing(limit_unix_s - after_s, table.window_s)) {
+            Some(spared) => debts.iter().any(|it| it.window < spared).then_some(end.min(spared)),
+            None => Some(end),
+        }
+    }
+}
+
+/// What one source owes for an overdue window.
+struct Debt {
+    window: Window,
+    /// Its receipt has come, and names files that have not.
+    has_named_files: bool,
+    /// The window has just had a file, of any source.
+    is_busy: bool,
+}
+
+/// The first window that a backlog may be about to complete. Files that receipts name come to an end. Others need not,
+/// as when a meter lags, so they spare no window before `oldest`.
+fn first_spared(debts: &[Debt], oldest: Window) -> Option<Window> {
+    let named = || debts.iter().filter(|it| it.has_named_files);
+    let for_named = named().map(|it| it.window).min().filter(|_| named().any(|it| it.is_busy));
+    for_named.into_iter().chain(debts.iter().any(|it| it.is_busy).then_some(oldest)).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn first_spared_of(named: &[i64], busy: i64) -> Option<i64> {
+        let window = |start_unix_s| Window { start_unix_s };
+        let debt = |it| Debt { window: window(it), has_named_files: named.contains(&it), is_busy: it == busy };
+        first_spared(&Vec::from_iter((0..9).map(debt)), window(7)).map(|it| it.start_unix_s)
+    }
+
+    #[test]
+    fn a_lagging_meter_spares_only_the_newest_debts() {
+        assert_eq!([1, 8, 9].map(|busy| first_spared_of(&[3], busy)), [Some(7), Some(7), None]);
+    }
+
+    #[test]
+    fn a_backlog_of_named_files_is_spared_in_whatever_order_it_comes() {
+        assert_eq!([2, 4].map(|busy| first_spared_of(&[2, 3, 4], busy)), [Some(2); 2]);
     }
 }
