@@ -26,3 +26,9 @@ fn islands_give_exact_live_results_and_every_row_counts_once_afterwards() {
 fn storms_that_once_broke_a_deadline() {
     check(vec![57, 140, 2020, 289, 374, 269, 1165]);
 }
+
+#[test]
+#[should_panic(expected = "has no result by its deadline")]
+fn known_issue_a_storm_can_cost_a_deadline() {
+    check(vec![8_850_019]);
+}

@@ -130,3 +130,15 @@ fn a_refill_lacks_a_retired_source_however_many_rows_another_brings() {
     apply(&mut state, [receipt, Intake::Dismiss { keep_rows: false, window: nth(1), by }].map(intake));
     assert!(state.lacks_input_of(&result));
 }
+
+#[test]
+#[should_panic(expected = "as many rows may be copies")]
+fn known_issue_a_backfill_counts_copies_of_rows_in_a_keyed_table_that_was_made_again() {
+    let mut state = after([vouched(nth(0), 1), vouched(nth(0), 2)].concat().into_iter().chain([load(nth(0))]));
+    run(&mut state, "load", nth(0));
+    let (traits, by) = (Traits { has_key: true, window_s: 900, ..Traits::default() }, Stamp::default());
+    let keyed = xorcast_input::Command::CreateTable { name: TABLE.into(), definition: TABLE.into(), traits, by };
+    let remade = [crate::roll_ups::remove("load"), drop_table(&state, TABLE), keyed.into(), load(nth(0))];
+    apply(&mut state, remade.into_iter().chain([3, 4].map(|id| push(nth(0), file(0, id)))));
+    assert!(state.backfill_plan("load", nth(0), nth(1)).unwrap().windows.is_empty(), "as many rows may be copies");
+}
