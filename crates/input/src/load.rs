@@ -51,6 +51,15 @@ impl TableData {
         parts.iter().for_each(|&(window, _)| self.window_mut(window).is_loaded = true);
     }
 
+    /// A window whose rows have all been withdrawn is like one that no load has reached.
+    pub fn forget_emptied_loads(&mut self, windows: &[Window]) {
+        for &window in windows {
+            if self.windows.get(&window).is_some_and(|it| it.is_loaded) && self.content(window).totals.rows == 0 {
+                self.window_mut(window).is_loaded = false;
+            }
+        }
+    }
+
     fn note_load_ends(&mut self, deliveries: &[Delivery]) {
         let windows = deliveries
             .iter()

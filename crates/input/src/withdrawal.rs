@@ -150,6 +150,7 @@ impl TableData {
         });
         self.touched.extend(&windows);
         if rules.has_v2() {
+            self.forget_emptied_loads(&windows);
             self.follow_withdrawal(place, now)
         } else {
             self.suspect_equals(place, now)

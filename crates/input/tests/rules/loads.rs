@@ -93,3 +93,14 @@ fn expired_history_with_a_key_is_filled_again_from_a_new_export_on_an_operators_
     assert_eq!(lacks_after(&mut state, dismiss()), "expired");
     assert_eq!(lacks_after(&mut state, crate::debts::declare_lost("@load", WINDOW)), "");
 }
+
+#[test]
+fn a_load_vouches_for_its_own_window_only_while_that_has_rows() {
+    let files = |ids: &[u64]| load(ids.iter().map(|&id| spooled("@load", id, &[WINDOW])).collect());
+    let mut state = after([files(&[1, 2]), withdraw("1.csv")]);
+    assert!(state.wholeness(TABLE, WINDOW, true).is_whole());
+    apply(&mut state, [withdraw("2.csv")]);
+    assert!(state.wholeness(TABLE, WINDOW, true).is_sourceless);
+    apply(&mut state, [files(&[3])]);
+    assert!(state.wholeness(TABLE, WINDOW, true).is_whole());
+}
