@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{ListedFile, Position, Reading, Stamp, Totals};
+use xorcast_input::{ListedFile, Position, Reading, SetAsideByFile, Stamp, Totals};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{JobError, JobStats, NodeId, Object, Output, SegmentId, Shuffle, Window};
 
@@ -41,9 +41,9 @@ pub struct Submission {
     /// The files that these segments took in are not read. Only a provisional job may leave any out.
     #[n(10)]
     pub leave_out: BTreeSet<SegmentId>,
-    /// The set-aside rows of `leave_out_files`, from cluster version 2 on.
+    /// By table, the set-aside rows of `leave_out_files`, from cluster version 2 on.
     #[n(21)]
-    pub set_aside_left_out: Option<u64>,
+    pub set_aside_left_out: Option<BTreeMap<String, SetAsideByFile>>,
     /// By table, the results that are not read.
     #[n(11)]
     pub unreadable_results: BTreeMap<String, BTreeSet<Window>>,

@@ -159,8 +159,10 @@ impl State {
                 (None, None) => return Err(Refusal::NoTable(name.clone())),
             }
         }
-        let left_out = submission.set_aside_left_out.filter(|_| self.rules().has_v2());
-        pin.set_aside_rows = pin.set_aside_rows.saturating_sub(left_out.unwrap_or(0));
+        let left_out = submission.set_aside_left_out.iter().flatten().filter(|_| self.rules().has_v2());
+        for (table, counted) in left_out {
+            pin.set_aside_rows = pin.set_aside_rows.saturating_sub(self.input.still_set_aside(table, counted));
+        }
         // In a range, a window without files is no mistake.
         if range.is_none() && !is_query_id(id) {
             self.check_named_windows(&pin, submission)?;

@@ -1,6 +1,6 @@
 //! What a provisional job does not read: whole segments, and single files of others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use xorcast_model::{Digest, NodeId, Object, SegmentId, Window};
@@ -9,7 +9,7 @@ use crate::file::FileFacts;
 use crate::listing::{Head, Part};
 use crate::table::TableData;
 use crate::window::Removal;
-use crate::{Content, Files, Position};
+use crate::{Content, Files, Input, Position};
 
 /// A file's rows in one window. It says what they add to the window's sums, so leaving it out takes no look at any file.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -27,6 +27,9 @@ pub struct ListedFile {
     #[n(5)]
     pub content: Content,
 }
+
+/// Each file's set-aside rows, under its first part in a job's windows.
+pub type SetAsideByFile = BTreeMap<ListedFile, u64>;
 
 #[derive(Clone, Copy)]
 pub struct LeftOut<'a> {
@@ -93,17 +96,29 @@ impl TableData {
         windows: &'a BTreeSet<Window>,
         left_out: LeftOut<'a>,
     ) -> impl Iterator<Item = &'a ListedFile> {
-        left_out.files().filter(|file| {
-            let mut removals = self.losses.get(&file.window).into_iter().flat_map(|it| it.removals.keys());
-            windows.contains(&file.window) && !removals.any(|it| file.is_meant_by(file.window, it))
-        })
+        left_out.files().filter(|file| windows.contains(&file.window) && !self.was_removed(file))
+    }
+
+    fn was_removed(&self, file: &ListedFile) -> bool {
+        let mut removals = self.losses.get(&file.window).into_iter().flat_map(|it| it.removals.keys());
+        removals.any(|it| file.is_meant_by(file.window, it))
+    }
+}
+
+impl Input {
+    /// Those that the windows' sums still have. A file that has gone since it was counted took its own with it.
+    pub fn still_set_aside(&self, table: &str, counted: &SetAsideByFile) -> u64 {
+        let Some(data) = self.data(table) else { return 0 };
+        let is_listed =
+            |it: &ListedFile| !data.was_removed(it) && data.expiries.after(it.window, it.added_at).is_none();
+        counted.iter().filter(|(file, _)| is_listed(file)).fold(0, |sum, (_, rows)| rows.saturating_add(sum))
     }
 }
 
 impl Files<'_> {
     /// Of the single files that are left out of all these windows. The windows' sums have them, as they go by segments.
-    pub fn set_aside_rows_of(&self, table: &str, windows: &BTreeSet<Window>, left_out: LeftOut) -> u64 {
-        let (Some(data), mut rows) = (self.data(table), std::collections::BTreeMap::new()) else { return 0 };
+    pub fn set_aside_rows_of(&self, table: &str, windows: &BTreeSet<Window>, left_out: LeftOut) -> SetAsideByFile {
+        let (Some(data), mut rows) = (self.data(table), BTreeMap::new()) else { return BTreeMap::new() };
         for id in data.blocks_in(BTreeSet::from_iter(left_out.files().map(|it| it.window)), |_| true) {
             for file in data.shelf.files(id).iter().filter(|it| it.set_aside_rows > 0) {
                 let parts = file.live_parts(&data.expiries).filter(|part| windows.contains(&part.window));
@@ -114,7 +129,7 @@ impl Files<'_> {
                 }
             }
         }
-        rows.into_values().fold(0, u64::saturating_add)
+        rows
     }
 
     /// Those with rows that a job would read now, each with its objects.

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use xorcast_catalog::input::SetAsideByFile;
 use xorcast_catalog::{Gaps, Job, Manifests, Position, RankedSchedule, State, schedule_behind};
 use xorcast_model::{Moment, Window};
 
@@ -167,7 +168,7 @@ impl Outlook<'_> {
         leave_out: &Gaps,
         windows: &BTreeSet<Window>,
         range: Option<&Range<Window>>,
-    ) -> Option<u64> {
+    ) -> Option<BTreeMap<String, SetAsideByFile>> {
         let of_table = |table: &String| {
             let (windows, left_out) = (self.state.windows_read(table, windows, range), leave_out.left_out_of(table));
             self.verdicts
@@ -175,8 +176,9 @@ impl Outlook<'_> {
                 .read_at_once(self.state, |it| it.input().set_aside_rows_of(table, &windows, left_out))
                 .0
         };
-        let rows = leave_out.left_out_files.keys().map(of_table).fold(0, u64::saturating_add);
-        (rows > 0 && self.state.rules().has_v2()).then_some(rows)
+        let tables = leave_out.left_out_files.keys().map(|table| (table.clone(), of_table(table)));
+        let rows = BTreeMap::from_iter(tables.filter(|(_, files)| !files.is_empty()));
+        (!rows.is_empty() && self.state.rules().has_v2()).then_some(rows)
     }
 
     /// Those that a job with the same query would read now.

@@ -110,3 +110,18 @@ fn the_same_bytes_under_a_folder_with_another_value_are_a_new_lookup_version() {
     assert_eq!(state.apply(load("feeder=a/1.csv", 2)), Ok(Applied::Unchanged));
     assert_eq!(state.apply(load("feeder=b/1.csv", 3)), Ok(Applied::Changed));
 }
+
+#[test]
+fn the_set_aside_rows_of_a_left_out_file_are_not_taken_off_again_once_it_has_gone() {
+    for removal in [vec![withdraw("1.csv")], vec![expire(0), expire(2_000_000)]] {
+        let mut state = after([flawed(from(0))]);
+        let files = state.unsealed().unwrap().listed_files(TABLE, WINDOW).into_iter().map(|it| it.0).collect();
+        let left_out = LeftOut { segments: &[].into(), files: Some(&files) };
+        let counted = state.unsealed().unwrap().set_aside_rows_of(TABLE, &[WINDOW].into(), left_out);
+        assert_eq!(state.still_set_aside(TABLE, &counted), 2);
+        for command in removal {
+            state.apply(command).unwrap();
+        }
+        assert_eq!(state.still_set_aside(TABLE, &counted), 0);
+    }
+}
