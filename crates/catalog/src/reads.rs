@@ -97,6 +97,7 @@ reads! {
         |state| sources.iter().any(|source| state.input().is_feeding(&table, source));
     26 fn troubles() -> Vec<Trouble> = |state| state.troubles();
     40 fn stream(0 table: String, 1 source: Source) -> Option<input::Stream> = |state| state.input().stream(&table, &source);
+    110 fn streams_held_by(0 node: NodeId) -> Vec<(String, Source)> = |state| state.input().streams_held_by(node);
     90 fn manifests_in(0 table: String, 1 window: Window) -> Vec<Manifest> = |state| state.input().manifests_in(&table, window);
     91 fn manifests_listing(0 ids: Vec<ObjectId>) -> Vec<Option<Position>> =
         |state| ids.into_iter().map(|id| state.input().manifest_listing(id)).collect();

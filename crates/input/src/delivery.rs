@@ -77,7 +77,7 @@ impl TableData {
             self.edit(place, |file, _| file.named_through = file.named_through.max(Some(home)));
         }
         if let Some(word) = delivery.word.clone().filter(|_| delivery.is_complete) {
-            delivered.lagging = self.hear_word(source, delivery.via, word, now);
+            delivered.lagging = self.hear_word(source, delivery.via, word, rules, now);
         }
         delivered.starts_debt = !was_owed
             && is_owed(self)

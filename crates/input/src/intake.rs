@@ -378,7 +378,7 @@ impl TableData {
             Intake::Stream { source, via, word, seen } => {
                 crate::recovery::check_seen(seen, self.defined_at(), now)?;
                 self.check_sources([&source])?;
-                let lagging = self.hear_word(&source, via, word, now);
+                let lagging = self.hear_word(&source, via, word, rules, now);
                 Ok(Applied::Delivered(Delivered { lagging, ..Delivered::default() }))
             }
             Intake::Load { files, .. } => self.load(files, rules, now).map(Applied::Delivered),

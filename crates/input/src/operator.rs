@@ -133,6 +133,7 @@ impl TableData {
         let is_on_calendar = |window: &Window| window.start_unix_s.checked_rem(self.table.window_s.into()) == Some(0);
         let recorded = only.filter(|it| is_on_calendar(it) || self.windows.contains_key(it));
         for (source, facts) in chosen {
+            self.source_mut(&source).stream.iter_mut().for_each(|stream| stream.accept_loss(only));
             if let Some(window) = recorded {
                 if !self.windows.contains_key(&window) {
                     self.renew(window, true);
@@ -179,7 +180,7 @@ impl TableData {
         let mut was_holder = false;
         if let Whom::Box(node) = whom {
             self.deny(*node);
-            was_holder = self.change_streams(|stream| stream.drop_holder(*node, unix_ms));
+            was_holder = self.change_streams(|stream| stream.drop_holder(*node, unix_ms, rules));
         }
         changed(self.excuse_files(whom, .., rules, now) || was_holder || !chosen.is_empty())
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Patience, Window};
 
 use crate::table::TableData;
-use crate::{Input, Mark, Marks, Position, Source, Spans, window_after};
+use crate::{Input, Mark, Marks, Position, Rules, Source, Spans, window_after};
 
 /// A box that is written to lists what it has every minute.
 const LAG_MS_MAX: i64 = 120_000;
@@ -92,6 +92,10 @@ pub struct Stream {
     /// Only in a read: the last window that has had its receipt, or an operator's word.
     #[n(8)]
     pub excused_through: Option<Window>,
+    /// When rows were found lost, if no operator has answered that. They may have been late ones, of any window, so the
+    /// receipts from before then do not count meanwhile. Version 1 does not say.
+    #[n(9)]
+    lost_rows_unix_ms: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -140,12 +144,12 @@ impl Stream {
     /// A box that answers only listed writes holds nothing that was promised. Its writes under way are waited for this long.
     pub const WRITES_WAIT_MS: i64 = 10_000;
 
-    fn hear(&mut self, via: NodeId, word: Word, now: Position) {
+    fn hear(&mut self, via: NodeId, word: Word, rules: Rules, now: Position) {
         let Word { patience, hold, run, marks, spans, through_unix_ms, has_lost_rows, now_unix_ms, lead_ms } = word;
         let known = self.holders.remove(&via);
         let mark = known.as_ref().and_then(|it| it.mark);
         if has_lost_rows || mark.is_some_and(|it| marks.lack(it, run)) {
-            self.distrust_before(now_unix_ms.saturating_add(known.as_ref().map_or(0, |it| it.lead_ms).max(lead_ms)));
+            self.note_loss(now_unix_ms, known.as_ref().map_or(0, |it| it.lead_ms).max(lead_ms), rules);
         }
         let stays = match hold {
             Hold::Nothing { seen } => known.filter(|it| it.heard_at > seen),
@@ -162,6 +166,24 @@ impl Stream {
         self.passed_unix_ms = self.passed_unix_ms.max(Some(through_unix_ms));
         self.began_unix_ms = self.began_unix_ms.into_iter().chain(spans.iter().next().map(|it| it.0)).min();
         self.spans.join(&spans, patience.silence_ms());
+    }
+
+    fn note_loss(&mut self, unix_ms: i64, lead_ms: i64, rules: Rules) {
+        self.distrust_before(unix_ms.saturating_add(lead_ms));
+        if rules.has_v2() && self.stopped_unix_ms.is_none() {
+            self.lost_rows_unix_ms = self.lost_rows_unix_ms.max(Some(unix_ms));
+        }
+    }
+
+    pub(crate) fn may_have_lost_rows_of(&self, window: Window) -> bool {
+        Some(window.start_unix_s.saturating_mul(1000)) < self.lost_rows_unix_ms
+    }
+
+    /// An operator's word on all windows, or on one that the loss holds back, shows that it is known.
+    pub(crate) fn accept_loss(&mut self, window: Option<Window>) {
+        if window.is_none_or(|it| self.may_have_lost_rows_of(it)) {
+            self.lost_rows_unix_ms = None;
+        }
     }
 
     fn distrust_before(&mut self, unix_ms: i64) {
@@ -184,15 +206,15 @@ impl Stream {
     /// A box that was away still holds its rows, and is waited for again if the source goes on.
     pub(crate) fn stopped(mut self: Box<Self>, unix_ms: i64) -> Box<Self> {
         self.holders.retain(|_, it| it.has_rows);
-        self.stopped_unix_ms = Some(unix_ms);
+        (self.stopped_unix_ms, self.lost_rows_unix_ms) = (Some(unix_ms), None);
         self
     }
 
     /// An operator has given up a box.
-    pub(crate) fn drop_holder(&mut self, node: NodeId, unix_ms: i64) -> bool {
+    pub(crate) fn drop_holder(&mut self, node: NodeId, unix_ms: i64, rules: Rules) -> bool {
         let holder = self.holders.remove(&node);
         if let Some(holder) = holder.as_ref().filter(|it| it.has_rows) {
-            self.distrust_before(unix_ms.saturating_add(holder.lead_ms));
+            self.note_loss(unix_ms, holder.lead_ms, rules);
         }
         holder.is_some()
     }
@@ -263,7 +285,7 @@ impl Stream {
 
 impl TableData {
     /// Gives the boxes that lag.
-    pub fn hear_word(&mut self, source: &Source, via: NodeId, word: Word, now: Position) -> Vec<NodeId> {
+    pub fn hear_word(&mut self, source: &Source, via: NodeId, word: Word, rules: Rules, now: Position) -> Vec<NodeId> {
         if !matches!(word.hold, Hold::Nothing { .. }) && !self.is_from_before_stop(source, via, Some(&word)) {
             self.source_mut(source).stream.iter_mut().for_each(|stream| stream.stopped_unix_ms = None);
             self.hear_from(source, Some(via), true);
@@ -275,8 +297,10 @@ impl TableData {
         let Some(stream) = self.sources.get_mut(source).and_then(|facts| facts.stream.as_mut()) else {
             return Vec::new();
         };
-        stream.hear(via, word, now);
-        let (due, lagging) = (stream.vouch(window_s), stream.lagging(window_s));
+        stream.hear(via, word, rules, now);
+        let (mut due, lagging) = (stream.vouch(window_s), stream.lagging(window_s));
+        // The rows that cover such a window may be those that have expired.
+        due.retain(|&window| !(rules.has_v2() && self.has_ever_expired(window)));
         due.into_iter().for_each(|window| self.add_receipt(source, window, Vec::new(), false, now));
         lagging
     }
@@ -302,6 +326,17 @@ impl TableData {
 }
 
 impl Input {
+    /// The tables and sources of which a box may hold rows.
+    pub fn streams_held_by(&self, node: NodeId) -> Vec<(String, Source)> {
+        let mut held = Vec::new();
+        for data in self.tables().iter().filter(|it| it.has_key).filter_map(|it| self.data(&it.name)) {
+            let holds_rows = |it: &Stream| it.holders.get(&node).is_some_and(|holder| holder.has_rows);
+            let sources = data.sources_of(None).filter(|(_, facts)| facts.stream.as_deref().is_some_and(holds_rows));
+            held.extend(sources.map(|(source, _)| (data.table.name.clone(), source.clone())));
+        }
+        held
+    }
+
     pub fn stream(&self, table: &str, source: &Source) -> Option<Stream> {
         let data = self.data(table)?;
         let facts = data.sources.get(source)?;

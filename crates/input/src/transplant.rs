@@ -71,9 +71,7 @@ impl Transplant {
         // The rows that boxes held of a stream went with them, and so did all that came after the backup.
         if let Some(stream) = &mut facts.stream {
             stream.after_amnesia(unix_ms, &BTreeSet::new());
-            Vec::from_iter(stream.holders.keys().copied())
-                .into_iter()
-                .for_each(|it| _ = stream.drop_holder(it, unix_ms));
+            stream.holders.clear();
         }
         facts
     }

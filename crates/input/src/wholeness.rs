@@ -132,7 +132,9 @@ impl TableData {
         let own = self.windows.get(&window).map(|facts| &facts.vouchers);
         self.sources.iter().map(move |(source, facts)| {
             let own = own.and_then(|vouchers| vouchers.get(source));
-            (source, facts, own.or(standing_voucher(facts, window)))
+            let is_in_doubt = facts.stream.as_ref().is_some_and(|it| it.may_have_lost_rows_of(window));
+            let voucher = own.or(standing_voucher(facts, window));
+            (source, facts, voucher.filter(|&it| !(is_in_doubt && it == Voucher::Receipt)))
         })
     }
 }

@@ -58,6 +58,11 @@ pub trait Disk: Send + Sync + 'static {
         self.read_at(name, 0, usize::MAX).await
     }
 
+    /// A copy of the file has a later one. `None` if the disk does not keep it.
+    async fn made_at(&self, _name: &str) -> Option<std::time::SystemTime> {
+        None
+    }
+
     /// A folder's files, sorted by name. Those that were `put` are durable, whichever process wrote them.
     async fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>>;
 

@@ -290,6 +290,11 @@ impl Disk for RealDisk {
         }))
     }
 
+    async fn made_at(&self, name: &str) -> Option<std::time::SystemTime> {
+        let path = self.files.root.join(name);
+        self.in_folder(folder_of(name).ok()?, move |_| fs::metadata(path)?.created()).await.ok()
+    }
+
     async fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
         let owned = folder.to_owned();
         self.in_folder(folder, move |files| files.list(&owned)).await

@@ -1,6 +1,7 @@
 //! What a box keeps of a stream besides its rows: the head on its disk, and the marks that show the disk to be the latest.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -41,12 +42,32 @@ impl Shared {
     pub fn next_mark(&self) -> Mark {
         Mark { run: self.run, serial: self.last_serial.fetch_add(1, Ordering::Relaxed) + 1 }
     }
+
+    /// After a start, the box lets go of the streams that the log counts on it for, and its disk lacks. That shows the loss.
+    pub async fn report_lost_streams(self: Arc<Self>) {
+        let catalog = self.ingester.catalog.unhurried();
+        loop {
+            sleep(ASK_INTERVAL).await;
+            let report = async {
+                for (table, source) in catalog.streams_held_by(self.ingester.link.id(), catalog.deadline()).await? {
+                    let known = self.tables.latest(&table).await?;
+                    if !self.streams.lock().contains_key(&(table, source.name.clone())) {
+                        self.send(known, &source.name, Event::Disowned)?;
+                    }
+                }
+                xorcast_ingest::Result::Ok(())
+            };
+            if catalog.rules().has_v2() && report.await.is_ok() {
+                return;
+            }
+        }
+    }
 }
 
 impl Stream {
     /// After a restart. Gives the source's front, as the last write left it.
     pub async fn take_over(&self, head: Head, pages: &mut Vec<Page>) -> Option<i64> {
-        let (mut marks, mut front_unix_ms, mut has_hole) = (head.marks.clone(), None, false);
+        let (mut marks, mut front_unix_ms, mut has_hole) = (head.marks.clone(), None, head.is_copy.is_some());
         for mut page in std::mem::take(pages) {
             let records = self.shared.journal.read(&page).await.map(|it| it.records).unwrap_or_default();
             let own_head = records.first().and_then(|it| it.chain?.head);
@@ -114,6 +135,7 @@ impl Stream {
         let head = match saved.clone() {
             Some(head) => Head { table, is_held, ..head },
             None => {
+                self.shared.journal.outdate_copies().await?;
                 let began = self.shared.next_mark();
                 Head {
                     table,
@@ -124,6 +146,7 @@ impl Stream {
                     id: Some(began),
                     witnesses,
                     spellings,
+                    is_copy: None,
                 }
             }
         };
@@ -166,7 +189,7 @@ impl Stream {
         let is_lacking = *self.disk.borrow() == DiskCheck::Lacking;
         if let Some(head) = saved.as_mut().filter(|_| is_lacking) {
             self.disk.send_replace(DiskCheck::Settled);
-            let new = Head { began: self.shared.next_mark(), ..head.clone() };
+            let new = Head { began: self.shared.next_mark(), is_copy: None, ..head.clone() };
             if self.shared.journal.save_head(&new).await.is_ok() {
                 *head = new;
             }

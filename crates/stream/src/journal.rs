@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -16,6 +17,8 @@ use xorcast_catalog::Table;
 use xorcast_catalog::input::{Mark, Marks, Spans};
 use xorcast_model::{Digest, DiskReserve, NodeId, cbor};
 use xorcast_store::{Disk, is_damage};
+
+use crate::original;
 
 const FOLDER: &str = "streams";
 const REFUSED_FOLDER: &str = "refused-streams";
@@ -28,6 +31,8 @@ pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
     reserve: DiskReserve,
     held: Mutex<Held>,
+    /// Since the start, or since a witness last had a mark.
+    is_renewed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -67,6 +72,9 @@ pub(crate) struct Head {
     /// The names in writes that have meant this table.
     #[n(7)]
     pub spellings: Option<Vec<String>>,
+    /// It was found in a copy of the data folder, and the log has not heard that yet.
+    #[n(8)]
+    pub is_copy: Option<bool>,
 }
 
 /// One write.
@@ -152,12 +160,13 @@ impl Journal {
                 None => {}
             }
         }
+        let is_copy = original::is_copy(&*disk).await;
         let with_pages = |head: Head| {
             let own = pages.remove(&stem(&head.table.name, &head.source)).unwrap_or_default();
-            (head, own)
+            (Head { is_copy: head.is_copy.or(is_copy.then_some(true)), ..head }, own)
         };
         let streams = Vec::from_iter(heads.into_iter().map(with_pages));
-        let journal = Self { disk, reserve, held: Mutex::default() };
+        let journal = Self { disk, reserve, held: Mutex::default(), is_renewed: AtomicBool::new(false) };
         streams.iter().flat_map(|(_, pages)| pages).for_each(|page| journal.held.lock().set(&page.name, page.bytes));
         // Without damage, these were listed, and a crash has undone their removal.
         for page in pages.into_values().flatten() {
@@ -166,7 +175,30 @@ impl Journal {
             }
             journal.disk.remove(&page.name).await?;
         }
+        if is_copy || !streams.is_empty() {
+            // A box with a full disk must start too. It then finds the copy again at its next start.
+            _ = journal.adopt(streams.iter().map(|it| &it.0).filter(|_| is_copy).collect()).await;
+        }
         Ok((journal, streams))
+    }
+
+    async fn adopt(&self, copied: Vec<&Head>) -> io::Result<()> {
+        for head in copied {
+            self.save_head(head).await?;
+        }
+        self.outdate_copies().await
+    }
+
+    /// Before an answer that no other box has heard of.
+    pub async fn outdate_copies(&self) -> io::Result<()> {
+        if self.is_renewed.swap(true, Ordering::Relaxed) {
+            return Ok(());
+        }
+        original::renew(&*self.disk).await.inspect_err(|_| self.is_renewed.store(false, Ordering::Relaxed))
+    }
+
+    pub fn note_witnessed(&self) {
+        self.is_renewed.store(false, Ordering::Relaxed);
     }
 
     pub async fn save_head(&self, head: &Head) -> io::Result<()> {
@@ -276,6 +308,37 @@ mod tests {
         journal.append(&mut page, vec![Record::default()], Marks::default()).await.unwrap();
         futures::join!(journal.remove(&page), journal.remove(&page));
         journal.check_room(1).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_copy_of_the_data_folder_is_known_at_every_start_and_its_streams_alone_may_be_carried_over() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = async |name: &str| {
+            let disk = Arc::new(xorcast_store::RealDisk::open(folder.path().join(name)).unwrap());
+            Journal::open(disk, DiskReserve::default()).await.unwrap()
+        };
+        let (table, source, is_held, marks, id, witnesses, spellings, is_copy) = Default::default();
+        let head = Head {
+            table,
+            source,
+            is_held,
+            marks,
+            began: Mark { run: 1, serial: 1 },
+            id,
+            witnesses,
+            spellings,
+            is_copy,
+        };
+        let (journal, _) = open("first").await;
+        futures::try_join!(journal.outdate_copies(), journal.save_head(&head)).unwrap();
+        drop(journal);
+        // Times of birth go by the kernel's tick.
+        let copy = "sleep 0.05 && cp -a first copy && mkdir new && cp -a first/streams new";
+        assert!(std::process::Command::new("sh").args(["-c", copy]).current_dir(&folder).status().unwrap().success());
+        let keeps_births = folder.path().metadata().unwrap().created().is_ok();
+        for (name, is_copy) in [("first", false), ("copy", keeps_births), ("copy", keeps_births), ("new", false)] {
+            assert_eq!(open(name).await.1[0].0.is_copy.is_some(), is_copy, "{name}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

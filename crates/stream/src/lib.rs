@@ -21,6 +21,7 @@ mod front;
 mod hand_over;
 mod inbox;
 mod journal;
+mod original;
 mod outbox;
 mod peers;
 mod request;
@@ -121,6 +122,7 @@ impl Streams {
         }
         peers::serve(&shared);
         hand_over::serve(&shared);
+        shared.spawn(shared.clone().report_lost_streams());
         Ok(Self(shared))
     }
 

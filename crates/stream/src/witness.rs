@@ -74,10 +74,11 @@ impl Shared {
             answers.push(Box::pin(link.multicall(&next, TELL, Class::Control, cbor::encode(&(began, mark)))));
             let in_time = answers.by_ref().take_until(sleep(TELL_WAIT_MAX.mul_f64(link.slowness())));
             if in_time.any(|(_, answer)| ready(answer.is_ok_and(|it| it.is_empty()))).await {
-                return;
+                return self.journal.note_witnessed();
             }
             count *= 2;
         }
+        _ = self.journal.outdate_copies().await;
     }
 
     /// Asks those that have not answered since the start, unless another stream has just done so.

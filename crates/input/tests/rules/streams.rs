@@ -129,3 +129,25 @@ fn giving_up_stands_in_for_whatever_is_owed_and_says_so() {
     assert_eq!(state.given_up(TABLE, WINDOW), [BOX, OTHER].into());
     assert!(!state.wholeness(TABLE, NEXT, true).is_whole());
 }
+
+#[test]
+fn a_loss_puts_earlier_receipts_in_doubt_until_an_operator_has_answered_it() {
+    for window in [None, Some(NEXT)] {
+        let lost = Word { has_lost_rows: true, ..word(Hold::Rows, 1_900, 1_900) };
+        let mut state = after([rows(BOX, 1, word(Hold::Rows, 900, DUE_S)), say(BOX, lost)]);
+        assert_eq!(obstacle(&state, WINDOW), Some(Unvouched::Untrusted));
+        let whom = Whom::Source(Source::named(SOURCE));
+        apply(&mut state, [intake(Intake::DeclareLost { whom, window, before: NEXT, by: Stamp::default() })]);
+        assert_eq!((obstacle(&state, WINDOW), state.given_up(TABLE, WINDOW)), (None, [].into()));
+    }
+}
+
+#[test]
+fn rows_that_have_expired_earn_no_receipt() {
+    let mut state = after([rows(BOX, 1, word(Hold::Rows, 900, 1_799))]);
+    apply(&mut state, [2_000_000, 1 << 40, 1 << 41].map(expire));
+    assert!(state.wholeness(TABLE, WINDOW, true).is_expired);
+    apply(&mut state, [rows(BOX, 2, word(Hold::Rows, 1_799, DUE_S))]);
+    _ = state.apply(dismiss());
+    assert!(!state.wholeness(TABLE, WINDOW, true).is_whole());
+}

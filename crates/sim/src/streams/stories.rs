@@ -65,6 +65,16 @@ impl Story<'_> {
         self.create("").await;
     }
 
+    async fn declare_lost(&self, window: Option<String>) {
+        let request = || api::DeclareLost {
+            table: TABLE.into(),
+            node: None,
+            source: Some(SOURCE.into()),
+            window: window.clone(),
+        };
+        self.ask(async |it| it.declare_lost(WHO, request()).await).await;
+    }
+
     /// Two meters have a row at each of these times, which is also its value.
     async fn try_write(&self, id: NodeId, ack: Ack, seconds: impl IntoIterator<Item = i64>) -> Result<(), Error> {
         let rows = seconds.into_iter().flat_map(|it| [0, 1].map(|meter| ((meter, it as u64), Some(FIRST_UNIX_S + it))));

@@ -135,3 +135,43 @@ fn late_rows_are_listed_before_their_answer_after_the_lateness_was_raised() {
         assert_eq!(story.first_window().await, (451, true));
     });
 }
+
+#[test]
+fn late_rows_that_a_cut_off_box_answered_are_missed_with_its_disk() {
+    for (cut_off, returns) in [(&[HOLDER][..], true), (&[HOLDER, NodeId(4)], true), (&[HOLDER], false)] {
+        play(async |story| {
+            story.write(HOLDER, Ack::Box, (0..=900).step_by(2)).await;
+            wait(5).await;
+            story.strike(Fault::Partition, cut_off);
+            wait(30).await;
+            story.write(HOLDER, Ack::Box, [1]).await;
+            story.strike(Fault::Wipe, &[HOLDER]);
+            story.relieve(Fault::Partition, cut_off).await;
+            if returns {
+                story.relieve(Fault::Wipe, &[HOLDER]).await;
+            } else {
+                let request = || api::StopFeeding { table: TABLE.into(), node: Some(HOLDER.to_string()), source: None };
+                story.ask(async |it| it.stop_feeding(WHO, request()).await).await;
+            }
+            assert_eq!(story.first_window().await, (450, false));
+            story.write(OTHER, Ack::Grid, [1]).await;
+            story.declare_lost(None).await;
+            assert_eq!(story.first_window().await, (451, true));
+        });
+    }
+}
+
+/// Every box has then seen just what it would have if the holder had lost power when the image was taken.
+#[test]
+fn known_issue_an_image_of_a_disk_hides_rows_that_no_other_box_heard_of() {
+    play(async |story| {
+        story.hold_rows().await;
+        story.strike(Fault::Partition, &[HOLDER]);
+        story.lose_a_row().await;
+        story.relieve(Fault::Partition, &[HOLDER]).await;
+        story.relieve(Fault::Crash, &[HOLDER]).await;
+        story.write(HOLDER, Ack::Box, 14..=900).await;
+        wait(10).await;
+        assert_eq!(story.first_window().await, (899, true));
+    });
+}

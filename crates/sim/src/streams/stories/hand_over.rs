@@ -74,13 +74,7 @@ fn a_backlog_for_a_window_that_was_declared_lost_is_in_the_grid_before_its_answe
     for window in [None, Some(Window { start_unix_s: FIRST_UNIX_S }.to_string())] {
         play(async |story| {
             story.hold_rows().await;
-            let request = || api::DeclareLost {
-                table: TABLE.into(),
-                node: None,
-                source: Some(SOURCE.into()),
-                window: window.clone(),
-            };
-            story.ask(async |it| it.declare_lost(WHO, request()).await).await;
+            story.declare_lost(window).await;
             story.write(HOLDER, Ack::Box, 13..20).await;
             story.strike(Fault::Wipe, &[HOLDER]);
             assert_eq!(story.first_window().await, (20, true));
