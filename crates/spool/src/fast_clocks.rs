@@ -4,7 +4,7 @@
 //! Such a receipt waits until its collector has written another after the true close, and the files before that are taken.
 //! The box writes what it saw into the receipt's name, as in `WINDOW.early-8000ms.receipt`, since no later look could tell.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use xorcast_ingest::{ReceiptDate, plausible_windows};
 use xorcast_model::Window;
@@ -25,6 +25,8 @@ pub(crate) struct Dated<'a> {
     came_unix_ms: i64,
     /// A box has judged it, and renamed it.
     is_claimed: bool,
+    /// Of a receipt's folder, if the file system keeps that.
+    folder_made_unix_ms: Option<i64>,
 }
 
 impl<'a> Dated<'a> {
@@ -32,12 +34,15 @@ impl<'a> Dated<'a> {
         let name = is_receipt(&entry.name).then(|| ReceiptName::parse(&entry.name, window_s).ok());
         let [written_unix_ms, came_unix_ms] =
             [entry.status.modified_ns, entry.status.changed_ns].map(|it| (it / 1_000_000) as i64);
+        let folder_made_at = name.flatten().and_then(|_| entry.folder.disk.made_at(&entry.folder.path));
+        let folder_made = folder_made_at.and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
         Self {
             source: &entry.folder.source,
             receipt: name.flatten(),
             written_unix_ms,
             came_unix_ms,
             is_claimed: entry.is_claimed,
+            folder_made_unix_ms: folder_made.map(|it| it.as_millis() as i64),
         }
     }
 }
@@ -56,8 +61,8 @@ pub(crate) struct FastClocks {
     later: BTreeMap<(String, Window), Sighting>,
     last_scan_unix_ms: Option<i64>,
     /// Those that were copied while the box was not looking, so that nothing shows when they were written. Each waits for a
-    /// later receipt of its source, or until the next window has closed. Its last files have come by then.
-    copied: BTreeSet<(String, Window, i64)>,
+    /// later receipt of its source, or until this time, if any.
+    copied: BTreeMap<(String, Window, i64), Option<i64>>,
 }
 
 impl FastClocks {
@@ -70,7 +75,7 @@ impl FastClocks {
             self.last_scan_unix_ms.replace(now_unix_ms).is_some_and(|it| now_unix_ms - it <= SCAN_GAP_MS_MAX);
         let lead_ms = if was_looking { 0 } else { lead_ms.min(i64::from(window_s) * 1000) };
         let (mut oldest_files, plausible) = (BTreeMap::new(), plausible_windows(now_unix_ms / 1000, window_s));
-        for &Dated { source, receipt, written_unix_ms, came_unix_ms, is_claimed } in files {
+        for &Dated { source, receipt, written_unix_ms, came_unix_ms, is_claimed, folder_made_unix_ms } in files {
             let Some(ReceiptName { window, early_ms }) = receipt else {
                 let oldest = oldest_files.entry(source).or_insert(written_unix_ms);
                 *oldest = written_unix_ms.min(*oldest);
@@ -82,7 +87,12 @@ impl FastClocks {
             } else if plausible.contains(&window) && (early_ms.is_some() || !self.receipts.contains_key(&key)) {
                 let is_copy = !was_looking && !is_claimed && came_unix_ms - written_unix_ms > SCAN_GAP_MS_MAX;
                 if is_copy && early_ms.is_none() && written_unix_ms >= window.close_unix_ms(window_s) {
-                    self.copied.insert(key.clone());
+                    // A collector that sends a receipt again has sent its last files by the next close. If the whole spool
+                    // was copied, nothing shows that it has run since.
+                    let next_close_unix_ms = window.close_unix_ms(window_s) + i64::from(window_s) * 1000;
+                    let came_with_folder = folder_made_unix_ms > Some(written_unix_ms);
+                    let needs_another = came_with_folder && written_unix_ms < next_close_unix_ms;
+                    self.copied.insert(key.clone(), (!needs_another).then_some(next_close_unix_ms));
                 }
                 let came_unix_ms = if was_looking { now_unix_ms } else { now_unix_ms.min(came_unix_ms - lead_ms) };
                 let date = ReceiptDate::new(written_unix_ms, early_ms.unwrap_or(lead_ms), came_unix_ms);
@@ -91,11 +101,10 @@ impl FastClocks {
                 self.receipts.insert(key, Sighting { date, is_held });
             }
         }
-        self.copied.retain(|key @ (source, window, written_unix_ms)| {
-            let next_close_unix_ms = window.close_unix_ms(window_s) + i64::from(window_s) * 1000;
+        self.copied.retain(|key @ (source, window, written_unix_ms), until_unix_ms| {
             let has_later =
                 || self.receipts.keys().any(|it| it.0 == *source && it.1 >= *window && it.2 > *written_unix_ms);
-            self.receipts.contains_key(key) && now_unix_ms < next_close_unix_ms && !has_later()
+            self.receipts.contains_key(key) && until_unix_ms.is_none_or(|it| now_unix_ms < it) && !has_later()
         });
         let mut first_held = BTreeMap::new();
         for ((source, window, _), sighting) in self.receipts.iter_mut().filter(|(_, it)| it.is_held) {
@@ -115,7 +124,7 @@ impl FastClocks {
 
     pub fn holds_back(&self, file: Dated) -> bool {
         let is_copy =
-            |it: ReceiptName| self.copied.contains(&(file.source.to_owned(), it.window, file.written_unix_ms));
+            |it: ReceiptName| self.copied.contains_key(&(file.source.to_owned(), it.window, file.written_unix_ms));
         self.held(&file).is_some() || file.receipt.is_some_and(is_copy)
     }
 
@@ -131,6 +140,12 @@ impl FastClocks {
     }
 
     pub fn warning(&self) -> Option<String> {
+        if let Some(((source, window, _), _)) = self.copied.iter().find(|(_, until_unix_ms)| until_unix_ms.is_none()) {
+            return Some(format!(
+                "the receipt of source {source:?} for {window} was copied with its folder, so it may be early, and waits \
+                 for the next. If it names all the window's files, `touch` it"
+            ));
+        }
         let ((source, ..), held) = self.receipts.iter().find(|(_, it)| it.is_held)?;
         let lead_s = held.date.lead_s();
         Some(format!(
@@ -152,6 +167,7 @@ mod tests {
             written_unix_ms: written_unix_s * 1000,
             came_unix_ms: written_unix_s * 1000,
             is_claimed: false,
+            folder_made_unix_ms: None,
         }
     }
 
@@ -179,6 +195,16 @@ mod tests {
             clocks.observe(&Vec::from_iter([copy()].into_iter().chain(next)), now_unix_s * 1000, 0, 900);
             assert!(!clocks.holds_back(copy()));
         }
+    }
+
+    #[test]
+    fn the_last_receipt_of_a_copied_spool_waits_for_the_next_however_long_that_takes() {
+        let copy = || Dated { came_unix_ms: 950_000, folder_made_unix_ms: Some(950_000), ..dated(Some(0), 900) };
+        let mut clocks = FastClocks::default();
+        clocks.observe(&[copy()], 9_000_000, 0, 900);
+        assert!(clocks.holds_back(copy()) && clocks.warning().is_some());
+        clocks.observe(&[copy(), dated(Some(8_100), 9_001)], 9_001_000, 0, 900);
+        assert!(!clocks.holds_back(copy()) && clocks.warning().is_none());
     }
 
     #[test]
