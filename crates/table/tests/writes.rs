@@ -296,6 +296,30 @@ fn a_reading_may_be_null_beside_a_name_that_the_table_lacks() {
 }
 
 #[test]
+fn a_correction_whose_field_is_misspelt_is_not_stored() {
+    let table = "(meter VARCHAR, ts TIMESTAMP, feeder VARCHAR, kw INT, rev INT, PRIMARY KEY (meter, ts)) \
+                 WITH (version_column = 'rev', optional = ('feeder', 'kw'))";
+    let stored = |format, body: &str| written(table, format, body).map_or(0, |it| it.sightings.len());
+    for (format, body) in [
+        (lines(1_000_000_000), "t,meter=a kww=5,rev=2i 1800000000"),
+        (lines(1_000_000_000), "t,meter=a,feeder=f,rev=2,host=h kww=5 1800000000"),
+        (WriteFormat::Json, r#"{"meter": "a", "ts": "2027-01-15", "kww": 5, "rev": 2}"#),
+        (WriteFormat::File, "meter,ts,kww,rev\na,2027-01-15,5,2\n"),
+    ] {
+        assert_eq!(stored(format.clone(), &body.replace("kww", "kw")), 1, "{body}");
+        assert_eq!(stored(format, body), 0, "{body}");
+    }
+    // The protocol has no NULL, so this is how a reading is emptied on purpose.
+    assert_eq!(stored(lines(1_000_000_000), "t,meter=a,host=h rev=2i 1800000000"), 1);
+}
+
+#[test]
+fn tags_may_be_all_of_a_tables_values() {
+    let (table, body) = (COLUMNS.replace("kw DECIMAL(9, 3), ", ""), "t,meter=a,note=open value=1 1800000000");
+    assert_eq!(write(&table, lines(1_000_000_000), body), ("a,2027-01-15T08:00:00Z,open\n".into(), Vec::new()));
+}
+
+#[test]
 fn many_long_rows_make_a_file_that_can_be_read() {
     let body = format!("t,meter=a note=\"{}\" 1800000000", "x".repeat(1 << 20));
     let long = |number: usize| {

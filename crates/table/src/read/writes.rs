@@ -26,9 +26,10 @@ use xorcast_model::writes::{Cells, Refusals, Sighting, Write, WriteFormat, Writt
 pub use self::lines::measurements;
 pub use self::message::{MessageRow, message_rows};
 use self::records::{Doubts, Format, LeftOut};
+use super::origin::Origin;
 use crate::limits::{ROW_BYTES_MAX, WRITE_PAGES_BYTES_MAX, WRITE_READING_MAX, WRITE_ROWS_MAX, WRITE_VALUE_BYTES_MAX};
 use crate::options::SubMicrosecond;
-use crate::{ParquetWriter, SECOND_US, Table, value_bytes};
+use crate::{Key, ParquetWriter, SECOND_US, Table, excerpt, value_bytes};
 
 /// What errors call a write's body.
 const BODY: &str = "the body";
@@ -75,6 +76,18 @@ impl Table {
         let mut bad = records::read(self, cells, Doubts::AsInFile, &mut keep)?.bad;
         bad.join(untimed);
         Ok(bad)
+    }
+
+    /// Any column but those that say which row it is.
+    fn is_reading(&self, column: usize) -> bool {
+        let is_identity = |key: &Key| key.columns.contains(&column) || key.version == Some(column);
+        column < self.schema().fields().len() && !self.key().is_some_and(is_identity)
+    }
+
+    /// Why a row is bad that has a name which the table lacks, and no reading. A misspelt correction would empty its row.
+    fn lack_of_readings(&self) -> String {
+        let version = if self.key().is_some_and(|it| it.version.is_some()) { " and the version" } else { "" };
+        format!("it has no value for any column of table {}, beyond the key{version}", excerpt(self.name().as_bytes()))
     }
 
     fn needed_time_column(&self) -> Result<usize> {
@@ -215,6 +228,19 @@ fn read_file(mut intake: Intake) -> Result<Intake> {
         )));
     }
     intake.written.unread_columns = std::mem::take(&mut reader.unread_columns);
+    let origins = match &reader.source {
+        Some(super::Source::Parquet(file)) => &file.origins[..],
+        Some(super::Source::Csv(file)) => &file.header.origins,
+        None => &[],
+    };
+    let readings = Vec::from_iter(origins.iter().enumerate().filter(|it| intake.table.is_reading(it.0)));
+    if let Some(unread) = intake.written.unread_columns.first()
+        && !readings.is_empty()
+        && readings.iter().all(|it| matches!(it.1, Origin::Folder(_)))
+    {
+        let problem = intake.table.lack_of_readings();
+        return Err(EngineError::Invalid(format!("{BODY}: {problem}, and the table has no column {unread:?}")));
+    }
     let mut rows_before = 0;
     loop {
         let batch = reader.next().transpose()?;

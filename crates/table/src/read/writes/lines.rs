@@ -62,7 +62,8 @@ impl Lines {
         const IN_NAMES: &[u8] = b",= ";
         let (time_column, mut own_time) = (records.table.time_column().unwrap_or_default(), None);
         let time = line.parse(|name, value| {
-            let Some(column) = records.column(&unescaped(name, IN_NAMES)) else { return };
+            let find = if matches!(value, Value::Tag(_)) { Records::tag_column } else { Records::column };
+            let Some(column) = find(records, &unescaped(name, IN_NAMES)) else { return };
             let text = match value {
                 Value::Tag(text) => unescaped(text, IN_NAMES),
                 Value::String(text) | Value::Number(text) => unescaped(text, b"\"\\"),

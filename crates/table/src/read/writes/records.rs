@@ -106,6 +106,7 @@ struct Draft {
     text_start: usize,
     has_unread_value: bool,
     names_reading: bool,
+    readings_in_tags: usize,
     column_with_two_values: Option<usize>,
 }
 
@@ -146,18 +147,27 @@ impl<'a> Records<'a> {
 
     /// The place for a value of this name. If there is none, the value is not stored.
     pub fn column(&mut self, name: &str) -> Option<usize> {
-        let column = self.columns.get(name).copied().unwrap_or_else(|| {
+        let column = self.place(name);
+        self.draft.has_unread_value |= column.is_none();
+        self.draft.names_reading |= column.is_some_and(|it| self.table.is_reading(it));
+        column
+    }
+
+    /// The same for a tag, which only says whose the line's values are.
+    pub fn tag_column(&mut self, name: &str) -> Option<usize> {
+        let column = self.place(name);
+        self.draft.readings_in_tags += usize::from(column.is_some_and(|it| self.table.is_reading(it)));
+        column
+    }
+
+    fn place(&mut self, name: &str) -> Option<usize> {
+        self.columns.get(name).copied().unwrap_or_else(|| {
             let column = self.places.get(&match_key(name)).copied();
             if self.columns.len() < NAMES_KEPT_MAX {
                 self.columns.insert(name.to_owned(), column);
             }
             column
-        });
-        self.draft.has_unread_value |= column.is_none();
-        let is_reading =
-            |it| it < self.schema.fields().len() && self.table.key().is_none_or(|key| !key.columns.contains(&it));
-        self.draft.names_reading |= column.is_some_and(is_reading);
-        column
+        })
     }
 
     /// A bare number always has a point. It is given the table's decimal mark, by which text is read too.
@@ -232,7 +242,7 @@ impl<'a> Records<'a> {
     fn problem(&mut self) -> Option<String> {
         let (cells, columns) = (&self.spans[self.numbers.len() * self.width..], 0..self.schema.fields().len());
         let key = self.table.key();
-        let is_reading = |column: &usize| key.is_none_or(|key| !key.columns.contains(column));
+        let is_reading = |column: &usize| self.table.is_reading(*column);
         let readings = columns.clone().filter(is_reading).filter(|&it| cells[it].end > cells[it].start);
         let filled = readings.fold(0_u64, |bits, column| bits | 1 << (column % 64));
         if let Some(column) = self.draft.column_with_two_values {
@@ -240,11 +250,11 @@ impl<'a> Records<'a> {
             return Some(format!("it has two values for {}; give one another name", excerpt(name.as_bytes())));
         } else if (self.text.len() - self.draft.text_start) as u64 > PARQUET_ROW_BYTES_MAX {
             return Some(format!("it is over the limit of {} MiB a row", PARQUET_ROW_BYTES_MAX >> 20));
-        } else if self.draft.has_unread_value && !self.draft.names_reading && columns.clone().any(|it| is_reading(&it))
+        } else if self.draft.has_unread_value
+            && !self.draft.names_reading
+            && columns.clone().filter(is_reading).count() > self.draft.readings_in_tags
         {
-            // A misspelt name would otherwise store nothing but NULLs.
-            let table = excerpt(self.table.name().as_bytes());
-            return Some(format!("it has no value for any column of table {table}, beyond the key"));
+            return Some(self.table.lack_of_readings());
         }
         let (key, earlier, mut hasher) = (key?, self.filled.as_mut()?, DefaultHasher::new());
         let identity = key.columns.iter().copied().chain(key.version).chain(columns.end..self.width);

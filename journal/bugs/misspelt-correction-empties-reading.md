@@ -1,0 +1,13 @@
+# A correction with a misspelt field emptied its reading
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** The write was taken, and its higher version replaced the reading with NULL.
+
+**Cause.** The guard against misspelt names took the version for a reading, and so it did any tag outside the key. CSV and Parquet had no guard where the readings are optional.
+
+**Fix.** In every format, a row with a field that the table lacks needs a field for one of its readings. The version is none, and tags count only if they give all of them.
+
+**Test.** `a_correction_whose_field_is_misspelt_is_not_stored` in `crates/table/tests/writes.rs`.
+
+**Cost.** A row that names one reading rightly and another wrongly is still taken with a warning, since senders may bring fields that the table lacks, and leave others out.
