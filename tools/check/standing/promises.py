@@ -92,7 +92,8 @@ def final_means_vouched_for(evidence: Evidence) -> Iterator[str]:
 def acknowledged_is_read(evidence: Evidence) -> Iterator[str]:
     """A job reads what had left the spools before it was submitted, but not what had been withdrawn.
 
-    A provisional one may leave out segments that it names, and files that it names if over s of their segment's boxes failed.
+    A provisional one may leave out segments that it names, and after more than s faults at once, files that it names
+    if over s of their segment's boxes failed.
     """
     taken = {op.sent["name"]: op.began for op in evidence.of("taken")}
     withdrawn = {op.sent["name"]: op.ended for op in evidence.of("withdraw") if op.outcome == "ok"}
@@ -100,7 +101,8 @@ def acknowledged_is_read(evidence: Evidence) -> Iterator[str]:
         before = job["submitted_unix_ms"] / 1000 - evidence.skew_s
         span = window, job["submitted_unix_ms"] / 1000
         beyond_s = {it for it in set(evidence.segments.values()) if len(evidence.struck_on(it, *span)) > evidence.s}
-        unreadable = (file for file in job["left_out_files"] if evidence.segments[file["node"]] in beyond_s)
+        named = job["left_out_files"] if evidence.faults_between(*span) > evidence.s else []
+        unreadable = (file for file in named if evidence.segments[file["node"]] in beyond_s)
         left_out = {file["name"].removesuffix(".csv") for file in unreadable}
         for name in written_for(evidence, window):
             if name in read and withdrawn.get(name, math.inf) < before:
