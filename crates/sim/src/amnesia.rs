@@ -183,7 +183,7 @@ async fn must_halt_and_recover(world: &World<'_>, witnesses: &[NodeId], jobs: &[
 
 async fn force_recovery(world: &World<'_>) {
     world.history.note("an operator forces recovery");
-    world.history.count("amnesia: forced recoveries");
+    world.history.count("forced recoveries");
     let force = async |node: &Node| node.recover(WHO).await.is_ok();
     if !until(PROGRESS_LIMIT, async || {
         world.ask(world.pick(&world.healthy()), PROGRESS_LIMIT, force).await == Some(true)

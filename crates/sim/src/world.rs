@@ -192,7 +192,7 @@ impl<'a> World<'a> {
     }
 
     pub fn may_have_forgotten(&self) -> bool {
-        ["forced recoveries", "amnesia: forced recoveries"].into_iter().any(|it| self.history.has_counted(it))
+        self.history.has_counted("forced recoveries")
     }
 
     /// Running, and under no fault now.
