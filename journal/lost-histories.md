@@ -10,9 +10,11 @@ A forced recovery and a restore both go on from an old log. Whatever would delet
 | A file or a receipt | Its source owes it. A restored result that read it marks the window |
 | `dismiss`, `declare-lost`, `stop-feeding`, `write-off`, expiry | The window waits again, or `doctor` names what has been swept |
 | A job or a volume | Its holders hand it in, and any witness its ID. If half of the boxes cannot, unknown IDs are refused |
-| A lookup version, a schedule's SQL, a load that no result read, a table or its drop | **Not taken back.** The operator must repeat it, and results may be final before that |
+| A schedule's SQL | Boxes hand it in. If it does not fit this log, the schedule runs no new window |
+| A lookup version | Boxes hand in its digest. Results with another are provisional, and do not keep it |
+| A new schedule, a load that no result read, a table or its drop | **Not taken back.** The operator must repeat it, and results may be final before that |
 
-A restore has no witnesses. It doubts streams and unknown IDs, and starts each retention again.
+A restore has no witnesses. It doubts streams, lookup tables and unknown IDs, and starts each retention again.
 
 ## Holding expiry back instead
 
@@ -21,8 +23,8 @@ disks within half a day. Cautions need no operator.
 
 ## Unknown IDs
 
-A client that submits an ID again must get the same bytes, or a refusal. A restored grid cannot tell a new ID from a lost one, so it asks: `--new-id`. A job that reads a window which began after the restore cannot
-have run before, so clients of fresh windows go on unchanged. One word of an operator for all clients was the other way, but only the client knows which IDs it has used.
+A client that submits an ID again must get the same bytes, or a refusal. A restored grid cannot tell a new ID from a lost one, so it asks: `--new-id`. A window that began after the restore proves nothing, since a job over a
+forecast reads it early. So clients of fresh windows go on unchanged only once an operator has said how far ahead jobs read.
 
 A grid whose every disk is old does not know that it forgot, so [that case](bugs/second-output-for-an-id.md) remains.
 

@@ -6,8 +6,10 @@
 
 **Cause.** Any window after the restore was taken as proof of a new job.
 
-**Fix.** Partial: the window must also have begun. An ID that comes again later than that still runs again. Refusing every unknown ID would close that, but would stop all clients of a restored grid for ever.
+**Fix.** Every unknown ID needs `--new-id`, until an operator has said how far ahead the lost jobs read: `confirm --jobs-ahead`.
 
-**Test.** `after_a_restore_an_unknown_id_over_a_window_to_come_is_refused`, and for the rest `known_issue_a_lost_id_over_a_forecast_runs_again_once_its_window_has_begun`.
+**Test.** `after_a_restore_an_unknown_id_over_a_window_to_come_is_refused`, and `a_lost_id_over_a_forecast_is_refused_even_once_its_window_has_begun`.
 
-**Cost.** On a restored grid, named jobs over windows to come need `--new-id`.
+**Cost.** One command after a restore, if clients submit named jobs.
+
+**Tried.** Letting an ID pass once its window had begun only put the second output off.

@@ -17,7 +17,7 @@ mod successors;
 mod take;
 
 use bytes::Bytes;
-pub use xorcast_book::RestoreStep;
+pub use xorcast_book::{Confirmation, RestoreStep};
 use xorcast_model::{Digest, Grid, NodeId, Object};
 
 pub use format::{Content, Kind, Placing, Snapshot, Terms, open, seal};

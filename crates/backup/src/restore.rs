@@ -41,6 +41,8 @@ pub struct Restored {
     pub lost: Vec<String>,
     /// The old boxes that have sources and no successor: each one's table, old name, and name in the new grid.
     pub orphans: Vec<(String, String, String)>,
+    /// The lookup tables that later windows cannot be final with, until they are loaded or confirmed.
+    pub doubted_lookups: Vec<String>,
 }
 
 pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreOptions) -> Result<Restored> {
@@ -71,6 +73,7 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
     for_each(&items, segment_of, async |(_, object)| Content::read(store, object).await.map(drop)).await?;
 
     let mut to = Transplant { boxes, objects: BTreeMap::new() };
+    let is_doubted = |table: &String| state.rules().has_v2() && state.input().lookup_version(table, None).is_some();
     let restored = Restored {
         point: point.name.clone(),
         taken_unix_ms: old.unix_ms,
@@ -80,6 +83,7 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
         bytes: items.iter().map(|(_, object)| object.bytes).sum(),
         lost,
         orphans: orphans(&state, &to, &old.grid, &terms.grid),
+        doubted_lookups: Vec::from_iter(state.input().tables().into_iter().map(|it| it.name).filter(is_doubted)),
     };
     if restored.was_done {
         return Ok(restored);

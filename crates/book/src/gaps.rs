@@ -37,6 +37,9 @@ pub struct Gaps {
     /// By table, of segments that are not left out whole.
     #[n(7)]
     pub left_out_files: BTreeMap<String, BTreeSet<ListedFile>>,
+    /// Lookup tables that may have had a later version before a restore or a forced recovery.
+    #[n(8)]
+    pub doubted_lookups: Option<BTreeSet<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -117,6 +120,12 @@ impl fmt::Display for Gaps {
             .iter()
             .map(|window| format!("input of window {window} has expired, or went in a forced recovery"));
         let sourceless = self.sourceless.iter().map(|table| format!("table {table:?} has no source"));
+        let doubted = self.doubted_lookups.iter().flatten().map(|table| {
+            format!(
+                "lookup table {table:?} may have lost a version: load it, or run `xorcast confirm --lookup {table}`"
+            )
+        });
+        let sourceless = sourceless.chain(doubted);
         let segments = self.left_out.iter().map(|segment| format!("segment {} is left out", segment.0));
         let unread = self.left_out_files.values().flatten();
         let segments = segments.chain(unread.map(|it| format!("{:?} of {} is left out", it.name, it.node)));

@@ -10,7 +10,7 @@
 //! | `ranges`, `staleness`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
 //! | `results`, `baselines`, `shares`, `yardsticks`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
 //! | `changes` | Follows a change of input to the results that it reaches |
-//! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `recovery`, `restoring`, `state` | The commands |
+//! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `lost_changes`, `recovery`, `restoring`, `state` | The commands |
 //! | `transplant` | Fits a backup's state to a new grid |
 
 mod applier;
@@ -27,6 +27,7 @@ mod import;
 mod intake;
 mod job;
 mod jobs;
+mod lost_changes;
 mod objects;
 mod packed;
 mod pins;
@@ -63,12 +64,13 @@ pub use gaps::{GAP_WINDOWS_MAX, Gaps, ResultGaps, WindowShortfalls};
 pub use glance::Glance;
 pub use import::{Import, ImportedJob};
 pub use job::*;
+pub use lost_changes::LastChange;
 pub use objects::Owner;
 pub use pins::PinnedInput;
 pub use queries::{QUERY_ID_PREFIX, has_no_start, is_query_id};
 pub use recovery::{Caution, Holding};
 pub use reruns::ScheduledQuery;
-pub use restoring::RestoreStep;
+pub use restoring::{Confirmation, RestoreStep};
 pub use result_tables::{results_definition, schedule_behind};
 pub use schedule::*;
 pub use series::Standing;

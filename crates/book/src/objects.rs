@@ -184,6 +184,11 @@ impl State {
 
     /// The same, without the input that last changed before `since`.
     pub fn objects_since(&self, since: Position) -> impl Iterator<Item = (Owner, Object)> {
+        self.result_objects().chain(self.input.objects_since(since).map(|(owner, object)| (owner.into(), object)))
+    }
+
+    /// Those of outputs and volumes.
+    pub fn result_objects(&self) -> impl Iterator<Item = (Owner, Object)> {
         let outputs = self.loose_jobs().flat_map(|job| {
             let wholes = job.output_objects().unique_by(|object| object.id).map(|object| object.whole().into_owned());
             wholes.map(|whole| (Owner::Output { job: job.id.clone() }, whole)).collect_vec()
@@ -191,7 +196,7 @@ impl State {
         let volumes = self
             .volumes()
             .flat_map(|it| it.objects.into_iter().map(move |object| (Owner::Volume { id: it.id }, object)));
-        outputs.chain(volumes).chain(self.input.objects_since(since).map(|(owner, object)| (owner.into(), object)))
+        outputs.chain(volumes)
     }
 
     pub(crate) fn condemn(&mut self, ids: &[ObjectId]) -> Applied {

@@ -116,7 +116,7 @@ impl State {
                 }
             }
         }
-        gaps
+        Gaps { doubted_lookups: self.doubted_lookups(tables, extent), ..gaps }
     }
 
     /// Whoever submits a job by hand vouches for a table without receipts. Nobody can do that for a window that is still open.

@@ -14,7 +14,7 @@ use crate::{
 const LOST: &str = "a forced recovery lost this job. It may have given an output, so its ID is not used again";
 
 /// What must outlive the log, because results would be final and wrong without it. Boxes hand it in after a recovery.
-#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub struct Caution {
     #[n(0)]
     pub input: Option<input::Caution>,
@@ -27,6 +27,8 @@ pub struct Caution {
     /// A schedule, and how long it keeps its results at least, if not for ever.
     #[n(3)]
     pub keep: Option<(String, Option<u64>)>,
+    #[n(4)]
+    pub change: Option<crate::LastChange>,
 }
 
 /// What a box keeps beside an output or a volume, so that its jobs outlive the log. They have no statistics.
@@ -49,19 +51,23 @@ impl Caution {
 impl crate::WithFiles<'_> {
     /// For a command that has been applied, be it as a repeat.
     pub fn caution_after(&self, command: &Command) -> Option<Caution> {
+        let change = self.last_change_after(command.change());
         let keeping = |name: &String, keep_s| {
             let keep = Some((name.clone(), keep_s));
-            self.rules().has_v2().then(|| Caution { input: None, deed: None, void_jobs: Vec::new(), keep })
+            self.rules().has_v2().then(|| Caution { keep, change: change.clone(), ..Caution::default() })
         };
         match command.change() {
             Command::Schedules(ScheduleChange::Set { name, schedule, .. }) => keeping(name, schedule.keep_s),
             Command::Schedules(ScheduleChange::Remove { name, .. }) => keeping(name, None),
+            Command::Input(input::Command::LoadLookup { .. }) => {
+                change.is_some().then(|| Caution { change, ..Caution::default() })
+            }
             Command::Input(command) => {
                 let input = self.files.caution_after(command)?;
                 // Recalling one of these does not repeat its command.
                 let is_deed = !matches!(input, input::Caution::Retains { .. } | input::Caution::Counted { .. });
                 let deed = command.describe().filter(|_| is_deed);
-                Some(Caution { input: Some(input), deed, void_jobs: Vec::new(), keep: None })
+                Some(Caution { input: Some(input), deed, ..Caution::default() })
             }
             _ => None,
         }
@@ -258,7 +264,8 @@ impl State {
         self.note_touched(touched, Review::All);
     }
 
-    fn recall(&mut self, Caution { input, deed, void_jobs, keep }: Caution) {
+    fn recall(&mut self, Caution { input, deed, void_jobs, keep, change }: Caution) {
+        change.into_iter().for_each(|it| self.recall_change(it));
         if let Some((name, keep_s)) = keep
             && let Some(of) = self.schedules.get_mut(&name)
         {
@@ -282,6 +289,6 @@ impl State {
     }
 }
 
-fn recovery_stamp(unix_ms: i64) -> Stamp {
+pub(crate) fn recovery_stamp(unix_ms: i64) -> Stamp {
     Stamp { who: "recovery".into(), unix_ms }
 }

@@ -5,13 +5,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use xorcast_input::{POSITION_BITS, Stamp};
+use xorcast_input::{POSITION_BITS, Position, Stamp};
 use xorcast_model::{Digest, Window, cbor};
 
 use crate::command::{Verdict, changed};
-use crate::ranges::steps;
+use crate::ranges::{LATEST, steps};
 use crate::stored::List;
-use crate::{Refusal, State, is_query_id, schedule_behind};
+use crate::{Refusal, State, is_query_id, schedule_behind, window_after};
 
 /// Each may be sent again.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -51,6 +51,23 @@ pub enum RestoreStep {
         #[n(5)]
         by: Stamp,
     },
+    /// Also after a forced recovery. Only under cluster version 2.
+    #[n(3)]
+    Confirm(#[n(0)] Confirmation, #[n(1)] Stamp),
+}
+
+/// What an operator knows of a lost history, and the grid cannot.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub enum Confirmation {
+    /// This table's present version is the right one.
+    #[n(0)]
+    Lookup(#[n(0)] String),
+    /// No lost job read a window that began more than so many seconds after the loss.
+    #[n(1)]
+    JobsAhead(#[n(0)] u32),
+    /// The clock is right now, so nothing was lost at a later time, whatever it said then.
+    #[n(2)]
+    Clock,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -71,6 +88,12 @@ pub(crate) struct Restores {
     /// When a forced recovery last went on without boxes that may have known of jobs.
     #[n(5)]
     ids_forgotten_at: Option<Window>,
+    /// See [`Confirmation::JobsAhead`]. Each loss needs it anew.
+    #[n(6)]
+    jobs_ahead_s: Option<u32>,
+    /// The end of the last restore. Version 1 does not say.
+    #[n(7)]
+    finished_at: Option<Position>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -78,7 +101,8 @@ pub(crate) struct Restores {
 struct Piece(#[cbor(n(0), with = "cbor::shared")] Bytes);
 
 impl Restores {
-    fn skip_revisions(&mut self, now: Window) {
+    fn doubt_ids(&mut self, now: Window) {
+        self.jobs_ahead_s = None;
         self.first_revision = u32::try_from(now.start_unix_s).unwrap_or(0).max(self.first_revision.saturating_add(1));
     }
 }
@@ -107,27 +131,40 @@ impl State {
         self.restores.first_revision.max(1)
     }
 
-    /// Jobs that this grid knows nothing of may have committed until this time.
+    /// Jobs that this grid knows nothing of may have read windows that began until this time. A forecast's lie ahead.
     pub fn ids_unknown_until(&self) -> Option<Window> {
-        self.restores.unknown_times.iter().map(|it| it.end).chain(self.restores.ids_forgotten_at).max()
+        let lost_at =
+            self.restores.unknown_times.iter().map(|it| it.end).chain(self.restores.ids_forgotten_at).max()?;
+        Some(self.restores.jobs_ahead_s.map_or(LATEST, |ahead_s| window_after(lost_at, ahead_s.into())))
     }
 
     pub(crate) fn note_unknown_ids(&mut self, unix_ms: i64) {
         let now = Window { start_unix_s: unix_ms.div_euclid(1000) };
         self.restores.ids_forgotten_at = self.restores.ids_forgotten_at.max(Some(now));
-        self.restores.skip_revisions(now);
+        self.restores.doubt_ids(now);
     }
 
     /// Whether the rows that some tables had in this time may all have gone with a former grid. An operator may give them
-    /// up, but an empty result would then take the place of a real one wherever that was copied to.
+    /// up, but an empty result would then take the place of a real one wherever that was copied to. Once collectors have
+    /// sent one table's rows again, the operator's word will do for the others.
     pub fn may_have_lost_all_rows(&self, tables: &BTreeSet<String>, own: &Range<Window>) -> bool {
         let readings = || tables.iter().filter(|it| schedule_behind(it).is_none() && self.input.window_s(it) > 0);
         let is_vouched_for = |table: &String| {
             steps(own.clone(), self.input.window_s(table))
                 .all(|it| self.input.has_every_receipt(table, it) && self.input.given_up(table, it).is_empty())
         };
+        let has_rows = |table: &String| self.rows_in(table, own.clone()).unwrap_or(0) > 0;
+        let was_sent_again = |table: &String| {
+            let is_new =
+                |window| self.restores.finished_at.is_some_and(|at| self.input.was_fed_since(table, window, at));
+            has_rows(table) && self.input.kept_windows(table, own.clone()).any(is_new)
+        };
+        let is_excused = |table: &String| {
+            steps(own.clone(), self.input.window_s(table)).all(|it| self.input.wholeness(table, it, true).is_whole())
+                && readings().any(was_sent_again)
+        };
         self.restores.unknown_times.iter().any(|it| own.start <= it.end && it.start < own.end)
-            && readings().any(|table| self.rows_in(table, own.clone()).unwrap_or(0) == 0 && !is_vouched_for(table))
+            && readings().any(|table| !has_rows(table) && !is_vouched_for(table) && !is_excused(table))
     }
 
     pub fn restored_unix_s(&self) -> Option<i64> {
@@ -141,6 +178,7 @@ impl State {
             {
                 return changed(false);
             }
+            RestoreStep::Confirm(confirmation, by) => self.confirm(confirmation, by)?,
             _ if !self.is_empty() => {
                 return Err(Refusal::Invalid(
                     "this grid has tables, schedules or jobs: restore into a new, empty one".into(),
@@ -165,13 +203,41 @@ impl State {
                 self.become_restored(state, &settings);
                 let [start, end] = [taken_unix_ms, by.unix_ms].map(|it| Window { start_unix_s: it.div_euclid(1000) });
                 let restores = &mut self.restores;
-                restores.skip_revisions(end);
+                restores.doubt_ids(end);
                 restores.unknown_times.push(start..end.max(start));
                 restores.point = Some(point.clone());
+                if self.rules().has_v2() {
+                    self.restores.finished_at = Some(self.position);
+                    self.doubt_lookups_from(start);
+                }
                 self.record(by, format!("restored backup {point:?}"));
             }
         }
         changed(true)
+    }
+
+    fn confirm(&mut self, confirmation: Confirmation, by: Stamp) -> Result<(), Refusal> {
+        let what = match confirmation {
+            Confirmation::Lookup(table) => {
+                self.input.lookup_version(&table, None).ok_or_else(|| Refusal::NotLoaded(table.clone()))?;
+                self.confirm_lookup(&table, by.unix_ms);
+                format!("the present version of table {table:?}")
+            }
+            Confirmation::JobsAhead(ahead_s) => {
+                self.restores.jobs_ahead_s = Some(ahead_s);
+                format!("that no lost job read more than {ahead_s} s ahead")
+            }
+            Confirmation::Clock => {
+                let Restores { unknown_times, ids_forgotten_at, .. } = &mut self.restores;
+                let times =
+                    unknown_times.iter_mut().flat_map(|it| [&mut it.start, &mut it.end]).chain(ids_forgotten_at);
+                times.for_each(|it| it.start_unix_s = it.start_unix_s.min(by.unix_ms.div_euclid(1000)));
+                self.input.end_amnesia_by(by.unix_ms);
+                "the grid's clock".into()
+            }
+        };
+        self.record(by, format!("confirmed {what}"));
+        Ok(())
     }
 
     fn pieces_of(&mut self, key: u64) -> Result<&mut List<Piece>, Refusal> {

@@ -80,6 +80,9 @@ pub struct State {
     pub(crate) volumes: Packed<Position, Volume>,
     #[cbor(n(30), default)]
     pub(crate) restores: crate::restoring::Restores,
+    /// Version 1 does not keep them.
+    #[n(35)]
+    pub(crate) last_changes: Option<crate::lost_changes::LastChanges>,
 }
 
 impl State {
@@ -123,6 +126,9 @@ impl State {
 
     fn execute(&mut self, command: Command) -> Verdict {
         match command {
+            Command::Input(ref load @ xorcast_input::Command::LoadLookup { ref table, ref by, .. }) => {
+                self.take_in(load.clone()).inspect(|_| self.confirm_lookup(table, by.unix_ms))
+            }
             Command::Input(command) => self.take_in(command),
             Command::Submit(submission) => self.submit(submission),
             Command::Commit { job, attempt, output, stats, unix_ms, yardstick } => {
@@ -138,7 +144,7 @@ impl State {
             }
             Command::Cancel { job, by } => self.end_job(&job, None, JobState::Cancelled(Cancelled { by })),
             Command::ForgetQueries { ids } => self.forget_queries(&ids),
-            Command::Schedules(change) => self.change_schedules(change),
+            Command::Schedules(change) => self.change_schedules_for_good(change),
             Command::CommitBatch(batch) => self.commit_batch(batch),
             Command::AddVolume(volume) => self.add_volume(volume),
             Command::ExpireResults { schedule, before } => self.expire_results(&schedule, before),

@@ -48,6 +48,11 @@ pub enum TroubleKind {
     /// Its result is void, and a new one would lack something else.
     #[n(8)]
     Void(#[n(0)] Box<Gaps>),
+    #[n(20)]
+    DoubtedLookup(#[n(0)] String),
+    /// See [`State::is_schedule_outdated`].
+    #[n(21)]
+    Outdated,
 }
 
 type Feeds<'a> = BTreeMap<&'a String, BTreeMap<Source, Feed>>;
@@ -79,6 +84,8 @@ impl State {
         let without_result = unsettled.filter(|(_, slot)| slot.result.is_none()).filter_map(|(window, _)| {
             Some(Trouble { schedule: of.name.clone(), window, kind: self.obstacle_to_first_result(of, window)? })
         });
+        let outdated = Trouble { schedule: of.name.clone(), window: of.schedule.from, kind: TroubleKind::Outdated };
+        let all = self.is_schedule_outdated(&of.name).then_some(outdated).into_iter().chain(all);
         all.merge_by(without_result, |a, b| a.window < b.window).unique_by(|it| discriminant(&it.kind)).collect()
     }
 
@@ -127,6 +134,8 @@ impl State {
             (is_void || is_lost || is_refilled_in_part || lacks_kept_rows).then_some(TroubleKind::Expired(expired))
         } else if let Some(table) = gaps.sourceless.first() {
             Some(TroubleKind::Sourceless(table.clone()))
+        } else if let Some(table) = gaps.doubted_lookups.iter().flatten().next() {
+            Some(TroubleKind::DoubtedLookup(table.clone()))
         } else if gaps.is_empty() {
             let was_given_up = matches!(&last.state, JobState::Cancelled(it) if it.by.who != SCHEDULER);
             was_given_up.then(|| TroubleKind::Cancelled(last.id.clone()))

@@ -24,8 +24,17 @@ pub struct HeldCaution {
 }
 
 pub async fn keep(disk: &dyn Disk, held: &HeldCaution) -> io::Result<()> {
-    let name = format!("{FOLDER}/{}", Digest::of(&cbor::encode(&held.caution)));
-    disk.put(&name, record::frame(cbor::encode(held))).await
+    let (digest, bytes) = (Digest::of(&cbor::encode(&held.caution)), record::frame(cbor::encode(held)));
+    let Some((subject, position)) = held.caution.change.as_ref().map(|it| it.subject_and_position()) else {
+        return disk.put(&format!("{FOLDER}/{digest}"), bytes).await;
+    };
+    // A lookup table may be loaded for every window.
+    let (first, own) = (format!("{FOLDER}/{subject}-"), format!("{FOLDER}/{subject}-{position:020}"));
+    disk.put(&format!("{own}-{digest}"), bytes).await?;
+    for earlier in names(disk).await?.range(first..own) {
+        _ = disk.remove(earlier).await;
+    }
+    Ok(())
 }
 
 pub async fn names(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {

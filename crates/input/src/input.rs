@@ -138,11 +138,11 @@ impl Input {
         } else if window_s == 0 && !is_lookup {
             return Err(Refusal::Invalid("a table's windows must last a second or more".into()));
         }
-        let legacy = if is_lookup { None } else { self.legacies.remove(&name) };
-        // The history that was lost may have had a table of this name.
-        let amnesia_unix_ms = self.amnesia_until_unix_ms.filter(|_| !is_lookup && legacy.is_none());
-        let mut data = legacy.unwrap_or_default();
-        amnesia_unix_ms.into_iter().for_each(|unix_ms| data.distrust_streams(unix_ms, &self.roll));
+        // A history that was lost may have had a table of this name.
+        if !is_lookup && self.amnesia_until_unix_ms.is_some() {
+            self.heir_mut(&name);
+        }
+        let mut data = if is_lookup { None } else { self.legacies.remove(&name) }.unwrap_or_default();
         let (window_s, created_at, retention_s) = (if is_lookup { 0 } else { window_s }, now, None);
         data.table =
             Table { name, definition, is_lookup, created_at, retention_s, window_s, has_key, counts_equal_files };

@@ -341,7 +341,7 @@ impl crate::Files<'_> {
 
 impl Input {
     /// The table with windows of this name, or what one will start with once it is made again.
-    fn heir_mut(&mut self, table: &str) -> &mut TableData {
+    pub(crate) fn heir_mut(&mut self, table: &str) -> &mut TableData {
         if let Some(data) = self.tables.get_mut(table).filter(|data| !data.table.is_lookup) {
             return data;
         }
@@ -430,6 +430,23 @@ impl Input {
     pub fn distrust_streams(&mut self, unix_ms: i64, boxes: &BTreeSet<NodeId>) {
         self.amnesia_until_unix_ms = self.amnesia_until_unix_ms.max(Some(unix_ms));
         self.heirs().into_iter().for_each(|name| self.heir_mut(&name).distrust_streams(unix_ms, boxes));
+    }
+
+    /// A fast clock may have put the loss of a history after this time, which is the present.
+    pub fn end_amnesia_by(&mut self, unix_ms: i64) {
+        self.amnesia_until_unix_ms = self.amnesia_until_unix_ms.min(Some(unix_ms));
+        for name in self.heirs() {
+            let data = self.heir_mut(&name);
+            let until = data.amnesia.as_mut().and_then(|it| it.until_unix_ms.as_mut()).filter(|it| **it > unix_ms);
+            if let Some(wrong_unix_ms) = until.map(|it| std::mem::replace(it, unix_ms)) {
+                data.change_streams(|stream| stream.move_distrust(wrong_unix_ms, unix_ms));
+            }
+        }
+    }
+
+    /// Whether a window that no load has filled has changed after this position.
+    pub fn was_fed_since(&self, table: &str, window: Window, position: Position) -> bool {
+        self.window(table, window).changed_at > position && self.data(table).is_some_and(|it| !it.is_loaded(window))
     }
 
     fn heirs(&self) -> Vec<String> {

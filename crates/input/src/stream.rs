@@ -190,6 +190,12 @@ impl Stream {
         self.trusted_from_unix_ms = self.trusted_from_unix_ms.max(Some(unix_ms));
     }
 
+    /// The loss that was dated `from` one time happened by another. Gives whether that changes anything.
+    pub(crate) fn move_distrust(&mut self, from_unix_ms: i64, to_unix_ms: i64) -> bool {
+        let trusted_from = self.trusted_from_unix_ms.as_mut().filter(|it| **it >= from_unix_ms);
+        trusted_from.map(|it| *it = to_unix_ms.saturating_add(it.saturating_sub(from_unix_ms))).is_some()
+    }
+
     /// Rows may have gone with the history that was given up, and left a gap that is too short to show.
     pub(crate) fn forget_spans(&mut self) {
         self.spans = Spans::default();
@@ -291,7 +297,11 @@ impl TableData {
             self.hear_from(source, Some(via), true);
             let amnesia_unix_ms = self.amnesia.as_ref().and_then(|it| it.until_unix_ms);
             let stream = self.source_mut(source).stream.get_or_insert_default();
-            amnesia_unix_ms.into_iter().for_each(|unix_ms| stream.distrust_before(unix_ms));
+            if let Some(unix_ms) = amnesia_unix_ms {
+                // The lost rows may have been as far ahead as the first that come now.
+                let lead_ms = if stream.passed_unix_ms <= Some(unix_ms) { word.lead_ms } else { 0 };
+                stream.distrust_before(unix_ms.saturating_add(lead_ms));
+            }
         }
         let window_s = self.table.window_s;
         let Some(stream) = self.sources.get_mut(source).and_then(|facts| facts.stream.as_mut()) else {

@@ -22,8 +22,7 @@ pub(crate) fn lend_clock(node: &Node) {
 }
 
 impl Node {
-    /// For an ID that the log does not have. It passes if its job reads a window that has begun since the loss. One
-    /// that is still to come is a forecast's, which the lost history may have read too.
+    /// For an ID that the log does not have. It passes if its job reads a window that no lost job can have read.
     pub(crate) async fn check_is_first_run(
         &self,
         id: &str,
@@ -36,14 +35,13 @@ impl Node {
         }
         let latest = windows.last().copied().max(range.map(|it| it.start));
         let until = self.catalog.ids_unknown_until(self.deadline()).await?;
-        let Some(until) = until else { return Ok(()) };
-        let now = Window { start_unix_s: self.grid_unix_ms().await?.div_euclid(1000) };
-        if latest.is_some_and(|it| until < it && it <= now) {
+        if until.is_none() || until < latest {
             return Ok(());
         }
         let message = format!(
-            "a restore or a forced recovery has lost jobs from before {until}, so {id:?} may have had an output already. \
-             If you have never used this ID, add --new-id, which is new_id in the API"
+            "a restore or a forced recovery has lost jobs, so {id:?} may have had an output already. If you have never \
+             used this ID, add --new-id, which is new_id in the API. For jobs over later windows, an admin can run \
+             `xorcast confirm --jobs-ahead` once"
         );
         Err(Error::new(ErrorKind::NotNow, message))
     }

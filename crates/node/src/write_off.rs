@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
-use xorcast_catalog::{File, Intake, Leadership, Owner, Position, Refusal, Whom, input};
+use xorcast_catalog::{File, Intake, Leadership, Position, Refusal, Whom, input};
 use xorcast_model::{NodeId, Object, ObjectId, SegmentId, Window, wire};
 use xorcast_net::Class;
 use xorcast_vault::Unread;
@@ -163,9 +163,7 @@ impl Node {
                 let keepers = &object.placement.keepers;
                 keepers.is_empty() || keepers.iter().any(|it| grid.segment_of(it.node).is_none_or(|own| own == segment))
             };
-            let results =
-                state.objects().take_while(|(it, _)| matches!(it, Owner::Output { .. } | Owner::Volume { .. }));
-            let results = results.filter(|(owner, _)| !state.is_result_of_other_tables(owner, &table));
+            let results = state.result_objects().filter(|(owner, _)| !state.is_result_of_other_tables(owner, &table));
             Vec::from_iter(results.filter(|(_, object)| was_there(object) && !written_off.contains(&object.id)))
         });
         let results = results.await;

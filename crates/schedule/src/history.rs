@@ -103,12 +103,22 @@ impl<'a> History<'a> {
         })
     }
 
+    /// Whether the window took the lookup versions of this result while they were in doubt. It does not keep those.
+    fn has_doubted_query(&self, result: &Job) -> bool {
+        let is_doubted = |job: &Job| job.pin.gaps.doubted_lookups.is_some();
+        let mut alike = self.jobs.iter().filter(|job| job.output().is_some() && job.has_query_of(result));
+        is_doubted(result) && alike.all(|job| is_doubted(job))
+    }
+
     /// That of its result, which only a backfill changes. Without one, the schedule's own.
     ///
     /// If something that the result's query refers to is gone, it takes a backfill to run.
     pub fn query(&self) -> Option<Query<'_>> {
         let schedule = &self.of.schedule;
-        if self.result().is_none() || self.is_backfilling() {
+        if self.result().is_none_or(|it| self.has_doubted_query(it)) || self.is_backfilling() {
+            if self.state.is_schedule_outdated(&self.of.name) {
+                return None;
+            }
             let (tables, lookups) = (schedule.tables.clone(), BTreeMap::new());
             let (range, results) = (self.of.range(self.window), self.of.reach.results.clone());
             return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups, range, results });
@@ -120,5 +130,7 @@ impl<'a> History<'a> {
     }
 }
 
+#[cfg(test)]
+mod lost_changes_tests;
 #[cfg(test)]
 mod tests;

@@ -81,6 +81,8 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Put a backup into a new, empty grid
     Restore(backup::RestoreArgs),
+    /// Tell a grid what it cannot know after a restore or a forced recovery
+    Confirm(backup::ConfirmArgs),
     /// Show the leader, and which boxes are up
     Status(cluster_command::StatusArgs),
     /// Check every box, the log, the copies, the sources and the schedules, and say what to mend
@@ -135,6 +137,7 @@ fn execute(command: Command) -> Result<()> {
             Command::Schedule(command) => exit::interruptible(schedule::execute(command)).await,
             Command::Audit(command) => exit::interruptible(audit::execute(command)).await,
             Command::Backup(args) => exit::interruptible(backup::backup(args)).await,
+            Command::Confirm(args) => exit::interruptible(backup::confirm(args)).await,
             Command::Restore(args) => exit::interruptible(backup::restore(args)).await,
             Command::Status(args) => cluster_command::status(args).await,
             Command::Doctor(cluster) => deploy::doctor::doctor(cluster).await,

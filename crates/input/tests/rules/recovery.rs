@@ -314,3 +314,36 @@ fn a_table_without_a_key_gets_its_last_definition_back_too() {
     let table = in_any_order(&old, cautions_of(&mut old.clone(), [alter])).next().unwrap().table(TABLE).unwrap();
     assert_eq!((table.definition, table.has_key), (to, false));
 }
+
+#[test]
+fn a_table_that_a_recovery_lost_without_a_trace_counts_on_every_box() {
+    let (mut state, grid) = (recovered(&State::default()), [BOX, OTHER].into());
+    state.input.distrust_streams(0, &grid);
+    state.input.call_the_roll(&grid);
+    apply(&mut state, [create(TABLE, false), receipt(WINDOW, &[])]);
+    assert!(!are_whole(&state)[0]);
+    apply(&mut state, [intake(Intake::RollCall { presumed: [OTHER].into(), without: [OTHER].into() })]);
+    assert!(are_whole(&state)[0]);
+}
+
+#[test]
+fn after_a_restore_a_stream_that_writes_ahead_is_distrusted_as_far() {
+    let (mut state, mut ahead) = (after([]), streamed(BOX, Hold::Writes, 3_000_000));
+    let Command::Intake { intake: Intake::Stream { word, .. }, .. } = &mut ahead else { unreachable!() };
+    word.lead_ms = 900_000;
+    let now = state.advance();
+    state.input.transplant(&Transplant::default(), &[].into(), 500_000, now);
+    apply(&mut state, [ahead]);
+    assert_eq!(are_whole(&state), [false, true]);
+}
+
+#[test]
+fn streams_get_receipts_again_once_a_clock_that_was_fast_at_a_restore_is_called_right() {
+    for mut state in [State::default(), after([streamed(BOX, Hold::Writes, 1_000)])] {
+        let now = state.advance();
+        state.input.transplant(&Transplant::default(), &[].into(), 1 << 40, now);
+        state.input.end_amnesia_by(1_000_000);
+        apply(&mut state, [create(TABLE, false), streamed(BOX, Hold::Writes, 3_000_000)]);
+        assert_eq!(are_whole(&state), [false, true]);
+    }
+}

@@ -48,6 +48,13 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
             "window {window} is not final, since {source} began after window {input}. Excuse it with `xorcast table \
              declare-lost`"
         ),
+        TroubleKind::DoubtedLookup(table) => format!(
+            "window {window} is not final, since a restore or a forced recovery may have lost a version of lookup table \
+             {table}. Load its newest files, or run `xorcast confirm --lookup {table}`"
+        ),
+        TroubleKind::Outdated => {
+            "no new window runs, since a forced recovery has lost a change of this schedule. Set it again".into()
+        }
         TroubleKind::Void(gaps) => {
             format!("the result of window {window} is void, and no new one can be final: {gaps}")
         }

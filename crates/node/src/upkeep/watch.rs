@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::{Leadership, Owner, State};
-use xorcast_model::{NodeId, Object};
+use xorcast_model::{NodeId, Object, ObjectId};
 use xorcast_vault::Look;
 
 use super::queue::Task;
@@ -17,8 +17,8 @@ use super::segment_survey::Findings;
 use super::steward;
 use super::survey::{Confirmed, Extent, Shortfall, Survey};
 use super::urgency::Urgency;
-use crate::Node;
 use crate::monitor::Redundancy;
+use crate::{Node, Result};
 
 const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(5);
 /// With no other cause, a survey follows after a hundred times the last one's time, within these bounds. It finds
@@ -204,9 +204,8 @@ impl Watcher<'_> {
                 self.rest(page_began.elapsed()).await;
             }
         }
-        // What is back must be missed if it goes again. After a refusal, the next survey tries anew.
         if still_gone != written_off {
-            _ = self.lead.propose(state.setting_written_off_results(still_gone, self.node.stamp("repair"))).await;
+            _ = self.take_back_write_offs(&state, still_gone).await;
         }
         harms.into_values().for_each(|harm| redundancy.count(harm));
         self.repairs.lost_manifests.set(lost_manifests);
@@ -221,6 +220,17 @@ impl Watcher<'_> {
         self.repairs.queue.lock().end_survey();
         self.repairs.surveyed.notify_one();
         is_complete.then_some(redundancy)
+    }
+
+    /// A result that is back must be missed if it goes again. A survey may go by boxes' earlier word, so a read decides.
+    async fn take_back_write_offs(&self, state: &State, mut gone: BTreeSet<ObjectId>) -> Result<()> {
+        let hopeful = &state.written_off_results() - &gone;
+        let objects = Vec::from_iter(state.result_objects().map(|it| it.1).filter(|it| hopeful.contains(&it.id)));
+        gone.extend(self.node.vault.unreadable(objects.iter().collect()).await?.into_keys());
+        if gone != state.written_off_results() {
+            self.lead.propose(state.setting_written_off_results(gone, self.node.stamp("repair"))).await?;
+        }
+        Ok(())
     }
 
     async fn hear_stewards(

@@ -333,7 +333,7 @@ async fn after_a_restore_an_unknown_id_over_a_window_to_come_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_issue_a_lost_id_over_a_forecast_runs_again_once_its_window_has_begun() {
+async fn a_lost_id_over_a_forecast_is_refused_even_once_its_window_has_begun() {
     let (old, files) = (Site::in_service().await, Files::default());
     take(&files, &old.operator(Duration::ZERO), WITH_INPUT).await.unwrap();
     old.ingest(2, 3, "a").await;
@@ -342,8 +342,15 @@ async fn known_issue_a_lost_id_over_a_forecast_runs_again_once_its_window_has_be
     let (new, _) = old.replaced(&files, Duration::ZERO).await;
     sleep(60 * MINUTE).await;
     new.ingest(0, 3, "a").await;
-    new.nodes[0].submit("test", forecast_job()).await.unwrap();
-    new.assert_output(&new.ended("ahead", 60).await, [0]).await;
+    let refusal = new.nodes[0].submit("test", forecast_job()).await.map(drop).unwrap_err();
+    assert!(refusal.message.contains("may have had an output already"), "{refusal}");
+
+    let confirm = RestoreStep::Confirm(xorcast_backup::Confirmation::JobsAhead(1_800), Stamp::default());
+    new.leader().restore_step("ops", confirm).await.unwrap();
+    assert_eq!(new.nodes[0].submit("test", forecast_job()).await.map(drop).unwrap_err().message, refusal.message);
+    new.ingest(0, 4, "a").await;
+    let later = Submit { job_id: "later".into(), windows: vec![window(4).to_string()], ..forecast_job() };
+    new.nodes[0].submit("test", later).await.unwrap();
 }
 
 fn forecast_job() -> Submit {

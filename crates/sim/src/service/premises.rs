@@ -61,7 +61,10 @@ impl Engine for SpooledFiles {
         wanted: RangeInclusive<Window>,
         sink: TimedSink<'_>,
     ) -> Result<()> {
-        let text = std::io::read_to_string(self.disk.open(path)?)?;
+        let text = match path.starts_with(ROOT) {
+            true => std::io::read_to_string(self.disk.open(path)?)?,
+            false => std::fs::read_to_string(path)?,
+        };
         xorcast_toy::split_by_window(&text, name, self.parse_table(definition)?.window_s, plausible, wanted, sink)
     }
 

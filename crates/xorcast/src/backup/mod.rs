@@ -5,7 +5,7 @@ mod store;
 use anyhow::Result;
 use chrono::DateTime;
 use clap::Args;
-use xorcast_backup::{RestoreOptions, Restored, TakeOptions, Taken};
+use xorcast_backup::{Confirmation, Remote, RestoreOptions, RestoreStep, Restored, TakeOptions, Taken};
 use xorcast_node::Error;
 
 pub use self::store::Place;
@@ -50,6 +50,22 @@ pub struct RestoreArgs {
     rename: Vec<(String, String)>,
 }
 
+#[derive(Args)]
+#[command(group = clap::ArgGroup::new("what").required(true).multiple(true))]
+pub struct ConfirmArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// The version that this lookup table has now is the right one
+    #[arg(long, value_name = "TABLE", group = "what")]
+    lookup: Vec<String>,
+    /// No lost job read a window that began more than this after the loss. Give 0 if none read a forecast
+    #[arg(long, value_name = "SECONDS", group = "what")]
+    jobs_ahead: Option<u32>,
+    /// The grid's clock was fast at the time, and is right now
+    #[arg(long, group = "what")]
+    clock: bool,
+}
+
 fn parse_rename(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(old, new)| (old.to_owned(), new.to_owned())).ok_or("write it as OLD_BOX=NEW_BOX")
 }
@@ -83,12 +99,22 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
     ))
 }
 
+pub async fn confirm(args: ConfirmArgs) -> Result<()> {
+    let remote = BackupClient::new(args.cluster.client()?, None);
+    let others = [args.jobs_ahead.map(Confirmation::JobsAhead), args.clock.then_some(Confirmation::Clock)];
+    for confirmation in args.lookup.into_iter().map(Confirmation::Lookup).chain(others.into_iter().flatten()) {
+        // The leader fills in the stamp.
+        remote.step(RestoreStep::Confirm(confirmation, Default::default())).await.map_err(with_exit_code)?;
+    }
+    print(format_args!("confirmed"))
+}
+
 pub async fn restore(args: RestoreArgs) -> Result<()> {
     let progress = std::path::absolute(args.cluster.dir.join(PROGRESS_FOLDER))?;
     let (remote, place) =
         (BackupClient::new(args.cluster.client()?, Some(Place::Folder(progress.clone()))), Place::open(&args.from)?);
     let options = RestoreOptions { point: args.point, renames: args.rename, key: rand::random() };
-    let Restored { point, taken_unix_ms, has_input, was_done, objects, bytes, lost, orphans } =
+    let Restored { point, taken_unix_ms, has_input, was_done, objects, bytes, lost, orphans, doubted_lookups } =
         xorcast_backup::restore(&place, &remote, options).await.map_err(with_exit_code)?;
     _ = std::fs::remove_dir_all(progress);
     if was_done {
@@ -99,6 +125,12 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         eprintln!(
             "xorcast: no box stands for {old}, which fed table {table:?}. Results stay provisional until \
              `table stop-feeding --table {table} --node {new}`"
+        );
+    }
+    for table in doubted_lookups {
+        eprintln!(
+            "xorcast: lookup table {table:?} may have changed since the backup. Later results stay provisional until \
+             you load its newest files, or run `xorcast confirm --lookup {table}`"
         );
     }
     let time = DateTime::from_timestamp_millis(taken_unix_ms).unwrap_or_default().format("%Y-%m-%dT%H:%M:%SZ");

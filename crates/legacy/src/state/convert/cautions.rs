@@ -34,6 +34,6 @@ pub fn caution(content: &[u8]) -> Vec<book::Caution> {
         input: Some(input),
         deed: Some((recovery_stamp(unix_ms).into(), what)),
         void_jobs,
-        keep: None,
+        ..Default::default()
     }]
 }

@@ -1,0 +1,201 @@
+//! Lookup versions and schedules that a lost history has, or may have, replaced. No result is final with the old ones.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+
+use minicbor::{Decode, Encode};
+use xorcast_input::{self as input, POSITION_BITS, Position};
+use xorcast_model::{Digest, Window, cbor};
+
+use crate::command::Verdict;
+use crate::ranges::{ALL_TIME, Extent};
+use crate::{Command, ScheduleChange, State, window_after};
+
+/// An operator's last word on a lookup table or a schedule, as boxes keep it.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct LastChange {
+    #[n(0)]
+    name: String,
+    #[n(1)]
+    said: Said,
+    #[n(2)]
+    to: Target,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+enum Target {
+    /// Only the digest of its contents. The version's packs may be gone, and its list of them may be large.
+    #[n(0)]
+    Lookup(#[n(0)] Digest),
+    #[n(1)]
+    Schedule(#[n(0)] Box<ScheduleChange>),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
+struct Said {
+    #[n(0)]
+    at: Position,
+    #[n(1)]
+    unix_ms: i64,
+}
+
+/// Two histories may have run side by side. Their order is known only if position and clock agree.
+impl PartialOrd for Said {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        let (by_position, by_clock) = (self.at.cmp(&other.at), self.unix_ms.cmp(&other.unix_ms));
+        let is_known = self.at >> POSITION_BITS != other.at >> POSITION_BITS || by_position != by_clock.reverse();
+        (is_known || self == other).then(|| by_position.then(by_clock))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct LastChanges {
+    /// With the time from which the present version is in doubt.
+    #[n(0)]
+    lookups: BTreeMap<String, (Said, Option<Window>)>,
+    #[n(1)]
+    schedules: BTreeMap<String, Said>,
+    /// Schedules whose last change this log lacks, with that change if it is known to be the last.
+    #[n(2)]
+    outdated: BTreeMap<String, Option<ScheduleChange>>,
+}
+
+impl LastChange {
+    /// Of the changes with one digest, a box need keep only the one with the last position.
+    pub fn subject_and_position(&self) -> (Digest, Position) {
+        (Digest::of(&cbor::encode(&(&self.name, matches!(self.to, Target::Lookup(_))))), self.said.at)
+    }
+}
+
+impl State {
+    /// Whether the schedule was changed in a lost history, and that change does not fit this one.
+    pub fn is_schedule_outdated(&self, name: &str) -> bool {
+        self.last_changes.as_ref().is_some_and(|it| it.outdated.contains_key(name))
+    }
+
+    /// Those among the tables that a job over these windows cannot be final with.
+    pub(crate) fn doubted_lookups(&self, tables: &BTreeSet<String>, extent: Extent) -> Option<BTreeSet<String>> {
+        let lookups = &self.last_changes.as_ref()?.lookups;
+        let end = || {
+            let window_s = tables.iter().map(|it| self.input.window_s(it)).fold(1, u32::max);
+            extent.windows.last().map(|&it| window_after(it, window_s.into())).max(extent.range.map(|it| it.end))
+        };
+        let is_doubted = |table: &&String| {
+            lookups.get(*table).and_then(|it| it.1).is_some_and(|from| end() > Some(from))
+                && self.input.lookup_version(table, None).is_some()
+        };
+        Some(BTreeSet::from_iter(tables.iter().filter(is_doubted).cloned())).filter(|it| !it.is_empty())
+    }
+
+    /// For a command that has been applied.
+    pub(crate) fn last_change_after(&self, command: &Command) -> Option<LastChange> {
+        let known = self.last_changes.as_ref()?;
+        let (name, at, by, to) = match command {
+            Command::Input(input::Command::LoadLookup { table, by, .. }) => {
+                (table, known.lookups.get(table)?.0.at, by, Target::Lookup(self.lookup_digest(table)?))
+            }
+            Command::Schedules(change @ ScheduleChange::Set { name, by, .. }) => {
+                (name, known.schedules.get(name)?.at, by, Target::Schedule(change.clone().into()))
+            }
+            _ => return None,
+        };
+        Some(LastChange { name: name.clone(), said: Said { at, unix_ms: by.unix_ms }, to })
+    }
+
+    fn lookup_digest(&self, table: &str) -> Option<Digest> {
+        let objects = self.input.lookup_version(table, None)?.1.files.iter().flat_map(|file| &file.objects);
+        Some(Digest::of(&cbor::encode(&Vec::from_iter(objects.map(|it| it.digest)))))
+    }
+
+    /// An operator has loaded the table, be it with the same files, or has called its version right.
+    pub(crate) fn confirm_lookup(&mut self, table: &str, unix_ms: i64) {
+        if self.rules().has_v2() {
+            self.judge_lookup(table, Said { at: self.position, unix_ms }, None);
+        }
+    }
+
+    /// A former grid may have loaded other versions after this time.
+    pub(crate) fn doubt_lookups_from(&mut self, time: Window) {
+        for table in self.input.tables().into_iter().filter(|it| it.is_lookup) {
+            let from = &mut self.last_changes.get_or_insert_default().lookups.entry(table.name).or_default().1;
+            *from = Some(from.map_or(time, |earlier| earlier.min(time)));
+        }
+    }
+
+    fn judge_lookup(&mut self, table: &str, said: Said, doubted_from: Option<Window>) {
+        let before = self.last_changes.get_or_insert_default().lookups.insert(table.to_owned(), (said, doubted_from));
+        if before.and_then(|it| it.1) == doubted_from {
+            return;
+        }
+        self.plans_changed_at = self.position;
+        for (name, series) in self.series.clone().iter().filter(|(_, series)| series.tables.contains(table)) {
+            let slots = series.slots_in(ALL_TIME);
+            for (window, _) in slots.filter(|(_, slot)| slot.result.as_ref().is_some_and(|it| it.is_provisional)) {
+                // The scheduler then looks at it again.
+                self.series_mut(name).slot_mut(window);
+            }
+        }
+    }
+
+    /// Whatever an operator sets or removes now overrules all that may yet be handed in.
+    pub(crate) fn change_schedules_for_good(&mut self, change: ScheduleChange) -> Verdict {
+        let word = match &change {
+            ScheduleChange::Set { name, by, .. } | ScheduleChange::Remove { name, by } if self.rules().has_v2() => {
+                Some((name.clone(), Said { at: self.position, unix_ms: by.unix_ms }))
+            }
+            _ => None,
+        };
+        let applied = self.change_schedules(change)?;
+        if let Some((name, said)) = word {
+            let known = self.last_changes.get_or_insert_default();
+            if known.outdated.remove(&name).is_some() {
+                self.plans_changed_at = self.position;
+            }
+            known.schedules.insert(name, said);
+        }
+        Ok(applied)
+    }
+
+    /// They come in any order.
+    pub(crate) fn recall_change(&mut self, LastChange { name, said, to }: LastChange) {
+        let contents = self.lookup_digest(&name);
+        let known = self.last_changes.get_or_insert_default();
+        match to {
+            Target::Lookup(digest) => {
+                let own = known.lookups.get(&name).map(|it| it.0).unwrap_or_default();
+                let doubted_from = (contents != Some(digest)).then_some(Window::EARLIEST);
+                match said.partial_cmp(&own) {
+                    Some(Ordering::Greater) => self.judge_lookup(&name, said, doubted_from),
+                    None if doubted_from.is_some() => self.judge_lookup(&name, own, doubted_from),
+                    _ => {}
+                }
+            }
+            Target::Schedule(change) if self.schedules.contains_key(&name) => {
+                let own = known.schedules.entry(name.clone()).or_default();
+                match said.partial_cmp(own) {
+                    Some(Ordering::Greater) => {
+                        *own = said;
+                        known.outdated.insert(name, Some(*change));
+                    }
+                    None => _ = known.outdated.insert(name, None),
+                    _ => {}
+                }
+                // One may fit only after another.
+                while self.repeat_a_lost_change() {}
+            }
+            Target::Schedule(_) => {}
+        }
+    }
+
+    fn repeat_a_lost_change(&mut self) -> bool {
+        let outdated = self.last_changes.get_or_insert_default().outdated.clone();
+        outdated.into_iter().filter_map(|(name, change)| Some((name, change?))).any(|(name, mut change)| {
+            if let (ScheduleChange::Set { schedule, by, .. }, Some(of)) = (&mut change, self.schedules.get(&name)) {
+                schedule.keep_s = schedule.keep_s.zip(of.schedule.keep_s).map(|(lost, own)| lost.max(own));
+                *by = crate::recovery::recovery_stamp(by.unix_ms);
+            }
+            self.change_schedules(change).is_ok()
+                && self.last_changes.get_or_insert_default().outdated.remove(&name).is_some()
+        })
+    }
+}

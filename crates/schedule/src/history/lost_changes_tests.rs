@@ -1,0 +1,152 @@
+//! What schedules do after a forced recovery or a restore has lost changes.
+
+use xorcast_catalog::*;
+use xorcast_model::*;
+
+use crate::test_log::*;
+
+fn load(version: u8) -> Command {
+    let digest = Digest::of(&[version]);
+    let cell = Cell { members: vec![NodeId(0)], design: Design::Subsets { r: 1 } };
+    let placement = Placement { cell, first_slot: 0, k: 1, shards: 1, keepers: Vec::new() };
+    let objects = vec![Object { id: ObjectId(version.into()), digest, chunks: 1, bytes: 1, placement, excerpt: None }];
+    let file = File { node: NodeId(0), segment: SegmentId(0), name: "f".into(), content: digest, rows: 1, objects };
+    input::Command::LoadLookup { table: "names".into(), files: vec![file], seen: Position::MAX, by: Stamp::default() }
+        .into()
+}
+
+/// Schedule `s` joins a lookup table. Window 1 has its result, and window 2 no input.
+fn joining() -> Log {
+    let mut log = Log::new(1, &[]);
+    log.create_with("names", Traits { is_lookup: true, ..Traits::default() });
+    log.apply(load(1));
+    log.set("s", &[LOAD, "names"], 1, 900, 0);
+    log.catch_up(NOW_UNIX_MS);
+    log
+}
+
+impl Log {
+    /// Forces a recovery that loses these commands, and gives what boxes would hand in.
+    fn lose(&mut self, commands: impl IntoIterator<Item = Command>) -> Vec<Command> {
+        let mut lost = self.0.clone();
+        self.0.begin_epoch(1);
+        let recall = |command: Command| {
+            lost.apply(command.clone()).unwrap();
+            let caution = lost.unsealed().unwrap().caution_after(&command)?;
+            Some(Command::Recovery(RecoveryChange::Recall { key: Digest::of(&cbor::encode(&caution)), caution }))
+        };
+        commands.into_iter().filter_map(recall).collect()
+    }
+
+    /// From a backup at the close of window 1.
+    fn restored(self) -> Self {
+        let (bytes, mut new) = (cbor::encode(&self.0), Self(State::default()));
+        let (key, point, digest, settings) = (1, String::from("p"), Digest::of(&bytes), Default::default());
+        let by = Stamp { unix_ms: 9_000_000, ..Stamp::default() };
+        new.apply(Command::Restore(RestoreStep::Begin { key, point: point.clone() }));
+        new.apply(Command::Restore(RestoreStep::Piece { key, index: 0, bytes }));
+        new.apply(Command::Restore(RestoreStep::Finish { key, point, digest, taken_unix_ms: 1_800_000, settings, by }));
+        new
+    }
+
+    fn deliver(&mut self, index: i64) {
+        self.push(LOAD, index);
+        self.vouch(LOAD, index);
+        self.catch_up(NOW_UNIX_MS);
+    }
+
+    fn trouble_count(&self) -> usize {
+        self.0.troubles().len()
+    }
+}
+
+#[test]
+fn no_result_is_final_with_a_lookup_version_that_a_lost_history_replaced() {
+    let mut recovered = joining();
+    recovered.lose([load(2)]).into_iter().for_each(|it| recovered.apply(it));
+    for mut log in [recovered, joining().restored()] {
+        log.deliver(2);
+        assert!(log.is_final("s", 1) && log.result("s").is_provisional() && log.trouble_count() == 1);
+        log.apply(load(2));
+        log.catch_up(NOW_UNIX_MS);
+        assert!(log.is_final("s", 2) && log.0.revisions("s", nth(1)).count() == 1);
+        assert_eq!(log.result("s").pin.versions["names"], log.0.input().lookup_version("names", None).unwrap().0);
+    }
+}
+
+#[test]
+fn a_restored_lookup_version_is_not_doubted_for_earlier_windows_nor_once_it_is_confirmed() {
+    let mut log = joining().restored();
+    log.backfill("s", 1);
+    assert!(log.result("s").revision > 1 && !log.result("s").is_provisional());
+    log.deliver(2);
+    log.apply(Command::Restore(RestoreStep::Confirm(Confirmation::Lookup("names".into()), Stamp::default())));
+    log.catch_up(NOW_UNIX_MS);
+    assert!(log.is_final("s", 2));
+}
+
+#[test]
+fn a_lost_load_raises_no_doubt_if_it_changed_nothing_or_has_been_overruled() {
+    for (lost, since) in [(vec![load(1)], None), (vec![load(2), load(1)], None), (vec![load(2)], Some(load(1)))] {
+        let mut log = joining();
+        let cautions = log.lose(lost);
+        since.into_iter().chain(cautions.into_iter().rev()).for_each(|it| log.apply(it));
+        log.deliver(2);
+        assert!(log.is_final("s", 2));
+    }
+}
+
+#[test]
+fn a_recovery_takes_back_a_schedules_last_sql_in_any_order_unless_it_has_been_set_since() {
+    let set = |tables| setting("s", tables, 1, 900, 0);
+    for (order, since, sql) in
+        [([0, 1], None, "load"), ([1, 0], None, "load"), ([0, 1], Some(set(&[LOAD, "names"])), "loadnames")]
+    {
+        let mut log = joining();
+        let cautions = log.lose([set(&[OTHER]), set(&[LOAD])]);
+        since.into_iter().chain(order.map(|it| cautions[it].clone())).for_each(|it| log.apply(it));
+        log.deliver(2);
+        assert!(log.is_final("s", 2));
+        assert_eq!(log.result("s").sql, sql);
+    }
+}
+
+#[test]
+fn a_schedule_waits_if_its_lost_sql_reads_a_lost_table() {
+    let (mut log, traits) = (joining(), Traits { window_s: 900, ..Traits::default() });
+    let create =
+        input::Command::CreateTable { name: "new".into(), definition: "".into(), traits, by: Stamp::default() };
+    log.lose([create.into(), setting("s", &["new"], 1, 900, 0)]).into_iter().for_each(|it| log.apply(it));
+    log.deliver(2);
+    assert!(log.0.result("s", nth(2)).is_none() && log.trouble_count() == 1);
+    log.set("s", &[LOAD, "names"], 1, 900, 0);
+    log.catch_up(NOW_UNIX_MS);
+    assert!(log.is_final("s", 2) && log.trouble_count() == 0);
+}
+
+#[test]
+fn known_issue_a_restored_schedule_gives_final_results_by_the_sql_of_its_backup() {
+    let mut old = joining();
+    let mut log = Log(old.0.clone()).restored();
+    old.set("s", &[LOAD], 1, 900, 0);
+    old.deliver(2);
+    log.apply(load(1));
+    log.deliver(2);
+    assert!(log.is_final("s", 2) && log.result("s").sql != old.result("s").sql);
+}
+
+#[test]
+fn after_a_restore_a_join_runs_once_one_table_is_sent_again_and_the_other_given_up() {
+    let mut old = Log::new(1, &[]);
+    old.set("s", &[LOAD, OTHER], 1, 900, 0);
+    old.push(LOAD, 3);
+    old.vouch(LOAD, 3);
+    let mut log = old.restored();
+    log.deliver(2);
+    let (whom, by) = (Whom::Box(NodeId(0)), Stamp::default());
+    let intake = Intake::DeclareLost { whom, window: None, before: nth(4), by };
+    log.apply(input::Command::Intake { table: OTHER.into(), intake });
+    log.catch_up(NOW_UNIX_MS);
+    assert!(log.is_final("s", 2));
+    assert!(log.0.result("s", nth(3)).is_none(), "it has only what was sent ahead");
+}
