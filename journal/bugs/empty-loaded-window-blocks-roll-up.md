@@ -6,8 +6,8 @@
 
 **Cause.** The scheduler found only windows that have a record.
 
-**Fix.** It also finds those between loads, if no source owes them.
+**Fix.** It also finds those that loads vouch for, if no source owes them.
 
-**Test.** `loads::an_empty_window_between_loads_gets_a_result_unless_one_of_them_is_withdrawn` of `input`.
+**Test.** `loads::an_empty_window_inside_a_load_gets_a_result_unless_a_file_beside_it_is_withdrawn` of `input`.
 
 **Cost.** Each such window is a job.

@@ -6,8 +6,8 @@
 
 **Cause.** Each load vouched only for its own span.
 
-**Fix.** Loads vouch from their first window to their last.
+**Fix.** Loads that go on from each other at their own pace join. `table declare-lost` closes any other gap, and `doctor` names it.
 
-**Test.** `loads::an_empty_window_between_loads_gets_a_result_unless_one_of_them_is_withdrawn` of `input`.
+**Test.** `loads::loads_of_hourly_readings_join_where_no_hour_is_missing` of `input`.
 
-**Cost.** A window between two loads is final and empty until a third brings its rows.
+**Failed attempt.** One span over all loads [vouched for a missing load](loads-vouch-for-a-missing-load.md).

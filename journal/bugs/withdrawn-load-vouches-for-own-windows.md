@@ -6,8 +6,8 @@
 
 **Cause.** The window's mark that a load has rows of it outlived those rows.
 
-**Fix.** A withdrawal that leaves a window without rows clears the mark.
+**Fix.** The mark counts only while the window has rows, or they were written off.
 
 **Test.** `loads::a_load_vouches_for_its_own_window_only_while_that_has_rows` of `input`.
 
-**Cost.** Unless it lies between other loads, such a window stays provisional until a load or a receipt reaches it.
+**Cost.** Such a window stays provisional until a load, a receipt or `table declare-lost` reaches it.

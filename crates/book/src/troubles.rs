@@ -86,7 +86,18 @@ impl State {
         });
         let outdated = Trouble { schedule: of.name.clone(), window: of.schedule.from, kind: TroubleKind::Outdated };
         let all = self.is_schedule_outdated(&of.name).then_some(outdated).into_iter().chain(all);
-        all.merge_by(without_result, |a, b| a.window < b.window).unique_by(|it| discriminant(&it.kind)).collect()
+        let all = all.merge_by(without_result, |a, b| a.window < b.window);
+        all.merge_by(self.missing_load(of), |a, b| a.window < b.window).unique_by(|it| discriminant(&it.kind)).collect()
+    }
+
+    /// Such a window has no job that could show it.
+    fn missing_load(&self, of: &RankedSchedule) -> Option<Trouble> {
+        of.schedule.tables.iter().find_map(|table| {
+            let gap =
+                self.input.gap_between_loads(table, self.kept_from(&of.name).max(of.schedule.from)..ALL_TIME.end)?;
+            let window = Window::containing(gap.start_unix_s, of.schedule.window_s);
+            Some(Trouble { schedule: of.name.clone(), window, kind: TroubleKind::Sourceless(table.clone()) })
+        })
     }
 
     /// The scheduler tries again by itself after any other ending.

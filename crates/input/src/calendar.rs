@@ -221,7 +221,7 @@ impl Input {
     }
 
     /// The newest window in a range that has had a file or been vouched for, and is kept. One that lies between others
-    /// also counts if an operator has given it up for every source, or if those are loaded and nobody owes it.
+    /// also counts if an operator has given it up for every source, or if loads cover it.
     pub fn last_begun(&self, table: &str, range: Range<Window>) -> Option<Window> {
         let data = self.data(table)?;
         let kept = data.windows.range(forward(range.clone())).rfind(|(_, facts)| facts.has_begun()).map(|(&it, _)| it);
@@ -230,10 +230,15 @@ impl Input {
             let newest = starts(first, last, &(range.start..before.min(range.end)), data.table.window_s).next();
             newest.filter(|&window| !data.is_expired(window))
         });
-        let loaded = data.loaded_span().filter(|_| data.owed().next().is_none()).and_then(|(first, last)| {
-            let (oldest, newest) = (data.windows.get_min()?.0, data.windows.get_max()?.0);
-            let mut between = starts(first.max(oldest), last.min(newest), &range, data.table.window_s);
-            between.next().filter(|&window| !data.is_expired(window))
+        let ends = data.windows.get_min().zip(data.windows.get_max()).filter(|_| self.rules.has_v2());
+        let loaded = ends.and_then(|(&(first, _), &(last, _))| {
+            let befores = data.loaders.iter().flat_map(|it| it.values().copied()).chain([range.end]);
+            befores
+                .filter_map(|before| {
+                    starts(first, last, &(range.start..before.min(range.end)), data.table.window_s).next()
+                })
+                .filter(|&window| data.is_covered(window) && !data.is_expired(window))
+                .max()
         });
         kept.max(given_up).max(loaded)
     }

@@ -79,9 +79,7 @@ impl TableData {
         if let Some(word) = delivery.word.clone().filter(|_| delivery.is_complete) {
             delivered.lagging = self.hear_word(source, delivery.via, word, rules, now);
         }
-        delivered.starts_debt = !was_owed
-            && is_owed(self)
-            && (self.expects_receipts() || self.loaded != Default::default() || self.load_ends.is_some());
+        delivered.starts_debt = !was_owed && is_owed(self) && (self.expects_receipts() || self.has_had_loads());
         Ok(delivered)
     }
 

@@ -12,6 +12,7 @@ mod calendar;
 mod change;
 mod command;
 mod content;
+mod coverage;
 mod delivery;
 mod dismissal;
 mod effect;

@@ -120,6 +120,12 @@ impl TableData {
                 self.window_mut(window).vouchers.insert(source.clone(), Voucher::Operator);
                 return changed(true);
             }
+            if let Whom::Source(source) = whom
+                && rules.has_v2()
+                && self.give_up_loads(source, only, before)
+            {
+                return changed(true);
+            }
             // A stopped source owes nothing, but is among the feeds while its files hold a window back.
             let has_fed = self.sources.iter().any(|(source, it)| whom.covers(source) && it.own_files > 0);
             return if has_fed || did_excuse { changed(did_excuse) } else { Err(self.not_feeding(whom)) };

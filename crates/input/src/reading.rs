@@ -112,7 +112,7 @@ impl Input {
             was_refilled: !is_expired && data.has_ever_expired(window),
             has_files: changed_at > 0,
             is_vouched_for: facts.is_some_and(|facts| !facts.vouchers.is_empty())
-                || (facts.is_none() && !is_expired && owed.peek().is_none() && data.is_between_loads(window))
+                || (changed_at == 0 && !is_expired && self.rules.has_v2() && data.is_covered(window))
                 || (owed.peek().is_some() && owed.all(|it| Some(window) < it.excused_before)),
             changed_at,
             withdrawn_at: data.withdrawn_at(window),

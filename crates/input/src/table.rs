@@ -90,9 +90,9 @@ pub(crate) struct TableData {
     /// From the first to the last window of each load of version 1.
     #[n(20)]
     pub loaded: crate::Spans,
-    /// The outermost windows of later loads, each with its file's key, so that a withdrawal can take it back.
+    /// From the first later load on. For a source, an operator has given up the loads of all windows before this one.
     #[n(21)]
-    pub load_ends: Option<Shared<BTreeSet<(Window, Digest)>>>,
+    pub loaders: Option<BTreeMap<Source, Window>>,
     /// By SHA-256: refused files that an operator has given up, and withdrawn content that has come back in doubt.
     #[n(22)]
     pub dismissed: Option<Shared<BTreeSet<Digest>>>,

@@ -66,7 +66,8 @@ impl TableData {
         }
         Wholeness {
             is_expired: self.is_expired(window) || self.is_lost(window),
-            is_sourceless: is_scheduled && !self.is_loaded(window) && !self.sources.values().any(SourceFacts::is_owed),
+            // That depends on the rules, which `Input::wholeness` knows.
+            is_sourceless: false,
             shortfalls: shortfalls.into_iter().collect(),
             refused_files: refused.into_iter().collect(),
         }
@@ -147,7 +148,8 @@ impl Input {
     /// A lookup table lacks nothing.
     pub fn wholeness(&self, table: &str, window: Window, is_scheduled: bool) -> Wholeness {
         let data = self.data(table).filter(|data| !data.table.is_lookup);
-        data.map(|data| data.wholeness(window, is_scheduled)).unwrap_or_default()
+        let is_sourceless = is_scheduled && data.is_some_and(|data| data.is_sourceless(window, self.rules));
+        Wholeness { is_sourceless, ..data.map(|data| data.wholeness(window, is_scheduled)).unwrap_or_default() }
     }
 
     /// The boxes of which the window may lack rows by an operator's word, though they owe nothing.
@@ -167,7 +169,8 @@ impl Input {
             Note::Awaited { .. } => !data.sources.get(source).is_some_and(SourceFacts::is_owed),
             _ => *note == Note::GivenUp,
         });
-        unvouched.map(|it| it.0).chain(noted.map(|it| it.0)).map(|source| (source, data.box_of(source))).collect()
+        let sources = unvouched.map(|it| it.0).chain(noted.map(|it| it.0)).chain(data.given_up_loaders(window));
+        sources.map(|source| (source, data.box_of(source))).collect()
     }
 
     /// An operator's word does not count here.

@@ -43,6 +43,8 @@ pub(crate) struct WindowFacts {
     /// A load has rows of it.
     #[n(9)]
     pub is_loaded: bool,
+    #[n(10)]
+    pub links: Option<crate::coverage::Links>,
 }
 
 /// Who has said that a source's files of a window are all.

@@ -150,7 +150,6 @@ impl TableData {
         });
         self.touched.extend(&windows);
         if rules.has_v2() {
-            self.forget_emptied_loads(&windows);
             self.follow_withdrawal(place, now)
         } else {
             self.suspect_equals(place, now)
@@ -193,9 +192,7 @@ impl TableData {
             }
             return;
         }
-        self.load_ends
-            .iter_mut()
-            .for_each(|ends| ends.retain(|it| it.1 != crate::load::key_of(&file.source, file.sha256)));
+        self.unlink_windows(&file.source, file.sha256, file.parts().map(|part| part.window));
         // Nobody has been told of its copies if the table has a key, or if they have gone and may come again.
         for (other, equal) in self.equals_of(place, &file) {
             let is_alike = self.table.has_key && (equal.route == Route::Pushed) == (file.route == Route::Pushed);

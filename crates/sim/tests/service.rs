@@ -22,6 +22,13 @@ fn seeds_that_once_waited_for_ever_keep_every_promise() {
 }
 
 #[test]
+fn seeds_that_once_miscounted_set_aside_rows_keep_every_promise() {
+    for seed in [133, 426] {
+        assert_eq!(run(&Scenario::in_service(seed)).violation, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn four_hundred_spools_can_start_at_once_on_a_thin_link() {
     [(5_000_000, true), (1_000_000, true), (1_000_000, false)].into_par_iter().for_each(start_four_hundred_spools);
 }

@@ -68,13 +68,88 @@ fn a_year_in_one_file_costs_about_as_much_as_in_many() {
     assert!(one < 5 * many, "{one} ns against {many}");
 }
 
+fn loaded(id: u64, windows: &[i64]) -> Delivery {
+    spooled("@load", id, &Vec::from_iter(windows.iter().copied().map(nth)))
+}
+
+fn whole(state: &State) -> Vec<i64> {
+    (0..40).filter(|&it| state.wholeness(TABLE, nth(it), true).is_whole()).collect()
+}
+
+fn withdraw_loaded(id: u64, window: i64) -> Command {
+    let (whom, file) = (Whom::Source(Source::named("@load")), format!("{id}.csv"));
+    intake(Intake::Withdraw { whom, window: nth(window), file, by: Stamp::default() })
+}
+
 #[test]
-fn an_empty_window_between_loads_gets_a_result_unless_one_of_them_is_withdrawn() {
-    let mut state = after([load(vec![spooled("@load", 1, &[nth(1)])]), load(vec![spooled("@load", 2, &[nth(3)])])]);
+fn an_empty_window_inside_a_load_gets_a_result_unless_a_file_beside_it_is_withdrawn() {
+    let mut state = after([load(vec![loaded(1, &[1]), loaded(2, &[3, 5]), loaded(3, &[7, 9])])]);
     assert!(state.wholeness(TABLE, NEXT, true).is_whole() && state.window(TABLE, NEXT).is_vouched_for);
     assert_eq!(state.last_begun(TABLE, nth(0)..nth(3)), Some(NEXT));
-    apply(&mut state, [withdraw("1.csv")]);
-    assert!(state.wholeness(TABLE, NEXT, true).is_sourceless);
+    apply(&mut state, [withdraw_loaded(2, 3)]);
+    assert_eq!(whole(&state), [1, 7, 8, 9]);
+}
+
+#[test]
+fn the_windows_of_a_load_that_never_came_wait_for_it_or_for_an_operator() {
+    let state = after([load(vec![loaded(1, &[1, 2])]), load(vec![loaded(3, &[5, 6])])]);
+    assert_eq!((whole(&state), state.last_begun(TABLE, nth(0)..nth(5))), (vec![1, 2, 5, 6], Some(nth(2))));
+    assert_eq!([0, 4, 5].map(|it| state.gap_between_loads(TABLE, nth(it)..nth(9))), [Some(nth(3)), Some(nth(4)), None]);
+    let declare = |window| {
+        let whom = Whom::Source(Source::named("@load"));
+        intake(Intake::DeclareLost { whom, window, before: nth(8), by: Stamp::default() })
+    };
+    for (command, expected, given_up) in [
+        (load(vec![loaded(2, &[3, 4])]), vec![1, 2, 3, 4, 5, 6], vec![]),
+        (declare(Some(nth(4))), vec![1, 2, 4, 5, 6], vec![4]),
+        (declare(None), (0..8).collect(), vec![0, 3, 4, 7]),
+    ] {
+        let mut state = state.clone();
+        apply(&mut state, [command]);
+        assert_eq!((whole(&state), state.last_begun(TABLE, nth(0)..nth(5))), (expected, Some(nth(4))));
+        assert!(state.window(TABLE, nth(4)).is_vouched_for || given_up.is_empty());
+        assert_eq!(Vec::from_iter((0..9).filter(|&it| !state.given_up(TABLE, nth(it)).is_empty())), given_up);
+    }
+}
+
+#[test]
+fn loads_of_hourly_readings_join_where_no_hour_is_missing() {
+    let state = after([(1, [0, 4]), (2, [8, 12]), (4, [24, 28])].map(|(id, it)| load(vec![loaded(id, &it)])));
+    assert_eq!(whole(&state), Vec::from_iter((0..=12).chain(24..=28)));
+}
+
+#[test]
+fn a_late_row_or_a_correction_does_not_vouch_for_a_load_that_never_came() {
+    let mut state = after([load(vec![loaded(1, &[1, 2])]), load(vec![loaded(3, &[1, 5, 6])])]);
+    apply(&mut state, [load(vec![loaded(4, &[1, 6])]), load(vec![loaded(5, &[2, 5])]), withdraw_loaded(5, 2)]);
+    assert_eq!(whole(&state), [1, 2, 5, 6]);
+}
+
+#[test]
+fn a_row_that_comes_into_an_empty_stretch_leaves_the_rest_of_it_whole() {
+    let state = after([load(vec![loaded(1, &[1, 5])]), load(vec![loaded(2, &[3])])]);
+    assert_eq!(whole(&state), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_load_of_version_1_vouches_only_until_it_is_withdrawn() {
+    for rules_of_withdrawal in [Rules::V1, Rules::V2] {
+        let mut state = after([]);
+        state.input.set_rules(Rules::V1);
+        apply(&mut state, [load(vec![loaded(1, &[1, 3]), loaded(2, &[6, 8])]), load(vec![loaded(3, &[10])])]);
+        state.input.set_rules(rules_of_withdrawal);
+        apply(&mut state, [withdraw_loaded(2, 6)]);
+        state.input.set_rules(Rules::V2);
+        assert_eq!(whole(&state), [1, 2, 3, 10]);
+    }
+}
+
+#[test]
+fn a_load_that_is_written_off_leaves_its_windows_final() {
+    let (windows, lost) = ([nth(1), nth(3)].into(), [object(1).id, object(101).id].into());
+    let write_off = Intake::WriteOff { segment: Default::default(), windows, lost, by: Stamp::default() };
+    let state = after([load(vec![loaded(1, &[1, 3])]), intake(write_off)]);
+    assert_eq!((whole(&state), rows(&state)), (vec![1, 2, 3], vec![0, 0]));
 }
 
 #[test]

@@ -38,7 +38,10 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
              Deliver those again, or run `schedule backfill` for that window to go without them"
         ),
         TroubleKind::Sourceless(table) => {
-            format!("no result is final, since table {table} has no source. Have its collectors send receipts")
+            format!(
+                "no result is final, since table {table} has no source for window {window}. Have its collectors send receipts, or load \
+                 that window. If no load will come, run `table declare-lost --table {table} --source @load`, with the loads' source"
+            )
         }
         TroubleKind::Expired(input) => format!(
             "window {window} is not final with all its rows, since input of window {input} has expired or was lost. \

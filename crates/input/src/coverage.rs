@@ -1,0 +1,172 @@
+//! Which windows loads vouch for, in a table that no source owes receipts.
+//!
+//! A load vouches for the windows that it has rows of, and says of each which come before and after it. An empty stretch is
+//! whole if the windows at its ends name each other. Any other may be that of a load that never came, and needs an operator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use itertools::Itertools;
+use xorcast_model::{Digest, Window};
+
+use crate::effect::Note;
+use crate::source::SourceFacts;
+use crate::table::TableData;
+use crate::window::{Voucher, WindowFacts};
+use crate::{Delivery, Input, Rules, Source, window_after};
+
+/// Of the windows that have been begun inside a stretch since its load. Past them it needs an operator.
+const WINDOWS_SEARCHED_MAX: usize = 64;
+
+/// Each is a load's previous or next window, with the key of the file whose withdrawal takes that word back.
+pub(crate) type Links = BTreeSet<(Window, Digest)>;
+
+impl WindowFacts {
+    /// Rows that were written off were right, unlike those that were withdrawn.
+    fn has_standing_load(&self) -> bool {
+        self.is_loaded && (self.stored().totals.rows > 0 || self.notes.keys().any(|(_, note)| *note == Note::GivenUp))
+    }
+
+    fn linked_from(&self, first: Window) -> impl Iterator<Item = Window> {
+        self.links.iter().flat_map(move |links| links.range((first, Digest::default())..)).map(|link| link.0).dedup()
+    }
+}
+
+impl TableData {
+    pub fn has_had_loads(&self) -> bool {
+        self.loaded != Default::default() || self.loaders.is_some()
+    }
+
+    fn is_owed_receipts(&self) -> bool {
+        self.sources.values().any(SourceFacts::is_owed)
+    }
+
+    /// Call it before the load's files are listed.
+    pub fn link_windows(&mut self, load: &[Delivery]) {
+        self.loaders.get_or_insert_default();
+        let mut files = BTreeMap::<Window, Vec<Digest>>::new();
+        for Delivery { source, sha256, parts, .. } in load {
+            let key = key_of(source, *sha256);
+            parts.iter().for_each(|(window, _)| files.entry(*window).or_default().push(key));
+        }
+        let steps_s = files.keys().tuple_windows().map(|(a, b)| b.start_unix_s.saturating_sub(a.start_unix_s));
+        let (Some(pace_s), Some((&first, &last))) = (steps_s.min(), files.keys().minmax().into_option()) else {
+            return;
+        };
+        // Two loads that go on from each other, both at their closest pace, leave no room for a third.
+        let [before, after] = [window_after(first, -pace_s), window_after(last, pace_s)];
+        for (start, end) in [before].into_iter().chain(files.keys().copied()).chain([after]).tuple_windows() {
+            let stretch = window_after(start, self.table.window_s.into())..end;
+            // If others have rows there, this load is not all of that time: it has a late row, or corrections.
+            if stretch.is_empty() || self.windows.range(stretch).any(|(_, facts)| facts.has_standing_load()) {
+                continue;
+            }
+            for (own, other) in [(start, end), (end, start)] {
+                for &key in files.get(&own).into_iter().flatten() {
+                    self.window_mut(own).links.get_or_insert_default().insert((other, key));
+                }
+            }
+        }
+    }
+
+    pub fn unlink_windows(&mut self, source: &Source, sha256: Digest, windows: impl Iterator<Item = Window>) {
+        let key = key_of(source, sha256);
+        for window in windows {
+            let links = self.windows.get_mut(&window).and_then(|facts| facts.links.as_mut());
+            links.into_iter().for_each(|links| links.retain(|link| link.1 != key));
+        }
+    }
+
+    pub fn is_loaded(&self, window: Window) -> bool {
+        self.windows.get(&window).is_some_and(|facts| facts.has_standing_load())
+            || self.is_between_links(window)
+            || self.is_inside_old_load(window)
+    }
+
+    fn is_between_links(&self, window: Window) -> bool {
+        self.windows.range(..window).rev().take(WINDOWS_SEARCHED_MAX).any(|(&start, facts)| {
+            let mut ends = facts.linked_from(window_after(window, 1)).filter_map(|end| self.windows.get(&end));
+            ends.any(|end| end.linked_from(start).next() == Some(start) && end.has_standing_load())
+                && facts.has_standing_load()
+        })
+    }
+
+    fn old_span(&self, window: Window) -> Option<(i64, i64)> {
+        self.loaded.containing(window.start_unix_s.saturating_mul(1000))
+    }
+
+    /// Version 1 noted only a load's span, and left it there after a withdrawal.
+    fn is_inside_old_load(&self, window: Window) -> bool {
+        let Some(span) = self.old_span(window) else { return false };
+        let earlier = self.windows.range(..=window).rev().take(WINDOWS_SEARCHED_MAX).find(|it| it.1.is_loaded);
+        let later = self.windows.range(window..).take(WINDOWS_SEARCHED_MAX).find(|it| it.1.is_loaded);
+        [earlier, later]
+            .iter()
+            .all(|end| end.is_some_and(|(&end, facts)| facts.has_standing_load() && self.old_span(end) == Some(span)))
+    }
+
+    /// An operator says that no load will come for one window, or for any that starts `before` a time.
+    pub fn give_up_loads(&mut self, source: &Source, only: Option<Window>, before: Window) -> bool {
+        let has_loaded = source.node.is_none() && self.sources.get(source).is_some_and(|it| it.own_files > 0);
+        let is_missing = |window: Window| {
+            window == Window::containing(window.start_unix_s, self.table.window_s) && !self.is_loaded(window)
+        };
+        if !has_loaded || !self.has_had_loads() || !only.is_none_or(is_missing) {
+            return false;
+        }
+        let given_up_before = self.loaders.get_or_insert_default().entry(source.clone()).or_insert(Window::EARLIEST);
+        match only {
+            None => *given_up_before = before.max(*given_up_before),
+            Some(window) => {
+                self.renew(window, true);
+                self.window_mut(window).vouchers.insert(source.clone(), Voucher::Operator);
+            }
+        }
+        true
+    }
+
+    /// The sources whose loads the window does without, by an operator's word.
+    pub fn given_up_loaders(&self, window: Window) -> impl Iterator<Item = &Source> {
+        let loaders = self.loaders.iter().flatten().filter(move |&(source, &before)| {
+            (window < before || self.voucher(source, window) == Some(Voucher::Operator))
+                && !self.is_owed_receipts()
+                && !self.is_loaded(window)
+        });
+        loaders.map(|(source, _)| source)
+    }
+
+    /// Whether loads, or an operator in their place, vouch for a window that no source owes.
+    pub fn is_covered(&self, window: Window) -> bool {
+        self.has_had_loads()
+            && !self.is_owed_receipts()
+            && (self.is_loaded(window) || self.given_up_loaders(window).next().is_some())
+    }
+
+    pub fn is_sourceless(&self, window: Window, rules: Rules) -> bool {
+        let is_covered = match rules.has_v2() {
+            true => self.is_covered(window),
+            false => self.windows.get(&window).is_some_and(|it| it.is_loaded) || self.old_span(window).is_some(),
+        };
+        !is_covered && !self.is_owed_receipts()
+    }
+}
+
+impl Input {
+    /// The first window in a range that lies between loads, and that nobody vouches for.
+    pub fn gap_between_loads(&self, table: &str, range: Range<Window>) -> Option<Window> {
+        let data = self.data(table).filter(|it| self.rules.has_v2() && it.has_had_loads() && !it.is_owed_receipts())?;
+        let loaded = || data.windows.iter().filter(|(_, facts)| facts.has_standing_load()).map(|(&window, _)| window);
+        let given_up_before = data.loaders.iter().flat_map(|it| it.values().copied());
+        let start = given_up_before.fold(range.start.max(loaded().next()?), Window::max);
+        let (end, window_s) = (range.end.min(loaded().next_back()?), data.table.window_s);
+        // A stretch is vouched for as a whole, so its first window stands for it.
+        let kept = data.windows.range(start..);
+        let firsts = [start].into_iter().chain(kept.map(|(&window, _)| window_after(window, window_s.into())));
+        firsts.take_while(|&window| window < end).find(|&it| !data.is_covered(it) && !data.has_ever_expired(it))
+    }
+}
+
+/// A load's source belongs to no box, so its name will do.
+fn key_of(source: &Source, sha256: Digest) -> Digest {
+    Digest::of(&[&sha256.0, source.name.as_bytes()].concat())
+}

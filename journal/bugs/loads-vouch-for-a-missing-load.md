@@ -1,0 +1,16 @@
+# Two loads vouched for a load that never came
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** With Monday and Wednesday loaded, Tuesday's windows were final and empty. So were those of a withdrawn load between two others, or of one that 0.6.0 took.
+
+**Cause.** The [first fix for gaps](gap-between-loads-is-never-final.md) kept one span over all loads. 0.6.0's spans outlived their rows.
+
+**Fix.** An empty stretch is whole only if the loaded windows at its ends name each other, and still have their rows (`input/src/coverage.rs`). A load names its own neighbouring windows,
+unless another load has rows between them, and one more step of its closest pace at each end. `doctor` names any other gap, and `table declare-lost` closes it with a trace in the results.
+
+**Test.** `loads::the_windows_of_a_load_that_never_came_wait_for_it_or_for_an_operator` of `input`, and its neighbours.
+
+**Cost.** Loads of one window each show no pace, so gaps between them need an operator, or longer windows. One load that lacks a day's file still vouches for that day, as in 0.6.0.
+
+**Not taken.** Guessing the pace from the table's other loads: every second load may be missing.
