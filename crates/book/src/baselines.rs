@@ -48,7 +48,9 @@ impl State {
         earlier.extend(last_whole.filter(|whole| earlier.iter().all(|it| it.id != whole.id)));
         let with_unseen = |it: Job| {
             let unseen = &it.pin.given_up | &self.later_sources(&it);
-            (it, unseen)
+            // Its output may linger for just this.
+            let Job { state, .. } = self.with_stored_place(self.jobs.at(it.pin.position).into_owned());
+            (Job { state, ..it }, unseen)
         };
         let own_rows = earlier.iter().chain([&*job]).map(|it| (it.id.clone(), self.own_rows(it))).collect();
         Baselines { given_up, earlier: earlier.into_iter().map(with_unseen).collect(), own_rows }

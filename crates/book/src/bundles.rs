@@ -121,7 +121,8 @@ impl State {
                 dropped_columns: if was_read { Vec::new() } else { dropped.clone() },
             }
         };
-        self.bundles(source, pinned.read.iter().map(result))
+        let are_kept = pinned.read.iter().all(|&(window, _)| window >= self.kept_from(source));
+        self.bundles(source, pinned.read.iter().map(result)).filter(|_| are_kept)
     }
 
     fn was_provisional(&self, schedule: &str, window: Window, revision: u32) -> bool {

@@ -200,7 +200,8 @@ impl State {
         if job.output().is_some() {
             self.roll_up_versions.extend(job.pin.versions.values().filter(|_| !job.pin.results.is_empty()));
             self.note_commit(name, window, &job);
-            if window < self.kept_from(name) {
+            self.note_yardstick(name, window, &job);
+            if !self.stores_outputs_of(name, window) {
                 self.free_output(name, window, job.revision);
             }
         }

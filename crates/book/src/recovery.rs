@@ -277,7 +277,7 @@ impl State {
         for id in void_jobs {
             // Its result, if a box has it, takes this place.
             self.retire(&id);
-            let mut job = self.job(&id).expect("it has a job now");
+            let mut job = self.jobs.get(&id).expect("it has a job now").into_owned();
             job.pin.carried.get_or_insert_default().has_withdrawn_input = true;
             for table in job.pin.tables.keys() {
                 touched.entry(table.clone()).or_default().extend(&job.windows);

@@ -39,6 +39,9 @@ pub(crate) struct Series {
     /// The outputs of earlier windows have expired.
     #[n(8)]
     pub kept_from: Option<Window>,
+    /// Expired windows whose outputs are still stored, only to judge later results by. From cluster version 2 on.
+    #[n(9)]
+    pub lingering: Option<BTreeSet<Window>>,
 }
 
 /// One window of a schedule.
@@ -64,6 +67,9 @@ pub(crate) struct Slot {
     /// The revisions that are in a volume, each with its ID.
     #[n(6)]
     pub volumes: Vec<(u32, Position)>,
+    /// The last window that has a yardstick which names this one. From cluster version 2 on.
+    #[n(7)]
+    pub last_judged: Option<Window>,
 }
 
 pub(crate) type HeldSlot = Held<Window, Slot>;

@@ -90,7 +90,24 @@ impl State {
         limited.filter_map(due).collect()
     }
 
+    /// Whether the window's outputs are kept, or linger.
+    pub(crate) fn stores_outputs_of(&self, schedule: &str, window: Window) -> bool {
+        let lingering = self.series.get(schedule).and_then(|it| it.lingering.as_ref());
+        window >= self.kept_from(schedule) || lingering.is_some_and(|it| it.contains(&window))
+    }
+
+    /// For readers, an output that lingers has gone.
     pub(crate) fn with_place(&self, mut job: Job) -> Job {
+        if job.slot().is_none_or(|(name, window)| window >= self.kept_from(name)) {
+            return self.with_stored_place(job);
+        }
+        if let (Some(bytes), JobState::Committed(committed)) = (job.output_bytes(), &mut job.state) {
+            (committed.output.parts, committed.moved) = (Vec::new(), Some(Moved { bytes, place: None }));
+        }
+        job
+    }
+
+    pub(crate) fn with_stored_place(&self, mut job: Job) -> Job {
         let place = job.slot().and_then(|(name, window)| {
             let volume = self.volumes.get(&self.slot(name, window)?.volume_of(job.revision)?)?;
             let member = volume.members.iter().position(|&it| it == (window, job.revision))? as u32;
@@ -135,7 +152,7 @@ impl State {
 
     pub(crate) fn would_move(&self, name: &str, window: Window, revision: u32, volume: Position) -> bool {
         let slot = self.slot(name, window).filter(|it| it.volume_of(revision) < Some(volume));
-        let position = slot.filter(|_| window >= self.kept_from(name)).and_then(|it| it.position_of(revision));
+        let position = slot.filter(|_| self.stores_outputs_of(name, window)).and_then(|it| it.position_of(revision));
         position.is_some_and(|it| self.jobs.at(it).output().is_some())
     }
 
@@ -145,15 +162,20 @@ impl State {
             return changed(false);
         };
         let (series, from) = (self.series[&of.name].clone(), self.kept_from(name));
-        let (mut end, mut left) = (from, BTreeSet::new());
+        let (mut end, mut left, mut expired) = (from, BTreeSet::new(), series.lingering.clone().unwrap_or_default());
         for (window, slot) in series.slots_in(from..before).take(EXPIRING_WINDOWS_MAX) {
             if slot.jobs.iter().any(|&(_, it)| self.jobs.is_running_at(it)) {
                 break;
             }
-            slot.jobs.iter().for_each(|&(revision, _)| self.free_output(name, window, revision));
-            left.extend(self.series_mut(name).slots.get_or_default(window).volumes.drain(..).map(|(_, id)| id));
+            expired.insert(window);
             end = window_after(window, 1);
         }
+        let lingering = self.judges_among(name, &expired, end);
+        for &window in expired.difference(&lingering) {
+            series.slot(window).jobs.iter().for_each(|&(revision, _)| self.free_output(name, window, revision));
+            left.extend(self.series_mut(name).slots.get_or_default(window).volumes.drain(..).map(|(_, id)| id));
+        }
+        self.series_mut(name).lingering = Some(lingering).filter(|it| !it.is_empty());
         self.series_mut(name).kept_from = Some(end);
         self.drop_unused(left);
         changed(end > from)

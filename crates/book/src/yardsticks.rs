@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 use xorcast_model::Window;
 
 use crate::{
-    BASELINE_WINDOWS, Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, Peers, State,
+    BASELINE_WINDOWS, Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, Job, Peers, State,
     schedule_behind, window_after,
 };
 
@@ -76,6 +76,31 @@ impl State {
         Some(Yardstick::ByKey { coverage, evidence, alike: relative(&alike), others: relative(&others), span_lookups })
     }
 
+    /// After a scheduled job has committed.
+    pub(crate) fn note_yardstick(&mut self, name: &str, window: Window, job: &Job) {
+        let yardstick = job.committed().and_then(|it| it.yardstick.as_deref()).filter(|_| self.rules().has_v2());
+        let Some(Yardstick::ByKey { alike, others, .. }) = yardstick else { return };
+        for (earlier, _) in alike.iter().chain(others).map(|&it| Yardstick::edition(window, it)) {
+            if self.slot(name, earlier).is_some_and(|it| it.last_judged < Some(window)) {
+                self.series_mut(name).slots.get_or_default(earlier).last_judged = Some(window);
+            }
+        }
+    }
+
+    /// Those of the `expired` windows by which results from `kept_from` on are judged, or may yet be.
+    pub(crate) fn judges_among(&self, name: &str, expired: &BTreeSet<Window>, kept_from: Window) -> BTreeSet<Window> {
+        if !self.rules().has_v2() {
+            return BTreeSet::new();
+        }
+        let slots = || expired.iter().rev().filter_map(|&window| Some((window, self.slot(name, window)?)));
+        let has_keys = self.schedules.get(name).is_some_and(|it| it.schedule.coverage.is_some());
+        let results = || slots().filter(|(_, slot)| has_keys && slot.result.is_some());
+        let last_whole =
+            results().find(|(_, slot)| slot.last_final.is_some_and(|it| self.jobs.at(it).pin.given_up.is_empty()));
+        let named = slots().filter(|(_, slot)| slot.last_judged >= Some(kept_from));
+        named.chain(results().take(BASELINE_WINDOWS)).chain(last_whole).map(|(window, _)| window).collect()
+    }
+
     /// Each result comes with whether its reader has it as provisional. A final one is then void, and its share is unknown.
     pub fn yardsticks(&self, table: &str, results: &[(Edition, bool)]) -> Option<Yardsticks> {
         let (name, mut counted) = (schedule_behind(table)?, BTreeSet::new());
@@ -91,7 +116,7 @@ impl State {
         let runs = results.iter().map(of_result).dedup_with_count().collect();
         // A forced recovery may have lost one.
         let is_kept = |&(window, revision): &Edition| {
-            window >= self.kept_from(name)
+            self.stores_outputs_of(name, window)
                 && self.slot(name, window).is_some_and(|it| it.position_of(revision).is_some())
         };
         let bundled = |(window, revision)| Bundled {

@@ -64,7 +64,8 @@ pub fn run(state: &mut State, name: &str, window: Window) -> Job {
     let scheduled = Submission { windows, range, tables, results, schedule, provisional: true, ..submission(&id) };
     state.apply(Command::Submit(scheduled)).unwrap();
     let (output, stats) = (Output { parts: Vec::new() }, JobStats::default());
-    job(state, Command::Commit { job: id, attempt: 1, output, stats, unix_ms: 0, yardstick: None })
+    let yardstick = state.yardstick(&id).map(Box::new);
+    job(state, Command::Commit { job: id, attempt: 1, output, stats, unix_ms: 0, yardstick })
 }
 
 fn final_result(state: &State, name: &str, window: Window) -> Option<Job> {

@@ -105,3 +105,32 @@ fn a_small_query_hears_that_a_result_is_due() {
     run(&mut state, "load", WINDOW);
     assert!(!is_pressed(&state, 1_810));
 }
+
+#[test]
+fn expired_outputs_stay_for_as_long_as_a_kept_result_is_judged_by_them() {
+    let coverage = Some(Coverage { key: "k".into(), count: "n".into() });
+    let mut state = after([load_with(|it| (it.coverage, it.keep_s) = (coverage, Some(1_800)))]);
+    // The first is the last whole one for all up to the eighth, though the third becomes whole afterwards.
+    for index in 0..14 {
+        let is_whole = index == 0 || index >= 8;
+        apply(&mut state, vouched(nth(index), index as u64).into_iter().take(if is_whole { usize::MAX } else { 0 }));
+        apply(&mut state, (!is_whole).then(|| push(nth(index), file(0, index as u64))));
+        run(&mut state, "load", nth(index));
+    }
+    apply(&mut state, vouched(nth(2), 2));
+    run(&mut state, "load", nth(2));
+    let edition = |state: &State, index| (nth(index), state.result("load", nth(index)).unwrap().revision);
+    let counted = |state: &State, index| {
+        Bundle::all_of(&state.yardsticks("results.load", &[(edition(state, index), false)]).unwrap().bundles)
+    };
+    let before = [8, 13].map(|index| counted(&state, index));
+    assert_eq!(before.clone().map(|it| it.len()), [6, 5]);
+    for (index, before) in [8, 13].into_iter().zip(before) {
+        apply(&mut state, [Command::ExpireResults { schedule: "load".into(), before: nth(index) }]);
+        assert_eq!(counted(&state, index), before);
+        let expired = state.results("load", Some(nth(index - 1)), false, 1).remove(0);
+        assert_eq!(expired.committed().unwrap().moved, Some(Moved { bytes: 0, place: None }));
+    }
+    let is_stored = |&index: &i64| state.result("load", nth(index)).unwrap().committed().unwrap().moved.is_none();
+    assert_eq!(Vec::from_iter((0..14).filter(is_stored)), [9, 10, 11, 12, 13]);
+}

@@ -113,7 +113,7 @@ impl Node {
             kept.used_at = Instant::now();
             return Ok(kept.tally.clone());
         }
-        let file = self.output(&job.id, 0).await?;
+        let file = self.output_of(job, 0)?;
         if file.bytes > COUNTED_BYTES_MAX {
             return Err(Error::invalid(format!("the output is over the limit of {} MiB", COUNTED_BYTES_MAX >> 20)));
         }
