@@ -1,11 +1,13 @@
 //! Has each scan of a table with a `PRIMARY KEY` give one row of each key.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::expr_rewriter::{normalize_col, unnormalize_col};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, TableScan, Window, WindowFrame, lit};
 use itertools::Itertools;
@@ -19,6 +21,27 @@ use crate::rewrite::{columns, named, project, with_inputs};
 
 /// This runs after the optimizer, so no rule can move a test of a value to where it would revive a replaced row.
 pub fn apply(plan: LogicalPlan, tables: &[&Table]) -> Result<LogicalPlan> {
+    let mut tests = BTreeMap::<String, Vec<Option<Expr>>>::new();
+    let keyed = replace_scans(plan.clone(), tables, &mut |table, test| {
+        tests.entry(table.to_owned()).or_default().push(test.clone().map(unnormalize_col));
+        test
+    })?;
+    tests.retain(|_, tests| !tests.iter().all_equal() && !tests.contains(&None));
+    if tests.is_empty() {
+        return Ok(keyed);
+    }
+    // A job's conflicting rows are the most that any scan of the table has met, so one must meet those of all.
+    replace_scans(plan, tables, &mut |table, test| {
+        tests.remove(table).map_or(test, |all| all.into_iter().flatten().unique().tree_reduce(Expr::or))
+    })
+}
+
+/// `choose` gets a scan's table and the test of the keys that it needs, and gives the test of those that it is to read.
+fn replace_scans(
+    plan: LogicalPlan,
+    tables: &[&Table],
+    choose: &mut dyn FnMut(&str, Option<Expr>) -> Option<Expr>,
+) -> Result<LogicalPlan> {
     let keyed = plan.transform_down_with_subqueries(|node| {
         let (rows, test) = match &node {
             LogicalPlan::Filter(filter) => (&*filter.input, Some(&filter.predicate)),
@@ -30,9 +53,9 @@ pub fn apply(plan: LogicalPlan, tables: &[&Table]) -> Result<LogicalPlan> {
         let Some(key) = tables.iter().copied().find(|table| table.name() == name).and_then(Table::key) else {
             return Ok(Transformed::no(node));
         };
-        let rows = project(one_row_each(scan, key, test)?, columns(&scan.projected_schema))?;
+        let rows = project(one_row_each(scan, key, test, |it| choose(name, it))?, columns(&scan.projected_schema))?;
         let node = if test.is_some() { with_inputs(&node, [rows])? } else { rows };
-        let node = node.map_subqueries(|subquery| apply(subquery, tables).map(Transformed::yes))?.data;
+        let node = node.map_subqueries(|subquery| replace_scans(subquery, tables, choose).map(Transformed::yes))?.data;
         Ok(Transformed::new(node, true, TreeNodeRecursion::Jump))
     })?;
     Ok(keyed.data)
@@ -47,7 +70,12 @@ pub fn with_copies(plan: &LogicalPlan) -> Option<&LogicalPlan> {
 }
 
 /// All columns. Keys for which `test` cannot be true may be left out.
-fn one_row_each(scan: &TableScan, key: &Key, test: Option<&Expr>) -> Result<LogicalPlan> {
+fn one_row_each(
+    scan: &TableScan,
+    key: &Key,
+    test: Option<&Expr>,
+    choose: impl FnOnce(Option<Expr>) -> Option<Expr>,
+) -> Result<LogicalPlan> {
     let schema = Arc::new(DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?);
     let all = columns(&schema);
     let partition = key.columns.iter().map(|&place| all[place].clone()).collect_vec();
@@ -58,8 +86,8 @@ fn one_row_each(scan: &TableScan, key: &Key, test: Option<&Expr>) -> Result<Logi
     };
     let early = conjunction(test.into_iter().flat_map(split_conjunction).filter(is_of_key).cloned());
     let mut rows = LogicalPlan::TableScan(TableScan { projection: None, projected_schema: schema, ..scan.clone() });
-    if let Some(early) = early {
-        rows = LogicalPlan::Filter(Filter::try_new(early, Arc::new(rows))?);
+    if let Some(early) = choose(early) {
+        rows = LogicalPlan::Filter(Filter::try_new(normalize_col(early, &rows)?, Arc::new(rows))?);
     }
 
     let deciding = key.version.into_iter().chain(0..all.len()).unique().filter(|place| !key.columns.contains(place));

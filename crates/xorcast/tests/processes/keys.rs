@@ -82,10 +82,14 @@ fn conflicting_rows_of_two_tables_add_up_and_outlast_a_querys_own_choice_of_rows
     let both = "SELECT sum(kw) FROM (SELECT * FROM north UNION ALL SELECT * FROM south)";
     let first = "SELECT meter, sum(kw) FROM (SELECT *, row_number() OVER (PARTITION BY meter, ts ORDER BY kw) AS place \
                  FROM north) WHERE place = 1 GROUP BY 1";
-    for (sql, conflicts) in [(both, 12), (first, 7)] {
+    let apart = "SELECT (SELECT sum(kw) FROM north WHERE meter < 'm2'), (SELECT max(kw) FROM north WHERE meter > 'm3')";
+    let overlapping = apart.replace("'m2'", "'m5'");
+    let joined = "SELECT sum(a.kw + b.kw) FROM north a JOIN south b USING (meter, ts)";
+    let cases = [(both, 12), (first, 7), (joined, 12), (apart, 5), (&overlapping, 7)];
+    for (id, (sql, conflicts)) in cases.into_iter().enumerate() {
         site.write("q.sql", sql);
         site.ok(&format!(
-            "submit --cluster c --job-id j{conflicts} --window {window} --sql q.sql --output o.csv --report o.json"
+            "submit --cluster c --job-id j{id} --window {window} --sql q.sql --output o.csv --report o.json"
         ));
         assert_eq!(site.json("o.json")["counts"]["conflicting_rows"], conflicts, "{sql}");
     }
