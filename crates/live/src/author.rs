@@ -83,9 +83,10 @@ impl Live {
                 let Some(window) = window.filter(|_| job.sql == schedule.sql && !job.since_pin.is_void) else {
                     continue;
                 };
+                let lookups = Vec::from_iter(job.pin.versions.values().copied());
                 match tally(job, coverage).await {
                     Some(tally) => {
-                        let usual = self.cpu.brief(move || usual.with(window, is_whole, &tally)).await;
+                        let usual = self.cpu.brief(move || usual.with(window, is_whole, &tally, lookups)).await;
                         usuals.lock().insert(name, Arc::new(usual));
                     }
                     None => _ = failed.insert(name, Instant::now()),

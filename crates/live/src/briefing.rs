@@ -69,9 +69,10 @@ impl Briefing {
         let mut briefing = Self { schedules: state.ranked_schedules(), ..Self::default() };
         briefing.schedules.retain(Self::covers);
         for RankedSchedule { name, schedule, .. } in &briefing.schedules {
-            briefing
-                .usual
-                .extend(usual.get(name).filter(|it| it.is_for(schedule)).map(|it| (name.clone(), it.clone())));
+            let version = |table: &String| Some(state.input().lookup_version(table, None)?.0);
+            let lookups = Vec::from_iter(schedule.tables.iter().filter_map(version));
+            let usual = usual.get(name).filter(|it| it.is_for(schedule));
+            briefing.usual.extend(usual.map(|it| (name.clone(), it.for_lookups(&lookups))));
             let tables = schedule.tables.iter().filter_map(|name| state.input().table(name));
             briefing.tables.extend(tables.map(|table| (table.name.clone(), table)));
         }

@@ -8,7 +8,7 @@ use xorcast_catalog::Coverage;
 use xorcast_model::{SegmentId, Window, cbor};
 
 use crate::shares::with_shares;
-use crate::{NoFigures, Usual, tally};
+use crate::{Due, NoFigures, Usual, tally};
 
 pub const FIGURES_BYTES_MAX: u64 = 32 << 20;
 const ZSTD_LEVEL: i32 = 1;
@@ -42,13 +42,13 @@ pub struct Figures {
 }
 
 impl Figures {
-    /// From a job's output as zstd frames. `progress` is the share of the window's readings that are due.
+    /// From a job's output as zstd frames.
     pub fn new(
         label: Label,
         frames: &[Bytes],
         coverage: Option<&Coverage>,
         usual: Option<&Usual>,
-        progress: f64,
+        due: &mut Due,
     ) -> Result<Self, NoFigures> {
         let compose = || -> std::io::Result<_> {
             let mut csv = zstd::decode_all(&*frames.concat())?;
@@ -56,7 +56,7 @@ impl Figures {
                 // Figures without shares are better than none.
                 let tally = tally(&csv, coverage).ok();
                 let usual = usual.filter(|_| tally.is_some());
-                csv = with_shares(&csv, &tally.unwrap_or_default(), coverage, usual, progress)?;
+                csv = with_shares(&csv, &tally.unwrap_or_default(), coverage, usual, due)?;
             }
             let compressed = zstd::bulk::compress(&csv, ZSTD_LEVEL)?;
             // The same files may get other shares later, and boxes that have an ID do not fetch it again.

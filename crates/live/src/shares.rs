@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use xorcast_catalog::{BASELINE_WINDOWS, Coverage, Schedule};
+use xorcast_catalog::{BASELINE_WINDOWS, Coverage, Evidence, Position, Schedule};
 use xorcast_model::{Digest, NodeId, Window, cbor};
 
 use crate::keyed::Keyed;
@@ -36,6 +37,21 @@ pub struct Usual {
     /// Of each key whose highest count is not its newest: the last ones, newest first.
     #[cbor(n(4), default)]
     since: Keyed<[u64; BASELINE_WINDOWS]>,
+    /// The versions of the last result's lookup tables.
+    #[cbor(n(5), default)]
+    lookups: Vec<Position>,
+    /// Some counts are by other versions than the present ones, so meters may have moved between keys.
+    #[cbor(n(6), default)]
+    spans_lookups: bool,
+}
+
+/// How much of one window's readings should be there by now.
+#[derive(Clone, Default)]
+pub struct Due {
+    /// The share of those of a key that reports evenly.
+    pub progress: f64,
+    /// The keys that were last seen to have more than that, with their counts. Time does not make those count as even.
+    ahead: Tally,
 }
 
 fn query_of(schedule: &Schedule) -> Digest {
@@ -50,7 +66,14 @@ impl Usual {
             has_had_whole: false,
             counts: Keyed::default(),
             since: Keyed::default(),
+            lookups: Vec::new(),
+            spans_lookups: false,
         }
+    }
+
+    /// For judging figures that are made with these versions of the lookup tables.
+    pub(crate) fn for_lookups(self: &Arc<Self>, lookups: &[Position]) -> Arc<Self> {
+        if self.lookups == lookups { self.clone() } else { Arc::new(Self { spans_lookups: true, ..Self::clone(self) }) }
     }
 
     pub fn is_for(&self, schedule: &Schedule) -> bool {
@@ -61,7 +84,13 @@ impl Usual {
         (window, is_whole) > self.last
     }
 
-    pub(crate) fn with(&self, window: Window, is_whole: bool, tally: &Tally) -> Self {
+    pub(crate) fn with(&self, window: Window, is_whole: bool, tally: &Tally, lookups: Vec<Position>) -> Self {
+        let spans_lookups = self.spans_lookups || (self.lookups != lookups && self.counts.keys().next().is_some());
+        // A short result would raise the keys that have gained meters, and could not lower the others.
+        if spans_lookups && self.has_had_whole && !is_whole {
+            return Self { last: (window, is_whole), lookups, spans_lookups, ..self.clone() };
+        }
+        let moved = spans_lookups.then(|| self.gains(tally, 1.0));
         let (is_new, mut counts, mut since) = (window > self.last.0, BTreeMap::new(), BTreeMap::new());
         for key in self.counts.keys().chain(tally.keys().filter(|key| self.counts.get(key).is_none())) {
             let (mut last, count) = (self.since.get(key).unwrap_or_default(), tally.get(key));
@@ -70,7 +99,11 @@ impl Usual {
             let (highest, age) = self.counts.get(key).unwrap_or_default();
             let age = age.saturating_add(is_new.into());
             let stays = usize::from(age) < BASELINE_WINDOWS || (self.has_had_whole && !is_whole);
-            let candidates = last.into_iter().zip(0..).chain(stays.then_some((highest, age)));
+            let may_have_moved = Some(highest.saturating_sub(last[0])) <= moved;
+            if may_have_moved {
+                last[1..].fill(0);
+            }
+            let candidates = last.into_iter().zip(0..).chain((stays && !may_have_moved).then_some((highest, age)));
             let best = candidates.max_by_key(|&(count, age)| (count, Reverse(age)));
             if let Some(best) = best.filter(|it| it.0 > 0 || count.is_some()) {
                 counts.insert(key, best);
@@ -83,19 +116,37 @@ impl Usual {
             has_had_whole: self.has_had_whole || is_whole,
             counts: counts.into(),
             since: since.into(),
+            lookups,
+            spans_lookups: false,
         }
     }
 
-    /// To a hundredth of a percent, rounded up. Results that may have lacked rows themselves cannot show that none are missing.
-    fn share(&self, key: &str, count: u64, progress: f64) -> Option<f64> {
-        let whole = self.counts.get(key)?.0;
-        let expected = (whole as f64 * progress).round().max(1.0);
-        // All of its readings may be due already.
-        if count < whole && count as f64 > (expected * EVEN_PACE_MAX).ceil() {
-            return None;
+    fn expected(&self, key: &str, progress: f64) -> Option<u64> {
+        Some(((self.counts.get(key)?.0 as f64 * progress).round() as u64).max(1))
+    }
+
+    /// What all keys together have beyond what is expected of them.
+    fn gains(&self, tally: &Tally, progress: f64) -> u64 {
+        let gains = tally.iter().map(|(key, count)| count.saturating_sub(self.expected(key, progress).unwrap_or(0)));
+        gains.fold(0, u64::saturating_add)
+    }
+
+    /// Gives each key's share. Results that may have lacked rows themselves cannot show that none are missing.
+    fn judge<'a>(&'a self, tally: &'a Tally, due: &'a mut Due) -> impl Fn(&str) -> Option<f64> + 'a {
+        let is_ahead = |&(key, count): &(&str, u64)| {
+            let has_more =
+                self.expected(key, due.progress).is_some_and(|it| count as f64 > (it as f64 * EVEN_PACE_MAX).ceil());
+            let had_more = due.progress < 1.0 && due.ahead.get(key) == Some(count);
+            self.counts.get(key).is_some_and(|(whole, _)| count < whole) && (has_more || had_more)
+        };
+        due.ahead = BTreeMap::from_iter(tally.iter().filter(is_ahead)).into();
+        let evidence = if self.has_had_whole { Evidence::Comparable } else { Evidence::LowerBound };
+        let moved = self.spans_lookups.then(|| self.gains(tally, due.progress));
+        move |key| {
+            // All the readings of a key that is ahead may be due already.
+            let alike = Some(self.expected(key, due.progress).filter(|_| due.ahead.get(key).is_none())?);
+            evidence.share(tally.get(key).unwrap_or(0), xorcast_catalog::Usual { alike, other: None, moved })
         }
-        Some(((expected - count as f64).max(0.0) * 1e4 / expected).ceil() / 1e4)
-            .filter(|&it| self.has_had_whole || it > 0.0)
     }
 }
 
@@ -141,12 +192,10 @@ pub(crate) fn with_shares(
     tally: &Tally,
     coverage: &Coverage,
     usual: Option<&Usual>,
-    progress: f64,
+    due: &mut Due,
 ) -> csv::Result<Vec<u8>> {
-    let share = |key: &str| {
-        let share = usual.and_then(|usual| usual.share(key, tally.get(key).unwrap_or(0), progress));
-        share.map_or(String::new(), |share| share.to_string())
-    };
+    let share_of = usual.map(|usual| usual.judge(tally, due));
+    let share = |key: &str| share_of.as_ref().and_then(|it| it(key)).map_or(String::new(), |share| share.to_string());
     let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(output);
     let (mut header, mut row, mut text) = (csv::StringRecord::new(), csv::StringRecord::new(), Vec::new());
     let mut start = 0;
@@ -188,10 +237,49 @@ mod tests {
             has_had_whole: false,
             counts: Keyed::default(),
             since: Keyed::default(),
+            lookups: Vec::new(),
+            spans_lookups: false,
         };
         (0..).zip(results).fold(none, |usual, (start_unix_s, (is_whole, counts))| {
-            usual.with(Window { start_unix_s }, *is_whole, &tally(counts))
+            usual.with(Window { start_unix_s }, *is_whole, &tally(counts), vec![1])
         })
+    }
+
+    fn due(progress: f64) -> Due {
+        Due { progress, ..Due::default() }
+    }
+
+    impl Usual {
+        fn share(&self, key: &str, count: u64, progress: f64) -> Option<f64> {
+            self.judge(&tally(&[(key, count)]), &mut due(progress))(key)
+        }
+    }
+
+    #[test]
+    fn a_key_that_was_ahead_has_no_share_while_the_window_only_catches_up_with_it() {
+        let (usual, counts, mut due) = (usual(&[(true, &[("a", 40)])]), tally(&[("a", 30)]), due(0.0));
+        let shares = [0.25, 0.75, 0.9, 1.0].map(|progress| {
+            due.progress = progress;
+            usual.judge(&counts, &mut due)("a")
+        });
+        assert_eq!(shares, [None, None, None, Some(0.25)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "too low")]
+    fn known_issue_an_early_key_passes_for_an_even_one_if_it_is_first_asked_for_late_in_its_window() {
+        assert!(usual(&[(true, &[("a", 40)])]).share("a", 30, 0.8).is_none_or(|it| it == 0.25), "too low");
+    }
+
+    #[test]
+    fn meters_that_a_lookup_table_has_moved_are_not_missing_but_others_are() {
+        let before = Arc::new(usual(&[(true, &[("a", 100), ("b", 100), ("c", 100)])]));
+        let after = tally(&[("a", 50), ("b", 150), ("c", 10)]);
+        let shares = |usual: &Usual| ["a", "c"].map(usual.judge(&after, &mut due(1.0)));
+        let learnt = |is_whole| before.with(Window { start_unix_s: 1 }, is_whole, &after, vec![2]);
+        assert_eq!(shares(&before.for_lookups(&[1])), [Some(0.5), Some(0.9)]);
+        assert_eq!([shares(&before.for_lookups(&[2])), shares(&learnt(false))], [[None, Some(0.9)]; 2]);
+        assert_eq!(shares(&learnt(true)), [Some(0.0), Some(0.9)]);
     }
 
     #[test]
@@ -222,7 +310,8 @@ mod tests {
         let usual = usual(&[(true, &[("a\n,", 100), ("dark, too", 10)])]);
         let coverage = Coverage { key: "k".into(), count: "n".into() };
         let output = b"missing_share,k,n\n\"\",\"a\n,\",45\n,new,1\n";
-        let text = with_shares(output, &tally(&[("a\n,", 45), ("new", 1)]), &coverage, Some(&usual), 0.5).unwrap();
+        let text =
+            with_shares(output, &tally(&[("a\n,", 45), ("new", 1)]), &coverage, Some(&usual), &mut due(0.5)).unwrap();
         let expected = "missing_share,k,n,missing_share_1\n\"\",\"a\n,\",45,0.1\n,new,1,\n,\"dark, too\",,1\n";
         assert_eq!(String::from_utf8(text).unwrap(), expected);
     }
@@ -232,8 +321,9 @@ mod tests {
         let coverage = Coverage { key: "k".into(), count: "n".into() };
         let output = |count| (0..100_000).fold("k,n\n".to_owned(), |csv, key| csv + &format!("T{key},{count}\n"));
         let count = |count| super::tally(output(count).as_bytes(), &coverage).unwrap();
-        let usual: Usual = cbor::decode(&cbor::encode(&usual(&[]).with(Window::UNTIMED, true, &count(8)))).unwrap();
-        let text = with_shares(output(6).as_bytes(), &count(6), &coverage, Some(&usual), 1.0).unwrap();
+        let usual: Usual =
+            cbor::decode(&cbor::encode(&usual(&[]).with(Window::UNTIMED, true, &count(8), vec![1]))).unwrap();
+        let text = with_shares(output(6).as_bytes(), &count(6), &coverage, Some(&usual), &mut due(1.0)).unwrap();
         assert_eq!(String::from_utf8(text).unwrap().lines().filter(|it| it.ends_with(",6,0.25")).count(), 100_000);
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use xorcast_catalog::{RankedSchedule, window_after};
 use xorcast_job::passing_key;
-use xorcast_live::{FIGURES_BYTES_MAX, Figures, Gathered, Label, NoFigures, Question, Shift, Usual, progress};
+use xorcast_live::{Due, FIGURES_BYTES_MAX, Figures, Gathered, Label, NoFigures, Question, Shift, Usual, progress};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{Digest, JobError, NodeId, Window, cbor};
 
@@ -34,6 +34,7 @@ struct Published {
     basis: Option<(u64, Digest, Instant)>,
     /// What its shares go by: the usual counts, and the percent of those that were due.
     judged_by: (Option<Arc<Usual>>, u8),
+    due: Due,
     /// Live results leave half the time to other work.
     rests_until: Option<Instant>,
 }
@@ -157,8 +158,12 @@ impl Published {
             Some(Ok(frames)) => {
                 self.judged_by = judged_by;
                 let coverage = schedule.coverage.clone();
-                let compose = move || Figures::new(label, &frames, coverage.as_ref(), usual.as_deref(), progress);
-                (self.answer, self.basis) = (Some(live.cpu.heavy(compose).await), Some((change, rest, began)));
+                let mut due = self.due.clone();
+                due.progress = progress;
+                let compose =
+                    move || (Figures::new(label, &frames, coverage.as_ref(), usual.as_deref(), &mut due), due);
+                let (figures, due) = live.cpu.heavy(compose).await;
+                (self.answer, self.basis, self.due) = (Some(figures), Some((change, rest, began)), due);
             }
             Some(Err(error @ JobError::Query(_))) => {
                 (self.answer, self.basis) = (Some(Err(failed(&error))), Some((change, rest, began)));
