@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Source, StageInfo};
 
 /// By the input whose key they conflict under.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Conflicts(BTreeMap<Option<Source>, u64>);
 
 impl Conflicts {
-    /// Gives the total so far. Two stages of one table may have read the same rows, so only the higher of those counts.
+    /// Gives the total so far. Of the stages that read one table, one meets all the keys that any does, so the highest counts.
     pub fn add(&mut self, stage: &StageInfo, rows: u64) -> u64 {
         let most = self.0.entry(stage.inputs.first().cloned()).or_default();
         *most = rows.max(*most);

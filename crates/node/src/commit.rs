@@ -139,7 +139,7 @@ async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Resu
         let work = async {
             node.try_job(job, &spec.query).await?;
             results.add_to(&mut spec, node, &pinned_results).await?;
-            node.worker.coordinate(spec).await
+            node.worker.coordinate_for(spec, Vec::from_iter(lead.voters())).await
         };
         let Some(mut outcome) = hindrance.beside(work).await else {
             results = StoredResults::default();

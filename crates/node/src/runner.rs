@@ -40,6 +40,7 @@ struct Started {
 
 async fn run_jobs(node: &Node, mut lead: Leadership) {
     let (mut started, mut first_seen) = (BTreeMap::<Digest, Started>::new(), BTreeMap::<Digest, Instant>::new());
+    let inherited = lead.state(|state| BTreeSet::from_iter(state.running_jobs().map(key_of)));
     loop {
         let (has_jobs, has_schedules) =
             lead.state(|state| (state.running_jobs().next().is_some(), !state.schedules().is_empty()));
@@ -65,7 +66,10 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
                     let is_background = has_schedules && !(place == 0 && is_pressing);
                     let ahead = state.ranked_schedules().into_iter().take(if is_pressing { place } else { usize::MAX });
                     let turn = ahead.map(|it| Duration::from_secs(it.schedule.window_s.into())).min();
-                    started.insert(key, start(node.clone(), lead.clone(), job.clone(), is_background, turn));
+                    started.insert(
+                        key,
+                        start(node.clone(), lead.clone(), job.clone(), is_background, inherited.contains(&key), turn),
+                    );
                 }
             }
         });
@@ -76,7 +80,14 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
     }
 }
 
-fn start(mut node: Node, lead: Leadership, job: Job, is_background: bool, length_max: Option<Duration>) -> Started {
+fn start(
+    mut node: Node,
+    lead: Leadership,
+    job: Job,
+    is_background: bool,
+    is_inherited: bool,
+    length_max: Option<Duration>,
+) -> Started {
     if is_background {
         (node.worker, node.cpu) = (node.worker.in_background(), node.cpu.in_background());
     }
@@ -84,6 +95,9 @@ fn start(mut node: Node, lead: Leadership, job: Job, is_background: bool, length
     let turn = Turn { is_suspended: watched, is_waiting: waits, length_max };
     let _task = AbortOnDropHandle::new(tokio::spawn(async move {
         abandoned::until_wanted(&node, &lead, &job, &turn).await;
+        if is_inherited {
+            node.worker.inherit(key_of(&job), &Vec::from_iter(lead.voters())).await;
+        }
         run_job(node, lead, job, turn).await;
     }));
     Started { is_suspended, is_waiting, is_background, _task }

@@ -4,6 +4,7 @@ mod bets;
 mod buckets;
 mod deal;
 mod ledger;
+mod milestones;
 mod outline;
 mod prepare;
 mod preview;
@@ -19,11 +20,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xorcast_model::engine::{Lender, Plan, QueryTable, Source, StageId, StageInfo, Step, TokenRange};
-use xorcast_model::{Blob, JobError, JobStats, Object, Output, OutputPart, Scratch};
+use xorcast_model::{Blob, JobError, JobStats, NodeId, Object, Output, OutputPart, Scratch};
 use xorcast_vault::Purpose;
 
+pub use self::milestones::Milestones;
 use self::outline::{Outlined, Work};
 pub use self::preview::preview;
 pub use self::registry::{Phase, Registry};
@@ -34,7 +37,7 @@ use crate::batches::Dealing;
 use crate::protocol::*;
 use crate::results::Results;
 use crate::worker::Shared;
-use crate::{Conflicts, Env, JobSpec, output};
+use crate::{Env, JobSpec, output};
 
 const FETCHES_AT_ONCE: usize = 8;
 /// An increment begins anew after each, so then it stays on.
@@ -43,7 +46,7 @@ const INCREMENT_SUSPENSIONS_MAX: u32 = 3;
 const SIDE_BYTES_MAX: usize = xorcast_net::MESSAGE_BYTES_MAX * 3 / 4;
 
 /// The chunks of a table or of a finished stage.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Dataset {
     objects: Vec<Object>,
     /// Results so small that only the coordinator has them.
@@ -62,6 +65,10 @@ struct Run<'a> {
     job: JobSpec,
     scratch: Scratch,
     datasets: BTreeMap<Source, Dataset>,
+    steps: milestones::Steps,
+    heirs: Vec<NodeId>,
+    /// When it began, or left its last milestone.
+    milestone_at: Instant,
     timeline: Timeline<'a>,
     yielding: Yielding,
     /// A suspension has cost it more tasks than it had finished.
@@ -78,8 +85,9 @@ struct Run<'a> {
     room: bets::Room,
 }
 
-pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<(Output, JobStats)> {
+pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec, heirs: Vec<NodeId>) -> Outcome<(Output, JobStats)> {
     let mut run = Run::new(worker, env, job, false);
+    run.heirs = heirs;
     let announcing = run.yielding.clone().announce(worker, run.job.key);
     let parts = tokio::select! { biased;
         parts = run.all_steps() => parts?,
@@ -107,6 +115,9 @@ impl<'a> Run<'a> {
             job,
             scratch,
             datasets,
+            steps: Default::default(),
+            heirs: Vec::new(),
+            milestone_at: Instant::now(),
             timeline,
             is_round,
             starts_small: false,
@@ -121,19 +132,21 @@ impl<'a> Run<'a> {
     async fn all_steps(&mut self) -> Outcome<Vec<OutputPart>> {
         let (engine, query) = (self.env.engine.clone(), self.job.query.clone());
         let plan = self.env.cpu.planning(move || engine.plan(&query)).await?;
-        let (mut plan, mut loan) = match self.borrowing(&plan).await? {
+        let plan = self.resume(plan).await?;
+        let borrowing = if self.steps.finished.is_empty() { self.borrowing(&plan).await? } else { None };
+        let (mut plan, mut loan) = match borrowing {
             Some((plan, loan)) => (plan, Some(loan)),
             None => (self.as_rounds_left_it(plan).await, None),
         };
-        let (mut finished, mut all_conflicts) = (Vec::<(StageId, u64)>::new(), Conflicts::default());
         loop {
             self.timeline.enter(Phase::Plan);
-            let (planner, so_far) = (plan.clone(), finished.clone());
+            let (planner, so_far) = (plan.clone(), self.steps.finished.clone());
             let info = match self.env.cpu.planning(move || planner.next_step(&so_far)).await? {
                 Step::Run(info) => info,
                 Step::Finish(_) if self.is_round => return Ok(Vec::new()),
-                Step::Finish(sources) => return self.finish(plan, finished, sources).await,
+                Step::Finish(sources) => return self.finish(plan, self.steps.finished.clone(), sources).await,
             };
+            self.leave_milestone();
             let outputs = match self.try_stage(&plan, &info, loan.take()).await? {
                 Tried::Ran(Some(outputs)) => outputs,
                 Tried::Ran(None) => return Ok(Vec::new()),
@@ -143,7 +156,8 @@ impl<'a> Run<'a> {
                 }
             };
             if let [ledger::Kept::Output(output)] = &outputs[..] {
-                self.timeline.count_at_least("conflicting_rows", all_conflicts.add(&info, output.conflicting_rows));
+                self.timeline
+                    .count_at_least("conflicting_rows", self.steps.conflicts.add(&info, output.conflicting_rows));
                 return Ok(output.parts.clone());
             }
             if info.writes_output {
@@ -169,10 +183,10 @@ impl<'a> Run<'a> {
                     _ => unreachable!("a stage ends with its results stored"),
                 }
             }
-            self.timeline.count_at_least("conflicting_rows", all_conflicts.add(&info, conflicts));
+            self.timeline.count_at_least("conflicting_rows", self.steps.conflicts.add(&info, conflicts));
             self.datasets.insert(Source::Stage(info.id), dataset);
             if printed.is_empty() {
-                finished.push((info.id, bytes));
+                self.steps.finished.push((info.id, bytes));
             } else if bytes <= bets::UNPRINTED_BYTES_MAX {
                 return self.join_printed(plan, info, printed).await;
             } else {

@@ -3,6 +3,7 @@
 mod bundles;
 mod calls;
 mod imports;
+mod milestones;
 mod standing;
 
 use std::collections::BTreeSet;
@@ -18,6 +19,7 @@ use xorcast_net::{Class, Service};
 pub use self::bundles::*;
 pub use self::calls::*;
 pub use self::imports::*;
+pub use self::milestones::*;
 pub use self::standing::*;
 use crate::batches::{CellOutline, Servers};
 use crate::census::Census;
@@ -74,6 +76,8 @@ requests! {
     115: WritePart => StoredParts;
     116: PullBundle => Bytes;
     117: PassOn => ();
+    118: MilestonePlace => ();
+    119: WhichMilestone => Option<MilestonePlace>;
 }
 
 /// All that decides a stage's bytes. Its digest is the stage's key, so two boxes that agree on the key agree on the

@@ -41,7 +41,7 @@ pub use self::standing::{CHECKPOINT_BYTES_MAX, OVERHEARD_OBJECTS_MAX, overheard_
 use self::suspension::Suspensions;
 pub(crate) use self::task::CancelOnDrop;
 use self::wave::Waves;
-use crate::coordinator::{self, Phase, Registry, Standings};
+use crate::coordinator::{self, Milestones, Phase, Registry, Standings};
 use crate::protocol::*;
 use crate::{Env, JobSpec};
 
@@ -56,6 +56,7 @@ pub struct Worker(Arc<Shared>, Cpu);
 pub(crate) struct Shared {
     pub env: Env,
     pub registry: Registry,
+    pub milestones: Milestones,
     pub standings: Standings,
     caches: Arc<Caches>,
     stages: Mutex<BTreeMap<Digest, Arc<StageState>>>,
@@ -85,6 +86,7 @@ impl Worker {
             standings: Standings::default(),
             env,
             registry: Registry::default(),
+            milestones: Milestones::default(),
             stages: Mutex::default(),
             describing: Default::default(),
             has_new_stage: Notify::new(),
@@ -118,6 +120,11 @@ impl Worker {
         shared.serve(async |worker: Arc<Shared>, _, FetchBundle(id)| worker.caches.bundles.content(id));
         shared.serve(|worker, _, request| standing::writing::write_part(worker, request));
         shared.serve(|worker, _, request| standing::writing::pull(worker, request));
+        shared.serve(async |worker: Arc<Shared>, _, place| {
+            worker.milestones.note(place);
+            Ok(())
+        });
+        shared.serve(async |worker: Arc<Shared>, _, WhichMilestone(job)| Ok(worker.milestones.get(job)));
         shared.serve(lookups::relay);
         shared.serve(|worker, _, request| lookups::receive(worker, request));
         shared.serve(wave::open);
@@ -159,8 +166,20 @@ impl Worker {
     /// Runs a job from this box, and returns once its output is durable. Dropping the future abandons the attempt.
     /// What the boxes have finished is kept for the next attempt, here or on another box, until [`Self::release`].
     pub async fn coordinate(&self, job: JobSpec) -> Result<(Output, JobStats), JobError> {
+        self.coordinate_for(job, Vec::new()).await
+    }
+
+    /// The same, but any of the `heirs` could go on after the last finished stage.
+    pub async fn coordinate_for(&self, job: JobSpec, heirs: Vec<NodeId>) -> Result<(Output, JobStats), JobError> {
         let env = Env { cpu: self.1.clone(), ..self.0.env.clone() };
-        coordinator::run(&self.0, &env, job).await.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
+        coordinator::run(&self.0, &env, job, heirs)
+            .await
+            .map_err(|failure| failure.into_job_error(self.0.env.link.id()))
+    }
+
+    /// Before an attempt at a job that an earlier coordinator may have begun.
+    pub async fn inherit(&self, job: Digest, heirs: &[NodeId]) {
+        self.0.ask_for_milestone(job, heirs).await;
     }
 
     /// Does now what the input so far allows, so that the next job of the series has less to do. It may be dropped at any
@@ -301,6 +320,7 @@ impl Shared {
     async fn forget(&self, job: Digest) {
         self.drop_stages(|stage| stage.spec.job == job);
         self.suspensions.forget(job);
+        self.milestones.take(job);
         self.env.vault.release_job(job).await;
     }
 

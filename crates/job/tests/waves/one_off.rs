@@ -275,3 +275,14 @@ async fn a_delegate_that_is_up_but_slow_gets_a_stand_in() {
     });
     timeout(Duration::from_secs(15), cluster.run("group")).await.expect("no job waits for one box");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_next_coordinator_goes_on_after_the_last_finished_stage() {
+    let cluster = Cluster::start(Setup { bits_per_second: 2_000_000, ..SMALL }).await;
+    let (job, heirs) = (cluster.job("rekey", Shuffle::Coded), vec![NodeId(0), NodeId(9)]);
+    cluster.boxes[0].worker.coordinate_for(job.clone(), heirs).await.unwrap();
+    cluster.network.cut(NodeId(0));
+    // This box was not told, as if it had restarted.
+    cluster.boxes[10].worker.inherit(job.key, &[NodeId(0), NodeId(9), NodeId(10)]).await;
+    assert_eq!(cluster.check(10, "rekey", job).await.counts.get("stages_inherited"), Some(&1));
+}

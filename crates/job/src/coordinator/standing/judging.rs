@@ -30,13 +30,19 @@ impl Run<'_> {
     }
 
     /// The plan to go on with. A round also frees what the boxes keep of the stage.
-    pub(in crate::coordinator) fn lose(&self, plan: Arc<dyn Plan>, info: &StageInfo, bet: StageId) -> Arc<dyn Plan> {
+    pub(in crate::coordinator) fn lose(
+        &mut self,
+        plan: Arc<dyn Plan>,
+        info: &StageInfo,
+        bet: StageId,
+    ) -> Arc<dyn Plan> {
         if let Some(id) = self.standing_id(info).filter(|_| self.is_round) {
             tracing::info!(?info.bets, bet, "the rounds start again with another key");
             if let Some(standing) = self.worker.standings.known.lock().remove(&id) {
                 self.worker.spawn(self.worker.tell_all(Release::Ended(standing.key)));
             }
         }
+        self.steps.lost_bets.push(bet);
         plan.losing(bet)
     }
 
