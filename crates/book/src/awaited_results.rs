@@ -14,7 +14,9 @@ impl State {
             let mut reads = windows.filter_map(|window| Some((window, of.range(window)?)));
             // Once some of its input has expired, it cannot run again.
             let could_be_whole = |read: &Range<Window>| {
-                read.start >= self.kept_from(name) && read.start < among.end && self.has_readings_behind(name, read)
+                self.series[name].kept_in(read.clone()).eq([read.clone()])
+                    && read.start < among.end
+                    && self.has_readings_behind(name, read)
             };
             reads.find(|(window, read)| self.awaits_a_job(of, *window) && could_be_whole(read)).map(|it| it.1.start)
         };

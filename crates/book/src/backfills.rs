@@ -38,7 +38,15 @@ impl State {
         of: &'a RankedSchedule,
         range: Range<Window>,
     ) -> impl Iterator<Item = Window> {
-        let range = self.kept_from(&of.name).max(range.start)..range.end;
+        let kept = self.series.get(&of.name).map_or(Vec::from([range.clone()]).into_iter(), |it| it.kept_in(range));
+        kept.rev().flat_map(|range| self.scheduled_among_kept(of, range))
+    }
+
+    fn scheduled_among_kept<'a>(
+        &'a self,
+        of: &'a RankedSchedule,
+        range: Range<Window>,
+    ) -> impl Iterator<Item = Window> {
         let last_before = move |end: Window| {
             let known = self.series.get(&of.name).and_then(|series| series.slots_in(range.start..end).next_back());
             known.map(|(window, _)| window).max(self.last_begun(of, range.start.max(of.schedule.from)..end))
@@ -107,7 +115,7 @@ impl State {
             let (table, range) = ([table.clone()].into(), of.range(window));
             !self.gaps_in(&table, &[window].into(), range.as_ref(), true).expired.is_empty()
         };
-        window < self.kept_from(&of.name)
+        self.has_expired(&of.name, window)
             || of.schedule.tables.iter().filter(|it| schedule_behind(it).is_some()).any(has_lost_results)
             || of.schedule.tables.iter().filter(|&table| self.input.window_s(table) > 0).any(|table| {
                 let read = self.windows_read(table, &[window].into(), of.range(window).as_ref());

@@ -121,7 +121,7 @@ impl State {
                 dropped_columns: if was_read { Vec::new() } else { dropped.clone() },
             }
         };
-        let are_kept = pinned.read.iter().all(|&(window, _)| window >= self.kept_from(source));
+        let are_kept = pinned.read.iter().all(|&(window, _)| !self.has_expired(source, window));
         self.bundles(source, pinned.read.iter().map(result)).filter(|_| are_kept)
     }
 

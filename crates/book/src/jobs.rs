@@ -147,7 +147,7 @@ impl State {
     }
 
     fn check_is_kept(&self, job: &Job) -> Result<(), Refusal> {
-        match job.slot().filter(|&(name, window)| window < self.kept_from(name)) {
+        match job.slot().filter(|&(name, window)| self.has_expired(name, window)) {
             Some((name, window)) => Err(Refusal::Invalid(format!("schedule {name:?} no longer keeps window {window}"))),
             None => Ok(()),
         }

@@ -216,7 +216,7 @@ impl State {
                 let series = self.series.get(name).filter(|it| it.window_s > 0 && !it.tables.is_empty());
                 let tables = series.map(|it| &it.tables).filter(|it| it.iter().all(|it| schedule_behind(it).is_none()));
                 let is_lost = |&&(window, revision): &&(Window, u32)| {
-                    window >= self.kept_from(name)
+                    !self.has_expired(name, window)
                         && revision > 0
                         && self.slot(name, window).is_none_or(|slot| slot.position_of(revision).is_none())
                 };

@@ -130,8 +130,7 @@ impl State {
     /// Each query that the results of a schedule have, as a job, with the first window that `matters` for it.
     pub(crate) fn kept_queries(&self, name: &str, matters: impl Fn(&Job, Window) -> bool) -> Vec<(Job, Window)> {
         let mut queries = BTreeMap::<Digest, (Job, Option<Window>)>::new();
-        let slots =
-            self.series.get(name).into_iter().flat_map(|series| series.slots_in(self.kept_from(name)..ALL_TIME.end));
+        let slots = self.series.get(name).into_iter().flat_map(|series| series.kept_slots_in(ALL_TIME));
         for (window, slot) in slots {
             let Some(result) = &slot.result else { continue };
             let (job, first) =

@@ -69,7 +69,7 @@ impl State {
                 window,
                 slot,
                 is_settled: series.settled.contains(window),
-                has_expired: Some(window) < series.kept_from,
+                has_expired: series.has_expired(window),
             })
         });
         given.into_iter().flatten()
@@ -172,7 +172,10 @@ impl State {
     pub(crate) fn pin_results(&self, pin: &mut Pin, submission: &Submission, table: &str, columns: &[String]) {
         let (mut totals, mut read) = (Totals::default(), Vec::new());
         let extent = Extent { windows: &submission.windows, range: submission.range.as_ref() };
-        for it in self.results_in(table, extent).take_while(|it| !it.has_expired) {
+        let kept_from =
+            schedule_behind(table).filter(|_| extent.range.is_some_and(has_no_start)).map(|it| self.kept_from(it));
+        let asked = self.results_in(table, extent).take_while(|it| Some(it.window) >= kept_from);
+        for it in asked.filter(|it| !it.has_expired) {
             let (window, result) = (it.window, it.result());
             if submission.unreadable_results.get(table).is_some_and(|it| it.contains(&window)) {
                 let gaps = pin.gaps.results.entry(table.to_owned()).or_default();

@@ -36,12 +36,15 @@ pub(crate) struct Series {
     pub feed: Packed<usize, Entry>,
     #[n(7)]
     pub feed_entries: usize,
-    /// The outputs of earlier windows have expired.
+    /// Just after the newest window that has expired.
     #[n(8)]
     pub kept_from: Option<Window>,
     /// Expired windows whose outputs are still stored, only to judge later results by. From cluster version 2 on.
     #[n(9)]
     pub lingering: Option<BTreeSet<Window>>,
+    /// From cluster version 2 on, only windows that have run expire. Until then, it is all before `kept_from`.
+    #[n(10)]
+    pub expired: Option<Runs>,
 }
 
 /// One window of a schedule.
@@ -185,9 +188,34 @@ impl Series {
     }
 
     pub fn unsettled_in(&self, range: Range<Window>) -> impl DoubleEndedIterator<Item = (Window, HeldSlot)> {
-        self.settled
-            .gaps(self.kept_from.unwrap_or(range.start).max(range.start)..range.end)
-            .flat_map(|gap| self.slots_in(gap))
+        self.kept_in(range).flat_map(|kept| self.settled.gaps(kept)).flat_map(|gap| self.slots_in(gap))
+    }
+
+    /// The parts of a range that have not expired.
+    pub fn kept_in(&self, range: Range<Window>) -> std::vec::IntoIter<Range<Window>> {
+        let since_mark = self.kept_from.unwrap_or(range.start).max(range.start)..range.end;
+        match &self.expired {
+            Some(expired) => expired.gaps(range),
+            None => Vec::from_iter(Some(since_mark).filter(|it| !it.is_empty())).into_iter(),
+        }
+    }
+
+    pub fn kept_slots_in(&self, range: Range<Window>) -> impl Iterator<Item = (Window, HeldSlot)> {
+        self.kept_in(range).flat_map(|kept| self.slots_in(kept))
+    }
+
+    pub fn has_expired(&self, window: Window) -> bool {
+        self.expired.as_ref().map_or(Some(window) < self.kept_from, |it| it.contains(window))
+    }
+
+    pub fn expire(&mut self, window: Window, spares_earlier: bool) {
+        if spares_earlier {
+            let (own, is_first) = (self.time_of(window), self.expired.is_none());
+            let expired = self.expired.get_or_insert_default();
+            self.kept_from.filter(|_| is_first).into_iter().for_each(|end| expired.insert(Window::EARLIEST..end));
+            expired.insert(own);
+        }
+        self.kept_from = self.kept_from.max(Some(window_after(window, 1)));
     }
 
     pub fn slot_mut(&mut self, window: Window) -> &mut Slot {
@@ -195,11 +223,15 @@ impl Series {
         self.slots.get_or_default(window)
     }
 
-    /// Up to the next window, so that settled ones join into a run.
     pub fn settle(&mut self, window: Window) {
+        self.settled.insert(self.time_of(window));
+    }
+
+    /// Up to the next window, so that neighbours join into a run.
+    fn time_of(&self, window: Window) -> Range<Window> {
         let end = window_after(self.containing(window), self.window_s.max(1).into());
         let next = self.slots_in(window_after(window, 1)..end).next().map_or(end, |(next, _)| next);
-        self.settled.insert(window..next);
+        window..next
     }
 
     pub fn containing(&self, window: Window) -> Window {

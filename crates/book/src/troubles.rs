@@ -68,7 +68,7 @@ impl State {
         let sources =
             |table| self.feeds(table, Window { start_unix_s: 0 }).into_iter().map(|it| (it.source.clone(), it));
         let feeds = Feeds::from_iter(series.tables.iter().map(|table| (table, sources(table).collect())));
-        let suspects = series.slots_in(self.kept_from(&of.name)..ALL_TIME.end).filter_map(|(window, slot)| {
+        let suspects = series.kept_slots_in(ALL_TIME).filter_map(|(window, slot)| {
             let result = slot.result.as_ref()?;
             let is_flawed = result.is_provisional || result.conflicting_rows.is_some();
             let is_flawed = is_flawed && self.can_be_mended(of, window);
@@ -80,7 +80,7 @@ impl State {
             let kinds = conflicts.into_iter().chain(self.obstacle(of, window, &result, &feeds));
             kinds.map(move |kind| Trouble { schedule: of.name.clone(), window, kind })
         });
-        let unsettled = series.unsettled_in(self.kept_from(&of.name)..ALL_TIME.end);
+        let unsettled = series.unsettled_in(ALL_TIME);
         let without_result = unsettled.filter(|(_, slot)| slot.result.is_none()).filter_map(|(window, _)| {
             Some(Trouble { schedule: of.name.clone(), window, kind: self.obstacle_to_first_result(of, window)? })
         });

@@ -71,7 +71,11 @@ impl State {
         })
     }
 
-    /// The outputs of a schedule's earlier windows have expired.
+    pub(crate) fn has_expired(&self, schedule: &str, window: Window) -> bool {
+        self.series.get(schedule).is_some_and(|series| series.has_expired(window))
+    }
+
+    /// No output of a schedule's has expired from this window on.
     pub fn kept_from(&self, schedule: &str) -> Window {
         self.series.get(schedule).and_then(|series| series.kept_from).unwrap_or(Window::EARLIEST)
     }
@@ -81,7 +85,7 @@ impl State {
         let due = |(name, keep_s, window_s): (&String, u64, u32)| {
             let now = Window { start_unix_s: now_unix_ms.div_euclid(1000) };
             let end = window_after(now, 1 - i64::from(window_s) - keep_s.min(u32::MAX.into()) as i64);
-            let (first, _) = self.series[name].slots_in(self.kept_from(name)..end).next()?;
+            let (first, _) = self.series[name].kept_slots_in(Window::EARLIEST..end).next()?;
             let end = self.first_awaited(name, first..end).unwrap_or(end);
             (first < end).then(|| (name.clone(), end))
         };
@@ -93,12 +97,12 @@ impl State {
     /// Whether the window's outputs are kept, or linger.
     pub(crate) fn stores_outputs_of(&self, schedule: &str, window: Window) -> bool {
         let lingering = self.series.get(schedule).and_then(|it| it.lingering.as_ref());
-        window >= self.kept_from(schedule) || lingering.is_some_and(|it| it.contains(&window))
+        !self.has_expired(schedule, window) || lingering.is_some_and(|it| it.contains(&window))
     }
 
     /// For readers, an output that lingers has gone.
     pub(crate) fn with_place(&self, mut job: Job) -> Job {
-        if job.slot().is_none_or(|(name, window)| window >= self.kept_from(name)) {
+        if job.slot().is_none_or(|(name, window)| !self.has_expired(name, window)) {
             return self.with_stored_place(job);
         }
         if let (Some(bytes), JobState::Committed(committed)) = (job.output_bytes(), &mut job.state) {
@@ -162,23 +166,26 @@ impl State {
             return changed(false);
         };
         let (series, from) = (self.series[&of.name].clone(), self.kept_from(name));
-        let (mut end, mut left, mut expired) = (from, BTreeSet::new(), series.lingering.clone().unwrap_or_default());
-        for (window, slot) in series.slots_in(from..before).take(EXPIRING_WINDOWS_MAX) {
+        let (mut has_changed, mut left, mut expired) =
+            (false, BTreeSet::new(), series.lingering.clone().unwrap_or_default());
+        let spares_earlier = self.rules().has_v2();
+        self.series_mut(name).kept_from = Some(from);
+        for (window, slot) in series.kept_slots_in(Window::EARLIEST..before).take(EXPIRING_WINDOWS_MAX) {
             if slot.jobs.iter().any(|&(_, it)| self.jobs.is_running_at(it)) {
                 break;
             }
             expired.insert(window);
-            end = window_after(window, 1);
+            self.series_mut(name).expire(window, spares_earlier);
+            has_changed = true;
         }
-        let lingering = self.judges_among(name, &expired, end);
+        let lingering = self.judges_among(name, &expired);
         for &window in expired.difference(&lingering) {
             series.slot(window).jobs.iter().for_each(|&(revision, _)| self.free_output(name, window, revision));
             left.extend(self.series_mut(name).slots.get_or_default(window).volumes.drain(..).map(|(_, id)| id));
         }
         self.series_mut(name).lingering = Some(lingering).filter(|it| !it.is_empty());
-        self.series_mut(name).kept_from = Some(end);
         self.drop_unused(left);
-        changed(end > from)
+        changed(has_changed)
     }
 
     /// Gives up the objects that a job has by itself.

@@ -87,8 +87,8 @@ impl State {
         }
     }
 
-    /// Those of the `expired` windows by which results from `kept_from` on are judged, or may yet be.
-    pub(crate) fn judges_among(&self, name: &str, expired: &BTreeSet<Window>, kept_from: Window) -> BTreeSet<Window> {
+    /// Those of the `expired` windows by which kept results are judged, or may yet be.
+    pub(crate) fn judges_among(&self, name: &str, expired: &BTreeSet<Window>) -> BTreeSet<Window> {
         if !self.rules().has_v2() {
             return BTreeSet::new();
         }
@@ -97,7 +97,7 @@ impl State {
         let results = || slots().filter(|(_, slot)| has_keys && slot.result.is_some());
         let last_whole =
             results().find(|(_, slot)| slot.last_final.is_some_and(|it| self.jobs.at(it).pin.given_up.is_empty()));
-        let named = slots().filter(|(_, slot)| slot.last_judged >= Some(kept_from));
+        let named = slots().filter(|(_, slot)| slot.last_judged.is_some_and(|it| !self.has_expired(name, it)));
         named.chain(results().take(BASELINE_WINDOWS)).chain(last_whole).map(|(window, _)| window).collect()
     }
 

@@ -134,3 +134,21 @@ fn expired_outputs_stay_for_as_long_as_a_kept_result_is_judged_by_them() {
     let is_stored = |&index: &i64| state.result("load", nth(index)).unwrap().committed().unwrap().moved.is_none();
     assert_eq!(Vec::from_iter((0..14).filter(is_stored)), [9, 10, 11, 12, 13]);
 }
+
+#[test]
+fn history_that_is_older_than_an_expired_result_runs_is_rolled_up_and_expires_in_its_turn() {
+    let mut state = after([load_with(|it| it.keep_s = Some(1_800)), sum()]);
+    for first in [2, 0] {
+        apply(&mut state, (first..first + 2).flat_map(|index| vouched(nth(index), index as u64)));
+        for index in [first + 1, first] {
+            assert!(state.unsettled_windows(&ranked(&state, "load"), nth(9)).any(|it| it == nth(index)), "{index}");
+            run(&mut state, "load", nth(index));
+            assert!(state.due_to_expire(90_000_000).is_empty());
+        }
+        let sum = run(&mut state, "sum", nth(first));
+        assert_eq!((sum.is_provisional(), sum.pin.results["results.load"].read.len()), (false, 2));
+        let before = state.due_to_expire(90_000_000)["load"];
+        apply(&mut state, [Command::ExpireResults { schedule: "load".into(), before }]);
+    }
+    assert_eq!(state.backfill_plan("load", nth(0), nth(4)).unwrap().expired.len(), 4);
+}
