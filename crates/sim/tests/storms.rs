@@ -24,11 +24,5 @@ fn islands_give_exact_live_results_and_every_row_counts_once_afterwards() {
 /// The leader is behind a bad uplink, a sound segment gets the blame, shards lie on a lossy one, and holders on a thin one.
 #[test]
 fn storms_that_once_broke_a_deadline() {
-    check(vec![57, 140, 2020, 289, 374, 269, 1165]);
-}
-
-#[test]
-#[should_panic(expected = "has no result by its deadline")]
-fn known_issue_a_storm_can_cost_a_deadline() {
-    check(vec![8_850_019]);
+    check(vec![57, 140, 2020, 289, 374, 269, 1165, 31_196, 8_850_019, 9_950_236]);
 }

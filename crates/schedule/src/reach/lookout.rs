@@ -260,7 +260,8 @@ impl Lookout {
             let is_poor = |node| grid.segment_of(node).is_some_and(|it| poor.contains(&it));
             if poor.contains(&own) {
                 // Where all routes are bad, each leader would blame its own, and none would stay long enough to commit.
-                let would_help = has_seen_calm || verdict.work_beyond(own);
+                let would_help =
+                    has_seen_calm || verdict.work_beyond(own) || sounding::do_routes_work_beyond(&self.link, own).await;
                 let fit = lead.voters().into_iter().filter(|&it| would_help && !is_poor(it));
                 if let Some(successor) = fit.min_by_key(|&it| {
                     (!self.link.is_up(it), grid.segment_of(it).map(|it| verdict.total_time(it, poor)))

@@ -26,6 +26,8 @@ const ROUND_TRIPS: u32 = EMPTY_ECHOES + 1;
 /// Both come on top of the calm round trips.
 const ECHO_WAIT_MAX: Duration = Duration::from_millis(800);
 const REPORT_WAIT_MAX: Duration = Duration::from_millis(1_200);
+/// The samples of the last sounding may still be on their way.
+const BEYOND_WAIT_MAX: Duration = Duration::from_secs(4);
 /// Of one segment. Each may be faulty by itself.
 const BOXES_ASKED_MAX: u32 = 5;
 /// More would answer slowness with load, and give a lossy route more chances to look sound.
@@ -39,9 +41,9 @@ const STRIDES: [usize; 3] = [1, 4, 15];
 pub fn serve(link: &Link, distances: &Distances) {
     link.serve(ECHO, |_, sample| ready(sample));
     let own = (link.clone(), distances.clone());
-    link.serve(SOUND, move |_, _| {
+    link.serve(SOUND, move |_, spared| {
         let (link, distances) = own.clone();
-        async move { wire::encode(&time_routes_from_here(&link, &distances).await) }
+        async move { wire::encode(&time_routes_from_here(&link, &distances, wire::decode(&spared).ok()).await) }
     });
 }
 
@@ -80,6 +82,19 @@ pub async fn sound(link: &Link, distances: &Distances, own: SegmentId) -> Option
     is_answered.then_some(routes)
 }
 
+/// Whether two other segments reach each other. No sample goes to the `own` one, as a thin uplink would then have no room for the answer.
+pub async fn do_routes_work_beyond(link: &Link, own: SegmentId) -> bool {
+    let grid = link.grid();
+    let report = async |segment| {
+        let delegate = grid.nodes_on(segment).min_by_key(|&it| (!link.is_up(it), link.is_avoided(it)))?;
+        let reply = link.call(delegate, SOUND, Class::Control, wire::encode(&own)).await.ok()?;
+        let times = wire::decode::<Vec<(SegmentId, Duration)>>(&reply).ok()?;
+        times.into_iter().find(|&(to, took)| to != segment && to != own && took != NEVER)
+    };
+    let reports = FuturesUnordered::from_iter(grid.segments().into_iter().filter(|&it| it != own).map(report));
+    timeout(BEYOND_WAIT_MAX.mul_f64(link.slowness()), reports.any(|it| ready(it.is_some()))).await == Ok(true)
+}
+
 /// The middle one of the round trips to a few boxes of other segments, which change with the `turn`, each less what is `usual`.
 pub async fn far_round_trip(link: &Link, usual: &Distances, turn: usize) -> Option<Duration> {
     let grid = link.grid();
@@ -99,9 +114,14 @@ pub async fn far_round_trip(link: &Link, usual: &Distances, turn: usize) -> Opti
 }
 
 /// By how much each took longer than it would in calm times.
-async fn time_routes_from_here(link: &Link, distances: &Distances) -> Vec<(SegmentId, Duration)> {
-    let segments = partners(link);
+async fn time_routes_from_here(
+    link: &Link,
+    distances: &Distances,
+    spared: Option<SegmentId>,
+) -> Vec<(SegmentId, Duration)> {
+    let mut segments = partners(link);
     let sample = &Bytes::from(vec![0; sample_bytes(link, &segments)]);
+    segments.retain(|&it| Some(it) != spared);
     let try_out = |node| async move {
         let began = Instant::now();
         let empty_echoes = async {
