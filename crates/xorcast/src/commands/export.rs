@@ -9,7 +9,7 @@ use xorcast_node::api::{Sql, Table};
 
 use super::ClusterArg;
 use crate::exit::{bad_file, bad_input, print};
-use crate::follow::{Folder, file_name, has_no_rows};
+use crate::follow::{Folder, file_name, has_no_rows, has_rows_of};
 
 const WINDOWS_MAX: i64 = 400_000;
 
@@ -56,16 +56,18 @@ pub async fn export(args: Args) -> Result<()> {
         let answer = client.query(&request).await?;
         answer.notices.iter().for_each(|notice| eprintln!("xorcast: {notice}"));
         let path = args.output.join(file_name(window));
-        if !has_no_rows(&answer.file)? {
+        // The earlier file may by now be the only copy.
+        let is_at_risk = !answer.notices.is_empty() && path.exists();
+        if is_at_risk && !has_rows_of(&answer.file, &std::fs::read(&path).map_err(bad_file(&path))?.into())? {
+            return Err(bad_file(&path)(
+                "its window now lacks some of its rows, and may be incomplete: keep the file elsewhere, or remove it",
+            ));
+        } else if !has_no_rows(&answer.file)? {
             folder.write(window, &answer.file)?;
             files += 1;
-        } else if path.exists() && answer.notices.is_empty() {
+        } else if path.exists() {
             // Its rows have been withdrawn since the last export.
             std::fs::remove_file(&path).map_err(bad_file(&path))?;
-        } else if path.exists() {
-            return Err(bad_file(&path)(
-                "its window has no rows now, but may be incomplete: keep the file elsewhere, or remove it",
-            ));
         }
     }
     print(format_args!("wrote {files} files"))

@@ -1,6 +1,7 @@
 //! What one change means for its window in a copy.
 
 use anyhow::{Context, Result};
+use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use xorcast_model::Window;
@@ -51,6 +52,24 @@ impl Delivery {
 
 pub fn reader(parquet: &Bytes) -> Result<ParquetRecordBatchReaderBuilder<Bytes>> {
     Ok(ParquetRecordBatchReaderBuilder::try_new(parquet.clone())?)
+}
+
+/// Whether `new` has each row of `old`, as often. It may have more columns.
+pub fn has_rows_of(new: &Bytes, old: &Bytes) -> Result<bool> {
+    let (columns, new_columns) = (reader(old)?.schema().fields().to_vec(), reader(new)?.schema().fields().to_vec());
+    if !columns.iter().all(|it| new_columns.contains(it)) {
+        return Ok(false);
+    }
+    let converter = RowConverter::new(columns.iter().map(|it| SortField::new(it.data_type().clone())).collect())?;
+    let mut lacking = std::collections::HashMap::new();
+    for (file, step) in [(old, 1_i64), (new, -1)] {
+        for batch in reader(file)?.build()? {
+            let batch = batch?;
+            let values = Vec::from_iter(columns.iter().filter_map(|it| batch.column_by_name(it.name()).cloned()));
+            converter.convert_columns(&values)?.iter().for_each(|row| *lacking.entry(row.owned()).or_insert(0) += step);
+        }
+    }
+    Ok(lacking.into_values().all(|count| count <= 0))
 }
 
 pub fn has_no_rows(parquet: &Bytes) -> Result<bool> {

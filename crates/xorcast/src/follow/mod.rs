@@ -24,7 +24,7 @@ use xorcast_node::ErrorKind;
 use xorcast_node::api::{Change, ChangeKind, Changes, ChangesQuery, Schedule};
 
 use self::delivery::Delivery;
-pub use self::delivery::has_no_rows;
+pub use self::delivery::{has_no_rows, has_rows_of};
 pub use self::files::file_name;
 pub use self::folder::Folder;
 pub use self::s3::Bucket;
