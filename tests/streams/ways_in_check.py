@@ -142,6 +142,22 @@ class Collector(unittest.TestCase):
         self.assertIsNone(totals("forgotten"))
         self.assertIn("may have lost rows", xorcast("table feeds --table forgotten"))
 
+    def test_a_known_source_that_starts_in_a_new_folder_may_have_lost_rows(
+        self,
+    ) -> None:
+        create("moved")
+        broker = Broker(self, "moved")
+        for seconds in [range(-5, 30), range(33, 61)]:
+            broker.start_collector()
+            broker.accept(has_session=False)
+            broker.publish(csv(seconds))
+            eventually(lambda: not list(broker.folder.glob("0*")))
+            eventually(lambda: totals("moved", "--provisional") != "0,")
+            for name in [".client-id", ".session"]:
+                (broker.folder / name).unlink()
+        eventually(lambda: totals("moved", "--provisional") == "114,114.000")
+        self.assertIsNone(totals("moved"))
+
     def test_a_message_over_the_limit_stops_no_other(self) -> None:
         create("large")
         broker = Broker(self, "large")
@@ -209,7 +225,7 @@ class Collector(unittest.TestCase):
             it.stat().st_mode & 0o070
             for it in [broker.folder, *broker.folder.glob("0*")]
         ]
-        self.assertEqual(modes, [0o070, 0o060])
+        self.assertEqual(modes, [0o070, 0o060, 0o060])
 
 
 def copy_in(statement: str, text: str) -> None:
@@ -277,6 +293,23 @@ class Exports(unittest.TestCase):
             xorcast(
                 f"export --table {table} --from {iso(START)} --to {iso(START + 60)} --output {table}"
             )
+
+    def test_a_provisional_export_may_add_rows_to_a_file_but_take_none_out(
+        self,
+    ) -> None:
+        create("partial")
+        bounds = f"--from {iso(START)} --to {iso(START + 60)}"
+        export = f"export --table partial {bounds} --output partial --provisional"
+        (ROOT / "first.csv").write_text(csv(range(2)))
+        xorcast("load --table partial first.csv")
+        xorcast(export)
+        senders_check.post("/v1/write?table=partial", csv(range(2, 5)))
+        xorcast(export)
+        xorcast(
+            f"table withdraw --table partial --source @load --window {iso(START)} --file first.csv"
+        )
+        self.assertIn("lacks some of its rows", senders_check.run(export).stderr)
+        self.assertEqual(len(pd.read_parquet(ROOT / "partial")), 10)
 
     def test_a_second_export_has_no_withdrawn_rows(self) -> None:
         create("lake")

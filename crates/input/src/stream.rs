@@ -232,6 +232,11 @@ impl Stream {
         self.holders.iter().filter(move |(_, holder)| lags(holder)).map(|(&node, _)| node)
     }
 
+    /// Whether it has had rows, or may have through another box.
+    pub fn was_fed_before(&self, node: NodeId) -> bool {
+        self.began_unix_ms.is_some() || self.holders.keys().any(|&it| it != node)
+    }
+
     /// Those that a window waits for, and those that the source seems to have left.
     pub fn lagging(&self, window_s: u32) -> Vec<NodeId> {
         let passed_unix_ms = self.passed_unix_ms.unwrap_or(i64::MIN);

@@ -87,7 +87,7 @@ impl Shared {
             for stream in self.all_streams() {
                 if stream.has_collector().await {
                     return Err(format!(
-                        "collects {} for {}: stop `xorcast collect`, let its folder in the spool's .streams run empty, and remove that",
+                        "collects {} for {}: stop `xorcast collect`, let its folder in the spool's .streams run empty, and remove that, or move it to the collector's next box",
                         stream.source.name, stream.table
                     ));
                 }

@@ -4,6 +4,7 @@
 //! SPOOL/.streams/TABLE/SOURCE/SERIAL.json     an object on each line
 //! SPOOL/.streams/TABLE/SOURCE/SERIAL.ns       line protocol, or .us, .ms or .s
 //! SPOOL/.streams/TABLE/SOURCE/SERIAL.lost     rows are missing here, and nobody knows which
+//! SPOOL/.streams/TABLE/SOURCE/SERIAL.began    nothing earlier was kept for this folder: a loss, unless the source is new
 //! SPOOL/.streams/TABLE/SOURCE/refused/        copies of those that had bad rows, each with its `.why`
 //! ```
 //!
@@ -33,6 +34,8 @@ pub const OWN_SOURCE: &str = "box";
 pub const INBOX_FILE_BYTES_MAX: usize = 8 << 20;
 /// The ending of a file that stands for rows that are missing.
 pub const INBOX_LOSS: &str = "lost";
+/// The ending of the file with which a collector begins.
+pub const INBOX_BEGINNING: &str = "began";
 /// How many rows were set aside since the last good one. A count reaches the log only with rows.
 const UNCOUNTED_FILE: &str = ".uncounted";
 const PRECISIONS: [&str; 4] = ["ns", "us", "ms", "s"];
@@ -76,8 +79,8 @@ fn name(path: &Path) -> String {
 fn next_write(files: &[PathBuf]) -> io::Result<(Vec<PathBuf>, Bytes)> {
     let (mut taken, mut body) = (Vec::new(), Vec::new());
     for path in files.iter().take_while(|it| it.extension() == files[0].extension()) {
-        let is_loss = path.extension().is_some_and(|it| it == INBOX_LOSS);
-        if body.len() >= WRITE_BYTES || is_loss || fs::metadata(path)?.len() > INBOX_FILE_BYTES_MAX as u64 {
+        let is_mark = path.extension().is_some_and(|it| it == INBOX_LOSS || it == INBOX_BEGINNING);
+        if body.len() >= WRITE_BYTES || is_mark || fs::metadata(path)?.len() > INBOX_FILE_BYTES_MAX as u64 {
             break;
         }
         body.extend(fs::read(path)?);
@@ -180,6 +183,7 @@ impl Streams {
             let ((taken, body), first, noted) = (read.map_err(ingest::Error::from)?, all[0].clone(), uncounted);
             files = all[taken.len().max(1)..].to_vec();
             let outcome = match taken.is_empty() {
+                true if first.extension().is_some_and(|it| it == INBOX_BEGINNING) => self.begin(table, &source).await,
                 true => Err(Error::TooLarge("the broker has dropped messages, or this one is too large".into())),
                 false => self.take_in_halves(&known, &source, &first, body.clone(), &mut uncounted).await,
             };
@@ -192,7 +196,11 @@ impl Streams {
                 Err(error) => return Err(error),
             };
             let finish = move || {
-                reason.map_or(Ok(()), |reason| set_aside(&first, (!taken.is_empty()).then_some(&body), &reason))?;
+                match reason {
+                    Some(reason) => set_aside(&first, (!taken.is_empty()).then_some(&body), &reason)?,
+                    None if taken.is_empty() => fs::remove_file(&first)?,
+                    None => {}
+                }
                 if uncounted != noted {
                     write_whole(&first.with_file_name(UNCOUNTED_FILE), uncounted.to_string().as_bytes())?;
                 }
@@ -201,6 +209,19 @@ impl Streams {
             ingester.cpu.decoding(finish).await.map_err(ingest::Error::from)?;
         }
         Ok(())
+    }
+
+    /// What the source sent between its last collector and this one has reached neither.
+    async fn begin(&self, table: &str, source: &str) -> Result<Taken, Error> {
+        let catalog = &self.0.ingester.catalog;
+        let stream = catalog.stream(table.into(), Source::named(source), catalog.deadline()).await;
+        match stream.map_err(ingest::Error::from)?.filter(|it| it.was_fed_before(self.0.ingester.link.id())) {
+            None => Ok(Taken::default()),
+            Some(_) => Err(ingest::Error::Invalid(
+                "this source had a collector before, and the broker kept no messages for the new one".into(),
+            )
+            .into()),
+        }
     }
 
     /// Lines that came in separate messages must not be refused for being together. The name of `first` gives their format.

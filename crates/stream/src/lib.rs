@@ -44,7 +44,7 @@ use xorcast_model::vital;
 use xorcast_store::Disk;
 
 pub use crate::hand_over::HandOver;
-pub use crate::inbox::{INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS, OWN_SOURCE};
+pub use crate::inbox::{INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS, OWN_SOURCE};
 use crate::journal::Journal;
 pub use crate::request::{Ack, Error, Request, Taken};
 use crate::stream::{Event, Stream};

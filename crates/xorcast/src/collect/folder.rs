@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use bytes::Bytes;
-use xorcast_node::stream::{INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS};
+use xorcast_node::stream::{INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS};
 use xorcast_table::{MessageRow, message_rows};
 
 use crate::exit::bad_file;
@@ -64,6 +64,11 @@ impl Folder {
     /// Has the box hold back the windows that may lack rows. It keeps `evidence` in `refused/`.
     pub fn report_loss(&mut self, evidence: &[u8]) -> Result<()> {
         self.add(INBOX_LOSS, evidence)
+    }
+
+    /// Only the box can tell whether the source is new too.
+    pub fn report_beginning(&mut self) -> Result<()> {
+        self.add(INBOX_BEGINNING, b"")
     }
 
     /// Syncs their rows, the good ones in order.

@@ -194,6 +194,9 @@ impl Collector {
     async fn begin(&mut self, client: &AsyncClient, is_session_present: bool) -> Result<Plan> {
         let noted = self.on_disk(|folder| folder.read(SESSION_FILE)).await?;
         let session = noted.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_else(Session::unknown);
+        if session == Session::default() {
+            self.on_disk(Folder::report_beginning).await?;
+        }
         let plan = session.plan(&self.args.topic, is_session_present);
         if plan.has_lost_messages {
             eprintln!("warning: {LOST_SESSION}");
