@@ -15,3 +15,4 @@ still marks a block of titles, and a phrase with gaps above IDs is still a headi
 
 **Tried.** Refusing every line that fits. `Sheet1,,` is how a spreadsheet saves any title, and such files are ordinary. What is left cannot be told
 apart: a row with just one cell filled, unlike any of the first hundred, at the top of an unsorted file, has that title's bytes. The sender is [told](title-dropped-unseen.md).
+That is **still open**: `known_issue_a_lone_row_of_one_word_above_the_header_passes_for_a_title` in `crates/table/tests/guesses.rs`.

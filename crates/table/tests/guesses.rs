@@ -122,3 +122,80 @@ fn a_files_details_are_no_other_part() {
     assert_eq!(read(unix, format!("VT1 ratio,11000,110,V\nVT2 ratio,11000,110,V\n{rows}")), read(unix, rows));
     assert_eq!(read(TABLE, format!("Meter,kW,Exported\nM1,peak,2027-01-06\n\n{PART}")), read(TABLE, PART));
 }
+
+fn draft(bytes: impl AsRef<[u8]>) -> String {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    xorcast_table::infer("t", &[(file.path().into(), "a".into())]).unwrap()
+}
+
+#[test]
+fn no_inferred_type_makes_two_texts_one() {
+    for (text, column, note) in [
+        ("v\n1.1\n1.2\n1.10\n", "v VARCHAR", "\"1.10\""),
+        ("v;w\n1,1;0,5\n1,10;1\n", "v VARCHAR", "\"1,10\""),
+        ("v\n+44\n44\n", "v VARCHAR", "\"44\""),
+        ("v\n12E3\n11000\n", "v VARCHAR", "\"12E3\""),
+        ("v\n054\n", "v VARCHAR", "\"054\""),
+        ("region,v\nNA,1\nNA,NA\n", "v VARCHAR", "would also empty"),
+        ("v\n1.10\n1.10\n2.5\n1e-05\n0.0\n-0.0\n", "v DECIMAL", ""),
+        ("v\n9007199254740992\n9007199254740993\n", "v BIGINT", ""),
+    ] {
+        let draft = draft(text);
+        assert!(draft.contains(column) && draft.contains(note), "{draft}");
+    }
+    let text = |cell| Arc::new(StringArray::from(vec![cell])) as ArrayRef;
+    let draft = draft(parquet([("v", text("1.10")), ("ts", text("2027-01-05 10:00"))]));
+    assert!(["v VARCHAR", "ts TIMESTAMP", "v is left as text"].iter().all(|it| draft.contains(it)), "{draft}");
+}
+
+#[test]
+fn a_filler_has_no_whole_number_but_those_that_are_shown_to_name_its_meter() {
+    let table = |key: &str, option: &str| {
+        let options = format!("time_zone = 'Europe/Paris', skipped_hour = 'filler'{option}");
+        format!("(meter VARCHAR, ts TIMESTAMP, n INTEGER, pf DOUBLE{key}) WITH ({options})")
+    };
+    let file =
+        |rows: &str| rows.split(' ').fold("meter,ts,n,pf\n".to_owned(), |all, it| all + "M1,2026-03-29 " + it + "\n");
+    let rows = |table: &str, rows| read(table, file(rows)).unwrap().lines().count();
+    for key in ["", ", PRIMARY KEY (meter, ts)"] {
+        for doubtful in ["02:15,500,", "01:45,480,0.9 02:15,500, 03:00,510,0.9", "01:45,500,0 02:15,500,0"] {
+            assert_refused(&table(key, ""), file(doubtful), "may be a reading");
+        }
+        assert_refused(&table(key, ", interval_end_seconds = 900"), file("01:45,480, 03:00,500,"), "may be a reading");
+        for sound in ["01:45,7,0.9 02:15,7,", "02:00,7,0 03:00,7,0.9", "01:45,480,0.9 02:15,0,"] {
+            assert_eq!(rows(&table(key, ""), sound), 1);
+        }
+        assert_eq!(rows(&table(key, ", series = ('meter', 'n')"), "02:15,7,"), 0);
+    }
+    assert_eq!(rows(&table(", PRIMARY KEY (meter, n, ts)", ""), "02:15,7,"), 0);
+}
+
+#[test]
+fn our_own_parquet_loads_back_with_the_date_and_time_that_ended_each_interval() {
+    let table =
+        "(day DATE, clock TIME, ts TIMESTAMP) WITH (timestamp_columns = ('day', 'clock'), interval_end_seconds = 900)";
+    let (file, text) = (tempfile::NamedTempFile::new().unwrap(), "day,clock\n2027-01-05,10:15\n");
+    std::fs::write(&file, text).unwrap();
+    let parsed = xorcast_table::Table::parse(&format!("CREATE TABLE t {table}")).unwrap();
+    let stored = parsed.read(file.path(), "a").unwrap().next().unwrap().unwrap();
+    for rows in [stored.project(&[0, 1]).unwrap(), stored] {
+        let mut writer = xorcast_table::ParquetWriter::new(&rows.schema()).unwrap();
+        assert_eq!(read(table, [writer.write(&rows).unwrap(), writer.finish().unwrap()].concat()), read(table, text));
+    }
+}
+
+/// The output has the very bytes that a meter which stamps in UTC would send for the interval before.
+#[test]
+fn known_issue_a_csv_output_that_is_loaded_back_moves_by_an_interval() {
+    let table = "(ts TIMESTAMP) WITH (interval_end_seconds = 900)";
+    let output = read(table, "ts\n2027-01-05T10:15:00Z\n").unwrap();
+    assert_eq!(output, "2027-01-05T10:00:00Z\n");
+    assert_eq!(read(table, format!("ts\n{output}")).unwrap(), "2027-01-05T09:45:00Z\n");
+}
+
+/// It has the shape in which a spreadsheet saves any title.
+#[test]
+fn known_issue_a_lone_row_of_one_word_above_the_header_passes_for_a_title() {
+    assert_eq!(read("(meter VARCHAR, feeder VARCHAR)", "spare,\nmeter,feeder\nM1,F1\n").unwrap(), "M1,F1\n");
+}

@@ -1,12 +1,14 @@
 //! Proposes a table for some files. All guessing is here, where a person sees it: each type is one that reads every cell.
 
 use std::fs::File;
+use std::hash::BuildHasher;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use arrow::array::{Array, AsArray, StringArray};
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use xorcast_model::engine::{EngineError, Result};
 
 use super::column::{Cells, Column, Quoting};
@@ -15,9 +17,11 @@ use super::number::Numbers;
 use super::rows::{self, Span};
 use super::{Fault, number, origin, text};
 use crate::definition::{match_key, quoted};
-use crate::{Table, csv_header, literal, visible, write_csv_rows};
+use crate::{Table, csv_header, excerpt, literal, visible, write_csv_rows};
 
 const ROWS_SHOWN: usize = 5;
+/// Of all columns together.
+const SPELLINGS_MAX: usize = 1 << 23;
 const MARKERS: [&str; 9] = ["NA", "N/A", "n/a", "NaN", "nan", "NULL", "null", "-", "?"];
 const TIME_FORMATS: [&str; 8] = [
     "%d/%m/%Y %H:%M",
@@ -41,6 +45,12 @@ struct Candidate {
     table: Table,
 }
 
+impl Candidate {
+    fn is_number(&self) -> bool {
+        self.table.schema().field(0).data_type().is_numeric()
+    }
+}
+
 #[derive(Default)]
 struct Guess {
     name: String,
@@ -51,22 +61,30 @@ struct Guess {
     has_shown_comma: bool,
     /// Why it is left as text, though a type would read it.
     doubt: Option<String>,
+    /// Its Parquet file says so.
+    is_typed_as_text: bool,
+    /// By the bits of each number, a hash of its text.
+    spellings: FxHashMap<u64, u64>,
 }
 
 /// A `CREATE TABLE` statement, and then the first rows as it reads them, in a comment.
 pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
     let (first, first_name) = files.first().ok_or_else(|| EngineError::Invalid("there are no files".into()))?;
-    let names = column_names(first).map_err(|fault| fault.in_file(first_name))?;
+    let mut guesses = columns(first).map_err(|fault| fault.in_file(first_name))?;
     let folders = origin::partition_folders(first_name).filter_map(|folder| folder.split_once('='));
     let folders = folders.map(|(name, _)| match_key(&percent_decode_str(name).decode_utf8_lossy()));
-    let folders = folders.filter(|it| !names.contains(it)).unique().collect_vec();
-    let mut guesses = Vec::from_iter(names.into_iter().chain(folders).map(|name| Guess { name, ..Guess::default() }));
+    let folders = folders.filter(|it| guesses.iter().all(|guess| guess.name != *it)).unique().collect_vec();
+    guesses.extend(folders.into_iter().map(|name| Guess { name, ..Guess::default() }));
+    let spellings_max = SPELLINGS_MAX / guesses.len();
     let as_text = guesses.iter().map(|it| format!("{} VARCHAR", quoted(&it.name))).join(", ");
     let as_text = Table::parse(&format!("CREATE TABLE t ({as_text})"))?;
     for (path, name) in files {
         for batch in as_text.read(path, name)? {
             let batch = batch?;
-            guesses.iter_mut().zip(batch.columns()).try_for_each(|(guess, cells)| guess.see(cells.as_string()))?;
+            guesses
+                .iter_mut()
+                .zip(batch.columns())
+                .try_for_each(|(guess, cells)| guess.see(cells.as_string(), spellings_max))?;
         }
     }
     rule_out_guesses(&mut guesses);
@@ -130,7 +148,7 @@ fn rule_out_guesses(guesses: &mut [Guess]) {
         }
     }
     loop {
-        let texts = guesses.iter().filter(|it| it.candidates.as_ref().is_some_and(Vec::is_empty) && it.doubt.is_none());
+        let texts = guesses.iter().filter(|it| it.best().is_none() && (it.doubt.is_none() || it.is_typed_as_text));
         let words = texts.flat_map(|it| it.markers.clone()).collect_vec();
         let shared =
             |guess: &Guess| guess.markers.iter().copied().find(|it| words.contains(it) && guess.best().is_some());
@@ -148,20 +166,15 @@ impl Guess {
         (self.candidates, self.doubt) = (Some(Vec::new()), Some(doubt));
     }
 
-    fn see(&mut self, cells: &StringArray) -> Result<()> {
+    fn see(&mut self, cells: &StringArray, spellings_max: usize) -> Result<()> {
         let (mut text, mut spans) = (Vec::new(), Vec::with_capacity(cells.len()));
         for cell in cells.iter().flatten().map(str::trim).filter(|it| !it.is_empty()) {
             if let Some(marker) = MARKERS.into_iter().find(|&it| it == cell) {
                 self.markers.extend((!self.markers.contains(&marker)).then_some(marker));
                 continue;
             }
-            let candidates = match &mut self.candidates {
-                Some(candidates) => candidates,
-                none => none.insert(candidates_for(&self.name, cell)?),
-            };
-            // It is an ID, whose zeros a number would lose.
-            if cell.len() > 1 && cell.starts_with('0') && cell.bytes().all(|it| it.is_ascii_digit()) {
-                candidates.clear();
+            if self.candidates.is_none() {
+                self.candidates = Some(candidates_for(&self.name, cell)?);
             }
             spans.push(Span { start: text.len() as u32, end: (text.len() + cell.len()) as u32 });
             text.extend_from_slice(cell.as_bytes());
@@ -180,7 +193,36 @@ impl Guess {
             self.candidates.iter_mut().for_each(|candidates| candidates.retain(|it| it.sql_type != "DOUBLE"));
             self.doubt = self.best().is_none().then(|| "a DOUBLE would lose some of its digits".into());
         }
+        if self.best().is_some_and(Candidate::is_number)
+            && let Some(doubt) =
+                cells().find_map(|it| self.doubt_as_number(&String::from_utf8_lossy(it), spellings_max))
+        {
+            self.leave_as_text(doubt);
+        }
         Ok(())
+    }
+
+    /// Why a cell that reads as a number may be a name.
+    fn doubt_as_number(&mut self, cell: &str, spellings_max: usize) -> Option<String> {
+        let is_digits = |text: &str| text.bytes().all(|it| it.is_ascii_digit());
+        let problem = if self.is_typed_as_text {
+            "is text in its Parquet file"
+        } else if cell.len() > 1 && cell.starts_with('0') && is_digits(cell) {
+            "would lose its leading zero"
+        } else if cell.split_once(['e', 'E']).is_some_and(|(left, right)| is_digits(left) && is_digits(right)) {
+            "may be an ID in hexadecimal"
+        } else {
+            // Longer ones may differ by less than a float shows.
+            let is_short = cell.bytes().filter(u8::is_ascii_digit).count() <= f64::DIGITS as usize;
+            let number = cell.replace(',', ".").parse::<f64>().ok().filter(|_| is_short)?.to_bits();
+            let spelling = FxBuildHasher.hash_one(cell);
+            if self.spellings.len() < spellings_max {
+                self.spellings.entry(number).or_insert(spelling);
+            }
+            self.spellings.get(&number).filter(|&&first| first != spelling)?;
+            "would equal another cell that is spelt otherwise. If they are readings, declare their type"
+        };
+        Some(format!("{} {problem}", excerpt(cell.as_bytes())))
     }
 }
 
@@ -196,7 +238,10 @@ fn candidates_for(name: &str, first: &str) -> Result<Vec<Candidate>> {
         (name.rsplit('_').next().unwrap_or(name), |name: &str, value: &str| Some(format!("{name} = '{value}'")));
     let mut kinds = Vec::new();
     if ["ts", "time", "timestamp"].contains(&last_word) {
-        let digits = first.split('.').next().filter(|whole| whole.bytes().all(|it| it.is_ascii_digit()));
+        let digits = first
+            .split('.')
+            .next()
+            .filter(|whole| !whole.starts_with('0') && whole.bytes().all(|it| it.is_ascii_digit()));
         let unix = UNIX_FORMATS.into_iter().filter(|it| digits.map(str::len) == Some(it.0));
         let dates = TEN_DIGIT_FORMATS.into_iter().filter(|_| digits.map(str::len) == Some(10));
         kinds.extend(
@@ -227,12 +272,18 @@ fn candidates_for(name: &str, first: &str) -> Result<Vec<Candidate>> {
     kinds.into_iter().map(candidate).collect()
 }
 
-/// As match keys. A CSV file's header is its first line.
-fn column_names(path: &Path) -> std::result::Result<Vec<String>, Fault> {
+/// Named by their match keys. A CSV file's header is its first line.
+fn columns(path: &Path) -> std::result::Result<Vec<Guess>, Fault> {
+    let column = |name: &str, is_typed_as_text| Guess { name: match_key(name), is_typed_as_text, ..Guess::default() };
     let (mut file, mut magic) = (File::open(path)?, Vec::new());
     file.by_ref().take(4).read_to_end(&mut magic)?;
-    let names = if magic == b"PAR1" {
-        super::parquet_footer::load(&file)?.schema().fields().iter().map(|it| it.name().clone()).collect()
+    let mut columns = if magic == b"PAR1" {
+        super::parquet_footer::load(&file)?
+            .schema()
+            .fields()
+            .iter()
+            .map(|it| column(it.name(), it.data_type().is_string()))
+            .collect()
     } else {
         let mut start = Vec::new();
         text::decode(magic, file, None, None)?
@@ -246,12 +297,12 @@ fn column_names(path: &Path) -> std::result::Result<Vec<String>, Fault> {
         let delimiter = b"|\t;,".iter().max_by_key(|&it| line.iter().filter(|&byte| byte == it).count());
         Vec::from_iter(
             line.split(|byte| Some(byte) == delimiter)
-                .map(|cell| String::from_utf8_lossy(rows::content(cell)).into_owned()),
+                .map(|cell| column(&String::from_utf8_lossy(rows::content(cell)), false)),
         )
     };
-    let keys = Vec::from_iter(names.iter().map(|name| match_key(name)).filter(|key| !key.is_empty()));
-    match keys.iter().find(|key| key.parse::<f64>().is_ok_and(f64::is_finite)) {
-        None if !keys.is_empty() => Ok(keys),
+    columns.retain(|it| !it.name.is_empty());
+    match columns.iter().find(|it| it.name.parse::<f64>().is_ok_and(f64::is_finite)) {
+        None if !columns.is_empty() => Ok(columns),
         _ => Err(Fault::whole("its first line does not name its columns")),
     }
 }

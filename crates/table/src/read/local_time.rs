@@ -14,6 +14,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::assemble::BadValue;
 use super::column::{BadCell, Converted};
+use super::filler_numbers::{self, FillerNumbers};
 use super::one_pass::{Doubt, Evidence, OnePass, Series};
 use super::spring_ends::{Readings, SpringEnds, Stamp};
 use super::time;
@@ -51,6 +52,8 @@ pub struct LocalTimes {
     last_before: BTreeMap<Series, i64>,
     /// Where times mark ends, and the skipped hour is not shifted.
     pub spring_ends: Option<SpringEnds>,
+    filler_numbers: Option<FillerNumbers>,
+    judges_rows_alone: bool,
 }
 
 /// How far a series has come through a repeated hour.
@@ -107,7 +110,16 @@ impl LocalTimes {
             |&column: &usize| is_register || !options.series.is_empty() || !fields[column].data_type().is_integer();
         let shifts = options.skipped_hour == Some(SkippedHour::Shift);
         let is_earlier = options.repeated_hour == Some(RepeatedHour::Earlier);
+        let is_declared = |column: &usize| {
+            !options.series.is_empty()
+                || table.key().is_some_and(|it| it.columns.contains(column) || it.version == Some(*column))
+        };
+        let assumed =
+            series_columns.iter().copied().filter(|it| fields[*it].data_type().is_integer() && !is_declared(it));
         Some(Self {
+            filler_numbers: FillerNumbers::new(assumed.collect())
+                .filter(|_| options.skipped_hour == Some(SkippedHour::Filler)),
+            judges_rows_alone: options.judges_rows_alone,
             zone: options.time_zone?,
             repeated_hour: options.repeated_hour,
             skipped_hour: options.skipped_hour,
@@ -144,7 +156,9 @@ impl LocalTimes {
                     let problem = format!("\"{}\" {problem}", clock(cell.clock_us));
                     BadValue { column, cell: BadCell { row, problem } }
                 };
-                match self.instant(&cell).map_err(bad)? {
+                let instant = self.instant(&cell).map_err(bad)?;
+                self.note_numbers(&cell, instant.is_none()).map_err(bad)?;
+                match instant {
                     Some(instant_us) => {
                         instants[row] = time::in_range(instant_us).map_err(|_| bad("is out of range".into()))?;
                     }
@@ -165,8 +179,33 @@ impl LocalTimes {
         array.is_valid(row) && is_local.get(row) == Some(&true) && (is_skipped(clock_us) || is_skipped(clock_us - 1))
     }
 
-    /// A series that does not show which pass of a repeated hour its rows are in.
+    fn note_numbers(&mut self, cell: &Cell, is_dropped: bool) -> Result<(), String> {
+        const HOUR_US: i64 = 3_600 * SECOND_US;
+        let Some(numbers) = self.filler_numbers.as_ref().filter(|_| cell.column == self.main_column) else {
+            return Ok(());
+        };
+        let has_seen_reading = numbers.has_seen_reading || self.readings(cell) == Readings::Real;
+        // Some zones skip only half an hour.
+        let is_beside = (-2..=2).any(|halves| self.instants(cell.clock_us + halves * HOUR_US / 2) == LocalResult::None);
+        let Some(numbers) = &mut self.filler_numbers else { return Ok(()) };
+        numbers.has_seen_reading = has_seen_reading;
+        let is_set = |&column: &usize| !matches!(&*cell.text(column), "" | "0");
+        if is_dropped && numbers.columns.iter().any(is_set) {
+            if self.judges_rows_alone {
+                return Err(filler_numbers::DOUBT.into());
+            }
+            numbers.note_dropped(cell.series(&self.series_columns), cell.clock_us).ok_or_else(too_many)?;
+        } else if is_beside && !is_dropped {
+            numbers.note_beside(cell.series(&self.series_columns));
+        }
+        Ok(())
+    }
+
+    /// A filler in doubt, or a series that does not show which pass of a repeated hour its rows are in.
     pub fn unsettled(&self) -> Option<(usize, String)> {
+        if let Some(clock_us) = self.filler_numbers.as_ref().and_then(FillerNumbers::doubt) {
+            return Some((self.main_column, format!("\"{}\" {}", clock(clock_us), filler_numbers::DOUBT)));
+        }
         if let Some(one_pass) = &self.one_pass {
             let side = if one_pass.outward_us < 0 { "before" } else { "after" };
             let (clock_us, problem) = match one_pass.doubt()? {

@@ -62,6 +62,21 @@ enum Storage {
     Other,
 }
 
+/// The times in an output or an export start their intervals. A date and a time that the table stores beside them still end them.
+fn take_times_as_stored(table: &mut Table, fields: &Fields) {
+    let schema = table.schema();
+    let Some(time_key) = table.time_column().map(|it| match_key(schema.field(it).name())) else { return };
+    let is_time = |it: &Field| match_key(it.name()) == time_key && matches!(it.data_type(), DataType::Timestamp(..));
+    if fields.iter().any(|it| is_time(it)) {
+        table.options.timestamp_columns.clear();
+    }
+    let parts = &table.options.timestamp_columns;
+    let has_parts = |fields: &Fields| parts.iter().all(|part| fields.iter().any(|it| match_key(it.name()) == *part));
+    if parts.is_empty() || !has_parts(fields) || !has_parts(schema.fields()) || parts.contains(&time_key) {
+        table.options.interval_end_s = None;
+    }
+}
+
 impl ParquetFile {
     pub fn open(table: &Table, file: File, name: &str) -> Result<Self, Fault> {
         let found = parquet_footer::load(&file)?;
@@ -71,8 +86,9 @@ impl ParquetFile {
             .any(|pair| pair.key == STORED_ROWS_KEY && pair.value.as_deref().is_some_and(|it| table.descends_from(it)));
         let declared = table.clone();
         let mut table = if is_stored { table.without_options() } else { table.clone() };
-        // The times in an output or an export are stored ones, which start their intervals.
-        table.options.interval_end_s.take_if(|_| metadata.file_metadata().created_by() == Some(OWN_WRITER));
+        if metadata.file_metadata().created_by() == Some(OWN_WRITER) {
+            take_times_as_stored(&mut table, fields);
+        }
         let is_int96_local = metadata.file_metadata().created_by().is_some_and(|it| it.starts_with("impala"));
         let keys = fields.iter().map(|field| match_key(field.name())).collect_vec();
         let origins = origin::locate(&table, &keys, name).map_err(|mismatch| Fault::whole(mismatch.problem))?;

@@ -1,0 +1,13 @@
+# `table infer` made two feeders one
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** Feeders `1.1` and `1.10` became one number, and so did the serials `12E3` and `12000`, even in Parquet that typed them as text. A region that was `NA` in every row was emptied.
+
+**Cause.** Only leading zeros kept a cell from being a number. A column of nothing but markers counted as neither text nor number.
+
+**Fix.** A column stays text, with a note, if Parquet types it so, if two of its cells spell one number differently, or if one may be hexadecimal. A column of only markers is text.
+
+**Test.** `crates/table/tests/guesses.rs`: `no_inferred_type_makes_two_texts_one`.
+
+**Cost.** Readings that are `1` in one file and `1.0` in another need their type declared. About 8 million distinct numbers are remembered, over all columns.
