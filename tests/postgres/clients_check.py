@@ -1015,6 +1015,40 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             self.alter(f"ADD COLUMN c{piece} DOUBLE")
         self.assertEqual(self.db.execute(self.SUM).fetchone(), (60_000,))
 
+    def test_a_time_that_was_read_is_not_moved_when_it_is_sent_back(self) -> None:
+        def correct_by_copy() -> None:
+            with self.db.cursor().copy(f"COPY ({read}) TO STDOUT") as copy:
+                data = b"".join(copy)
+            with self.db.cursor().copy("COPY w FROM STDIN") as copy:
+                copy.write(data)
+
+        read = "SELECT ts, kw FROM w WHERE ts > '2027-01-05' AND ts < '2027-01-06'"
+        insert, row = "INSERT INTO w VALUES (%s, %s)", (TEN.replace(tzinfo=None), 1)
+        ways: list[Callable[[], object]] = [
+            lambda: self.db.execute(insert, row),
+            lambda: self.db.execute(insert, [str(it) for it in row]),
+            lambda: psycopg.ClientCursor(self.db).execute(insert, row),
+            correct_by_copy,
+        ]
+        self.alter("ADD PRIMARY KEY (ts)")
+        for options, in_a_file in [
+            ("time_zone = 'Europe/Paris', repeated_hour = 'in_order'", "11:00"),
+            ("interval_end_seconds = 900", "11:15"),
+        ]:
+            self.alter(f"SET ({options})")
+            self.db.execute(self.INSERT.replace("10:00", in_a_file))
+            for way in ways:
+                self.assertRaisesRegex(psycopg.Error, "SET xorcast.times", way)
+                self.db.execute("SET xorcast.times = as_in_queries")
+                way()
+                self.db.execute("RESET xorcast.times")
+            self.db.execute("SET xorcast.times = as_in_files")
+            self.db.execute(insert, [f"2027-01-05 {in_a_file}", 1])
+            self.db.execute("RESET xorcast.times")
+            if "time_zone" in options:
+                self.db.execute(insert, [TEN, 1])
+            self.assertEqual(self.db.execute(read).fetchall(), [row])
+
     def test_a_transaction_does_not_outlive_its_table(self) -> None:
         self.db.execute(f"BEGIN; {self.INSERT}")
         xorcast("table drop --table w")

@@ -117,6 +117,10 @@ fn without_idle_offset<'a>(given: Option<&Type>, text: &'a str) -> &'a str {
     split_offset(text).filter(|_| is_idle).map_or(text, |(local, _)| local)
 }
 
+pub fn has_offset(time: &str) -> bool {
+    split_offset(time.trim()).is_some() || ["Z", "UTC", "GMT"].iter().any(|it| time.trim().ends_with(it))
+}
+
 fn day_with_offset(text: &str) -> Option<(&str, &str)> {
     split_offset(text).filter(|(local, _)| after_day(local) == Some(""))
 }

@@ -58,6 +58,19 @@ impl Isolation {
     }
 }
 
+/// What the times mean that a session writes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Times {
+    AsInQueries,
+    AsInFiles,
+}
+
+impl Times {
+    fn name(self) -> &'static str {
+        if self == Self::AsInQueries { "as_in_queries" } else { "as_in_files" }
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct Settings {
     pub provisional: bool,
@@ -65,6 +78,7 @@ pub struct Settings {
     pub to: Option<String>,
     /// Transactions with the same one and the same rows count once.
     pub request_id: Option<String>,
+    pub times: Option<Times>,
     /// Zero means none.
     pub statement_timeout: Duration,
     pub transaction: Modes,
@@ -161,6 +175,7 @@ impl Settings {
             "xorcast.from" => self.from.clone().unwrap_or_default(),
             "xorcast.to" => self.to.clone().unwrap_or_default(),
             "xorcast.request_id" => self.request_id.clone().unwrap_or_default(),
+            "xorcast.times" => self.times.map_or("", Times::name).into(),
             "statement_timeout" => format!("{}ms", self.statement_timeout.as_millis()),
             "search_path" => self.search_path.as_deref().unwrap_or(DEFAULT_SCHEMA).into(),
             "transaction_isolation" => self.isolation().name().into(),
@@ -198,6 +213,11 @@ impl Settings {
                 return Err(invalid(format!("{name} may have {REQUEST_ID_BYTES_MAX} bytes")));
             }
             "xorcast.request_id" => self.request_id = Some(value.to_owned()).filter(|it| !it.is_empty()),
+            "xorcast.times" if value.is_empty() => self.times = None,
+            "xorcast.times" => {
+                let named = [Times::AsInQueries, Times::AsInFiles].into_iter().find(|it| it.name().eq_ignore_ascii_case(value));
+                self.times = Some(named.ok_or_else(|| invalid(format!("{name} is as_in_queries or as_in_files")))?);
+            }
             "statement_timeout" => {
                 let problem = || invalid(format!("{name} is a whole number of ms, s, min or h"));
                 self.statement_timeout = duration(value).ok_or_else(problem)?;
@@ -241,7 +261,8 @@ fn duration(text: &str) -> Option<Duration> {
 
 fn fixed(name: &str) -> PgWireResult<&'static [&'static str]> {
     let unknown = || {
-        let ours = "xorcast.provisional, xorcast.from, xorcast.to, search_path and statement_timeout";
+        let ours = "xorcast.provisional, xorcast.from, xorcast.to, xorcast.request_id, xorcast.times, \
+                    search_path and statement_timeout";
         error(code::UNDEFINED_OBJECT, format!("there is no setting {name:?}; those that can be set are {ours}"))
     };
     FIXED.iter().find(|(known, _)| *known == name).map(|(_, spellings)| *spellings).ok_or_else(unknown)

@@ -6,6 +6,7 @@ mod alteration;
 mod definition;
 mod key;
 pub mod limits;
+mod moved_times;
 mod options;
 mod read;
 mod spelled_offset;
@@ -18,6 +19,7 @@ use arrow::util::display::FormatOptions;
 pub use alteration::Alteration;
 pub use definition::{Table, type_name};
 pub use key::Key;
+pub use moved_times::MovedTimes;
 pub use read::{BadRows, MessageRow, Reader, infer, measurements, message_rows};
 pub use write::{
     ParquetWriter, columns_as_csv, csv_header, has_lone_empty_cell, read_result, result_columns, result_places,

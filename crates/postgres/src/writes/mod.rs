@@ -2,6 +2,7 @@
 
 mod copy_data;
 mod syntax;
+mod times;
 
 use std::fmt::Debug;
 
@@ -47,6 +48,7 @@ pub struct Pending {
 /// One statement's rows so far.
 struct Rows {
     table: TableInfo,
+    doubts: times::Doubts,
     cells: Cells,
     /// The next piece of those.
     piece: Vec<u8>,
@@ -101,10 +103,11 @@ impl Session {
     }
 
     async fn begin_rows(&self, target: &Target, is_file: bool) -> PgWireResult<Rows> {
-        let (table, columns) = self.resolve(target).await?;
-        let columns = columns.into_iter().map(|it| it.name).collect();
+        let (mut table, columns) = self.resolve(target).await?;
+        let columns = Vec::from_iter(columns.into_iter().map(|it| it.name));
+        let doubts = times::settle(&mut table, &columns, self.scopes.lock().now.times)?;
         let cells = Cells { columns, pieces: Vec::new(), has_sql_numbers: !is_file };
-        Ok(Rows { table, cells, piece: Vec::new(), count: 0 })
+        Ok(Rows { table, doubts, cells, piece: Vec::new(), count: 0 })
     }
 
     /// A parameter has the type of its column.
@@ -114,18 +117,20 @@ impl Session {
         let (_, columns) = self.resolve(&target).await?;
         let typed = |(cell, column): (&Cell, &Column)| match cell {
             Cell::Parameter(index) => Some((*index, rows::type_of(&column.sql_type))),
-            Cell::Text(_) => None,
+            Cell::Text(_) | Cell::Typed(_) => None,
         };
         Ok(rows.iter().flat_map(|row| row.iter().zip(&columns)).filter_map(typed).collect())
     }
 
     pub async fn insert(&self, text: &Text, values: &[Value]) -> PgWireResult<(Response, Vec<String>)> {
-        let literals = Vec::from_iter(values.iter().map(|it| it.literal.clone()));
+        // Some clients send a time without a type, so any parameter may be one.
+        let literals = Vec::from_iter(values.iter().map(|it| format!("{}::any", it.literal)));
         let (target, lines) = syntax::insert(&text.fill(&literals, &self.scopes.lock().now)?)?;
         let mut rows = self.begin_rows(&target, false).await?;
         for line in lines {
-            let text = |cell: &Cell| if let Cell::Text(text) = cell { format!("{text}\0") } else { "\0".into() };
-            rows.add(String::from_iter(line.iter().map(text)).as_bytes(), line.len()).map_err(|it| rows.refuse(it))?;
+            let cells = String::from_iter(line.iter().flat_map(|cell| [cell.text(), "\0"]));
+            let is_typed = |place| matches!(line[place], Cell::Typed(_));
+            rows.add(cells.as_bytes(), line.len(), is_typed).map_err(|it| rows.refuse(it))?;
         }
         let (count, notices) = self.end_rows(rows).await?;
         Ok((Response::Execution(Tag::new("INSERT").with_oid(0).with_rows(count)), notices))
@@ -190,10 +195,11 @@ fn check_size(batches: usize, bytes: usize) -> PgWireResult<()> {
 }
 
 impl Rows {
-    fn add(&mut self, cells: &[u8], width: usize) -> Result<(), String> {
+    fn add(&mut self, cells: &[u8], width: usize, is_typed: impl Fn(usize) -> bool) -> Result<(), String> {
         if width != self.cells.columns.len() {
             return Err(format!("it has {width} values for {} columns", self.cells.columns.len()));
         }
+        self.doubts.check(cells, is_typed)?;
         self.piece.extend_from_slice(cells);
         self.count += 1;
         Ok(())
@@ -231,7 +237,7 @@ impl Copying {
             if std::mem::take(awaits_header) {
                 rows.check_header(cells, *must_header_match)
             } else {
-                rows.add(cells, width)
+                rows.add(cells, width, |_| false)
             }
         };
         let outcome = match data {

@@ -27,8 +27,16 @@ pub struct Target {
 pub enum Cell {
     /// Empty for NULL, as in a file.
     Text(String),
+    /// The same, where the client has given it a type.
+    Typed(String),
     /// Counted from 0.
     Parameter(usize),
+}
+
+impl Cell {
+    pub fn text(&self) -> &str {
+        if let Self::Text(text) | Self::Typed(text) = self { text } else { "" }
+    }
 }
 
 struct Tokens {
@@ -166,7 +174,7 @@ impl Tokens {
         while self.take(&Token::LParen) || (self.take_word(&["cast"]) && self.take(&Token::LParen)) {
             depth += 1;
         }
-        self.take_word(&["timestamp", "timestamptz", "date", "time"]);
+        let mut is_typed = self.take_word(&["timestamp", "timestamptz", "date", "time"]);
         let sign = if self.take(&Token::Minus) { "-" } else { "" };
         let cell = match self.rest.next() {
             Some(Token::Number(digits, _)) => Cell::Text(format!("{sign}{digits}")),
@@ -188,11 +196,15 @@ impl Tokens {
         loop {
             if self.take(&Token::DoubleColon) || (depth > 0 && self.take_word(&["as"])) {
                 self.skip_type()?;
+                is_typed = true;
             } else if depth > 0 {
                 self.expect(&Token::RParen)?;
                 depth -= 1;
             } else {
-                return Ok(cell);
+                return Ok(match cell {
+                    Cell::Text(text) if is_typed => Cell::Typed(text),
+                    cell => cell,
+                });
             }
         }
     }

@@ -1,0 +1,15 @@
+# A time that was read over the PostgreSQL port moved when it was sent back
+
+**Found by** an independent tester (a model).
+
+**How it showed.** In a table with `time_zone`, a correction replaced the reading of an hour before. `interval_end_seconds` did the same, and so did `COPY` out and in.
+
+**Cause.** A `timestamp` has no offset. The port gives stored times, and read them back as a file's.
+
+**Fix.** `SET xorcast.times` says which is meant. Without it, a time that would move is refused if it may have come from a query: it is a parameter, has a type, or has the port's own spelling, with six places.
+
+**Test.** `test_a_time_that_was_read_is_not_moved_when_it_is_sent_back` in `tests/postgres/clients_check.py`.
+
+**Cost.** A program that sends local times as parameters needs the setting. A time that someone spells anew as plain text is a file's, as the manual has always said.
+
+**Weighed.** Taking parameters for stored times would move the rows of programs written for 0.6.0, unseen. Answering with `timestamptz` would change every reader's types, and not help intervals.
