@@ -6,8 +6,10 @@
 
 **Cause.** Only comparisons with the window's edges were followed.
 
-**Fix.** A comparison with another scan's shifted time makes `schedule set` ask for `--lookback`. A `RANGE` frame, or a shifted `max(ts)`, still passes.
+**Fix.** `schedule set` asks for `--lookback` wherever rows are chosen by [their distance in time](../lookbacks.md).
 
-**Test.** The unit tests of `crates/query/src/sql/lookback.rs`.
+**Test.** The unit tests of `crates/query/src/sql/lookback`.
 
-**Cost.** None.
+**Cost.** SQL that means only its own window needs `ts >= window_start()`, or `--lookback 0`.
+
+**Tried.** Looking only for another scan's time plus a constant. That missed `RANGE` frames, differences, `epoch` and a shifted `max(ts)`.

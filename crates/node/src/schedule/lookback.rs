@@ -36,8 +36,8 @@ impl Node {
                 Ok((given_s.max(needed.seconds), given))
             }
             _ if needed.is_unclear => Err(Error::invalid(
-                "the SQL compares times with its window, but does not show how far back it reads, or asks for later \
-                 times, which no job reads: give --lookback SECONDS, which may be 0",
+                "the SQL asks for times that may lie outside its window, and does not show how far back it reads. No job \
+                 reads later times: give --lookback SECONDS, which may be 0",
             )),
             None if needed.seconds < earlier_s => Err(Error::invalid(format!(
                 "the schedule looks back {earlier_s} s, and this SQL does not ask for that: give --lookback \
@@ -60,7 +60,8 @@ impl Node {
     }
 
     async fn needed_lookback(&self, sql: &str, window_s: u32) -> Result<Lookback> {
-        if !["window_", "now", "current_", "today", "interval"].iter().any(|word| sql.to_lowercase().contains(word)) {
+        // No SQL reads a table without that word, and an engine without SQL has no outlines.
+        if !sql.to_lowercase().contains("from") {
             return Ok(Lookback::default());
         }
         let mut query = self.query(sql, OutputFormat::Csv).await?;

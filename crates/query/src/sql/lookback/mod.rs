@@ -1,0 +1,186 @@
+//! How far before its window a query asks for rows.
+
+mod distances;
+mod edges;
+mod flow;
+
+use datafusion::common::Result;
+use xorcast_model::Window;
+use xorcast_model::engine::Lookback;
+use xorcast_table::Table;
+
+use self::distances::Reach;
+use self::edges::Starts;
+use super::{read, repairs};
+
+const SECOND_US: i64 = 1_000_000;
+const DAY_US: i64 = 86_400 * SECOND_US;
+
+pub fn lookback(sql: &str, tables: &[Table], window_s: i64) -> Result<Lookback> {
+    // An edge then is its own offset. No other time is a constant yet, but a cast of its text.
+    let window = Window { start_unix_s: 0 }..Window { start_unix_s: window_s };
+    let (plan, _, tables) = read(sql, tables, Some(window), |_| {})?;
+    let (plan, window_us) = (repairs::apply(plan)?, window_s.saturating_mul(SECOND_US));
+    let Starts { lookback, has_any } = edges::starts(&plan, &tables, window_us);
+    let wants_earlier_rows = match distances::reach(&plan, &tables, window_us) {
+        Reach::None => false,
+        // A test for the window's start shows that the SQL counts on rows from before it.
+        Reach::Neighbours => has_any && lookback.seconds == 0,
+        Reach::Distance => true,
+    };
+    Ok(Lookback { is_unclear: lookback.is_unclear || wants_earlier_rows, ..lookback })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `None` if it is unclear. `$S` and `$E` are the edges of a quarter hour.
+    fn seconds(sql: &str) -> Option<u32> {
+        let tables = [
+            "CREATE TABLE r (ts TIMESTAMP, m INTEGER, kw INTEGER)",
+            "CREATE TABLE l (m INTEGER, since TIMESTAMP, hours INTEGER) WITH (lookup = true)",
+            "CREATE TABLE \"results.s\" (m INTEGER, kw INTEGER, window_start TIMESTAMP)",
+        ];
+        let sql = sql.replace("$S", "window_start()").replace("$E", "window_end()");
+        let found = lookback(&sql, &tables.map(|it| Table::parse(it).unwrap()), 900).unwrap();
+        (!found.is_unclear && (found.seconds == 0 || !found.has_unbounded_scan)).then_some(found.seconds)
+    }
+
+    #[test]
+    fn a_test_of_the_time_asks_for_the_most_that_any_window_needs() {
+        for (test, expected) in [
+            ("ts >= $S AND ts < $E", Some(0)),
+            ("ts >= '2020-01-01' AND ts > TIMESTAMP '1960-01-01 00:00:00'", Some(0)),
+            ("ts >= $S - INTERVAL '1 hour' AND ts >= '2020-01-01'", Some(3600)),
+            ("$E - 2 * INTERVAL '1 hour' < ts", Some(6300)),
+            ("ts BETWEEN $S - '1 day' AND $E - INTERVAL 1 DAY", Some(86_400)),
+            ("ts >= $S - INTERVAL '1 month'", Some(31 * 86_400)),
+            ("ts >= date_trunc('hour', $S)", Some(2700)),
+            ("ts >= date_trunc('hour', $E - INTERVAL '1 second')", Some(2700)),
+            ("ts >= time_bucket(INTERVAL '30 minutes', $S)", Some(900)),
+            ("ts::DATE = $S::DATE", Some(85_500)),
+            ("date_trunc('week', ts) = date_trunc('week', $S)", Some(7 * 86_400 - 900)),
+            ("ts >= date_trunc('month', $S)", Some(31 * 86_400 - 900)),
+            ("ts >= (SELECT $S - INTERVAL '1 hour')", Some(3600)),
+            ("m IN (SELECT m FROM l WHERE since > $S - INTERVAL '1 year') AND hour($S) = 3", Some(0)),
+            ("ts < $S - INTERVAL '1 hour'", None),
+            ("ts >= $E", None),
+            ("ts >= now() - INTERVAL '5 minutes'", None),
+            ("ts <= now()", Some(0)),
+            ("EXISTS (SELECT 1 FROM r b WHERE b.ts = r.ts - INTERVAL '1 hour')", None),
+            ("ts < $E + INTERVAL '1 hour'", None),
+            ("kw > (SELECT avg(kw) FROM r WHERE ts >= $S - INTERVAL '1 hour')", None),
+            ("ts >= $S AND kw > (SELECT avg(kw) FROM r WHERE ts >= $S - INTERVAL '1 hour')", Some(3600)),
+            ("ts + INTERVAL '1 hour' >= $S", None),
+            ("date_diff('minute', ts, $E) < 60", None),
+            ("ts >= $S - ($E - $S)", None),
+            ("ts >= date_trunc('day', $S AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Paris')", None),
+            ("EXISTS (SELECT 1 FROM l WHERE l.m = r.m AND ts >= $S - hours * INTERVAL '1 hour')", None),
+        ] {
+            assert_eq!(seconds(&format!("SELECT sum(kw) FROM r WHERE {test}")), expected, "{test}");
+        }
+    }
+
+    #[test]
+    fn a_filter_counts_wherever_it_stands_and_a_label_does_not() {
+        for (sql, expected) in [
+            ("SELECT sum(kw) FILTER (WHERE ts >= $S - INTERVAL '1 hour') FROM r", 3600),
+            (
+                "SELECT * FROM (SELECT ts AS t, lag(kw) OVER (ORDER BY ts) FROM r) WHERE t >= $S - INTERVAL '1 hour'",
+                3600,
+            ),
+            ("WITH w AS (SELECT $S AS s) SELECT sum(kw) FROM r, w WHERE ts >= s - INTERVAL '1 hour'", 3600),
+            (
+                "SELECT t, sum(kw) FROM range($S - INTERVAL '1 hour', $E, INTERVAL '1 minute') AS g (t)
+                 LEFT JOIN r ON date_trunc('minute', ts) = t GROUP BY 1",
+                3600,
+            ),
+            ("SELECT date_trunc('day', $S) AS day, sum(kw * epoch($E - ts)) FROM r", 0),
+            ("SELECT m FROM r GROUP BY 1 HAVING max(ts) < $E - INTERVAL '5 minutes'", 0),
+        ] {
+            assert_eq!(seconds(sql), Some(expected), "{sql}");
+        }
+    }
+
+    #[test]
+    fn a_test_that_would_leave_a_plain_sum_more_rows_is_unclear() {
+        for sql in [
+            "SELECT sum(kw), count(*) FILTER (WHERE ts >= $S - INTERVAL '1 hour') FROM r",
+            "SELECT sum(kw) FROM r GROUP BY m HAVING max(ts) >= $S - INTERVAL '1 hour'",
+            "SELECT sum(kw) FROM r WHERE ts >= $S - INTERVAL '1 hour' OR m = 1",
+            "SELECT sum(kw) FROM r WHERE ts NOT BETWEEN $S - INTERVAL '1 hour' AND $E",
+            "SELECT sum(kw) FROM r WHERE list_contains([$S - INTERVAL '1 hour'], ts)",
+            "SELECT sum(kw) FROM r LEFT JOIN l ON r.m = l.m AND ts >= $S - INTERVAL '1 hour'",
+            "SELECT sum(kw), (SELECT avg(kw) FROM r WHERE ts >= $S - INTERVAL '1 hour') FROM r WHERE ts < $E",
+        ] {
+            assert_eq!(seconds(sql), None, "{sql}");
+        }
+    }
+
+    #[test]
+    fn rows_that_are_chosen_by_their_distance_from_another_time_need_a_start() {
+        let pairs = [
+            "b.ts + INTERVAL '1 hour' = a.ts",
+            "a.ts - b.ts = INTERVAL '1 hour'",
+            "date_diff('minute', b.ts, a.ts) BETWEEN 0 AND 60",
+            "epoch(b.ts) = epoch(a.ts) - 3600",
+            "b.ts::DATE = a.ts::DATE - 1",
+            "b.ts >= date_trunc('day', a.ts)",
+            "date_trunc('minute', b.ts + INTERVAL '1 day') = date_trunc('minute', a.ts)",
+            "b.ts IN (a.ts - INTERVAL '1 day' - INTERVAL '1 hour')",
+            "a.ts >= $S AND b.ts < a.ts",
+        ];
+        let others = [
+            "SELECT avg(kw) OVER (ORDER BY ts RANGE INTERVAL '1 hour' PRECEDING) FROM r",
+            "SELECT avg(kw) OVER (ORDER BY epoch(ts) DESC RANGE BETWEEN CURRENT ROW AND 60 FOLLOWING) FROM r",
+            "SELECT * FROM (SELECT ts, avg(kw) OVER (ORDER BY ts RANGE INTERVAL '1 day' PRECEDING) FROM r)
+             WHERE ts >= $S - INTERVAL '1 hour'",
+            "SELECT kw FROM r WHERE ts > (SELECT max(ts) - INTERVAL '1 hour' FROM r)",
+            "SELECT kw FROM r QUALIFY ts > max(ts) OVER () - INTERVAL '1 hour'",
+            "SELECT kw FROM r WHERE (m, ts - INTERVAL '1 day') IN (SELECT m, ts FROM r)",
+            "SELECT kw FROM r WHERE now() - ts < INTERVAL '1 hour'",
+            "SELECT kw FROM r WHERE ts + INTERVAL '1 hour' > now()",
+            "SELECT m, ts + INTERVAL '1 day' FROM r EXCEPT SELECT m, ts FROM r",
+            "SELECT b.kw FROM r a ASOF JOIN r b MATCH_CONDITION (a.ts - INTERVAL '1 hour' >= b.ts) ON a.m = b.m",
+            "SELECT * FROM (SELECT ts, kw - lag(kw) OVER (ORDER BY ts) FROM r) WHERE ts >= $S",
+            "SELECT lag(kw, 96) OVER (PARTITION BY m ORDER BY window_start) FROM results.s",
+            "SELECT lag(sum(kw)) OVER (ORDER BY date_trunc('hour', ts)) FROM r GROUP BY date_trunc('hour', ts)",
+        ];
+        let pairs = pairs.map(|test| format!("SELECT b.kw FROM r a JOIN r b ON {test}"));
+        let passed = pairs.iter().map(String::as_str).chain(others).filter(|sql| seconds(sql).is_some());
+        assert_eq!(Vec::from_iter(passed), [""; 0]);
+    }
+
+    #[test]
+    fn times_that_meet_within_the_rows_asked_for_need_no_more() {
+        for (sql, expected) in [
+            ("SELECT avg(kw) OVER (ORDER BY ts RANGE INTERVAL '1 hour' PRECEDING) FROM r WHERE ts >= $S", 0),
+            ("SELECT avg(kw) OVER (ORDER BY ts RANGE INTERVAL '1 hour' PRECEDING) FROM r WHERE ts >= $S - '1 hour'", 3600),
+            ("SELECT count(*) OVER (ORDER BY kw RANGE 5 PRECEDING), sum(kw) OVER (ORDER BY ts) FROM r", 0),
+            ("SELECT m FROM r QUALIFY ts - lag(ts) OVER (ORDER BY ts) > INTERVAL '1 minute'", 0),
+            ("SELECT kw FROM r WHERE ts = (SELECT max(ts) FROM r)", 0),
+            ("SELECT m FROM r GROUP BY m HAVING max(ts) < now() - INTERVAL '5 minutes'", 0),
+            ("SELECT 1 FROM r a JOIN r b ON b.ts = date_trunc('minute', a.ts) AND hour(a.ts) = hour(b.ts)", 0),
+            ("SELECT 1 FROM r JOIN results.s ON window_start = time_bucket(INTERVAL '15 minutes', ts)", 0),
+            ("SELECT kw FROM r JOIN l ON ts >= since + INTERVAL '1 day' AND since < now()", 0),
+        ] {
+            assert_eq!(seconds(sql), Some(expected), "{sql}");
+        }
+    }
+
+    #[test]
+    fn every_shipped_query_over_readings_can_be_scheduled_as_it_is() {
+        let read = |path: &std::path::Path| std::fs::read_to_string(path).unwrap_or_default();
+        let examples = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples");
+        let tables = ["schema.sql", "recipes/registers_schema.sql"].map(|it| Table::parse(&read(&examples.join(it))).unwrap());
+        let files = [examples.join("recipes"), examples].into_iter().flat_map(|it| it.read_dir().unwrap());
+        let texts = files.map(|it| it.unwrap().path()).filter(|it| it.extension() == Some("sql".as_ref())).map(|it| read(&it));
+        let queries = Vec::from_iter(texts.filter(|sql| !sql.contains("CREATE") && !sql.contains("results.")));
+        assert!(queries.len() >= 8);
+        for sql in queries {
+            let found = lookback(&sql, &tables, 900).unwrap();
+            assert!(!found.is_unclear && (found.seconds == 0 || !found.has_unbounded_scan), "{sql}");
+        }
+    }
+}
