@@ -206,7 +206,14 @@ fn interpolate(from: &ArrayRef, to: &ArrayRef, weights: impl Iterator<Item = f64
 
 /// Drops the fraction, as a cast does.
 fn between_integers(from: i128, to: i128, weight: f64) -> i128 {
-    let step = to.abs_diff(from) as f64 * weight * if to < from { -1.0 } else { 1.0 };
+    const WEIGHT_PARTS: u128 = 10_u128.pow(f64::DIGITS);
+    let distance = to.abs_diff(from);
+    if distance >> f64::MANTISSA_DIGITS != 0 {
+        let parts = (weight * WEIGHT_PARTS as f64).round() as u128;
+        let step = distance / WEIGHT_PARTS * parts + distance % WEIGHT_PARTS * parts / WEIGHT_PARTS;
+        return if to < from { from.wrapping_sub_unsigned(step) } else { from.wrapping_add_unsigned(step) };
+    }
+    let step = distance as f64 * weight * if to < from { -1.0 } else { 1.0 };
     if from.unsigned_abs().max(to.unsigned_abs()) < 1 << 40 {
         return (from as f64 + step) as i128;
     }

@@ -31,6 +31,15 @@ const SUMS: [&str; 4] = [
 ];
 
 #[test]
+fn a_percentile_of_wide_decimals_keeps_every_digit() {
+    let values = ["-12345678901234567890123456789012345671", "92345678901234567890123456789012345679"];
+    assert_eq!(
+        answer("DECIMAL(38, 0)", &values, "SELECT median(v) AS m, quantile_cont(v, 0.3) AS q FROM t").unwrap(),
+        "m,q\n40000000000000000000000000000000000004,19061728439506172843950617284395061734\n"
+    );
+}
+
+#[test]
 fn float_sums_are_correctly_rounded() {
     for sql in SUMS {
         assert_eq!(answer("DOUBLE", &["1e16", "1", "-1e16"], sql).unwrap(), "total\n1.0\n");
