@@ -36,7 +36,7 @@ Numbers are DataFusion's pull requests.
 27856 (`TRY_CAST` in a comparison), 28557 (order after adding months), 27423 (sort keys that differ in an operator), 27439 (order of a window's results),
 27802 (`ORDER BY` an alias), 27313 (`lag` by 0), 27214 (`epoch` of years), 26634 (a guarded cast in a join's test). Earlier rules of ours cover
 27222, 27117, 26942, 26874 and report 25519. Fixes for files, several partitions, volatile functions and aggregates that we replace do not apply.
-`array_length([[]], 2)` is still 0, where 28038 makes it NULL. DuckDB refuses it.
+`array_length([[]], 2)` was 0, where 28038 makes it NULL. We now refuse any dimension but 1, as DuckDB does.
 
 ## Ways to be rid of the keys
 

@@ -63,7 +63,7 @@ enum Piece {
     /// A function that tells of the session.
     Call(String),
     /// As the engine spells what PostgreSQL means by it, and as it was written.
-    Type(&'static str, String),
+    Type(String, String),
 }
 
 impl Text {
@@ -268,11 +268,11 @@ fn setting_value(tokens: &[Spelled]) -> PgWireResult<Option<String>> {
 fn own_type(rest: &[&str]) -> Option<(&'static str, usize)> {
     match rest {
         [_, "(", _, ")", "[", ..] | [_, "varying", "(", _, ")", "[", ..] => None,
-        ["varchar", "(", ..] => Some((dialect::CUT_TEXT, 1)),
-        ["character", "varying", "(", ..] => Some((dialect::CUT_TEXT, 2)),
-        [_, "(", ..] | ["numeric" | "decimal", "[", ..] => None,
+        ["varchar" | "char" | "character" | "bpchar", "(", ..] => Some((dialect::CUT_TEXT, 1)),
+        ["character" | "char", "varying", "(", ..] => Some((dialect::CUT_TEXT, 2)),
+        [_, "(" | "varying", ..] => None,
         ["float", ..] => Some(("float8", 1)),
-        ["numeric" | "decimal", ..] => Some((dialect::ANY_NUMERIC, 1)),
+        ["numeric" | "decimal" | "dec", ..] => Some((dialect::ANY_NUMERIC, 1)),
         _ => None,
     }
 }
@@ -391,7 +391,15 @@ fn text(tokens: &[Spelled]) -> PgWireResult<Text> {
                 if let Some((name, words)) = own_type(rest)
                     && ends_in_cast(&tokens[..at]) =>
             {
-                (Piece::Type(name, joined(&tokens[call..call + words])), call + words)
+                if name == dialect::ANY_NUMERIC && rest.get(1) == Some(&"[") {
+                    return Err(error(code::NOT_SUPPORTED, "an array's numeric needs its places: write numeric(18, 6)[]"));
+                }
+                (Piece::Type(name.into(), joined(&tokens[call..call + words])), call + words)
+            }
+            ([(Token::Word(_), _), (Token::SingleQuotedString(value), _), ..], [kind, ..])
+                if let Some((name, _)) = own_type(&[kind]) =>
+            {
+                (Piece::Type(format!("CAST({} AS {name})", quoted(value)), joined(&tokens[call..call + 2])), call + 2)
             }
             _ => match &tokens[at] {
                 (Token::Placeholder(name), _) => {

@@ -27,8 +27,10 @@ use super::{bounds, lists, names, own_window, stars, time, unify, uniqueness, us
 use crate::leaf::{Leaf, Origin};
 
 /// Functions that the rewriting of the text calls, or that the planner replaces.
-const RESPELLED: [Kernel; 10] = [
+const RESPELLED: [Kernel; 12] = [
     super::postgres::NUMERIC,
+    super::postgres::NUMERIC_TEXT,
+    super::postgres::WITH_PLACES,
     names::COLUMN,
     names::NAMED,
     stars::REPLACES,

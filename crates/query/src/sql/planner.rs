@@ -133,6 +133,9 @@ impl ExprPlanner for Planner {
         let is_list = |arg: &Expr| matches!(arg.get_type(schema), Ok(DataType::List(_)));
         let is_nested = |arg: &Expr| arg.get_type(schema).is_ok_and(|it| it.is_nested());
         let planned = |expr| Ok(PlannerResult::Planned(expr));
+        if let Some(expr) = super::postgres::plan_call(call.func.name(), &mut call.args, schema) {
+            return planned(expr);
+        }
         match (call.func.name(), &mut call.args[..]) {
             ("now", _) => return planned(cast(call.func.call(call.args), time::timestamp_in_utc())),
             (name, args) if own_window::is_edge_of_window(name) => {
@@ -141,9 +144,6 @@ impl ExprPlanner for Planner {
             (name, args) if name == names::NAMED.name => {
                 names::with_type(args, schema);
                 return planned(call.func.call(call.args));
-            }
-            (name, [value]) if name == super::postgres::NUMERIC.name => {
-                return planned(super::postgres::as_numeric(std::mem::take(value), schema));
             }
             (name, _) if name == names::COLUMN.name => return planned(names::settle(call.args, schema)),
             (name, [Expr::Literal(column, _), own, outer]) if name == using::OWN_OR_OUTER.name => {
@@ -160,6 +160,9 @@ impl ExprPlanner for Planner {
             }
             ("concat", args) if args.iter().all(is_list) => {
                 return planned(unify::operands(array_concat(call.args), schema)?);
+            }
+            ("array_length", [_, dimension]) if *dimension != lit(1_i64) => {
+                return plan_err!("array_length takes no dimension but 1: write array_length(list[1]) for the second");
             }
             ("character_length", [list]) if is_list(list) => {
                 return planned(cast(array_length(std::mem::take(list)), DataType::Int64));

@@ -1,8 +1,11 @@
 //! PostgreSQL's meanings, for the SQL that asks for them: see [`xorcast_model::postgres`].
 
+use std::ops::ControlFlow;
+
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::DFSchema;
-use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::functions::string::expr_fn::rtrim;
+use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use datafusion::sql::sqlparser::ast;
 use xorcast_model::postgres::{ANY_NUMERIC, CUT_TEXT};
 
@@ -12,10 +15,12 @@ use super::planner::quoted;
 use super::spellings::call_of;
 
 pub const NUMERIC: Kernel = Kernel { name: "#numeric", ..IDENTITY };
+pub const NUMERIC_TEXT: Kernel = Kernel { name: "#numeric_text", ..IDENTITY };
+pub const WITH_PLACES: Kernel = Kernel { name: "#with_places", ..IDENTITY };
 /// A product of three such values still has 11 digits before its point.
 const UNKNOWN_PLACES: usize = 9;
 /// A percentile has only the places of its values.
-const PLACES_MIN: i8 = 3;
+const PERCENTILE_PLACES: i8 = 3;
 
 pub fn respell_cast(expr: &mut ast::Expr) {
     let ast::Expr::Cast { expr: value, data_type: ast::DataType::Custom(name, modifiers), .. } = expr else { return };
@@ -33,30 +38,91 @@ pub fn as_written(sql: String) -> String {
     sql.replace(ANY_NUMERIC, "NUMERIC").replace(CUT_TEXT, "VARCHAR")
 }
 
-pub fn as_numeric(value: Expr, schema: &DFSchema) -> Expr {
-    let widest = |places: usize| {
-        DataType::Decimal128(
-            DECIMAL128_MAX_PRECISION,
-            places.clamp(PLACES_MIN as usize, DECIMAL128_MAX_PRECISION.into()) as i8,
-        )
-    };
-    let written = quoted(
-        if let Expr::Cast(it) = &value
-            && !it.field.data_type().is_integer()
+/// A type has one number of places, where each of PostgreSQL's values has its own. This mends the calls that show it.
+pub fn respell_uses(query: &mut ast::Query) {
+    let as_text = |value: &mut ast::Expr| {
+        let mut value = value;
+        while let ast::Expr::Nested(inner) = value {
+            value = inner;
+        }
+        if let ast::Expr::Function(call) = value
+            && call.name.to_string() == NUMERIC.name
         {
-            &it.expr
-        } else {
-            &value
+            call.name = ast::Ident::new(NUMERIC_TEXT.name).into();
+        }
+    };
+    _ = ast::visit_expressions_mut(query, |expr| {
+        match expr {
+            ast::Expr::Cast { expr, data_type: ast::DataType::Text | ast::DataType::Varchar(_), .. } => as_text(expr),
+            ast::Expr::BinaryOp { left, op: ast::BinaryOperator::StringConcat, right } => {
+                [left, right].into_iter().for_each(|it| as_text(it))
+            }
+            ast::Expr::Function(call) => ask_for_places(call),
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+fn ask_for_places(call: &mut ast::Function) {
+    let ast::FunctionArguments::List(list) = &mut call.args else { return };
+    let args = list.args.iter_mut().filter_map(|arg| match arg {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(it)) => Some(it),
+        _ => None,
+    });
+    let mut args = call.within_group.iter_mut().map(|it| &mut it.expr).chain(args);
+    let (value, places) = match (call.name.to_string().to_lowercase().as_str(), args.next(), args.next()) {
+        ("median" | "quantile_cont" | "percentile_cont", Some(value), _) => {
+            (value, ast::Expr::value(ast::Value::Number(PERCENTILE_PLACES.to_string(), false)))
+        }
+        ("round" | "trunc", Some(value), Some(places @ ast::Expr::Value(_))) => (value, places.clone()),
+        _ => return,
+    };
+    *value = call_of(WITH_PLACES.name, [std::mem::replace(value, dialect::text("")), places]);
+}
+
+/// What a call of one of this file's kernels stands for.
+pub fn plan_call(name: &str, args: &mut [Expr], schema: &DFSchema) -> Option<Expr> {
+    Some(match args {
+        [value] if name == NUMERIC.name => as_numeric(std::mem::take(value), schema).0,
+        [value] if name == NUMERIC_TEXT.name => match as_numeric(std::mem::take(value), schema) {
+            (value, Places::Own) => cast(value, DataType::Utf8),
+            (value, Places::Unknown) => {
+                ["0", "."].into_iter().fold(cast(value, DataType::Utf8), |text, end| rtrim(vec![text, lit(end)]))
+            }
         },
-    );
-    let places = written.and_then(places_of).unwrap_or(UNKNOWN_PLACES);
+        [value, places] if name == WITH_PLACES.name => match (value.get_type(schema), places.as_literal()) {
+            (Ok(DataType::Decimal128(_, own)), Some(&ScalarValue::Int64(Some(wanted)))) if wanted > own.into() => {
+                cast(std::mem::take(value), widest(wanted as usize))
+            }
+            _ => std::mem::take(value),
+        },
+        _ => return None,
+    })
+}
+
+enum Places {
+    Own,
+    Unknown,
+}
+
+fn widest(places: usize) -> DataType {
+    DataType::Decimal128(DECIMAL128_MAX_PRECISION, places.min(DECIMAL128_MAX_PRECISION.into()) as i8)
+}
+
+fn as_numeric(value: Expr, schema: &DFSchema) -> (Expr, Places) {
+    let written = quoted(match &value {
+        Expr::Cast(it) if !it.field.data_type().is_integer() => &it.expr,
+        value => value,
+    });
+    let (wanted, places) =
+        written.and_then(places_of).map_or((widest(UNKNOWN_PLACES), Places::Unknown), |it| (widest(it), Places::Own));
     match value.get_type(schema).unwrap_or(DataType::Null) {
-        DataType::Decimal128(_, ..PLACES_MIN) => cast(value, widest(0)),
-        exact if exact.is_decimal() => value,
-        whole if whole.is_integer() => cast(value, widest(0)),
-        float if float.is_floating() => cast(cast(value, DataType::Utf8), widest(places)),
-        DataType::Null => cast(value, DataType::Decimal128(18, 3)),
-        _ => cast(value, widest(places)),
+        DataType::Decimal128(_, own) => (cast(value, widest(own.max(0) as usize)), Places::Own),
+        exact if exact.is_decimal() => (value, Places::Own),
+        whole if whole.is_integer() || whole.is_null() => (cast(value, widest(0)), Places::Own),
+        float if float.is_floating() => (cast(cast(value, DataType::Utf8), wanted), places),
+        _ => (cast(value, wanted), places),
     }
 }
 

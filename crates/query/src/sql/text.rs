@@ -205,6 +205,9 @@ pub fn parse(sql: &str, mut names: Names) -> Result<Parsed> {
     if let ControlFlow::Break(refusal) = respell() {
         return plan_err!("{refusal}");
     }
+    if sql.contains(xorcast_model::postgres::ANY_NUMERIC) {
+        super::postgres::respell_uses(&mut query);
+    }
     _ = VisitMut::visit(&mut query, &mut names);
     _ = VisitMut::visit(&mut query, &mut Merged::default());
     if VisitMut::visit(&mut query, &mut Reads::default()).is_break() {

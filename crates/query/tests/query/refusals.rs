@@ -32,6 +32,11 @@ fn what_cannot_be_repeated() {
 }
 
 #[test]
+fn a_dimension_that_a_list_may_not_have() {
+    assert_refused(&[("SELECT array_length([[]], 2)", "array_length(list[1])")]);
+}
+
+#[test]
 fn anything_but_a_select_of_tables() {
     let one_select = "one SELECT statement";
     assert_refused(&[

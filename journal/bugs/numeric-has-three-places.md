@@ -1,0 +1,13 @@
+# A plain `numeric` had three places
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Over the PostgreSQL port, `100::numeric::text` gave `100.000`, and `numeric '1.23456'` gave 1.235.
+
+**Cause.** Every such cast got three places, for the sake of percentiles. A type before a literal was not seen as a cast.
+
+**Fix.** A value keeps its own places. Percentiles, `round` and `trunc` ask for those that they need. A typed literal is a cast.
+
+**Test.** `test_a_numeric_has_the_places_that_postgresql_gives_it` in `tests/postgres/clients_check.py`.
+
+**Cost.** None. A computed float or text still has nine places, since a column has one number of them. Their zeros are dropped only where the cast goes straight to text.
