@@ -8,6 +8,6 @@
 
 **Fix.** A start that comes from `now()` makes `schedule set` ask for `--lookback`.
 
-**Test.** The unit tests of `crates/query/src/sql/lookback.rs`.
+**Test.** The unit tests of `crates/query/src/sql/lookback`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Times and edges are followed through the plan to each comparison. See [lookbacks](../lookbacks.md).
 
-**Test.** `a_schedule_looks_back_to_a_rounded_edge_and_asks_where_it_cannot_tell`, and those in `sql/lookback.rs`.
+**Test.** `a_schedule_looks_back_to_a_rounded_edge_and_asks_where_it_cannot_tell`, and those in `sql/lookback`.
 
 **Cost.** Some SQL needs `--lookback`, even if 0.

@@ -2,13 +2,13 @@
 
 **Found by** an independent tester (a model).
 
-**How it showed.** In a table with `time_zone`, a correction replaced the reading of an hour before. `interval_end_seconds` did the same, and so did `COPY` out and in.
+**How it showed.** In a table with `time_zone`, a correction replaced the reading of an hour before. `interval_end_seconds` did the same, and so did `COPY` out and in. With `thousands_mark = '.'`, that also turned 1.500 into 1500.
 
 **Cause.** A `timestamp` has no offset. The port gives stored times, and read them back as a file's.
 
-**Fix.** `SET xorcast.times` says which is meant. Without it, a time that would move is refused if it may have come from a query: it is a parameter, has a type, or has the port's own spelling, with six places.
+**Fix.** `SET xorcast.values` says which is meant. Without it, a time that would move is refused if it may have come from a query: it is a parameter, has a type, or has the port's own spelling, with six places. Beside such a time, so is a number whose point would group thousands.
 
-**Test.** `test_a_time_that_was_read_is_not_moved_when_it_is_sent_back` in `tests/postgres/clients_check.py`.
+**Test.** `test_a_time_that_was_read_is_not_moved_when_it_is_sent_back` and the next in `tests/postgres/clients_check.py`.
 
 **Cost.** A program that sends local times as parameters needs the setting. A time that someone spells anew as plain text is a file's, as the manual has always said.
 

@@ -968,6 +968,25 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(psycopg.Error, "array cannot be a parameter"):
             self.db.execute("SELECT 'a' = ANY(%s::text[])", [["a", "b"]])
 
+    def test_a_numeric_has_the_places_that_postgresql_gives_it(self) -> None:
+        rows = "(SELECT n::numeric AS n, n / 2e0 AS f FROM (VALUES (1), (20)) v (n))"
+        wanted = {
+            "100::numeric::text": "100",
+            "'1.50'::numeric": "1.50",
+            "1.5::numeric || 'x'": "1.5x",
+            "numeric '1.23456'": "1.23456",
+            "float '0.1' = 0.1e0": "True",
+            "'abc'::char(2)": "ab",
+            "max(n)::text": "20",
+            "(min(f)::numeric)::text": "0.5",
+            "'x' || max(f)::numeric": "x10",
+            "round(max(n), 2)": "20.00",
+            "percentile_cont(0.5) WITHIN GROUP (ORDER BY n)::float": "10.5",
+        }
+        ask = "SELECT {}, count(*) FROM " + rows
+        got = {it: self.db.execute(ask.format(it)).fetchall() for it in wanted}
+        self.assertEqual({it: str(row[0][0]) for it, row in got.items()}, wanted)
+
     def test_a_session_is_told_whether_it_may_write(self) -> None:
         for role, wanted in [("admin", "read-write"), ("analyst", "read-only")]:
             connect(role, target_session_attrs=wanted).close()
@@ -1015,20 +1034,20 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             self.alter(f"ADD COLUMN c{piece} DOUBLE")
         self.assertEqual(self.db.execute(self.SUM).fetchone(), (60_000,))
 
-    def test_a_time_that_was_read_is_not_moved_when_it_is_sent_back(self) -> None:
-        def correct_by_copy() -> None:
-            with self.db.cursor().copy(f"COPY ({read}) TO STDOUT") as copy:
-                data = b"".join(copy)
-            with self.db.cursor().copy("COPY w FROM STDIN") as copy:
-                copy.write(data)
+    def copy_out_and_in(self, query: str) -> None:
+        with self.db.cursor().copy(f"COPY ({query}) TO STDOUT CSV") as copy:
+            data = b"".join(copy)
+        with self.db.cursor().copy("COPY w FROM STDIN CSV") as copy:
+            copy.write(data)
 
+    def test_a_time_that_was_read_is_not_moved_when_it_is_sent_back(self) -> None:
         read = "SELECT ts, kw FROM w WHERE ts > '2027-01-05' AND ts < '2027-01-06'"
         insert, row = "INSERT INTO w VALUES (%s, %s)", (TEN.replace(tzinfo=None), 1)
         ways: list[Callable[[], object]] = [
             lambda: self.db.execute(insert, row),
             lambda: self.db.execute(insert, [str(it) for it in row]),
             lambda: psycopg.ClientCursor(self.db).execute(insert, row),
-            correct_by_copy,
+            lambda: self.copy_out_and_in(read),
         ]
         self.alter("ADD PRIMARY KEY (ts)")
         for options, in_a_file in [
@@ -1038,16 +1057,25 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             self.alter(f"SET ({options})")
             self.db.execute(self.INSERT.replace("10:00", in_a_file))
             for way in ways:
-                self.assertRaisesRegex(psycopg.Error, "SET xorcast.times", way)
-                self.db.execute("SET xorcast.times = as_in_queries")
+                self.assertRaisesRegex(psycopg.Error, "SET xorcast.values", way)
+                self.db.execute("SET xorcast.values = as_in_queries")
                 way()
-                self.db.execute("RESET xorcast.times")
-            self.db.execute("SET xorcast.times = as_in_files")
+                self.db.execute("RESET xorcast.values")
+            self.db.execute("SET xorcast.values = as_in_files")
             self.db.execute(insert, [f"2027-01-05 {in_a_file}", 1])
-            self.db.execute("RESET xorcast.times")
+            self.db.execute("RESET xorcast.values")
             if "time_zone" in options:
                 self.db.execute(insert, [TEN, 1])
             self.assertEqual(self.db.execute(read).fetchall(), [row])
+
+    def test_a_point_that_was_read_does_not_come_back_as_thousands(self) -> None:
+        self.alter("SET (decimal_mark = ',', thousands_mark = '.')")
+        read = "SELECT TIMESTAMP '2027-01-05 10:00', 1.500"
+        with self.assertRaisesRegex(psycopg.Error, "SET xorcast.values"):
+            self.copy_out_and_in(read)
+        self.db.execute("SET xorcast.values = as_in_queries")
+        self.copy_out_and_in(read)
+        self.assertEqual(self.db.execute(self.SUM).fetchone(), (1.5,))
 
     def test_a_transaction_does_not_outlive_its_table(self) -> None:
         self.db.execute(f"BEGIN; {self.INSERT}")

@@ -58,14 +58,14 @@ impl Isolation {
     }
 }
 
-/// What the times mean that a session writes.
+/// What the values mean that a session writes.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Times {
+pub enum Values {
     AsInQueries,
     AsInFiles,
 }
 
-impl Times {
+impl Values {
     fn name(self) -> &'static str {
         if self == Self::AsInQueries { "as_in_queries" } else { "as_in_files" }
     }
@@ -78,7 +78,7 @@ pub struct Settings {
     pub to: Option<String>,
     /// Transactions with the same one and the same rows count once.
     pub request_id: Option<String>,
-    pub times: Option<Times>,
+    pub values: Option<Values>,
     /// Zero means none.
     pub statement_timeout: Duration,
     pub transaction: Modes,
@@ -175,7 +175,7 @@ impl Settings {
             "xorcast.from" => self.from.clone().unwrap_or_default(),
             "xorcast.to" => self.to.clone().unwrap_or_default(),
             "xorcast.request_id" => self.request_id.clone().unwrap_or_default(),
-            "xorcast.times" => self.times.map_or("", Times::name).into(),
+            "xorcast.values" => self.values.map_or("", Values::name).into(),
             "statement_timeout" => format!("{}ms", self.statement_timeout.as_millis()),
             "search_path" => self.search_path.as_deref().unwrap_or(DEFAULT_SCHEMA).into(),
             "transaction_isolation" => self.isolation().name().into(),
@@ -213,10 +213,12 @@ impl Settings {
                 return Err(invalid(format!("{name} may have {REQUEST_ID_BYTES_MAX} bytes")));
             }
             "xorcast.request_id" => self.request_id = Some(value.to_owned()).filter(|it| !it.is_empty()),
-            "xorcast.times" if value.is_empty() => self.times = None,
-            "xorcast.times" => {
-                let named = [Times::AsInQueries, Times::AsInFiles].into_iter().find(|it| it.name().eq_ignore_ascii_case(value));
-                self.times = Some(named.ok_or_else(|| invalid(format!("{name} is as_in_queries or as_in_files")))?);
+            "xorcast.values" if value.is_empty() => self.values = None,
+            "xorcast.values" => {
+                let named = [Values::AsInQueries, Values::AsInFiles]
+                    .into_iter()
+                    .find(|it| it.name().eq_ignore_ascii_case(value));
+                self.values = Some(named.ok_or_else(|| invalid(format!("{name} is as_in_queries or as_in_files")))?);
             }
             "statement_timeout" => {
                 let problem = || invalid(format!("{name} is a whole number of ms, s, min or h"));
@@ -261,7 +263,7 @@ fn duration(text: &str) -> Option<Duration> {
 
 fn fixed(name: &str) -> PgWireResult<&'static [&'static str]> {
     let unknown = || {
-        let ours = "xorcast.provisional, xorcast.from, xorcast.to, xorcast.request_id, xorcast.times, \
+        let ours = "xorcast.provisional, xorcast.from, xorcast.to, xorcast.request_id, xorcast.values, \
                     search_path and statement_timeout";
         error(code::UNDEFINED_OBJECT, format!("there is no setting {name:?}; those that can be set are {ours}"))
     };

@@ -391,9 +391,6 @@ fn text(tokens: &[Spelled]) -> PgWireResult<Text> {
                 if let Some((name, words)) = own_type(rest)
                     && ends_in_cast(&tokens[..at]) =>
             {
-                if name == dialect::ANY_NUMERIC && rest.get(1) == Some(&"[") {
-                    return Err(error(code::NOT_SUPPORTED, "an array's numeric needs its places: write numeric(18, 6)[]"));
-                }
                 (Piece::Type(name.into(), joined(&tokens[call..call + words])), call + words)
             }
             ([(Token::Word(_), _), (Token::SingleQuotedString(value), _), ..], [kind, ..])

@@ -6,9 +6,9 @@ mod alteration;
 mod definition;
 mod key;
 pub mod limits;
-mod moved_times;
 mod options;
 mod read;
+mod rereading;
 mod spelled_offset;
 mod write;
 
@@ -19,8 +19,8 @@ use arrow::util::display::FormatOptions;
 pub use alteration::Alteration;
 pub use definition::{Table, type_name};
 pub use key::Key;
-pub use moved_times::MovedTimes;
 pub use read::{BadRows, MessageRow, Reader, infer, measurements, message_rows};
+pub use rereading::Rereading;
 pub use write::{
     ParquetWriter, columns_as_csv, csv_header, has_lone_empty_cell, read_result, result_columns, result_places,
     result_schema, share_column, write_csv_rows,

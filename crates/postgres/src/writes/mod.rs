@@ -1,8 +1,8 @@
 //! `COPY` and `INSERT`. A statement's rows are read as one file, and a transaction's become one load when it commits.
 
 mod copy_data;
+mod doubts;
 mod syntax;
-mod times;
 
 use std::fmt::Debug;
 
@@ -48,7 +48,7 @@ pub struct Pending {
 /// One statement's rows so far.
 struct Rows {
     table: TableInfo,
-    doubts: times::Doubts,
+    doubts: doubts::Doubts,
     cells: Cells,
     /// The next piece of those.
     piece: Vec<u8>,
@@ -105,8 +105,8 @@ impl Session {
     async fn begin_rows(&self, target: &Target, is_file: bool) -> PgWireResult<Rows> {
         let (mut table, columns) = self.resolve(target).await?;
         let columns = Vec::from_iter(columns.into_iter().map(|it| it.name));
-        let doubts = times::settle(&mut table, &columns, self.scopes.lock().now.times)?;
-        let cells = Cells { columns, pieces: Vec::new(), has_sql_numbers: !is_file };
+        let mut cells = Cells { columns, pieces: Vec::new(), has_sql_numbers: !is_file };
+        let doubts = doubts::settle(&mut table, &mut cells, self.scopes.lock().now.values)?;
         Ok(Rows { table, doubts, cells, piece: Vec::new(), count: 0 })
     }
 

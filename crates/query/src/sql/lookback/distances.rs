@@ -122,7 +122,12 @@ impl Flow for Walk<'_> {
     fn stored(&mut self, scan: &LogicalPlan) -> Option<Vec<Moment>> {
         let ((table, places), rows) = (scanned(scan, self.tables)?, self.context.new_scan());
         let time = Moment { rows, is_one_per_window: schedule_behind(table.name()).is_some(), ..Moment::UNRELATED };
-        Some(places.into_iter().map(|it| if Some(it) == table.time_column() { time } else { Moment::UNRELATED }).collect())
+        Some(
+            places
+                .into_iter()
+                .map(|it| if Some(it) == table.time_column() { time } else { Moment::UNRELATED })
+                .collect(),
+        )
     }
 
     fn recursive(&mut self, inputs: &[Moment]) -> Moment {
@@ -224,7 +229,8 @@ impl Walk<'_> {
             }
             _ if !parts.iter().any(|it| it.is_time()) => return None,
             (Expr::Alias(_) | Expr::Case(_), _) => Moment::any(parts),
-            (Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), &[time]) => match field.data_type() {
+            (Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), &[time]) => match field.data_type()
+            {
                 DataType::Date32 => rounded(time, Step::Microseconds(DAY_US)),
                 DataType::Timestamp(..) => time,
                 _ => return None,

@@ -21,7 +21,10 @@ pub fn starts(plan: &LogicalPlan, tables: &[&Table], window_us: i64) -> Starts {
     walk.columns(plan);
     let seconds = walk.from_us.unsigned_abs().div_ceil(SECOND_US as u64).try_into().unwrap_or(u32::MAX);
     let is_unclear = walk.is_unclear || walk.compared_us < walk.from_us;
-    Starts { lookback: Lookback { seconds, is_unclear, has_unbounded_scan: walk.unbounded != 0 }, has_any: walk.has_start }
+    Starts {
+        lookback: Lookback { seconds, is_unclear, has_unbounded_scan: walk.unbounded != 0 },
+        has_any: walk.has_start,
+    }
 }
 
 /// What a value has to do with time.
@@ -277,9 +280,7 @@ impl Walk<'_> {
     fn compare(&mut self, left: Value, op: Operator, right: Value) -> Test {
         use Operator::{Eq, Gt, GtEq, IsNotDistinctFrom, Lt, LtEq};
         match (left, right) {
-            (Value::Edge(_), Value::Time(_)) => {
-                self.compare(right, op.swap().unwrap_or(op), left)
-            }
+            (Value::Edge(_), Value::Time(_)) => self.compare(right, op.swap().unwrap_or(op), left),
             (Value::Time(scans), Value::Edge(Edge { earliest_us, .. })) => {
                 let is_start = matches!(op, Eq | IsNotDistinctFrom | Gt | GtEq);
                 self.compared_us = self.compared_us.min(earliest_us);
@@ -336,4 +337,3 @@ fn understood(expr: &Expr, parts: &[Value]) -> Option<Value> {
         _ => return None,
     })
 }
-

@@ -161,4 +161,3 @@ fn one_of<'a, V: Traced + 'a>(rows: impl Iterator<Item = &'a [V]>) -> Vec<V> {
     let either = |a: Vec<V>, b: Vec<V>| a.into_iter().zip(b).map(|(a, b)| a.or(b)).collect();
     rows.map(<[V]>::to_vec).reduce(either).unwrap_or_default()
 }
-

@@ -156,7 +156,10 @@ mod tests {
     fn times_that_meet_within_the_rows_asked_for_need_no_more() {
         for (sql, expected) in [
             ("SELECT avg(kw) OVER (ORDER BY ts RANGE INTERVAL '1 hour' PRECEDING) FROM r WHERE ts >= $S", 0),
-            ("SELECT avg(kw) OVER (ORDER BY ts RANGE INTERVAL '1 hour' PRECEDING) FROM r WHERE ts >= $S - '1 hour'", 3600),
+            (
+                "SELECT avg(kw) OVER (ORDER BY ts RANGE INTERVAL '1 hour' PRECEDING) FROM r WHERE ts >= $S - '1 hour'",
+                3600,
+            ),
             ("SELECT count(*) OVER (ORDER BY kw RANGE 5 PRECEDING), sum(kw) OVER (ORDER BY ts) FROM r", 0),
             ("SELECT m FROM r QUALIFY ts - lag(ts) OVER (ORDER BY ts) > INTERVAL '1 minute'", 0),
             ("SELECT kw FROM r WHERE ts = (SELECT max(ts) FROM r)", 0),
@@ -173,9 +176,11 @@ mod tests {
     fn every_shipped_query_over_readings_can_be_scheduled_as_it_is() {
         let read = |path: &std::path::Path| std::fs::read_to_string(path).unwrap_or_default();
         let examples = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples");
-        let tables = ["schema.sql", "recipes/registers_schema.sql"].map(|it| Table::parse(&read(&examples.join(it))).unwrap());
+        let tables =
+            ["schema.sql", "recipes/registers_schema.sql"].map(|it| Table::parse(&read(&examples.join(it))).unwrap());
         let files = [examples.join("recipes"), examples].into_iter().flat_map(|it| it.read_dir().unwrap());
-        let texts = files.map(|it| it.unwrap().path()).filter(|it| it.extension() == Some("sql".as_ref())).map(|it| read(&it));
+        let texts =
+            files.map(|it| it.unwrap().path()).filter(|it| it.extension() == Some("sql".as_ref())).map(|it| read(&it));
         let queries = Vec::from_iter(texts.filter(|sql| !sql.contains("CREATE") && !sql.contains("results.")));
         assert!(queries.len() >= 8);
         for sql in queries {

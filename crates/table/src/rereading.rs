@@ -1,4 +1,4 @@
-//! The options by which a stored time differs from the one that its file has.
+//! The options by which a value, as a query spells it, is read as another.
 
 use arrow::datatypes::DataType;
 
@@ -7,22 +7,25 @@ use crate::definition::canonical;
 use crate::options::Options;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MovedTimes {
-    /// By `time_zone`.
-    WithoutOffset,
-    /// By `interval_end_seconds`.
-    All,
+pub enum Rereading {
+    /// Unless it has an offset.
+    LocalTime,
+    IntervalEnd,
+    /// Its point groups them.
+    Thousands,
 }
 
 impl Table {
-    pub fn moved_times(&self, column: &str) -> Option<MovedTimes> {
+    pub fn rereading(&self, column: &str) -> Option<Rereading> {
         let schema = self.schema();
         let (place, field) = schema.column_with_name(column)?;
         if self.options.interval_end_s.is_some() && self.time_column() == Some(place) {
-            return Some(MovedTimes::All);
+            return Some(Rereading::IntervalEnd);
+        } else if self.options.thousands_mark == Some('.') && field.data_type().is_numeric() {
+            return Some(Rereading::Thousands);
         }
         let is_local = self.options.time_zone.is_some() && matches!(field.data_type(), DataType::Timestamp(..));
-        is_local.then_some(MovedTimes::WithoutOffset)
+        is_local.then_some(Rereading::LocalTime)
     }
 
     /// That of the same table, if it read times as a query gives them.

@@ -1,0 +1,65 @@
+//! A query gives a time in UTC, without an offset, and as its interval's start. It gives a number with a point.
+//! If the table reads its files in another way, a value that may have come from a query has two meanings.
+
+use pgwire::error::PgWireResult;
+use xorcast_model::engine::TableInfo;
+use xorcast_model::writes::Cells;
+use xorcast_table::{Rereading, Table};
+
+use crate::parameters::has_offset;
+use crate::settings::Values;
+use crate::{code, error};
+
+/// With 0 for any digit.
+const FORM_IN_ANSWERS: &[u8] = b"0000-00-00 00:00:00.000000";
+
+/// The places among a statement's cells that may have two meanings.
+#[derive(Default)]
+pub struct Doubts(Vec<Option<Rereading>>);
+
+/// Has the cells read as the session says. Gives what is in doubt if it does not say.
+pub fn settle(table: &mut TableInfo, cells: &mut Cells, values: Option<Values>) -> PgWireResult<Doubts> {
+    let parsed = Table::parse(&table.definition).map_err(|problem| error(code::BAD_SQL, problem))?;
+    let moved = Vec::from_iter(cells.columns.iter().map(|it| parsed.rereading(it)));
+    match values {
+        _ if moved.iter().all(Option::is_none) => {}
+        Some(Values::AsInFiles) => {}
+        Some(Values::AsInQueries) => {
+            (table.definition, cells.has_sql_numbers) = (parsed.definition_for_stored_times(), true)
+        }
+        None => {
+            let is_in_doubt = |it: &Rereading| *it != Rereading::Thousands || !cells.has_sql_numbers;
+            return Ok(Doubts(moved.into_iter().map(|it| it.filter(is_in_doubt)).collect()));
+        }
+    }
+    Ok(Doubts::default())
+}
+
+impl Doubts {
+    /// `is_typed` tells the places that the client gave as times, and not as text.
+    pub fn check(&self, cells: &[u8], is_typed: impl Fn(usize) -> bool) -> Result<(), String> {
+        let cells = cells.split(|&byte| byte == 0);
+        for (place, (moved, cell)) in self.0.iter().zip(cells.clone()).enumerate() {
+            let text = || String::from_utf8_lossy(&cell[..cell.len().min(2 * FORM_IN_ANSWERS.len())]);
+            let (queries, files) = match moved {
+                Some(Rereading::Thousands) if cell.contains(&b'.') && cells.clone().any(is_as_in_answers) => {
+                    ("a fraction", "thousands")
+                }
+                _ if cell.is_empty() || !(is_typed(place) || is_as_in_answers(cell)) => continue,
+                Some(Rereading::IntervalEnd) => ("its interval's start", "its end"),
+                Some(Rereading::LocalTime) if !has_offset(&text()) => ("UTC", "local time"),
+                _ => continue,
+            };
+            return Err(format!(
+                "{:?} may be {queries}, as a query gives it, or {files}, as this table's files have it: \
+                 SET xorcast.values = as_in_queries, or as_in_files",
+                text()
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn is_as_in_answers(cell: &[u8]) -> bool {
+    cell.iter().map(|&it| if it.is_ascii_digit() { b'0' } else { it }).eq(FORM_IN_ANSWERS.iter().copied())
+}
