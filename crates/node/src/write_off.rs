@@ -10,14 +10,14 @@ use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 use xorcast_catalog::{File, Intake, Leadership, Position, Refusal, Whom, input};
-use xorcast_model::{NodeId, Object, ObjectId, SegmentId, Window, wire};
-use xorcast_net::Class;
+use xorcast_model::{Grid, NodeId, Object, ObjectId, SegmentId, Window, wire};
+use xorcast_net::{CallError, Class};
 use xorcast_vault::Unread;
 
 use crate::feeds::parse_window;
 use crate::services::WRITE_OFF;
 use crate::upkeep::{Rescue, rescue_or_give_up};
-use crate::{Error, Node, Result, api};
+use crate::{Error, ErrorKind, Node, Result, api};
 
 /// A request begins no further window after this, so that it is answered before its client gives up.
 const WORKING_TIME: Duration = Duration::from_secs(5);
@@ -57,7 +57,14 @@ impl Node {
         self.catalog.position(self.deadline()).await?;
         let leader = self.catalog.leader().borrow().unwrap_or(self.link.id());
         let answer = self.link.call(leader, WRITE_OFF, Class::Control, wire::encode(&(who, request))).await;
-        let answer = answer.map_err(|error| Error::unavailable(format!("the leader did not answer: {error}")))?;
+        let answer = answer.map_err(|error| match error {
+            // Its boxes cannot be asked to read a file, so nothing would show that one is lost.
+            CallError::NotServed if !self.catalog.rules().has_v2() => Error::new(
+                ErrorKind::NotNow,
+                "nothing was written off, since the leader runs 0.6.0. Upgrade the boxes that are up. You need not finalize",
+            ),
+            _ => Error::unavailable(format!("the leader did not answer: {error}")),
+        })?;
         wire::decode(&answer).map_err(Error::unavailable)?
     }
 
@@ -105,9 +112,16 @@ impl Node {
     ) -> Result<()> {
         let (table, segment) = (&request.table, SegmentId(request.segment));
         let (manifests, mut has_all_lists) = (lead.state(|state| state.input().manifests_in(table, window)), true);
-        for manifest in Vec::from_iter(manifests.iter().filter(|it| it.segments.contains(&segment))) {
-            match rescue_or_give_up(self, lead, manifest, request.accept_loss, who).await? {
+        // A segment that has left the grid, or was one of a former grid, has its files on others.
+        let grid = self.link.grid();
+        let is_other = |it: &SegmentId| *it != segment && grid.nodes_on(*it).next().is_some();
+        // Other segments' manifests may be out of reach too.
+        let mut others = BTreeSet::from_iter(manifests.iter().flat_map(|it| it.segments.clone()).filter(is_other));
+        for manifest in Vec::from_iter(manifests.iter().filter(|it| !it.segments.iter().all(is_other))) {
+            let is_meant = manifest.segments.contains(&segment) || kept_on(&grid, segment, &manifest.stored.object) > 0;
+            match rescue_or_give_up(self, lead, manifest, request.accept_loss && is_meant, who).await? {
                 Rescue::Readable => {}
+                Rescue::OutOfReach if !is_meant => others.extend(&manifest.segments),
                 Rescue::OutOfReach => {
                     answer.files_out_of_reach +=
                         manifest.totals().filter(|it| it.0 == window).map(|it| it.1.files).sum::<u64>();
@@ -124,13 +138,15 @@ impl Node {
         if !has_all_lists {
             return Ok(());
         }
-        // Other segments' manifests may be out of reach too.
-        let others = manifests.into_iter().flat_map(|it| it.segments).filter(|&it| it != segment).collect();
-        let files = files_on(lead, table.clone(), window, segment, others).await?;
+        let mut files = files_of(lead, table.clone(), window, others).await?;
+        let has_moved_here = |it: &Object| 2 * kept_on(&grid, segment, it) >= it.placement.keepers.len();
+        files.retain(|file| file.segment == segment || file.objects.iter().any(has_moved_here));
         let unread = self.vault.unreadable(files.iter().flat_map(|file| &file.objects).collect()).await?;
         let lost = given_up(&unread, request);
+        let mut origins = BTreeSet::new();
         for file in &files {
             if file.objects.iter().any(|it| lost.contains(&it.id)) {
+                origins.insert(file.segment);
                 (answer.files, answer.rows) = (answer.files + 1, answer.rows + file.rows);
             } else {
                 answer.files_out_of_reach += u64::from(file.objects.iter().any(|it| unread.contains_key(&it.id)));
@@ -143,14 +159,18 @@ impl Node {
         // The files go last, so that a repeat of a request that was cut short finds the window again.
         for node in summary.filter(|it| it.window == window && is_closed).map(|it| it.missing_boxes).unwrap_or_default()
         {
-            if self.link.grid().segment_of(node) == Some(segment) || files.iter().any(|file| file.node == node) {
+            if grid.segment_of(node) == Some(segment) || files.iter().any(|it| (it.node, it.segment) == (node, segment))
+            {
                 self.give_up_receipts(who, table, node, window).await?;
             }
         }
         answer.windows.push(window.to_string());
-        let intake = Intake::WriteOff { segment, windows: [window].into(), lost, by: self.stamp(who) };
-        // A leader that has been cut off has the worst view of all, and cannot commit this.
-        lead.propose(input::Command::Intake { table: table.clone(), intake }.into()).await?;
+        for segment in origins {
+            let intake =
+                Intake::WriteOff { segment, windows: [window].into(), lost: lost.clone(), by: self.stamp(who) };
+            // A leader that has been cut off has the worst view of all, and cannot commit this.
+            lead.propose(input::Command::Intake { table: table.clone(), intake }.into()).await?;
+        }
         Ok(())
     }
 
@@ -159,10 +179,7 @@ impl Node {
         let (grid, segment, table) = (self.link.grid(), SegmentId(request.segment), request.table.clone());
         let results = lead.study(move |state| {
             let written_off = state.written_off_results();
-            let was_there = |object: &Object| {
-                let keepers = &object.placement.keepers;
-                keepers.is_empty() || keepers.iter().any(|it| grid.segment_of(it.node).is_none_or(|own| own == segment))
-            };
+            let was_there = |it: &Object| it.placement.keepers.is_empty() || kept_on(&grid, segment, it) > 0;
             let results = state.result_objects().filter(|(owner, _)| !state.is_result_of_other_tables(owner, &table));
             Vec::from_iter(results.filter(|(_, object)| was_there(object) && !written_off.contains(&object.id)))
         });
@@ -189,14 +206,18 @@ fn given_up(unread: &BTreeMap<ObjectId, Unread>, request: &api::WriteOff) -> BTr
     unread.iter().filter(|&(_, &why)| why == Unread::Lost || request.accept_loss).map(|(&id, _)| id).collect()
 }
 
-async fn files_on(
+/// How many of its keepers are on the segment, or have left the grid.
+fn kept_on(grid: &Grid, segment: SegmentId, object: &Object) -> usize {
+    object.placement.keepers.iter().filter(|it| grid.segment_of(it.node).is_none_or(|own| own == segment)).count()
+}
+
+async fn files_of(
     lead: &Leadership,
     table: String,
     window: Window,
-    segment: SegmentId,
     left_out: BTreeSet<SegmentId>,
 ) -> Result<Vec<File>> {
     let read =
         lead.study_files(move |state| state.input().files_as_of(&table, &[window].into(), Position::MAX, &left_out).0);
-    Ok(read.await?.into_iter().filter(|file| file.segment == segment).collect())
+    Ok(read.await?)
 }

@@ -21,6 +21,8 @@ const READERS_MAX: usize = 3;
 /// Segments that keep no piece, but may have a route to keepers that this box does not hear.
 const OTHER_SEGMENTS_MAX: usize = 16;
 
+type Readers = BTreeMap<ObjectId, NodeId>;
+
 /// Why no box could read an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unread {
@@ -90,20 +92,8 @@ impl Vault {
         let is_silent = |node| grid.segment_of(node).is_some() && (!up.contains(&node) || audit.silent.contains(&node));
         let is_short = |it: &&Object| margin(it, |node| has_lost(it.id, node) || is_silent(node)) < 0;
         let mut unread = objects.into_iter().filter(is_short).collect_vec();
-
-        let keepers = unread.iter().flat_map(|it| &it.placement.keepers);
-        let keeping = BTreeSet::from_iter(keepers.filter_map(|keeper| grid.segment_of(keeper.node)));
-        let others = grid.segment_of(link.id()).into_iter().chain(grid.segments()).take(OTHER_SEGMENTS_MAX);
-        for segment in keeping.iter().copied().chain(others).unique().collect_vec() {
-            let mut read = BTreeSet::new();
-            for batch in unread.chunks(OBJECTS_PER_CALL_MAX) {
-                match self.try_reading_on(segment, batch).await {
-                    Err(error) if keeping.contains(&segment) => return Err(error),
-                    outcome => read.extend(outcome.unwrap_or_default()),
-                }
-            }
-            unread.retain(|object| !read.contains(&object.id));
-        }
+        let read = self.find_readers(unread.clone()).await?;
+        unread.retain(|object| !read.contains_key(&object.id));
         let judge = |object: &Object| {
             let may_return = object.placement.keepers.iter().any(|keeper| is_silent(keeper.node))
                 && may_be_readable(object, |node| has_lost(object.id, node));
@@ -112,19 +102,37 @@ impl Vault {
         Ok(unread.into_iter().map(judge).collect())
     }
 
-    async fn try_reading_on(&self, segment: SegmentId, objects: &[&Object]) -> Result<BTreeSet<ObjectId>, VaultError> {
+    /// For each of these that some box can read, one that just has. It may have a pack that is not listed.
+    pub(crate) async fn find_readers(&self, mut unread: Vec<&Object>) -> Result<Readers, VaultError> {
+        let (link, grid, mut read) = (&self.0.link, self.0.link.grid(), Readers::new());
+        let keepers = unread.iter().flat_map(|it| &it.placement.keepers);
+        let keeping = BTreeSet::from_iter(keepers.filter_map(|keeper| grid.segment_of(keeper.node)));
+        let others = grid.segment_of(link.id()).into_iter().chain(grid.segments()).take(OTHER_SEGMENTS_MAX);
+        for segment in keeping.iter().copied().chain(others).unique().collect_vec() {
+            for batch in unread.chunks(OBJECTS_PER_CALL_MAX) {
+                match self.try_reading_on(segment, batch).await {
+                    Err(error) if keeping.contains(&segment) => return Err(error),
+                    outcome => read.extend(outcome.unwrap_or_default()),
+                }
+            }
+            unread.retain(|object| !read.contains_key(&object.id));
+        }
+        Ok(read)
+    }
+
+    async fn try_reading_on(&self, segment: SegmentId, objects: &[&Object]) -> Result<Readers, VaultError> {
         let link = &self.0.link;
         let readers = link.grid().nodes_on(segment).filter(|&node| link.is_up(node)).take(READERS_MAX).collect_vec();
         for &node in &readers {
             let answer = link.call(node, TRY_READING, Class::Repair, wire::encode(&objects)).await;
-            if let Ok(Some(read)) = reply(answer) {
-                return Ok(read);
+            if let Ok(Some(read)) = reply::<Option<BTreeSet<ObjectId>>>(answer) {
+                return Ok(read.into_iter().map(|id| (id, node)).collect());
             }
         }
         let silent =
             readers.into_iter().filter(|&node| link.is_up(node)).map(|node| (node, Refusal::Silent)).collect_vec();
         match silent.is_empty() {
-            true => Ok(BTreeSet::new()),
+            true => Ok(Readers::new()),
             false => Err(self.unavailable(format!("segment {} does not say what it can read", segment.0), silent)),
         }
     }

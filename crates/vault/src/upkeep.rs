@@ -182,9 +182,25 @@ impl Vault {
         let rank = |node: &NodeId| {
             (self.0.link.has_been_late(*node, Lateness::Costly), !placement.cell.members.contains(node), self.random())
         };
-        if let Some(node) = keepers.filter(|node| link.is_up(*node) && !lost.contains(node)).min_by_key(rank) {
-            let call =
-                link.call(node, RESTORE, Class::Repair, wire::encode(&(object, protection, far, boxes_needed, lost)));
+        let keeper = keepers.filter(|node| link.is_up(*node) && !lost.contains(node)).min_by_key(rank);
+        let order = (object.clone(), protection, far, boxes_needed, lost.clone());
+        let outcome = self.restore_by(keeper, &order).await;
+        // What any box can read is never given up, so that box must bring it back.
+        if outcome.is_err()
+            && margin(object, |node| lost.contains(&node)) < 0
+            && let Some((_, reader)) = self.find_readers(vec![object]).await.unwrap_or_default().pop_first()
+            && Some(reader) != keeper
+        {
+            return self.restore_by(Some(reader), &order).await;
+        }
+        outcome
+    }
+
+    /// This box does it if the other does not answer.
+    async fn restore_by(&self, node: Option<NodeId>, order: &Restore) -> Result<Object, VaultError> {
+        let (link, &(ref object, protection, far, boxes_needed, ref lost)) = (&self.0.link, order);
+        if let Some(node) = node {
+            let call = link.call(node, RESTORE, Class::Repair, wire::encode(order));
             let airtime = link.airtime(link.grid().segment_of(node), object.whole().bytes);
             match timeout(RESTORE_WAIT_MAX + RESTORE_AIRTIMES_MAX * airtime, call)
                 .await

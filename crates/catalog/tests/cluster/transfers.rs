@@ -59,6 +59,17 @@ async fn a_dead_voter_is_replaced_however_long_the_snapshot_takes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_spare_whose_snapshot_takes_over_a_minute_carries_the_log_when_a_second_voter_dies() {
+    let mut cluster = with_a_large_snapshot_on_a_thin_link().await;
+    let (leader, dead) = (cluster.leader(), cluster.with_role(Role::Follower)[0]);
+    assert!(cluster.file_bytes(leader, "catalog/snapshot") > 60 * 1_000_000 / 8);
+    cluster.crash(&[dead]);
+    wait(180).await;
+    cluster.crash(&[leader]);
+    cluster.client().propose(create_table("third"), within(30)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wiped_voter_resumes_its_snapshot_after_a_break_and_keeps_its_place() {
     let mut cluster = with_a_large_snapshot_on_a_thin_link().await;
     let wiped = cluster.with_role(Role::Follower)[0];

@@ -3,8 +3,11 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderName, header};
+use schemars::JsonSchema;
+use serde::Deserialize;
+use xorcast_model::NodeId;
 
-use super::{Api, Role, Routes};
+use super::{Api, Params, Role, Routes};
 use crate::Result;
 use crate::monitor::{Diagnosis, Redundancy, Slot};
 
@@ -30,8 +33,14 @@ async fn diagnosis(State(api): State<Api>) -> Result<Json<Diagnosis>> {
     Ok(Json(Diagnosis { far_round_trip_ms, ..api.node.diagnosis()? }))
 }
 
-async fn redundancy(State(api): State<Api>) -> Result<Json<Redundancy>> {
-    api.node.redundancy().await.map(Json)
+#[derive(Deserialize, JsonSchema)]
+struct RedundancyParams {
+    /// A box's number. `exposed` is then 0 if that box is known to keep no such object.
+    keeper: Option<u16>,
+}
+
+async fn redundancy(State(api): State<Api>, Params(params): Params<RedundancyParams>) -> Result<Json<Redundancy>> {
+    api.node.redundancy_of(params.keeper.map(NodeId)).await.map(Json)
 }
 
 async fn slots(State(api): State<Api>) -> Result<Json<Vec<Slot>>> {

@@ -47,6 +47,9 @@ pub(super) struct Findings {
     /// Manifests that could not be read, so that nothing confirms their objects.
     #[n(2)]
     pub unread: Vec<Position>,
+    /// The keepers of the objects that are short of copies. 0.6.0 does not say.
+    #[n(3)]
+    pub needed: Option<BTreeSet<NodeId>>,
 }
 
 #[derive(Encode, Decode)]
@@ -146,6 +149,7 @@ impl SegmentSurvey {
         let mut survey = Survey::begin(&node.vault, s, extent, std::mem::take(&mut self.confirmed), generations, &away);
         let (mut harm, mut mends, mut due) =
             (Redundancy { margin: s.into(), ..Redundancy::default() }, Vec::new(), BTreeMap::new());
+        let mut needed = BTreeSet::new();
         let changed = self.heads.range(survey.since()..).map(|(_, manifest)| manifest);
         let changed = Vec::from_iter(changed.filter(|it| self.keepers.contains_key(&it.id)));
         for group in changed.chunks(MANIFESTS_AT_ONCE_MAX) {
@@ -158,6 +162,7 @@ impl SegmentSurvey {
             for it in shortfalls.iter().filter(|it| it.is_exposed) {
                 let own = harm.note_exposed(&it.owner, it.margin, it.is_lost, &grid);
                 harm.count(own);
+                needed.extend(it.keepers());
             }
             shortfalls.iter().filter(|it| it.is_unspread).for_each(|it| harm.note_unspread(&it.owner));
             for (manifest, ids) in listed {
@@ -173,7 +178,7 @@ impl SegmentSurvey {
         }
         let is_complete;
         ((self.confirmed, is_complete), self.due) = (survey.end(), due);
-        is_complete.then(|| Findings { harm: wire::encode(&harm).into(), mends, unread })
+        is_complete.then(|| Findings { harm: wire::encode(&harm).into(), mends, unread, needed: Some(needed) })
     }
 }
 

@@ -74,6 +74,12 @@ pub(super) struct Shortfall {
     pub repair: Option<(Urgency, BTreeSet<NodeId>)>,
 }
 
+impl Shortfall {
+    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
+        self.object.placement.keepers.iter().map(|keeper| keeper.node)
+    }
+}
+
 impl<'a> Survey<'a> {
     /// `generations` are from a roll call, and `away` has every other box of the grid.
     pub fn begin(

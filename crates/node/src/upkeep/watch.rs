@@ -53,6 +53,17 @@ pub(crate) struct Report {
     pub redundancy: Redundancy,
     /// A box has changed since, and the survey that will say how has not ended.
     pub is_outdated: bool,
+    /// The keepers of the objects that are short of copies, if all are known.
+    needed: Option<BTreeSet<NodeId>>,
+}
+
+impl Report {
+    fn about(self, keeper: Option<NodeId>) -> Redundancy {
+        match keeper.zip(self.needed).is_some_and(|(keeper, needed)| !needed.contains(&keeper)) {
+            true => Redundancy { exposed: 0, ..self.redundancy },
+            false => self.redundancy,
+        }
+    }
 }
 
 impl Reports {
@@ -61,18 +72,18 @@ impl Reports {
     }
 
     /// From a survey that begins after this call. If that takes longer than `wait`, only bad news from an earlier one.
-    pub async fn current(&self, wait: Duration) -> Option<Redundancy> {
-        let bad_news = || self.latest().map(|it| it.redundancy).filter(|it| it.exposed > 0);
-        timeout(wait, self.next()).await.ok().or_else(bad_news)
+    pub async fn current(&self, wait: Duration, keeper: Option<NodeId>) -> Option<Redundancy> {
+        let bad_news = || self.latest().map(|it| it.about(keeper)).filter(|it| it.exposed > 0);
+        timeout(wait, self.next()).await.ok().map(|it| it.about(keeper)).or_else(bad_news)
     }
 
-    async fn next(&self) -> Redundancy {
+    async fn next(&self) -> Report {
         let (asked, mut latest) = (Instant::now(), self.latest.subscribe());
         self.wanted.notify_one();
         loop {
             latest.changed().await.expect("`self` has the sender");
             if let Some(report) = latest.borrow().as_ref().filter(|it| it.began >= asked && !it.is_outdated) {
-                return report.redundancy.clone();
+                return report.clone();
             }
         }
     }
@@ -136,8 +147,8 @@ impl Watcher<'_> {
         let (Node { vault, link, copies, .. }, mut confirmed) = (self.node, Confirmed::default());
         loop {
             let (began, grid) = (Instant::now(), link.grid());
-            let Some(redundancy) = self.survey(&mut confirmed, began).await else { continue };
-            copies.latest.send_replace(Some(Report { began, redundancy, is_outdated: false }));
+            let Some(report) = self.survey(&mut confirmed, began).await else { continue };
+            copies.latest.send_replace(Some(report));
             let routine = Instant::now() + (began.elapsed() * 100).clamp(SURVEY_INTERVAL[0], SURVEY_INTERVAL[1]);
             let due = self.absences.next_limit(began).into_iter().fold(routine, Instant::min);
             let cause = async {
@@ -159,7 +170,7 @@ impl Watcher<'_> {
     }
 
     /// `None` if it must be done again.
-    async fn survey(&self, confirmed: &mut Confirmed, began: Instant) -> Option<Redundancy> {
+    async fn survey(&self, confirmed: &mut Confirmed, began: Instant) -> Option<Report> {
         let Node { vault, link, .. } = self.node;
         let s = self.node.least_faults_max();
         let (mut generations, grid) = (vault.roll_call(Look::Disk).await, link.grid());
@@ -178,7 +189,7 @@ impl Watcher<'_> {
         // One window's excerpt may have all its copies while the object's other chunks are lost.
         let whole = |(owner, object): (Owner, Object)| (owner, object.whole().into_owned());
         let mut listed = state.objects_since(survey.since()).map(whole).peekable();
-        let (mut harms, mut lost_manifests) = (BTreeMap::new(), Vec::new());
+        let (mut harms, mut lost_manifests, mut needed) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
         let (written_off, mut still_gone) = (state.written_off_results(), BTreeSet::new());
         while listed.peek().is_some() {
             let (page_began, page) = (Instant::now(), Vec::from_iter(listed.by_ref().take(OBJECTS_PER_PAGE)));
@@ -191,6 +202,7 @@ impl Watcher<'_> {
                     let harm = redundancy.note_exposed(&shortfall.owner, shortfall.margin, shortfall.is_lost, &grid);
                     let worst = harms.entry(shortfall.object.id).or_insert(harm);
                     *worst = harm.max(*worst);
+                    needed.extend(shortfall.keepers());
                 }
                 if shortfall.is_unspread {
                     redundancy.note_unspread(&shortfall.owner);
@@ -209,7 +221,7 @@ impl Watcher<'_> {
         }
         harms.into_values().for_each(|harm| redundancy.count(harm));
         self.repairs.lost_manifests.set(lost_manifests);
-        self.hear_stewards(&state, &far_tables, &away, &mut redundancy).await;
+        let needed = self.hear_stewards(&state, &far_tables, &away, &mut redundancy).await.map(|it| &it | &needed);
         let is_complete;
         (*confirmed, is_complete) = survey.end();
         let silent: Vec<_> = grid.nodes().filter(|node| !confirmed.generations.contains_key(node)).collect();
@@ -219,7 +231,7 @@ impl Watcher<'_> {
         redundancy.voters_away = self.lead.voters().into_iter().filter(is_away).count() as u64;
         self.repairs.queue.lock().end_survey();
         self.repairs.surveyed.notify_one();
-        is_complete.then_some(redundancy)
+        is_complete.then_some(Report { began, redundancy, is_outdated: false, needed })
     }
 
     /// A result that is back must be missed if it goes again. A survey may go by boxes' earlier word, so a read decides.
@@ -233,25 +245,30 @@ impl Watcher<'_> {
         Ok(())
     }
 
+    /// Gives their part of [`Report::needed`].
     async fn hear_stewards(
         &self,
         state: &State,
         far_tables: &BTreeSet<String>,
         away: &BTreeMap<NodeId, Duration>,
         redundancy: &mut Redundancy,
-    ) {
+    ) -> Option<BTreeSet<NodeId>> {
+        let mut all_needed = Some(BTreeSet::new());
         let mut by_segment = BTreeMap::<_, Vec<_>>::new();
         let listing = state.input().manifests().filter(|it| it.objects > 0);
         listing.for_each(|it| by_segment.entry(it.segment()).or_default().push(it));
         let surveys = by_segment.values().map(|manifests| steward::survey(self.node, manifests, far_tables, away));
         for ((&segment, manifests), findings) in by_segment.iter().zip(join_all(surveys).await) {
-            let Some((harm, Findings { mends, unread, .. })) = findings.ok().and_then(|it| Some((it.harm()?, it)))
+            let Some((harm, Findings { mends, unread, needed, .. })) =
+                findings.ok().and_then(|it| Some((it.harm()?, it)))
             else {
                 // Nothing confirms these objects.
                 redundancy.exposed += manifests.iter().map(|it| u64::from(it.objects)).sum::<u64>();
                 self.repairs.queue.lock().ask_for_survey();
+                all_needed = None;
                 continue;
             };
+            all_needed = all_needed.zip(needed).filter(|_| unread.is_empty()).map(|(all, own)| &all | &own);
             redundancy.add_harm(harm);
             let manifest = |id| state.input().manifest(id);
             redundancy.exposed += unread.into_iter().filter_map(manifest).map(|it| u64::from(it.objects)).sum::<u64>();
@@ -262,6 +279,7 @@ impl Watcher<'_> {
                 self.repairs.queue.lock().add(mend.urgency, mend.margin, task, Instant::now());
             }
         }
+        all_needed
     }
 
     fn queue(&self, Shortfall { owner, object, margin, far, repair, .. }: Shortfall) {

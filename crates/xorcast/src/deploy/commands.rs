@@ -96,10 +96,10 @@ pub async fn execute(command: Command) -> Result<()> {
     match command {
         Command::Apply { inventory, clients_updated, .. } => apply(authority, &dir, inventory, clients_updated).await,
         Command::Drain { node, .. } => {
-            drain::take_out(authority, &dir, &node).await?;
+            let keeper = drain::take_out(authority, &dir, &node).await?;
             // Repair can take hours, and a revocation must not wait for it.
             drop(lock);
-            drain::wait_for_repair(&dir).await
+            drain::wait_for_repair(&dir, keeper).await
         }
         Command::Revoke { nodes, .. } => revoke(authority, &nodes).await,
         Command::Rotate { keep_clients: false, .. } => {

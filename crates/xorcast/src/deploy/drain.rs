@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
+use xorcast_model::Grid;
 use xorcast_node::Policy;
 use xorcast_node::api::{Feed, HandOver, Status, Table};
 use xorcast_node::monitor::Redundancy;
@@ -22,12 +23,14 @@ const REPAIR_POLL: Duration = Duration::from_secs(3);
 /// Twice the time that a box takes to fetch a roster that it has missed, and a survey.
 const LEADER_WAIT_MAX: Duration = Duration::from_secs(90);
 
-/// For a box that has left already, it only finishes that.
-pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Result<()> {
+/// For a box that has left already, it only finishes that. Otherwise it gives the box's number.
+pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Result<Option<u16>> {
     authority.check_is_current().await?;
     if authority.contents.has_left(name) {
-        return print(format_args!("{name} has left the grid already."));
+        return print(format_args!("{name} has left the grid already.")).map(|()| None);
     }
+    let grid = authority.contents.config.network.grid();
+    let keeper = grid.nodes().find(|&it| grid.name(it) == name).map(|it| it.0);
     let address = authority.contents.remove_box(name)?.address.context("a real box has an address")?;
     let config = &authority.contents.config;
     config.validate()?;
@@ -43,13 +46,13 @@ pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Resul
              For a stream, have its sender write to another box"
         );
     }
-    let Ok(found) = timeout(LEADER_WAIT_MAX, survey(dir)).await else {
+    let Ok(found) = timeout(LEADER_WAIT_MAX, survey(|| ask_leader(dir, keeper))).await else {
         bail!("the leader does not go by the newest roster, so nothing was changed: try `xorcast doctor`");
     };
     let Redundancy { exposed, voters_away, .. } = found?;
     ensure!(
         exposed == 0,
-        "{exposed} objects are short of copies: bring back the boxes that are down, or wait for repair"
+        "{exposed} objects are short of copies, and {name} may keep some: bring back the boxes that are down, or wait for repair"
     );
     ensure!(voters_away == 0, "{voters_away} voters are away: bring them back, or wait until they are replaced");
     check_running_s(&client, dir, config).await?;
@@ -58,7 +61,8 @@ pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Resul
     authority.add_link_key();
     authority.issuer = authority.issuer.successor(*address.ip())?;
     authority.publish(format!("drained {name}")).await?;
-    print(format_args!("Give every client the new api.crt and cluster.json. Until then it also trusts {name}'s key."))
+    print(format_args!("Give every client the new api.crt and cluster.json. Until then it also trusts {name}'s key."))?;
+    Ok(keeper)
 }
 
 /// A box keeps the s that it started with.
@@ -72,12 +76,17 @@ async fn check_running_s(client: &Client, dir: &Path, left: &Config) -> Result<(
     })
 }
 
+/// Also gives the boxes that the folder has now.
+async fn ask_leader(dir: &Path, keeper: Option<u16>) -> Result<(Redundancy, Grid)> {
+    let found = Client::open(dir)?.get("/v1/redundancy", &[("keeper", keeper)]).await?;
+    Ok((found, Authority::load(dir)?.contents.config.network.grid()))
+}
+
 /// By a leader that has the folder's boxes. One that has missed a roster would count the copies on a box that has left.
-async fn survey(dir: &Path) -> Result<Redundancy> {
+async fn survey(ask: impl AsyncFn() -> Result<(Redundancy, Grid)>) -> Result<Redundancy> {
     let mut has_said_so = false;
     loop {
-        let found: Redundancy = Client::open(dir)?.get("/v1/redundancy", &()).await?;
-        let grid = Authority::load(dir)?.contents.config.network.grid();
+        let (found, grid) = ask().await?;
         if found.is_about(&grid) {
             return Ok(found);
         }
@@ -88,12 +97,17 @@ async fn survey(dir: &Path) -> Result<Redundancy> {
     }
 }
 
-pub async fn wait_for_repair(dir: &Path) -> Result<()> {
+/// Of what this box kept, or else of everything.
+pub async fn wait_for_repair(dir: &Path, keeper: Option<u16>) -> Result<()> {
+    until_repaired(|| ask_leader(dir, keeper)).await
+}
+
+async fn until_repaired(ask: impl AsyncFn() -> Result<(Redundancy, Grid)>) -> Result<()> {
     let mut shown = 0;
     loop {
-        match survey(dir).await? {
-            Redundancy { objects, exposed: 0, voters_away: 0, .. } => {
-                return print(format_args!("All {objects} objects have their copies."));
+        match survey(&ask).await? {
+            Redundancy { exposed: 0, voters_away: 0, .. } => {
+                return print(format_args!("All objects that it kept have their copies."));
             }
             Redundancy { lost: lost @ 1.., exposed, .. } if lost == exposed => {
                 bail!("repair has ended, but {lost} objects are lost: `xorcast doctor` names them");
@@ -104,5 +118,20 @@ pub async fn wait_for_repair(dir: &Path) -> Result<()> {
             _ => {}
         }
         sleep(REPAIR_POLL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_drain_outwaits_a_leader_that_still_counts_the_box_and_then_the_repair() {
+        let found = |boxes, exposed| Redundancy { box_numbers: (0..boxes).collect(), exposed, ..Redundancy::default() };
+        let answers = RefCell::new([found(5, 0), found(5, 0), found(4, 2), found(4, 0)].into_iter());
+        until_repaired(async || Ok((answers.borrow_mut().next().unwrap(), Grid::uniform(1, 4)))).await.unwrap();
+        assert_eq!(answers.borrow().len(), 0);
     }
 }

@@ -1,6 +1,7 @@
 //! A grid of real boxes, with UDP, TLS and a file of credentials each, on addresses of the loopback network.
 
 mod changes;
+mod drains;
 mod returns;
 mod settings;
 mod streams;

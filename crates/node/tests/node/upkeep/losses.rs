@@ -74,3 +74,34 @@ async fn a_withdrawn_file_is_not_called_lost() {
     cluster.nodes[0].catalog.propose(command.into(), Instant::now() + MINUTE).await.unwrap();
     assert_eq!(cluster.redundancy().await.exposed, 0);
 }
+
+/// Seed 1492 of the service simulation. It was never given up, and no other box could read it.
+#[tokio::test(start_paused = true)]
+async fn an_object_that_only_an_unlisted_box_has_is_repaired_by_that_box() {
+    let mut cluster = Cluster::of(8, 1, 1).await;
+    let mut object = cluster.nodes[7].vault.put(super::chunks(), Purpose::Output).await.unwrap();
+    let has_none = |&node: &usize| !cluster.nodes[node].vault.has(object.id);
+    let listed = (1..7).rfind(has_none).unwrap();
+    for node in &cluster.nodes[..7] {
+        node.vault.sweep(|_| false, Duration::ZERO, async |_| vec![object.id]).await;
+    }
+    object.placement.keepers.retain(|it| it.node != NodeId(7));
+    object.placement.keepers.truncate(1);
+    object.placement.keepers[0].node = NodeId(listed as u16);
+    cluster.list("a", &object).await.unwrap();
+    cluster.restart(listed).await;
+    sleep(3 * MINUTE).await;
+    cluster.nodes[0].vault.fetch_all(Class::Repair, &cluster.listed().await).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_is_written_off_with_the_segment_that_it_has_moved_to() {
+    let cluster = Cluster::of(3, 5, S).await;
+    let object = cluster.nodes[14].vault.put(super::chunks(), Purpose::Input { window: WINDOW }).await.unwrap();
+    cluster.list("a", &object).await.unwrap();
+    (10..15).for_each(|node| cluster.kill(node));
+    sleep(Duration::from_secs(8)).await;
+    assert_eq!(cluster.nodes[0].write_off("test", write_off(1, true)).await.unwrap().files, 0);
+    assert_eq!(cluster.nodes[0].write_off("test", write_off(2, true)).await.unwrap().files, 1);
+    assert_eq!(cluster.redundancy().await.exposed, 0);
+}

@@ -1,0 +1,13 @@
+# `write-off` left files that had moved to the lost segment
+
+**Found by** an independent tester (a model).
+
+**How it showed.** On a grid that was restored into fewer segments, files stayed lost after the runbook, and `backup` failed.
+
+**Cause.** A file keeps the number of the segment that took it in, and `write-off` went by that.
+
+**Fix.** It also takes files with half of their keepers or more on that segment or out of the grid.
+
+**Test.** `a_file_is_written_off_with_the_segment_that_it_has_moved_to`.
+
+**Cost.** None.
