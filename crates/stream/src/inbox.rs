@@ -31,7 +31,7 @@ use crate::{Ack, Error, Request, Streams, Taken, check_takes_writes};
 pub const INBOX_FOLDER: &str = ".streams";
 /// The folder of the source that is named after the box.
 pub const OWN_SOURCE: &str = "box";
-pub const INBOX_FILE_BYTES_MAX: usize = 8 << 20;
+pub const INBOX_FILE_BYTES_MAX: usize = 16 << 20;
 /// The ending of a file that stands for rows that are missing.
 pub const INBOX_LOSS: &str = "lost";
 /// The ending of the file with which a collector begins.
@@ -124,6 +124,7 @@ impl Streams {
     pub async fn watch_inbox(self, spool: PathBuf) {
         let mut feeds = BTreeMap::new();
         loop {
+            self.offer_to_take_whole_messages(&spool).await;
             let root = spool.join(INBOX_FOLDER);
             let found = self.0.ingester.cpu.brief(move || sources(&root)).await;
             let is_there = |folder: &PathBuf| found.iter().any(|it| it.0 == *folder);

@@ -27,6 +27,7 @@ mod peers;
 mod request;
 mod stream;
 mod tables;
+mod whole_messages;
 mod witness;
 
 use std::collections::btree_map::Entry;
@@ -49,6 +50,7 @@ use crate::journal::Journal;
 pub use crate::request::{Ack, Error, Request, Taken};
 use crate::stream::{Event, Stream};
 use crate::tables::{Known, Tables};
+pub use crate::whole_messages::WHOLE_MESSAGES_FILE;
 
 /// For the writes that are not yet synced or listed.
 const MEMORY_BYTES: usize = 32 << 20;

@@ -31,6 +31,14 @@ impl Table {
         parse(create_table).map_err(|problem| EngineError::Invalid(format!("table definition: {problem}")))
     }
 
+    pub(crate) fn with_type(&self, kind: DataType, is_changed: impl Fn(usize) -> bool) -> Self {
+        let fields = self.schema.fields().iter().enumerate().map(|(column, field)| match is_changed(column) {
+            true => Field::clone(field).with_data_type(kind.clone()).into(),
+            false => field.clone(),
+        });
+        Self { schema: Schema::new(Vec::from_iter(fields)).into(), ..self.clone() }
+    }
+
     pub fn name(&self) -> &str {
         &self.name
     }

@@ -14,7 +14,7 @@ use proptest::test_runner::RngSeed;
 use serde_json::Value;
 use xorcast_model::writes::{Cells, Write, WriteFormat};
 use xorcast_model::{Scratch, Window};
-use xorcast_table::{MessageRow, Table, measurements, message_rows};
+use xorcast_table::{CsvAs, MessageRow, Table, measurements, message_rows};
 
 const NAMES: [&str; 4] = ["meter", "ts", "kw", "note"];
 const COLUMNS: &str = "(meter VARCHAR, ts TIMESTAMP, kw DECIMAL(9, 3), note VARCHAR, PRIMARY KEY (meter, ts))";
@@ -59,6 +59,7 @@ fn line_format() -> WriteFormat {
 /// What has come by one route.
 struct Taken {
     table: Table,
+    csv: CsvAs,
     rows: Vec<Bytes>,
     good_rows: usize,
     bad_rows: u64,
@@ -67,7 +68,7 @@ struct Taken {
 impl Taken {
     fn new(columns: &str) -> Self {
         let table = Table::parse(&format!("CREATE TABLE t {columns}")).unwrap();
-        Self { table, rows: Vec::new(), good_rows: 0, bad_rows: 0 }
+        Self { table, csv: CsvAs::Whole, rows: Vec::new(), good_rows: 0, bad_rows: 0 }
     }
 
     fn write(&mut self, format: WriteFormat, body: impl Into<Bytes>) {
@@ -79,13 +80,13 @@ impl Taken {
     }
 
     /// They share their files, as a collector's do. Gives the number of their rows.
-    fn publish(&mut self, messages: &[String]) -> usize {
+    fn publish(&mut self, messages: &[impl Into<Bytes> + Clone]) -> usize {
         let (mut json, mut lines) = (Vec::new(), Vec::new());
         let mut keep = |row| match row {
             MessageRow::Json(text) | MessageRow::Refused(text) => json.push(text),
             MessageRow::LineProtocol(text) => lines.push(text),
         };
-        messages.iter().for_each(|message| message_rows("t", &message.clone().into(), &mut keep).unwrap());
+        messages.iter().for_each(|message| message_rows("t", &message.clone().into(), self.csv, &mut keep).unwrap());
         self.write(WriteFormat::Json, json.join("\n"));
         self.write(line_format(), lines.join("\n"));
         json.len() + lines.iter().filter(|it| measurements(it.as_bytes()).unwrap().contains_key("t")).count()
@@ -112,7 +113,7 @@ impl Taken {
     }
 }
 
-const ROUTES: [fn(&mut Taken, &[Row]); 10] = [
+const ROUTES: [fn(&mut Taken, &[Row]); 11] = [
     |to, rows| to.write(WriteFormat::File, csv(rows)),
     |to, rows| {
         let column = |at: usize| Arc::new(StringArray::from_iter_values(rows.iter().map(|row| &row[at]))) as ArrayRef;
@@ -122,6 +123,10 @@ const ROUTES: [fn(&mut Taken, &[Row]); 10] = [
     |to, rows| to.write(WriteFormat::Json, format!("[{}]", objects(rows).join(", "))),
     |to, rows| to.write(line_format(), lines(rows)),
     |to, rows| _ = to.publish(&[csv(rows)]),
+    |to, rows| {
+        to.csv = CsvAs::Rows;
+        to.publish(&[csv(rows)]);
+    },
     |to, rows| _ = to.publish(&objects(rows)),
     |to, rows| _ = to.publish(&[format!("[\n  {}\n]", objects(rows).join(",\n  "))]),
     |to, rows| _ = to.publish(&[format!("# 4\"\nother uptime=1 1\n{}", lines(rows))]),
@@ -136,9 +141,11 @@ fn a_message_of_csv_has_the_checks_of_a_file() {
         ("meter,ts,kw,kw\na,2027-01-15,1,2\n", "", 1),
         ("ts, meter, kw\n2027-01-15, a, 1\n", "a,2027-01-15T00:00:00Z,1.000,\n", 0),
     ] {
-        let mut taken = Taken::new(COLUMNS);
-        taken.publish(&[message.into()]);
-        assert_eq!((&*common::read(COLUMNS, taken.file()).unwrap(), taken.bad_rows), (good, bad), "{message}");
+        for csv in [CsvAs::Whole, CsvAs::Rows] {
+            let mut taken = Taken { csv, ..Taken::new(COLUMNS) };
+            taken.publish(&[message]);
+            assert_eq!((&*common::read(COLUMNS, taken.file()).unwrap(), taken.bad_rows), (good, bad), "{message}");
+        }
     }
 }
 
@@ -182,7 +189,11 @@ proptest! {
         let table = format!("{COLUMNS} WITH (timestamp_format = '%s')");
         let (mut taken, good) = (Taken::new(&table), [["good", "1800000000", "1", "x"].map(String::from)]);
         let around = |message: &String| [lines(&good), message.clone(), lines(&good), objects(&good).concat()];
-        let sent = taken.publish(&messages.iter().flat_map(around).collect_vec());
+        let (mut whole, all) = (Taken::new(&table), messages.iter().flat_map(around).collect_vec());
+        whole.publish(&all);
+        prop_assert_eq!(common::read(&table, whole.file()).unwrap().matches("good,").count(), 3 * messages.len());
+        taken.csv = CsvAs::Rows;
+        let sent = taken.publish(&all);
         prop_assert_eq!(taken.good_rows + taken.bad_rows as usize, sent);
         prop_assert_eq!(common::read(&table, taken.file()).unwrap().matches("good,").count(), 3 * messages.len());
     }
@@ -195,4 +206,35 @@ proptest! {
         taken.write(WriteFormat::Json, format!("{garbage}\n{}\n{garbage}", objects(&good)[0]));
         prop_assert_eq!(common::read(&table, taken.file()).unwrap().matches("good,").count(), 2);
     }
+}
+
+#[test]
+fn a_message_of_csv_is_read_by_the_options_of_its_table() {
+    for (option, message, bad) in [
+        ("footer = 'Total'", &b"meter,ts,kw,note\n\xc3\xa9,2027-01-15,3,\nTotal,2027-01-15,3,\n"[..], 0),
+        ("comment = '#'", b"# kW\nmeter,ts,kw,note\n\xc3\xa9,2027-01-15,3,\n#b,2027-01-15,999,\n", 0),
+        ("header = 'ignored'", b"meter,ts,Power,note\n\xc3\xa9,2027-01-15,3,\n", 0),
+        ("header = 'none'", b"\xc3\xa9,2027-01-15,3,", 0),
+        ("delimiter = '~'", b"meter~ts~kw\n\xc3\xa9~2027-01-15~3\nb~2027-01-15~x\n", 1),
+        ("encoding = 'windows-1252'", b"meter;ts;kw\n\xe9;2027-01-15;3\n", 0),
+        // UTF-8 with commas and a header is taken whatever the table's files are like.
+        ("delimiter = ';', encoding = 'windows-1252', header = 'ignored'", b"ts,meter,kw\n2027-01-15,\xc3\xa9,3\n", 0),
+        ("require_line_end = true", b"meter,ts,kw\n\xc3\xa9,2027-01-15,3", 0),
+        ("time_zone = 'Europe/London'", b"meter,ts,kw\n\xc3\xa9,2027-01-15,3\nb,2026-10-25 01:30,1\n", 1),
+    ] {
+        let table = format!("{COLUMNS} WITH ({option})");
+        let mut taken = Taken::new(&table);
+        taken.publish(&[message]);
+        let stored = common::read(&table, taken.file()).unwrap();
+        assert_eq!((&*stored, taken.bad_rows), ("é,2027-01-15T00:00:00Z,3.000,\n", bad), "{option}");
+    }
+}
+
+#[test]
+fn a_filler_in_doubt_costs_a_write_only_itself() {
+    let mut taken = Taken::new(
+        "(ts TIMESTAMP, wh INTEGER, pf DOUBLE, PRIMARY KEY (ts)) WITH (time_zone = 'Europe/Paris', skipped_hour = 'filler')",
+    );
+    taken.write(WriteFormat::Json, r#"[{"ts":"2026-03-29 01:45","wh":480},{"ts":"2026-03-29 02:15","wh":500}]"#);
+    assert_eq!((taken.good_rows, taken.bad_rows), (1, 1));
 }

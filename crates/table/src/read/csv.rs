@@ -28,6 +28,8 @@ use crate::limits::FOOTER_LINES_MAX;
 use crate::options::{Headless, Options};
 use crate::{Table, excerpt};
 
+type CellSink<'a> = &'a mut dyn FnMut(&[u8]);
+
 pub struct CsvFile {
     text: Text,
     /// The table's, and the decimal mark once the file has shown it.
@@ -95,7 +97,16 @@ impl CsvFile {
         Ok(file)
     }
 
-    pub fn next_batch(&mut self, mut bad_rows: Option<&mut BadRows>) -> Result<Option<RecordBatch>, Fault> {
+    pub fn next_batch(&mut self, bad_rows: Option<&mut BadRows>) -> Result<Option<RecordBatch>, Fault> {
+        self.next_batch_showing(bad_rows, None)
+    }
+
+    /// `see` is given each cell of each row, good or bad, as the file has it.
+    pub fn next_batch_showing(
+        &mut self,
+        mut bad_rows: Option<&mut BadRows>,
+        mut see: Option<CellSink>,
+    ) -> Result<Option<RecordBatch>, Fault> {
         loop {
             let has_had_rows = self.sieve.row_width().is_some();
             let (used, misfit) = self.find_rows();
@@ -113,6 +124,9 @@ impl CsvFile {
             self.check_footer()?;
             if let Some(fault) = misfit {
                 return Err(fault);
+            }
+            if let Some(see) = &mut see {
+                self.cells.iter().for_each(|cell| see(cell.of(&self.text.bytes)));
             }
             self.text.discard(used)?;
             if !self.text.is_all_read {

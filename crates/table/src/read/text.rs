@@ -31,6 +31,13 @@ pub fn decode(
     if let Some(digest) = unpacked.filter(|_| is_compressed) {
         bytes = compression::hashing(bytes, digest);
     }
+    Ok(Decoded { is_compressed, ..decode_plain(bytes, declared)? })
+}
+
+pub fn decode_plain(
+    mut bytes: impl Read + Send + 'static,
+    declared: Option<&'static Encoding>,
+) -> Result<Decoded, Fault> {
     let mut start = Vec::new();
     bytes.by_ref().take(3).read_to_end(&mut start)?;
     let encoding = Encoding::for_bom(&start).map(|(marked, _)| marked).or(declared).filter(|it| *it != UTF_8);
@@ -40,7 +47,7 @@ pub fn decode(
     }
     let mut builder = DecodeReaderBytesBuilder::new();
     let text = builder.encoding(encoding).utf8_passthru(true).strip_bom(true).build(bytes);
-    Ok(Decoded { text: Box::new(text), encoding, is_compressed })
+    Ok(Decoded { text: Box::new(text), encoding, is_compressed: false })
 }
 
 pub fn undecodable(error: &io::Error) -> Fault {

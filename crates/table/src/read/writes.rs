@@ -6,6 +6,7 @@ mod line_syntax;
 mod lines;
 mod message;
 mod records;
+mod whole_csv;
 
 use std::hash::BuildHasher;
 use std::io::Write as _;
@@ -24,7 +25,7 @@ use xorcast_model::engine::{EngineError, Result, Sink};
 use xorcast_model::writes::{Cells, Refusals, Sighting, Write, WriteFormat, Written};
 
 pub use self::lines::measurements;
-pub use self::message::{MessageRow, message_rows};
+pub use self::message::{CsvAs, MessageRow, message_rows};
 use self::records::{Doubts, Format, LeftOut};
 use super::origin::Origin;
 use crate::limits::{ROW_BYTES_MAX, WRITE_PAGES_BYTES_MAX, WRITE_READING_MAX, WRITE_ROWS_MAX, WRITE_VALUE_BYTES_MAX};

@@ -7,13 +7,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use bytes::Bytes;
-use xorcast_node::stream::{INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS};
-use xorcast_table::{MessageRow, message_rows};
+use xorcast_node::stream::{INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS, WHOLE_MESSAGES_FILE};
+use xorcast_table::{CsvAs, MessageRow, message_rows};
 
 use crate::exit::bad_file;
 use crate::files::{WholeFile, name_of};
 use crate::host::now_unix_ms;
 
+/// It may grow to twice its size as a JSON string.
+const MESSAGE_BYTES_MAX: usize = INBOX_FILE_BYTES_MAX / 2;
 /// A file has more only if it is one row.
 const FILE_BYTES: usize = 1 << 20;
 /// The box is another user of the spool's group, and must remove what it has taken.
@@ -22,6 +24,7 @@ const GROUP_FILE_MODE: u32 = 0o060;
 
 pub struct Folder {
     path: PathBuf,
+    spool: PathBuf,
     table: String,
     /// The ending of files of line protocol.
     precision: String,
@@ -45,7 +48,7 @@ impl Folder {
         let serials =
             fs::read_dir(&path)?.flatten().filter_map(|it| name_of(&it.path()).split('.').next()?.parse().ok());
         let serial = serials.fold(now_unix_ms() * 1000, i64::max);
-        Ok(Self { path, table: table.into(), precision, serial, _lock })
+        Ok(Self { path, spool: spool.into(), table: table.into(), precision, serial, _lock })
     }
 
     pub fn read(&self, name: &str) -> Result<Option<String>> {
@@ -74,6 +77,7 @@ impl Folder {
     /// Syncs their rows, the good ones in order.
     pub fn keep(&mut self, messages: &[Bytes]) -> Result<()> {
         let mut drafts = Drafts::default();
+        let csv = if self.spool.join(WHOLE_MESSAGES_FILE).try_exists()? { CsvAs::Whole } else { CsvAs::Rows };
         for message in messages {
             let (table, mut outcome) = (self.table.clone(), Ok(()));
             let mut take = |row| {
@@ -81,9 +85,9 @@ impl Folder {
                     outcome = drafts.add(row, self);
                 }
             };
-            let cut = match message.len() < INBOX_FILE_BYTES_MAX {
-                true => message_rows(&table, message, &mut take),
-                false => Err(format!("it is over the limit of {} MiB", INBOX_FILE_BYTES_MAX >> 20)),
+            let cut = match message.len() < MESSAGE_BYTES_MAX {
+                true => message_rows(&table, message, csv, &mut take),
+                false => Err(format!("it is over the limit of {} MiB", MESSAGE_BYTES_MAX >> 20)),
             };
             outcome?;
             if let Err(problem) = cut {

@@ -10,6 +10,7 @@ use serde_json::value::RawValue;
 use xorcast_model::engine::Result;
 
 use super::records::{Format, Records};
+use super::whole_csv;
 use crate::excerpt;
 use crate::read::blocks::MARK;
 
@@ -30,6 +31,10 @@ impl Format for Json {
         records.take_dates_and_times();
         for (item, (line, object)) in (1..).zip(items(body)) {
             let number = if is_array { item } else { line };
+            if let Some(message) = whole_csv::unwrap(object) {
+                whole_csv::cut(records, &message, number)?;
+                continue;
+            }
             match fill(records, object) {
                 Ok(()) => records.keep(number)?,
                 Err(problem) => records.refuse(number, problem),

@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 use super::json::{REFUSED, items};
 use super::line_syntax::{Line, lines};
 use super::lines::syntax_problem;
+use super::whole_csv;
 use crate::read::blocks::MARK;
 use crate::read::csv::CsvFile;
 use crate::read::text::Decoded;
@@ -20,6 +21,14 @@ use crate::{Table, excerpt};
 
 /// Each row of CSV is given the header's names, or the reason why it was refused.
 const CSV_ROWS_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CsvAs {
+    /// One object, which the box cuts by the table's options.
+    Whole,
+    /// For a box that may go back to 0.6.0. Every line below the first is taken for a row.
+    Rows,
+}
 
 /// Without its line end.
 #[derive(Debug, PartialEq, Eq)]
@@ -31,7 +40,7 @@ pub enum MessageRow {
 }
 
 /// Gives every row of JSON, line protocol or CSV. An error comes before any row.
-pub fn message_rows(table: &str, message: &Bytes, each: &mut dyn FnMut(MessageRow)) -> Result<(), String> {
+pub fn message_rows(table: &str, message: &Bytes, csv: CsvAs, each: &mut dyn FnMut(MessageRow)) -> Result<(), String> {
     let text = message.strip_prefix(MARK).unwrap_or(message).trim_ascii_start();
     let is_line = |line: Line| {
         let is_own = line.measurement().eq_ignore_ascii_case(table.as_bytes());
@@ -57,7 +66,10 @@ pub fn message_rows(table: &str, message: &Bytes, each: &mut dyn FnMut(MessageRo
         }
     } else if !text.is_empty() {
         // An empty message only clears a topic.
-        csv_rows(message.slice_ref(text))?.into_iter().for_each(each);
+        match csv {
+            CsvAs::Whole => each(MessageRow::Json(whole_csv::wrap(message))),
+            CsvAs::Rows => csv_rows(message.slice_ref(text))?.into_iter().for_each(each),
+        }
     }
     Ok(())
 }
@@ -67,7 +79,7 @@ fn refused(text: &[u8], problem: &str) -> MessageRow {
     MessageRow::Refused(format!("{{\"{REFUSED}\":{problem},\"xorcast.text\":{text}}}"))
 }
 
-fn filled_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn filled_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     text.split(|byte| matches!(byte, b'\n' | b'\r')).filter(|line| !line.trim_ascii().is_empty())
 }
 
