@@ -97,7 +97,7 @@ fn stories() -> [Vec<Command>; 2] {
             source: Source::new(node, "a"),
             via: node,
             sha256: Digest([!8; 16]),
-            rejection: Rejection { name: name("8"), reason: name(""), windows: [window].into() },
+            rejection: Rejection { name: name("8"), reason: name(""), windows: [window].into(), unpacked: None },
         }),
         intake(Intake::Dismiss { window, keep_rows: false, by: by() }),
         intake(Intake::Dismiss { window, keep_rows: true, by: by() }).as_of(99),

@@ -242,7 +242,7 @@ impl TimedFile<'_> {
 
     /// A sender may name any window, however old.
     fn plausible(&self) -> RangeInclusive<Window> {
-        let first_reading = self.ingester.first_reading.as_ref();
+        let first_reading = self.ingester.first_reading();
         if let Some((first, last)) = first_reading.and_then(|it| it.windows) {
             return first..=last;
         } else if self.route == Route::Loaded {

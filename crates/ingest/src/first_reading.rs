@@ -3,11 +3,23 @@
 //! Nearly every file is new, so a box first reads it as such. If that fails with [`Error::first_reading`], it starts over
 //! with [`Ingester::reading_as`].
 
+use std::path::PathBuf;
+
 use xorcast_catalog::{FirstReading, Position, Refusal, Source, input};
 use xorcast_model::Window;
-use xorcast_model::engine::TableInfo;
+use xorcast_model::engine::{FileNotes, Gain, Rereading, TableInfo};
 
-use crate::{Digests, Error, Ingester, Result};
+use crate::{Delivery, Digests, Error, Ingester, Result};
+
+/// How one file is read again.
+#[derive(Clone)]
+pub struct Repeat {
+    /// With the definition to read it by.
+    first: FirstReading,
+    gain: Gain,
+    /// When the table had that definition's options.
+    at: Position,
+}
 
 impl Error {
     pub fn first_reading(&self) -> Option<FirstReading> {
@@ -17,10 +29,42 @@ impl Error {
 }
 
 impl Ingester {
-    pub async fn reading_as(&self, first: FirstReading, table: &TableInfo) -> Result<Self> {
+    /// The log had this `table` at `position`.
+    pub async fn reading_as(
+        &self,
+        first: FirstReading,
+        table: &TableInfo,
+        position: Position,
+        path: PathBuf,
+        name: String,
+    ) -> Result<Self> {
         let (engine, present) = (self.engine.clone(), table.definition.clone());
-        let definition = self.cpu.brief(move || engine.with_columns_of(&first.definition, &present)).await?;
-        Ok(Self { first_reading: Some(FirstReading { definition, ..first }), ..self.clone() })
+        let plan = move || {
+            let stored = first.stored_by.as_ref().unwrap_or(&first.definition);
+            let Rereading { definition, gain } =
+                engine.plan_rereading([&first.definition, stored, &present], &path, &name)?;
+            // A definition holds from the entry after the one that brings it.
+            let at = if gain == Gain::ColumnsByPresentOptions { position + 1 } else { first.at };
+            Result::Ok(Repeat { first: FirstReading { definition, ..first }, gain, at })
+        };
+        Ok(Self { repeat: Some(self.cpu.heavy(plan).await?), ..self.clone() })
+    }
+
+    pub fn first_reading(&self) -> Option<&FirstReading> {
+        self.repeat.as_ref().map(|repeat| &repeat.first)
+    }
+
+    /// Only the columns that a file has not been stored with are news.
+    pub(crate) fn check_gain(&self, notes: FileNotes) -> Result<FileNotes> {
+        match self.repeat.as_ref().map(|repeat| repeat.gain) {
+            Some(Gain::Nothing) => Ok(FileNotes { has_optional_column: false, ..notes }),
+            Some(Gain::Ambiguous) => Err(Error::invalid(
+                "these bytes were taken before, and those rows still count. The table's options have changed since, and give \
+                 other values both in the added columns and in the stored ones. To have all of them read by the present options, \
+                 withdraw the file first. To keep the first ones, set those again while you send it",
+            )),
+            _ => Ok(notes),
+        }
     }
 
     /// The log checks this itself when it lists a file. Call it before finding fault with one, or with some of its rows.
@@ -31,7 +75,7 @@ impl Ingester {
         Digests { sha256, blake3, .. }: Digests,
         pushed_as: Option<(Window, String)>,
     ) -> Result<()> {
-        if self.first_reading.is_some() || !self.catalog.rules().has_v2() {
+        if self.repeat.is_some() || !self.catalog.rules().has_v2() {
             return Ok(());
         }
         let (table, source, deadline) = (table.name.clone(), source.clone(), self.catalog.deadline());
@@ -40,25 +84,42 @@ impl Ingester {
     }
 
     /// The one that reads these bytes by time, for a file that will be gone by the time that the log could object.
-    pub async fn for_bytes(&self, table: &TableInfo, source: &Source, digests: Digests) -> Result<Self> {
+    pub async fn for_bytes(
+        &self,
+        table: &TableInfo,
+        position: Position,
+        source: &Source,
+        digests: Digests,
+        file: &Delivery,
+    ) -> Result<Self> {
         match self.check_is_unread(table, source, digests, None).await {
-            Err(error) => self.reading_as(error.first_reading().ok_or(error)?, table).await,
+            Err(error) => {
+                self.reading_as(
+                    error.first_reading().ok_or(error)?,
+                    table,
+                    position,
+                    file.path.clone(),
+                    file.name.clone(),
+                )
+                .await
+            }
             Ok(()) => Ok(self.clone()),
         }
     }
 
     pub fn read_at(&self) -> Option<Position> {
-        self.first_reading.as_ref().map(|first| first.at)
+        self.repeat.as_ref().map(|repeat| repeat.at)
     }
 
     pub(crate) fn definition_for(&self, table: &TableInfo) -> String {
-        self.first_reading.as_ref().map_or(&table.definition, |first| &first.definition).clone()
+        self.first_reading().map_or(&table.definition, |first| &first.definition).clone()
     }
 
     /// Reading it a third time would not help.
     pub(crate) fn explain(&self, error: Error) -> Error {
-        let is_own =
-            |asked: FirstReading| self.first_reading.iter().any(|it| (it.at, it.windows) == (asked.at, asked.windows));
+        let is_own = |asked: FirstReading| {
+            self.first_reading().is_some_and(|it| (it.at, it.windows) == (asked.at, asked.windows))
+        };
         if !error.first_reading().is_some_and(is_own) {
             return error;
         }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
-use xorcast_catalog::{Applied, Catalog, Command, FirstReading, Position, Refusal, Table};
+use xorcast_catalog::{Applied, Catalog, Command, Position, Refusal, Table};
 use xorcast_live::Live;
 use xorcast_model::engine::{Engine, TableInfo};
 use xorcast_model::{Cpu, Design, Digest, Scratch, Window, wire};
@@ -82,7 +82,7 @@ pub struct Ingester {
     /// What it stores is only for live results, and goes under this key.
     pub passing: Option<Digest>,
     /// See [`Self::reading_as`].
-    pub first_reading: Option<FirstReading>,
+    pub repeat: Option<first_reading::Repeat>,
 }
 
 impl Ingester {

@@ -9,7 +9,7 @@ use crate::{Ingester, Result};
 impl Ingester {
     pub async fn examine(&self, table: &TableInfo, path: PathBuf, name: String) -> Result<FileNotes> {
         let (engine, definition) = (self.engine.clone(), self.definition_for(table));
-        Ok(self.cpu.brief(move || engine.examine_file(&definition, &path, &name)).await?)
+        self.check_gain(self.cpu.brief(move || engine.examine_file(&definition, &path, &name)).await?)
     }
 }
 

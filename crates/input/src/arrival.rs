@@ -119,6 +119,10 @@ impl<'a> Arrival<'a> {
         self.delivery.has_optional_column && part.head.added_at < self.defined_at
     }
 
+    fn reads_otherwise(&self, part: &Part) -> bool {
+        self.novelty == Novelty::Repeat && part.head.reading != self.head.reading
+    }
+
     /// Where the same bytes come both ways they count once, in the windows of their times.
     fn replace_pushes(&self, file: &mut FileFacts) {
         let now = self.head.added_at;
@@ -164,7 +168,7 @@ impl<'a> Arrival<'a> {
                     let is_lost = old.wholes().any(|object| replaces.contains(&object.id));
                     if old.rows != new.rows && (is_lost || self.outdates(&old) || (is_open && self.head.is_by_time)) {
                         plan.wrong.insert(*window);
-                    } else if self.outdates(&old) {
+                    } else if self.outdates(&old) || (is_lost && self.reads_otherwise(&old)) {
                         plan.outdated.insert(*window);
                     } else {
                         let objects = old.file(new.content).objects;

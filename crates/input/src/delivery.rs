@@ -50,6 +50,8 @@ impl TableData {
             // It loses its tombstone now, though nobody has undone the withdrawal.
             self.dismissed.get_or_insert_default().insert(delivery.unpacked.unwrap_or(sha256));
         }
+        let is_new = novelty == Novelty::NewReading;
+        let suspicion = suspicion.or_else(|| is_new.then(|| self.mended_copy(&delivery)).flatten());
         let defined_at = self.defined_at();
         let (mut delivered, grown) = self.edit(place, |file, expiries| {
             if suspicion.is_some()

@@ -163,12 +163,12 @@ impl TableData {
     }
 
     fn strike_off(&mut self, place: Place, window: Window, rules: Rules, now: Position) {
-        let sha256 = self.edit(place, |file, _| {
+        let digests = self.edit(place, |file, _| {
             file.struck_off.insert(window, now);
-            file.sha256
+            [file.sha256, file.content()]
         });
         if rules.has_v2() {
-            self.dismissed.get_or_insert_default().insert(sha256);
+            self.dismissed.get_or_insert_default().extend(digests);
             self.await_mended_file(window);
         }
     }

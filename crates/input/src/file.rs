@@ -85,6 +85,9 @@ pub struct FileFacts {
     /// It had come, and had no equal, when a copy came at this position.
     #[n(24)]
     pub copied_at: Option<Position>,
+    /// Any file that came after this may be its mended copy. Version 1 has only `rejected_in`.
+    #[n(25)]
+    pub first_refused_at: Option<Position>,
 }
 
 /// A file that an operator's command is about.
@@ -150,9 +153,14 @@ impl FileFacts {
         self.names.first().cloned().unwrap_or_default()
     }
 
+    /// The SHA-256 of its bytes, once they are unpacked.
+    pub fn content(&self) -> Digest {
+        self.unpacked.unwrap_or(self.sha256)
+    }
+
     /// Files are equal if they have either in common. Of those that 0.5.0 stored, only the first may be known.
     pub fn likenesses(&self) -> [Digest; 2] {
-        [self.blake3, self.unpacked.unwrap_or(self.sha256)]
+        [self.blake3, self.content()]
     }
 
     /// What the table remembers it by, once it is withdrawn.

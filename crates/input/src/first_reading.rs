@@ -31,6 +31,9 @@ pub struct FirstReading {
     /// With any folders, whose names may have given its rows values.
     #[n(4)]
     pub name: String,
+    /// The table's definition by which all of it has been stored, if that is a later one. It may have more columns.
+    #[n(5)]
+    pub stored_by: Option<String>,
 }
 
 /// How a delivery stands to earlier ones of its bytes.
@@ -89,8 +92,15 @@ impl TableData {
         let windows = || file.parts().filter(|part| is_split && file.belongs(part)).map(|part| part.window);
         let at = head.first_read_at();
         let pushed_into = file.parts().filter(|part| !part.head.is_by_time).last().map(|part| part.window);
+        let alike = file.parts().filter(|part| if head.is_by_time { file.belongs(part) } else { part.head == head });
+        let last_listings = BTreeMap::from_iter(alike.map(|part| (part.window, part.head.added_at)));
         FirstReading {
             at,
+            stored_by: last_listings
+                .into_values()
+                .min()
+                .filter(|&it| it > at)
+                .map(|it| self.definition_at(it).to_owned()),
             definition: self.definition_at(at).to_owned(),
             windows: windows().min().zip(windows().max()),
             pushed_into,
@@ -111,11 +121,23 @@ impl TableData {
         let kept =
             || file.parts().filter(|part| stays_flawed && file.route != Route::Pushed && file.belongs(part)).last();
         let Some(first) = self.standing_part(file, pushed_as).or_else(kept) else {
-            head.reading = name_of_reading(&self.table.definition, &self.table.definition);
+            let name = delivery.parts.first().map_or("", |(_, file)| &file.name);
+            head.reading = name_of_reading(&self.table.definition, &self.table.definition, name);
             return if delivery.read_at.is_none() { Ok(Novelty::NewReading) } else { Err(Refusal::Swept) };
         };
         let is_split = pushed_as.is_none() && (file.route == Route::Pushed || file.progress == Progress::Awaited);
-        let options = self.definition_at(first.head.first_read_at());
+        let is_apart =
+            |it: &Part| is_split && !it.head.is_by_time && folders_of(&it.head.name) != folders_of(&first.head.name);
+        if let Some(twin) = file.live_parts(&self.expiries).find(is_apart) {
+            return Err(Refusal::Invalid(format!(
+                "these bytes count as {:?} and as {:?}, and would become one file. Push them under one of those names and into \
+                 its window, or use `xorcast load`",
+                first.head.name, twin.head.name
+            )));
+        }
+        // A box goes by later options only for an added column, and once it has seen that they change no other value.
+        let read_at = first.head.first_read_at().max(delivery.read_at.unwrap_or(0));
+        let options = self.definition_at(read_at);
         let is_alike = options == self.definition_at(delivery.read_at.unwrap_or(Position::MAX))
             && if is_split {
                 delivery.read_at.is_some() || delivery.set_aside_rows <= file.set_aside_rows
@@ -127,10 +149,29 @@ impl TableData {
             return Err(Refusal::ReadBefore(self.first_reading(file, first.head)));
         }
         let may_gain_column = delivery.has_optional_column && first.head.added_at < self.defined_at();
-        head.reading =
-            if may_gain_column { name_of_reading(options, &self.table.definition) } else { first.head.reading };
-        head.read_at = Some(first.head.first_read_at());
+        let is_other = may_gain_column || (!is_split && self.was_read_otherwise(delivery, file));
+        head.reading = if is_other {
+            name_of_reading(options, &self.table.definition, &first.head.name)
+        } else {
+            first.head.reading
+        };
+        head.read_at = Some(read_at);
         Ok(if is_split { Novelty::Split } else { Novelty::Repeat })
+    }
+
+    /// No box can read as a release of version 1 did, and the rows of a stream or a `COPY` have been read by the present
+    /// options before they are known as a repeat. Only what is stored shows whether such readings agree.
+    fn was_read_otherwise(&self, delivery: &Delivery, file: &FileFacts) -> bool {
+        let is_of_version_1 =
+            |head: &Head| [0, Head::reading_by(self.definition_at(head.added_at))].contains(&head.reading);
+        file.parts().filter(|old| old.head.withdrawn_at.is_none() && !self.expiries.has_taken(old)).any(|old| {
+            let Ok(index) = delivery.parts.binary_search_by_key(&old.window, |it| it.0) else { return false };
+            let sides = [&old.file(file.blake3).objects, &delivery.parts[index].1.objects];
+            // Late rows share an object with others, as the date has it.
+            let are_whole = sides.into_iter().flatten().all(|object| object.excerpt.is_none());
+            let [then, now] = sides.map(|all| all.iter().map(move |it| (it.bytes, are_whole.then_some(it.digest))));
+            then.ne(now) && (is_of_version_1(old.head) || old.head.first_read_at() < self.defined_at())
+        })
     }
 }
 
@@ -143,10 +184,15 @@ fn has_the_same_rows(delivery: &Delivery, file: &FileFacts, first: &Part) -> boo
     own.eq(BTreeMap::from_iter(had.map(|part| (part.window, part.rows))))
 }
 
-/// By the texts of the definitions that gave its options and its columns. It is never 0, as those of version 1 mostly are.
-fn name_of_reading(options: &str, columns: &str) -> u32 {
+/// Those such as `meter=M1` directly above a file, which may give its rows values.
+fn folders_of(name: &str) -> Vec<&str> {
+    name.rsplit('/').skip(1).take_while(|folder| folder.contains('=')).collect()
+}
+
+/// By the definitions that gave its options and its columns, and its folders. It is never 0, as those of version 1 mostly are.
+fn name_of_reading(options: &str, columns: &str, file_name: &str) -> u32 {
     let hash = |seed, text: &str| xxhash_rust::xxh3::xxh3_64_with_seed(text.as_bytes(), seed);
-    (hash(hash(READER, options), columns) as u32).max(1)
+    ([options, columns].into_iter().chain(folders_of(file_name)).fold(READER, hash) as u32).max(1)
 }
 
 impl Files<'_> {

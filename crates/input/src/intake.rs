@@ -287,6 +287,9 @@ pub struct Rejection {
     /// Where its rows probably belong. This only decides where it is shown until a receipt comes.
     #[n(2)]
     pub windows: BTreeSet<Window>,
+    /// The SHA-256 of a compressed file's content, from version 2 on.
+    #[n(3)]
+    pub unpacked: Option<Digest>,
 }
 
 impl Intake {

@@ -32,6 +32,7 @@ mod load;
 mod lookup;
 mod manifest;
 mod marks;
+mod mended_copy;
 mod objects;
 mod operator;
 pub mod persistent;

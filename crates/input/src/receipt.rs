@@ -13,7 +13,7 @@ use crate::window::Voucher;
 use crate::{Files, Position, Rejection, Rules, Source, Verdict, changed};
 
 /// Every source may have sent the same unreadable bytes, such as none.
-const HOLDERS_SEARCHED_MAX: usize = 16;
+pub(crate) const HOLDERS_SEARCHED_MAX: usize = 16;
 
 impl TableData {
     pub fn add_receipt(
@@ -60,7 +60,7 @@ impl TableData {
         rules: Rules,
         now: Position,
     ) -> Verdict {
-        let Rejection { name, reason, windows } = rejection;
+        let Rejection { name, reason, windows, unpacked } = rejection;
         self.check_sources([source])?;
         self.hear_from(source, Some(via), source.name != Source::INGEST);
         let own = windows.last().map(|&it| self.find_or_add(source, sha256, it)).or_else(|| self.find(source, sha256));
@@ -76,6 +76,10 @@ impl TableData {
                 } else if Some(place) == own && file.progress != Progress::Withdrawn {
                     file.rejection = Some((name.clone(), shortened(&reason)));
                     file.rejected_in.extend(windows.iter().map(|&window| (window, now)));
+                    if rules.has_v2() {
+                        file.unpacked = file.unpacked.or(unpacked);
+                        file.first_refused_at.get_or_insert(now);
+                    }
                 }
                 if Some(place) == own {
                     file.add_name(&name);

@@ -205,10 +205,9 @@ impl TableData {
 
     /// The other files with its content, however they are packed.
     fn equals_of(&self, place: Place, file: &FileFacts) -> Vec<(Place, FileFacts)> {
-        let content = |it: &FileFacts| it.unpacked.unwrap_or(it.sha256);
-        let hints = [file.sha256, content(file)].map(hint_of_bytes);
+        let hints = [file.sha256, file.content()].map(hint_of_bytes);
         let blocks = hints.into_iter().flat_map(|hint| self.shelf.blocks_with(hint)).map(|(id, _)| id).unique();
-        let is_equal = |it: &FileFacts| it.sha256 == file.sha256 || content(it) == content(file);
+        let is_equal = |it: &FileFacts| it.sha256 == file.sha256 || it.content() == file.content();
         self.files_in(blocks).filter(|(other, it)| *other != place && is_equal(it)).collect()
     }
 }

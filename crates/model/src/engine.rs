@@ -159,6 +159,23 @@ pub struct QueryTable {
     pub bytes: u64,
 }
 
+/// How to read a file again, so that no value which has been stored changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rereading {
+    pub definition: String,
+    pub gain: Gain,
+}
+
+/// Of the columns that have been added to a table since a file was stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gain {
+    Nothing,
+    Columns,
+    ColumnsByPresentOptions,
+    /// The present options give them other values than the first do, but would change stored ones too.
+    Ambiguous,
+}
+
 /// What reading a file as a table would not say by itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FileNotes {
@@ -166,8 +183,8 @@ pub struct FileNotes {
     pub unread_columns: Vec<String>,
     /// It has a column that the table may have gained since the file first came.
     pub has_optional_column: bool,
-    /// Some of its rows' values are in the names of the folders above it.
-    pub has_folder_values: bool,
+    /// The keys of the `key=value` folders above it that give its rows values, as its name spells them.
+    pub folder_keys: Vec<String>,
     /// Its last line, if that has no end, and a cut there would have changed a value.
     pub open_last_line: Option<String>,
     /// A warning, if lines above its header were skipped that have the cells of a row.
@@ -296,9 +313,9 @@ pub trait Engine: Send + Sync {
         Ok(definition.to_owned())
     }
 
-    /// An earlier definition of a table, with the columns that it has gained by the `present` one.
-    fn with_columns_of(&self, earlier: &str, _present: &str) -> Result<String> {
-        Ok(earlier.to_owned())
+    /// For a file that was `first` read by one definition of a table, has been `stored` by another, and comes again.
+    fn plan_rereading(&self, [first, _stored, _present]: [&str; 3], _path: &Path, _name: &str) -> Result<Rereading> {
+        Ok(Rereading { definition: first.to_owned(), gain: Gain::Columns })
     }
 
     /// What the sender of a file should know before it is read.

@@ -95,7 +95,12 @@ impl Sender<'_> {
             Action::Deny(node) => Intake::RollCall { presumed: BTreeSet::new(), without: [NodeId(node)].into() },
             Action::Reject { source: from, via, bytes } => {
                 let windows = bytes.likely_windows().map(window).collect();
-                let rejection = input::Rejection { name: label(bytes), reason: "it cannot be read".into(), windows };
+                let rejection = input::Rejection {
+                    name: label(bytes),
+                    reason: "it cannot be read".into(),
+                    windows,
+                    unpacked: None,
+                };
                 Intake::Reject { source: source(from), via: NodeId(via), sha256: sha256(bytes), rejection }
             }
             Action::Receipt(ref receipt) => Intake::Receipt {

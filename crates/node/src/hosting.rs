@@ -41,7 +41,7 @@ impl Node {
             host: Arc::new(self.clone()),
             live,
             passing: None,
-            first_reading: None,
+            repeat: None,
         }
     }
 }

@@ -120,6 +120,13 @@ pub(crate) fn identity(name: &str, bytes: Digest) -> Digest {
     if folders.is_empty() { bytes } else { Digest::of(&[&bytes.0[..], folders.as_bytes()].concat()) }
 }
 
+/// The same, by only those folders that have these keys, in whatever order they stand.
+pub(crate) fn content_under(name: &str, keys: &[String], bytes: Digest) -> Digest {
+    let folder = |key: &String| name.rsplit('/').skip(1).find(|it| it.split_once('=').is_some_and(|it| it.0 == key));
+    let folders = BTreeSet::from_iter(keys.iter().filter_map(folder));
+    identity(&String::from_iter(folders.into_iter().flat_map(|it| [it, "/"])), bytes)
+}
+
 impl Node {
     /// Stores a file's rows in the windows of their times, however old or far ahead. They count once a load names `key`.
     pub async fn stage(
@@ -130,13 +137,13 @@ impl Node {
         key: &str,
         pushed: Pushed,
     ) -> Result<api::Acknowledged> {
-        self.stage_without(0, who, table, source, key, pushed).await
+        self.stage_without(None, who, table, source, key, pushed).await
     }
 
-    /// `refused_rows` were left out before the file was made.
+    /// For a file that was made of a request's rows, `refused_rows` were left out before.
     async fn stage_without(
         &self,
-        refused_rows: u64,
+        refused_rows: Option<u64>,
         who: &str,
         table: &str,
         source: Option<&str>,
@@ -150,7 +157,7 @@ impl Node {
         let (check_is_unchanged, own) = (&delivery.watch(), ingester.digests_of(delivery).await?);
         let [sha256, blake3] = [own.sha256, own.blake3].map(|it| identity(&delivery.name, it));
         let digests = Digests { sha256, blake3, ..own };
-        let ingester = &ingester.for_bytes(table, &source_of(source)?, digests).await?;
+        let ingester = &ingester.for_bytes(table, position, &source_of(source)?, digests, delivery).await?;
         let file = TimedFile {
             ingester,
             table,
@@ -163,13 +170,14 @@ impl Node {
             now_unix_s: self.grid_unix_ms().await? / 1000,
             check_is_unchanged,
         };
-        let (notes, _hold) = (pushed.examine(ingester, table, None).await?, self.vault.hold_puts());
+        let (mut notes, _hold) = (pushed.examine(ingester, table, None).await?, self.vault.hold_puts());
         let (mut pass, _, _turn) = file.store_in_turn(&Delivery { content: Some(sha256), ..delivery.clone() }).await?;
         // Folders that give its rows nothing must not hide that it is a copy.
-        let content = pass.tally.unpacked.unwrap_or(own.sha256);
-        let content = if notes.has_folder_values { identity(&file.name, content) } else { content };
+        let content = content_under(&file.name, &notes.folder_keys, pass.tally.unpacked.unwrap_or(own.sha256));
         pass.tally.unpacked = Some(content).filter(|&it| it != sha256);
-        pass.tally.refused_rows = refused_rows;
+        pass.tally.refused_rows = refused_rows.unwrap_or(0);
+        // A statement has only columns that its table had, so a repeat gains none.
+        notes.has_optional_column &= refused_rows.is_none();
         if let Some(flaw) = pass.tally.flaw(&file.name) {
             return Err(Error::invalid(flaw));
         } else if pass.tally.rows.len() > input::LOAD_PARTS_MAX {
@@ -354,7 +362,7 @@ impl Node {
             let name = format!("{}-{}.rows", Window { start_unix_s: self.best_unix_ms() / 1000 }, files.len() + 1);
             let pushed = Delivery { name, path: path.to_path_buf(), content }.into();
             let refused_rows = own.iter().map(|it| it.refused_rows).sum();
-            self.stage_without(refused_rows, who, &table.name, Some(source), &key, pushed).await?;
+            self.stage_without(Some(refused_rows), who, &table.name, Some(source), &key, pushed).await?;
             files.push(api::StagedFile { node: node.clone(), key });
         }
         self.load_input(who, api::Load { table: table.name, files }).await.map(drop)

@@ -11,7 +11,7 @@ use xorcast_vault::Protection;
 
 use crate::api::Acknowledged;
 use crate::feeds::check_source_name;
-use crate::load::identity;
+use crate::load::content_under;
 use crate::{Error, ErrorKind, Node, Result};
 
 const REFUSALS_NAMED_MAX: usize = 10;
@@ -153,7 +153,9 @@ impl Node {
             self.catalog.file(table.name.clone(), window, source.clone(), delivery.name.clone(), self.deadline());
         let ((position, ref table), listed) = tokio::try_join!(self.table_now(table), async { Ok(listed.await?) })?;
         let ingester = &match first {
-            Some(first) => ingester.reading_as(first, table).await?,
+            Some(first) => {
+                ingester.reading_as(first, table, position, delivery.path.clone(), delivery.name.clone()).await?
+            }
             None => ingester.clone(),
         };
         let file = TimedFile {
@@ -170,7 +172,12 @@ impl Node {
         };
         let notes = pushed.examine(ingester, table, Some(source)).await?;
         let _hold = self.vault.hold_puts();
-        if !is_split(table) {
+        // Before the table had a key, equal bytes under other folders were other files, and so they stay.
+        let stays_whole = match listed.as_ref().filter(|_| !notes.folder_keys.is_empty()) {
+            Some(listed) => listed.content == ingester.digests_of(delivery).await?.blake3,
+            None => false,
+        };
+        if stays_whole || !is_split(table) {
             match self.add_whole(&file, window, delivery, listed, &notes).await {
                 // Its rows are in the windows of their times already, and stay there.
                 Err(xorcast_ingest::Error::Refused(Refusal::Input(input::Refusal::NeedsSplit { .. }))) => {}
@@ -200,12 +207,13 @@ impl Node {
         digests: Digests,
         notes: &FileNotes,
     ) -> xorcast_ingest::Result<()> {
-        if !notes.has_folder_values || !self.catalog.rules().has_v2() {
+        if notes.folder_keys.is_empty() || !self.catalog.rules().has_v2() {
             return Ok(());
         }
         let (table, digests) = (file.table.name.clone(), [digests.sha256, digests.blake3]);
         let first = self.catalog.first_reading(table, file.source.clone(), digests, None, self.deadline()).await?;
-        match first.filter(|first| identity(&first.name, digests[0]) != identity(&file.name, digests[0])) {
+        let content = |name: &str| content_under(name, &notes.folder_keys, digests[0]);
+        match first.filter(|first| content(&first.name) != content(&file.name)) {
             None => Ok(()),
             Some(first) => Err(xorcast_ingest::Error::invalid(format!(
                 "{}: it has the same bytes as {}, and a source's receipts could not tell them apart. Use `xorcast load`",
@@ -324,7 +332,8 @@ impl Node {
         let mut reread = Vec::new();
         let files = if files.iter().flat_map(|it| &it.objects).map(|it| it.digest).eq(old.iter().map(|it| it.digest)) {
             files
-        } else if self.catalog.rules().has_v2() {
+        } else {
+            // A leader of 0.6.0 cannot say, and the load then fails.
             let definition = self.catalog.definition_at(table.name.clone(), version, self.deadline()).await?;
             let then = TableInfo { definition: definition.ok_or_else(table_has_changed)?, ..table.clone() };
             for (delivery, File { name, .. }) in sent.into_iter().zip(loaded.files) {
@@ -332,8 +341,6 @@ impl Node {
                 reread.push(self.ingester().store(&then, LOOKUP_WINDOW, delivery).await?.0);
             }
             &mut reread
-        } else {
-            return Ok(());
         };
         self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect()).await?;
         let restore = input::Command::RestoreLookup { table: table.name.clone(), version, files: files.to_vec() };

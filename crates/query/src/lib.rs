@@ -75,8 +75,13 @@ impl Engine for SqlEngine {
         Ok(new.definition().to_owned())
     }
 
-    fn with_columns_of(&self, earlier: &str, present: &str) -> Result<String> {
-        Ok(Table::parse(earlier)?.with_columns_of(&Table::parse(present)?)?.definition().to_owned())
+    fn plan_rereading(
+        &self,
+        [first, stored, present]: [&str; 3],
+        path: &Path,
+        name: &str,
+    ) -> Result<xorcast_model::engine::Rereading> {
+        Table::parse(first)?.plan_rereading(&Table::parse(stored)?, &Table::parse(present)?, path, name)
     }
 
     fn examine_file(&self, definition: &str, path: &Path, name: &str) -> Result<FileNotes> {

@@ -36,7 +36,10 @@ impl Taker {
     pub async fn take_file(&self, lane: Lane) -> Result<Taken> {
         let outcome = self.take_or_refuse(lane).await;
         let Some(first) = outcome.as_ref().err().and_then(Error::first_reading) else { return outcome };
-        let ingester = self.ingester.reading_as(first, &self.table).await?;
+        let ingester = self
+            .ingester
+            .reading_as(first, &self.table, self.position, self.entry.path(), Label::bare(&self.name()))
+            .await?;
         Self { ingester, table: self.table.clone(), entry: self.entry.clone(), ..*self }.take_or_refuse(lane).await
     }
 
@@ -44,8 +47,8 @@ impl Taker {
         match self.try_file(lane).await {
             // The same bytes would meet this again, and hold up the receipts behind them for ever.
             Err(Error::Invalid(why)) => {
-                let sha256 = self.digests().await.ok().map(|digests| digests.sha256);
-                self.refuse(sha256, format!("{}: {why}", self.name()), BTreeSet::new()).await.map(|()| Taken::Done)
+                let digests = self.digests().await.ok();
+                self.refuse(digests, format!("{}: {why}", self.name()), BTreeSet::new()).await.map(|()| Taken::Done)
             }
             outcome => outcome,
         }
@@ -68,12 +71,12 @@ impl Taker {
         if let (Ok(digests), true) = (&digests, pass.outcome.is_err() || pass.tally.set_aside_rows() > 0) {
             self.ingester.check_is_unread(&self.table, &file.source, *digests, None).await?;
         }
-        match (&pass.outcome, digests) {
+        match (&pass.outcome, digests.map(|it| Digests { unpacked: pass.tally.unpacked, ..it })) {
             (_, Err(error)) if is_passing(&error, self.failing_for) => Err(error.into()),
             (_, Err(error)) => self.refuse(None, format!("{}: {error}", self.name()), BTreeSet::new()).await,
             (Err(error @ EngineError::Local(_)), _) => Err(Error::unavailable(error)),
             (Err(error), Ok(it)) => {
-                self.refuse(Some(it.sha256), error.to_string(), pass.tally.rows.into_keys().collect()).await
+                self.refuse(Some(it), error.to_string(), pass.tally.rows.into_keys().collect()).await
             }
             (Ok(()), Ok(digests)) => {
                 synced?;
@@ -81,7 +84,7 @@ impl Taker {
                 match self.deliver(&file, digests, pass).await {
                     // Some of these windows may have its rows by now.
                     Err(Error::Invalid(why)) => {
-                        self.refuse(Some(digests.sha256), format!("{}: {why}", self.name()), windows).await
+                        self.refuse(Some(digests), format!("{}: {why}", self.name()), windows).await
                     }
                     outcome => return outcome,
                 }
@@ -107,7 +110,7 @@ impl Taker {
 
     /// All its sound rows have been listed before. Nothing that this reading finds may put them in doubt.
     fn is_repeat(&self) -> bool {
-        self.ingester.first_reading.as_ref().is_some_and(|first| first.windows.is_some())
+        self.ingester.first_reading().is_some_and(|first| first.windows.is_some())
     }
 
     pub fn name(&self) -> String {
@@ -142,12 +145,17 @@ impl Taker {
             self.set_strays_aside(&label, &mut pass.tally).await?;
         }
         if let Some(flaw) = pass.tally.flaw(&file.name).filter(|_| pass.tally.rows.is_empty() && !self.is_repeat()) {
-            self.reject(digests.sha256, &label.of_strays(), flaw, BTreeSet::new()).await?;
+            self.reject(digests.sha256, digests.unpacked, &label.of_strays(), flaw, BTreeSet::new()).await?;
             return self.remove().map(|()| Taken::Listed(notes));
         }
         match file.list(&label.to_string(), digests, &notes, pass).await {
             Err(Error::Refused(why @ Refusal::Input(input::Refusal::Withdrawn))) => {
                 self.set_aside(label, why.to_string()).await.map(|()| Taken::Done)
+            }
+            Err(Error::Refused(Refusal::Input(input::Refusal::Invalid(why))))
+                if self.ingester.first_reading().is_some() =>
+            {
+                self.set_aside(label, why).await.map(|()| Taken::Done)
             }
             Err(error) => Err(error),
             Ok(_) => match bad_values {
@@ -166,14 +174,14 @@ impl Taker {
     }
 
     /// Tells the log, and then sets the file aside. `windows` are where its rows belong, as far as can be told.
-    pub async fn refuse(&self, sha256: Option<Digest>, reason: String, windows: BTreeSet<Window>) -> Result<()> {
-        let sha256 = sha256.unwrap_or_else(|| self.stand_in_digest());
+    pub async fn refuse(&self, digests: Option<Digests>, reason: String, windows: BTreeSet<Window>) -> Result<()> {
+        let sha256 = digests.map_or_else(|| self.stand_in_digest(), |it| it.sha256);
         let label = Label::new(&self.name(), sha256);
         if self.is_repeat() {
             let advice = "The rows of its first copy still count, so withdraw that before you send a mended file";
             return self.set_aside(label, format!("{reason}. {advice}")).await;
         }
-        self.reject(sha256, &label, reason.clone(), windows).await?;
+        self.reject(sha256, digests.and_then(|it| it.unpacked), &label, reason.clone(), windows).await?;
         self.set_aside(label, reason).await
     }
 
@@ -188,7 +196,14 @@ impl Taker {
         Ok(self.ingester.cpu.brief(move || entry.refuse(&label, &reason)).await?)
     }
 
-    async fn reject(&self, sha256: Digest, label: &Label, reason: String, windows: BTreeSet<Window>) -> Result<()> {
+    async fn reject(
+        &self,
+        sha256: Digest,
+        unpacked: Option<Digest>,
+        label: &Label,
+        reason: String,
+        windows: BTreeSet<Window>,
+    ) -> Result<()> {
         // The box may have missed a change of the table, and the file may fit its new definition.
         let table = self.ingester.table(&self.table.name).await?;
         if table.created_at > self.position || self.ingester.table_info(table.definition).await? != self.table {
@@ -200,7 +215,12 @@ impl Taker {
             let window_s = self.table.window_s;
             windows.insert(Window::containing(self.now_unix_s - i64::from(window_s / 30), window_s));
         }
-        let rejection = Rejection { name: label.to_string(), reason, windows };
+        let rejection = Rejection {
+            name: label.to_string(),
+            reason,
+            windows,
+            unpacked: unpacked.filter(|_| self.ingester.catalog.rules().has_v2()),
+        };
         self.ingester
             .take_in(
                 &self.table.name,

@@ -8,6 +8,7 @@ mod key;
 pub mod limits;
 mod options;
 mod read;
+mod repeated_file;
 mod rereading;
 mod spelled_offset;
 mod write;

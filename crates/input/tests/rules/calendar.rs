@@ -53,7 +53,8 @@ fn a_box_that_returns_has_a_whole_retention_to_send_its_older_receipts() {
 #[test]
 fn a_window_outlasts_its_retention_while_a_file_that_its_receipt_names_is_refused() {
     let ([_, receipt], sha256) = (vouched(nth(1), 1), Digest::of(&file(0, 1).content.0));
-    let rejection = Rejection { name: "1.csv".into(), reason: "line 3".into(), windows: [nth(1)].into() };
+    let rejection =
+        Rejection { name: "1.csv".into(), reason: "line 3".into(), windows: [nth(1)].into(), unpacked: None };
     let reject = intake(Intake::Reject { source: Source::new(NodeId(0), Source::INGEST), via: BOX, sha256, rejection });
     let mut state = after([push(nth(1), file(1, 2)), reject, receipt]);
     let by = Stamp::default;

@@ -20,7 +20,8 @@ fn flawed(id: u64, windows: &[Window]) -> [Command; 2] {
 }
 
 fn unreadable(via: NodeId, id: u64) -> Command {
-    let rejection = Rejection { name: "data.csv".into(), reason: "line 3".into(), windows: [WINDOW].into() };
+    let rejection =
+        Rejection { name: "data.csv".into(), reason: "line 3".into(), windows: [WINDOW].into(), unpacked: None };
     intake(Intake::Reject { source: Source::new(via, OWN), via, sha256: sha256(id), rejection })
 }
 

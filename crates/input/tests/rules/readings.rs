@@ -45,7 +45,7 @@ fn a_flawed_file_that_was_kept_loses_no_rows_and_gains_none_unasked() {
 
 #[test]
 fn a_narrower_reading_takes_nothing_away_even_after_another_source_could_not_read_the_bytes() {
-    let rejection = Rejection { name: "1.csv".into(), reason: "no".into(), windows: [WINDOW].into() };
+    let rejection = Rejection { name: "1.csv".into(), reason: "no".into(), windows: [WINDOW].into(), unpacked: None };
     let reject = Intake::Reject { source: Source::new(OTHER, "."), via: OTHER, sha256: sha256(1), rejection };
     let mut state = after([spool(1, &[WINDOW, NEXT]), intake(reject)]);
     _ = state.apply(spool(1, &[NEXT]));
@@ -109,6 +109,48 @@ fn the_same_bytes_under_a_folder_with_another_value_are_a_new_lookup_version() {
     let mut state = after([create("meters", true), load("feeder=a/1.csv", 1)]);
     assert_eq!(state.apply(load("feeder=a/1.csv", 2)), Ok(Applied::Unchanged));
     assert_eq!(state.apply(load("feeder=b/1.csv", 3)), Ok(Applied::Changed));
+}
+
+fn under(folder: &str) -> File {
+    File { name: format!("{folder}/1.csv"), ..file(0, 1) }
+}
+
+#[test]
+fn the_same_bytes_under_another_folder_do_not_clear_a_result_of_withdrawn_ones() {
+    let mut state = after([add(under("feeder=a"))]);
+    let job = pin(&mut state, WINDOW);
+    apply(&mut state, [add(under("feeder=b")), withdraw("feeder=a/1.csv")]);
+    assert!(job.since(&state).has_withdrawn_input);
+}
+
+#[test]
+fn pushes_under_two_folders_are_not_split_into_one_file() {
+    let mut state = after([add(under("meter=a")), add(under("meter=b"))]);
+    let by_time = Delivery { route: Route::PushedByTime, ..delivery(Source::INGEST, vec![(WINDOW, under("meter=a"))]) };
+    assert!(state.apply(deliver(by_time)).is_err());
+    assert_eq!(rows(&state), [10]);
+}
+
+#[test]
+fn a_lost_file_of_an_older_reader_that_returns_with_other_values_outdates_its_results() {
+    for (has_other_values, is_written_off) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut state, mut again) = (after([]), spooled(".", 1, &[WINDOW]));
+        state.input.set_rules(Rules::V1);
+        apply(&mut state, sent(BOX, ".", 1));
+        state.input.set_rules(Rules::V2);
+        let (job, lost) = (pin(&mut state, WINDOW), [object(1).id].into());
+        if is_written_off {
+            let (segment, windows, by) = (Default::default(), [WINDOW].into(), Stamp::default());
+            apply(&mut state, [intake(Intake::WriteOff { segment, windows, lost, by })]);
+        } else {
+            again.replaces = lost;
+        }
+        let digest = object(if has_other_values { 2 } else { 1 }).digest;
+        again.parts[0].1.objects = vec![xorcast_model::Object { digest, ..object(2) }];
+        apply(&mut state, [deliver(again)]);
+        assert_eq!((job.since(&state).is_current, job.objects(&state) == [2]), (!has_other_values, !has_other_values));
+        assert_eq!((pin(&mut state, WINDOW).objects(&state), lacks(&state)), (vec![2], String::new()));
+    }
 }
 
 #[test]

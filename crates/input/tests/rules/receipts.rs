@@ -34,7 +34,8 @@ fn a_correction_waits_for_a_receipt_of_its_window_or_a_later_one() {
 #[test]
 fn a_refused_file_holds_back_the_windows_whose_receipts_name_it() {
     let reject = |id| {
-        let rejection = Rejection { name: format!("{id}.csv"), reason: "line 3".into(), windows: [NEXT].into() };
+        let rejection =
+            Rejection { name: format!("{id}.csv"), reason: "line 3".into(), windows: [NEXT].into(), unpacked: None };
         intake(Intake::Reject { source: Source::new(BOX, Source::SPOOL), via: BOX, sha256: sha256(id), rejection })
     };
     let mut state = after([spool(1, &[WINDOW]), reject(2), reject(3), receipt(WINDOW, &[1, 2])]);
@@ -84,7 +85,7 @@ fn an_entry_costs_no_more_for_all_that_came_before_it() {
 
 #[test]
 fn a_refusal_is_remembered_for_as_long_as_a_window_waits_for_its_file() {
-    let rejection = Rejection { name: "1.csv".into(), reason: "line 1".into(), windows: [NEXT].into() };
+    let rejection = Rejection { name: "1.csv".into(), reason: "line 1".into(), windows: [NEXT].into(), unpacked: None };
     let reject =
         intake(Intake::Reject { source: Source::new(BOX, Source::SPOOL), via: BOX, sha256: sha256(1), rejection });
     let spared = [(TABLE.into(), [WINDOW].into())].into();

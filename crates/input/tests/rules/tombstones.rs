@@ -43,7 +43,7 @@ fn a_withdrawn_twin_that_fails_over_is_in_doubt_until_it_is_withdrawn_again() {
 
 #[test]
 fn a_dismissed_file_that_can_be_read_after_all_may_repeat_its_mended_copy() {
-    let rejection = Rejection { name: "1.csv".into(), reason: "no".into(), windows: [WINDOW].into() };
+    let rejection = Rejection { name: "1.csv".into(), reason: "no".into(), windows: [WINDOW].into(), unpacked: None };
     let reject = intake(Intake::Reject { source: Source::new(BOX, "."), via: BOX, sha256: sha256(1), rejection });
     for via in [BOX, OTHER] {
         let mut state = after([reject.clone(), spool(2, &[WINDOW]), receipt(WINDOW, &[1, 2]), dismiss()]);
@@ -65,7 +65,8 @@ fn a_push_that_would_undo_the_withdrawal_of_a_named_source_must_name_it() {
 #[test]
 fn a_dismissal_leaves_alone_a_refused_file_that_holds_nothing_back() {
     let reject = |via| {
-        let rejection = Rejection { name: "1.csv".into(), reason: "no".into(), windows: [WINDOW].into() };
+        let rejection =
+            Rejection { name: "1.csv".into(), reason: "no".into(), windows: [WINDOW].into(), unpacked: None };
         intake(Intake::Reject { source: Source::new(via, "."), via, sha256: sha256(1), rejection })
     };
     let state = after([reject(BOX), reject(OTHER), receipt(WINDOW, &[1]), receipt_via(OTHER, ".", WINDOW, &[])]);
@@ -73,9 +74,48 @@ fn a_dismissal_leaves_alone_a_refused_file_that_holds_nothing_back() {
     assert_eq!(Vec::from_iter(files.iter().map(|it| it.0.source.node)), [Some(BOX)]);
 }
 
-/// Only a reading gives a compressed file's content, so the log cannot tell that the two are equal.
+fn refuse(id: u64, unpacked: Option<u64>) -> Command {
+    let (name, unpacked) = (format!("{id}.csv"), unpacked.map(sha256));
+    let rejection = Rejection { name, reason: "no".into(), windows: [WINDOW].into(), unpacked };
+    intake(Intake::Reject { source: Source::new(BOX, "."), via: BOX, sha256: sha256(id), rejection })
+}
+
 #[test]
-fn known_issue_withdrawing_a_compressed_file_that_was_never_read_leaves_a_copy_in_another_packing() {
+fn withdrawing_a_refused_file_reaches_its_content_in_any_packing() {
+    let copy = || deliver(Delivery { unpacked: Some(sha256(9)), ..spooled(".", 2, &[WINDOW]) });
+    for commands in [[copy(), withdraw("1.csv")], [withdraw("1.csv"), copy()], [dismiss(), copy()]] {
+        let mut state = after([refuse(1, Some(9)), receipt(WINDOW, &[1, 2])]);
+        alter_to(&mut state, Traits { has_key: true, ..PLAIN });
+        apply(&mut state, commands);
+        assert_in_doubt(&state, "withdrawn");
+    }
+}
+
+#[test]
+fn a_refused_file_that_can_be_read_after_all_waits_if_a_mended_copy_may_have_come() {
+    let repacked = deliver(Delivery { unpacked: Some(sha256(1)), ..spooled(".", 3, &[WINDOW]) });
+    for again in [sent(BOX, ".", 1), sent(OTHER, ".", 1), [repacked, receipt(WINDOW, &[3])]] {
+        let mut state = after([refuse(1, None)].into_iter().chain(sent(BOX, ".", 2)));
+        alter(&mut state);
+        apply(&mut state, again);
+        assert_in_doubt(&state, "may be its mended copy");
+        assert_eq!(lacks_after(&mut state, keep()), "");
+    }
+}
+
+#[test]
+fn refused_files_that_can_be_read_after_all_need_no_operator_beside_their_fellows() {
+    let fellows = [spool(4, &[WINDOW]), refuse(1, None), refuse(2, None), spool(3, &[WINDOW])];
+    let mut state = after(fellows.into_iter().chain([receipt(WINDOW, &[1, 2, 3, 4])]).chain(sent(OTHER, ".", 6)));
+    apply(&mut state, [spool(5, &[WINDOW, NEXT]), receipt(NEXT, &[5])]);
+    alter(&mut state);
+    apply(&mut state, [spool(1, &[WINDOW]), spool(2, &[WINDOW])]);
+    assert_eq!(lacks(&state), "");
+}
+
+/// A receipt gives only the digest of the packed bytes, so the log cannot tell that the two are equal.
+#[test]
+fn known_issue_withdrawing_a_compressed_file_that_never_came_leaves_a_copy_in_another_packing() {
     let copy = deliver(Delivery { unpacked: Some(sha256(9)), ..spooled(".", 2, &[WINDOW]) });
     let mut state = after([copy, receipt(WINDOW, &[1, 2])]);
     alter_to(&mut state, Traits { has_key: true, ..PLAIN });

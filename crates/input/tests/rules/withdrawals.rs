@@ -83,7 +83,7 @@ fn spool_as(name: &str, id: u64) -> Command {
 
 fn reject_as(name: &str) -> Command {
     let name = Label::new(name, sha256(1)).to_string();
-    let rejection = Rejection { name, reason: "line 3".into(), windows: [WINDOW].into() };
+    let rejection = Rejection { name, reason: "line 3".into(), windows: [WINDOW].into(), unpacked: None };
     intake(Intake::Reject { source: Source::new(BOX, Source::SPOOL), via: BOX, sha256: sha256(1), rejection })
 }
 

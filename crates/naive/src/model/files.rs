@@ -111,7 +111,11 @@ impl Model {
             if self.is_withdrawn(file) && was_withdrawn {
                 self.say(Fact::GivenUp(bytes));
             }
-            if is_new && (was_withdrawn || was_dismissed) || follows_a_twin {
+            let with_rows = Vec::from_iter(windows.clone().filter(|it| has_part(it) && bytes.all_rows() > 0));
+            let is_first_entry = !(windows.end..WINDOWS.end).any(|it| has_part(&it));
+            let may_be_mended =
+                !traits.has_key && first.is_none() && is_first_entry && self.may_be_mended(source, bytes, &with_rows);
+            if is_new && (was_withdrawn || was_dismissed || may_be_mended) || follows_a_twin {
                 self.say(Fact::Suspect(file));
             }
             if !matches!(source, Source::Pusher(_)) || !self.is_claimed(file) {
@@ -138,6 +142,37 @@ impl Model {
             }
         }
         true
+    }
+
+    /// Whether these bytes were refused, and a file has come since that may have their rows of these windows.
+    fn may_be_mended(&self, source: Source, bytes: Bytes, windows: &[Window]) -> bool {
+        let refused_at = |file| self.facts().find(|it| it.1 == Fact::Refused(file, true)).map(|it| it.0);
+        let last_before = |at: Option<Time>, is_meant: fn(Fact) -> bool| {
+            self.facts().rev().find(|it| Some(it.0) <= at && is_meant(it.1)).map(|it| it.0)
+        };
+        let definition = |file| last_before(refused_at(file), |it| matches!(it, Fact::Defined(_)));
+        let first_receipt = |file| {
+            let names_it = |&(at, fact): &(Time, Fact)| {
+                matches!(fact, Fact::Named { file: it, window, .. } | Fact::Awaits(it, window)
+                    if it == file && Some(at) > self.when(Fact::Emptied(window)))
+            };
+            last_before(self.facts().find(names_it).map(|it| it.0), |it| {
+                matches!(it, Fact::Receipt(..) | Fact::Awaits(..))
+            })
+        };
+        Source::all().map(|it| (it, bytes)).filter(|&it| self.is_refused(it) && !self.is_withdrawn(it)).any(|refused| {
+            let others = self.live().filter(|it| it.rows > 0 && it.file.1 != bytes && windows.contains(&it.window));
+            others.map(|it| it.file).any(|other| {
+                let own = if let Source::Pusher(node) = source { Source::Spool(node) } else { source };
+                let is_later = |it: &Listing| {
+                    it.rows == 0 || Some(&it.window) <= windows.last() && Some(it.from) > refused_at(refused)
+                };
+                ([refused.0, own].contains(&other.0) || other.0 == Source::Named && !self.is_owed(other.0))
+                    && self.live_of(other).all(is_later)
+                    && first_receipt(other).is_none_or(|it| Some(it) != first_receipt(refused))
+                    && definition(other) != definition(refused)
+            })
+        })
     }
 
     /// They may have ended since.

@@ -177,6 +177,7 @@ impl Grid {
     ) -> Result<Answer, Refusal> {
         let (rows, sha256) = (self.read(file, way, is_split, first), file.sha256());
         let (is_flawed, blake3) = (rows.len() < 4, Digest::of(&sha256.0));
+        let unpacked = (file.packing > 0).then(|| File { packing: 0, ..file }.sha256());
         if rows.is_empty() {
             let (source, files) = (file.source.real(), self.input.unsealed().expect("nothing is sealed"));
             if let Some(first) =
@@ -188,6 +189,7 @@ impl Grid {
                 name: file.name(),
                 reason: "a footer".into(),
                 windows: [window(file.first_window())].into(),
+                unpacked,
             };
             self.take_in(Intake::Reject { source, via: NodeId(via), sha256, rejection })?;
         } else if is_flawed && matches!(way, Way::Push | Way::Load) {
@@ -226,7 +228,7 @@ impl Grid {
                 stored_after: self.position,
                 replaces: BTreeSet::new(),
                 word: (file.source == Source::Stream).then(|| word(0)),
-                unpacked: (file.packing > 0).then(|| File { packing: 0, ..file }.sha256()),
+                unpacked,
                 read_at: first.map(|it| it.at),
             });
         }

@@ -13,6 +13,8 @@ use super::Fault;
 
 /// The decoder holds a window in memory. It is also what the `zstd` program takes without `--long`.
 const ZSTD_WINDOW_MIB_MAX: u32 = 128;
+/// A few seconds of work, however well a file that is refused has been packed.
+const REFUSED_BYTES_HASHED_MAX: u64 = 1 << 30;
 /// What `pzstd` writes before each frame, followed by that frame's length.
 const ANNOUNCEMENT: &[u8] = b"\x50\x2a\x4d\x18\x04\0\0\0";
 
@@ -36,6 +38,17 @@ pub type Unpacked = Arc<OnceLock<Digest>>;
 
 pub fn hashing(source: Box<dyn Read + Send>, digest: Unpacked) -> Box<dyn Read + Send> {
     Box::new(Hashing { source, so_far: Context::new(&SHA256), digest })
+}
+
+impl crate::Table {
+    /// [`crate::Reader::unpacked`] for a file that cannot be read as rows.
+    pub fn unpacked_digest(path: &std::path::Path) -> Option<Digest> {
+        let (mut file, mut magic, digest) = (File::open(path).ok()?, Vec::new(), Unpacked::default());
+        file.by_ref().take(4).read_to_end(&mut magic).ok()?;
+        let (content, _) = inflate(magic, file).ok().filter(|(_, is_compressed)| *is_compressed)?;
+        io::copy(&mut hashing(content, digest.clone()).take(REFUSED_BYTES_HASHED_MAX), &mut io::sink()).ok()?;
+        digest.get().copied()
+    }
 }
 
 struct Hashing {

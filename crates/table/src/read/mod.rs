@@ -174,9 +174,8 @@ impl Table {
             };
             let unread_columns = origin::unread(&keys, &origins);
             let has_optional_column = origin::has_optional(self, &origins);
-            let has_folder_values =
-                origins.iter().any(|it| matches!(it, origin::Origin::Folder(value) if !value.is_empty()));
-            Ok(FileNotes { unread_columns, has_optional_column, has_folder_values, open_last_line, doubtful_titles })
+            let folder_keys = origin::folder_keys(self, &origins, name);
+            Ok(FileNotes { unread_columns, has_optional_column, folder_keys, open_last_line, doubtful_titles })
         };
         examine().map_err(|fault: Fault| fault.in_file(name))
     }

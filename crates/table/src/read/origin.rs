@@ -44,6 +44,16 @@ fn partition_value(name: &str, key: &str) -> Option<String> {
     Some(if value == NULL_PARTITION { String::new() } else { percent_decode_str(value).decode_utf8_lossy().into() })
 }
 
+/// See [`xorcast_model::engine::FileNotes::folder_keys`].
+pub fn folder_keys(table: &Table, origins: &[Origin], name: &str) -> Vec<String> {
+    let schema = table.schema();
+    let given =
+        schema.fields().iter().zip(origins).filter(|(_, it)| matches!(it, Origin::Folder(it) if !it.is_empty()));
+    let given = given.map(|(field, _)| match_key(field.name())).collect_vec();
+    let keys = partition_folders(name).filter_map(|folder| Some(folder.split_once('=')?.0));
+    keys.filter(|key| given.contains(&match_key(&percent_decode_str(key).decode_utf8_lossy()))).map_into().collect()
+}
+
 /// The match keys of a file that has the table's columns in order.
 pub fn keys_in_order(table: &Table) -> Vec<String> {
     let parts = &table.options.timestamp_columns;

@@ -16,8 +16,12 @@ impl Spools {
 
     /// The count and the sum of all the table's rows.
     fn totals(&self) -> String {
+        self.select("count(*), sum(v)")
+    }
+
+    fn select(&self, what: &str) -> String {
         let mut sql = self.site.command("sql --cluster c --provisional");
-        let sql = sql.arg("SELECT count(*), sum(v) FROM t WHERE ts > '2000-01-01'");
+        let sql = sql.arg(format!("SELECT {what} FROM t WHERE ts > '2000-01-01'"));
         String::from_utf8(expect(sql.spawn().unwrap(), 0).stdout).unwrap().lines().last().unwrap().to_owned()
     }
 
@@ -81,6 +85,68 @@ fn an_added_column_brings_no_later_option_with_it() {
 }
 
 #[test]
+fn an_added_column_is_read_by_later_options_that_change_no_stored_value() {
+    for marker in ["-999", "NA"] {
+        let spools = Spools::new(&["n000/@x"]);
+        let file = File::new("a.csv", format!("ts,k,v,pf\n{0},a,1,9\n{0},b,2,{marker}\n", spools.time(0)));
+        spools.load(&file);
+        spools.alter(&format!("ADD COLUMN pf INTEGER, SET (null = '{marker}')"));
+        spools.load(&file);
+        spools.alter("SET (null = '9')");
+        assert_eq!(spools.load(&file), "2 rows of 1 file had been loaded before\n");
+        spools.deliver("n000/@x", &file);
+        assert_eq!(spools.select("sum(v), sum(pf)"), "3,9");
+    }
+}
+
+#[test]
+fn a_later_marker_that_is_in_both_an_added_and_a_stored_column_refuses_the_copy() {
+    let spools = Spools::new(&["n000/@x"]);
+    spools.load(&File::new("a.csv", format!("ts,k,v,pf\n{},a,-999,-999\n", spools.time(0))));
+    spools.alter("ADD COLUMN pf INTEGER, SET (null = '-999')");
+    let said = spools.site.command("load --cluster c --table t --source @x a.csv").output().unwrap().stderr;
+    assert!(String::from_utf8(said).unwrap().contains("withdraw the file first"));
+    assert_eq!(spools.select("sum(v), count(pf)"), "-999,0");
+}
+
+#[test]
+fn a_file_that_has_all_its_columns_is_not_stored_anew_after_an_alteration() {
+    let spools = Spools::new(&[]);
+    let file = File::new("a.csv", format!("ts,k,v,pf\n{},a,1,9\n", spools.time(0)));
+    spools.alter("ADD COLUMN pf INTEGER");
+    spools.load(&file);
+    let first = spools.ends_final(0, "a,1,1\n");
+    for change in ["SET (give_up_after_seconds = 3600)", "ADD COLUMN other INTEGER"] {
+        spools.alter(change);
+        assert!(spools.load(&file).contains("had been loaded before"));
+        let job = spools.ends_final(0, "a,1,1\n");
+        assert_eq!((&job["job_id"], &job["outdated"]), (&first["job_id"], &json!(false)));
+    }
+}
+
+#[test]
+fn a_folder_that_gives_no_value_does_not_hide_a_copy_beside_one_that_does() {
+    let spools = Spools::new(&[]);
+    for day in ["export=1", "export=2"] {
+        std::fs::create_dir_all(spools.site.path(&format!("{day}/k=a"))).unwrap();
+        spools.site.write(&format!("{day}/k=a/a.csv"), &format!("ts,v\n{},1\n", spools.time(0)));
+        spools.run(&format!("load --table t {day}"));
+    }
+    assert!(spools.run("table feeds --table t").contains("may be a copy"));
+}
+
+#[test]
+fn a_compressed_file_that_was_refused_and_withdrawn_is_known_in_another_packing() {
+    let spools = Spools::new(&["n000"]);
+    let file = File::new("a.csv", format!("ts~k~v\n{}~a~1\n", spools.time(0)));
+    spools.deliver_whole("n000", 0, &file.gzipped());
+    spools.operate(&format!("withdraw --node n000 --window {} --file a.csv.gz", spools.window(0)));
+    spools.alter("SET (delimiter = '~')");
+    spools.deliver_whole("n000", 0, &file);
+    assert!(spools.operate("feeds").contains("was withdrawn"));
+}
+
+#[test]
 fn a_lookup_version_that_is_stored_again_keeps_its_values() {
     let spools = Spools::on("--nodes-per-segment 12 -s 1 -r 2", &["n000"]);
     let rows = String::from_iter((0..5000).map(|it| format!("{},-999\n", File::new("", it.to_string()).sha256())));
@@ -130,7 +196,7 @@ fn a_copy_that_cannot_be_read_as_the_first_was_leaves_its_window_final() {
     spools.vouch("n000", 0, &[&some, &all]);
     let send = || [&some, &all].into_iter().for_each(|file| spools.deliver("n000", file));
     send();
-    spools.alter("ADD COLUMN pf INTEGER, SET (null = 'NA')");
+    spools.alter("ADD COLUMN pf INTEGER");
     eventually("both are set aside", || {
         send();
         spools.folder("n000").join("refused").exists() && spools.refused("n000").len() == 2
