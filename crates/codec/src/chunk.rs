@@ -262,12 +262,14 @@ pub fn read_chunks(
     projection: &[usize],
 ) -> Result<RecordBatch> {
     const ROWS_WANTED: usize = 1024;
+    const DECODED_BYTES_WANTED: usize = 1 << 20;
     project(schema, projection)?;
     let kinds = Kind::all(schema);
     let (mut rows, mut bytes) = (Rows::new(kinds.len()), 0);
     let wanted = mask(kinds.len(), projection.iter().copied());
     while rows.len < ROWS_WANTED
         && bytes < ROWS_WANTED * 64
+        && rows.memory_bytes() < DECODED_BYTES_WANTED
         && let Some(chunk) = chunks.next().transpose()?
     {
         read_runs(&kinds, &chunk, &wanted)?.decode_all(&wanted, &mut rows)?;
