@@ -111,6 +111,15 @@ def set_aside_rows(table: str) -> int:
 
 
 class Collector(unittest.TestCase):
+    def test_a_footer_is_no_reading(self) -> None:
+        create("footed", "footer = 'Total'")
+        broker = Broker(self, "footed")
+        broker.start_collector()
+        broker.accept(has_session=False)
+        broker.publish(f"meter,ts,kw\na,{iso(START)},1\nTotal,{iso(START)},1\n")
+        eventually(lambda: totals("footed", "--provisional") not in (None, "0,"))
+        self.assertEqual(totals("footed", "--provisional"), "1,1.000")
+
     def test_a_bad_row_costs_only_itself_and_is_counted(self) -> None:
         create("mixed", "lateness_seconds = 0, time_zone = 'Europe/Paris'")
         broker = Broker(self, "mixed")
@@ -310,6 +319,21 @@ class Exports(unittest.TestCase):
         )
         self.assertIn("lacks some of its rows", senders_check.run(export).stderr)
         self.assertEqual(len(pd.read_parquet(ROOT / "partial")), 10)
+
+    def test_a_table_that_was_made_again_takes_no_row_out_of_an_export(self) -> None:
+        create("anew")
+        (ROOT / "all.csv").write_text(csv(range(2)))
+        (ROOT / "half.csv").write_text(csv(range(1)))
+        xorcast("load --table anew all.csv")
+        export = f"export --table anew --from {iso(START)} --to {iso(START + 60)} --output anew"
+        xorcast(export)
+        xorcast("table drop --table anew")
+        create("anew")
+        for file in ["half.csv", "anew"]:
+            self.assertIn("lacks some of its rows", senders_check.run(export).stderr)
+            self.assertEqual(len(pd.read_parquet(ROOT / "anew")), 4)
+            xorcast(f"load --table anew {file}")
+        xorcast(export)
 
     def test_a_second_export_has_no_withdrawn_rows(self) -> None:
         create("lake")

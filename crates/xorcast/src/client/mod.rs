@@ -77,6 +77,11 @@ impl Client {
         Ok(Self { http: http.build()?, token, nodes: Mutex::new(nodes) })
     }
 
+    /// It differs from grid to grid, even between two that were set up alike.
+    pub fn fingerprint(&self) -> xorcast_model::Digest {
+        xorcast_model::Digest::of(self.token.as_bytes())
+    }
+
     pub async fn get<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, Error> {
         self.any_box(PATIENCE, async |node| json(self.request(node, Method::GET, path).query(query)).await).await
     }

@@ -1,10 +1,13 @@
 //! `xorcast export`.
 
-use std::path::PathBuf;
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
+use xorcast_model::{Digest, Window};
 use xorcast_node::api::{Sql, Table};
 
 use super::ClusterArg;
@@ -12,6 +15,7 @@ use crate::exit::{bad_file, bad_input, print};
 use crate::follow::{Folder, file_name, has_no_rows, has_rows_of};
 
 const WINDOWS_MAX: i64 = 400_000;
+const OWN_FILES: &str = ".exported";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,6 +37,32 @@ pub struct Args {
     provisional: bool,
 }
 
+/// The folder's files that came from this very table. Only there does a row that the table lacks show a withdrawal.
+struct OwnFiles {
+    table: String,
+    marks: HashSet<String>,
+    list: File,
+}
+
+impl OwnFiles {
+    fn open(path: &Path, table: String) -> io::Result<Self> {
+        let list = File::options().read(true).append(true).create(true).open(path)?;
+        Ok(Self { table, marks: io::read_to_string(&list)?.lines().map(String::from).collect(), list })
+    }
+
+    fn mark(&self, file: &[u8]) -> String {
+        Digest::of(format!("{} {}", self.table, Digest::of(file)).as_bytes()).to_string()
+    }
+
+    fn contains(&self, file: &[u8]) -> bool {
+        self.marks.contains(&self.mark(file))
+    }
+
+    fn add(&mut self, file: &[u8]) -> io::Result<()> {
+        if self.contains(file) { Ok(()) } else { self.list.write_all((self.mark(file) + "\n").as_bytes()) }
+    }
+}
+
 pub async fn export(args: Args) -> Result<()> {
     let client = args.cluster.client()?;
     let tables: Vec<Table> = client.get("/v1/tables", &()).await?;
@@ -45,6 +75,8 @@ pub async fn export(args: Args) -> Result<()> {
     }
     let first = Window::containing(args.from.start_unix_s + window_s - 1, table.window_s).start_unix_s;
     let (folder, mut files) = (Folder::create(args.output.clone())?, 0);
+    let (list, identity) = (args.output.join(OWN_FILES), format!("{} {}", client.fingerprint(), table.created_at));
+    let mut own_files = OwnFiles::open(&list, identity).map_err(bad_file(&list))?;
     for window in (first..args.to.start_unix_s).step_by(window_s as usize).map(|start_unix_s| Window { start_unix_s }) {
         let request = Sql {
             sql: format!("SELECT * FROM \"{}\"", table.name),
@@ -57,12 +89,17 @@ pub async fn export(args: Args) -> Result<()> {
         answer.notices.iter().for_each(|notice| eprintln!("xorcast: {notice}"));
         let path = args.output.join(file_name(window));
         // The earlier file may by now be the only copy.
-        let is_at_risk = !answer.notices.is_empty() && path.exists();
-        if is_at_risk && !has_rows_of(&answer.file, &std::fs::read(&path).map_err(bad_file(&path))?.into())? {
-            return Err(bad_file(&path)(
-                "its window now lacks some of its rows, and may be incomplete: keep the file elsewhere, or remove it",
-            ));
+        let earlier = path.exists().then(|| std::fs::read(&path)).transpose().map_err(bad_file(&path))?;
+        if let Some(earlier) = earlier.filter(|it| !answer.notices.is_empty() || !own_files.contains(it))
+            && !has_rows_of(&answer.file, &earlier.into())?
+        {
+            let doubt =
+                if answer.notices.is_empty() { "the file may be of another table" } else { "may be incomplete" };
+            return Err(bad_file(&path)(format!(
+                "its window now lacks some of its rows, and {doubt}: keep the file elsewhere, or remove it"
+            )));
         } else if !has_no_rows(&answer.file)? {
+            own_files.add(&answer.file).map_err(bad_file(&list))?;
             folder.write(window, &answer.file)?;
             files += 1;
         } else if path.exists() {
