@@ -38,4 +38,12 @@ If meters are read in turn, a final comes a tenth of their pace later. If one of
 Withheld rows cover nothing if their sender fails over just then. Sending them again fills that gap.
 
 Of two meters, the slow one is taken to be right. A clock that is wrong by less than its pace, or than `silence_seconds`, can pass for a meter that is read in turn, and shorten a gap by that much.
-A box knows only the meters that it has heard since it started, so if its first write has mostly wrong clocks, and two keys or more, it believes them.
+
+## A box's first writes
+
+A box knows only the meters that it has heard, so the log keeps their number, from cluster version 2 on. A box that is new to a source holds its first rows' times back (`front/opening.rs`), and judges them as one write
+once they are of a third of the meters, and of more than one clock's phases. Meanwhile only rows cover that the grid's clock or the log's front bears out. It stops waiting after two writes of the moment, or when the few have gone on alone as a busy meter must.
+
+Keeping the wrong clocks' keys in the log was rejected: 2% of a large source is thousands, and a box that gets one write cannot tell them from busy meters.
+
+A backlog of only wrong clocks is still believed if it is a source's very first write, a box's first after a restart on an island, or longer than a window.

@@ -83,7 +83,7 @@ pub use shortfall::{Cause, Doubt, RefusedFile, Shortfall, Wholeness};
 pub use source::{NO_BOX, Source, Whom};
 pub use spans::Spans;
 pub use spills::Spills;
-pub use stream::{Hold, Stream, Unvouched, Word};
+pub use stream::{Census, Hold, Stream, Unvouched, Word};
 pub use table::{Table, Traits};
 pub use transplant::Transplant;
 pub use window::Removal;

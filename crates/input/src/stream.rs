@@ -46,6 +46,25 @@ pub struct Word {
     /// Those that the box's disk has of the source.
     #[n(8)]
     pub marks: Marks,
+    /// Version 1 takes no notice of it.
+    #[n(9)]
+    pub census: Option<Census>,
+}
+
+/// How many of a source's meters a box has heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Census {
+    #[n(0)]
+    pub meters: u32,
+    /// It has listened for so long that any others have stopped.
+    #[n(1)]
+    pub is_complete: bool,
+}
+
+impl Census {
+    pub fn after(self, known: Option<u32>) -> u32 {
+        self.meters.max(known.filter(|_| !self.is_complete).unwrap_or(0))
+    }
 }
 
 /// What a box may have of a source from now on, that the log has not.
@@ -96,6 +115,9 @@ pub struct Stream {
     /// receipts from before then do not count meanwhile. Version 1 does not say.
     #[n(9)]
     lost_rows_unix_ms: Option<i64>,
+    /// About how many it has, which a box that is new to the source cannot tell. Version 1 does not say.
+    #[n(10)]
+    pub meters: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -145,7 +167,8 @@ impl Stream {
     pub const WRITES_WAIT_MS: i64 = 10_000;
 
     fn hear(&mut self, via: NodeId, word: Word, rules: Rules, now: Position) {
-        let Word { patience, hold, run, marks, spans, through_unix_ms, has_lost_rows, now_unix_ms, lead_ms } = word;
+        let Word { patience, hold, run, marks, spans, through_unix_ms, has_lost_rows, now_unix_ms, lead_ms, census } =
+            word;
         let known = self.holders.remove(&via);
         let mark = known.as_ref().and_then(|it| it.mark);
         if has_lost_rows || mark.is_some_and(|it| marks.lack(it, run)) {
@@ -163,6 +186,7 @@ impl Stream {
         };
         self.holders.extend(stays.map(|holder| (via, holder)));
         self.patience = patience;
+        self.meters = census.filter(|_| rules.has_v2()).map(|it| it.after(self.meters)).or(self.meters);
         self.passed_unix_ms = self.passed_unix_ms.max(Some(through_unix_ms));
         self.began_unix_ms = self.began_unix_ms.into_iter().chain(spans.iter().next().map(|it| it.0)).min();
         self.spans.join(&spans, patience.silence_ms());

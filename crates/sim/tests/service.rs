@@ -72,7 +72,9 @@ fn streams_lose_no_row_and_no_window_is_final_without_one() {
     (0..8)
         .chain([39, 7_300_003])
         .chain(1_000..1_004)
-        .chain(2_000..2_006)
+        .chain(2_000..2_007)
+        // In these, the first write that some box got was mostly of wrong clocks.
+        .chain([2_043, 2_063, 2_072, 2_073, 2_077, 2_086])
         .par_bridge()
         .for_each(|seed| assert_eq!(check(seed), None, "seed {seed}"));
 }

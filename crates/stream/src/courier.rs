@@ -200,6 +200,7 @@ impl Stream {
             through_unix_ms,
             has_lost_rows,
             lead_ms: self.lead_ms.load(Ordering::Relaxed),
+            census: *self.census.lock(),
             now_unix_ms: self.shared.ingester.host.unix_ms(),
         })
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use xorcast_catalog::Refusal;
 use xorcast_catalog::input::Hold;
 use xorcast_ingest::{Error, Result};
@@ -16,6 +16,7 @@ use xorcast_model::Window;
 use crate::Ack;
 use crate::custody::DiskCheck;
 use crate::cutter::{Cut, Cutter, FILE_ROWS_MAX};
+use crate::front::Past;
 use crate::journal::{Chain, Head, Page, Record};
 use crate::outbox::{Parcel, Waiter};
 use crate::stream::{Arrival, Event, Stream};
@@ -25,6 +26,7 @@ use crate::tables::Known;
 const MOVED_AFTER: Duration = Duration::from_secs(10);
 /// Of a source that is merely silent it lets go late: to take it up again needs the log, which a storm may cut off.
 const IDLE_MAX: Duration = Duration::from_secs(25 * 3600);
+const PAST_WAIT_MAX: Duration = Duration::from_secs(2);
 const RELEASE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -201,6 +203,7 @@ impl<'a> Desk<'a> {
                 _ = waiter.reply.send(Err(error));
                 continue;
             }
+            self.cutter.front.past = self.past().await;
             (self.last_write, self.release_at) = (Some(Instant::now()), Instant::now() + IDLE_MAX);
             self.release_watchers.clear();
             let (bytes, row_count, now_unix_ms) =
@@ -211,6 +214,7 @@ impl<'a> Desk<'a> {
                 && !self.stream.shared.ingester.live.is_adrift();
             let (cut, spans) = self.cutter.add(&written.sightings, bytes, ack == Ack::Grid || is_late, now_unix_ms);
             self.stream.lead_ms.store(self.cutter.front.lead_ms, Ordering::Relaxed);
+            *self.stream.census.lock() = self.cutter.front.census();
             if let Cut::Before { through_unix_ms } = cut {
                 self.parcel.spans = spans.clone();
                 self.cut(through_unix_ms).await;
@@ -236,6 +240,14 @@ impl<'a> Desk<'a> {
         if self.announced.is_none() && self.last_write.is_none() {
             self.release_at = self.release_at.min(Instant::now() + MOVED_AFTER);
         }
+    }
+
+    /// A box that has restarted on an island does without.
+    async fn past(&self) -> Past {
+        if self.stream.past.lock().is_none() && !self.stream.shared.ingester.live.is_adrift() {
+            _ = timeout(PAST_WAIT_MAX, self.stream.look_up()).await;
+        }
+        *self.stream.past.lock().get_or_insert_default()
     }
 
     fn may_be_final(&self, window: Window, now_unix_ms: i64) -> bool {
@@ -290,8 +302,8 @@ impl<'a> Desk<'a> {
             Err(Error::Refused(Refusal::Swept | Refusal::NoTable(_))) => say(&*confirmed().await?).await,
             outcome => outcome,
         }?;
+        stream.look_up().await?;
         if ack == Ack::Box {
-            stream.look_up().await?;
             self.save_head(true).await?;
         }
         (self.announced, self.release_at) = (Some((ack, epoch)), Instant::now() + IDLE_MAX);
@@ -395,6 +407,7 @@ impl<'a> Desk<'a> {
         self.stream.lagging.send_replace(Default::default());
         self.stream.passed_elsewhere.send_replace(i64::MIN);
         self.stream.said_unix_ms.store(i64::MIN, Ordering::Relaxed);
+        *self.stream.census.lock() = None;
         (self.announced, self.parcel, self.release_watchers, self.last_write) = Default::default();
         self.cutter = Cutter::new(self.cutter.window_s, self.cutter.rules);
         if let Some(Event::Write(arrival)) = self.deferred.first() {

@@ -4,15 +4,18 @@
 //! its meters has, and a row covers its time only if its meter is in step with those that come with it.
 
 mod leaders;
+mod opening;
 mod sample;
 #[cfg(test)]
 mod tests;
 
-use xorcast_catalog::input::Spans;
+use xorcast_catalog::input::{Census, Spans};
 use xorcast_model::Patience;
 use xorcast_model::writes::Sighting;
 
 use self::leaders::{Leaders, Write};
+use self::opening::Opening;
+pub(crate) use self::opening::Past;
 use self::sample::{PHASES, Sample};
 
 /// A meter stands apart if it is so many times further from the next than most are.
@@ -21,7 +24,11 @@ const SPACINGS_MAX: i64 = 20;
 #[derive(Default)]
 pub(crate) struct Front {
     pub unix_ms: Option<i64>,
+    pub past: Past,
+    opening: Opening,
     sample: Sample,
+    /// It has heard the source for long enough to know all its meters.
+    knows_all: bool,
     leaders: Leaders,
     /// The latest row of a meter that was in step.
     edge_unix_ms: Option<i64>,
@@ -59,26 +66,39 @@ impl Series<'_> {
 impl Front {
     /// Gives the times that the source's rows are now known to cover.
     pub fn observe(&mut self, sightings: &[Sighting], now_unix_ms: i64, patience: Patience, window_s: u32) -> Spans {
-        let (silence_ms, mut rows) = (patience.silence_ms(), sightings.to_vec());
-        rows.sort_unstable_by_key(|it| (it.meter, it.unix_ms));
-        let all = Vec::from_iter(rows.chunk_by(|one, next| one.meter == next.meter).map(Series));
+        let memory_ms = i64::from(window_s) * 1000 + patience.silence_ms() + lateness_ms(patience);
+        let mut rows = sightings.to_vec();
+        if self.sample.writes == 0 {
+            let all = by_meter(&mut rows);
+            if let Some(spans) = self.opening.hold(&all, self.past, now_unix_ms, patience, memory_ms) {
+                self.lead_ms = self.lead_ms.max(lead_ms(&all, now_unix_ms));
+                return spans;
+            }
+            rows.extend(std::mem::take(&mut self.opening).rows);
+            self.lead_unix_ms = now_unix_ms;
+        }
+        let spans = self.judge(&by_meter(&mut rows), now_unix_ms, patience, window_s, memory_ms);
+        self.knows_all = overlap_ms(&self.covered, i64::MIN, i64::MAX) > memory_ms;
+        spans
+    }
 
+    pub fn census(&self) -> Option<Census> {
+        (self.sample.writes > 0).then(|| Census { meters: self.sample.all_meters(), is_complete: self.knows_all })
+    }
+
+    fn judge(&mut self, all: &[Series], now_unix_ms: i64, patience: Patience, window_s: u32, memory_ms: i64) -> Spans {
+        let (silence_ms, times) = (patience.silence_ms(), || all.iter().flat_map(Series::times));
         if all.iter().filter(|it| self.sample.forget_future(it, now_unix_ms + silence_ms)).count() > 0 {
             self.edge_unix_ms.take_if(|it| *it > now_unix_ms + silence_ms);
         }
         let before = self.sample.passed();
-        let news = self.sample.hear(&all, self.unix_ms.max(self.edge_unix_ms));
+        let news = self.sample.hear(all, self.unix_ms.max(self.edge_unix_ms));
         let window_ms = i64::from(window_s) * 1000;
-        let mut edge = self.edge(&all, silence_ms);
+        let mut edge = self.edge(all, silence_ms);
         let mut heard = self.covered.clone();
-        heard.join(&spans_of(sightings.iter().map(|it| it.unix_ms), silence_ms), silence_ms);
-        if self.sample.forget(
-            &all,
-            &heard,
-            self.unix_ms.unwrap_or(edge).max(edge),
-            window_ms + silence_ms + lateness_ms(patience),
-        ) {
-            edge = self.edge(&all, silence_ms);
+        heard.join(&spans_of(times(), silence_ms), silence_ms);
+        if self.sample.forget(all, &heard, self.unix_ms.unwrap_or(edge).max(edge), memory_ms) {
+            edge = self.edge(all, silence_ms);
         }
         let (ahead, mut others): (Vec<_>, Vec<_>) =
             all.iter().partition(|it| it.last() > edge || self.leaders.is_fast(it.meter()));
@@ -96,13 +116,13 @@ impl Front {
             self.leaders.hear(series, &write, patience, &mut spans);
         }
         // A sender that takes boxes in turn shows each only some of its meters. Then the grid's clock bears a write out.
-        let is_live = sightings.iter().all(|it| is_fresh(it.unix_ms, now_unix_ms, silence_ms));
+        let is_live = times().all(|it| is_fresh(it, now_unix_ms, silence_ms));
         if std::mem::replace(&mut self.was_live, is_live) && is_live {
-            spans.join(&spans_of(sightings.iter().map(|it| it.unix_ms), silence_ms), silence_ms);
+            spans.join(&spans_of(times(), silence_ms), silence_ms);
         }
         self.covered.join(&spans, silence_ms);
         self.unix_ms = self.sample.passed().max(self.leaders.passed());
-        let lead_ms = all.iter().map(|it| it.last() - now_unix_ms).fold(0, i64::max);
+        let lead_ms = lead_ms(all, now_unix_ms);
         if lead_ms >= self.lead_ms || overlap_ms(&heard, self.lead_unix_ms, edge) > 2 * window_ms.max(silence_ms) {
             (self.lead_ms, self.lead_unix_ms) = (lead_ms, edge.min(now_unix_ms));
         }
@@ -133,6 +153,15 @@ impl Front {
             !self.sample.is_slow(it, is_late(it), is_behind, is_shifted)
         });
     }
+}
+
+fn by_meter(rows: &mut [Sighting]) -> Vec<Series<'_>> {
+    rows.sort_unstable_by_key(|it| (it.meter, it.unix_ms));
+    rows.chunk_by(|one, next| one.meter == next.meter).map(Series).collect()
+}
+
+fn lead_ms(all: &[Series], now_unix_ms: i64) -> i64 {
+    all.iter().map(|it| it.last() - now_unix_ms).fold(0, i64::max)
 }
 
 /// The last of `times` to which they lead on from `from`, without a gap. The later half must not stand apart either.

@@ -275,6 +275,7 @@ impl Streams {
             has_lost_rows: true,
             now_unix_ms: ingester.host.grid_unix_ms().await?,
             lead_ms: 0,
+            census: None,
             marks: Default::default(),
         };
         let report =

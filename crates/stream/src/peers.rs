@@ -15,6 +15,7 @@ use xorcast_ingest::{Error, Result};
 use xorcast_model::{NodeId, cbor};
 use xorcast_net::{Class, Service};
 
+use crate::front::Past;
 use crate::stream::{Event, Stream};
 use crate::tables::LEASE;
 use crate::{Shared, Streams};
@@ -169,6 +170,9 @@ impl Stream {
         let stream = catalog.stream(self.table.clone(), self.source.clone(), catalog.deadline()).await?;
         self.logged_unix_ms
             .store(stream.as_ref().and_then(|it| it.passed_unix_ms).unwrap_or(i64::MIN), Ordering::Relaxed);
+        let passed_unix_ms = stream.as_ref().and_then(|it| it.passed_unix_ms).filter(|&it| it > i64::MIN);
+        *self.past.lock() =
+            Some(Past { meters: stream.as_ref().and_then(|it| it.meters).unwrap_or(0), passed_unix_ms });
         let (excused, window_s) =
             (stream.as_ref().and_then(|it| it.excused_through), self.known.borrow().info.window_s);
         self.excused_unix_ms.store(excused.map_or(i64::MIN, |it| it.close_unix_ms(window_s)), Ordering::Relaxed);

@@ -5,13 +5,14 @@ use std::sync::{Arc, Weak};
 
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot, watch};
-use xorcast_catalog::input::Marks;
+use xorcast_catalog::input::{Census, Marks};
 use xorcast_catalog::{Source, TableId};
 use xorcast_model::NodeId;
 use xorcast_model::writes::Written;
 
 use crate::custody::DiskCheck;
 use crate::desk::{Desk, Ending};
+use crate::front::Past;
 use crate::journal::{Head, Page};
 use crate::outbox::{Outbox, Waiter};
 use crate::tables::Known;
@@ -24,6 +25,9 @@ pub(crate) struct Stream {
     pub outbox: Outbox,
     /// For its words.
     pub lead_ms: AtomicI64,
+    pub census: parking_lot::Mutex<Option<Census>>,
+    /// `None` until the log has been asked.
+    pub past: parking_lot::Mutex<Option<Past>>,
     /// Those that are synced.
     pub marks: parking_lot::Mutex<Marks>,
     /// As it is on the disk. Its lock is held while it is saved.
@@ -91,6 +95,8 @@ impl Stream {
             source: Source::named(source),
             outbox: Outbox::default(),
             lead_ms: AtomicI64::new(0),
+            census: Default::default(),
+            past: Default::default(),
             marks: Default::default(),
             head: Default::default(),
             disk: watch::Sender::default(),

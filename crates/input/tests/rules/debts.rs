@@ -97,6 +97,7 @@ fn stream_that_a_box_holds() -> Command {
         has_lost_rows: false,
         now_unix_ms: 0,
         lead_ms: 0,
+        census: None,
     };
     deliver(Delivery { word: Some(word), ..spooled("@x", 1, &[nth(1), nth(3)]) })
 }

@@ -27,6 +27,7 @@ fn word(hold: Hold, first_s: i64, last_s: i64) -> Word {
         has_lost_rows: false,
         now_unix_ms: unix_ms,
         lead_ms: 0,
+        census: None,
     }
 }
 

@@ -261,5 +261,6 @@ fn word(through: Window) -> input::Word {
         has_lost_rows: false,
         now_unix_ms: unix_ms,
         lead_ms: 0,
+        census: None,
     }
 }

@@ -30,6 +30,8 @@ const SCHEDULE: &str = "rows";
 const WHO: &str = "simulator";
 const WINDOW_S: u32 = 20;
 const WINDOWS: i64 = 6;
+/// A wiped box learns of its streams when their next window is due, which a broker's outage may put off.
+const LOSS_REPORT_MS_MAX: i64 = (WINDOW_S as i64 + sender::DOWN_S_MAX) * 1000;
 /// From this seed on, the first box that is struck is put back on a copy of its disk.
 const FIRST_SEED_WITH_COPIES: u64 = 1_000;
 /// With these, sources also have several wrong clocks or report by intervals, the table is altered, boxes hand their rows on as
@@ -62,12 +64,24 @@ pub async fn run(world: &World<'_>) {
     let judge = async {
         // A source is owed from its first write.
         script::until(PROGRESS_LIMIT, async || senders.iter().all(Sender::has_written)).await;
-        let may_have_lost_rows = strike(world, &senders, end_unix_ms).await;
+        let untrusted_unix_ms = strike(world, &senders, end_unix_ms).await;
         until(world, end_unix_ms + i64::from(lateness_s) * 1000).await;
-        for &window in &windows {
-            let is_whole = !may_have_lost_rows && !senders.iter().any(|it| it.was_deaf_near(window, lateness_s));
-            await_last_result(world, &senders, window, is_whole).await;
-            world.history.count(format!("windows that had to be final unaided: {is_whole}"));
+        // A loss holds back no later window. That may be an hour away, if a meter is so fast.
+        let after_loss =
+            untrusted_unix_ms.map(|it| window_after(Window::containing(it / 1000, WINDOW_S), WINDOW_S.into()));
+        let after_loss = after_loss
+            .filter(|it| (0..WINDOWS).contains(&((it.start_unix_s - end_unix_ms / 1000) / i64::from(WINDOW_S))));
+        for window in windows.iter().copied().chain(after_loss) {
+            let excuse = match () {
+                () if Some(window.start_unix_s * 1000) < untrusted_unix_ms => Some("a lost disk"),
+                () if senders.iter().any(|it| it.has_gap_near(window, lateness_s)) => Some("a gap"),
+                () => None,
+            };
+            until(world, window.close_unix_ms(WINDOW_S) + i64::from(lateness_s) * 1000).await;
+            await_last_result(world, &senders, window, excuse.is_none()).await;
+            world
+                .history
+                .count(format!("windows that may wait for an operator after: {}", excuse.unwrap_or("nothing")));
         }
         check_finals(world, &senders).await;
         // Whatever was lost, an operator can end the wait.
@@ -102,10 +116,10 @@ fn puts_back_copies(world: &World<'_>) -> bool {
     world.scenario.seed >= FIRST_SEED_WITH_COPIES && !is_varied(world)
 }
 
-/// Gives whether a disk was lost that may have had rows to itself.
-async fn strike(world: &World<'_>, senders: &[Sender<'_>], end_unix_ms: i64) -> bool {
+/// If a disk was lost that may have had rows to itself, gives the latest time that the grid must fear those to have.
+async fn strike(world: &World<'_>, senders: &[Sender<'_>], end_unix_ms: i64) -> Option<i64> {
     use Fault::*;
-    let (mut images, mut has_wiped) = (Images::new(), false);
+    let (mut images, mut lost_lead_s, mut reported_unix_ms) = (Images::new(), None, i64::MIN);
     let holds_rows = senders.iter().any(|it| it.ack == Ack::Box);
     while world.unix_ms() < end_unix_ms {
         // Often just as a window is due.
@@ -138,7 +152,9 @@ async fn strike(world: &World<'_>, senders: &[Sender<'_>], end_unix_ms: i64) -> 
         let stays = fault == Crash && !holds_rows && !has_lost_one && world.chance(0.3);
         let damages_page = is_varied(world) && !has_lost_one && !stays && world.chance(0.1);
         let fault = if damages_page { Damage } else { fault };
-        has_wiped |= fault.loses_disk() && senders.iter().any(|it| it.may_have_rows_on(victim));
+        let losers = senders.iter().filter(|it| fault.loses_disk() && it.may_have_rows_on(victim));
+        lost_lead_s = lost_lead_s.max(losers.map(Sender::lead_s).max());
+        let delays_report = fault.loses_disk() || world.unix_ms() < reported_unix_ms;
         inflict(world, fault, &[victim], stays, &images);
         let pages =
             world.disks[&victim].files().into_iter().filter(|it| damages_page && it.name.starts_with("streams/"));
@@ -150,8 +166,11 @@ async fn strike(world: &World<'_>, senders: &[Sender<'_>], end_unix_ms: i64) -> 
             sleep(Duration::from_secs(world.pick(&[0, 1, 4, 12, 35]))).await;
             relieve(world, fault, &[victim]).await;
         }
+        if delays_report {
+            reported_unix_ms = world.unix_ms() + LOSS_REPORT_MS_MAX;
+        }
     }
-    has_wiped
+    lost_lead_s.map(|it| reported_unix_ms + it * 1000)
 }
 
 async fn await_last_result(world: &World<'_>, senders: &[Sender<'_>], window: Window, is_whole: bool) {

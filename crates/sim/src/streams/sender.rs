@@ -15,6 +15,8 @@ use super::{TABLE, WINDOW_S, is_varied};
 use crate::engine::SILENCE_S;
 use crate::world::World;
 
+pub const DOWN_S_MAX: i64 = 50;
+
 pub struct Sender<'a> {
     world: &'a World<'a>,
     number: u32,
@@ -62,7 +64,7 @@ impl<'a> Sender<'a> {
             interval_s,
             boxes: RefCell::default(),
             deaf_unix_s,
-            down_unix_s: outage(0.4, &[3, 20, 50]),
+            down_unix_s: outage(0.4, &[3, 20, DOWN_S_MAX]),
             readings: RefCell::default(),
         };
         if is_varied(world) && world.chance(0.7) {
@@ -146,11 +148,15 @@ impl<'a> Sender<'a> {
         self.readings.borrow().iter().any(|it| !it.answers.is_empty())
     }
 
-    pub fn was_deaf_near(&self, window: Window, lateness_s: u32) -> bool {
+    pub fn lead_s(&self) -> i64 {
+        self.leads_s.iter().copied().fold(0, i64::max)
+    }
+
+    pub fn has_gap_near(&self, window: Window, lateness_s: u32) -> bool {
         let due_unix_s = window.start_unix_s + i64::from(WINDOW_S + lateness_s);
-        !self.deaf_unix_s.is_empty()
-            && self.deaf_unix_s.start - self.interval_s <= due_unix_s
-            && window.start_unix_s <= self.deaf_unix_s.end + self.interval_s
+        let pace_s = self.interval_s.max(1);
+        let near = window.start_unix_s - pace_s..=due_unix_s + pace_s;
+        self.deaf_unix_s.clone().any(|it| it % pace_s == 0 && near.contains(&it))
     }
 
     pub fn made_rows(&self, window: Window) -> Vec<Row> {

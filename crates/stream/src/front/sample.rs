@@ -108,6 +108,12 @@ impl Sample {
         }
     }
 
+    /// About how many the sample stands for.
+    pub fn all_meters(&self) -> u32 {
+        let largest = self.meters.keys().next_back().filter(|_| self.meters.len() == METERS_MAX);
+        (self.meters.len() as f64 * largest.map_or(1.0, |&hash| u64::MAX as f64 / hash as f64)) as u32
+    }
+
     /// By a quorum.
     pub fn reached(&self) -> Option<i64> {
         self.reached_by(quorum(self.meters.len()))

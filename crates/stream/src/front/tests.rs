@@ -47,17 +47,23 @@ fn write(front: &mut Front, rows: &[Row], now_s: i64) -> Spans {
     front.observe(&Vec::from_iter(rows.iter().map(sighting)), now_s * 1000, PATIENCE, WINDOW_S as u32)
 }
 
+fn after(meters: u32, passed_unix_ms: Option<i64>) -> Front {
+    Front { past: Past { meters, passed_unix_ms }, ..Front::default() }
+}
+
 /// Which windows get a receipt, as the log would judge. `box_for` gives the box for a write, from its number and time.
 fn verdict(rows: &[Row], rows_per_write: usize, delay_s: i64, box_for: impl Fn(usize, i64) -> usize) -> [bool; 4] {
     let (mut fronts, mut spans, mut passed) = (BTreeMap::<_, Front>::new(), Spans::default(), None);
+    let mut meters = 0;
     // The source goes on writing after the last window.
     let (earlier, last) = rows.split_at(rows.partition_point(|it| it.0 < LIFE.end - 200));
     for (number, rows) in earlier.chunks(rows_per_write).chain(last.chunks(rows_per_write)).enumerate() {
         let made_s = rows[rows.len() - 1].0;
-        let front = fronts.entry(box_for(number, made_s)).or_default();
+        let front = fronts.entry(box_for(number, made_s)).or_insert_with(|| after(meters, passed));
         spans.join(&write(front, rows, made_s + delay_s), PATIENCE.silence_ms());
         assert!(front.unix_ms <= Some(made_s * 1000), "{:?} at {made_s}, in writes of {rows_per_write}", front.unix_ms);
         passed = passed.max(front.unix_ms);
+        meters = front.census().map_or(meters, |it| it.after(Some(meters)));
     }
     [0, 1, 2, 3].map(|index| {
         let (start, due) = (index * WINDOW_S * 1000, ((index + 1) * WINDOW_S + 2) * 1000);
@@ -206,6 +212,40 @@ fn the_first_row_after_a_start_passes_nothing() {
     let front = &mut Front::default();
     write(front, &[(0, 1, 60)], 60);
     assert_eq!(front.unix_ms, None);
+}
+
+#[test]
+fn nor_do_wrong_clocks_that_are_the_first_to_come_after_a_failover() {
+    for (right, wrong) in [(3, 3), (9, 3), (50, 2), (1_960, 40)] {
+        for (now_s, rows_per_write) in [(801, 1), (801, 999), (1_401, 1), (90_000, 1), (90_000, 999)] {
+            let front = &mut after((right + wrong) as u32, Some(770_000));
+            let keys = (right..right + wrong).chain(0..right);
+            let rows = Vec::from_iter(keys.map(|key| (800, key, if key < right { 800 } else { 1_400 })));
+            let (fast, others) = rows.split_at(wrong as usize);
+            for rows in fast.chunks(rows_per_write).chain(others.chunks(rows_per_write)) {
+                let spans = write(front, rows, now_s);
+                assert!(front.unix_ms <= Some(800_000), "{right} meters at {now_s}");
+                assert!(now_s == 1_401 || spans.containing(1_400_000).is_none());
+            }
+            assert_eq!(front.unix_ms, Some(800_000));
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_fast_meters_backlog() {
+    let front = &mut after(30, Some(0));
+    let rows = Vec::from_iter((600..1_500).flat_map(|second| [0, 1, 2].map(|phase| (0, phase, second))));
+    assert_eq!((write(front, &rows, 9_000), front.unix_ms), (Spans::default(), None));
+}
+
+#[test]
+fn a_source_that_loses_most_of_its_meters_as_it_fails_over_gets_every_receipt() {
+    let rows = rows(&[meters(0..2, 30), Meters { dead: 1_000..9_000, ..meters(2..30, 30) }]);
+    for (rows_per_write, delay_s) in cuttings(&rows).flat_map(|it| [(it, 1), (it, 90_000)]) {
+        let found = verdict(&rows, rows_per_write, delay_s, |_, made_s| usize::from(made_s >= 1_000));
+        assert_eq!(found, [true; 4], "in writes of {rows_per_write}");
+    }
 }
 
 #[test]

@@ -1,0 +1,88 @@
+//! The first rows that a box hears may be of any part of a source, such as only its wrong clocks. So they are judged together,
+//! once they are of enough of the meters that the log knows the source to have.
+
+use std::collections::BTreeMap;
+
+use xorcast_catalog::input::Spans;
+use xorcast_model::Patience;
+use xorcast_model::writes::Sighting;
+
+use super::sample::{PHASES, quorum};
+use super::{Series, is_fresh, lateness_ms, spans_of};
+
+const HELD_ROWS_MAX: usize = (64 << 10) / size_of::<Sighting>();
+/// So many writes with gaps between them count as one `silence_seconds` without.
+const LEAPS_PER_SILENCE: i64 = 8;
+
+/// What the log knows of the source.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Past {
+    pub meters: u32,
+    pub passed_unix_ms: Option<i64>,
+}
+
+#[derive(Default)]
+pub(super) struct Opening {
+    pub rows: Vec<Sighting>,
+    /// Whether each has been ahead of the grid's clock.
+    meters: BTreeMap<u64, bool>,
+    /// The furthest that all the meters of a write have come.
+    reached_unix_ms: Option<i64>,
+    /// How long they have gone on without the others.
+    alone_ms: i64,
+    was_live: bool,
+}
+
+impl Opening {
+    /// Gives the times that the write covers meanwhile, or `None` if it ends the opening.
+    pub fn hold(
+        &mut self,
+        all: &[Series],
+        past: Past,
+        now_unix_ms: i64,
+        patience: Patience,
+        memory_ms: i64,
+    ) -> Option<Spans> {
+        let silence_ms = patience.silence_ms();
+        let (first, last) = (all.iter().map(Series::first).min()?, all.iter().map(Series::last).min()?);
+        let before = self.reached_unix_ms.max(past.passed_unix_ms).unwrap_or(first);
+        let step_ms = (last - before).max(0);
+        self.reached_unix_ms = self.reached_unix_ms.max(Some(last));
+        self.alone_ms += step_ms.min(silence_ms / if first <= before + silence_ms { 1 } else { LEAPS_PER_SILENCE });
+        let is_alone = self.alone_ms > lateness_ms(patience) + 2 * silence_ms || last - first.max(before) > memory_ms;
+
+        let times = || all.iter().flat_map(Series::times);
+        let is_live = times().all(|it| is_fresh(it, now_unix_ms, silence_ms));
+        let keeps_time = std::mem::replace(&mut self.was_live, is_live) && is_live && step_ms > 0;
+
+        let rows = Vec::from_iter(all.iter().flat_map(|it| thinned(it, silence_ms)).take(HELD_ROWS_MAX + 1));
+        if is_alone || keeps_time || self.rows.len() + rows.len() > HELD_ROWS_MAX {
+            return None;
+        }
+        self.meters.extend(all.iter().map(|it| (it.meter(), it.last() > now_unix_ms + silence_ms)));
+        let (meters, fast) = (self.meters.len(), self.meters.values().filter(|&&it| it).count());
+        if 2 * fast <= meters && can_stand_for(meters, past.meters as usize) {
+            return None;
+        }
+        self.rows.extend(rows);
+        let is_borne_out =
+            |&it: &i64| Some(it - silence_ms) <= past.passed_unix_ms || is_fresh(it, now_unix_ms, silence_ms);
+        Some(spans_of(times().filter(is_borne_out), silence_ms))
+    }
+}
+
+/// Neither one clock's phases nor 2% of all the meters must be a quorum of those heard.
+fn can_stand_for(heard: usize, all: usize) -> bool {
+    quorum(heard) >= quorum(all).min(PHASES + 1) && heard >= all / 3
+}
+
+/// Enough of its rows to cover the same times.
+fn thinned(series: &Series, silence_ms: i64) -> impl Iterator<Item = Sighting> {
+    let mut kept_unix_ms = i64::MIN;
+    series.0.iter().enumerate().filter_map(move |(place, row)| {
+        series.0.get(place + 1).is_none_or(|next| next.unix_ms - silence_ms > kept_unix_ms).then(|| {
+            kept_unix_ms = row.unix_ms;
+            *row
+        })
+    })
+}
