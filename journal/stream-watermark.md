@@ -37,7 +37,7 @@ A write whose rows are all of the last few seconds covers them anyway: a sender 
 If meters are read in turn, a final comes a tenth of their pace later. If one of two meters stops, it comes up to three times `silence_seconds` later, once.
 Withheld rows cover nothing if their sender fails over just then. Sending them again fills that gap.
 
-Of two meters, the slow one is taken to be right. A clock that is wrong by less than its pace, or than `silence_seconds`, can pass for a meter that is read in turn, and shorten a gap by that much.
+Of two meters, the slow one is taken to be right. Among meters that are read in turn, a clock that is wrong by less than its pace, or than `silence_seconds`, can pass for right, and shorten a gap by that much.
 
 ## A box's first writes
 

@@ -154,7 +154,7 @@ impl Input {
         self.table_id(&name).filter(|&it| it == id)?;
         let mut data = self.tables.remove(&name)?;
         if !data.table.is_lookup {
-            data.become_legacy(now);
+            data.become_legacy(self.rules, now);
             if self.legacies.len() >= DROPPED_TABLES_MAX {
                 let oldest = self.legacies.iter().min_by_key(|(_, it)| it.table.created_at)?.0.clone();
                 self.legacies.remove(&oldest);
@@ -190,7 +190,7 @@ impl TableData {
     }
 
     /// Its sources still owe receipts, its results still hold its files, and what was withdrawn may come again.
-    fn become_legacy(&mut self, now: Position) {
+    fn become_legacy(&mut self, rules: Rules, now: Position) {
         self.expire(&self.windows.keys().copied().collect(), FILES_OF_DROPPED_TABLE_MAX, now);
         self.settle(now);
         let windows = self.expiries.0.keys().filter(|_| !self.losses.is_empty());
@@ -198,7 +198,7 @@ impl TableData {
         let former_digests = OrdMap::from_iter(digests).union(self.former_digests.clone());
         let Self { table, sources, shelf, expiries, losses, spent, withdrawn, dismissed, .. } = std::mem::take(self);
         let heard = sources.into_iter().filter(|(_, facts)| facts.standing != Standing::Presumed);
-        let sources = heard.filter_map(|(source, facts)| Some((source, facts.successor()?))).collect();
+        let sources = heard.filter_map(|(source, facts)| Some((source, facts.successor(rules)?))).collect();
         let emptied = |Expiry { at, forgotten, .. }| Expiry { at, forgotten, known_from: now, ..Expiry::default() };
         let expiries = Expiries(expiries.0.into_iter().map(|(window, expiry)| (window, emptied(expiry))).collect());
         let table = Table { created_at: now, ..table };

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
 
 use crate::table::TableData;
-use crate::{Folder, Input, Position, Refusal, Stream, check_name};
+use crate::{Folder, Input, Position, Refusal, Rules, Stream, check_name};
 
 const FOLDERS_PER_BOX_MAX: usize = 256;
 const NAMED_SOURCES_MAX: usize = 16_384;
@@ -192,13 +192,8 @@ impl SourceFacts {
         self.is_undecided() || (self.standing == Standing::Feeding && self.is_collector)
     }
 
-    /// A source with `@` that has only been announced may turn out to be a stream.
-    fn has_folder(&self) -> bool {
-        self.collects() && self.via.is_some() && self.stream.is_none()
-    }
-
     /// In a table that is made again.
-    pub fn successor(&self) -> Option<Self> {
+    pub fn successor(&self, rules: Rules) -> Option<Self> {
         (self.is_owed() || self.standing == Standing::Archive).then(|| Self {
             is_collector: self.is_collector || self.receipts.is_some(),
             receipts: None,
@@ -206,7 +201,7 @@ impl SourceFacts {
             excused_before: None,
             pause: None,
             paused_at: None,
-            stream: None,
+            stream: self.stream.as_ref().filter(|_| rules.has_v2()).and_then(|it| it.successor()),
             ..self.clone()
         })
     }
@@ -374,7 +369,13 @@ impl Input {
     /// counted on meanwhile. Each comes with whether it is.
     pub fn unheard(&self, table: &str, boxes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
         let Some(data) = self.data(table) else { return Vec::new() };
-        let has_spool = self.sources(table).any(|(source, facts)| source.name != Source::INGEST && facts.has_folder());
+        // A source with `@` may be a stream or a load, so only the box that has its folder tells of one.
+        let holds_sources = self.sources(table).any(|(_, facts)| facts.has_held_sources);
+        let has_spool = self.sources(table).any(|(source, facts)| {
+            facts.collects()
+                && source.name != Source::INGEST
+                && (source.node.is_some() || facts.is_undecided() || holds_sources)
+        });
         let unheard = |node| match data.sources.get(&Source::new(node, Source::SPOOL)) {
             Some(facts) => (facts.standing == Standing::Presumed).then_some((node, true)),
             None => has_spool.then_some((node, false)),

@@ -240,6 +240,14 @@ impl Stream {
         self
     }
 
+    /// In a table that is made again. A box that has missed the drop goes on answering for rows.
+    pub(crate) fn successor(&self) -> Option<Box<Self>> {
+        let unheard = |it: &Holder| Holder { through_unix_ms: i64::MIN, mark: None, ..it.clone() };
+        let holders =
+            BTreeMap::from_iter(self.holders.iter().filter(|it| it.1.has_rows).map(|(&node, it)| (node, unheard(it))));
+        (!holders.is_empty()).then(|| Box::new(Self { patience: self.patience, holders, ..Self::default() }))
+    }
+
     /// An operator has given up a box.
     pub(crate) fn drop_holder(&mut self, node: NodeId, unix_ms: i64, rules: Rules) -> bool {
         let holder = self.holders.remove(&node);

@@ -75,6 +75,8 @@ fn streams_lose_no_row_and_no_window_is_final_without_one() {
         .chain(2_000..2_007)
         // In these, the first write that some box got was mostly of wrong clocks.
         .chain([2_043, 2_063, 2_072, 2_073, 2_077, 2_086])
+        // Wrong clocks stood at the edge of a gap, or had rows on a disk that was lost at once.
+        .chain([2_041, 2_200, 2_272, 2_357, 2_360])
         .par_bridge()
         .for_each(|seed| assert_eq!(check(seed), None, "seed {seed}"));
 }

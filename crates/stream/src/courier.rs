@@ -191,18 +191,23 @@ impl Stream {
             check => (check == DiskCheck::Lacking, through_unix_ms),
         };
         self.said_unix_ms.fetch_max(through_unix_ms, Ordering::Relaxed);
-        Ok(Word {
+        Ok(Word { through_unix_ms, has_lost_rows, ..self.unchecked_word(known, hold) })
+    }
+
+    /// It says nothing of the disk, or of how far the box has come.
+    pub fn unchecked_word(&self, known: &Known, hold: Hold) -> Word {
+        Word {
             patience: known.info.intake.patience,
             hold,
             run: self.shared.run,
             marks: self.marks.lock().clone(),
             spans: Spans::default(),
-            through_unix_ms,
-            has_lost_rows,
+            through_unix_ms: i64::MIN,
+            has_lost_rows: false,
             lead_ms: self.lead_ms.load(Ordering::Relaxed),
             census: *self.census.lock(),
             now_unix_ms: self.shared.ingester.host.unix_ms(),
-        })
+        }
     }
 
     /// A word without rows. Gives the boxes that lag.

@@ -9,7 +9,7 @@ use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use xorcast_catalog::Refusal;
-use xorcast_catalog::input::Hold;
+use xorcast_catalog::input::{Hold, Word};
 use xorcast_ingest::{Error, Result};
 use xorcast_model::Window;
 
@@ -195,6 +195,12 @@ impl<'a> Desk<'a> {
     async fn take(&mut self, arrivals: VecDeque<Arrival>) {
         let mut refusal = None;
         for Arrival { known, written, ack, mut waiter } in arrivals {
+            // After a loss, the log distrusts windows only as far ahead as it has heard that rows may be.
+            let lead_ms = written.sightings.iter().map(|it| it.unix_ms).max().map_or(0, |it| it - self.now_unix_ms());
+            let is_further_ahead = self.stream.lead_ms.fetch_max(lead_ms, Ordering::Relaxed)
+                + self.cutter.rules.patience.silence_ms()
+                < lead_ms
+                && self.announced.is_some();
             // Each write would otherwise wait for the log in its turn.
             if refusal.is_none() {
                 refusal = self.announce(known, ack).await.err();
@@ -209,10 +215,11 @@ impl<'a> Desk<'a> {
             let (bytes, row_count, now_unix_ms) =
                 (written.rows.len() as u64, written.sightings.len() as u64, self.now_unix_ms());
             // No window would wait for such rows, if they were lost with this disk.
-            let is_late = ack == Ack::Box
-                && self.may_be_final(self.cutter.first_window(&written.sightings), now_unix_ms)
+            let is_unguarded = ack == Ack::Box
+                && (is_further_ahead || self.may_be_final(self.cutter.first_window(&written.sightings), now_unix_ms))
                 && !self.stream.shared.ingester.live.is_adrift();
-            let (cut, spans) = self.cutter.add(&written.sightings, bytes, ack == Ack::Grid || is_late, now_unix_ms);
+            let (cut, spans) =
+                self.cutter.add(&written.sightings, bytes, ack == Ack::Grid || is_unguarded, now_unix_ms);
             self.stream.lead_ms.store(self.cutter.front.lead_ms, Ordering::Relaxed);
             *self.stream.census.lock() = self.cutter.front.census();
             if let Cut::Before { through_unix_ms } = cut {
@@ -223,7 +230,7 @@ impl<'a> Desk<'a> {
             let record =
                 Record { rows: written.rows, row_count, refused_rows, spans, front_unix_ms, ..Record::default() };
             self.parcel.rows += row_count;
-            if is_late {
+            if is_unguarded {
                 waiter = self.once_listed(waiter);
             }
             if ack == Ack::Box {
@@ -393,10 +400,27 @@ impl<'a> Desk<'a> {
         Ok(())
     }
 
+    /// Some of the rows may have been meant for a new table of this name.
+    async fn report_loss_to_successor(&self) -> Result<()> {
+        let known = match self.stream.shared.tables.refresh(&self.stream.table).await {
+            Err(Error::Refused(Refusal::NoTable(_))) => return Ok(()),
+            known => known?,
+        };
+        if crate::check_takes_writes(&known.info).is_ok() {
+            let word = self.stream.unchecked_word(&known, Hold::Nothing { seen: known.position });
+            self.stream.say(&known, Word { has_lost_rows: true, ..word }).await?;
+        }
+        Ok(())
+    }
+
     /// The rows go with their table.
     pub async fn discard(&mut self, keeps_copies: bool) {
         let Stream { shared, table, source, .. } = self.stream;
-        for page in self.stream.outbox.clear().into_iter().chain(self.page.take()) {
+        let pages = Vec::from_iter(self.stream.outbox.clear().into_iter().chain(self.page.take()));
+        while keeps_copies && !pages.is_empty() && self.report_loss_to_successor().await.is_err() {
+            sleep(RELEASE_RETRY_DELAY).await;
+        }
+        for page in pages {
             if keeps_copies {
                 let outcome = shared.journal.set_aside(&page).await;
                 tracing::warn!(table, source = source.name, ?outcome, "set aside the rows of a table that is gone");

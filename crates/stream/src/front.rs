@@ -108,7 +108,13 @@ impl Front {
 
         self.leaders.judge(&news, self.sample.votes_needed(), patience, &mut spans);
         let opening_unix_ms = others.iter().map(Series::first).min();
-        let write = Write { number: self.sample.writes, opening_unix_ms, earlier_edge_unix_ms, now_unix_ms };
+        let write = Write {
+            number: self.sample.writes,
+            opening_unix_ms,
+            edge_unix_ms: edge,
+            earlier_edge_unix_ms,
+            now_unix_ms,
+        };
         // One that is in step only with itself may come to lead.
         let far_unix_ms = self.sample.reached().map_or(i64::MAX, |it| it + silence_ms);
         others.retain(|it| it.last() > far_unix_ms || self.leaders.has(it.meter()));
@@ -149,7 +155,9 @@ impl Front {
         let opening = before.unwrap_or(i64::MAX).min(-reach(starts, most, silence_ms));
         all.retain(|it| {
             let is_behind = Some(it.last() + jitter_ms(patience)) < reached;
-            let is_shifted = it.first() < opening && Some(it.last() + silence_ms) < reached && !are_all_late;
+            // A busy meter begins before the rare ones too, but it ends with them.
+            let lag_ms = silence_ms.min((opening - it.first()) / 2);
+            let is_shifted = it.first() < opening && Some(it.last() + lag_ms) < reached && !are_all_late;
             !self.sample.is_slow(it, is_late(it), is_behind, is_shifted)
         });
     }

@@ -94,6 +94,16 @@ fn nor_does_it_if_the_box_had_not_yet_told_of_its_own() {
 }
 
 #[test]
+fn a_named_source_starts_a_roll_call_only_if_some_box_has_a_folder() {
+    let unheard = |state: &State| state.unheard(TABLE, [OTHER].into_iter()).len();
+    let pushed = Delivery { route: Route::PushedByTime, ..spooled("@x", 1, &[WINDOW]) };
+    let mut state = after([deliver(pushed), start_feeding(BOX, "@x")]);
+    assert_eq!(unheard(&state), 0);
+    state.apply(open(0, &["@x"], false)).unwrap();
+    assert_eq!(unheard(&state), 1);
+}
+
+#[test]
 fn an_archive_is_forgotten_with_its_folder() {
     let found = open_with(0, &["old"], Folder { has_files: true, has_receipt: false }, true);
     let mut state = after([found.clone(), receipt(WINDOW, &[]), stop_feeding(BOX, Some("old"))]);

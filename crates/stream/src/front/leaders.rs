@@ -47,7 +47,8 @@ pub(super) struct Write {
     pub number: u64,
     /// The earliest row of its meters that are in step.
     pub opening_unix_ms: Option<i64>,
-    /// The latest such row before it.
+    /// The latest such row, and the latest before this write.
+    pub edge_unix_ms: i64,
     pub earlier_edge_unix_ms: Option<i64>,
     pub now_unix_ms: i64,
 }
@@ -90,13 +91,20 @@ impl Leaders {
     }
 
     pub fn hear(&mut self, series: Series, write: &Write, patience: Patience, covered: &mut Spans) {
-        let Write { number: write, opening_unix_ms: opening, earlier_edge_unix_ms, now_unix_ms } = *write;
+        let Write { number: write, opening_unix_ms: opening, edge_unix_ms, earlier_edge_unix_ms, now_unix_ms } = *write;
         let (silence_ms, last) = (patience.silence_ms(), series.last());
         if !self.make_room_for(&series) {
             return;
         }
         let leader = self.0.entry(series.meter()).or_insert_with(|| Leader {
-            clock: if Some(series.first() - silence_ms / 4) <= opening { Clock::Right } else { Clock::Unknown },
+            clock: match opening.map(|it| series.first() - it) {
+                Some(lead_ms) if lead_ms <= silence_ms / 4 => Clock::Right,
+                // Its rows are the others', shifted.
+                Some(lead_ms) if series.first() < last && (last - edge_unix_ms - lead_ms).abs() < lead_ms / 2 => {
+                    Clock::Fast
+                }
+                _ => Clock::Unknown,
+            },
             latest_unix_ms: series.first(),
             withheld: Spans::default(),
             alone_from_unix_ms: if opening.is_none() && Some(series.first() - silence_ms) <= earlier_edge_unix_ms {

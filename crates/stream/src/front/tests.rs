@@ -249,6 +249,23 @@ fn a_source_that_loses_most_of_its_meters_as_it_fails_over_gets_every_receipt() 
 }
 
 #[test]
+fn clocks_that_are_slow_by_less_than_the_silence_do_not_shorten_a_gap() {
+    for right in [2, 30] {
+        let rows = Vec::from_iter((0..=right).map(|key| (930, key, if key < right { 930 } else { 870 })));
+        let spans = write(&mut after(right as u32 + 1, Some(780_000)), &rows, 931);
+        assert_eq!(Vec::from_iter(spans.iter()), [(930_000, 930_000)]);
+    }
+}
+
+#[test]
+fn an_outage_does_not_bear_out_a_meter_that_was_ahead_throughout_a_boxs_first_write() {
+    let right = Meters { dead: 1_000..1_300, ..meters(0..3, 10) };
+    let (rows, front) = (rows(&[Meters { keys: 3..4, lead_s: 280, ..right.clone() }, right]), &mut Front::default());
+    let (before, since) = rows.split_at(rows.partition_point(|it| it.0 < 1_000));
+    assert!([before, since].iter().all(|rows| write(front, rows, 9_000).containing(1_100_000).is_none()));
+}
+
+#[test]
 fn missing_rows_fill_their_gap_whenever_they_come() {
     for count in [1, 2, 30] {
         let (all, front) = (rows(&[meters(0..count, 30)]), &mut Front::default());

@@ -51,7 +51,9 @@ impl Ledger {
         // The collector goes on under its own name, and is owed before its box has told of it.
         let folders = self.boxes().flat_map(|(node, ledger)| ledger.source_names().map(move |name| (node, name)));
         for (node, name) in folders.filter(|(_, name)| name.starts_with('@')) {
-            if let Some(heir) = sources[&source_of(node, name)].successor().filter(SourceFacts::is_owed) {
+            if let Some(heir) =
+                sources[&source_of(node, name)].successor(xorcast_input::Rules::V1).filter(SourceFacts::is_owed)
+            {
                 let heir =
                     SourceFacts { own_files: 0, is_collector: heir.standing == import::Standing::Feeding, ..heir };
                 sources.entry(input::Source::new(node, name)).or_insert(heir);

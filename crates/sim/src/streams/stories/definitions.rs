@@ -36,6 +36,31 @@ fn held_rows_of_a_dropped_table_stay_out_of_its_successor() {
 }
 
 #[test]
+fn a_table_that_is_made_again_waits_only_for_a_holder_that_missed_the_drop() {
+    for is_cut_off in [false, true] {
+        play(async |story| {
+            story.hold_rows().await;
+            if is_cut_off {
+                story.strike(Fault::Partition, &[HOLDER]);
+                wait(10).await;
+            }
+            story.make_table_anew().await;
+            story.write(OTHER, Ack::Grid, (0..=900).step_by(2)).await;
+            wait(20).await;
+            assert_eq!(story.first_window().await, (450, !is_cut_off));
+            if is_cut_off {
+                story.write(HOLDER, Ack::Box, [51]).await;
+                story.relieve(Fault::Partition, &[HOLDER]).await;
+                wait(70).await;
+                assert_eq!(story.first_window().await, (450, false));
+                story.declare_lost(None).await;
+                assert_eq!(story.first_window().await, (450, true));
+            }
+        });
+    }
+}
+
+#[test]
 fn a_row_for_a_new_table_does_not_go_with_the_old_one() {
     play(async |story| {
         story.hold_rows().await;
