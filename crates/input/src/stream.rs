@@ -118,6 +118,9 @@ pub struct Stream {
     /// About how many it has, which a box that is new to the source cannot tell. Version 1 does not say.
     #[n(10)]
     pub meters: Option<u32>,
+    /// The last loss has been answered for earlier windows.
+    #[n(11)]
+    loss_accepted_before: Option<Window>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -195,18 +198,24 @@ impl Stream {
     fn note_loss(&mut self, unix_ms: i64, lead_ms: i64, rules: Rules) {
         self.distrust_before(unix_ms.saturating_add(lead_ms));
         if rules.has_v2() && self.stopped_unix_ms.is_none() {
-            self.lost_rows_unix_ms = self.lost_rows_unix_ms.max(Some(unix_ms));
+            (self.lost_rows_unix_ms, self.loss_accepted_before) = (self.lost_rows_unix_ms.max(Some(unix_ms)), None);
         }
     }
 
     pub(crate) fn may_have_lost_rows_of(&self, window: Window) -> bool {
         Some(window.start_unix_s.saturating_mul(1000)) < self.lost_rows_unix_ms
+            && Some(window) >= self.loss_accepted_before
     }
 
-    /// An operator's word on all windows, or on one that the loss holds back, shows that it is known.
-    pub(crate) fn accept_loss(&mut self, window: Option<Window>) {
-        if window.is_none_or(|it| self.may_have_lost_rows_of(it)) {
-            self.lost_rows_unix_ms = None;
+    /// An operator's word on a window that the loss holds back shows that it is known. One on those `before` a time may be the
+    /// table's own, which leaves time to send the later ones again.
+    pub(crate) fn accept_loss(&mut self, window: Option<Window>, before: Window) {
+        match window {
+            Some(window) if self.may_have_lost_rows_of(window) => self.lost_rows_unix_ms = None,
+            None if self.lost_rows_unix_ms.is_some() => {
+                self.loss_accepted_before = self.loss_accepted_before.max(Some(before))
+            }
+            _ => {}
         }
     }
 

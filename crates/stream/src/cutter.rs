@@ -78,7 +78,8 @@ impl Cutter {
         // A new stream's first rows show at once.
         let is_first = !std::mem::replace(&mut self.has_had_rows, true);
         let is_before = !is_awaited && self.cut_unix_ms > i64::MIN && mark.is_some_and(|it| it <= earliest_unix_ms);
-        let before = is_before.then(|| self.cut(now_unix_ms));
+        let before =
+            is_before.then(|| self.cut(now_unix_ms).min(self.first_window(sightings).close_unix_ms(self.window_s) - 1));
         let held = self.held.get_or_insert(Held { since_unix_ms: now_unix_ms, earliest_unix_ms, rows: 0, bytes: 0 });
         held.earliest_unix_ms = held.earliest_unix_ms.min(earliest_unix_ms);
         (held.rows, held.bytes) = (held.rows + sightings.len() as u64, held.bytes + bytes);
@@ -212,6 +213,13 @@ mod tests {
         write(cutter, &[10], 9_000_000);
         assert_eq!(write(cutter, &[950, 1_810], 9_000_000), Cut::After { through_unix_ms: 1_810_000 });
         assert_eq!(write(cutter, &[2_700, 2_800], 9_000_000), Cut::Before { through_unix_ms: 2_800_000 });
+    }
+
+    #[test]
+    fn nor_of_one_that_a_lower_lateness_would_make_due() {
+        let cutter = &mut cutter(300);
+        write(cutter, &[10], 9_000_000);
+        assert_eq!(write(cutter, &[300, 1_000], 9_000_000), Cut::Before { through_unix_ms: 899_999 });
     }
 
     #[test]

@@ -91,6 +91,7 @@ impl Front {
         if all.iter().filter(|it| self.sample.forget_future(it, now_unix_ms + silence_ms)).count() > 0 {
             self.edge_unix_ms.take_if(|it| *it > now_unix_ms + silence_ms);
         }
+        all.iter().for_each(|it| self.leaders.forget_future(it, now_unix_ms + silence_ms));
         let before = self.sample.passed();
         let news = self.sample.hear(all, self.unix_ms.max(self.edge_unix_ms));
         let window_ms = i64::from(window_s) * 1000;
@@ -100,12 +101,14 @@ impl Front {
         if self.sample.forget(all, &heard, self.unix_ms.unwrap_or(edge).max(edge), memory_ms) {
             edge = self.edge(all, silence_ms);
         }
-        let (ahead, mut others): (Vec<_>, Vec<_>) =
-            all.iter().partition(|it| it.last() > edge || self.leaders.is_fast(it.meter()));
+        let (ahead, mut others): (Vec<_>, Vec<_>) = all
+            .iter()
+            .partition(|it| it.last() > edge || self.leaders.is_fast(it.meter()) || self.leaders.repeats_unproven(it));
         self.leave_out_slow_clocks(&mut others, before, patience);
         let mut spans = spans_of(others.iter().flat_map(Series::times), silence_ms);
         let earlier_edge_unix_ms = self.edge_unix_ms.replace(edge);
 
+        self.leaders.void_trials(all, edge, silence_ms);
         self.leaders.judge(&news, self.sample.votes_needed(), patience, &mut spans);
         let opening_unix_ms = others.iter().map(Series::first).min();
         let write = Write {

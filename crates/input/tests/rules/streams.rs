@@ -144,6 +144,14 @@ fn a_loss_puts_earlier_receipts_in_doubt_until_an_operator_has_answered_it() {
 }
 
 #[test]
+fn giving_up_old_windows_leaves_newer_ones_in_doubt() {
+    let lost = Word { has_lost_rows: true, ..word(Hold::Rows, 2_800, 2_800) };
+    let mut state = after([rows(BOX, 1, word(Hold::Rows, 900, 2_730)), say(BOX, lost)]);
+    apply(&mut state, [intake(Intake::GiveUp { before: NEXT, by: Stamp::default() })]);
+    assert_eq!([WINDOW, NEXT].map(|it| obstacle(&state, it)), [None, Some(Unvouched::Untrusted)]);
+}
+
+#[test]
 fn rows_that_have_expired_earn_no_receipt() {
     let mut state = after([rows(BOX, 1, word(Hold::Rows, 900, 1_799))]);
     apply(&mut state, [2_000_000, 1 << 40, 1 << 41].map(expire));

@@ -62,8 +62,37 @@ impl Leaders {
         self.0.get(&meter).is_some_and(|it| it.clock < Clock::Unknown)
     }
 
+    /// Such rows may be the same again, and say nothing new of its clock.
+    pub fn repeats_unproven(&self, series: &Series) -> bool {
+        self.0.get(&series.meter()).is_some_and(|it| it.clock < Clock::Right && series.last() <= it.latest_unix_ms)
+    }
+
+    pub fn forget_future(&mut self, series: &Series, now_unix_ms: i64) {
+        if let Some(leader) = self.0.get_mut(&series.meter()).filter(|_| series.last() <= now_unix_ms) {
+            leader.latest_unix_ms = leader.latest_unix_ms.min(now_unix_ms);
+        }
+    }
+
     pub fn passed(&self) -> Option<i64> {
         self.0.values().filter(|it| it.clock == Clock::Leading).map(|it| it.latest_unix_ms).max()
+    }
+
+    /// After an outage, or writes through other boxes, the others have come as far as a fast meter had. A busy one would have
+    /// gone on meanwhile, or be in step with them now.
+    pub fn void_trials(&mut self, all: &[Series], edge_unix_ms: i64, silence_ms: i64) {
+        let first_unix_ms = all.iter().map(Series::first).min();
+        for (meter, leader) in self.0.iter_mut().filter(|it| it.1.clock < Clock::Right) {
+            let next_unix_ms = match all.binary_search_by_key(meter, Series::meter).map(|place| all[place]) {
+                Ok(own) if own.last() > edge_unix_ms + silence_ms => own.times().find(|&it| it > leader.latest_unix_ms),
+                Ok(_) => None,
+                Err(_) => first_unix_ms,
+            };
+            if next_unix_ms > Some(leader.latest_unix_ms + silence_ms)
+                && first_unix_ms > Some(leader.latest_unix_ms - silence_ms)
+            {
+                (leader.trial, leader.withheld) = Default::default();
+            }
+        }
     }
 
     pub fn judge(&mut self, news: &[News], votes_needed: usize, patience: Patience, covered: &mut Spans) {
@@ -96,6 +125,7 @@ impl Leaders {
         if !self.make_room_for(&series) {
             return;
         }
+        let is_repeat = self.repeats_unproven(&series);
         let leader = self.0.entry(series.meter()).or_insert_with(|| Leader {
             clock: match opening.map(|it| series.first() - it) {
                 Some(lead_ms) if lead_ms <= silence_ms / 4 => Clock::Right,
@@ -115,7 +145,9 @@ impl Leaders {
             trial: None,
         });
         let runs = spans_of(series.times(), silence_ms);
-        if runs.iter().any(|it| it.0 > leader.latest_unix_ms + silence_ms) {
+        if is_repeat {
+            return leader.withheld.join(&runs, silence_ms);
+        } else if runs.iter().any(|it| it.0 > leader.latest_unix_ms + silence_ms) {
             // It may have been set wrong.
             (leader.clock, leader.alone_from_unix_ms) = (leader.clock.min(Clock::Unknown), last);
         }

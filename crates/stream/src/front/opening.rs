@@ -24,8 +24,6 @@ pub(crate) struct Past {
 #[derive(Default)]
 pub(super) struct Opening {
     pub rows: Vec<Sighting>,
-    /// Whether each has been ahead of the grid's clock.
-    meters: BTreeMap<u64, bool>,
     /// The furthest that all the meters of a write have come.
     reached_unix_ms: Option<i64>,
     /// How long they have gone on without the others.
@@ -59,14 +57,20 @@ impl Opening {
         if is_alone || keeps_time || self.rows.len() + rows.len() > HELD_ROWS_MAX {
             return None;
         }
-        self.meters.extend(all.iter().map(|it| (it.meter(), it.last() > now_unix_ms + silence_ms)));
-        let (meters, fast) = (self.meters.len(), self.meters.values().filter(|&&it| it).count());
+        let is_fast = BTreeMap::from_iter(
+            self.rows.iter().chain(&rows).map(|it| (it.meter, it.unix_ms > now_unix_ms + silence_ms)),
+        );
+        let (meters, fast) = (is_fast.len(), is_fast.values().filter(|&&it| it).count());
         if 2 * fast <= meters && can_stand_for(meters, past.meters as usize) {
             return None;
         }
         self.rows.extend(rows);
-        let is_borne_out =
-            |&it: &i64| Some(it - silence_ms) <= past.passed_unix_ms || is_fresh(it, now_unix_ms, silence_ms);
+        // Late rows may be those of a gap, if they are more than one clock's.
+        let are_many = all.iter().filter(|it| Some(it.last()) <= past.passed_unix_ms).count() > PHASES;
+        let is_in_step = |lead_ms: i64| lead_ms <= silence_ms && (are_many || -lead_ms <= silence_ms);
+        let is_borne_out = |&it: &i64| {
+            past.passed_unix_ms.is_some_and(|passed| is_in_step(it - passed)) || is_fresh(it, now_unix_ms, silence_ms)
+        };
         Some(spans_of(times().filter(is_borne_out), silence_ms))
     }
 }
@@ -79,10 +83,10 @@ fn can_stand_for(heard: usize, all: usize) -> bool {
 /// Enough of its rows to cover the same times.
 fn thinned(series: &Series, silence_ms: i64) -> impl Iterator<Item = Sighting> {
     let mut kept_unix_ms = i64::MIN;
-    series.0.iter().enumerate().filter_map(move |(place, row)| {
-        series.0.get(place + 1).is_none_or(|next| next.unix_ms - silence_ms > kept_unix_ms).then(|| {
-            kept_unix_ms = row.unix_ms;
-            *row
-        })
-    })
+    let needed = series.0.iter().enumerate().filter(move |(place, row)| {
+        let is_needed = series.0.get(place + 1).is_none_or(|next| next.unix_ms - silence_ms > kept_unix_ms);
+        kept_unix_ms = if is_needed { row.unix_ms } else { kept_unix_ms };
+        is_needed
+    });
+    needed.map(|(_, row)| *row)
 }

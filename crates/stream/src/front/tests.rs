@@ -266,6 +266,32 @@ fn an_outage_does_not_bear_out_a_meter_that_was_ahead_throughout_a_boxs_first_wr
 }
 
 #[test]
+fn a_fast_meters_rows_fill_no_gap_when_they_are_sent_again() {
+    let round = |second| Vec::from_iter((0..30).map(|key| (second, key, second + if key < 28 { 0 } else { 600 })));
+    for (earlier_writes, from) in [(0, 27), (1, 0), (3, 0)] {
+        let front = &mut after(30, Some(1_800_000));
+        (0..earlier_writes).for_each(|it| _ = write(front, &round(1_800 + 30 * it), 9_000));
+        for rows in [2_000, 2_030, 2_060].into_iter().flat_map(|it| [round(500).split_off(from), round(it)]) {
+            assert_eq!(write(front, &rows, 9_000).containing(1_100_000), None, "after {earlier_writes} writes");
+        }
+    }
+}
+
+#[test]
+fn a_fast_meter_is_not_borne_out_by_a_sender_that_comes_back_from_other_boxes() {
+    for (back_s, keys) in [(600, 30), (900, 30), (900, 20)] {
+        let round =
+            |second, keys| Vec::from_iter((0..keys).map(|key| (second, key, second + if key < 28 { 0 } else { 600 })));
+        let front = &mut Front::default();
+        write(front, &round(0, 30), 9_000);
+        assert_eq!(
+            Vec::from_iter(write(front, &round(back_s + 30, keys), 9_000).iter().map(|it| it.0 / 1000)),
+            [back_s + 30]
+        );
+    }
+}
+
+#[test]
 fn missing_rows_fill_their_gap_whenever_they_come() {
     for count in [1, 2, 30] {
         let (all, front) = (rows(&[meters(0..count, 30)]), &mut Front::default());
