@@ -12,6 +12,6 @@ That takes back all listings of the old one, and has another digest.
 | Always ask the log first | One more read for every file of every box, and the hashing no longer hides behind the broadcast |
 | Take every new reading as a correction | `SET` is for later files: a zone that is declared for a new exporter would move the old one's rows |
 | A restored listing keeps its segment for good | A job that leaves out the dark segment would leave out the file, and the failover would gain nothing |
-| Give an added column the present options | Options are the table's, not a column's. If the column needs a later one, the file must be withdrawn first |
+| Give an added column the present options | Options are the table's, not a column's. They hold only [if they change no stored value](bugs/added-column-ignores-later-marker.md) |
 
 The unit tests' `State::apply` now answers `ReadBefore` and `NeedsSplit` as a box does. One test of recovery read a file under two definitions in one history, and now does so in two.

@@ -16,4 +16,4 @@ They found four faults in the first draft of version 2:
 | A withdrawn load that came again, in doubt, cleared its tombstone for other sources | The content stays marked |
 | A job that read a push was not void when the file was withdrawn after a failover and a split | A file that goes by time is withdrawn with all its listings |
 
-Of the first 100,000 seeds, 75514 still fails. It withdraws a compressed file that was refused, so its content is unknown, and a copy in another packing stays. A fix needs the box to hash what it cannot parse.
+Of the first 100,000 seeds, 75514 found [a fifth](bugs/withdrawn-refused-file-leaves-copy.md).

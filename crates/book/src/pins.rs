@@ -194,6 +194,7 @@ impl State {
             None => Refusal::NotLoaded(table.to_owned()),
         })?;
         pin.versions.insert(table.to_owned(), version);
+        pin.set_aside_rows = pin.set_aside_rows.saturating_add(loaded.set_aside_rows.unwrap_or(0));
         pin.tables.insert(table.to_owned(), Totals::of(&loaded.files));
         Ok(())
     }

@@ -43,7 +43,8 @@ fn stories() -> [Vec<Command>; 2] {
         let traits = Traits { is_lookup: window_s == 0, window_s, ..Traits::default() };
         CreateTable { name: name(table), definition: name(table), traits, by: by() }.into()
     };
-    let load = |file| LoadLookup { table: name("l"), files: vec![file], seen: 99, by: by() }.into();
+    let load =
+        |file| LoadLookup { table: name("l"), set_aside_rows: None, files: vec![file], seen: 99, by: by() }.into();
     let age = |agreed_unix_ms, default_retention_s| {
         Age { agreed_unix_ms, default_retention_s, spared: [].into(), spared_versions: [].into() }.into()
     };

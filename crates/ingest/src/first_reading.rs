@@ -11,6 +11,9 @@ use xorcast_model::engine::{FileNotes, Gain, Rereading, TableInfo};
 
 use crate::{Delivery, Digests, Error, Ingester, Result};
 
+const READ_OTHERWISE: &str = "these bytes were taken before, and those rows still count. Read by the same options they now give \
+    others, as when an added column has bad values. To have them read by the present options, withdraw the file first";
+
 /// How one file is read again.
 #[derive(Clone)]
 pub struct Repeat {
@@ -25,6 +28,11 @@ impl Error {
     pub fn first_reading(&self) -> Option<FirstReading> {
         let Self::Refused(Refusal::Input(input::Refusal::ReadBefore(first))) = self else { return None };
         Some(first.clone())
+    }
+
+    /// For a load, all of whose files have been read as the log said.
+    pub fn without_rereading(self) -> Self {
+        self.first_reading().map_or(self, |first| Self::invalid(format!("{}: {READ_OTHERWISE}", first.name)))
     }
 }
 
@@ -120,12 +128,6 @@ impl Ingester {
         let is_own = |asked: FirstReading| {
             self.first_reading().is_some_and(|it| (it.at, it.windows) == (asked.at, asked.windows))
         };
-        if !error.first_reading().is_some_and(is_own) {
-            return error;
-        }
-        Error::invalid(
-            "these bytes were taken before, and those rows still count. Read by the same options they now give others, \
-             as when an added column has bad values. To have them read by the present options, withdraw the file first",
-        )
+        if error.first_reading().is_some_and(is_own) { Error::invalid(READ_OTHERWISE) } else { error }
     }
 }

@@ -78,9 +78,17 @@ impl Ingester {
 
     /// Makes `files` a lookup table's new version, and says whether it differs from the last. They were read by the
     /// definition that the table had at `seen`.
-    pub async fn list_lookup(&self, table: &str, files: &mut [File], seen: Position, by: Stamp) -> Result<bool> {
+    pub async fn list_lookup(
+        &self,
+        table: &str,
+        files: &mut [File],
+        bad_rows: u64,
+        seen: Position,
+        by: Stamp,
+    ) -> Result<bool> {
         self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect()).await?;
-        let load = Command::LoadLookup { table: table.to_owned(), files: files.to_vec(), seen, by };
+        let set_aside_rows = (bad_rows > 0 && self.catalog.rules().has_v2()).then_some(bad_rows);
+        let load = Command::LoadLookup { table: table.to_owned(), files: files.to_vec(), seen, by, set_aside_rows };
         let applied = self.propose(xorcast_catalog::Command::from(load).as_of(seen)).await?;
         self.check_is_stored(files.iter().collect()).await?;
         Ok(applied == Applied::Changed)

@@ -82,6 +82,9 @@ pub enum Command {
         seen: Position,
         #[n(3)]
         by: Stamp,
+        /// From version 2 on.
+        #[n(4)]
+        set_aside_rows: Option<u64>,
     },
     /// The same files, stored anew, take the place of a version that is lost.
     #[n(5)]

@@ -17,6 +17,8 @@ use crate::{Delivery, Input, Rules, Source, window_after};
 
 /// Of the windows that have been begun inside a stretch since its load. Past them it needs an operator.
 const WINDOWS_SEARCHED_MAX: usize = 64;
+/// Rows that lie so many times their own extent away from the rest of their load may be late, or misdated.
+const STRAY_DISTANCE_MIN: i64 = 3;
 
 /// Each is a load's previous or next window, with the key of the file whose withdrawal takes that word back.
 pub(crate) type Links = BTreeSet<(Window, Digest)>;
@@ -25,6 +27,10 @@ impl WindowFacts {
     /// Rows that were written off were right, unlike those that were withdrawn.
     fn has_standing_load(&self) -> bool {
         self.is_loaded && (self.stored().totals.rows > 0 || self.notes.keys().any(|(_, note)| *note == Note::GivenUp))
+    }
+
+    fn is_linked_to(&self, other: Window) -> bool {
+        self.linked_from(other).next() == Some(other)
     }
 
     fn linked_from(&self, first: Window) -> impl Iterator<Item = Window> {
@@ -49,24 +55,36 @@ impl TableData {
             let key = key_of(source, *sha256);
             parts.iter().for_each(|(window, _)| files.entry(*window).or_default().push(key));
         }
-        let steps_s = files.keys().tuple_windows().map(|(a, b)| b.start_unix_s.saturating_sub(a.start_unix_s));
-        let (Some(pace_s), Some((&first, &last))) = (steps_s.min(), files.keys().minmax().into_option()) else {
-            return;
-        };
-        // Two loads that go on from each other, both at their closest pace, leave no room for a third.
-        let [before, after] = [window_after(first, -pace_s), window_after(last, pace_s)];
-        for (start, end) in [before].into_iter().chain(files.keys().copied()).chain([after]).tuple_windows() {
-            let stretch = window_after(start, self.table.window_s.into())..end;
-            // If others have rows there, this load is not all of that time: it has a late row, or corrections.
-            if stretch.is_empty() || self.windows.range(stretch).any(|(_, facts)| facts.has_standing_load()) {
-                continue;
-            }
+        for (start, end) in self.stretches_of(&Vec::from_iter(files.keys().copied())) {
             for (own, other) in [(start, end), (end, start)] {
                 for &key in files.get(&own).into_iter().flatten() {
                     self.window_mut(own).links.get_or_insert_default().insert((other, key));
                 }
             }
         }
+    }
+
+    /// The ends of the empty stretches that a load with rows of these windows, in order, speaks for.
+    fn stretches_of(&self, windows: &[Window]) -> Vec<(Window, Window)> {
+        let length_s = |(start, end): (Window, Window)| end.start_unix_s.saturating_sub(start.start_unix_s);
+        let steps = || windows.iter().copied().tuple_windows();
+        let (Some(pace_s), &[first, .., last]) = (steps().map(length_s).min(), windows) else { return Vec::new() };
+        let leads_to_strays = |(start, end)| {
+            let side_s = length_s((first, start)).min(length_s((end, last))).saturating_add(pace_s);
+            length_s((start, end)) - pace_s >= side_s.saturating_mul(STRAY_DISTANCE_MIN)
+        };
+        // This load is then not all of that time: it has late rows, or corrections.
+        let meets_another_load = |(start, end)| {
+            self.windows.range(start..=end).any(|(&window, facts)| {
+                let agrees = [(start, end), (end, start)].iter().any(|it| it.0 == window && facts.is_linked_to(it.1));
+                facts.has_standing_load() && !agrees
+            })
+        };
+        // Two loads that go on from each other, both at their closest pace, leave no room for a third.
+        let seams = [(window_after(first, -pace_s), first), (last, window_after(last, pace_s))];
+        let has_room = |step: &(Window, Window)| length_s(*step) > self.table.window_s.into();
+        let inner = steps().filter(has_room).filter(|&step| !leads_to_strays(step) && !meets_another_load(step));
+        inner.chain(seams.into_iter().filter(has_room)).collect()
     }
 
     pub fn unlink_windows(&mut self, source: &Source, sha256: Digest, windows: impl Iterator<Item = Window>) {
@@ -86,8 +104,7 @@ impl TableData {
     fn is_between_links(&self, window: Window) -> bool {
         self.windows.range(..window).rev().take(WINDOWS_SEARCHED_MAX).any(|(&start, facts)| {
             let mut ends = facts.linked_from(window_after(window, 1)).filter_map(|end| self.windows.get(&end));
-            ends.any(|end| end.linked_from(start).next() == Some(start) && end.has_standing_load())
-                && facts.has_standing_load()
+            ends.any(|end| end.is_linked_to(start) && end.has_standing_load()) && facts.has_standing_load()
         })
     }
 

@@ -11,7 +11,9 @@ use crate::persistent::{self, Shared};
 use crate::source::Standing;
 use crate::table::TableData;
 use crate::window::{Expiries, Expiry};
-use crate::{Applied, Command, Position, Refusal, Rules, Table, TableId, Traits, Verdict, changed, check_name};
+use crate::{
+    Applied, Command, LookupVersion, Position, Refusal, Rules, Table, TableId, Traits, Verdict, changed, check_name,
+};
 
 const DROPPED_TABLES_MAX: usize = 256;
 const FILES_OF_DROPPED_TABLE_MAX: usize = 1 << 13;
@@ -58,8 +60,10 @@ impl Input {
             Command::SetRetention { table, retention_s, .. } => {
                 changed(std::mem::replace(&mut self.data_mut(&table)?.table.retention_s, retention_s) != retention_s)
             }
-            Command::LoadLookup { table, files, seen, by } => {
-                self.data_mut(&table)?.load_lookup(files, seen, by, rules, now)
+            Command::LoadLookup { table, files, seen, by, set_aside_rows } => {
+                let new =
+                    LookupVersion { loaded: by, files, set_aside_rows: set_aside_rows.filter(|_| rules.has_v2()) };
+                self.data_mut(&table)?.load_lookup(new, seen, rules, now)
             }
             Command::RestoreLookup { table, version, files } => self.data_mut(&table)?.restore_lookup(version, files),
             Command::NoteSpills { table, window, spills } => {

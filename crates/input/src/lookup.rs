@@ -15,6 +15,9 @@ pub struct LookupVersion {
     pub loaded: Stamp,
     #[n(1)]
     pub files: Vec<File>,
+    /// The bad rows of its files. Version 1 does not say.
+    #[n(2)]
+    pub set_aside_rows: Option<u64>,
 }
 
 impl LookupVersion {
@@ -37,28 +40,21 @@ impl Input {
 }
 
 impl TableData {
-    pub fn load_lookup(
-        &mut self,
-        files: Vec<File>,
-        seen: Position,
-        loaded: Stamp,
-        rules: Rules,
-        now: Position,
-    ) -> Verdict {
+    pub fn load_lookup(&mut self, new: LookupVersion, seen: Position, rules: Rules, now: Position) -> Verdict {
         check_seen(seen, self.defined_at(), now)?;
         if !self.table.is_lookup {
             return Err(Refusal::NotLookup(self.table.name.clone()));
         }
+        let files = &new.files;
         let stored = |files: &[File]| Vec::from_iter(files.iter().flat_map(|it| &it.objects).map(|it| it.digest));
         let is_current = self.versions.get_max().is_some_and(|(version, current)| {
             // The same files may have a column that the table has gained since, or other values in their folders' names.
             let is_moved = rules.has_v2() && current.loaded.files.iter().map(folders).ne(files.iter().map(folders));
-            let has_more =
-                (*version < self.defined_at() || is_moved) && stored(&current.loaded.files) != stored(&files);
-            current.loaded.has_contents_of(&files) && !has_more
+            let has_more = (*version < self.defined_at() || is_moved) && stored(&current.loaded.files) != stored(files);
+            current.loaded.has_contents_of(files) && !has_more
         });
         if !is_current {
-            self.versions.entry(now).or_default().loaded = LookupVersion { loaded, files };
+            self.versions.entry(now).or_default().loaded = new;
         }
         changed(!is_current)
     }

@@ -176,7 +176,14 @@ impl Sender<'_> {
             Action::Drop => input::Command::DropTable { name, id: table?.created_at, by }.into(),
             Action::LoadLookup => {
                 let files = vec![self.file(0, "feeders.csv".into(), Digest::of(&self.nonce.to_le_bytes()), 0, 1)];
-                input::Command::LoadLookup { table: LOOKUP.into(), files, seen: self.seen.position(), by }.into()
+                input::Command::LoadLookup {
+                    table: LOOKUP.into(),
+                    set_aside_rows: None,
+                    files,
+                    seen: self.seen.position(),
+                    by,
+                }
+                .into()
             }
             Action::SetSchedule(schedule) if table.is_some() => Command::Schedules(self.setting(schedule)),
             Action::RemoveSchedule(it) => Command::Schedules(ScheduleChange::Remove { name: it.name().into(), by }),

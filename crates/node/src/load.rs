@@ -230,16 +230,17 @@ impl Node {
             try_join_all(Vec::from_iter(keys.iter().map(|it| ask(it, is_committed, is_refused))))
         };
         let load = Intake::Load { files: ask_all(false, None).await?.concat(), by: self.stamp(who) };
-        let applied = match self.ingester().take_in(&table, load).await.map_err(Error::from) {
-            Err(error) if error.kind == ErrorKind::Unavailable => {
-                return Err(LoadError::unknown("may have counted", error));
-            }
-            Err(error) => {
-                _ = ask_all(false, Some(true)).await;
-                return Err(error.into());
-            }
-            Ok(applied) => applied,
-        };
+        let applied =
+            match self.ingester().take_in(&table, load).await.map_err(|it| Error::from(it.without_rereading())) {
+                Err(error) if error.kind == ErrorKind::Unavailable => {
+                    return Err(LoadError::unknown("may have counted", error));
+                }
+                Err(error) => {
+                    _ = ask_all(false, Some(true)).await;
+                    return Err(error.into());
+                }
+                Ok(applied) => applied,
+            };
         ask_all(true, None).await.map_err(|error| LoadError::unknown("counts, but may not be safe yet", error))?;
         Ok(matches!(applied, Applied::Delivered(delivered) if delivered.is_new))
     }

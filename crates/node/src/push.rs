@@ -301,8 +301,11 @@ impl Node {
         if now != *table {
             return Err(table_has_changed().into());
         }
-        let is_new =
-            self.ingester().list_lookup(&table.name, &mut files, as_of.unwrap_or(seen), self.stamp(who)).await?;
+        let bad_rows = notes.iter().map(|(_, bad_rows)| bad_rows).sum();
+        let is_new = self
+            .ingester()
+            .list_lookup(&table.name, &mut files, bad_rows, as_of.unwrap_or(seen), self.stamp(who))
+            .await?;
         let acknowledge = |(index, file): (usize, &File)| {
             let twin = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
             let delivered = Delivered { is_new, twin, ..Delivered::default() };

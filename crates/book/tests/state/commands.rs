@@ -127,7 +127,14 @@ pub fn drop_table(state: &State, name: &str) -> Command {
 
 pub fn load_names(id: u64) -> Command {
     let files = vec![file(0, id)];
-    InputCommand::LoadLookup { table: "names".into(), files, seen: Position::MAX, by: Stamp::default() }.into()
+    InputCommand::LoadLookup {
+        table: "names".into(),
+        set_aside_rows: None,
+        files,
+        seen: Position::MAX,
+        by: Stamp::default(),
+    }
+    .into()
 }
 
 pub fn expire(agreed_unix_ms: i64) -> Command {

@@ -45,6 +45,7 @@ fn the_same_lookup_file_restores_a_lost_version_and_makes_a_new_one_after_a_new_
     let load = |id| {
         InputCommand::LoadLookup {
             table: "names".into(),
+            set_aside_rows: None,
             files: stored_as(id),
             seen: Position::MAX,
             by: Stamp::default(),

@@ -211,7 +211,13 @@ async fn with_only_the_voters_left_input_is_not_acknowledged_but_other_changes_a
     };
     cluster.client().propose(create.into(), within(5)).await.unwrap();
     let seen = cluster.client().position(within(5)).await.unwrap();
-    let load = Command::Input(input::Command::LoadLookup { table: table(), files: Vec::new(), seen, by: by() });
+    let load = Command::Input(input::Command::LoadLookup {
+        table: table(),
+        set_aside_rows: None,
+        files: Vec::new(),
+        seen,
+        by: by(),
+    });
     assert!(matches!(cluster.client().propose(load.clone(), within(5)).await, Err(Error::Unavailable(_))));
     cluster.start(&HOLDERS[..1]);
     cluster.client().propose(load, within(5)).await.unwrap();

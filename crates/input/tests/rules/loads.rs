@@ -179,3 +179,39 @@ fn a_load_vouches_for_its_own_window_only_while_that_has_rows() {
     apply(&mut state, [files(&[3])]);
     assert!(state.wholeness(TABLE, WINDOW, true).is_whole());
 }
+
+#[test]
+fn a_loaded_file_of_which_a_window_was_lost_is_whole_again_once_it_is_loaded_again() {
+    let mut state = after([load(vec![loaded(1, &[0, 1, 3])])]);
+    let now = state.advance();
+    state.input.lose(TABLE, &[WINDOW].into(), None, now);
+    assert!(state.feeds(TABLE, nth(9), true)[0].shortfalls.len() == 3, "its withdrawal may be among what was lost");
+    apply(&mut state, [load(vec![loaded(1, &[0, 1, 3])]), dismiss()]);
+    assert_eq!(whole(&state), [0, 1, 2, 3]);
+}
+
+#[test]
+fn stray_rows_of_a_load_vouch_for_no_day_between_in_whatever_order_loads_come() {
+    let monday = || load(vec![loaded(1, &[0, 1, 2, 3])]);
+    for late in 0..4 {
+        let wednesday = || load(vec![loaded(3, &[late, 8, 9, 10, 11, 30])]);
+        for loads in [[monday(), wednesday()], [wednesday(), monday()]] {
+            assert_eq!(whole(&after(loads)), [0, 1, 2, 3, 8, 9, 10, 11, 30]);
+        }
+    }
+    assert_eq!(whole(&after([monday(), load(vec![loaded(3, &[3, 5])])])), [0, 1, 2, 3, 5]);
+}
+
+#[test]
+fn sources_that_read_at_different_minutes_leave_no_seam() {
+    let day = |first: i64| load(vec![loaded(first as u64 + 1, &[first, first + 4, first + 8])]);
+    for firsts in [[0, 2, 12, 14, 24, 26], [0, 2, 14, 12, 24, 26], [24, 26, 12, 14, 0, 2]] {
+        assert_eq!(whole(&after(firsts.map(day))), Vec::from_iter(0..=34));
+    }
+}
+
+#[test]
+fn a_folder_that_is_loaded_again_with_a_mended_file_is_whole_again() {
+    let folder = |id| load(vec![loaded(1, &[0, 1]), loaded(id, &[4, 5]), loaded(3, &[8, 9])]);
+    assert_eq!(whole(&after([folder(2), withdraw_loaded(2, 4), folder(4)])), Vec::from_iter(0..10));
+}

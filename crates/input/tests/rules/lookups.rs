@@ -6,7 +6,13 @@ use xorcast_model::*;
 use crate::commands::*;
 
 fn load(id: u64, seen: Position) -> Command {
-    Command::LoadLookup { table: "names".into(), files: vec![file(0, id)], seen, by: Stamp::default() }
+    Command::LoadLookup {
+        table: "names".into(),
+        set_aside_rows: None,
+        files: vec![file(0, id)],
+        seen,
+        by: Stamp::default(),
+    }
 }
 
 #[test]

@@ -104,7 +104,13 @@ fn a_file_that_a_job_leaves_out_stays_out_when_it_is_stored_again() {
 fn the_same_bytes_under_a_folder_with_another_value_are_a_new_lookup_version() {
     let load = |name: &str, id| {
         let files = vec![File { name: name.into(), objects: vec![object(id)], ..file(0, 1) }];
-        Command::LoadLookup { table: "meters".into(), files, seen: Position::MAX, by: Stamp::default() }
+        Command::LoadLookup {
+            table: "meters".into(),
+            set_aside_rows: None,
+            files,
+            seen: Position::MAX,
+            by: Stamp::default(),
+        }
     };
     let mut state = after([create("meters", true), load("feeder=a/1.csv", 1)]);
     assert_eq!(state.apply(load("feeder=a/1.csv", 2)), Ok(Applied::Unchanged));
@@ -166,4 +172,17 @@ fn the_set_aside_rows_of_a_left_out_file_are_not_taken_off_again_once_it_has_gon
         }
         assert_eq!(state.still_set_aside(TABLE, &counted), 0);
     }
+}
+
+/// Its keepers may have swept its objects, as the recovered log did not list them.
+#[test]
+fn a_box_that_missed_its_answer_and_a_forced_recovery_must_store_its_file_anew() {
+    let mut state = after([]);
+    let stored = |state: &State| deliver(Delivery { stored_after: state.position, ..spooled(".", 1, &[WINDOW]) });
+    let old = stored(&state);
+    assert!(is_new(&mut state.clone(), old.clone()));
+    state.position += 1 << POSITION_BITS;
+    assert_eq!(state.apply(old), Err(Refusal::Swept));
+    let new = stored(&state);
+    assert!(is_new(&mut state, new));
 }

@@ -160,3 +160,10 @@ fn rows_that_have_expired_earn_no_receipt() {
     _ = state.apply(dismiss());
     assert!(!state.wholeness(TABLE, WINDOW, true).is_whole());
 }
+
+#[test]
+fn a_streams_first_receipt_does_not_vouch_for_rows_that_have_expired() {
+    let mut state = after([rows(BOX, 1, word(Hold::Rows, 0, 1_300)), rows(BOX, 2, word(Hold::Rows, 1_301, 1_700))]);
+    apply(&mut state, [expire(0), expire(2_000_000), rows(BOX, 3, word(Hold::Rows, 1_701, DUE_S)), dismiss()]);
+    assert!(!state.wholeness(TABLE, WINDOW, true).is_whole());
+}

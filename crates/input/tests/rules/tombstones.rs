@@ -121,3 +121,13 @@ fn known_issue_withdrawing_a_compressed_file_that_never_came_leaves_a_copy_in_an
     alter_to(&mut state, Traits { has_key: true, ..PLAIN });
     assert_eq!((lacks_after(&mut state, withdraw("1.csv")), rows(&state)), (String::new(), vec![5]));
 }
+
+/// That release kept no digest of the content.
+#[test]
+fn known_issue_a_compressed_file_of_release_0_5_counts_beside_a_copy_in_another_packing() {
+    for (unpacked, is_final) in [(Some(sha256(9)), false), (None, true)] {
+        let old = [deliver(Delivery { unpacked, ..spooled(".", 1, &[WINDOW]) }), receipt(WINDOW, &[1])];
+        let state = after(old.into_iter().chain(sent(OTHER, ".", 9)));
+        assert_eq!((by_hand(&state).is_whole(), rows(&state)), (is_final, vec![10]));
+    }
+}

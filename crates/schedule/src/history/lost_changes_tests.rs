@@ -11,8 +11,14 @@ fn load(version: u8) -> Command {
     let placement = Placement { cell, first_slot: 0, k: 1, shards: 1, keepers: Vec::new() };
     let objects = vec![Object { id: ObjectId(version.into()), digest, chunks: 1, bytes: 1, placement, excerpt: None }];
     let file = File { node: NodeId(0), segment: SegmentId(0), name: "f".into(), content: digest, rows: 1, objects };
-    input::Command::LoadLookup { table: "names".into(), files: vec![file], seen: Position::MAX, by: Stamp::default() }
-        .into()
+    input::Command::LoadLookup {
+        table: "names".into(),
+        set_aside_rows: None,
+        files: vec![file],
+        seen: Position::MAX,
+        by: Stamp::default(),
+    }
+    .into()
 }
 
 /// Schedule `s` joins a lookup table. Window 1 has its result, and window 2 no input.

@@ -135,6 +135,7 @@ fn an_alter_is_checked_against_the_earlier_sql_of_a_roll_up_whose_readings_have_
     log.create_with("names", Traits { is_lookup: true, ..Traits::default() });
     log.apply(input::Command::LoadLookup {
         table: names(),
+        set_aside_rows: None,
         files: Vec::new(),
         seen: Position::MAX,
         by: Stamp::default(),

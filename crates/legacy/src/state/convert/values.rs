@@ -44,7 +44,7 @@ impl From<Schedule> for book::Schedule {
 
 impl From<LookupVersion> for input::LookupVersion {
     fn from(LookupVersion { loaded, files }: LookupVersion) -> Self {
-        Self { loaded: loaded.into(), files: files.into_iter().map(Into::into).collect() }
+        Self { set_aside_rows: None, loaded: loaded.into(), files: files.into_iter().map(Into::into).collect() }
     }
 }
 

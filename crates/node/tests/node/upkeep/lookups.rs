@@ -21,6 +21,7 @@ async fn load_on_one_segment(cluster: &Cluster) -> Object {
     cluster.nodes[0].create_table("test", "m lookup".into()).await.unwrap();
     let load = input::Command::LoadLookup {
         table: "m".into(),
+        set_aside_rows: None,
         files: vec![file],
         seen: cluster.position().await,
         by: Default::default(),

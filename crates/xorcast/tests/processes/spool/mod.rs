@@ -23,6 +23,7 @@ mod pushed;
 mod refusals;
 mod resending;
 mod roll_ups;
+mod senders_word;
 mod shares;
 mod sources;
 mod titles;

@@ -147,6 +147,27 @@ fn a_compressed_file_that_was_refused_and_withdrawn_is_known_in_another_packing(
 }
 
 #[test]
+fn a_load_whose_added_column_has_a_bad_value_is_told_the_file_and_the_cure() {
+    let spools = Spools::with_schema(&SCHEMA.replace("WITH (", "WITH (bad_rows_percent = 50, "), &[]);
+    spools.load(&File::new("a.csv", format!("ts,k,v,pf\n{0},a,1,9\n{0},b,2,n/a\n", spools.time(0))));
+    spools.alter("ADD COLUMN pf INTEGER");
+    spools.site.fails("load --cluster c --table t --source @x a.csv", 2, "a.csv: these bytes were taken before");
+}
+
+#[test]
+fn a_job_counts_the_bad_rows_of_its_lookup_table() {
+    let spools = Spools::new(&[]);
+    spools.site.write("l.sql", "CREATE TABLE l (k VARCHAR, w BIGINT) WITH (lookup = true, bad_rows_percent = 50)");
+    spools.site.write("l.csv", "k,w\na,1\nb,n/a\nc,3\n");
+    spools.site.write("join.sql", "SELECT sum(v * w) FROM t JOIN l USING (k)");
+    spools.run("table create --schema l.sql");
+    spools.run("ingest --node n000 --table l l.csv");
+    spools.load(&spools.file("a.csv", "a", [0]));
+    spools.run(&format!("submit --job-id j --sql join.sql --output j.csv --window {}", spools.window(0)));
+    assert_eq!(spools.site.ok_json("job show --cluster c --job-id j")["set_aside_rows"], 1);
+}
+
+#[test]
 fn a_lookup_version_that_is_stored_again_keeps_its_values() {
     let spools = Spools::on("--nodes-per-segment 12 -s 1 -r 2", &["n000"]);
     let rows = String::from_iter((0..5000).map(|it| format!("{},-999\n", File::new("", it.to_string()).sha256())));
@@ -203,4 +224,20 @@ fn a_copy_that_cannot_be_read_as_the_first_was_leaves_its_window_final() {
     });
     spools.ends_final(0, "a,2,2\nb,2,2\n");
     assert!(spools.refused("n000").iter().all(|(_, why)| why.contains("still count")));
+}
+
+#[test]
+fn equal_files_that_were_kept_stay_final_when_the_first_ones_box_is_gone() {
+    let spools = Spools::on("--nodes-per-segment 5 -s 1", &["n004", "n003"]);
+    let file = spools.file("a.csv", "a", 0..10);
+    spools.deliver("n004", &file);
+    spools.deliver_whole("n003", 0, &file);
+    spools.vouch("n004", 0, &[&file]);
+    let keep = format!("dismiss --keep-rows --window {}", spools.window(0));
+    spools.operate(&keep);
+    spools.ends_final(0, "a,20,20\n");
+    spools.fault("kill n004");
+    spools.operate("stop-feeding --node n004");
+    spools.operate(&keep);
+    assert_eq!(spools.ends_final(0, "a,20,20\n")["withdrawn_input"], false);
 }
