@@ -17,3 +17,4 @@ unless another load has rows between them, and one more step of its closest pace
 
 **Failed attempt.** The first rule looked for other loads only strictly inside a stretch, and at a load's ends too. An independent tester (a model) passed it with a late row in Monday's last window,
 and found seams between staggered sources. Now the end windows count, and a series does not vouch for a stretch that is three times as long as all that it has on one side.
+It also forgot links with their input, so tomorrow's load could not join today's, and `doctor` searched from `--keep`'s mark.

@@ -93,8 +93,7 @@ impl State {
     /// Such a window has no job that could show it.
     fn missing_load(&self, of: &RankedSchedule) -> Option<Trouble> {
         of.schedule.tables.iter().find_map(|table| {
-            let gap =
-                self.input.gap_between_loads(table, self.kept_from(&of.name).max(of.schedule.from)..ALL_TIME.end)?;
+            let gap = self.input.gap_between_loads(table, of.schedule.from..ALL_TIME.end)?;
             let window = Window::containing(gap.start_unix_s, of.schedule.window_s);
             Some(Trouble { schedule: of.name.clone(), window, kind: TroubleKind::Sourceless(table.clone()) })
         })

@@ -230,8 +230,10 @@ impl Input {
             let newest = starts(first, last, &(range.start..before.min(range.end)), data.table.window_s).next();
             newest.filter(|&window| !data.is_expired(window))
         });
-        let ends = data.windows.get_min().zip(data.windows.get_max()).filter(|_| self.rules.has_v2());
+        let ends =
+            data.windows.get_min().zip(data.windows.get_max()).filter(|_| self.rules.has_v2() && data.has_had_loads());
         let loaded = ends.and_then(|(&(first, _), &(last, _))| {
+            let first = data.after_expired(first);
             let befores = data.loaders.iter().flat_map(|it| it.values().copied()).chain([range.end]);
             befores
                 .filter_map(|before| {

@@ -29,12 +29,11 @@ impl WindowFacts {
         self.is_loaded && (self.stored().totals.rows > 0 || self.notes.keys().any(|(_, note)| *note == Note::GivenUp))
     }
 
-    fn is_linked_to(&self, other: Window) -> bool {
-        self.linked_from(other).next() == Some(other)
-    }
-
-    fn linked_from(&self, first: Window) -> impl Iterator<Item = Window> {
-        self.links.iter().flat_map(move |links| links.range((first, Digest::default())..)).map(|link| link.0).dedup()
+    /// Each once, however many files name it.
+    pub fn linked(&self) -> impl Iterator<Item = Window> {
+        let from = |first| Some(self.links.as_ref()?.range((first, Digest::default())..).next()?.0);
+        let first = from(Window::EARLIEST).filter(|_| self.has_standing_load());
+        std::iter::successors(first, move |&last| from(window_after(last, 1)).filter(|&it| it > last))
     }
 }
 
@@ -76,8 +75,9 @@ impl TableData {
         // This load is then not all of that time: it has late rows, or corrections.
         let meets_another_load = |(start, end)| {
             self.windows.range(start..=end).any(|(&window, facts)| {
-                let agrees = [(start, end), (end, start)].iter().any(|it| it.0 == window && facts.is_linked_to(it.1));
-                facts.has_standing_load() && !agrees
+                let steps_alike =
+                    |other| length_s((window, other)).unsigned_abs() == length_s((start, end)).unsigned_abs();
+                facts.has_standing_load() && !facts.linked().any(steps_alike)
             })
         };
         // Two loads that go on from each other, both at their closest pace, leave no room for a third.
@@ -90,6 +90,7 @@ impl TableData {
     pub fn unlink_windows(&mut self, source: &Source, sha256: Digest, windows: impl Iterator<Item = Window>) {
         let key = key_of(source, sha256);
         for window in windows {
+            self.expiries.0.get_mut(&window).into_iter().for_each(|expiry| expiry.linked = None);
             let links = self.windows.get_mut(&window).and_then(|facts| facts.links.as_mut());
             links.into_iter().for_each(|links| links.retain(|link| link.1 != key));
         }
@@ -101,11 +102,24 @@ impl TableData {
             || self.is_inside_old_load(window)
     }
 
+    /// The windows that the standing loads of this one name, or named when it expired.
+    fn linked_to(&self, window: Window) -> impl Iterator<Item = Window> {
+        let expired = self.expiries.get(window).into_iter().flat_map(|expiry| &expiry.linked).flatten().copied();
+        self.windows.get(&window).into_iter().flat_map(|facts| facts.linked()).chain(expired)
+    }
+
     fn is_between_links(&self, window: Window) -> bool {
-        self.windows.range(..window).rev().take(WINDOWS_SEARCHED_MAX).any(|(&start, facts)| {
-            let mut ends = facts.linked_from(window_after(window, 1)).filter_map(|end| self.windows.get(&end));
-            ends.any(|end| end.is_linked_to(start) && end.has_standing_load()) && facts.has_standing_load()
-        })
+        let kept = self.windows.range(..window).rev().map(|(&start, _)| start);
+        let starts = kept.merge_by(self.expiries.0.range(..window).rev().map(|(&start, _)| start), |a, b| a > b);
+        starts
+            .take(WINDOWS_SEARCHED_MAX)
+            .any(|start| self.linked_to(start).any(|end| end > window && self.linked_to(end).contains(&start)))
+    }
+
+    /// The start of the empty stretch that ends at this kept window, if an expired one lies before it.
+    pub fn after_expired(&self, window: Window) -> Window {
+        let expired = self.expiries.0.range(..window).rfind(|(_, expiry)| expiry.had_begun);
+        expired.map_or(window, |(&it, _)| window_after(it, self.table.window_s.into()))
     }
 
     fn old_span(&self, window: Window) -> Option<(i64, i64)> {
@@ -174,8 +188,9 @@ impl Input {
         let data = self.data(table).filter(|it| self.rules.has_v2() && it.has_had_loads() && !it.is_owed_receipts())?;
         let loaded = || data.windows.iter().filter(|(_, facts)| facts.has_standing_load()).map(|(&window, _)| window);
         let given_up_before = data.loaders.iter().flat_map(|it| it.values().copied());
-        let start = given_up_before.fold(range.start.max(loaded().next()?), Window::max);
+        let start = given_up_before.fold(range.start.max(data.after_expired(loaded().next()?)), Window::max);
         let (end, window_s) = (range.end.min(loaded().next_back()?), data.table.window_s);
+        let start = Window::containing(start.start_unix_s.saturating_add(i64::from(window_s) - 1), window_s);
         // A stretch is vouched for as a whole, so its first window stands for it.
         let kept = data.windows.range(start..);
         let firsts = [start].into_iter().chain(kept.map(|(&window, _)| window_after(window, window_s.into())));

@@ -80,6 +80,7 @@ impl TableData {
             }
             expiry.rows = expiry.rows.max(Some(facts.stored().totals.rows).filter(|_| was_whole));
             expiry.had_begun |= facts.has_begun();
+            expiry.linked = Some(Vec::from_iter(facts.linked())).filter(|it| !it.is_empty()).or(expiry.linked.take());
             expiry.at.push(now);
             for (&id, &is_visited) in &facts.blocks {
                 self.shelf.blocks[&id].windows -= 1;

@@ -215,3 +215,20 @@ fn a_folder_that_is_loaded_again_with_a_mended_file_is_whole_again() {
     let folder = |id| load(vec![loaded(1, &[0, 1]), loaded(id, &[4, 5]), loaded(3, &[8, 9])]);
     assert_eq!(whole(&after([folder(2), withdraw_loaded(2, 4), folder(4)])), Vec::from_iter(0..10));
 }
+
+#[test]
+fn a_load_joins_one_that_has_expired_and_a_gap_after_that_is_named() {
+    let state = after([load(vec![loaded(1, &[0, 4])]), expire(0), expire(9_000_000)]);
+    for (next, gap, begun) in [([8, 12], None, Some(nth(7))), ([16, 20], Some(nth(5)), None)] {
+        let mut state = state.clone();
+        apply(&mut state, [load(vec![loaded(2, &next)])]);
+        assert_eq!(state.last_begun(TABLE, nth(0)..nth(8)), begun);
+        assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(40)), gap);
+    }
+}
+
+#[test]
+fn a_time_inside_a_loaded_window_is_no_gap() {
+    let state = after([load(vec![loaded(1, &[0, 1, 2])])]);
+    assert_eq!(state.gap_between_loads(TABLE, window_after(nth(0), 1)..nth(9)), None);
+}
