@@ -241,3 +241,21 @@ fn equal_files_that_were_kept_stay_final_when_the_first_ones_box_is_gone() {
     spools.operate(&keep);
     assert_eq!(spools.ends_final(0, "a,20,20\n")["withdrawn_input"], false);
 }
+
+/// So it does not take the place of a lost one, which must be written off.
+#[tokio::test]
+async fn known_issue_a_write_that_is_repeated_after_an_alteration_is_another_file() {
+    let spools = Spools::with_schema(&SCHEMA.replace("v BIGINT", "v BIGINT, PRIMARY KEY (k, ts)"), &[]);
+    let (client, token) = (reqwest::Client::builder().no_proxy().build().unwrap(), spools.site.read("c/admin.token"));
+    let api = spools.site.node(1)["api"].as_str().unwrap().to_owned();
+    let url = format!("{api}/v1/write?table=t&source=x&ack=grid");
+    let stored_after_write = async || {
+        let write = client.post(&url).bearer_auth(token.trim()).body(spools.file("a.csv", "a", 0..3).bytes);
+        write.send().await.unwrap().error_for_status().unwrap();
+        let windows = client.get(format!("{api}/v1/windows?table=t")).bearer_auth(token.trim()).send().await.unwrap();
+        serde_json::from_str::<serde_json::Value>(&windows.text().await.unwrap()).unwrap()[0]["input"]["rows"].clone()
+    };
+    assert_eq!([stored_after_write().await, stored_after_write().await], [3, 3]);
+    spools.alter("ADD COLUMN pf INTEGER");
+    assert_eq!(stored_after_write().await, 6);
+}
