@@ -98,10 +98,11 @@ def reading(meter: str, kw: float = 1, time: str = iso(START)) -> str:
     return json.dumps({"meter": meter, "ts": time, "kw": kw})
 
 
-def set_aside_rows(table: str) -> int:
+def set_aside_rows(table: str, *flags: str) -> int:
     (ROOT / "all.sql").write_text(f"SELECT count(*) FROM {table}")
     xorcast(
-        f"submit --job-id all-{table} --window {iso(START)} --sql all.sql --output all-{table}.csv"
+        f"submit --job-id all-{table} --window {iso(START)} --sql all.sql --output all-{table}.csv",
+        *flags,
     )
     headers = {"Authorization": f"Bearer {token('admin')}"}
     job = HTTP.get(
@@ -347,6 +348,32 @@ class Exports(unittest.TestCase):
         )
         xorcast(export)
         self.assertEqual(len(pd.read_parquet(ROOT / "lake")), 4)
+
+
+class Lines(unittest.TestCase):
+    def write(self, line: str) -> int:
+        url = f"{node(0)['api']}/api/v2/write?precision=s"
+        headers = {"Authorization": f"Token {token()}"}
+        return HTTP.post(
+            url, f"{line} {START}", headers=headers, timeout=60
+        ).status_code
+
+    def test_known_issue_fields_of_one_key_in_separate_writes_are_not_merged(
+        self,
+    ) -> None:
+        create("split")
+        xorcast("table alter --sql", "ALTER TABLE split ADD COLUMN pf DOUBLE")
+        for field in ["kw=5", "pf=0.9"]:
+            self.assertEqual(self.write(f"split,meter=a {field}"), 204)
+        counts = "SELECT count(kw), count(pf) FROM split"
+        answer = xorcast(f"sql --provisional --window {iso(START)}", counts)
+        self.assertEqual(answer.split()[-1], "1,0")
+
+    def test_known_issue_a_write_that_is_refused_whole_is_not_counted(self) -> None:
+        create("alone")
+        self.assertEqual(self.write('alone,meter=a kw="high"'), 400)
+        self.assertEqual(self.write("alone,meter=b kw=1"), 204)
+        self.assertEqual(set_aside_rows("alone", "--provisional"), 0)
 
 
 class Limits(unittest.TestCase):

@@ -9,6 +9,7 @@ mod lookup;
 mod receipt;
 #[path = "../../codec/tests/common/mod.rs"]
 mod tables;
+mod write;
 mod xor;
 
 use xorcast_net::{fuzz_emulator, fuzz_protocol};
@@ -25,7 +26,7 @@ pub struct Target {
 
 pub const INPUT_BYTES_MAX: usize = 4096;
 
-pub const TARGETS: [Target; 17] = [
+pub const TARGETS: [Target; 18] = [
     // Each of four boxes may set 112 MiB aside for the messages that are announced to it.
     Target { name: "link", run: |it| _ = fuzz_protocol::run(it), seeds: fuzz_protocol::seeds, memory_mib_max: 512 },
     Target { name: "emulator", run: fuzz_emulator::run, seeds: fuzz_emulator::seeds, memory_mib_max: 1 },
@@ -55,6 +56,7 @@ pub const TARGETS: [Target; 17] = [
     Target { name: "abridged", run: codec::abridged, seeds: codec::abridged_seeds, memory_mib_max: 64 },
     Target { name: "rows", run: codec::rows, seeds: codec::rows_seeds, memory_mib_max: 64 },
     Target { name: "file", run: file::run, seeds: file::seeds, memory_mib_max: 64 },
+    Target { name: "write", run: write::run, seeds: write::seeds, memory_mib_max: 64 },
     Target { name: "xor", run: xor::run, seeds: xor::seeds, memory_mib_max: 4 },
 ];
 

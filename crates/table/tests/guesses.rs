@@ -199,3 +199,39 @@ fn known_issue_a_csv_output_that_is_loaded_back_moves_by_an_interval() {
 fn known_issue_a_lone_row_of_one_word_above_the_header_passes_for_a_title() {
     assert_eq!(read("(meter VARCHAR, feeder VARCHAR)", "spare,\nmeter,feeder\nM1,F1\n").unwrap(), "M1,F1\n");
 }
+
+#[test]
+fn a_parquet_row_that_is_set_aside_reads_back_as_it_was() {
+    use arrow::array::{Date32Array, Float32Array, TimestampSecondArray};
+    let table = |more: &str| {
+        let formats = "timestamp_format = '%Y-%d-%mT%H:%M:%S', date_format = '%Y-%d-%m'";
+        format!("(ts TIMESTAMP, day DATE, kw DOUBLE, n INTEGER) WITH ({formats}{more})")
+    };
+    let bytes = parquet([
+        ("ts", Arc::new(TimestampSecondArray::from(vec![1_799_144_100])) as ArrayRef),
+        ("day", Arc::new(Date32Array::from(vec![20_823]))),
+        ("kw", Arc::new(Float32Array::from(vec![0.1]))),
+        ("n", Arc::new(StringArray::from(vec!["?"]))),
+    ]);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, &bytes).unwrap();
+    let strict = xorcast_table::Table::parse(&format!("CREATE TABLE t {}", table(""))).unwrap();
+    let mut reader = strict.read(file.path(), "a").unwrap().setting_bad_rows_aside();
+    assert!(reader.by_ref().all(|batch| batch.unwrap().num_rows() == 0));
+    let (set_aside, mended) = ([reader.head.clone(), reader.take_bad_rows().csv].concat(), table(", null = '?'"));
+    assert_eq!(read(&mended, set_aside).unwrap(), read(&mended, bytes).unwrap());
+}
+
+#[test]
+fn a_draft_names_every_column_of_every_file_and_keeps_its_quotes() {
+    let files = ["\"kw, mean\",meter\n1,a\n", "\"kw, mean\",meter,pf\n1,a,1\n"].map(|text| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        file
+    });
+    let draft =
+        xorcast_table::infer("t", &files.each_ref().map(|it| (it.path().into(), "size=%22q%22/a".into()))).unwrap();
+    for words in ["mean\" BIGINT", "\"pf\"", "1,a,\"\"\"q\"\"\""] {
+        assert!(draft.contains(words), "{draft}");
+    }
+}

@@ -11,8 +11,8 @@ use xorcast_table::Table;
 use crate::exit::{bad_file, bad_input};
 use crate::files::{list, name_of, sha256_of};
 
-/// What Spark and Hadoop write beside their data.
-const NOT_DATA: [&str; 3] = ["_SUCCESS", "_metadata", "_common_metadata"];
+/// What Spark, Hadoop and a follower write beside their data.
+const NOT_DATA: [&str; 4] = ["_SUCCESS", "_metadata", "_common_metadata", "_cursor"];
 /// This also ends a loop of links.
 const FOLDER_DEPTH_MAX: usize = 16;
 const TWINS_SHOWN_MAX: usize = 10;

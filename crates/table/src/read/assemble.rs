@@ -146,6 +146,7 @@ pub fn constant(
     markers: &Markers,
     options: &Options,
 ) -> Result<Converted, BadCell> {
+    let value = &if value.contains('"') { format!("\"{}\"", value.replace('"', "\"\"")) } else { value.to_owned() };
     let spans = &[Span { start: 0, end: value.len() as u32 }][..row_count.min(1)];
     let cells = Cells { text: value.as_bytes(), spans, position: 0, width: 1, quoting: Quoting::Csv };
     let one = Column { cells, field, options, numbers: Numbers::PLAIN, markers }.convert();

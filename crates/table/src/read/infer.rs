@@ -1,5 +1,6 @@
 //! Proposes a table for some files. All guessing is here, where a person sees it: each type is one that reads every cell.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::hash::BuildHasher;
 use std::io::Read;
@@ -14,8 +15,8 @@ use xorcast_model::engine::{EngineError, Result};
 use super::column::{Cells, Column, Quoting};
 use super::markers::Markers;
 use super::number::Numbers;
-use super::rows::{self, Span};
-use super::{Fault, number, origin, text};
+use super::rows::Span;
+use super::{Fault, header, number, origin, text};
 use crate::definition::{match_key, quoted};
 use crate::{Table, csv_header, excerpt, literal, visible, write_csv_rows};
 
@@ -78,8 +79,11 @@ pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
     let spellings_max = SPELLINGS_MAX / guesses.len();
     let as_text = guesses.iter().map(|it| format!("{} VARCHAR", quoted(&it.name))).join(", ");
     let as_text = Table::parse(&format!("CREATE TABLE t ({as_text})"))?;
+    let mut unread = BTreeSet::new();
     for (path, name) in files {
-        for batch in as_text.read(path, name)? {
+        let reader = as_text.read(path, name)?;
+        unread.extend(reader.unread_columns.clone());
+        for batch in reader {
             let batch = batch?;
             guesses
                 .iter_mut()
@@ -113,6 +117,9 @@ pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
         options.extend(guess.markers.iter().filter(|_| chosen.is_some()).map(|it| format!("null = {}", literal(it))));
         columns.push((name, chosen.map_or("VARCHAR", |it| &it.sql_type)));
     }
+    notes.extend(
+        unread.iter().map(|it| format!("Only some files have {it:?}. To store it, add it and declare it optional")),
+    );
     let of_type = |kind: &str| Vec::from_iter(columns.iter().filter(|it| it.1 == kind).map(|it| it.0.as_str()));
     if let [time, ref others @ ..] = of_type("TIMESTAMP")[..] {
         options.extend((!others.is_empty()).then(|| format!("time_column = {}", literal(time.trim_matches('"')))));
@@ -294,11 +301,9 @@ fn columns(path: &Path) -> std::result::Result<Vec<Guess>, Fault> {
             .split(|byte| b"\r\n".contains(byte))
             .find(|it| !it.is_empty() && !it.starts_with(b"#"))
             .unwrap_or_default();
-        let delimiter = b"|\t;,".iter().max_by_key(|&it| line.iter().filter(|&byte| byte == it).count());
-        Vec::from_iter(
-            line.split(|byte| Some(byte) == delimiter)
-                .map(|cell| column(&String::from_utf8_lossy(rows::content(cell)), false)),
-        )
+        let line = [line, b"\n"].concat();
+        let cells = b"|\t;,".iter().filter_map(|&delimiter| header::row_at(&line, 0, delimiter)).max_by_key(Vec::len);
+        Vec::from_iter(cells.iter().flatten().map(|cell| column(&header::cell_key(cell.of(&line)), false)))
     };
     columns.retain(|it| !it.name.is_empty());
     match columns.iter().find(|it| it.name.parse::<f64>().is_ok_and(f64::is_finite)) {

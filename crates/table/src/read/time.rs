@@ -135,9 +135,14 @@ fn read<T>(
 ) -> Result<T, Misfit> {
     let Some(format) = format else { return iso(cell) };
     match patterned(str::from_utf8(cell).map_err(|_| Misfit::Malformed)?, format) {
-        Err(Misfit::Malformed) if format.text.get(3..5) != Some("%d") || !format.text.starts_with("%Y") => iso(cell),
+        Err(Misfit::Malformed) if !swaps_iso_dates(format) || cell.get(2) == Some(&b' ') => iso(cell),
         outcome => outcome,
     }
+}
+
+/// Of dates in another form, such a table takes only those like `05 Jan 2027`.
+pub fn swaps_iso_dates(format: &TimeFormat) -> bool {
+    format.text.starts_with("%Y") && format.text.get(3..5) == Some("%d")
 }
 
 pub fn in_range(instant_us: i64) -> Result<i64, Misfit> {

@@ -3,7 +3,7 @@
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, TimestampMicrosecondType};
 use arrow::util::display::array_value_to_string;
-use chrono::{DateTime, SecondsFormat};
+use chrono::{DateTime, NaiveDate, SecondsFormat};
 use itertools::Itertools;
 
 use super::ParquetFile;
@@ -12,6 +12,7 @@ use crate::definition::match_key;
 use crate::read::bad_rows;
 use crate::read::origin::Origin;
 use crate::read::parquet_column::Target;
+use crate::read::time::swaps_iso_dates;
 
 impl ParquetFile {
     pub fn head(&self) -> Vec<u8> {
@@ -46,9 +47,11 @@ impl ParquetFile {
         let (declared, options) = (&self.declared.options, &self.table.options);
         let target = Target { field, options, markers, is_stored: self.is_stored };
         let read = || target.convert(value).ok().map(|it| it.array).filter(|it| it.is_valid(0));
-        let text = array_value_to_string(value, 0).unwrap_or_default();
+        // A float of 32 bits has more digits once it is widened.
+        let widened = (field.data_type().is_floating() && value.data_type().is_floating()).then(read).flatten();
+        let text = array_value_to_string(widened.as_ref().unwrap_or(value), 0).unwrap_or_default();
         let is_start = Some(column) == self.declared.time_column() && options.interval_end_s.is_none();
-        match (field.data_type(), declared.decimal_mark, declared.interval_end_s) {
+        let text = match (field.data_type(), declared.decimal_mark, declared.interval_end_s) {
             (DataType::Utf8, ..) => read().map_or(text, |it| it.as_string::<i32>().value(0).into()),
             (kind, Some(mark), _) if kind.is_numeric() && value.data_type().is_numeric() => {
                 text.replace('.', &mark.to_string())
@@ -59,6 +62,15 @@ impl ParquetFile {
                 end.map_or(text, |it| it.to_rfc3339_opts(SecondsFormat::AutoSi, true))
             }
             _ => value.as_binary_opt::<i32>().map_or(text, |it| String::from_utf8_lossy(it.value(0)).into()),
+        };
+        let formats = [&declared.timestamp_format, &declared.date_format];
+        let would_be_swapped = value.data_type().is_temporal() && formats.into_iter().flatten().any(swaps_iso_dates);
+        match NaiveDate::parse_and_remainder(&text, "%F")
+            .ok()
+            .filter(|_| would_be_swapped && field.data_type().is_temporal())
+        {
+            Some((date, time)) => format!("{}{}", date.format("%d %b %Y"), time.replace('T', " ")),
+            None => text,
         }
     }
 
