@@ -2,12 +2,14 @@
 
 **Found by.** An independent tester (a model).
 
-**How it showed.** The box that printed the result reached 1,140 MiB of 512, and the job failed.
+**How it showed.** The box that printed the result reached 1,140 MiB of 512, and the job failed. Seven other queries over those rows reached 532 to 839.
 
-**Cause.** A heap profile showed it. Stored results were read in batches of 64 KiB of chunks, counted as they are stored. These texts compress ten thousand times, so one batch had all 480 MB, twice.
+**Cause.** Heap profiles showed three. Stored results were read in batches of 64 KiB as they are stored, and these texts compress ten thousand times. A fast reduce held the decoded keys of all its runs, and counted only the runs. A sort gave up to 8,192 rows in one batch.
 
-**Fix.** A batch also ends at 1 MiB of decoded values.
+**Fix.** A batch also ends at 1 MiB of decoded values. A set of runs counts its keys' bytes, and is otherwise done in sections. A sort that has taken 64 MiB of long rows begins again with small batches. The job then committed at 435 MiB, and the seven peaked at 481 (one run each).
 
-**Test.** `crates/codec/tests/long_texts.rs`.
+**Test.** `crates/codec/tests/long_texts.rs`. Only the tester's script covers the sort.
 
-**Cost.** None.
+**Cost.** A sort of many short rows and over 64 MiB of long ones is slow.
+
+**Still open.** A join of two such tables fails for lack of memory, within the budget. It holds one side whole, probably because that is judged by its stored size: `test_known_issue_a_join_on_long_texts_lacks_memory` in `tests/streams/ways_in_check.py`.

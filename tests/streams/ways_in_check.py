@@ -1,5 +1,6 @@
 """Every row is stored or counted, by MQTT, COPY and export. Usage: ways_in_check.py PATH_TO_XORCAST"""
 
+import gzip
 import json
 import os
 import shutil
@@ -377,6 +378,17 @@ class Lines(unittest.TestCase):
 
 
 class Limits(unittest.TestCase):
+    def test_known_issue_a_join_on_long_texts_lacks_memory(self) -> None:
+        create("long")
+        rows = (f"{it}{'x' * 1_000_000},{iso(START)},1\n" for it in range(150))
+        with gzip.open(ROOT / "long.gz", "wt", compresslevel=1) as file:
+            file.write("meter,ts,kw\n")
+            file.writelines(rows)
+        xorcast("load --table long long.gz")
+        join = "SELECT count(*) FROM long a JOIN long b ON a.meter = b.meter"
+        done = senders_check.run(f"sql --window {iso(START)}", join)
+        self.assertIn("out of memory", done.stderr)
+
     def test_a_plain_body_over_the_limit_is_refused_for_good(self) -> None:
         host, port = node(0)["api"].removeprefix("http://").split(":")
         head = f"POST /api/v2/write HTTP/1.1\r\nHost: x\r\nAuthorization: Token {token()}\r\nContent-Length: {17 << 20}\r\n\r\n"

@@ -21,6 +21,7 @@ use crate::runs::{Runs, mask};
 use crate::spelling::Spelling;
 
 const RECUT_BYTES_MAX: usize = SORT_BYTES_MAX / 4;
+const RUN_BYTES: usize = 64;
 const COPIED_BYTES_PER_RUN_MAX: usize = 16;
 /// Series can be read as sparse runs are, but a sparse row that is cut as a series becomes a run by itself.
 const SPARSE_ROW_WEIGHT: usize = 8;
@@ -56,11 +57,13 @@ impl RunSet {
     pub fn read(input: usize, schema: &SchemaRef, blobs: &[Blob], runs_max: usize) -> Result<Option<Self>> {
         let bytes: usize = blobs.iter().map(Blob::len).sum();
         let is_copied = bytes / COPIED_BYTES_PER_RUN_MAX <= runs_max;
-        let (mut frames, mut count) = (Merger::default(), 0);
+        let (mut frames, mut count, mut text_bytes) = (Merger::default(), 0, 0);
         for runs in Frames::new(input, Kind::all(schema), blobs.to_vec()) {
             let runs = runs?;
             count += runs.len();
-            if count > runs_max {
+            // Heads are held decoded, however well they compress.
+            text_bytes += runs.heads.iter().map(|head| head.bytes.len()).sum::<usize>();
+            if count.max(text_bytes / RUN_BYTES) > runs_max {
                 return Ok(None);
             }
             if is_copied { frames.add(runs) } else { frames.add_whole(runs) }

@@ -130,6 +130,9 @@ impl Slicer {
         let others = batch.columns().iter().enumerate().filter(|(place, _)| !lists.contains(place));
         let row_bytes = others.map(|(_, column)| longest_bytes(column)).sum();
         self.pace.width.note(row_bytes, self.reader != Reader::Sorts);
+        if self.reader == Reader::Sorts {
+            self.pace.width.note_sorted(batch.num_rows(), decoded_bytes(batch));
+        }
         // One row's list is unnested in one step, however long it is.
         let lists = lists.iter().filter_map(|&place| batch.column(place).as_list_opt::<i32>());
         let items = lists.flat_map(|lists| lists.offsets().lengths()).max().unwrap_or(0);

@@ -9,11 +9,15 @@ use crate::sql::{USUAL_ROW_BYTES_MAX, copied_constant_bytes};
 
 /// A sort can merge many batches of this size.
 pub const SMALL_BATCH_BYTES: usize = 512 << 10;
+/// A sort gives thousands of rows in one batch. So it may take only this much in batches of long rows.
+const SORTED_LONG_BYTES_MAX: usize = 64 << 20;
+const SORTED_LONG_ROW_BYTES_MIN: usize = 16 << 10;
 
 #[derive(Debug, Default)]
 pub struct Width {
     longest_row_bytes: AtomicUsize,
     may_copy_long_rows: AtomicBool,
+    sorted_long_bytes: AtomicUsize,
     /// Rows have been given, or this is the second try.
     must_go_on: AtomicBool,
 }
@@ -36,9 +40,16 @@ impl Width {
         self.may_copy_long_rows.fetch_or(may_be_copied && row_bytes > USUAL_ROW_BYTES_MAX, Relaxed);
     }
 
+    pub fn note_sorted(&self, rows: usize, bytes: usize) {
+        if bytes > rows * SORTED_LONG_ROW_BYTES_MIN {
+            self.sorted_long_bytes.fetch_add(bytes, Relaxed);
+        }
+    }
+
     /// A join may copy one long value to every row of a batch, in one step that nothing can stop.
     pub fn check(&self) -> Result<()> {
-        if self.may_copy_long_rows.load(Relaxed) && !self.must_go_on.load(Relaxed) {
+        let sorts_long_rows = self.sorted_long_bytes.load(Relaxed) > SORTED_LONG_BYTES_MAX;
+        if (sorts_long_rows || self.may_copy_long_rows.load(Relaxed)) && !self.must_go_on.load(Relaxed) {
             return resources_err!("these rows need smaller batches");
         }
         Ok(())
