@@ -4,15 +4,18 @@
 /** @import {Job} from "../../crates/node/console/api.js" */
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { eventually, linesOf, textOf } from "./page.js";
 import { meters, readings, windowBack } from "./readings.js";
-import { close, deliver, once, open, write, xorcast } from "./site.js";
+import { close, deliver, move, once, open, write, xorcast } from "./site.js";
 
 const LOAD = "count(*) AS readings, sum(kw) AS peak_kw";
 const SMALL = meters(20, () => "mill", "1");
 const LARGE = meters(1, () => "mill", "5000");
 /** Its window has no slot any more. */
 const LONG_AGO = 30;
+
+const stamp = (/** @type {number} */ unixMs) => new Date(unixMs).toISOString().replace(".000", "");
 
 before(() => xorcast("cluster up --segments 1 --nodes-per-segment 5"));
 after(() => close());
@@ -220,6 +223,72 @@ test("every row of live figures has its share, and so has a feeder without readi
   await shows(page, "#feeders", /missing_share\s+mill\s+10\s+10\s+0\.5\s+dark[^]*\s1\s*$/i);
 });
 
+test("a feeder that reports once, early in its window, never reads as whole in live figures while it lacks meters", async (t) => {
+  const windowMs = 20_000;
+  /** @type {(start: number, count: number) => string} */
+  const report = (start, count) => deliver("n002/early", stamp(start), `circuit,ts,kw\n${`mill,${stamp(start)},1\n`.repeat(count)}`);
+  write("table.sql", "CREATE TABLE early (circuit VARCHAR, ts TIMESTAMP, kw BIGINT) WITH (window_seconds = 20)");
+  xorcast("table create --schema table.sql");
+  const whole = (Math.floor(Date.now() / windowMs) - 3) * windowMs;
+  report(whole, 40);
+  schedule("early", stamp(whole));
+  t.after(() => xorcast("schedule remove --name early"));
+  const page = await open(t, { address: { live: "early" } });
+  await shows(page, "#feeders", /mill\s+0%\s+40/);
+
+  const start = Math.ceil(Date.now() / windowMs) * windowMs;
+  await sleep(start - Date.now());
+  report(start, 30);
+  // Another feeder's files have the figures made anew, while the window catches up with the first.
+  while (Date.now() < start + windowMs) {
+    write("c/spool/n002/early/.other", `circuit,ts,kw\nother,${stamp(start)},${Date.now()}\n`);
+    move("c/spool/n002/early/.other", `c/spool/n002/early/${Date.now()}.csv`);
+    assert.match(await textOf(page, "#feeders"), /mill\s+(0%\s+40|(unknown|25%)\s+30)/);
+    await sleep(500);
+  }
+  await shows(page, "#feeders", /mill\s+25%\s+30/);
+});
+
+test("the place in a long list and its focus outlast the next result", async (t) => {
+  const many = meters(90, (index) => `f${index}`, "1");
+  createTable("long");
+  await feed("long", "n002", windowBack(3), many);
+  schedule("long", windowBack(3));
+  const page = await open(t, { address: { schedule: "long" } });
+  const place = () => page.locator("#feeders").evaluate((list) => [list.scrollTop > 1000, document.activeElement?.getAttribute("value")]);
+  await page.getByRole("button", { name: "f70" }).focus();
+  assert.deepEqual(await place(), [true, "f70"]);
+  await feed("long", "n002", windowBack(2), [...many, ["new", "9"]]);
+  await shows(page, "#feeders", /Highest at[^]*new/i);
+  assert.deepEqual(await place(), [true, "f70"]);
+});
+
+test("a withdrawn file's rows are not usual, a replaced run's chart says whose it is, and a tap gives a value", async (t) => {
+  const [earlier, window] = [windowBack(3), windowBack(2)];
+  createTable("tapped");
+  const digest = await feedWhole("tapped", earlier);
+  await feed("tapped", "n003", window, LARGE);
+  await feed("tapped", "n002", window, SMALL.slice(1));
+  schedule("tapped", earlier, "count(*) AS readings, sum(kw) / (max(kw) - 1) AS peak_kw");
+  const [{ job_id }] = await Promise.all([resultOnce("tapped", window), resultOnce("tapped", earlier)]);
+  const page = await open(t, { address: { job: job_id }, width: 390, hasTouch: true });
+  await shows(page, "#lacking", /Short of readings/);
+  await page.getByLabel("Find").fill("mill");
+  await shows(page, "#history-text", /^Last: .* of 2 windows/);
+  await t.test("the tap", async () => {
+    await page.locator("#plot svg").tap({ position: { x: 5, y: 20 } });
+    await shows(page, "#history-text", new RegExp(`^[0-9.]+ at ${earlier}`));
+  });
+  await t.test("the withdrawal", async () => {
+    withdraw("tapped", earlier, digest);
+    await eventually(async () => assert.doesNotMatch(await textOf(page, "#lacking"), /Short of readings/));
+  });
+  await t.test("the replaced run", async () => {
+    xorcast(`schedule backfill --name tapped --from ${window}`);
+    await shows(page, "#history-text", /present result, and not the run above/);
+  });
+});
+
 test("a schedule's first result says that there is nothing to compare with", async (t) => {
   const window = windowBack(2);
   createTable("first");
@@ -338,6 +407,11 @@ test("a box that is cut off shows live figures of its own files, with what each 
   await shows(page, "#verdict", /^Live figures of[^]*alone for \S+ LIVE\s+These figures are not committed[^]*is not known here/);
   await shows(page, "#feeders", /mill\s+67%\s+7/);
   assert.equal(await page.locator("#jobs").isVisible(), false);
+
+  await page.setViewportSize({ width: 390, height: 400 });
+  await page.getByLabel("Find").evaluate((field) => field.scrollIntoView());
+  const [bar, field] = await Promise.all([page.locator("#trouble").boundingBox(), page.getByLabel("Find").boundingBox()]);
+  assert.ok(bar && field && bar.y + bar.height <= field.y, "on a phone, the warning covers no control");
 });
 
 test("the first page says why a schedule's newest job has failed", async (t) => {

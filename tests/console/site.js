@@ -27,6 +27,8 @@ export const xorcast = (words, ...more) =>
 export const read = (name, encoding = "utf8") => readFileSync(join(site, name), encoding);
 /** @type {(name: string, text: string) => void} */
 export const write = (name, text) => writeFileSync(join(site, name), text);
+/** @type {(from: string, to: string) => void} */
+export const move = (from, to) => renameSync(join(site, from), join(site, to));
 
 /**
  * Hands a box's spool a receipt, and then the file that it names. Gives the file's digest.
@@ -95,12 +97,12 @@ async function serveFromTree(route) {
 /**
  * The console of one box, in a tab that fails the test on any script error, breach of its policy or outside request.
  * @param {import("node:test").TestContext} t
- * @param {{box?: number, token?: string, address?: Record<string, string>, width?: number}} options
+ * @param {{box?: number, token?: string, address?: Record<string, string>, width?: number, hasTouch?: boolean}} options
  */
-export async function open(t, { box = 0, token = read("c/read.token"), address = {}, width = 1440 } = {}) {
+export async function open(t, { box = 0, token = read("c/read.token"), address = {}, width = 1440, hasTouch = false } = {}) {
   const api = apiOf(box);
   // Chromium takes a grid's own certificate authority only from the user's store.
-  const page = await browser.newPage({ viewport: { width, height: 900 }, ignoreHTTPSErrors: true });
+  const page = await browser.newPage({ viewport: { width, height: 900 }, hasTouch, ignoreHTTPSErrors: true });
   /** @type {string[]} */
   const faults = [];
   page.setDefaultTimeout(PATIENCE_MS);

@@ -45,6 +45,7 @@ impl State {
         let mut finals = std::iter::successors(final_before(&job), final_before).take(FINALS_SEARCHED_MAX);
         let last_whole = finals.find(|it| it.pin.given_up.is_empty());
         let mut earlier = self.results(name, before(&job), false, BASELINE_WINDOWS);
+        earlier.retain(|it| !it.since_pin.has_withdrawn_input);
         earlier.extend(last_whole.filter(|whole| earlier.iter().all(|it| it.id != whole.id)));
         let with_unseen = |it: Job| {
             let unseen = &it.pin.given_up | &self.later_sources(&it);

@@ -15,6 +15,7 @@ import { count, counted, legible } from "./format.js";
  * @property {string} keyColumn
  * @property {string} key
  * @property {string} column
+ * @property {boolean} isReplaced The run on show is not its window's result.
  */
 /** @typedef {{wish: Wish, span: Span, points: Point[] | null, cursor: string | null, failure: string, isLoading: boolean}} History */
 
@@ -123,12 +124,14 @@ function caption(history, points) {
     ` Highest of ${counted(sound.length, "window")}: ${inWords(peak, span)}.`,
     short ? ` Amber, as they may be short: ${count(short)}.` : "",
     sound.length < points.length ? ` Left out, as they are wrong: ${count(points.length - sound.length)}.` : "",
+    history.wish.isReplaced ? " The chart has each window's present result, and not the run above." : "",
     absent > 0 && !isLoading ? ` Without a value: ${count(absent)}.` : "",
   );
 }
 
 length.addEventListener("change", () => showHistory(shown?.wish ?? null));
-plot.addEventListener("pointermove", ({ clientX }) => {
+/** @param {PointerEvent} event */
+function chooseNearest({ clientX }) {
   const frame = plot.querySelector("svg")?.getBoundingClientRect();
   if (!shown || !frame) return;
   const { fromUnixMs, toUnixMs } = drawnSpan(shown);
@@ -137,7 +140,9 @@ plot.addEventListener("pointermove", ({ clientX }) => {
   if (nearest === chosen) return;
   chosen = nearest;
   redraw();
-});
+}
+plot.addEventListener("pointermove", chooseNearest);
+plot.addEventListener("pointerdown", chooseNearest);
 plot.addEventListener("keydown", ({ key }) => {
   const step = Number(key === "ArrowRight") - Number(key === "ArrowLeft");
   if (!shown || !step) return;

@@ -43,6 +43,8 @@ let page = 0;
 let chosenMeasure = "";
 /** @type {string | undefined} The feeder whose name was pressed. */
 let pressed;
+/** @type {{top: number, focused: string | undefined} | undefined} In the list. It outlasts the loading of the next result. */
+let place;
 
 /** @type {(job: Job) => boolean} */
 const fits = (job) => job.format === "csv" && (job.output_bytes ?? 0) <= RESULT_BYTES_MAX;
@@ -60,7 +62,8 @@ export function showResult(subject) {
   if (shown?.job.job_id !== job?.job_id || shown?.keyColumn !== keyColumn) {
     const nothing = { sheet: null, missing: null, before: undefined, judgedBy: null };
     if (!job?.schedule || job.schedule !== shown?.job.schedule) {
-      [page, pressed] = [0, undefined];
+      [page, pressed, place] = [0, undefined, undefined];
+      draw(find("#feeders"), []);
       showHistory(null);
     }
     shown = job && subject && { job, subject, keyColumn, ...nothing, feeders: [], isLoading: false, failure: "" };
@@ -190,9 +193,21 @@ function redraw() {
     ? table(shown.liveLines?.[0] ?? sheet.header, turnTo(matching(shown.liveLines?.slice(1) ?? sheet.rows, (row) => row[sheet.key] ?? "")).map((row) => row.map(legible)))
     : feederTable(turnTo(found), layout);
   find("#feeders").classList.toggle("every-row", Boolean(isByRow));
-  draw(find("#feeders"), [sheet || feeders.length ? content : ""]);
+  drawList(sheet || feeders.length ? content : "");
   // The chart stays while the schedule's next result loads.
   if (sheet || failure || !shown.subject?.schedule || !fits(job)) chartFeeder(shown, keyName, hasHistory ? charted : undefined);
+}
+
+/** @param {HTMLElement | ""} content */
+function drawList(content) {
+  const list = find("#feeders");
+  const buttons = () => [...list.querySelectorAll("button")];
+  const wasEmpty = !list.firstChild;
+  if (!wasEmpty) place = { top: list.scrollTop, focused: buttons().find((it) => it === document.activeElement)?.value };
+  draw(list, [content]);
+  if (wasEmpty && place) list.scrollTop = place.top;
+  const hasLeft = document.activeElement !== document.body && !list.contains(document.activeElement);
+  if (!hasLeft) buttons().find((it) => it.value === place?.focused)?.focus({ preventScroll: true });
 }
 
 /**
@@ -216,7 +231,7 @@ function matching(items, nameOf) {
 function chartFeeder({ job, subject }, keyColumn, key) {
   const [schedule, window] = [subject?.schedule, job.windows.at(-1)];
   if (!subject || !schedule || !window || key === undefined) return showHistory(null);
-  showHistory({ schedule, window, keyColumn, key, column: measure.value });
+  showHistory({ schedule, window, keyColumn, key, column: measure.value, isReplaced: ![null, job.job_id].includes(subject.resultId) });
 }
 
 /**
