@@ -71,7 +71,15 @@ impl State {
         for job in
             slot.jobs.iter().filter(|&&(revision, _)| revision >= first).map(|&(_, position)| self.jobs.at(position))
         {
-            if job.output().is_some() && replaces(&job, result.as_deref()) {
+            let rights_a_wrong = |earlier: &Job| {
+                self.rules().has_v2()
+                    && job.pin.window_rows() > 0
+                    && job.pin.gaps.expired.is_empty()
+                    && self.since_pin(earlier).has_withdrawn_input
+            };
+            if job.output().is_some()
+                && (replaces(&job, result.as_deref()) || result.as_deref().is_some_and(rights_a_wrong))
+            {
                 last_final = if job.is_provisional() { last_final } else { Some(job.pin.position) };
                 result = Some(job);
             }

@@ -152,15 +152,17 @@ impl Outlook<'_> {
     }
 
     /// Whether a job without the input that is this bad or worse should take the result's place. If it leaves out more, the
-    /// log takes it only for having as many rows. A sound final result loses no file, whatever else would be gained.
+    /// log takes it only for having as many rows, or for shedding withdrawn ones. A sound final result loses no file, whatever else would be gained.
     pub(crate) fn would_improve(&self, result: &Job, obstacles: &Obstacles, from: Access) -> bool {
         let leave_out = obstacles.gaps(from);
         let loses_nothing = [from, Access::Unreadable].into_iter().all(|it| obstacles.are_missing_from(result, it));
         if loses_nothing && (is_partial(result) || leave_out.is_empty()) {
             return true;
         }
-        (loses_nothing || result.is_provisional() || self.state.since_pin(result).is_void)
-            && self.rows_without(result, &leave_out) > result.pin.window_rows()
+        let since = self.state.since_pin(result);
+        let is_wrong = since.has_withdrawn_input && self.state.rules().has_v2();
+        (loses_nothing || result.is_provisional() || since.is_void)
+            && self.rows_without(result, &leave_out) > if is_wrong { 0 } else { result.pin.window_rows() }
     }
 
     pub(crate) fn set_aside_rows_of(
