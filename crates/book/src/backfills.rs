@@ -5,10 +5,10 @@ use std::iter::successors;
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
-use xorcast_input::Position;
+use xorcast_input::{Content, Position};
 use xorcast_model::Window;
 
-use crate::{Gaps, Job, PAGE_ITEMS_MAX, RankedSchedule, State, schedule_behind, window_after};
+use crate::{Gaps, PAGE_ITEMS_MAX, RankedSchedule, State, schedule_behind, window_after};
 
 /// A backfill looks this far back from its end for windows that have expired.
 const EXPIRED_WINDOWS_SEARCHED_MAX: usize = 100_000;
@@ -24,6 +24,9 @@ pub struct BackfillPlan {
     /// The newest thousand at most. They cannot run again.
     #[n(2)]
     pub expired: BTreeSet<Window>,
+    /// Those of `expired` whose input went with a table that was made again.
+    #[cbor(n(3), default)]
+    pub short: BTreeSet<Window>,
 }
 
 impl State {
@@ -89,8 +92,22 @@ impl State {
 
     /// Of the windows that start from `from` and before `to`. `None` if there is no such schedule.
     pub fn backfill_plan(&self, name: &str, from: Window, to: Window) -> Option<BackfillPlan> {
+        self.plan_backfill(name, from..to, false)
+    }
+
+    /// An operator who `accepts_fewer_rows` answers for a table that was made again.
+    pub fn plan_backfill(
+        &self,
+        name: &str,
+        Range { start: from, end: to }: Range<Window>,
+        accepts_fewer_rows: bool,
+    ) -> Option<BackfillPlan> {
         let of = self.schedules.get(name)?;
-        let (window_s, has_expired) = (of.schedule.window_s, |&window: &Window| self.cannot_be_backfilled(of, window));
+        let window_s = of.schedule.window_s;
+        let has_expired = |&window: &Window| {
+            self.has_lost_input_or_output(of, window)
+                || (!accepts_fewer_rows && self.may_have_had_more_rows(of, window, true))
+        };
         let begun = successors(self.last_begun(of, from..to), |&window| self.last_begun(of, from..window));
         let windows = BTreeSet::from_iter(begun.filter(|window| !has_expired(window)));
         let lacks = |&window: &Window| !self.gaps_of_backfill(of, window).is_empty();
@@ -99,34 +116,51 @@ impl State {
         let range = successors(before(&to), before).take_while(|&window| window >= from);
         let windows_read = (window_s.saturating_add(of.reach.lookback_s) / of.reach.step_s.unwrap_or(window_s)).max(1);
         let searched = range.take(EXPIRED_WINDOWS_SEARCHED_MAX / windows_read as usize);
-        let expired = searched.filter(has_expired).take(PAGE_ITEMS_MAX).collect();
-        Some(BackfillPlan { windows, provisional, expired })
+        let expired = BTreeSet::from_iter(searched.filter(has_expired).take(PAGE_ITEMS_MAX));
+        let short = expired.iter().copied().filter(|&it| !self.has_lost_input_or_output(of, it)).collect();
+        Some(BackfillPlan { windows, provisional, expired, short })
     }
 
     pub(crate) fn gaps_of_backfill(&self, of: &RankedSchedule, window: Window) -> Gaps {
         self.gaps_in(&of.schedule.tables, &[window].into(), of.range(window).as_ref(), true)
     }
 
-    /// Its input or its output has expired, or its input went with a table that was made again. There, a few late rows must not replace a whole
-    /// result: fewer rows do so only if every source has vouched for them itself.
+    /// `doctor` advises a backfill otherwise, which then says if the rows may be copies.
     pub(crate) fn cannot_be_backfilled(&self, of: &RankedSchedule, window: Window) -> bool {
-        let result = std::cell::LazyCell::new(|| self.result(&of.name, window));
-        let has_lost_results = |table: &String| {
-            let (table, range) = ([table.clone()].into(), of.range(window));
-            !self.gaps_in(&table, &[window].into(), range.as_ref(), true).expired.is_empty()
+        self.has_lost_input_or_output(of, window) || self.may_have_had_more_rows(of, window, false)
+    }
+
+    fn has_lost_input_or_output(&self, of: &RankedSchedule, window: Window) -> bool {
+        let range = of.range(window);
+        let has_expired = |table: &String| match schedule_behind(table) {
+            Some(_) => {
+                !self.gaps_in(&[table.clone()].into(), &[window].into(), range.as_ref(), true).expired.is_empty()
+            }
+            None => {
+                let read = || self.windows_read(table, &[window].into(), range.as_ref());
+                self.input.window_s(table) > 0 && read().into_iter().any(|it| self.input.window(table, it).is_expired)
+            }
         };
-        self.has_expired(&of.name, window)
-            || of.schedule.tables.iter().filter(|it| schedule_behind(it).is_some()).any(has_lost_results)
-            || of.schedule.tables.iter().filter(|&table| self.input.window_s(table) > 0).any(|table| {
-                let read = self.windows_read(table, &[window].into(), of.range(window).as_ref());
-                let is_vouched_for = |&it: &Window| self.input.has_met_receipts(table, it);
-                let had_more_in_another = |result: &Job| {
-                    let span = result.span().start..window_after(window, of.schedule.window_s.into());
-                    let pinned = result.pin.reads.get(table).filter(|it| Some(it.table) != self.input.table_id(table));
-                    pinned.is_some_and(|it| it.read.totals.rows > self.rows_in(table, span).unwrap_or(0))
-                };
-                read.iter().any(|&it| self.input.window(table, it).is_expired)
-                    || (result.as_deref().is_some_and(had_more_in_another) && !read.iter().all(is_vouched_for))
-            })
+        self.has_expired(&of.name, window) || of.schedule.tables.iter().any(has_expired)
+    }
+
+    /// Its result read a table that has been made again, and nothing shows that the new one has all those rows. The same files
+    /// would, and so would every source's own receipt. So would as many rows, unless a key lets them be copies.
+    fn may_have_had_more_rows(&self, of: &RankedSchedule, window: Window, doubts_copies: bool) -> bool {
+        let Some(result) = self.result(&of.name, window) else { return false };
+        let span = result.span().start..window_after(window, of.schedule.window_s.into());
+        result.pin.reads.iter().filter(|(table, _)| of.schedule.tables.contains(*table)).any(|(name, pinned)| {
+            let Some(table) = self.input.table(name).filter(|it| it.created_at != pinned.table && !it.is_lookup) else {
+                return false;
+            };
+            let kept = self.input.kept_windows(name, span.clone());
+            let now: Content = kept.map(|it| self.input.window(name, it).content).sum();
+            let has_as_many = now.totals.rows >= pinned.read.totals.rows
+                && (!(table.has_key && doubts_copies) || pinned.read.totals.rows == 0);
+            let read = self.windows_read(name, &[window].into(), of.range(window).as_ref());
+            now.digest != pinned.read.digest
+                && !has_as_many
+                && !read.iter().all(|&it| self.input.is_whole_by_receipts(name, it))
+        })
     }
 }

@@ -79,6 +79,8 @@ impl State {
                 && (has_fewer || self.has_written_off_input(result));
             if refilled.is_empty() && !is_short_after_recovery && !is_written_off {
                 false
+            } else if refilled.iter().any(|&window| self.input.may_lack_unowed_files(table, window)) {
+                true
             } else if self.since_pin(result).has_withdrawn_input {
                 !refilled.into_iter().all(|window| self.input.has_met_receipts(table, window))
             } else {

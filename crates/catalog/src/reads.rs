@@ -79,8 +79,8 @@ reads! {
         |state| state.results(&schedule, through, only_final, limit);
     19 fn changes(0 schedule: String, 1 after: Cursor, 2 limit: usize) -> Result<Option<Changes>, Refusal> =
         |state| state.changes(&schedule, after, limit);
-    20 fn backfill_plan(0 schedule: String, 1 from: Window, 2 to: Window) -> Option<BackfillPlan> =
-        |state| state.backfill_plan(&schedule, from, to);
+    20 fn backfill_plan(0 schedule: String, 1 from: Window, 2 to: Window, 3 accepts_fewer_rows: Option<bool>) -> Option<BackfillPlan> =
+        |state| state.plan_backfill(&schedule, from..to, accepts_fewer_rows == Some(true));
     21 fn stuck_windows() -> BTreeMap<String, Window> = |state| state.stuck_windows();
     22 fn setting(0 name: String) -> Option<Setting> = |state| state.setting(&name);
     23 fn audit(0 before: Option<Position>, 1 limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);

@@ -39,6 +39,7 @@ pub mod persistent;
 mod reading;
 mod receipt;
 mod recovery;
+mod refills;
 mod rules;
 mod sealing;
 mod shelf;

@@ -132,8 +132,7 @@ fn a_refill_lacks_a_retired_source_however_many_rows_another_brings() {
 }
 
 #[test]
-#[should_panic(expected = "as many rows may be copies")]
-fn known_issue_a_backfill_counts_copies_of_rows_in_a_keyed_table_that_was_made_again() {
+fn a_backfill_counts_no_copies_of_rows_in_a_keyed_table_that_was_made_again() {
     let mut state = after([vouched(nth(0), 1), vouched(nth(0), 2)].concat().into_iter().chain([load(nth(0))]));
     run(&mut state, "load", nth(0));
     let (traits, by) = (Traits { has_key: true, window_s: 900, ..Traits::default() }, Stamp::default());
@@ -141,4 +140,53 @@ fn known_issue_a_backfill_counts_copies_of_rows_in_a_keyed_table_that_was_made_a
     let remade = [crate::roll_ups::remove("load"), drop_table(&state, TABLE), keyed.into(), load(nth(0))];
     apply(&mut state, remade.into_iter().chain([3, 4].map(|id| push(nth(0), file(0, id)))));
     assert!(state.backfill_plan("load", nth(0), nth(1)).unwrap().windows.is_empty(), "as many rows may be copies");
+}
+
+fn loaded(id: u64) -> Command {
+    intake(Intake::Load { files: vec![delivery("f", vec![(nth(0), file(0, id))])], by: Stamp::default() })
+}
+
+#[test]
+fn a_short_load_into_a_table_that_was_made_again_replaces_no_result() {
+    let mut state = after([loaded(1), loaded(2), load(nth(0))]);
+    run(&mut state, "load", nth(0));
+    let remade = [crate::roll_ups::remove("load"), drop_table(&state, TABLE), create(TABLE, false), load(nth(0))];
+    apply(&mut state, remade);
+    for (id, windows) in [(3, 0), (4, 1)] {
+        apply(&mut state, [loaded(id)]);
+        assert_eq!(state.backfill_plan("load", nth(0), nth(1)).unwrap().windows.len(), windows);
+        assert_eq!(state.plan_backfill("load", nth(0)..nth(1), true).unwrap().windows.len(), 1);
+    }
+}
+
+#[test]
+fn a_refill_needs_the_files_that_had_been_loaded() {
+    let mut state = after(vouched(nth(0), 1).into_iter().chain([loaded(2), load(nth(0))]));
+    let result = run(&mut state, "load", nth(0));
+    apply(
+        &mut state,
+        [expire(1 << 40), expire(1 << 41)].into_iter().chain([1, 3].map(|id| vouched(nth(0), id)).concat()),
+    );
+    state.apply(intake(Intake::Dismiss { keep_rows: false, window: nth(0), by: Stamp::default() })).unwrap();
+    assert!(state.lacks_input_of(&result));
+    apply(&mut state, [loaded(2)]);
+    assert!(!state.lacks_input_of(&result));
+}
+
+#[test]
+fn a_result_that_holds_withdrawn_rows_gives_way_to_one_that_leaves_a_segment_out() {
+    let far = File { segment: SegmentId(7), ..file(1, 3) };
+    let mut state = after([push(nth(1), file(0, 1)), push(nth(1), file(0, 2)), push(nth(1), far), load(nth(1))]);
+    let first = run(&mut state, "load", nth(1)).revision;
+    let withdraw =
+        Intake::Withdraw { whom: Whom::Box(BOX), window: nth(1), file: "2.csv".into(), by: Stamp::default() };
+    for (revision, change, chosen) in [(100, None, first), (101, Some(intake(withdraw)), 101)] {
+        let id = scheduled_id("load", nth(1), revision);
+        let (windows, schedule, leave_out) = ([nth(1)].into(), Some("load".into()), [SegmentId(7)].into());
+        let partial = Submission { windows, schedule, leave_out, provisional: true, ..submission(&id) };
+        let (output, stats) = (Output { parts: Vec::new() }, JobStats::default());
+        let commit = Command::Commit { job: id, attempt: 1, output, stats, unix_ms: 0, yardstick: None };
+        apply(&mut state, change.into_iter().chain([Command::Submit(partial), commit]));
+        assert_eq!(state.result("load", nth(1)).unwrap().revision, chosen);
+    }
 }

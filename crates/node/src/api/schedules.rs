@@ -57,6 +57,9 @@ pub struct Backfill {
     pub from: String,
     /// The first window that is not run. By default the one that is open.
     pub to: Option<String>,
+    /// Also run the `short_windows` that have any input.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_fewer_rows: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -67,6 +70,9 @@ pub struct Backfilled {
     pub provisional_windows: Vec<String>,
     /// Those that cannot run, and keep the results that they have.
     pub expired_windows: Vec<String>,
+    /// Those of `expired_windows` whose table was made again, and may have fewer rows than their results read.
+    #[serde(default)]
+    pub short_windows: Vec<String>,
 }
 
 /// Asks for a schedule's newest result, or a window's.

@@ -152,7 +152,7 @@ impl Node {
     pub async fn backfill(
         &self,
         who: &str,
-        api::Backfill { name, from, to }: api::Backfill,
+        api::Backfill { name, from, to, accept_fewer_rows }: api::Backfill,
     ) -> Result<api::Backfilled> {
         let from: Window = from.parse().map_err(Error::invalid)?;
         let to: Option<Window> = to.map(|to| to.parse()).transpose().map_err(Error::invalid)?;
@@ -163,13 +163,17 @@ impl Node {
         let window_s = self.find_schedule(&name).await?.ok_or_else(|| no_schedule(&name))?.schedule.window_s;
         let open = Window::containing(self.grid_unix_ms().await? / 1000, window_s);
         let (from, to) = (Window::containing(from.start_unix_s, window_s), to.map_or(open, |to| to.min(open)));
-        let plan = self.catalog.backfill_plan(name.clone(), from, to, self.deadline()).await?;
+        let plan = self
+            .catalog
+            .backfill_plan(name.clone(), from, to, accept_fewer_rows.then_some(true), self.deadline())
+            .await?;
         let plan = plan.ok_or_else(|| no_schedule(&name))?;
         let texts = |windows: &BTreeSet<Window>| windows.iter().map(Window::to_string).collect();
         let answer = api::Backfilled {
             windows: texts(&plan.windows),
             provisional_windows: texts(&plan.provisional),
             expired_windows: texts(&plan.expired),
+            short_windows: texts(&plan.short),
         };
         if !plan.windows.is_empty() {
             let change = ScheduleChange::Backfill { name, windows: plan.windows, by: self.stamp(who) };

@@ -23,7 +23,12 @@ async fn a_window_keeps_its_query_until_a_backfill_which_outlives_its_leader() {
 
     let leader = site.nodes[0].catalog.leader().borrow().unwrap();
     site.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::from_millis(200)));
-    let request = Backfill { name: "s".into(), from: window(-4).to_string(), to: Some(window(-1).to_string()) };
+    let request = Backfill {
+        name: "s".into(),
+        from: window(-4).to_string(),
+        to: Some(window(-1).to_string()),
+        accept_fewer_rows: false,
+    };
     assert_eq!(site.nodes[0].backfill("test", request).await.unwrap().windows.len(), 3);
     site.network.cut(leader);
     sleep(Duration::from_secs(60)).await;
@@ -51,7 +56,7 @@ async fn a_backfill_says_which_windows_have_expired() {
     sleep(Duration::from_secs(40)).await;
     site.deliver(0..4, -1).await;
     site.ingest(1, -2, "straggler").await;
-    let request = Backfill { name: "s".into(), from: window(-9).to_string(), to: None };
+    let request = Backfill { name: "s".into(), from: window(-9).to_string(), to: None, accept_fewer_rows: false };
     let answer = site.nodes[1].backfill("test", request).await.unwrap();
     let lists = [answer.windows, answer.provisional_windows, answer.expired_windows];
     assert_eq!(lists, [-1, -1, -2].map(|index| vec![window(index).to_string()]));
@@ -87,7 +92,10 @@ async fn a_window_that_is_filled_again_keeps_the_query_of_its_backfill() {
     let site = Site::small().await;
     let backfill = async |index| {
         let (from, to) = (window(index).to_string(), Some(window(index + 1).to_string()));
-        site.nodes[0].backfill("test", Backfill { name: "s".into(), from, to }).await.unwrap();
+        site.nodes[0]
+            .backfill("test", Backfill { name: "s".into(), from, to, accept_fewer_rows: false })
+            .await
+            .unwrap();
         site.job(index, ".2", 30).await
     };
     let keep_for =

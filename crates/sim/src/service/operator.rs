@@ -128,7 +128,12 @@ impl Service<'_> {
             backfills.len() - 1
         };
         let next = Window { start_unix_s: window.start_unix_s + i64::from(self.plot.window_s) };
-        let request = api::Backfill { name: SCHEDULE.into(), from: window.to_string(), to: Some(next.to_string()) };
+        let request = api::Backfill {
+            name: SCHEDULE.into(),
+            from: window.to_string(),
+            to: Some(next.to_string()),
+            accept_fewer_rows: false,
+        };
         let backfill = async |node: &Node| node.backfill(WHO, request).await;
         let answer = self.world.ask(self.world.box_for_attempt(2), JOB_DEADLINE, backfill).await;
         self.note(format_args!("backfill of {window}: {answer:?}"));

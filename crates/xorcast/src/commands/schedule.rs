@@ -63,6 +63,9 @@ pub enum Command {
         /// Stop before this window [default: the one that is open]
         #[arg(long, value_name = "W")]
         to: Option<Window>,
+        /// Replace results even if their table was made again, and may have fewer rows than they read
+        #[arg(long)]
+        accept_fewer_rows: bool,
     },
     /// Keep a copy of the results in a folder, S3 or PostgreSQL, or post each to a webhook
     Follow(crate::follow::Args),
@@ -161,8 +164,9 @@ pub async fn execute(command: Command) -> Result<()> {
             }
             Ok(())
         }
-        Command::Backfill { schedule: ScheduleArg { cluster, name }, from, to } => {
-            let request = Backfill { name, from: from.to_string(), to: to.map(|window| window.to_string()) };
+        Command::Backfill { schedule: ScheduleArg { cluster, name }, from, to, accept_fewer_rows } => {
+            let request =
+                Backfill { name, from: from.to_string(), to: to.map(|window| window.to_string()), accept_fewer_rows };
             announce_backfill(cluster.client()?.post("/v1/schedule/backfill", &request).await?)
         }
         Command::Follow(args) => crate::follow::follow(args).await,
@@ -231,8 +235,16 @@ fn listed(windows: &[String]) -> String {
     }
 }
 
-fn announce_backfill(Backfilled { windows, provisional_windows, expired_windows }: Backfilled) -> Result<()> {
-    let expired = format!("these windows have expired, and cannot run again: {}", expired_windows.join(" "));
+fn announce_backfill(
+    Backfilled { windows, provisional_windows, expired_windows, short_windows }: Backfilled,
+) -> Result<()> {
+    let mut expired = format!("these windows have expired, and cannot run again: {}", expired_windows.join(" "));
+    if !short_windows.is_empty() {
+        expired += &format!(
+            "\nthe table of these was made again, and may have fewer rows than their results read. Send the rest, or give --accept-fewer-rows: {}",
+            listed(&short_windows)
+        );
+    }
     if windows.is_empty() {
         let reason = if expired_windows.is_empty() { "no closed window in that range has input" } else { &expired };
         anyhow::bail!("there is nothing to backfill: {reason}");
