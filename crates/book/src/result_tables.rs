@@ -75,17 +75,27 @@ impl State {
         given.into_iter().flatten()
     }
 
+    /// Newest first. A query without a start asks for what is kept.
+    fn results_asked_for<'a>(&'a self, table: &'a str, extent: Extent<'a>) -> impl Iterator<Item = Given> {
+        let series = schedule_behind(table).and_then(|name| self.series.get(name));
+        let open_range = extent.range.filter(|it| has_no_start(it) && !table.starts_with(LATEST_PREFIX));
+        match series.zip(open_range).map(|(series, range)| series.kept_in(range.clone()).rev()) {
+            Some(kept) => {
+                Either::Left(kept.flat_map(move |it| self.results_in(table, Extent { range: Some(&it), ..extent })))
+            }
+            None => Either::Right(self.results_in(table, extent)),
+        }
+    }
+
     pub(crate) fn add_result_gaps(&self, gaps: &mut Gaps, table: &str, extent: Extent, asker: Asker) {
         let Some(of) = schedule_behind(table).and_then(|name| self.schedules.get(name)) else {
             gaps.sourceless.insert(table.to_owned());
             return;
         };
-        // A query without a start asks for what is kept.
         let kept = extent.range.filter(|it| has_no_start(it)).map(|it| self.kept_from(&of.name).max(it.start)..it.end);
         let asked_range = extent.range;
-        let extent = Extent { range: kept.as_ref().or(extent.range), ..extent };
         let (mut lacking, mut given, mut comparison) = (ResultGaps::default(), BTreeSet::new(), Comparison::new(self));
-        for it in self.results_in(table, extent) {
+        for it in self.results_asked_for(table, extent) {
             let (window, result, is_settled) = (it.window, it.result(), it.is_settled);
             given.insert(window);
             if it.has_expired {
@@ -115,7 +125,13 @@ impl State {
                 Either::Right(all_steps(kept.as_ref().map_or(first, |it| it.start.max(first))..range.end, window_s))
             }
         };
-        lacking.missing = owed.filter(|window| !given.contains(window)).take(GAP_WINDOWS_MAX).collect();
+        let history = kept.iter().flat_map(|it| self.scheduled_windows(of, Window::EARLIEST..it.start.min(it.end)));
+        lacking.missing = history
+            .filter(|_| asked_range.is_some())
+            .chain(owed)
+            .filter(|window| !given.contains(window))
+            .take(GAP_WINDOWS_MAX)
+            .collect();
         gaps.results.extend((lacking != ResultGaps::default()).then(|| (table.to_owned(), lacking)));
     }
 
@@ -172,10 +188,7 @@ impl State {
     pub(crate) fn pin_results(&self, pin: &mut Pin, submission: &Submission, table: &str, columns: &[String]) {
         let (mut totals, mut read) = (Totals::default(), Vec::new());
         let extent = Extent { windows: &submission.windows, range: submission.range.as_ref() };
-        let kept_from =
-            schedule_behind(table).filter(|_| extent.range.is_some_and(has_no_start)).map(|it| self.kept_from(it));
-        let asked = self.results_in(table, extent).take_while(|it| Some(it.window) >= kept_from);
-        for it in asked.filter(|it| !it.has_expired) {
+        for it in self.results_asked_for(table, extent).filter(|it| !it.has_expired) {
             let (window, result) = (it.window, it.result());
             if submission.unreadable_results.get(table).is_some_and(|it| it.contains(&window)) {
                 let gaps = pin.gaps.results.entry(table.to_owned()).or_default();

@@ -147,6 +147,14 @@ fn history_that_is_older_than_an_expired_result_runs_is_rolled_up_and_expires_in
         }
         let sum = run(&mut state, "sum", nth(first));
         assert_eq!((sum.is_provisional(), sum.pin.results["results.load"].read.len()), (false, 2));
+        let (tables, results) = (["results.load".into()].into(), [("results.load".into(), vec!["n".into()])].into());
+        let (range, id) = (Some(Window::EARLIEST..nth(4)), format!(".sql/{:032}", 0));
+        let all = Submission { windows: [].into(), range, tables, results, provisional: true, ..submission(&id) };
+        assert_eq!(
+            job(&mut state.clone(), Command::Submit(all)).pin.results,
+            sum.pin.results,
+            "a query without a start"
+        );
         let before = state.due_to_expire(90_000_000)["load"];
         apply(&mut state, [Command::ExpireResults { schedule: "load".into(), before }]);
     }
