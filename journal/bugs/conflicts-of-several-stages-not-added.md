@@ -6,8 +6,8 @@
 
 **Cause.** It took the highest count of any stage.
 
-**Fix.** It takes the highest for each table, and adds those. Two stages that read different parts of one table still count only the higher.
+**Fix.** It takes the highest for each table, and adds those. If scans read different parts of one table, the first reads the keys of all.
 
 **Test.** `crates/xorcast/tests/processes/keys.rs`: `conflicting_rows_of_two_tables_add_up_and_outlast_a_querys_own_choice_of_rows`.
 
-**Cost.** None.
+**Cost.** That scan shuffles more.
