@@ -302,7 +302,9 @@ impl Outlook<'_> {
         if is_final_now && last.is_provisional() {
             return Some(Reason::BecameFinal);
         }
-        if !(is_back || self.state.has_other_input(last) || lacks_other_things(pinned, gaps)) {
+        let stays_missing = |node| is_still_slow && self.verdicts.reach.is_on_poor_segment(node);
+        if !(is_back || self.has_other_sound_input(last, &obstacles) || lacks_other_things(pinned, gaps, stays_missing))
+        {
             return is_still_slow.then_some(Reason::Behind);
         }
         if is_final_now {
@@ -479,10 +481,11 @@ fn shortfalls(gaps: &Gaps) -> impl Iterator<Item = &(Source, Shortfall)> {
 
 /// Whether a result of the same rows would say something new about what it lacks. A receipt that has merely come to be
 /// owed is no news: that is so of every window after an upgrade from 0.3.0, or when a source is added.
-fn lacks_other_things(pinned: &Gaps, now: &Gaps) -> bool {
+fn lacks_other_things(pinned: &Gaps, now: &Gaps, stays_missing: impl Fn(NodeId) -> bool) -> bool {
     let was_refused = |node, name| pinned.refused_files.iter().any(|it| (it.node, &it.name) == (node, name));
     now.refused_files.iter().any(|file| !was_refused(file.node, &file.name))
-        || shortfalls(pinned).any(|(_, it)| it.via.is_some_and(|node| !now.missing_boxes.contains(&node)))
+        || shortfalls(pinned)
+            .any(|(_, it)| it.via.is_some_and(|node| !now.missing_boxes.contains(&node) && !stays_missing(node)))
         || shortfalls(now)
             .any(|(_, it)| it.awaited_files > 0 && it.via.is_some_and(|node| !pinned.missing_boxes.contains(&node)))
 }

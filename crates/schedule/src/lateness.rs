@@ -200,6 +200,20 @@ impl Outlook<'_> {
         of_readings.chain(of_results).fold(0, u64::saturating_add)
     }
 
+    /// Whether its input has changed by more than slow files, which the next job in a hurry would leave out too.
+    pub(crate) fn has_other_sound_input(&self, job: &Job, obstacles: &Obstacles) -> bool {
+        let (state, leave_out) = (self.state, obstacles.gaps(Access::Slow));
+        let would_read_the_same = || {
+            job.pin.reads.iter().all(|(table, pinned)| {
+                let windows = state.windows_read(table, &job.windows, job.pin.range.as_ref());
+                let reading = state.input().read(table, &windows, leave_out.left_out_of(table), state.position());
+                reading.is_ok_and(|it| (it.table, it.read.digest) == (pinned.table, pinned.read.digest))
+            })
+        };
+        let is_still_slow = obstacles.are_partly_among(&job.pin.gaps, Access::Slow);
+        state.has_other_input(job) && !(is_still_slow && job.pin.results.is_empty() && would_read_the_same())
+    }
+
     pub(crate) fn course(&self, of: &RankedSchedule, job: &Job) -> Course {
         let Some(&window) = job.windows.last() else { return Course::Clear };
         let obstacles = self.obstacles(job.pin.tables.keys(), window, job.pin.range.as_ref());
@@ -212,7 +226,7 @@ impl Outlook<'_> {
         let (result, is_late) = (result.as_deref(), self.is_late(of, window));
         // Rows that sound segments have delivered since the result must not wait for the slow ones either.
         let has_had_its_time = self.has_passed(job.submitted.unix_ms, Deadline::of(&of.schedule).late_ms());
-        let is_awaited = result.is_none_or(|it| has_had_its_time && self.state.has_other_input(it));
+        let is_awaited = result.is_none_or(|it| has_had_its_time && self.has_other_sound_input(it, &obstacles));
         if is_awaited && self.may_skip_slow(&obstacles, result, is_late) {
             // Jobs that begin anew fill the air themselves. So the longer the deadline has been missed, the longer each may try.
             let deadline_unix_ms = window.close_unix_ms(of.schedule.window_s) + Deadline::of(&of.schedule).ms;
@@ -244,3 +258,6 @@ impl Outlook<'_> {
         self.state.ranked_schedules().into_iter().filter_map(overdue_ms).min()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -56,13 +56,19 @@ impl Log {
     }
 
     pub fn push(&mut self, table: &str, index: i64) {
-        let (content, source) = (Digest::of(&index.to_le_bytes()), Source::new(NodeId(0), Source::INGEST));
-        let file = File { node: NodeId(0), segment: SegmentId(0), name: "f".into(), content, rows: 5, objects: vec![] };
+        self.push_from(0, table, index, index);
+    }
+
+    /// Each box has a segment of its own.
+    pub fn push_from(&mut self, node: u16, table: &str, index: i64, id: i64) {
+        let (node, segment) = (NodeId(node), SegmentId(node));
+        let (content, source) = (Digest::of(&id.to_le_bytes()), Source::new(node, Source::INGEST));
+        let file = File { node, segment, name: id.to_string(), content, rows: 5, objects: vec![] };
         let delivery = Delivery {
             source,
             sha256: content,
             blake3: content,
-            via: NodeId(0),
+            via: node,
             route: Route::Pushed,
             listed_from: None,
             flaw: None,
@@ -81,7 +87,7 @@ impl Log {
     }
 
     pub fn vouch(&mut self, table: &str, index: i64) {
-        let files = vec![(Digest::of(&index.to_le_bytes()), "f".into())];
+        let files = vec![(Digest::of(&index.to_le_bytes()), index.to_string())];
         let (source, window) = (Source::new(NodeId(0), Source::INGEST), nth(index));
         let intake = Intake::Receipt { source, window, via: NodeId(0), is_pushed: true, seen: Position::MAX, files };
         self.apply(input::Command::Intake { table: table.into(), intake });
