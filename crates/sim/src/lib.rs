@@ -88,6 +88,18 @@ pub fn run_overloaded(scenario: &Scenario) -> Outcome {
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 
+/// The leader and other boxes die just as a window closes.
+pub fn run_with_struck_close(scenario: &Scenario) -> Outcome {
+    let (outcome, panic) = simulate(scenario, storm::struck_close::run);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
+/// Live figures are asked for behind an uplink that loses this share of its frames.
+pub fn run_behind_lossy_uplink(scenario: &Scenario, loss: f64) -> Outcome {
+    let (outcome, panic) = simulate(scenario, async |world| storm::lossy_uplink::run(world, loss).await);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
 /// The table is made so long after the spools have begun to ask for it.
 pub fn make_table_after(scenario: &Scenario, delay: Duration) -> Option<Violation> {
     let (outcome, panic) = simulate(scenario, async |world| service::make_table_after(world, delay).await);

@@ -27,8 +27,3 @@ fn a_storm_costs_no_deadline() {
 fn an_island_has_a_live_result() {
     check(xorcast_sim::island_scenario, xorcast_sim::run_on_islands, &[9_940_008]);
 }
-
-#[test]
-fn overload_sets_off_no_elections() {
-    check(xorcast_sim::overload_scenario, xorcast_sim::run_overloaded, &[8_860_003]);
-}

@@ -112,3 +112,11 @@ async fn loss_and_overload_are_not_taken_for_a_limit() {
         assert!(rig.airtime().repair > 0, "{name} led to no trial");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_limit_that_passes_most_multicast_costs_air_and_is_not_named() {
+    let rig = Rig::new(1, 6).await;
+    rig.network.set_multicast_limit(Some(MulticastLimit { frames: 120, interval: Duration::from_millis(10) }));
+    let cost = cost_of_multicall(&rig, &nodes(0..6), 5 << 20).await;
+    assert!(cost > 1.15 && !rig.links.iter().any(Link::multicast_is_limited), "{cost}");
+}

@@ -3,8 +3,10 @@
 
 pub mod islands;
 mod live_oracle;
+pub mod lossy_uplink;
 mod oracle;
 pub mod overload;
+pub mod struck_close;
 mod weather;
 
 use std::time::Duration;

@@ -59,13 +59,15 @@ pub async fn run(world: &World<'_>) {
         );
         tokio::join!(biased; stalls, panels, watch_log(world, &terms, &most_queries));
     };
+    let late = Cell::new(0);
     let results = async {
         for &window in &windows[1..] {
             until(world, window.close_unix_ms(WINDOW_S)).await;
-            let is_on_time =
-                timeout(Duration::from_millis(DEADLINE_MS as u64), result(world, window, true)).await.is_ok();
+            let is_on_time = timeout(Duration::from_millis(DEADLINE_MS as u64), result(world, NodeId(0), window, true))
+                .await
+                .is_ok();
             count(if is_on_time { "results by the deadline" } else { "results after it" });
-            check(is_on_time || !stall.is_zero(), format!("queries have cost {window} its slot"));
+            late.update(|it| it + usize::from(!is_on_time));
         }
     };
     let judge = async {
@@ -76,7 +78,8 @@ pub async fn run(world: &World<'_>) {
             world.network.resume(node);
             set_speed(world, node, world.scenario.cpu_cost, world.scenario.sync_latency.clone());
         }
-        let finals = timeout(RECOVERY_TIME_MAX, join_all(windows.iter().map(|&it| result(world, it, false)))).await;
+        let finals =
+            timeout(RECOVERY_TIME_MAX, join_all(windows.iter().map(|&it| result(world, NodeId(0), it, false)))).await;
         check(finals.is_ok(), "the windows have not become final since the overload".into());
         for (job, &window) in finals.iter().flatten().zip(&windows) {
             let lacking = oracle.readable_files_lacking(job, window, NodeId(0), |_| false).await;
@@ -90,6 +93,7 @@ pub async fn run(world: &World<'_>) {
         check(elections <= ELECTIONS_MAX, format!("{elections} elections"));
         check(jobs <= windows.len() * JOBS_PER_WINDOW_MAX, format!("{} windows took {jobs} jobs", windows.len()));
         check(most_queries.get() <= QUERIES_IN_LOG_MAX, format!("{} queries were in the log", most_queries.get()));
+        check(late.get() == 0, format!("{} windows missed their deadlines", late.get()));
     };
     let collectors = async {
         let oracle = &oracle;
@@ -132,7 +136,7 @@ async fn keep_asking(world: &World<'_>, verb: &str, window: Window, count: &impl
     }
 }
 
-async fn watch_log(world: &World<'_>, terms: &RefCell<BTreeSet<u128>>, most_queries: &Cell<usize>) {
+pub async fn watch_log(world: &World<'_>, terms: &RefCell<BTreeSet<u128>>, most_queries: &Cell<usize>) {
     loop {
         for process in world.with_role(Role::Leader).into_iter().filter_map(|it| world.process(it)) {
             let Some(lead) = process.node.catalog.lead().now_or_never() else { continue };
@@ -144,8 +148,8 @@ async fn watch_log(world: &World<'_>, terms: &RefCell<BTreeSet<u128>>, most_quer
     }
 }
 
-async fn result(world: &World<'_>, window: Window, provisional: bool) -> api::Job {
+pub async fn result(world: &World<'_>, via: NodeId, window: Window, provisional: bool) -> api::Job {
     let (schedule, window) = (SCHEDULE.into(), Some(window.to_string()));
     let query = api::ResultQuery { schedule, window, provisional, wait_ms: 60_000, ..Default::default() };
-    insist(world, NodeId(0), async |node| node.await_result(&query).await).await.job
+    insist(world, via, async |node| node.await_result(&query).await).await.job
 }

@@ -56,3 +56,17 @@ fn a_window_that_failed_on_a_lookup_table_runs_once_that_is_mended() {
     spools.run(&format!("schedule result --name loading --window {} --wait 60 --output out.csv", spools.window(0)));
     assert_eq!(spools.site.read("out.csv"), "k,rest\na,5\n");
 }
+
+#[test]
+fn a_meter_that_keeps_writing_to_overdue_windows_does_not_stop_giving_up() {
+    let spools =
+        Spools::with_schema(&SCHEMA.replace("WITH (", "WITH (give_up_after_seconds = 10, "), &["n000", "n001"]);
+    let next = spools.next_window();
+    let ask = format!("schedule result --cluster c --name s --output out.csv --window {}", spools.window(next));
+    eventually("a window is final without the silent source", || {
+        let second = chrono::Utc::now().timestamp() - spools.start_unix_s - 15;
+        spools.deliver("n000", &spools.file(&format!("{second}.csv"), "slow", [second]));
+        std::thread::sleep(Duration::from_secs(1));
+        spools.site.command(&ask).output().unwrap().status.success()
+    });
+}
