@@ -57,3 +57,9 @@ fn known_issue_windows_miss_their_deadlines_while_every_box_stalls() {
     let broken: Vec<_> = [2, 8_860_003].into_par_iter().filter_map(run).collect();
     assert!(!broken.is_empty() && broken.iter().all(|it| it.contains("missed their deadlines")), "{broken:?}");
 }
+
+#[test]
+#[should_panic(expected = "has no result by its deadline")]
+fn known_issue_a_storm_can_cost_a_deadline() {
+    check(vec![52_033]);
+}
