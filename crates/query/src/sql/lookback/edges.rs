@@ -283,7 +283,8 @@ impl Walk<'_> {
             (Value::Edge(_), Value::Time(_)) => self.compare(right, op.swap().unwrap_or(op), left),
             (Value::Time(scans), Value::Edge(Edge { earliest_us, .. })) => {
                 let is_start = matches!(op, Eq | IsNotDistinctFrom | Gt | GtEq);
-                self.compared_us = self.compared_us.min(earliest_us);
+                let is_before_window = matches!(op, Lt | LtEq) && earliest_us == 0;
+                self.compared_us = self.compared_us.min(earliest_us - i64::from(is_before_window));
                 // No job reads beyond its window's end.
                 self.is_unclear |= earliest_us > self.window_us - i64::from(is_start);
                 match op {

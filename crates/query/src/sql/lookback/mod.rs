@@ -65,6 +65,8 @@ mod tests {
             ("ts >= (SELECT $S - INTERVAL '1 hour')", Some(3600)),
             ("m IN (SELECT m FROM l WHERE since > $S - INTERVAL '1 year') AND hour($S) = 3", Some(0)),
             ("ts < $S - INTERVAL '1 hour'", None),
+            ("ts < $S", None),
+            ("ts >= $S AND m NOT IN (SELECT m FROM r WHERE ts < $S)", None),
             ("ts >= $E", None),
             ("ts >= now() - INTERVAL '5 minutes'", None),
             ("ts <= now()", Some(0)),
