@@ -541,6 +541,14 @@ class Ranges(OwnSchedule):
                         json={"sql": sql, "provisional": True, **span, **more},
                     )
 
+    def test_a_repeated_query_is_its_first_job_whatever_came_since(self) -> None:
+        sql, jobs = f"SELECT sum(kw) FROM {self.name}", set()
+        request = {"sql": sql, "from": window(0), "to": window(4), "key": "k" * 16}
+        for index in range(2):
+            self.load("a.csv", 1, index)
+            jobs.add(call("POST", "/v1/queries", json=request).json()["job"]["job_id"])
+        self.assertEqual(len(jobs), 1)
+
     def test_no_schedule_takes_anothers_name_in_sql(self) -> None:
         with self.assertRaisesRegex(AssertionError, "letter case"):
             self.schedule("1 AS one", name="S")
@@ -720,7 +728,20 @@ class Copies(OwnSchedule):
         self.schedule("", **other)
         xorcast(f"table drop --table {self.name}")
         self.follow(f"--to {self.name}")
-        self.assertEqual(self.in_folder("kw, half"), [(1, "0.5")])
+        self.assertEqual(self.in_folder("kw, half"), [(1, 0.5)])
+
+    def test_a_result_keeps_its_types_when_its_table_is_made_again(self) -> None:
+        self.load("a.csv", 1, 0)
+        self.schedule("max(kw) AS kw")
+        self.await_changes(1)
+        xorcast(f"schedule remove --name {self.name}")
+        for kind in ["DOUBLE", "VARCHAR"]:
+            xorcast(f"table drop --table {self.name}")
+            schema = f"CREATE TABLE {self.name} (ts TIMESTAMP, kw {kind})"
+            call("POST", "/v1/tables", json={"statement": schema})
+        self.schedule("max(kw) AS kw")
+        self.follow(f"--to {self.name}")
+        self.assertEqual(self.in_folder("kw, typeof(kw)"), [(1, "INTEGER")])
 
     def test_an_expired_result_that_becomes_void_is_marked(self) -> None:
         self.load("a.csv", 1, 0)

@@ -47,7 +47,7 @@ impl State {
             Command::AlterTable { name, .. } => altered = Some(name.clone()),
             Command::DropTable { name, id, .. } if self.input.table_id(name) == Some(*id) => {
                 self.check_can_be_dropped(name)?;
-                dropped = Some(name.clone());
+                dropped = self.input.table(name);
             }
             Command::Age { agreed_unix_ms, default_retention_s: Some(retention_s), spared, spared_versions } => {
                 self.spare_what_is_read(*agreed_unix_ms, *retention_s, spared, spared_versions);
@@ -66,7 +66,10 @@ impl State {
                 self.plans_changed_at = self.position;
             }
             altered.into_iter().for_each(|table| self.note_alteration(table));
-            dropped.into_iter().for_each(|table| _ = self.alterations.remove(&table));
+            if let Some(table) = dropped {
+                self.alterations.remove(&table.name);
+                self.note_dropped(&table);
+            }
             if is_redefined || (may_expire && self.forget_expired_versions()) {
                 self.review_roll_ups();
             }

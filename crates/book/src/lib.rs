@@ -21,6 +21,7 @@ mod batches;
 mod bundles;
 mod changes;
 mod command;
+mod former_tables;
 mod gaps;
 mod glance;
 mod import;

@@ -1,11 +1,12 @@
 //! Queries: jobs whose windows are chosen from a range of time, and which are forgotten soon after they end.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use xorcast_model::Window;
 
 use crate::command::{Verdict, changed};
-use crate::{Job, State};
+use crate::{Job, State, WithFiles};
 
 pub const QUERY_ID_PREFIX: &str = ".sql/";
 const YEAR_ONE_UNIX_S: i64 = -62_135_596_800;
@@ -19,6 +20,16 @@ pub fn is_query_id(id: &str) -> bool {
 /// Whether a range begins before any time that SQL can name.
 pub fn has_no_start(range: &Range<Window>) -> bool {
     range.start.start_unix_s < YEAR_ONE_UNIX_S
+}
+
+impl WithFiles<'_> {
+    /// In any of the job's tables. For a job that is unknown, they may have had.
+    pub fn had_rows_at_pin(&self, id: &str, windows: &BTreeSet<Window>) -> bool {
+        self.jobs.get(id).is_none_or(|job| {
+            let files = |table: &String| self.files.files_as_of(table, windows, job.pin.position, &BTreeSet::new()).0;
+            job.pin.reads.keys().any(|table| !files(table).is_empty())
+        })
+    }
 }
 
 impl State {

@@ -39,6 +39,9 @@ pub(crate) struct Series {
     /// Just after the newest window that has expired.
     #[n(8)]
     pub kept_from: Option<Window>,
+    /// Those of `tables` that were dropped, oldest first. From cluster version 2 on.
+    #[n(12)]
+    pub former_tables: Option<Vec<xorcast_input::Table>>,
     /// Expired windows whose outputs are still stored, only to judge later results by. From cluster version 2 on.
     #[n(9)]
     pub lingering: Option<BTreeSet<Window>>,

@@ -90,6 +90,8 @@ reads! {
         |state| state.pin_digest(&submission);
     62 fn yardsticks(0 table: String, 1 results: Vec<(Edition, bool)>) -> Option<Yardsticks> =
         |state| state.yardsticks(&table, &results);
+    66 fn had_rows_at_pin(0 job: String, 1 windows: BTreeSet<Window>) -> bool = |state| state.had_rows_at_pin(&job, &windows);
+    67 fn definitions_read(0 job: String) -> Option<BTreeMap<String, String>> = |state| state.definitions_read(&job);
     63 fn definitions() -> (Vec<Table>, Vec<RankedSchedule>) = |state| (state.input().tables(), state.ranked_schedules());
     60 fn job_ids(0 table: String, 1 results: BTreeSet<(Window, u32)>) -> Vec<String> =
         |state| state.job_ids(&table, &results);

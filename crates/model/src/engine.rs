@@ -392,7 +392,8 @@ pub trait Engine: Send + Sync {
     }
 
     /// Those of a table of results that holds just this one. A CSV column has its type in `likely` if it fits, or else is text.
-    fn columns_of_result(&self, _file: &ResultFile, likely: &[String]) -> Result<Vec<String>> {
+    /// A guess fits only if it would spell each value as the file does.
+    fn columns_of_result(&self, _file: &ResultFile, likely: &[String], _is_guess: bool) -> Result<Vec<String>> {
         Ok(likely.to_vec())
     }
 

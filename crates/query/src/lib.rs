@@ -146,8 +146,8 @@ impl Engine for SqlEngine {
         xorcast_table::has_lone_empty_cell(file)
     }
 
-    fn columns_of_result(&self, file: &ResultFile, likely: &[String]) -> Result<Vec<String>> {
-        one_result::columns(file, likely)
+    fn columns_of_result(&self, file: &ResultFile, likely: &[String], is_guess: bool) -> Result<Vec<String>> {
+        one_result::columns(file, likely, is_guess)
     }
 
     fn results_as_parquet(&self, definition: &str, files: &[ResultFile], parquet: Sink<'_>) -> Result<()> {

@@ -252,8 +252,7 @@ impl Node {
     }
 
     async fn pin_query(&self, prepared: &mut Prepared) -> Result<Job> {
-        let id = prepared.submission.id.clone();
-        for attempt in 1..=PINS_MAX {
+        for _ in 0..PINS_MAX {
             let job = self.pin_once(prepared).await?;
             let results = job.pin.results.values().flat_map(|it| &it.read).map(|it| it.0).collect();
             let holds = self.choice_holds(prepared, &job, results).await;
@@ -264,7 +263,7 @@ impl Node {
                 _ = self.cancel(&prepared.who, &job.id).await;
             }
             holds?;
-            prepared.submission.id = format!("{id}-{attempt}");
+            prepared.submission.id = id_after(&job.id);
         }
         Err(Error::new(ErrorKind::NotNow, "the range keeps gaining windows: ask again once its loads have ended"))
     }
@@ -333,8 +332,25 @@ fn describe(mut gaps: Gaps, study: &Study) -> String {
     format!("window {window} is still open{}{rest}", if rest.is_empty() { "" } else { "; " })
 }
 
+/// For another pin of the same query. It keeps the form by which the log knows a query.
+fn id_after(id: &str) -> String {
+    id[..=QUERY_ID_PREFIX.len()].to_owned() + &hex::encode(Digest::of(id.as_bytes()).0)[1..]
+}
+
 fn query_id(who: &str, request: &api::Sql, following: Following) -> Result<String> {
     let drawn = request.key.is_none().then(|| generate::<[u8; 16]>(&SystemRandom::new()).map(|it| it.expose()));
     let drawn = drawn.transpose().map_err(|_| Error::unavailable("this box has no source of random numbers"))?;
     Ok(following.prefix() + &hex::encode(Digest::of(&wire::encode(&(who, request, drawn))).0)[1..])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_query_that_is_pinned_again_is_still_a_query() {
+        let first = Following::Detached.prefix() + &"0".repeat(31);
+        let second = id_after(&first);
+        assert!(second != first && xorcast_catalog::is_query_id(&second) && Following::Detached.fits(&second));
+    }
 }

@@ -64,7 +64,12 @@ impl Node {
             return Ok(true);
         }
         self.choose(prepared).await?;
-        Ok(prepared.submission.windows.is_subset(&pinned.windows))
+        let added = &prepared.submission.windows - &pinned.windows;
+        if added.is_empty() || prepared.request.key.is_none() || self.may_have_old_boxes() {
+            return Ok(added.is_empty());
+        }
+        // A request that is repeated finds its earlier job, which rows that came since must not unsettle.
+        Ok(!self.catalog.had_rows_at_pin(pinned.id.clone(), added, self.deadline()).await?)
     }
 
     /// What a final answer would be refused for.

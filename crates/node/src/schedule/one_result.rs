@@ -28,9 +28,14 @@ impl Node {
             definition: results_definition(&name, columns),
             bytes: 0,
         };
-        let (engine, likely) = (self.engine.clone(), self.likely_columns(&job, &name).await?);
+        // CSV has no types, but its SQL tells them.
+        let (likely, is_guess) = match self.plan_again(&job).await? {
+            Some(plan) => (plan.result_columns(), false),
+            None => (self.guess_columns(&job, &name).await?, true),
+        };
+        let engine = self.engine.clone();
         let file = Reading::new(table(&[]), None).file(&result, pieces.clone(), job.format);
-        let columns = self.cpu.heavy(move || engine.columns_of_result(&file, &likely)).await?;
+        let columns = self.cpu.heavy(move || engine.columns_of_result(&file, &likely, is_guess)).await?;
 
         let reading = Arc::new(Reading::new(table(&columns), None));
         match self.add_shares_of(&reading, vec![((window, job.revision), is_provisional)]).await {
@@ -63,25 +68,25 @@ impl Node {
         })
     }
 
-    /// CSV has no types. Its SQL tells them, or else that of its schedule.
-    async fn likely_columns(&self, job: &Job, table: &str) -> Result<Vec<String>> {
-        if let Some(plan) = self.plan_again(job).await? {
-            return Ok(plan.result_columns());
-        }
+    /// Those that the schedule has now.
+    async fn guess_columns(&self, job: &Job, table: &str) -> Result<Vec<String>> {
         match self.add_result_tables(&mut self.query(table, job.format).await?).await {
             Err(error) if error.kind == ErrorKind::Invalid => Ok(Vec::new()),
             columns => Ok(columns?.remove(table).unwrap_or_default()),
         }
     }
 
-    /// On the tables as they are now. `None` if one is gone, or this release refuses the SQL.
+    /// On the tables that it read. `None` if one is forgotten, or this release refuses the SQL.
     pub(super) async fn plan_again(&self, job: &Job) -> Result<Option<Arc<dyn Plan>>> {
+        let definitions = match job.definitions_among(&self.catalog.tables(self.deadline()).await?) {
+            None if !self.may_have_old_boxes() => self.catalog.definitions_read(job.id.clone(), self.deadline()).await?,
+            known => known,
+        };
+        let Some(mut definitions) = definitions else { return Ok(None) };
+        definitions.extend(job.pin.results.iter().map(|(name, it)| (name.clone(), results_definition(name, &it.columns))));
         let mut query = self.query(&job.sql, job.format).await?;
-        query.tables.extend(job.pin.results.iter().map(|(name, pinned)| QueryTable {
-            name: name.clone(),
-            definition: results_definition(name, &pinned.columns),
-            bytes: 0,
-        }));
+        query.tables.retain(|it| !definitions.contains_key(&it.name));
+        query.tables.extend(definitions.into_iter().map(|(name, definition)| QueryTable { name, definition, bytes: 0 }));
         match self.plan(query).await {
             Err(error) if error.kind == ErrorKind::Invalid => Ok(None),
             plan => plan.map(Some),
