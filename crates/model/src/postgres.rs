@@ -1,6 +1,6 @@
 //! How the engine's SQL says what a PostgreSQL client means, where the two dialects spell different things alike.
 
-/// The type `numeric` without a precision, which keeps all of a value's digits.
+/// The type `numeric`. Without a precision, it keeps all of a value's digits.
 pub const ANY_NUMERIC: &str = "pg_numeric";
 /// The type `varchar(n)`, a cast to which cuts a text to n characters.
 pub const CUT_TEXT: &str = "pg_varchar";

@@ -100,7 +100,7 @@ impl Text {
     }
 
     pub fn without_values(&self) -> String {
-        self.0.iter().map(|piece| if let Piece::Sql(sql) = piece { sql } else { " " }).collect()
+        self.0.iter().map(|piece| if let Piece::Sql(sql) | Piece::Type(_, sql) = piece { sql } else { " " }).collect()
     }
 
     pub fn has_values(&self) -> bool {
@@ -267,12 +267,12 @@ fn setting_value(tokens: &[Spelled]) -> PgWireResult<Option<String>> {
 /// The engine's name for the type that starts `rest`, if it would read PostgreSQL's otherwise, and the words that this replaces.
 fn own_type(rest: &[&str]) -> Option<(&'static str, usize)> {
     match rest {
-        [_, "(", _, ")", "[", ..] | [_, "varying", "(", _, ")", "[", ..] => None,
+        [_, "(", _, ")", "[", ..] | [_, "(", _, ",", _, ")", "[", ..] | [_, "varying", "(", _, ")", "[", ..] => None,
         ["varchar" | "char" | "character" | "bpchar", "(", ..] => Some((dialect::CUT_TEXT, 1)),
         ["character" | "char", "varying", "(", ..] => Some((dialect::CUT_TEXT, 2)),
+        ["numeric" | "decimal" | "dec", ..] => Some((dialect::ANY_NUMERIC, 1)),
         [_, "(" | "varying", ..] => None,
         ["float", ..] => Some(("float8", 1)),
-        ["numeric" | "decimal" | "dec", ..] => Some((dialect::ANY_NUMERIC, 1)),
         _ => None,
     }
 }

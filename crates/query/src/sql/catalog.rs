@@ -27,10 +27,11 @@ use super::{bounds, lists, names, own_window, stars, time, unify, uniqueness, us
 use crate::leaf::{Leaf, Origin};
 
 /// Functions that the rewriting of the text calls, or that the planner replaces.
-const RESPELLED: [Kernel; 12] = [
+const RESPELLED: [Kernel; 13] = [
     super::postgres::NUMERIC,
     super::postgres::NUMERIC_TEXT,
     super::postgres::WITH_PLACES,
+    super::postgres::SURE_DIGITS,
     names::COLUMN,
     names::NAMED,
     stars::REPLACES,

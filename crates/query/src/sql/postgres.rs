@@ -1,8 +1,10 @@
 //! PostgreSQL's meanings, for the SQL that asks for them: see [`xorcast_model::postgres`].
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use arrow::array::{AsArray, StringArray};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Float64Type};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::functions::string::expr_fn::rtrim;
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
@@ -17,6 +19,18 @@ use super::spellings::call_of;
 pub const NUMERIC: Kernel = Kernel { name: "#numeric", ..IDENTITY };
 pub const NUMERIC_TEXT: Kernel = Kernel { name: "#numeric_text", ..IDENTITY };
 pub const WITH_PLACES: Kernel = Kernel { name: "#with_places", ..IDENTITY };
+/// A float becomes a `numeric` by the digits that it is sure of, so 1.005 is not below a half.
+pub const SURE_DIGITS: Kernel = Kernel {
+    name: "#sure_digits",
+    takes: "a float",
+    types: |args| Some((args.to_vec(), DataType::Utf8)),
+    compute: |args| {
+        let digits = if *args.arrays[0].data_type() == DataType::Float32 { f32::DIGITS } else { f64::DIGITS };
+        let floats = arrow::compute::cast(&args.arrays[0], &DataType::Float64)?;
+        let spell = |float: f64| format!("{float:.0$e}", digits as usize - 1).parse().unwrap_or(float).to_string();
+        Ok(Arc::new(StringArray::from_iter(floats.as_primitive::<Float64Type>().iter().map(|it| it.map(spell)))))
+    },
+};
 /// A product of three such values still has 11 digits before its point.
 const UNKNOWN_PLACES: usize = 9;
 /// A percentile has only the places of its values.
@@ -26,6 +40,13 @@ pub fn respell_cast(expr: &mut ast::Expr) {
     let ast::Expr::Cast { expr: value, data_type: ast::DataType::Custom(name, modifiers), .. } = expr else { return };
     *expr = match (name.to_string().as_str(), &modifiers[..]) {
         (ANY_NUMERIC, []) => call_of(NUMERIC.name, [*value.clone()]),
+        (ANY_NUMERIC, [digits, places @ ..])
+            if let (Ok(digits), Ok(places), ..2) =
+                (digits.parse(), places.first().map_or(Ok(0), |it| it.parse()), places.len()) =>
+        {
+            let exact = ast::DataType::Numeric(ast::ExactNumberInfo::PrecisionAndScale(digits, places));
+            dialect::cast(call_of(SURE_DIGITS.name, [*value.clone()]), exact)
+        }
         (CUT_TEXT, [length]) if length.parse::<u32>().is_ok() => {
             let length = ast::Expr::value(ast::Value::Number(length.clone(), false));
             call_of("left", [dialect::cast(*value.clone(), ast::DataType::Varchar(None)), length])
@@ -85,6 +106,9 @@ fn ask_for_places(call: &mut ast::Function) {
 pub fn plan_call(name: &str, args: &mut [Expr], schema: &DFSchema) -> Option<Expr> {
     Some(match args {
         [value] if name == NUMERIC.name => as_numeric(std::mem::take(value), schema).0,
+        [value] if name == SURE_DIGITS.name && !value.get_type(schema).is_ok_and(|it| it.is_floating()) => {
+            std::mem::take(value)
+        }
         [value] if name == NUMERIC_TEXT.name => match as_numeric(std::mem::take(value), schema) {
             (value, Places::Own) => cast(value, DataType::Utf8),
             (value, Places::Unknown) => {
