@@ -977,6 +977,7 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             "numeric '1.23456'": "1.23456",
             "float '0.1' = 0.1e0": "True",
             "'abc'::char(2)": "ab",
+            "(min(f) + 0.505e0)::numeric(9, 2)": "1.01",
             "max(n)::text": "20",
             "(min(f)::numeric)::text": "0.5",
             "'x' || max(f)::numeric": "x10",
@@ -1033,6 +1034,16 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
                 self.db.execute("RESET xorcast.request_id")
             self.alter(f"ADD COLUMN c{piece} DOUBLE")
         self.assertEqual(self.db.execute(self.SUM).fetchone(), (60_000,))
+
+    def test_a_long_request_is_known_in_other_pieces(self) -> None:
+        self.alter("ADD COLUMN note VARCHAR")
+        rows = b"2027-01-05 10:00:00,1,%b\n" % (b"x" * 1000) * 140_000
+        self.db.execute("SET xorcast.request_id = 'long'")
+        for piece in [131_000, 100_000]:
+            with self.db.cursor().copy("COPY w FROM STDIN CSV") as copy:
+                for at in range(0, len(rows), piece):
+                    copy.write(rows[at : at + piece])
+        self.assertEqual(self.db.execute(self.SUM).fetchone(), (140_000,))
 
     def copy_out_and_in(self, query: str) -> None:
         with self.db.cursor().copy(f"COPY ({query}) TO STDOUT CSV") as copy:

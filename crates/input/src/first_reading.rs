@@ -210,4 +210,8 @@ impl Files<'_> {
         let (_, file) = digests.into_iter().filter_map(known).find(|it| !it.1.listings.is_empty())?;
         Some(data.first_reading(&file, data.standing_part(&file, pushed_as)?.head))
     }
+
+    pub fn has_loads_of_version_1(&self, table: &str) -> bool {
+        self.data(table).is_some_and(|it| it.loaded != crate::Spans::default())
+    }
 }

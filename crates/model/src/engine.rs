@@ -118,6 +118,8 @@ pub type Result<T> = std::result::Result<T, EngineError>;
 
 /// Receives chunks or pieces of output, in order. It may block.
 pub type Sink<'a> = &'a mut (dyn FnMut(Bytes) -> Result<()> + Send);
+/// [`Written::rows`], which need not all be in memory at once.
+pub type Writes<'a> = &'a mut dyn Iterator<Item = std::io::Result<Bytes>>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, JsonSchema)]
 #[cbor(flat)]
@@ -369,7 +371,7 @@ pub trait Engine: Send + Sync {
     }
 
     /// Makes a file for `read_by_window` of [`Written::rows`], which may have been read by earlier definitions.
-    fn join_writes(&self, _definition: &str, _rows: &[Bytes], _file: Sink<'_>) -> Result<()> {
+    fn join_writes(&self, _definition: &str, _rows: Writes<'_>, _file: Sink<'_>) -> Result<()> {
         Err(EngineError::Invalid("this engine takes no writes".into()))
     }
 

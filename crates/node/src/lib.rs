@@ -18,6 +18,7 @@ pub mod http;
 mod jobs;
 mod live;
 mod load;
+mod load_rows;
 mod merge;
 pub mod monitor;
 mod node;
@@ -51,7 +52,7 @@ mod write_off;
 
 pub use audit::Change;
 pub use error::{Error, ErrorKind, Result};
-pub use load::Batch;
+pub use load_rows::{Batch, PIECE_BYTES};
 pub use node::{Clock, Node, Parts, check_data_folder};
 pub use output::OutputFile;
 pub use policy::{DesignKind, Policy};

@@ -2,20 +2,16 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Write as _;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use ring::digest::{Context, SHA256};
-use tempfile::{NamedTempFile, TempPath};
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{self as catalog, Applied, Intake, Refusal, Route, Source, input};
 use xorcast_ingest::{Delivery, Digests, TimedFile};
 use xorcast_model::engine::TableInfo;
-use xorcast_model::writes::{Cells, Refusals};
-use xorcast_model::{Blob, Digest, NodeId, Window, cbor};
+use xorcast_model::{Digest, NodeId, cbor};
 use xorcast_net::Class;
 
 use crate::feeds::check_source_name;
@@ -27,13 +23,6 @@ const DEFAULT_SOURCE: &str = "@load";
 const STAGED_FOR: Duration = Duration::from_secs(3600);
 /// On one box, counted as a load's are.
 const STAGED_PARTS_MAX: usize = 2 * input::LOAD_PARTS_MAX;
-/// Of rows as [`Node::read_cells`] gives them.
-const FILE_BYTES_MAX: usize = 16 << 20;
-/// Of rows as a client sent them.
-const FILE_SENT_BYTES_MAX: usize = 128 << 20;
-/// What a batch counts for besides its cells.
-const BATCH_BYTES_MIN: usize = 16 << 10;
-const SHORT_STATEMENT_PIECES: usize = 64;
 
 /// By the key of each file's upload, and the name of its token.
 #[derive(Default)]
@@ -68,15 +57,6 @@ struct Request {
     is_refused: Option<bool>,
 }
 
-/// Some of a statement's rows.
-pub struct Batch {
-    pub rows: Blob,
-    refused_rows: u64,
-    /// Of the statement's columns and cells, whatever the table has made of them. Only its first batch has it.
-    sent: Option<Digest>,
-    sent_bytes: usize,
-}
-
 pub struct LoadError {
     pub error: Error,
     /// It came after the log was asked to list the files.
@@ -108,7 +88,7 @@ pub(crate) fn serve(node: &Node) {
     });
 }
 
-fn source_of(name: Option<&str>) -> Result<Source> {
+pub(crate) fn source_of(name: Option<&str>) -> Result<Source> {
     let name = name.unwrap_or(DEFAULT_SOURCE);
     Ok(Source::named(check_source_name(&format!("@{}", name.strip_prefix('@').unwrap_or(name)))?))
 }
@@ -141,7 +121,7 @@ impl Node {
     }
 
     /// For a file that was made of a request's rows, `refused_rows` were left out before.
-    async fn stage_without(
+    pub(crate) async fn stage_without(
         &self,
         refused_rows: Option<u64>,
         who: &str,
@@ -306,120 +286,4 @@ impl Node {
             false => self.table_info(table.definition).await,
         }
     }
-
-    /// Keeps a piece of a statement's cells until the last has come.
-    pub async fn keep_cells(&self, cells: Vec<u8>, is_last: bool) -> Result<Blob> {
-        let scratch = self.scratch.clone();
-        Ok(self.cpu.decoding(move || if is_last { scratch.keep(cells) } else { scratch.spill(&cells) }).await?)
-    }
-
-    /// The good rows are kept for [`Self::load_rows`].
-    pub async fn read_cells(&self, table: &TableInfo, cells: Cells) -> Result<(Vec<Batch>, Refusals)> {
-        let (engine, definition, scratch) = (self.engine.clone(), table.definition.clone(), self.scratch.clone());
-        // A long statement is one piece of work, which must hold up neither a schedule nor fresh readings.
-        let cpu =
-            if cells.pieces.len() > SHORT_STATEMENT_PIECES { self.cpu.in_background() } else { self.cpu.for_intake() };
-        let read = move || {
-            let mut rows = Vec::new();
-            let mut keep = |piece| Ok(scratch.keep(piece).map(|it| rows.push(it))?);
-            let bad = engine.read_cells(&definition, &cells, &mut keep)?;
-            let mut sent = Context::new(&SHA256);
-            sent.update(&cbor::encode(&cells.columns));
-            cells.pieces.iter().try_for_each(|piece| piece.read_all().map(|it| sent.update(&it)))?;
-            let sent = Digest::of(sent.finish().as_ref());
-            let sent_bytes = BATCH_BYTES_MIN + cells.pieces.iter().map(Blob::len).sum::<usize>() / rows.len().max(1);
-            let notes = [(bad.rows, Some(sent))].into_iter().chain(std::iter::repeat((0, None)));
-            let batches = rows.into_iter().zip(notes).map(|(rows, (refused_rows, sent))| Batch {
-                rows,
-                refused_rows,
-                sent,
-                sent_bytes,
-            });
-            Ok((batches.collect(), bad))
-        };
-        cpu.heavy(read).await
-    }
-
-    /// One load, through this box. The same rows count once for a `request_id`, and each time without one.
-    pub async fn load_rows(
-        &self,
-        who: &str,
-        table: &str,
-        source: &str,
-        request_id: Option<String>,
-        rows: Vec<Batch>,
-    ) -> std::result::Result<(), LoadError> {
-        let (table, node) = (self.windowed_table(table).await?, self.link.grid().name(self.link.id()));
-        let naming = self.naming_of(&table, source, request_id.as_deref(), &rows).await?;
-        let sent = Digest::of(&cbor::encode(&Vec::from_iter(rows.iter().filter_map(|it| it.sent))));
-        let (mut files, mut rest) = (Vec::new(), &rows[..]);
-        while !rest.is_empty() {
-            let own;
-            (own, rest) = rest.split_at(naming.batches_of_file(rest));
-            let (path, content) = self.file_of(&table, own).await?;
-            let content = if naming == Naming::ByRequest { sent } else { content };
-            let key = Digest::of(format!("{:?}", (&node, self.best_unix_ms(), &path)).as_bytes()).to_string();
-            let content = Some(identity_of_rows(request_id.as_ref().unwrap_or(&key), files.len(), content));
-            let name = format!("{}-{}.rows", Window { start_unix_s: self.best_unix_ms() / 1000 }, files.len() + 1);
-            let pushed = Delivery { name, path: path.to_path_buf(), content }.into();
-            let refused_rows = own.iter().map(|it| it.refused_rows).sum();
-            self.stage_without(Some(refused_rows), who, &table.name, Some(source), &key, pushed).await?;
-            files.push(api::StagedFile { node: node.clone(), key });
-        }
-        self.load_input(who, api::Load { table: table.name, files }).await.map(drop)
-    }
-
-    /// A request that counted under cluster version 1 keeps the name that it got then.
-    async fn naming_of(&self, table: &TableInfo, source: &str, id: Option<&str>, rows: &[Batch]) -> Result<Naming> {
-        let Some(id) = id.filter(|_| self.catalog.rules().has_v2()) else { return Ok(Naming::ByParquet) };
-        let first = &rows[..Naming::ByParquet.batches_of_file(rows)];
-        let digest = identity_of_rows(id, 0, self.file_of(table, first).await?.1);
-        let known = self.catalog.first_reading(
-            table.name.clone(),
-            source_of(Some(source))?,
-            [digest; 2],
-            None,
-            self.deadline(),
-        );
-        Ok(if known.await?.is_some() { Naming::ByParquet } else { Naming::ByRequest })
-    }
-
-    async fn file_of(&self, table: &TableInfo, batches: &[Batch]) -> Result<(TempPath, Digest)> {
-        let writes = Vec::from_iter(batches.iter().map(|it| it.rows.clone()));
-        let (engine, definition) = (self.engine.clone(), table.definition.clone());
-        let mut file = NamedTempFile::new_in(self.scratch.folder())?;
-        let join = move || {
-            let (writes, mut content) =
-                (writes.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>()?, Vec::new());
-            engine.join_writes(&definition, &writes, &mut |piece| {
-                content.extend(Digest::of(&piece).0);
-                Ok(file.write_all(&piece)?)
-            })?;
-            Ok((file.into_temp_path(), Digest::of(&content)))
-        };
-        self.cpu.for_intake().heavy(join).await
-    }
-}
-
-/// What names a request's files, and cuts its rows into them.
-#[derive(Clone, Copy, PartialEq)]
-enum Naming {
-    /// As in cluster version 1. It changes with the table.
-    ByParquet,
-    ByRequest,
-}
-
-impl Naming {
-    fn batches_of_file(self, rest: &[Batch]) -> usize {
-        let (bytes_max, bytes): (_, fn(&Batch) -> usize) = match self {
-            Self::ByParquet => (FILE_BYTES_MAX, |it| it.rows.len()),
-            Self::ByRequest => (FILE_SENT_BYTES_MAX, |it| it.sent_bytes),
-        };
-        let sums = rest.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + bytes(it))));
-        sums.take_while(|&before| before < bytes_max).count()
-    }
-}
-
-fn identity_of_rows(request_id: &str, file: usize, content: Digest) -> Digest {
-    Digest::of(&cbor::encode(&(request_id, file, content)))
 }

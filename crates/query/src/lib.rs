@@ -127,7 +127,7 @@ impl Engine for SqlEngine {
         Table::parse(definition)?.read_cells(cells, rows)
     }
 
-    fn join_writes(&self, definition: &str, rows: &[Bytes], file: Sink<'_>) -> Result<()> {
+    fn join_writes(&self, definition: &str, rows: xorcast_model::engine::Writes<'_>, file: Sink<'_>) -> Result<()> {
         Table::parse(definition)?.join_writes(rows, file)
     }
 

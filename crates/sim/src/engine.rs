@@ -69,8 +69,11 @@ impl Engine for NamedFiles {
         Ok(Written { rows: xorcast_toy::timed_file(&rows).into(), sightings, ..Written::default() })
     }
 
-    fn join_writes(&self, _: &str, rows: &[Bytes], file: Sink<'_>) -> Result<()> {
-        rows.iter().cloned().try_for_each(file)
+    fn join_writes(&self, _: &str, rows: xorcast_model::engine::Writes<'_>, file: Sink<'_>) -> Result<()> {
+        for piece in rows {
+            file(piece?)?;
+        }
+        Ok(())
     }
 
     fn read_by_window(

@@ -154,7 +154,8 @@ impl Stream {
         let folder = ingester.scratch.folder().to_owned();
         let join = move || {
             let mut file = tempfile::NamedTempFile::new_in(folder)?;
-            engine.join_writes(&definition, &writes, &mut |piece| Ok(file.write_all(&piece)?))?;
+            engine
+                .join_writes(&definition, &mut writes.into_iter().map(Ok), &mut |piece| Ok(file.write_all(&piece)?))?;
             Result::Ok(file.into_temp_path())
         };
         let (path, name) =

@@ -108,7 +108,7 @@ impl Taken {
             file.extend(piece);
             Ok(())
         };
-        self.table.join_writes(&self.rows, &mut keep).unwrap();
+        self.table.join_writes(&mut self.rows.iter().cloned().map(Ok), &mut keep).unwrap();
         file
     }
 }

@@ -30,7 +30,7 @@ fn joined(table: &Table, written: &Written) -> Result<Vec<u8>, EngineError> {
         file.extend(piece);
         Ok(())
     };
-    table.join_writes(std::slice::from_ref(&written.rows), &mut keep).map(|()| file)
+    table.join_writes(&mut std::iter::once(Ok(written.rows.clone())), &mut keep).map(|()| file)
 }
 
 /// The rows as they come back from their file, and the reasons for the rest.
@@ -328,7 +328,7 @@ fn many_long_rows_make_a_file_that_can_be_read() {
     let (table, mut file) =
         (Table::parse(&format!("CREATE TABLE t {COLUMNS}")).unwrap(), tempfile::NamedTempFile::new().unwrap());
     let mut keep = |piece: bytes::Bytes| Ok(std::io::Write::write_all(&mut file, &piece)?);
-    table.join_writes(&Vec::from_iter((0..140).map(long)), &mut keep).unwrap();
+    table.join_writes(&mut (0..140).map(long).map(Ok), &mut keep).unwrap();
     assert_eq!(table.read(file.path(), "a").unwrap().map(|rows| rows.unwrap().num_rows()).sum::<usize>(), 140);
 }
 

@@ -79,14 +79,21 @@ impl Node {
     /// On the tables that it read. `None` if one is forgotten, or this release refuses the SQL.
     pub(super) async fn plan_again(&self, job: &Job) -> Result<Option<Arc<dyn Plan>>> {
         let definitions = match job.definitions_among(&self.catalog.tables(self.deadline()).await?) {
-            None if !self.may_have_old_boxes() => self.catalog.definitions_read(job.id.clone(), self.deadline()).await?,
+            None if !self.may_have_old_boxes() => {
+                self.catalog.definitions_read(job.id.clone(), self.deadline()).await?
+            }
             known => known,
         };
         let Some(mut definitions) = definitions else { return Ok(None) };
-        definitions.extend(job.pin.results.iter().map(|(name, it)| (name.clone(), results_definition(name, &it.columns))));
+        definitions
+            .extend(job.pin.results.iter().map(|(name, it)| (name.clone(), results_definition(name, &it.columns))));
         let mut query = self.query(&job.sql, job.format).await?;
         query.tables.retain(|it| !definitions.contains_key(&it.name));
-        query.tables.extend(definitions.into_iter().map(|(name, definition)| QueryTable { name, definition, bytes: 0 }));
+        query.tables.extend(definitions.into_iter().map(|(name, definition)| QueryTable {
+            name,
+            definition,
+            bytes: 0,
+        }));
         match self.plan(query).await {
             Err(error) if error.kind == ErrorKind::Invalid => Ok(None),
             plan => plan.map(Some),

@@ -17,8 +17,8 @@ use pgwire::messages::PgWireBackendMessage;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyFail};
 use xorcast_model::engine::{Column, TableInfo};
 use xorcast_model::writes::Cells;
-use xorcast_node::Batch;
 use xorcast_node::http::Role;
+use xorcast_node::{Batch, PIECE_BYTES};
 
 use self::copy_data::Cutter;
 pub use self::copy_data::Layout;
@@ -30,8 +30,6 @@ use crate::session::Session;
 use crate::statement::Text;
 use crate::{code, error, refusal, report, rows};
 
-/// So many bytes of cells go to the disk at a time.
-const BATCH_BYTES: usize = 256 << 10;
 /// Compressed, as they wait for the commit.
 const TRANSACTION_BYTES_MAX: usize = 1 << 30;
 const TRANSACTION_BATCHES_MAX: usize = 1 << 17;
@@ -258,7 +256,7 @@ impl CopyHandler for Session {
     {
         if let Some(copying) = self.copying.lock().await.as_mut().filter(|it| it.failure.is_none()) {
             copying.failure = match copying.cut(Some(&data.data)) {
-                Ok(()) if copying.rows.piece.len() >= BATCH_BYTES => {
+                Ok(()) if copying.rows.piece.len() >= PIECE_BYTES => {
                     self.keep_piece(&mut copying.rows, false).await.err()
                 }
                 outcome => outcome.err(),

@@ -21,7 +21,7 @@ use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
 use xorcast_model::Window;
-use xorcast_model::engine::{EngineError, Result, Sink};
+use xorcast_model::engine::{EngineError, Result, Sink, Writes};
 use xorcast_model::writes::{Cells, Refusals, Sighting, Write, WriteFormat, Written};
 
 pub use self::lines::measurements;
@@ -101,11 +101,12 @@ impl Table {
     }
 
     /// Parquet, marked so that the table's options are not applied to the rows again.
-    pub fn join_writes(&self, writes: &[Bytes], file: Sink<'_>) -> Result<()> {
+    pub fn join_writes(&self, writes: Writes<'_>, file: Sink<'_>) -> Result<()> {
         let schema = self.schema();
         let mut writer = ParquetWriter::new(&schema)?;
         writer.mark_as_stored(self);
         for rows in writes {
+            let rows = rows?;
             for batch in StreamReader::try_new(zstd::Decoder::with_buffer(&rows[..])?, None).map_err(failed)? {
                 let batch = batch.map_err(failed)?;
                 let kinds = |fields: &[FieldRef]| {

@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use bytes::Bytes;
+use futures::SinkExt;
+
 use crate::harness::{Site, entries, eventually};
 use crate::stored_formats::{assert_jobs_are_as_stored, start_stored_cluster, unpack};
 
@@ -50,6 +53,29 @@ fn a_load_that_is_repeated_after_the_upgrade_counts_once() {
     for _ in 0..2 {
         site.ok("load --cluster c --table h files/h/history.csv");
         assert_eq!(totals(&site, "h", "04:15"), "9,63\n");
+        eventually("the upgrade is finalized", || finalize.output().unwrap().status.success());
+    }
+}
+
+#[tokio::test]
+async fn a_request_of_cluster_version_1_counts_once_in_other_pieces() {
+    let site = start_stored_cluster("cluster-0.6.0");
+    site.write("w.sql", "CREATE TABLE w (ts TIMESTAMP, kw INTEGER)");
+    site.ok("table create --cluster c --schema w.sql");
+    let (token, address) = (site.read("c/admin.token"), site.node(0)["postgres"].take());
+    let url = format!("postgresql://me:{}@{}", token.trim(), address.as_str().unwrap());
+    let (client, connection) = tokio_postgres::connect(&url, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client.batch_execute("SET xorcast.request_id = 'a'").await.unwrap();
+    let rows = Bytes::from("2027-01-08 04:15:00,1\n".repeat(200_000));
+    let mut finalize = site.command("cluster upgrade --cluster c --finalize");
+    for piece in [8_192, 500_000] {
+        let mut copy = Box::pin(client.copy_in("COPY w FROM STDIN CSV").await.unwrap());
+        for bytes in rows.chunks(piece) {
+            copy.send(rows.slice_ref(bytes)).await.unwrap();
+        }
+        copy.as_mut().finish().await.unwrap();
+        assert_eq!(totals(&site, "w", "04:15"), "200000,200000\n");
         eventually("the upgrade is finalized", || finalize.output().unwrap().status.success());
     }
 }

@@ -1,0 +1,167 @@
+//! A transaction's rows become one load, which is known by its request if it comes again.
+
+use std::io::Write as _;
+
+use ring::digest::{Context, SHA256};
+use tempfile::{NamedTempFile, TempPath};
+use xorcast_ingest::Delivery;
+use xorcast_model::engine::TableInfo;
+use xorcast_model::writes::{Cells, Refusals};
+use xorcast_model::{Blob, Digest, Window, cbor};
+
+use crate::load::{LoadError, source_of};
+use crate::{Node, Result, api};
+
+/// A statement's cells are cut at the first end of a client's message after so many.
+pub const PIECE_BYTES: usize = 256 << 10;
+/// Under [`Naming::ByParquet`], of rows as [`Node::read_cells`] gives them.
+const FILE_BYTES_MAX: usize = 16 << 20;
+const SHORT_STATEMENT_PIECES: usize = 64;
+const OTHER_BATCHES_MAX: usize = 2_048;
+
+/// Some of a statement's rows.
+pub struct Batch {
+    pub rows: Blob,
+    /// Only its first batch has it.
+    statement: Option<Statement>,
+}
+
+#[derive(Clone, Copy)]
+struct Statement {
+    refused_rows: u64,
+    /// Of its columns and cells, whatever the table has made of them.
+    digest: Digest,
+    bytes: usize,
+}
+
+/// What names a request's files.
+#[derive(Clone, Copy)]
+enum Naming {
+    /// As in cluster version 1, by the digests of what each batch of rows added to the file. That changes with the table,
+    /// and with the client's messages.
+    ByParquet,
+    /// All its rows are one file.
+    Whole(Digest),
+}
+
+impl Naming {
+    fn batches_of_file(self, rest: &[Batch]) -> usize {
+        let sums = rest.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + it.rows.len())));
+        sums.take_while(|&before| before < FILE_BYTES_MAX || matches!(self, Self::Whole(_))).count()
+    }
+}
+
+fn statements(rows: &[Batch]) -> impl Iterator<Item = Statement> {
+    rows.iter().filter_map(|it| it.statement)
+}
+
+impl Node {
+    /// Keeps a piece of a statement's cells until the last has come.
+    pub async fn keep_cells(&self, cells: Vec<u8>, is_last: bool) -> Result<Blob> {
+        let scratch = self.scratch.clone();
+        Ok(self.cpu.decoding(move || if is_last { scratch.keep(cells) } else { scratch.spill(&cells) }).await?)
+    }
+
+    /// The good rows are kept for [`Self::load_rows`].
+    pub async fn read_cells(&self, table: &TableInfo, cells: Cells) -> Result<(Vec<Batch>, Refusals)> {
+        let (engine, definition, scratch) = (self.engine.clone(), table.definition.clone(), self.scratch.clone());
+        // A long statement is one piece of work, which must hold up neither a schedule nor fresh readings.
+        let cpu =
+            if cells.pieces.len() > SHORT_STATEMENT_PIECES { self.cpu.in_background() } else { self.cpu.for_intake() };
+        let read = move || {
+            let mut rows = Vec::new();
+            let mut keep = |piece| Ok(scratch.keep(piece).map(|it| rows.push(it))?);
+            let bad = engine.read_cells(&definition, &cells, &mut keep)?;
+            let mut sent = Context::new(&SHA256);
+            sent.update(&cbor::encode(&cells.columns));
+            cells.pieces.iter().try_for_each(|piece| piece.read_all().map(|it| sent.update(&it)))?;
+            let sent = Digest::of(sent.finish().as_ref());
+            let bytes = cells.pieces.iter().map(Blob::len).sum();
+            let mut statement = Some(Statement { refused_rows: bad.rows, digest: sent, bytes });
+            Ok((rows.into_iter().map(|rows| Batch { rows, statement: statement.take() }).collect(), bad))
+        };
+        cpu.heavy(read).await
+    }
+
+    /// One load, through this box. The same rows count once for a `request_id`, and each time without one.
+    pub async fn load_rows(
+        &self,
+        who: &str,
+        table: &str,
+        source: &str,
+        request_id: Option<String>,
+        rows: Vec<Batch>,
+    ) -> std::result::Result<(), LoadError> {
+        let (table, node) = (self.windowed_table(table).await?, self.link.grid().name(self.link.id()));
+        let naming = self.naming_of(&table, source, request_id.as_deref(), &rows).await?;
+        let (mut files, mut rest) = (Vec::new(), &rows[..]);
+        while !rest.is_empty() {
+            let own;
+            (own, rest) = rest.split_at(naming.batches_of_file(rest));
+            let (path, additions) = self.file_of(&table, own).await?;
+            let content = if let Naming::Whole(content) = naming { content } else { digest_of(&additions) };
+            let key = Digest::of(format!("{:?}", (&node, self.best_unix_ms(), &path)).as_bytes()).to_string();
+            let content = Some(identity_of_rows(request_id.as_ref().unwrap_or(&key), files.len(), content));
+            let name = format!("{}-{}.rows", Window { start_unix_s: self.best_unix_ms() / 1000 }, files.len() + 1);
+            let pushed = Delivery { name, path: path.to_path_buf(), content }.into();
+            let refused_rows = statements(own).map(|it| it.refused_rows).sum();
+            self.stage_without(Some(refused_rows), who, &table.name, Some(source), &key, pushed).await?;
+            files.push(api::StagedFile { node: node.clone(), key });
+        }
+        self.load_input(who, api::Load { table: table.name, files }).await.map(drop)
+    }
+
+    /// A request that counted under cluster version 1 keeps the name that it got then.
+    async fn naming_of(&self, table: &TableInfo, source: &str, id: Option<&str>, rows: &[Batch]) -> Result<Naming> {
+        let Some(id) = id.filter(|_| self.catalog.rules().has_v2()) else { return Ok(Naming::ByParquet) };
+        let sent = Digest::of(&cbor::encode(&Vec::from_iter(statements(rows).map(|it| it.digest))));
+        if !self.catalog.has_loads_of_version_1(table.name.clone(), self.deadline()).await? {
+            return Ok(Naming::Whole(sent));
+        }
+        let first = &rows[..Naming::ByParquet.batches_of_file(rows)];
+        let (additions, is_one_file) = (self.file_of(table, first).await?.1, first.len() == rows.len());
+        let cuts = if is_one_file { statements(rows).map(|it| it.bytes / PIECE_BYTES).sum() } else { 0 };
+        let contents = self.cpu.for_intake().heavy(move || in_other_batches(&additions, cuts)).await;
+        let identities = contents.iter().map(|&it| identity_of_rows(id, 0, it)).collect();
+        let known = self.catalog.first_known(table.name.clone(), source_of(Some(source))?, identities, self.deadline());
+        Ok(match known.await?.and_then(|place| contents.get(place)) {
+            Some(&content) if is_one_file => Naming::Whole(content),
+            Some(_) => Naming::ByParquet,
+            None => Naming::Whole(sent),
+        })
+    }
+
+    /// With the digests of its pieces.
+    async fn file_of(&self, table: &TableInfo, batches: &[Batch]) -> Result<(TempPath, Vec<Digest>)> {
+        let writes = Vec::from_iter(batches.iter().map(|it| it.rows.clone()));
+        let is_long = Naming::ByParquet.batches_of_file(batches) < batches.len();
+        let (engine, definition) = (self.engine.clone(), table.definition.clone());
+        let mut file = NamedTempFile::new_in(self.scratch.folder())?;
+        let join = move || {
+            let mut additions = Vec::new();
+            engine.join_writes(&definition, &mut writes.iter().map(Blob::read_all), &mut |piece| {
+                additions.push(Digest::of(&piece));
+                Ok(file.write_all(&piece)?)
+            })?;
+            Ok((file.into_temp_path(), additions))
+        };
+        if is_long { self.cpu.in_background() } else { self.cpu.for_intake() }.heavy(join).await
+    }
+}
+
+fn digest_of(additions: &[Digest]) -> Digest {
+    Digest::of(&Vec::from_iter(additions.iter().flat_map(|it| it.0)))
+}
+
+/// What [`Naming::ByParquet`] gives for the same file. Each cut of a statement makes one batch more, or none, and all but the
+/// last add nothing.
+fn in_other_batches(additions: &[Digest], cuts: usize) -> Vec<Digest> {
+    let (nothing, cuts) = (Digest::of(&[]), cuts.min(OTHER_BATCHES_MAX));
+    let idle = additions.iter().take_while(|&&it| it == nothing).count();
+    let after = |count| digest_of(&[&vec![nothing; count], &additions[idle..]].concat());
+    (idle.saturating_sub(cuts)..=idle + cuts).map(after).collect()
+}
+
+fn identity_of_rows(request_id: &str, file: usize, content: Digest) -> Digest {
+    Digest::of(&cbor::encode(&(request_id, file, content)))
+}
