@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model).
 
-**How it showed.** `b.ts = a.ts - INTERVAL '1 hour'` got neither a lookback nor a refusal.
+**How it showed.** `b.ts = a.ts - INTERVAL '1 hour'` got neither a lookback nor a refusal. Nor did `ts < window_start()`.
 
 **Cause.** Only comparisons with the window's edges were followed.
 

@@ -2,11 +2,11 @@
 
 **Found by** an independent tester (a model).
 
-**How it showed.** Over the PostgreSQL port, `100::numeric::text` gave `100.000`, and `numeric '1.23456'` gave 1.235.
+**How it showed.** Over the PostgreSQL port, `100::numeric::text` gave `100.000`, and `numeric '1.23456'` gave 1.235. The float 1.005 as `numeric(9, 2)` was 1.00, also for `postgres_fdw`.
 
 **Cause.** Every such cast got three places, for the sake of percentiles. A type before a literal was not seen as a cast.
 
-**Fix.** A value keeps its own places. Percentiles, `round` and `trunc` ask for those that they need. A typed literal is a cast.
+**Fix.** A value keeps its own places. Percentiles, `round` and `trunc` ask for those that they need. A typed literal is a cast. A float is rounded by its first 15 digits.
 
 **Test.** `test_a_numeric_has_the_places_that_postgresql_gives_it` in `tests/postgres/clients_check.py`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A load was named by our Parquet file, which has the table's definition, and by the ID at the commit.
 
-**Fix.** Under cluster version 2 it is named, and cut into files, by the client's columns and cells. The ID is the one under which rows were added.
+**Fix.** Under cluster version 2 it is one file, named by the client's columns and cells. The ID is the one under which rows were added.
 
 **Test.** `test_a_request_counts_once_however_it_is_repeated` in `tests/postgres/clients_check.py`.
 
-**Cost.** A request's first file is made twice, to look up the name that version 1 gave it. A request that first counted under version 1 is known only as well as it was then: not after an `ALTER`, nor if 0.6.0 read it in other batches.
+**Cost.** In a table with loads of version 1, a request's first file is made twice, to look up [the names that version 1 may have given it](request-in-other-pieces.md).

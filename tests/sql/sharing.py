@@ -4,6 +4,7 @@ Each step reads and gives a name k, a number i, a time ts and a value v.
 """
 
 import random
+from collections.abc import Sequence
 
 TIMES = [
     "ts",
@@ -16,15 +17,17 @@ TIMES = [
 
 
 class Sharing:
-    def __init__(self, rng: random.Random) -> None:
-        self.rng = rng
+    def __init__(
+        self, rng: random.Random, source: str = "a", times: Sequence[str] = TIMES
+    ) -> None:
+        self.rng, self.source, self.times = rng, source, times
 
     def pick(self, *options: str) -> str:
         return self.rng.choice(options)
 
     def parts(self) -> tuple[str, str, str]:
         name = self.pick("k", "k", "k", "upper(k)", "nullif(k, 'a')")
-        return name, self.pick("i", "i", "i % 2"), self.pick(*TIMES)
+        return name, self.pick("i", "i", "i % 2"), self.pick(*self.times)
 
     def key(self) -> str:
         shape = self.pick("{0}, {2}", "{0}, {1}", "{0}, {1}, {2}", "{1}, {2}", "{0}")
@@ -72,9 +75,12 @@ class Sharing:
         join = f"({rows}) l {kind} JOIN ({rows}) r ON (l.k {equal} r.k) AND {on}"
         return f"SELECT {side}.k, {side}.i, l.ts, r.v FROM {join}"
 
-    def query(self) -> str:
+    def rows(self) -> str:
         steps = [self.window, self.group] * 3 + [self.latest, self.self_join]
-        rows = "SELECT k, i, ts, j::BIGINT AS v FROM a"
+        rows = f"SELECT k, i, ts, j::BIGINT AS v FROM {self.source}"
         for step in self.rng.choices(steps, k=self.rng.randint(2, 4)):
             rows = step(rows)
-        return f"SELECT k, i, hour(ts) + 100 * month(ts) AS t, v FROM ({rows}) s"
+        return rows
+
+    def query(self) -> str:
+        return f"SELECT k, i, hour(ts) + 100 * month(ts) AS t, v FROM ({self.rows()}) s"

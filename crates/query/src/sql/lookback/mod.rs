@@ -185,8 +185,8 @@ mod tests {
             files.map(|it| it.unwrap().path()).filter(|it| it.extension() == Some("sql".as_ref())).map(|it| read(&it));
         let queries = Vec::from_iter(texts.filter(|sql| !sql.contains("CREATE") && !sql.contains("results.")));
         assert!(queries.len() >= 8);
-        for sql in queries {
-            let found = lookback(&sql, &tables, 900).unwrap();
+        for (sql, window_s) in itertools::iproduct!(queries, [10, 60, 900]) {
+            let found = lookback(&sql, &tables, window_s).unwrap();
             assert!(!found.is_unclear && (found.seconds == 0 || !found.has_unbounded_scan), "{sql}");
         }
     }
