@@ -988,6 +988,10 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         got = {it: self.db.execute(ask.format(it)).fetchall() for it in wanted}
         self.assertEqual({it: str(row[0][0]) for it, row in got.items()}, wanted)
 
+    def test_known_issue_a_computed_float_has_nine_places_as_a_numeric(self) -> None:
+        sql = "SELECT (f / 2)::numeric FROM (VALUES (2e-12)) v (f)"
+        self.assertEqual(self.db.execute(sql).fetchone(), (0,))
+
     def test_a_session_is_told_whether_it_may_write(self) -> None:
         for role, wanted in [("admin", "read-write"), ("analyst", "read-only")]:
             connect(role, target_session_attrs=wanted).close()
