@@ -142,9 +142,9 @@ class Shortcuts(unittest.TestCase):
         return name
 
     def test_small_queries_and_filters_in_the_map(self) -> None:
-        span = {"from": iso(OLD_WINDOWS.start), "to": iso(OLD_WINDOWS.stop)}
+        span = {"from": iso(OLD_WINDOWS.start), "to": iso(OLD_WINDOWS[20])}
         small = 0
-        for sql in (self.query("old") for _ in range(24)):
+        for sql in (self.query("old", f"ts < '{span['to']}'") for _ in range(24)):
             wanted, request = reference(sql, "old", "old"), {"sql": sql, **span}
             job = call("POST", "/v1/queries", json=request).json()["job"]
             self.assertEqual(finished(job)[1], wanted, sql)

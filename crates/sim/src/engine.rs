@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use xorcast_model::engine::{Engine, Outline, Plan, Query, Result, Scan, Sink, TableInfo, TimedSink};
