@@ -8,6 +8,6 @@
 
 **Fix.** It must mean the same in the widest type of that kind.
 
-**Test.** Only the tester's script so far.
+**Test.** `test_a_column_of_times_does_not_drop_a_texts_offset` in `tests/results/history_check.py`.
 
 **Cost.** None.

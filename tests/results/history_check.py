@@ -797,6 +797,15 @@ class Copies(OwnSchedule):
         self.assertCountEqual(db.execute(rows).fetchall(), [("7",)] * 21 + [("007",)])
         self.assertIn("would cut", self.refusal(f"--to {url} --table {'x' * 64}"))
 
+    def test_a_column_of_times_does_not_drop_a_texts_offset(self) -> None:
+        _, url = start_postgresql(self)
+        db = self.enterContext(psycopg.connect(url, autocommit=True))
+        db.execute(f"CREATE TABLE {self.name} (peak timestamp)")
+        self.load("a.csv", 7, 0)
+        self.schedule("max(ts) || '+02' AS peak")
+        self.await_changes(1)
+        self.assertIn("it would change", self.refusal(f"--to {url}"))
+
     def test_a_follower_that_hangs_does_not_lock_out_the_next(self) -> None:
         _, url = start_postgresql(self)
         db = self.enterContext(psycopg.connect(url, autocommit=True))
