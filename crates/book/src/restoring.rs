@@ -9,6 +9,7 @@ use xorcast_input::{POSITION_BITS, Position, Stamp};
 use xorcast_model::{Digest, Window, cbor};
 
 use crate::command::{Verdict, changed};
+use crate::objects::WRITTEN_OFF_RESULTS;
 use crate::ranges::{LATEST, steps};
 use crate::stored::List;
 use crate::{Refusal, State, is_query_id, schedule_behind, window_after};
@@ -253,7 +254,9 @@ impl State {
         (self.restores.under_way, self.restores.epochs) = (None, epochs);
         (self.condemned, self.recalled) = (own.condemned, own.recalled);
         let old = std::mem::replace(&mut self.settings, own.settings);
-        self.settings.extend(old.0.into_iter().filter(|(name, _)| settings.contains(name)));
+        let has_v2 = self.rules().has_v2();
+        let is_kept = |name: &String| settings.contains(name) || (has_v2 && name == WRITTEN_OFF_RESULTS);
+        self.settings.extend(old.0.into_iter().filter(|(name, _)| is_kept(name)));
         for entry in own.audit.0 {
             self.position += 1;
             self.record(entry.by, entry.what);

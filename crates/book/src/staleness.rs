@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use xorcast_input::{Position, Reading};
+use xorcast_model::Window;
 
 use crate::ranges::Extent;
 use crate::{Job, PinnedResults, SincePin, State};
@@ -62,7 +63,7 @@ impl State {
         let windows = self.windows_of(job, table);
         let since = self.input.since_pin(table, pinned, &windows, job.pin.gaps.left_out_of(table));
         let is_outdated = match self.input.table_id(table) == Some(pinned.table) {
-            true => !since.is_current,
+            true => !since.is_current && !(since == Default::default() && self.has_only_lost_rows(job, table, pinned)),
             // A result outlives its table. Another of that name says something of it only by having other files.
             false => {
                 let now = self.input.read(table, &windows, job.pin.gaps.left_out_of(table), self.position);
@@ -71,6 +72,19 @@ impl State {
         };
         let later_rows = if is_outdated { since.later_rows } else { 0 };
         SincePin { is_outdated, later_rows, has_withdrawn_input: since.has_withdrawn_input, ..SincePin::default() }
+    }
+
+    /// For windows that have had neither later rows nor a withdrawal. A final result is none the worse for a write-off.
+    fn has_only_lost_rows(&self, job: &Job, table: &str, pinned: &Reading) -> bool {
+        let (input, windows) = (&self.input, self.windows_of(job, table));
+        let may_have_others = |&window: &Window| {
+            input.window(table, window).was_refilled || input.has_lost_pin(table, window, pinned.position)
+        };
+        self.rules().has_v2()
+            && !job.is_provisional()
+            && windows.iter().map(|&it| input.window(table, it).content.totals.rows).sum::<u64>() < pinned.rows_known
+            && !windows.iter().any(may_have_others)
+            && input.definition_at(table, pinned.position) == input.definition_at(table, Position::MAX)
     }
 
     /// For each window in the job's reach that has a result, but for those that it read and that have settled.

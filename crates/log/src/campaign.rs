@@ -102,7 +102,7 @@ async fn canvass(context: &Context, voter: &Voter) -> Option<Tally> {
         if leaning.last > last {
             tally.saw_newer_log();
         } else if leaning.is_leaderless {
-            tally.grant(node, leaning.support);
+            tally.grant(node, context.standing.lock().weigh(leaning.support));
         }
         if leaning.last > last || !leaning.is_leaderless || tally.would_lack_only_a_mandate() {
             give_up = give_up.min(Instant::now() + context.pace.stretch(PATIENCE));

@@ -55,6 +55,8 @@ pub async fn run(parts: &Parts) -> ! {
             voter.is_some_and(|voter| voter.log.vote() == vote && campaign::is_leaderless(context, &voter));
         if let Some(vote) = vote.filter(|_| would_win && found.is_none() && is_undisturbed) {
             let term = term::skip_from(vote.leader_id.term, context.random()).saturating_add(1);
+            let runs = voters.iter().filter_map(|node| reports.get(node)?.run).collect();
+            context.standing.lock().heard_before = Some((term, runs));
             parts.log.order(Order::Stand(Clearance { term, mandate: Mandate::Witnesses }, None));
         }
     }

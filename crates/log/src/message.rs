@@ -359,6 +359,9 @@ pub struct Report {
     /// 0.6.0 does not say.
     #[n(11)]
     pub versions: Option<Versions>,
+    /// That of its standing, if it has a log. 0.6.0 does not say.
+    #[n(12)]
+    pub run: Option<u64>,
 }
 
 pub type Reports = BTreeMap<NodeId, Report>;

@@ -79,6 +79,7 @@ impl Parts {
             witnessed_voters: self.witness.voters(),
             disk_is_failing: voter.is_some_and(|voter| voter.log.is_stuck()),
             is_proven,
+            run: voter.map(|_| context.standing.lock().run),
             obstacle: context.obstacle_found.lock().clone(),
             founding_key: *self.founding_key.lock(),
             versions: Some(Versions {

@@ -200,7 +200,8 @@ async fn admit(parts: &Parts, from: NodeId, run: u64) -> Answer<Admission> {
     // Replication to a box that was away has backed off, and the box counts as a fault until it has caught up.
     _ = voter.raft.trigger().reset_backoff([from]).await;
     let last = voter.log.last();
-    (voter.log.vote() == Some(leader)).then_some(Admission { leader, last }).ok_or(NoAnswer::NotLeader)
+    let earlier_runs = parts.context.standing.lock().runs_heard_before(leader.leader_id.term);
+    (voter.log.vote() == Some(leader)).then_some(Admission { leader, last, earlier_runs }).ok_or(NoAnswer::NotLeader)
 }
 
 async fn append(parts: &Parts, from: NodeId, mut request: AppendEntriesRequest<Types>) -> Answer<Appended> {

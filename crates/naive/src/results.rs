@@ -145,6 +145,25 @@ impl Jobs {
         }
     }
 
+    /// Whether it was final, and has read all that write-offs have left of its windows.
+    pub fn lacks_nothing(&self, model: &Model, job: &Job) -> bool {
+        match &job.read {
+            Read::Results(read) => {
+                !self.is_revised(job)
+                    && read.iter().all(|it| !self.is_outdated(model, it) || self.lacks_nothing(model, it))
+            }
+            Read::Rows { listings, .. } => {
+                let content = |it: &Listing| Listing::content([it].into_iter());
+                let times =
+                    |one: &Listing, all: &[Listing]| all.iter().filter(|it| content(it) == content(one)).count();
+                let now = job.holdings(model);
+                !job.is_provisional
+                    && job.windows().iter().any(|&it| model.had_a_write_off(it))
+                    && now.iter().all(|it| it.rows == 0 || times(it, &now) <= times(it, listings))
+            }
+        }
+    }
+
     /// In whichever table of that name.
     pub fn has_other_rows(&self, model: &Model, job: &Job) -> bool {
         match &job.read {

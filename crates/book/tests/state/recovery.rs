@@ -294,3 +294,16 @@ fn a_withdrawal_voids_a_restored_roll_up_though_the_result_below_it_was_lost() {
     assert!(state.job(&roll_up.id).unwrap().since_pin.has_withdrawn_input);
     assert_eq!(state.results("sum", None, true, 1), []);
 }
+
+#[test]
+fn a_write_off_outdates_no_final_result_but_later_rows_do() {
+    let mut state = after([add(file(0, 1)), receipt(1)]);
+    run(&mut state, scheduled("s@w"));
+    let (windows, lost) = ([WINDOW].into(), [ObjectId(1)].into());
+    apply(&mut state, [intake(Intake::WriteOff { segment: SegmentId(0), windows, lost, by: Stamp::default() })]);
+    let mut expired = state.clone();
+    apply(&mut expired, [expire(1 << 40), expire(1 << 41)]);
+    assert_eq!([&state, &expired].map(|it| it.job("s@w").unwrap().since_pin), [SincePin::default(); 2]);
+    apply(&mut state, [add(file(0, 2))]);
+    assert!(state.job("s@w").unwrap().since_pin.is_outdated);
+}

@@ -146,6 +146,29 @@ async fn known_issue_with_s_voters_dead_one_more_restart_leaves_no_leader() {
     assert!(cluster.tables().await.is_err());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_far_voter_counts_after_a_power_cut_though_its_leader_dies_before_admitting_it() {
+    let mut cluster = Cluster::up(2, 6, Config::new(3, 1)).await;
+    cluster.write("first").await.unwrap();
+    for node in (7..12).map(NodeId) {
+        cluster.revoke(&[node]);
+        wait(40).await;
+    }
+    cluster.network.set_round_trip_between_segments(std::time::Duration::from_millis(300));
+    let all = cluster.nodes();
+    cluster.crash(&all);
+    cluster.start(&all);
+    while cluster.with_role(Role::Leader).is_empty() {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    let leader = cluster.leader();
+    assert!(leader.0 < 6);
+    cluster.crash(&[0, 1, 2].map(|step| NodeId((leader.0 + step) % 6)));
+    wait(20).await;
+    assert_eq!(cluster.tables().await.unwrap(), ["first"]);
+}
+
 /// Repair moves the output of "job" to these boxes, under this ID.
 async fn move_output(cluster: &Cluster, id: u64, nodes: [u16; 2]) -> Object {
     let old = listed_output(cluster).await;

@@ -208,6 +208,7 @@ impl Peer {
             }
             return Ok(refusal.clone());
         }
+        let support = context.standing.lock().weigh(support);
         tally.send_modify(|tally| tally.grant(self.node, support));
         if timeout(context.pace.stretch(PATIENCE), wait_until(Tally::is_granted)).await.is_err() {
             tally.send_modify(Tally::waited);

@@ -283,6 +283,8 @@ async fn a_lost_result_that_is_written_off_troubles_neither_the_survey_nor_a_bac
     assert_eq!(site.nodes[0].write_off("ops", request).await.unwrap().results, 2);
     assert_eq!(site.nodes[0].redundancy().await.unwrap().exposed, 0);
     take(&files, &site.operator(Duration::ZERO), WITH_INPUT).await.unwrap();
+    let (new, _) = site.replaced(&files, Duration::ZERO).await;
+    assert_eq!(new.nodes[0].redundancy().await.unwrap().exposed, 0);
 }
 
 #[tokio::test(start_paused = true)]
