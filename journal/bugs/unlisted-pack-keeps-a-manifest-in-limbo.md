@@ -1,6 +1,6 @@
 # A manifest was neither repaired nor given up
 
-**Found by** the service simulation, seed 1492.
+**Found by** the service simulation, seed 1492, and for files by an independent tester (a model).
 
 **How it showed.** After four of six disks were wiped, a box's spool waited for ever.
 

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use xorcast_input::{self as input, POSITION_BITS, Position};
+use xorcast_model::engine::LATEST_PREFIX;
 use xorcast_model::{Digest, Window, cbor};
 
 use crate::command::Verdict;
-use crate::ranges::{ALL_TIME, Extent};
+use crate::ranges::{ALL_TIME, Extent, LATEST};
 use crate::{Command, ScheduleChange, State, window_after};
 
 /// An operator's last word on a lookup table or a schedule, as boxes keep it.
@@ -78,10 +79,13 @@ impl State {
         let lookups = &self.last_changes.as_ref()?.lookups;
         let end = || {
             let window_s = tables.iter().map(|it| self.input.window_s(it)).fold(1, u32::max);
-            extent.windows.last().map(|&it| window_after(it, window_s.into())).max(extent.range.map(|it| it.end))
+            let last = extent.windows.last().map(|&it| window_after(it, window_s.into()));
+            let end = last.max(extent.range.map(|it| it.end));
+            // Whatever names no time is about the present.
+            end.filter(|_| !tables.iter().any(|it| it.starts_with(LATEST_PREFIX))).unwrap_or(LATEST)
         };
         let is_doubted = |table: &&String| {
-            lookups.get(*table).and_then(|it| it.1).is_some_and(|from| end() > Some(from))
+            lookups.get(*table).and_then(|it| it.1).is_some_and(|from| end() > from)
                 && self.input.lookup_version(table, None).is_some()
         };
         Some(BTreeSet::from_iter(tables.iter().filter(is_doubted).cloned())).filter(|it| !it.is_empty())

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 
+use xorcast_catalog::{Refusal, Submission};
 use xorcast_ingest::Delivery;
 use xorcast_net::Class;
 
@@ -23,6 +24,7 @@ impl Node {
             let advice = "Give it a PRIMARY KEY and a version_column, and send rows with a higher version";
             return Err(Error::invalid(format!("only a lookup table can be merged into. {advice}")));
         }
+        self.check_is_not_doubted(&table.name).await?;
         let current = self.catalog.lookup_versions(table.name.clone(), self.deadline()).await?.pop_last();
         let (scratch, mut chunks) = (self.scratch.for_job(), Vec::new());
         let objects = Vec::from_iter(current.into_iter().flat_map(|(_, it)| it.files).flat_map(|file| file.objects));
@@ -52,5 +54,17 @@ impl Node {
             first.kept_rows = Some(kept_rows);
         }
         Ok(acknowledged)
+    }
+
+    /// A load ends the doubt of a version, so it must not be made from that version.
+    async fn check_is_not_doubted(&self, table: &str) -> Result<()> {
+        let reading = Submission { tables: [table.to_owned()].into(), ..Submission::default() };
+        if self.catalog.rules().has_v2()
+            && let Err(refusal @ Refusal::Incomplete(_)) =
+                self.catalog.pin_digest(reading.into(), self.deadline()).await?
+        {
+            return Err(refusal.into());
+        }
+        Ok(())
     }
 }

@@ -359,3 +359,19 @@ fn forecast_job() -> Submit {
     let windows = vec![window(3).to_string()];
     Submit { job_id: "ahead".into(), sql: "sort t".into(), windows, provisional: true, ..Default::default() }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_lookup_table_is_neither_read_as_final_nor_merged_into() {
+    let (old, files, file) = (Site::in_service().await, Files::default(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, xorcast_toy::file(&[(1, 1)])).unwrap();
+    let delivery = xorcast_node::Delivery { name: "a".into(), path: file.path().into(), content: None };
+    old.nodes[0].create_table("test", "names lookup".into()).await.unwrap();
+    old.nodes[0].ingest("test", "names", None, vec![delivery.clone()]).await.unwrap();
+    take(&files, &old.operator(Duration::ZERO), WITH_INPUT).await.unwrap();
+    let (new, restored) = old.replaced(&files, Duration::ZERO).await;
+    assert_eq!(restored.doubted_lookups, ["names"]);
+    let refusal = new.nodes[0].merge("test", "names", "key".into(), vec![delivery.into()]).await.unwrap_err();
+    assert!(refusal.message.contains("confirm --lookup names"), "{refusal}");
+    let gaps = new.state().await.gaps(&["names".into(), "latest.s".into()].into(), &[window(-1)].into());
+    assert!(gaps.doubted_lookups.is_some());
+}
