@@ -78,13 +78,12 @@ impl State {
     fn has_only_lost_rows(&self, job: &Job, table: &str, pinned: &Reading) -> bool {
         let (input, windows) = (&self.input, self.windows_of(job, table));
         let may_have_others = |&window: &Window| {
-            input.window(table, window).was_refilled || input.has_lost_pin(table, window, pinned.position)
+            input.window(table, window).was_refilled || input.has_grown_last(table, window, pinned.position) || input.has_lost_pin(table, window, pinned.position)
         };
         self.rules().has_v2()
             && !job.is_provisional()
             && windows.iter().map(|&it| input.window(table, it).content.totals.rows).sum::<u64>() < pinned.rows_known
             && !windows.iter().any(may_have_others)
-            && input.definition_at(table, pinned.position) == input.definition_at(table, Position::MAX)
     }
 
     /// For each window in the job's reach that has a result, but for those that it read and that have settled.

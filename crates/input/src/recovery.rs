@@ -449,6 +449,13 @@ impl Input {
         self.window(table, window).changed_at > position && self.data(table).is_some_and(|it| !it.is_loaded(window))
     }
 
+    /// Whether a window has changed after this position, and last by something other than a removal of rows.
+    pub fn has_grown_last(&self, table: &str, window: Window, position: Position) -> bool {
+        let losses = self.data(table).and_then(|data| data.losses.get(&window));
+        let removed_at = losses.into_iter().flat_map(|it| it.removals.keys()).map(|it| it.until);
+        self.window(table, window).changed_at > removed_at.fold(position, Position::max)
+    }
+
     fn heirs(&self) -> Vec<String> {
         self.names_where(|data| !data.table.is_lookup).into_iter().chain(self.legacies.keys().cloned()).collect()
     }
