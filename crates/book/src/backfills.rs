@@ -32,7 +32,7 @@ pub struct BackfillPlan {
 impl State {
     /// When a backfill of this window was last asked for.
     pub fn backfilled_at(&self, schedule: &str, window: Window) -> Option<Position> {
-        self.slot(schedule, window)?.backfilled_at
+        self.slot(schedule, window)?.backfilled_at.max(self.lost_backfill_at(schedule, window))
     }
 
     /// The windows in a range that have had a job or a backfill, or have input and are the schedule's. Newest first.

@@ -8,9 +8,10 @@ use xorcast_input::{self as input, POSITION_BITS, Position};
 use xorcast_model::engine::LATEST_PREFIX;
 use xorcast_model::{Digest, Window, cbor};
 
+use crate::changes::Review;
 use crate::command::Verdict;
 use crate::ranges::{ALL_TIME, Extent, LATEST};
-use crate::{Command, ScheduleChange, State, window_after};
+use crate::{Command, Job, ScheduleChange, State, window_after};
 
 /// An operator's last word on a lookup table or a schedule, as boxes keep it.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -59,6 +60,9 @@ pub(crate) struct LastChanges {
     /// Schedules whose last change this log lacks, with that change if it is known to be the last.
     #[n(2)]
     outdated: BTreeMap<String, Option<ScheduleChange>>,
+    /// Those that were asked for in a lost history.
+    #[n(3)]
+    backfills: BTreeSet<(String, Window, Window)>,
 }
 
 impl LastChange {
@@ -189,6 +193,31 @@ impl State {
             }
             Target::Schedule(_) => {}
         }
+    }
+
+    pub(crate) fn recall_backfill(&mut self, (name, first, last): (String, Window, Window)) {
+        self.last_changes.get_or_insert_default().backfills.insert((name.clone(), first, last));
+        let Some(series) = self.series.get(&name) else { return };
+        let lost = series.slots_in(first..window_after(last, 1)).filter(|(_, slot)| slot.lost_revision > 0);
+        let windows = BTreeSet::from_iter(lost.map(|(window, _)| window));
+        let touched = series.tables.iter().map(|table| (table.clone(), windows.clone())).collect();
+        self.note_touched(touched, Review::All);
+        self.plans_changed_at = self.position;
+    }
+
+    /// Whether a lost job may have replaced this one by another query. It is then void, and its backfill is owed again.
+    pub(crate) fn has_lost_backfill(&self, job: &Job) -> bool {
+        job.slot().zip(self.last_changes.as_ref()).is_some_and(|((name, window), known)| {
+            known.backfills.iter().any(|(of, first, last)| of == name && (first..=last).contains(&&window))
+                && self.has_lost_revision_after(job)
+        })
+    }
+
+    /// Just after the last job that the lost one had followed.
+    pub(crate) fn lost_backfill_at(&self, name: &str, window: Window) -> Option<Position> {
+        self.slot(name, window).filter(|slot| slot.lost_revision > 0)?;
+        self.result(name, window).filter(|result| self.has_lost_backfill(result))?;
+        self.revisions(name, window).filter(|job| self.has_lost_backfill(job)).map(|job| job.pin.position + 1).max()
     }
 
     fn repeat_a_lost_change(&mut self) -> bool {

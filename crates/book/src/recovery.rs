@@ -29,6 +29,9 @@ pub struct Caution {
     pub keep: Option<(String, Option<u64>)>,
     #[n(4)]
     pub change: Option<crate::LastChange>,
+    /// A schedule, and the first and the last window of a backfill.
+    #[n(5)]
+    pub backfill: Option<(String, Window, Window)>,
 }
 
 /// What a box keeps beside an output or a volume, so that its jobs outlive the log. They have no statistics.
@@ -59,6 +62,12 @@ impl crate::WithFiles<'_> {
         match command.change() {
             Command::Schedules(ScheduleChange::Set { name, schedule, .. }) => keeping(name, schedule.keep_s),
             Command::Schedules(ScheduleChange::Remove { name, .. }) => keeping(name, None),
+            Command::Schedules(ScheduleChange::Backfill { name, windows, .. }) if self.rules().has_v2() => {
+                Some(Caution {
+                    backfill: Some((name.clone(), *windows.first()?, *windows.last()?)),
+                    ..Caution::default()
+                })
+            }
             Command::Input(input::Command::LoadLookup { .. }) => {
                 change.is_some().then(|| Caution { change, ..Caution::default() })
             }
@@ -264,7 +273,8 @@ impl State {
         self.note_touched(touched, Review::All);
     }
 
-    fn recall(&mut self, Caution { input, deed, void_jobs, keep, change }: Caution) {
+    fn recall(&mut self, Caution { input, deed, void_jobs, keep, change, backfill }: Caution) {
+        backfill.into_iter().for_each(|it| self.recall_backfill(it));
         change.into_iter().for_each(|it| self.recall_change(it));
         if let Some((name, keep_s)) = keep
             && let Some(of) = self.schedules.get_mut(&name)

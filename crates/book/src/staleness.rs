@@ -78,7 +78,9 @@ impl State {
     fn has_only_lost_rows(&self, job: &Job, table: &str, pinned: &Reading) -> bool {
         let (input, windows) = (&self.input, self.windows_of(job, table));
         let may_have_others = |&window: &Window| {
-            input.window(table, window).was_refilled || input.has_grown_last(table, window, pinned.position) || input.has_lost_pin(table, window, pinned.position)
+            input.window(table, window).was_refilled
+                || input.has_grown_last(table, window, pinned.position)
+                || input.has_lost_pin(table, window, pinned.position)
         };
         self.rules().has_v2()
             && !job.is_provisional()
@@ -137,7 +139,10 @@ impl<'a> Comparison<'a> {
     pub fn of(&mut self, job: &Job) -> SincePin {
         let (state, mut since, is_scheduled) = (self.state, SincePin::default(), job.schedule.is_some());
         since.add(job.pin.carried.unwrap_or_default());
-        since.add(SincePin { is_void: state.may_have_lost_successor(job), ..SincePin::default() });
+        since.add(SincePin {
+            is_void: state.may_have_lost_successor(job) || state.has_lost_backfill(job),
+            ..SincePin::default()
+        });
         since.add(SincePin { has_withdrawn_input: state.may_hold_withdrawn_input(job), ..SincePin::default() });
         for (table, pinned) in &job.pin.reads {
             since.add(state.since_reading(job, table, pinned));

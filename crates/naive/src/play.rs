@@ -170,7 +170,9 @@ impl Play {
 
     fn apply(&mut self, command: Command) -> Result<Applied, Refusal> {
         let applied = self.log.apply(cbor::decode(&cbor::encode(&command)).expect("a command can be read back"))?;
-        self.cautions.extend(real::with_files(&self.log.state).caution_after(&command));
+        // The model has no rule for a backfill that is taken back.
+        let caution = real::with_files(&self.log.state).caution_after(&command);
+        self.cautions.extend(caution.filter(|it| it.backfill.is_none()));
         Ok(applied)
     }
 

@@ -118,6 +118,29 @@ fn a_recovery_takes_back_a_schedules_last_sql_in_any_order_unless_it_has_been_se
 }
 
 #[test]
+fn a_backfill_whose_result_was_lost_runs_again_and_the_result_before_it_is_void() {
+    for (table, is_id_first) in [("results.s", false), ("results.s", true), (LOAD, false), (LOAD, true)] {
+        let mut log = joining();
+        log.set("up", &[table, "names"], 1, 900, 0);
+        log.catch_up(NOW_UNIX_MS);
+        let backfill = ScheduleChange::Backfill { name: "up".into(), windows: [nth(1)].into(), by: Stamp::default() };
+        let mut handed_in = log.lose([setting("up", &[table], 1, 900, 0), Command::Schedules(backfill)]);
+        let started = vec![format!("{}.2", log.result("up").id)];
+        handed_in.push(Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started }));
+        handed_in.rotate_right(is_id_first.into());
+        handed_in.into_iter().for_each(|it| log.apply(it));
+        if table == LOAD {
+            let intake = Intake::Dismiss { keep_rows: false, window: nth(1), by: Stamp::default() };
+            log.vouch(LOAD, 1);
+            log.apply(input::Command::Intake { table: LOAD.into(), intake });
+        }
+        assert!(!log.is_final("up", 1), "{table} {is_id_first}");
+        log.catch_up(NOW_UNIX_MS);
+        assert!(log.is_final("up", 1) && log.result("up").sql == table, "{table} {is_id_first}");
+    }
+}
+
+#[test]
 fn a_schedule_waits_if_its_lost_sql_reads_a_lost_table() {
     let (mut log, traits) = (joining(), Traits { window_s: 900, ..Traits::default() });
     let create =
