@@ -20,4 +20,4 @@ with one name throughout, because such links do not count against the path lengt
 
 **What no fix can remove.** A client that has only the old `api.crt`, and reaches only whoever has the drained box's disk, sees just what it saw from that box before the drain. Word of the
 drain must come to it by another way, and the new `api.crt` is that word. A key that expires would only shorten the time, and would stop every client whenever the operator's folder is
-not at hand to renew it. So the manual has this among its limits.
+not at hand to renew it. So the manual has this among its limits, and `known_issue_a_client_with_the_old_certificate_trusts_a_drained_box` shows it.

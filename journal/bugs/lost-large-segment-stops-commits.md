@@ -11,3 +11,5 @@
 **Test.** `known_issue_a_quarter_of_the_boxes_commits_no_job_though_it_has_every_voter` in `crates/node/tests/node/segments.rs`.
 
 **Cost.** None.
+
+**Tried.** Weighed: having the log record a smaller set of witnesses while boxes are away. A start from old disks would not know of that record, and the three quarters that it hears may be just the boxes that were away.

@@ -79,12 +79,13 @@ impl State {
         let (input, windows) = (&self.input, self.windows_of(job, table));
         let may_have_others = |&window: &Window| {
             input.window(table, window).was_refilled
-                || input.has_grown_last(table, window, pinned.position)
+                || input.window(table, window).changed_at > input.last_write_off(table, window).max(pinned.position)
                 || input.has_lost_pin(table, window, pinned.position)
         };
         self.rules().has_v2()
             && !job.is_provisional()
             && windows.iter().map(|&it| input.window(table, it).content.totals.rows).sum::<u64>() < pinned.rows_known
+            && windows.iter().any(|&it| input.last_write_off(table, it) > pinned.position)
             && !windows.iter().any(may_have_others)
     }
 

@@ -449,11 +449,16 @@ impl Input {
         self.window(table, window).changed_at > position && self.data(table).is_some_and(|it| !it.is_loaded(window))
     }
 
-    /// Whether a window has changed after this position, and last by something other than a removal of rows.
-    pub fn has_grown_last(&self, table: &str, window: Window, position: Position) -> bool {
+    /// When rows of a window were last written off.
+    pub fn last_write_off(&self, table: &str, window: Window) -> Position {
         let losses = self.data(table).and_then(|data| data.losses.get(&window));
-        let removed_at = losses.into_iter().flat_map(|it| it.removals.keys()).map(|it| it.until);
-        self.window(table, window).changed_at > removed_at.fold(position, Position::max)
+        losses
+            .into_iter()
+            .flat_map(|it| it.removals.keys())
+            .filter(|it| it.withdrawn_at.is_none())
+            .map(|it| it.until)
+            .max()
+            .unwrap_or(0)
     }
 
     fn heirs(&self) -> Vec<String> {

@@ -17,3 +17,15 @@ fn a_drain_minds_only_the_short_objects_that_its_own_box_keeps() {
     grid.site.fails(&format!("cluster drain --cluster c b{}", others.next().unwrap()), 4, "short of copies");
     grid.site.ok("cluster drain --cluster c b7");
 }
+
+#[test]
+fn known_issue_a_client_with_the_old_certificate_trusts_a_drained_box() {
+    let mut grid = Grid::start_empty(4);
+    grid.copy("old", &["cluster.json", "api.crt", "admin.token"]);
+    grid.site.ok("cluster drain --cluster c b4");
+    (1..=4).for_each(|index| grid.stop(index));
+    std::fs::remove_dir_all(grid.site.path("b4/data")).unwrap();
+    grid.run(4);
+    let report = || String::from_utf8(grid.site.command("doctor --cluster old").output().unwrap().stdout).unwrap();
+    crate::harness::eventually("the client takes b4's answer", || report().contains("reached no other box"));
+}
