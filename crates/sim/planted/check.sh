@@ -1,6 +1,6 @@
 #!/bin/sh
 # Plants each bug in turn in a copy of the source, and fails unless the simulator reports the promise that it breaks.
-# A patch may name another program to catch it.
+# A patch may name another program to catch it, and a seed to try first. The search stops at the first catch.
 # Usage: crates/sim/planted/check.sh [SEEDS [PATCH...]]
 set -eu
 here=$(cd "$(dirname "$0")" && pwd)
@@ -13,6 +13,13 @@ rm -rf "$copy/source"
 mkdir -p "$copy/source"
 (cd "$root" && git ls-files -z | xargs -0 tar -cf -) | tar -xmf - -C "$copy/source"
 
+# Runs COUNT seeds from FIRST on, and prints one that breaks the expected promise.
+catch() {
+    # shellcheck disable=SC2046
+    "$copy/target/release/$program" $(sed -n 's/^Run: //p' "$bug") --from "$1" --seeds "$2" >"$log" || true
+    grep -B1 -E "^  ($(sed -n 's/^Expect: //p' "$bug")):" "$log" | sed -n 's/^FAILED seed \([0-9]*\).*/\1/p' | head -n 1
+}
+
 missed=0
 for bug in "$@"; do
     log=$copy/$(basename "$bug" .patch).log
@@ -21,12 +28,17 @@ for bug in "$@"; do
     patch --silent --no-backup-if-mismatch -p1 -d "$copy/source" <"$bug"
     (cd "$copy/source" && cargo build --quiet --release --package "$program" --target-dir "$copy/target" 2>"$copy/build.log") ||
         { cat "$copy/build.log"; exit 2; }
-    # shellcheck disable=SC2046
-    "$copy/target/release/$program" $(sed -n 's/^Run: //p' "$bug") --seeds "$seeds" >"$log" || true
-    caught=$(grep -cE "^  ($(sed -n 's/^Expect: //p' "$bug")):" "$log" || true)
-    failed=$(grep -c '^FAILED' "$log" || true)
-    printf '%-24s %4d of %d seeds fail, %d as expected\n' "$(basename "$bug" .patch)" "$failed" "$seeds" "$caught"
-    [ "$caught" -gt 0 ] || missed=1
+    seed=$(sed -n 's/^Seed: //p' "$bug")
+    [ -z "$seed" ] || seed=$(catch "$seed" 1)
+    from=0
+    while [ -z "$seed" ] && [ "$from" -lt "$seeds" ]; do
+        count=$((seeds - from < 40 ? seeds - from : 40))
+        seed=$(catch "$from" "$count")
+        from=$((from + count))
+    done
+    outcome=${seed:+caught by seed $seed}
+    printf '%-40s %s\n' "$(basename "$bug" .patch)" "${outcome:-MISSED by $seeds seeds}"
+    [ -n "$seed" ] || missed=1
     patch --silent --no-backup-if-mismatch --reverse -p1 -d "$copy/source" <"$bug"
 done
 exit $missed
