@@ -253,9 +253,10 @@ test("an output that does not come leaves no other on show, and is given up and 
   await page.locator("#feeders table").waitFor();
   // The second try waits until the failure has been seen, since its success takes that away.
   const hasFailed = page.getByText("The result cannot be loaded: the box does not answer").waitFor();
-  await page.route("**/v1/job/output?id=many-12*", (route) => hasFailed.then(() => route.continue()));
-  await page.route("**/v1/job/output?id=many-12*", () => {}, { times: 1 });
-  await page.getByRole("link", { name: "many-12" }).click();
+  await page.route("**/v1/job/output?id=analyst*", (route) => hasFailed.then(() => route.continue()));
+  await page.route("**/v1/job/output?id=analyst*", () => {}, { times: 1 });
+  await page.getByRole("button", { name: "Older" }).click();
+  await page.getByRole("link", { name: "analyst" }).click();
   await page.getByText("Loading the result").waitFor();
   await nextRefresh(page);
   assert.equal(await page.locator("#feeders td").count(), 0);
