@@ -11,3 +11,6 @@
 **Test.** `tombstones::a_refused_file_that_can_be_read_after_all_waits_if_a_mended_copy_may_have_come` of `input`.
 
 **Cost.** A file that is sent again before its receipt, and after a fellow, needs `dismiss --keep-rows`.
+
+**Open.** That cost hits sound use, as an independent tester (a model) showed: `tombstones::known_issue_a_refused_file_that_returns_before_its_receipt_...`. A first receipt that names both
+should end the doubt. That needs each file's possible copies as a stored fact, and was not tried.

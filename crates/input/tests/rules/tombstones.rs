@@ -131,3 +131,12 @@ fn known_issue_a_compressed_file_of_release_0_5_counts_beside_a_copy_in_another_
         assert_eq!((by_hand(&state).is_whole(), rows(&state)), (is_final, vec![10]));
     }
 }
+
+#[test]
+fn known_issue_a_refused_file_that_returns_before_its_receipt_is_in_doubt_beside_a_later_fellow() {
+    let mut state = after([refuse(1, None), spool(2, &[WINDOW])]);
+    alter(&mut state);
+    apply(&mut state, [spool(1, &[WINDOW]), receipt(WINDOW, &[1, 2])]);
+    assert_in_doubt(&state, "may be its mended copy");
+    assert_eq!(lacks_after(&mut state, keep()), "");
+}
