@@ -9,23 +9,43 @@
 | | Any file of a named source, if any segment was left out | Only one that is listed on such a segment |
 | | A left-out file whose keepers were ever struck | They must be struck now, have lost a disk, or have been back for 30 s at most |
 | Simulated clients | A needless refusal of a new ID, since they always said `new_id` | They say it only after a forced recovery |
-| Record of standing jobs | Any named file, after more than s faults anywhere | More than s boxes of the file's own segment must have failed since its window began |
+| Record of standing jobs | Any named file, after more than s faults anywhere | More than s boxes of the file's own segment must also have failed since its window began |
 | Power cuts in the log's upgrade | It tried 48 moments | 240 again |
+| Overload | A missed deadline, whenever boxes stalled | It fails the run |
+| Streams oracle | Every window, once a disk with rows was lost | Only those that began before the loss had to be reported, plus the fastest meter's lead |
+| Console | The link `analyst` was no longer clicked | It is, on the second page of jobs |
 
-**Kept.** The storm oracle excuses the files of a manifest whose s + 1 keepers are all struck, if the job names their segment. Nobody can
-list those files. Storms wipe one segment at most, as two are beyond the promises.
+**Kept.** The storm oracle excuses the files of a manifest whose s + 1 keepers are all struck, if the job is provisional and names
+any one box of that segment. It need not name the files' own boxes, and their shards may be readable, but nobody can list them. Storms wipe one segment at most, as two are beyond the promises.
 
-No second reader has checked these changes.
+## A second reading
+
+A second reader (a model) compared each row with 0.6.0, by reading alone. Each is at least as strict, but for the power cuts' first 60 ms.
+These checks are weaker than they were:
+
+| Check | What it no longer sees |
+|---|---|
+| `naive/src/compare.rs` | After a write-off, a final result that has read all that is left may be current or outdated: the model takes the real answer |
+| `naive/src/model/recovery.rs` | More histories end early after a lost withdrawal. The test still allows that for 1% at most |
+| `naive/src/play.rs` | `declare-lost` is not played on a window that was only touched |
+| The simulated operator | It keeps a correction whose receipt is lost, which 0.6.0 did not need. After any forced recovery it loads a doubted lookup table again, even if no version was lost |
+| Streams oracle | Without intervals, a gap that begins one second after a window is due excuses it |
+| `table/tests/routes.rs` | That every row sent is counted, as good or bad, is not checked for random CSV that is sent whole |
+| Power cuts in the log's upgrade | The first 60 ms have 24 moments, and had 30 |
+| `legacy/tests/migration/compare.rs` | Files come again only under version 1 |
+| `schedule/src/reach/sounding/tests.rs` | Blame and traffic are judged over two soundings, and not for each |
+| A broker's messages | The test of the lines that each becomes was deleted |
 
 ## What service seeds 0 to 1,499 then showed
 
-None of these is mended.
+Fourteen failed: 133, 178, 273, 426, 688, 751, 772, 779, 826, 851, 1145, 1330, 1337 and 1492. All are now in `crates/sim/tests/service.rs`.
+Seeds shift with the code, so a pass does not show that the cause is gone: 133 and 426 passed before [their fix](bugs/left-out-rows-taken-off-twice.md).
 
-| Seeds | Verdict | Cause |
-|---|---|---|
-| 133, 426 | `set_aside_rows` is too low, or has wrapped round | By the trace of 133, a left-out file is withdrawn between the scheduler's count and the pin, and is taken off twice. 426 was not traced |
-| 178 | A window that has expired and is called whole again lacks a receipt for good | Not traced |
-| 273 | A job leaves out a file 0.85 s after it was pushed again | Not traced |
-| 688, 772, 826, 1145, 1337 | A push is never acknowledged | By reading, the simulator's: a push of a spooled file is read by time, and `SpooledFiles` looks for it on the simulated disk |
-| 751, 1330, 1492 | Collectors still wait after six minutes | No keeper has a manifest, and the leader has not given it up |
-| 779, 851 | Not all that collectors send is acknowledged | Not traced |
+## Planted bugs
+
+All 61 patches apply, after `service-sourceless-is-final` was renewed. **None has been built or run on this code.**
+In an earlier try, 8 of 9 `naive-*` patches were not counted as caught. The cause is unknown: by reading, `check.sh` does match what
+`xorcast-naive` prints. That script tries 500 seeds by default, and the rarest of those bugs once showed in 5 of 1,000.
+
+`check.sh` now stops at the first catch and prints its seed. It first tries a patch's `Seed:` line, though no patch has one yet.
+It has been tried only with a stand-in for the simulator.
