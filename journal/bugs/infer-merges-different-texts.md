@@ -6,8 +6,10 @@
 
 **Cause.** Only leading zeros kept a cell from being a number. A column of nothing but markers counted as neither text nor number.
 
-**Fix.** A column stays text, with a note, if Parquet types it so, if two of its cells spell one number differently, or if one may be hexadecimal. A column of only markers is text.
+**Fix.** A column stays text, with a note, if Parquet types it so, if two of its cells spell one number differently, or if one may be hexadecimal. A column of only markers is text if Parquet types it so, and otherwise gets a note.
 
 **Test.** `crates/table/tests/guesses.rs`: `no_inferred_type_makes_two_texts_one`.
 
 **Cost.** Readings that are `1` in one file and `1.0` in another need their type declared. About 8 million distinct numbers are remembered, over all columns.
+
+**Tried.** Taking every column of only markers for text. An unused channel, which R writes as `NA`, then made all readings with a gap text.

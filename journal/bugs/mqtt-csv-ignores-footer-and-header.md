@@ -11,3 +11,5 @@
 **Test.** `crates/table/tests/routes.rs`: `a_message_of_csv_is_read_by_the_options_of_its_table`.
 
 **Cost.** Until an upgrade is finalized, messages are cut as before. The cells of a message are converted twice: once for the checks of a file, and once beside the rows of other messages.
+
+**Tried.** Always going by position under `header = 'ignored'`. An independent tester (a model) showed that this swapped the values of a sender which names its columns in another order. A header that names the key and has a column in another's place now goes by names.

@@ -137,7 +137,7 @@ fn no_inferred_type_makes_two_texts_one() {
         ("v\n+44\n44\n", "v VARCHAR", "\"44\""),
         ("v\n12E3\n11000\n", "v VARCHAR", "\"12E3\""),
         ("v\n054\n", "v VARCHAR", "\"054\""),
-        ("region,v\nNA,1\nNA,NA\n", "v VARCHAR", "would also empty"),
+        ("region,v\nNA,1\nNA,NA\n", "v BIGINT", "region has no value but NA"),
         ("v\n1.10\n1.10\n2.5\n1e-05\n0.0\n-0.0\n", "v DECIMAL", ""),
         ("v\n9007199254740992\n9007199254740993\n", "v BIGINT", ""),
     ] {

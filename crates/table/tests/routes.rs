@@ -219,6 +219,9 @@ fn a_message_of_csv_is_read_by_the_options_of_its_table() {
         ("encoding = 'windows-1252'", b"meter;ts;kw\n\xe9;2027-01-15;3\n", 0),
         // UTF-8 with commas and a header is taken whatever the table's files are like.
         ("delimiter = ';', encoding = 'windows-1252', header = 'ignored'", b"ts,meter,kw\n2027-01-15,\xc3\xa9,3\n", 0),
+        ("header = 'ignored'", b"meter,ts,note,kw\n\xc3\xa9,2027-01-15,,3\n", 0),
+        ("header = 'ignored'", b"meter,ts,volts,kw\n\xc3\xa9,2027-01-15,230,3\n", 0),
+        ("header = 'none'", b"meter,ts,volts,kw\n\xc3\xa9,2027-01-15,230,3\n", 0),
         ("require_line_end = true", b"meter,ts,kw\n\xc3\xa9,2027-01-15,3", 0),
         ("time_zone = 'Europe/London'", b"meter,ts,kw\n\xc3\xa9,2027-01-15,3\nb,2026-10-25 01:30,1\n", 1),
     ] {

@@ -111,6 +111,10 @@ pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
             ref all => all.first().copied(),
         };
         notes.extend(guess.doubt.iter().map(|doubt| format!("{name} is left as text: {doubt}")));
+        if guess.candidates.is_none() && !guess.markers.is_empty() {
+            let markers = guess.markers.join(" and ");
+            notes.push(format!("{name} has no value but {markers}. If that is real text, it must be no null marker"));
+        }
         let cuts = chosen.is_some_and(|it| it.table.options.sub_microsecond.is_some());
         notes.extend(cuts.then(|| format!("{name} has fractions of a microsecond, which are cut")));
         options.extend(chosen.and_then(|it| it.option.clone()));
@@ -155,7 +159,9 @@ fn rule_out_guesses(guesses: &mut [Guess]) {
         }
     }
     loop {
-        let texts = guesses.iter().filter(|it| it.best().is_none() && (it.doubt.is_none() || it.is_typed_as_text));
+        let texts = guesses.iter().filter(|it| {
+            it.best().is_none() && ((it.candidates.is_some() && it.doubt.is_none()) || it.is_typed_as_text)
+        });
         let words = texts.flat_map(|it| it.markers.clone()).collect_vec();
         let shared =
             |guess: &Guess| guess.markers.iter().copied().find(|it| words.contains(it) && guess.best().is_some());

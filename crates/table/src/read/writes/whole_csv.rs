@@ -12,6 +12,7 @@ use super::message::filled_lines;
 use super::records::Records;
 use crate::Table;
 use crate::definition::match_key;
+use crate::options::Headless;
 use crate::read::csv::CsvFile;
 use crate::read::origin::{self, Origin};
 use crate::read::{BadRows, Fault, rows, text};
@@ -78,10 +79,23 @@ fn read(table: &Table, message: &Bytes) -> std::result::Result<(Vec<String>, Vec
     table.options.time_zone = None;
     // UTF-8 with commas and a header is taken whatever the table's files are like.
     table.options.encoding.take_if(|_| str::from_utf8(message).is_ok() && !message.contains(&0));
-    let mut file = open(&table, message).or_else(|fault| {
-        (table.options.delimiter, table.options.header) = (Some(b','), None);
-        open(&table, message).map_err(|_| fault)
-    })?;
+    let mut named = table.clone();
+    named.options.header = None;
+    let by_names = open(&named, message).or_else(|_| {
+        named.options.delimiter = Some(b',');
+        open(&named, message)
+    });
+    // A header is ignored only if it has no column in another's place.
+    let order = origin::keys_in_order(&table);
+    let is_in_place = |(at, key): (usize, &String)| !order.contains(key) || order.get(at) == Some(key);
+    let ignores_header = table.options.header == Some(Headless::Ignored);
+    let mut file = match by_names {
+        Ok(file) if ignores_header && file.header.keys.iter().enumerate().all(is_in_place) => {
+            open(&table, message).unwrap_or(file)
+        }
+        Ok(file) => file,
+        Err(_) => open(&table, message)?,
+    };
     let (mut cells, is_padded, is_decoded) = (Vec::new(), file.header.is_padded, str::from_utf8(message).is_err());
     let mut keep = |cell: &[u8]| {
         let is_garbled = is_decoded && memchr::memmem::find(cell, "\u{fffd}".as_bytes()).is_some();
@@ -95,7 +109,7 @@ fn read(table: &Table, message: &Bytes) -> std::result::Result<(Vec<String>, Vec
     };
     file.gives_any_last_row = true;
     while file.next_batch_showing(Some(&mut BadRows::default()), Some(&mut keep))?.is_some() {}
-    let mut names = if file.header.headless.is_some() { origin::keys_in_order(&table) } else { file.header.keys };
+    let mut names = if file.header.headless.is_some() { order } else { file.header.keys };
     if let Some(time) = table.time_column().filter(|&it| matches!(file.header.origins[it], Origin::DateAndTime(..))) {
         // As in a file, the date and the time go before a column that has both.
         let whole = match_key(schema.field(time).name());
