@@ -63,7 +63,8 @@ impl State {
         let windows = self.windows_of(job, table);
         let since = self.input.since_pin(table, pinned, &windows, job.pin.gaps.left_out_of(table));
         let is_outdated = match self.input.table_id(table) == Some(pinned.table) {
-            true => !since.is_current && !(since == Default::default() && self.has_only_lost_rows(job, table, pinned)),
+            true if since.is_current => false,
+            true => since != Default::default() || !self.has_only_lost_rows(job, table, pinned),
             // A result outlives its table. Another of that name says something of it only by having other files.
             false => {
                 let now = self.input.read(table, &windows, job.pin.gaps.left_out_of(table), self.position);
