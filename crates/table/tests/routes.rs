@@ -199,6 +199,16 @@ proptest! {
     }
 
     #[test]
+    fn every_line_below_the_header_of_a_whole_message_is_stored_or_counted(
+        tails in prop::collection::vec(prop_oneof![garbage(), Just("1".to_owned()), Just("x".to_owned())], 1..6),
+    ) {
+        let mut taken = Taken::new(&format!("{COLUMNS} WITH (timestamp_format = '%s')"));
+        let line = |tail: &String| format!("m,1800000000,{}\n", tail.replace(['\n', '\r'], ""));
+        taken.publish(&[format!("meter,ts,kw\n{}", String::from_iter(tails.iter().map(line)))]);
+        prop_assert_eq!(taken.good_rows + taken.bad_rows as usize, tails.len());
+    }
+
+    #[test]
     fn no_garbage_costs_the_line_below_it(garbage in garbage()) {
         let table = format!("{COLUMNS} WITH (timestamp_format = '%s')");
         let (mut taken, good) = (Taken::new(&table), [["good", "1800000000", "1", "x"].map(String::from)]);
