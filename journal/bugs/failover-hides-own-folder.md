@@ -11,3 +11,6 @@ To count every such folder would have made each `@` source's first box wait for 
 **Test.** `nor_does_it_if_the_box_had_not_yet_told_of_its_own` in `crates/input/tests/rules/folders.rs`, and one in `crates/spool/src/folder.rs`.
 
 **Cost.** Where the file system keeps no time of birth, only `table start-feeding` protects such a collector.
+
+**Open.** So it is if both folders were made within a second: see the `known_issue_` test in `crates/spool/src/folder.rs`. The manual has a standby make them together, and if the `@` collector comes first, the other leaves no trace at all.
+A shorter time would only move the edge, and make a standby on slow flash wait for an operator. The simulator's spools now keep times of birth, and its oracle excuses just that second.

@@ -121,6 +121,9 @@ pub struct Stream {
     /// The last loss has been answered for earlier windows.
     #[n(11)]
     loss_accepted_before: Option<Window>,
+    /// Of the last word with rows, from any box. Version 1 does not say.
+    #[n(12)]
+    lead_ms: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -189,6 +192,7 @@ impl Stream {
         };
         self.holders.extend(stays.map(|holder| (via, holder)));
         self.patience = patience;
+        self.lead_ms = Some(lead_ms).filter(|_| rules.has_v2() && spans != Spans::default()).or(self.lead_ms);
         self.meters = census.filter(|_| rules.has_v2()).map(|it| it.after(self.meters)).or(self.meters);
         self.passed_unix_ms = self.passed_unix_ms.max(Some(through_unix_ms));
         self.began_unix_ms = self.began_unix_ms.into_iter().chain(spans.iter().next().map(|it| it.0)).min();
@@ -196,7 +200,7 @@ impl Stream {
     }
 
     fn note_loss(&mut self, unix_ms: i64, lead_ms: i64, rules: Rules) {
-        self.distrust_before(unix_ms.saturating_add(lead_ms));
+        self.distrust_before(unix_ms.saturating_add(self.lead_ms.map_or(lead_ms, |it| it.max(lead_ms))));
         if rules.has_v2() && self.stopped_unix_ms.is_none() {
             (self.lost_rows_unix_ms, self.loss_accepted_before) = (self.lost_rows_unix_ms.max(Some(unix_ms)), None);
         }

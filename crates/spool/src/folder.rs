@@ -220,4 +220,12 @@ mod tests {
         assert_eq!(folder.has_stood_alone(&["@x".into()]), keeps_births);
         assert!(!folder.has_stood_alone(&["@x".into(), ".".into()]));
     }
+
+    #[tokio::test]
+    async fn known_issue_two_collectors_that_make_their_folders_together_pass_for_one_on_a_standby() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::of_table(Arc::new(RealDisk::open(root.path()).unwrap()), root.path().join("t"));
+        ["t", "t/@x"].into_iter().for_each(|it| std::fs::create_dir(root.path().join(it)).unwrap());
+        assert!(!folder.has_stood_alone(&["@x".into()]));
+    }
 }

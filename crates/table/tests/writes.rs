@@ -221,6 +221,14 @@ fn lines_are_read_as_their_senders_mean_them() {
 }
 
 #[test]
+fn known_issue_a_tag_with_two_backslashes_is_another_key_than_it_was_for_0_6_0() {
+    let meter = |body| written(COLUMNS, lines(1_000_000_000), body).unwrap().sightings[0].meter;
+    let as_0_6_0_stored_it = written(COLUMNS, WriteFormat::File, "meter,ts,kw,note\na\\b,2027-01-15,1,\n").unwrap();
+    assert_eq!(meter(r"t,meter=a\b kw=1 1800000000"), as_0_6_0_stored_it.sightings[0].meter);
+    assert_ne!(meter(r"t,meter=a\\b kw=1 1800000000"), as_0_6_0_stored_it.sightings[0].meter);
+}
+
+#[test]
 fn no_value_gives_way_to_another_unsaid() {
     let time = r#""meter": "a", "ts": "2027-01-15""#;
     for (format, body, words) in [

@@ -152,6 +152,28 @@ fn giving_up_old_windows_leaves_newer_ones_in_doubt() {
 }
 
 #[test]
+fn a_loss_reaches_as_far_ahead_as_the_sources_rows_were_through_any_box() {
+    let ahead = Word { lead_ms: 200_000, ..word(Hold::Writes, 900, 1_700) };
+    let lost = Word { has_lost_rows: true, spans: Spans::default(), ..word(Hold::Rows, 1_710, 1_710) };
+    let state = after([rows(BOX, 1, ahead), say(OTHER, lost), rows(OTHER, 2, word(Hold::Rows, 1_710, 2_800))]);
+    assert_eq!(obstacle(&state, NEXT), Some(Unvouched::Untrusted));
+}
+
+#[test]
+fn known_issue_nothing_bounds_the_windows_of_many_writes_together() {
+    let windows = Vec::from_iter((0..2 * LOAD_PARTS_MAX as i64).map(nth));
+    let writes = windows.chunks(200).zip(1..).map(|(windows, id)| {
+        deliver(Delivery { word: Some(word(Hold::Writes, 900, 900)), ..spooled(SOURCE, id, windows) })
+    });
+    let state = after(writes);
+    assert!(
+        [windows[0], windows[windows.len() - 1]]
+            .iter()
+            .all(|&it| !pin(&mut state.clone(), it).objects(&state).is_empty())
+    );
+}
+
+#[test]
 fn rows_that_have_expired_earn_no_receipt() {
     let mut state = after([rows(BOX, 1, word(Hold::Rows, 900, 1_799))]);
     apply(&mut state, [2_000_000, 1 << 40, 1 << 41].map(expire));

@@ -38,9 +38,10 @@ impl Service<'_> {
         self.note(format_args!("{NAMED} fails over to {to}"));
         self.world.history.count("collectors: failovers");
         self.record.borrow_mut().standby = Some(to);
-        // If that box has yet to tell of the table's folder, it will have only ever held folders.
+        // Folders that are made within a second are a standby's, unless the box has told of the first.
         if !self.oracle.borrow().state.input().is_feeding(TABLE, &Source::new(to, Source::SPOOL)) {
-            self.stop_expecting(|it| it.node == to && it.source.name == Source::SPOOL);
+            let is_new = |it: &Collector| self.spool(to).age_of(&it.folder()) <= Duration::from_secs(1);
+            self.stop_expecting(|it| it.node == to && it.source.name == Source::SPOOL && is_new(it));
         }
         self.resend(index, self.world.pick(&[0.0, 1.0])).await;
     }

@@ -6,7 +6,7 @@ use std::ffi::OsString;
 use std::io::{self, Cursor, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -54,7 +54,8 @@ struct File {
 struct FileSystem {
     files: BTreeMap<Inode, File>,
     names: BTreeMap<PathBuf, Inode>,
-    folders: BTreeSet<PathBuf>,
+    /// With when each was made.
+    folders: BTreeMap<PathBuf, Instant>,
     /// Gives inodes and file times.
     counter: u64,
     boot: u64,
@@ -77,9 +78,13 @@ impl FileSystem {
         Ok(&self.files[self.names.get(path).ok_or(ErrorKind::NotFound)?])
     }
 
+    fn make_folder(&mut self, folder: &Path) {
+        folder.ancestors().for_each(|it| _ = self.folders.entry(it.to_owned()).or_insert_with(Instant::now));
+    }
+
     /// Empties the file if there is one.
     fn create(&mut self, path: &Path) -> Inode {
-        self.folders.extend(path.ancestors().skip(1).map(Path::to_owned));
+        path.parent().into_iter().for_each(|it| self.make_folder(it));
         let (tick, now) = (self.tick(), Instant::now());
         let inode = *self.names.entry(path.to_owned()).or_insert(tick);
         let places = self.files.remove(&inode).map_or(vec![(now, None), (now, Some(path.to_owned()))], |it| it.places);
@@ -130,8 +135,8 @@ impl FileSystem {
 
     /// As the real disk does, it makes one level only.
     fn make_parent(&mut self, path: &Path) -> io::Result<()> {
-        let folder = path.parent().filter(|it| it.parent().is_some_and(|it| self.folders.contains(it)));
-        self.folders.insert(folder.ok_or(ErrorKind::NotFound)?.to_owned());
+        let folder = path.parent().filter(|it| it.parent().is_some_and(|it| self.folders.contains_key(it)));
+        self.make_folder(folder.ok_or(ErrorKind::NotFound)?);
         Ok(())
     }
 }
@@ -143,7 +148,7 @@ impl Spool {
         Self(Arc::new(Mutex::new(FileSystem {
             files,
             names,
-            folders: [ROOT.into()].into(),
+            folders: [(ROOT.into(), Instant::now())].into(),
             counter: 0,
             boot: 0,
             has_leases: rng.random_bool(0.9),
@@ -174,7 +179,11 @@ impl Spool {
     }
 
     pub fn make_folder(&self, folder: &Path) {
-        self.0.lock().folders.extend(folder.ancestors().map(Path::to_owned));
+        self.0.lock().make_folder(folder);
+    }
+
+    pub fn age_of(&self, folder: &Path) -> Duration {
+        self.0.lock().folders.get(folder).map_or(Duration::ZERO, Instant::elapsed)
     }
 
     /// Writes a draft, syncs it and renames it, over any file of that name.
@@ -243,7 +252,8 @@ impl Spool {
     /// All else is lost, the folders too.
     pub fn restore(&self, backup: &Backup) {
         let mut system = self.0.lock();
-        (system.files, system.names, system.folders) = (BTreeMap::new(), BTreeMap::new(), [ROOT.into()].into());
+        (system.files, system.names, system.folders) =
+            (BTreeMap::new(), BTreeMap::new(), [(ROOT.into(), Instant::now())].into());
         backup.0.iter().for_each(|(path, bytes)| system.create_synced(path, bytes.clone()));
     }
 
@@ -295,17 +305,22 @@ impl SpoolDisk for Mount {
             let name = path.to_str()?.strip_prefix(folder.to_str()?)?.strip_prefix('/')?;
             (!name.contains('/')).then(|| name.into())
         };
-        Ok(system.folders.iter().chain(system.names.keys()).filter_map(inside).collect())
+        Ok(system.folders.keys().chain(system.names.keys()).filter_map(inside).collect())
     }
 
     fn status(&self, path: &Path) -> io::Result<FileStatus> {
         let system = self.system()?;
-        if system.folders.contains(path) {
+        if system.folders.contains_key(path) {
             return Ok(FileStatus { kind: FileKind::Folder, inode: 0, bytes: 0, modified_ns: 0, changed_ns: 0 });
         }
         let File { bytes, modified, changed, .. } = system.file(path)?;
         let (inode, bytes) = (system.names[path], bytes.len() as u64);
         Ok(FileStatus { kind: FileKind::File, inode, bytes, modified_ns: *modified, changed_ns: *changed })
+    }
+
+    fn made_at(&self, path: &Path) -> Option<SystemTime> {
+        let folders = &self.system().ok()?.folders;
+        Some(SystemTime::UNIX_EPOCH + folders.get(path)?.duration_since(folders[Path::new(ROOT)]))
     }
 
     fn is_open_for_writing(&self, path: &Path) -> Option<bool> {

@@ -71,6 +71,13 @@ mod tests {
         session.plan(&[topic.into()], is_present)
     }
 
+    /// As when it was killed between its saves, or its queue filled while the collector ran on another box.
+    #[test]
+    fn known_issue_a_broker_that_has_the_session_is_taken_to_have_all_its_messages() {
+        let earlier = plan(Session::default(), "meters/+", false).session;
+        assert!(!plan(earlier, "meters/+", true).has_lost_messages);
+    }
+
     #[test]
     fn a_session_of_which_nothing_was_noted_may_have_had_any_topic() {
         let kept = plan(Session::unknown(), "$share/boxes/meters/+", true);
