@@ -6,8 +6,10 @@
 
 **Cause.** The source was handed down without its holders, and the box set its rows aside without a word.
 
-**Fix.** From cluster version 2 on, the new table waits for the old one's holders. One that sets rows aside first reports a loss.
+**Fix.** From cluster version 2 on, the new table waits for the old one's holders. One that sets aside rows which it took while it was cut off first reports a loss.
 
 **Test.** `a_table_that_is_made_again_waits_only_for_a_holder_that_missed_the_drop` in `crates/sim/src/streams/stories/definitions.rs`.
 
 **Cost.** One `declare-lost`, even if all those rows were from before the drop, whose time the box does not know.
+
+**Tried.** A report for any held rows. A box that had merely been down then needed an operator.

@@ -201,6 +201,7 @@ impl<'a> Desk<'a> {
                 + self.cutter.rules.patience.silence_ms()
                 < lead_ms
                 && self.announced.is_some();
+            let was_confirmed = Some(!known.may_be_outdated);
             // Each write would otherwise wait for the log in its turn.
             if refusal.is_none() {
                 refusal = self.announce(known, ack).await.err();
@@ -227,8 +228,15 @@ impl<'a> Desk<'a> {
                 self.cut(through_unix_ms).await;
             }
             let (refused_rows, front_unix_ms) = (written.bad.rows + written.strays.rows, self.cutter.front_unix_ms());
-            let record =
-                Record { rows: written.rows, row_count, refused_rows, spans, front_unix_ms, ..Record::default() };
+            let record = Record {
+                rows: written.rows,
+                row_count,
+                refused_rows,
+                spans,
+                front_unix_ms,
+                was_confirmed,
+                ..Record::default()
+            };
             self.parcel.rows += row_count;
             if is_unguarded {
                 waiter = self.once_listed(waiter);
@@ -400,7 +408,18 @@ impl<'a> Desk<'a> {
         Ok(())
     }
 
-    /// Some of the rows may have been meant for a new table of this name.
+    /// Whether some of the rows may have been meant for a new table of this name.
+    async fn may_be_for_successor(&self, pages: &[Page]) -> bool {
+        for page in pages {
+            let contents = self.stream.shared.journal.read(page).await;
+            if !contents.is_ok_and(|it| !it.has_lost_rows && it.records.iter().all(|it| it.was_confirmed == Some(true)))
+            {
+                return true;
+            }
+        }
+        false
+    }
+
     async fn report_loss_to_successor(&self) -> Result<()> {
         let known = match self.stream.shared.tables.refresh(&self.stream.table).await {
             Err(Error::Refused(Refusal::NoTable(_))) => return Ok(()),
@@ -417,7 +436,8 @@ impl<'a> Desk<'a> {
     pub async fn discard(&mut self, keeps_copies: bool) {
         let Stream { shared, table, source, .. } = self.stream;
         let pages = Vec::from_iter(self.stream.outbox.clear().into_iter().chain(self.page.take()));
-        while keeps_copies && !pages.is_empty() && self.report_loss_to_successor().await.is_err() {
+        let is_loss = keeps_copies && self.may_be_for_successor(&pages).await;
+        while is_loss && self.report_loss_to_successor().await.is_err() {
             sleep(RELEASE_RETRY_DELAY).await;
         }
         for page in pages {

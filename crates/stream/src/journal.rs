@@ -97,6 +97,9 @@ pub(crate) struct Record {
     pub marks: Marks,
     #[n(7)]
     pub chain: Option<Chain>,
+    /// The log had just confirmed its table, so the rows were not meant for a later one of that name.
+    #[n(8)]
+    pub was_confirmed: Option<bool>,
 }
 
 /// Ties the records of one sync to those before, so that none can be missing unnoticed.

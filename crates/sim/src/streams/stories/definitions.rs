@@ -27,10 +27,10 @@ fn held_rows_of_a_dropped_table_stay_out_of_its_successor() {
             story.strike(fault, &[HOLDER]);
             wait(10).await;
             story.make_table_anew().await;
-            story.write(OTHER, Ack::Grid, [50]).await;
+            story.write(OTHER, Ack::Grid, (0..=900).step_by(2)).await;
             story.relieve(fault, &[HOLDER]).await;
             wait(70).await;
-            assert_eq!(story.first_window().await.0, 1);
+            assert_eq!(story.first_window().await, (450, true));
         });
     }
 }
