@@ -155,7 +155,7 @@ impl<'a> Sender<'a> {
     pub fn has_gap_near(&self, window: Window, lateness_s: u32) -> bool {
         let due_unix_s = window.start_unix_s + i64::from(WINDOW_S + lateness_s);
         let pace_s = self.interval_s.max(1);
-        let near = window.start_unix_s - pace_s..=due_unix_s + pace_s;
+        let near = window.start_unix_s - pace_s..=due_unix_s + self.interval_s;
         self.deaf_unix_s.clone().any(|it| it % pace_s == 0 && near.contains(&it))
     }
 
