@@ -28,7 +28,7 @@ pub struct Caution {
     #[n(3)]
     pub keep: Option<(String, Option<u64>)>,
     #[n(4)]
-    pub change: Option<crate::LastChange>,
+    pub change: Option<Box<crate::LastChange>>,
     /// A schedule, and the first and the last window of a backfill.
     #[n(5)]
     pub backfill: Option<(String, Window, Window)>,
@@ -54,7 +54,7 @@ impl Caution {
 impl crate::WithFiles<'_> {
     /// For a command that has been applied, be it as a repeat.
     pub fn caution_after(&self, command: &Command) -> Option<Caution> {
-        let change = self.last_change_after(command.change());
+        let change = self.last_change_after(command.change()).map(Box::new);
         let keeping = |name: &String, keep_s| {
             let keep = Some((name.clone(), keep_s));
             self.rules().has_v2().then(|| Caution { keep, change: change.clone(), ..Caution::default() })
@@ -275,7 +275,7 @@ impl State {
 
     fn recall(&mut self, Caution { input, deed, void_jobs, keep, change, backfill }: Caution) {
         backfill.into_iter().for_each(|it| self.recall_backfill(it));
-        change.into_iter().for_each(|it| self.recall_change(it));
+        change.into_iter().for_each(|it| self.recall_change(*it));
         if let Some((name, keep_s)) = keep
             && let Some(of) = self.schedules.get_mut(&name)
         {
