@@ -7,6 +7,7 @@
 **Cause.** The source was handed down without its holders, and the box set its rows aside without a word.
 
 **Fix.** From cluster version 2 on, the new table waits for the old one's holders. One that sets aside rows which it took while it was cut off first reports a loss.
+One that has heard of the drop looks out for the new table, and lets go of it.
 
 **Test.** `a_table_that_is_made_again_waits_only_for_a_holder_that_missed_the_drop` in `crates/sim/src/streams/stories/definitions.rs`.
 

@@ -26,6 +26,8 @@ use crate::tables::Known;
 const MOVED_AFTER: Duration = Duration::from_secs(10);
 /// Of a source that is merely silent it lets go late: to take it up again needs the log, which a storm may cut off.
 const IDLE_MAX: Duration = Duration::from_secs(25 * 3600);
+/// The pauses between them double, from a second to an hour. After that a box lets go when the next window is due.
+const LOOKS_FOR_SUCCESSOR: u32 = 13;
 const PAST_WAIT_MAX: Duration = Duration::from_secs(2);
 const RELEASE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -456,10 +458,26 @@ impl<'a> Desk<'a> {
         self.cutter = Cutter::new(self.cutter.window_s, self.cutter.rules);
         if let Some(Event::Write(arrival)) = self.deferred.first() {
             self.go_by(arrival.known.clone());
+        } else {
+            shared.spawn(let_go_of_successor(shared.clone(), table.clone(), source.name.clone()));
         }
     }
 
     fn now_unix_ms(&self) -> i64 {
         self.stream.shared.ingester.host.unix_ms()
+    }
+}
+
+/// A table that is made again counts on the old one's holders.
+async fn let_go_of_successor(shared: Arc<crate::Shared>, table: String, source: String) {
+    for look in 0..LOOKS_FOR_SUCCESSOR {
+        sleep(Duration::from_secs(1 << look)).await;
+        if let Ok(known) = shared.tables.refresh(&table).await {
+            let is_written_to = shared.streams.lock().contains_key(&(table, source.clone()));
+            if !is_written_to {
+                _ = shared.send(known, &source, Event::Disowned);
+            }
+            return;
+        }
     }
 }

@@ -61,6 +61,19 @@ fn a_table_that_is_made_again_waits_only_for_a_holder_that_missed_the_drop() {
 }
 
 #[test]
+fn nor_for_one_that_heard_of_it_and_died_later() {
+    play(async |story| {
+        story.hold_rows().await;
+        story.make_table_anew().await;
+        wait(10).await;
+        story.strike(Fault::Crash, &[HOLDER]);
+        wait(10).await;
+        story.write(OTHER, Ack::Grid, (0..=900).step_by(2)).await;
+        assert_eq!(story.first_window().await, (450, true));
+    });
+}
+
+#[test]
 fn a_row_for_a_new_table_does_not_go_with_the_old_one() {
     play(async |story| {
         story.hold_rows().await;
