@@ -29,12 +29,6 @@ These checks are weaker than they were:
 | `naive/src/model/recovery.rs` | More histories end early after a lost withdrawal. The test still allows that for 1% at most |
 | `naive/src/play.rs` | `declare-lost` is not played on a window that was only touched |
 | The simulated operator | It keeps a correction whose receipt is lost, which 0.6.0 did not need. After any forced recovery it loads a doubted lookup table again, even if no version was lost |
-| Streams oracle | Without intervals, a gap that begins one second after a window is due excuses it |
-| `table/tests/routes.rs` | That every row sent is counted, as good or bad, is not checked for random CSV that is sent whole |
-| Power cuts in the log's upgrade | The first 60 ms have 24 moments, and had 30 |
-| `legacy/tests/migration/compare.rs` | Files come again only under version 1 |
-| `schedule/src/reach/sounding/tests.rs` | Blame and traffic are judged over two soundings, and not for each |
-| A broker's messages | The test of the lines that each becomes was deleted |
 
 ## What service seeds 0 to 1,499 then showed
 

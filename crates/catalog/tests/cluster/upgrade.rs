@@ -94,16 +94,19 @@ async fn any_voter_may_come_back_late_with_its_old_log() {
 
 #[test]
 fn the_power_may_fail_at_any_moment_of_the_upgrade_on_all_boxes_or_on_one() {
+    // From the first vote to the last voter's purge: evenly, and again closer together where the writes are.
+    let evenly = (0..240).map(|seed| (seed, seed * 5 / 2));
+    let cuts = Vec::from_iter(evenly.chain((0..).zip((0..60).step_by(2).chain((60..600).step_by(30)))));
     std::thread::scope(|scope| {
-        for first in (0..240).step_by(15) {
+        for cuts in cuts.chunks(18) {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build();
-            scope.spawn(move || runtime.unwrap().block_on(cut_the_power_in_the_upgrade(first..first + 15)));
+            scope.spawn(move || runtime.unwrap().block_on(cut_the_power_in_the_upgrade(cuts)));
         }
     });
 }
 
-async fn cut_the_power_in_the_upgrade(seeds: std::ops::Range<u64>) {
-    for (name, seed) in itertools::iproduct!(UNEVEN, seeds) {
+async fn cut_the_power_in_the_upgrade(cuts: &[(u64, u64)]) {
+    for (name, &(seed, after_ms)) in itertools::iproduct!(UNEVEN, cuts) {
         println!("{name}: seed {seed}");
         let (mut cluster, tables) = stopped(name, seed).await;
         let used = |cluster: &Cluster| cluster.disks.values().map(|disk| disk.used_bytes()).sum::<u64>();
@@ -112,8 +115,7 @@ async fn cut_the_power_in_the_upgrade(seeds: std::ops::Range<u64>) {
         while used(&cluster) == before {
             sleep(Duration::from_millis(1)).await;
         }
-        // From the first vote to the last voter's purge.
-        sleep(Duration::from_millis(seed * 5 / 2)).await;
+        sleep(Duration::from_millis(after_ms)).await;
         let struck = if seed % 2 == 0 { cluster.nodes() } else { vec![NodeId(seed as u16 / 2 % 5)] };
         cluster.crash(&struck);
         cluster.start(&struck);

@@ -208,7 +208,8 @@ impl Pair {
 
     /// A collector may send its whole outbox again. No window may then be whole with other rows than under the old rules.
     pub fn check_files_that_come_again(&self, commands: &[old::Command]) -> Outcome {
-        for command in commands.iter().rev().take(60) {
+        let under_both_rules = |command| [(command, input::Rules::V1), (command, input::Rules::V2)];
+        for (command, rules) in commands.iter().rev().take(60).flat_map(under_both_rules) {
             let old::Command::Intake { table, intake: old::Intake::Deliver(first) } = command else { continue };
             if !first.is_complete || first.parts.len() > 20 {
                 continue;
@@ -221,9 +222,12 @@ impl Pair {
             if matches!(verdict, Err(old::Refusal::Copy { .. })) {
                 continue;
             }
-            // Later rules have a box split a push of a spooled file.
-            new.set_rules(input::Rules::V1);
-            _ = take_in(&mut new, table, input::Intake::Deliver(todays(again)));
+            new.set_rules(rules);
+            let answer = take_in(&mut new, table, input::Intake::Deliver(todays(again)));
+            // Version 2 has the box split a push of a spooled file. Until it has, the rows must stay as they were.
+            if rules.has_v2() && matches!(answer, Err(book::Refusal::Input(input::Refusal::NeedsSplit { .. }))) {
+                old = self.old.clone();
+            }
             for &(window, _) in first.parts.iter().filter(|(it, _)| new.input().wholeness(table, *it, true).is_whole())
             {
                 let then = rows_by_content(sorted(old.files(table, window, None, 1_000)));

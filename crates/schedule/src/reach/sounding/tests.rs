@@ -27,22 +27,36 @@ impl Site {
         }
         Vec::from_iter(verdict.poor)
     }
+
+    /// What one sounding blames, if no second one corrects it.
+    async fn poor_by_one(&self) -> Vec<SegmentId> {
+        let ((link, distances), mut verdict) = (&self.boxes[0], Verdict::default());
+        let routes = sound(link, distances, OWN).await.unwrap();
+        verdict.note(routes.clone(), OWN);
+        verdict.note(routes, OWN);
+        Vec::from_iter(verdict.poor)
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_sounding_of_many_thin_segments_blames_only_the_poor_ones() {
     let site = Site::new(Grid::uniform(80, 2), 1, 20_000_000).await;
     let (network, lossy, unrouted) = (&site.network, SegmentId(30), SegmentId(50));
-    let before = network.traffic(lossy).bytes;
-    assert_eq!(site.poor_after(2).await, []);
-    assert!(network.traffic(lossy).bytes - before < 2 * 150_000);
+    for _ in 0..2 {
+        let before = network.traffic(lossy).bytes;
+        assert_eq!(site.poor_by_one().await, []);
+        assert!(network.traffic(lossy).bytes - before < 150_000);
+    }
 
     (0..80).filter(|&it| it != lossy.0).for_each(|it| network.set_route_loss(lossy, SegmentId(it), 0.8));
     network.set_route_loss(OWN, unrouted, 1.0);
     sleep(Duration::from_secs(6)).await;
-    let found = site.poor_after(2).await;
-    // It may just then seem dark, which leaves it out as well.
-    assert!(found == [lossy, unrouted] || found == [unrouted] && !site.boxes[0].0.is_up(NodeId(60)), "{found:?}");
+    let check = |found: Vec<SegmentId>| {
+        // It may just then seem dark, which leaves it out as well.
+        assert!(found == [lossy, unrouted] || found == [unrouted] && !site.boxes[0].0.is_up(NodeId(60)), "{found:?}");
+    };
+    check(site.poor_by_one().await);
+    check(site.poor_after(2).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -126,3 +126,35 @@ fn objects(first: &[u8], text: Bytes, refuse: impl Fn(&[u8], &str) -> MessageRow
     rows.extend(filled_lines(&bad.csv).map(|line| refuse(line, "it is not UTF-8, or has a stray quote")));
     Ok(rows)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_message_becomes_whole_lines() {
+        let shown = |row| match row {
+            MessageRow::Json(text) => format!("JSON {text}\n"),
+            MessageRow::LineProtocol(text) => format!("line {text}\n"),
+            MessageRow::Refused(text) => {
+                assert!(!text.contains('\n'), "{text}");
+                format!("refused {}\n", serde_json::from_str::<Value>(&text).unwrap()["xorcast.text"])
+            }
+        };
+        for (message, expected) in [
+            ("{\n\"kw\": 0.10}", "JSON { \"kw\": 0.10}\n"),
+            ("[{\"a\":1},{\"a\":2}]\n{\"a\":3}", "JSON {\"a\":1}\nJSON {\"a\":2}\nJSON {\"a\":3}\n"),
+            ("a, b\n1,\"x,y\"", "JSON {\"a\":\"1\",\"b\":\"x,y\"}\n"),
+            ("t,meter=a kw=1 7", "line t,meter=a kw=1 7\n"),
+            ("", ""),
+            ("t note=\"open 7", "refused \"t note=\\\"open 7\"\n"),
+            ("[[1]]", "refused \"[1]\"\n"),
+            ("a,b\n1", "refused \"a,b\\n1\"\n"),
+            ("23.5", "refused \"23.5\"\n"),
+        ] {
+            let mut rows = String::new();
+            message_rows("t", &message.into(), CsvAs::Rows, &mut |row| rows += &shown(row)).unwrap();
+            assert_eq!(rows, expected, "{message}");
+        }
+    }
+}
