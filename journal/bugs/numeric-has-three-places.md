@@ -6,7 +6,9 @@
 
 **Cause.** Every such cast got three places, for the sake of percentiles. A type before a literal was not seen as a cast.
 
-**Fix.** A value keeps its own places. Percentiles, `round` and `trunc` ask for those that they need. A typed literal is a cast. A float is rounded by its first 15 digits.
+**Attempt that failed.** Every value kept its own places. A tester then showed that `n::numeric > '1.6'` compared with 2, as a quoted constant takes the other side's type.
+
+**Fix.** A number has at least nine places, and its own where it goes straight to text. Percentiles, `round` and `trunc` ask for those that they need. A typed literal is a cast. A float is rounded by its first 15 digits.
 
 **Test.** `test_a_numeric_has_the_places_that_postgresql_gives_it` in `tests/postgres/clients_check.py`.
 

@@ -978,7 +978,8 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             "float '0.1' = 0.1e0": "True",
             "'abc'::char(2)": "ab",
             "(min(f) + 0.505e0)::numeric(9, 2)": "1.01",
-            "max(n)::text": "20",
+            "max(n) > '19.6'": "True",
+            "max(f)::numeric(9, 1)::numeric >= '10.04'": "False",
             "(min(f)::numeric)::text": "0.5",
             "'x' || max(f)::numeric": "x10",
             "round(max(n), 2)": "20.00",
@@ -991,6 +992,10 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
     def test_known_issue_a_computed_float_has_nine_places_as_a_numeric(self) -> None:
         sql = "SELECT (f / 2)::numeric FROM (VALUES (2e-12)) v (f)"
         self.assertEqual(self.db.execute(sql).fetchone(), (0,))
+
+    def test_known_issue_a_numeric_keeps_its_zeros_if_it_is_text_later(self) -> None:
+        sql = "SELECT max(n::numeric)::text FROM (VALUES (20)) v (n)"
+        self.assertEqual(self.db.execute(sql).fetchone(), ("20.000000000",))
 
     def test_a_session_is_told_whether_it_may_write(self) -> None:
         for role, wanted in [("admin", "read-write"), ("analyst", "read-only")]:

@@ -105,11 +105,12 @@ fn ask_for_places(call: &mut ast::Function) {
 /// What a call of one of this file's kernels stands for.
 pub fn plan_call(name: &str, args: &mut [Expr], schema: &DFSchema) -> Option<Expr> {
     Some(match args {
-        // A quoted constant that it meets gets its type, and would be rounded to a whole number.
-        [value] if name == NUMERIC.name && value.get_type(schema).is_ok_and(|it| it.is_integer()) => {
-            cast(std::mem::take(value), widest(UNKNOWN_PLACES))
-        }
-        [value] if name == NUMERIC.name => as_numeric(std::mem::take(value), schema).0,
+        // A quoted constant that it meets gets its type, and must not be rounded.
+        [value] if name == NUMERIC.name => match (value.get_type(schema), std::mem::take(value)) {
+            (Ok(DataType::Decimal128(_, own)), value) => cast(value, widest(UNKNOWN_PLACES.max(own.max(0) as usize))),
+            (Ok(whole), value) if whole.is_integer() => cast(value, widest(UNKNOWN_PLACES)),
+            (_, value) => as_numeric(value, schema).0,
+        },
         [value] if name == SURE_DIGITS.name && !value.get_type(schema).is_ok_and(|it| it.is_floating()) => {
             std::mem::take(value)
         }
