@@ -7,7 +7,7 @@ use xorcast_model::engine::Lookback;
 use xorcast_table::Table;
 
 use super::flow::{Context, Flow, PICK_A_ROW, Scans, Traced, interval, scanned, step_of};
-use super::{DAY_US, SECOND_US};
+use super::{DAY_US, SECOND_US, gcd};
 use crate::sql::time::Step;
 
 pub struct Starts {
@@ -96,10 +96,6 @@ impl Traced for Value {
             _ => Self::computed(&[self, other]),
         }
     }
-}
-
-fn gcd(a: i64, b: i64) -> i64 {
-    if b == 0 { a.saturating_abs() } else { gcd(b, a.wrapping_rem(b)) }
 }
 
 fn longest_us(months: i64) -> i64 {

@@ -3,14 +3,15 @@
 mod distances;
 mod edges;
 mod flow;
+mod moment;
 
 use datafusion::common::Result;
 use xorcast_model::Window;
 use xorcast_model::engine::Lookback;
 use xorcast_table::Table;
 
-use self::distances::Reach;
 use self::edges::Starts;
+use self::moment::Reach;
 use super::{read, repairs};
 
 const SECOND_US: i64 = 1_000_000;
@@ -31,6 +32,10 @@ pub fn lookback(sql: &str, tables: &[Table], window_s: i64) -> Result<Lookback> 
     Ok(Lookback { is_unclear: lookback.is_unclear || wants_earlier_rows, ..lookback })
 }
 
+fn gcd(a: i64, b: i64) -> i64 {
+    if b == 0 { a.saturating_abs() } else { gcd(b, a.wrapping_rem(b)) }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -38,9 +43,10 @@ mod tests {
     /// `None` if it is unclear. `$S` and `$E` are the edges of a quarter hour.
     fn seconds(sql: &str) -> Option<u32> {
         let tables = [
-            "CREATE TABLE r (ts TIMESTAMP, m INTEGER, kw INTEGER)",
+            "CREATE TABLE r (ts TIMESTAMP, m INTEGER, kw INTEGER, day DATE)",
             "CREATE TABLE l (m INTEGER, since TIMESTAMP, hours INTEGER) WITH (lookup = true)",
-            "CREATE TABLE \"results.s\" (m INTEGER, kw INTEGER, window_start TIMESTAMP)",
+            "CREATE TABLE \"results.s\" (m INTEGER, kw INTEGER, minute TIMESTAMP, window_start TIMESTAMP)
+             WITH (time_column = 'window_start')",
         ];
         let sql = sql.replace("$S", "window_start()").replace("$E", "window_end()");
         let found = lookback(&sql, &tables.map(|it| Table::parse(it).unwrap()), 900).unwrap();
@@ -152,6 +158,76 @@ mod tests {
         let pairs = pairs.map(|test| format!("SELECT b.kw FROM r a JOIN r b ON {test}"));
         let passed = pairs.iter().map(String::as_str).chain(others).filter(|sql| seconds(sql).is_some());
         assert_eq!(Vec::from_iter(passed), [""; 0]);
+    }
+
+    /// Each brings together the rows that have one value of `key`.
+    fn meetings_by(key: &str) -> [String; 9] {
+        [
+            "SELECT sum(kw) OVER (PARTITION BY m, k) FROM t",
+            "SELECT m FROM t QUALIFY row_number() OVER (PARTITION BY k ORDER BY kw) = 1",
+            "SELECT DISTINCT ON (m, k) kw FROM t ORDER BY m, k, ts",
+            "SELECT total FROM t JOIN (SELECT k, sum(kw) AS total FROM t GROUP BY 1) USING (k)",
+            "SELECT b.kw FROM t a, t b WHERE a.k = b.k AND (a.ts = b.ts OR a.m = b.m)",
+            "SELECT b.kw FROM t a LEFT JOIN t b ON a.k IS NOT DISTINCT FROM b.k AND b.ts <= a.ts",
+            "SELECT (SELECT sum(kw) FROM t b WHERE b.k = a.k) FROM t a",
+            "SELECT kw FROM t WHERE (m, k) IN (SELECT m, k FROM t WHERE kw < 0)",
+            "SELECT m, k FROM t EXCEPT SELECT m, k FROM t WHERE kw < 0",
+        ]
+        .map(|sql| format!("WITH t AS (SELECT *, {key} AS k FROM r) {sql}"))
+    }
+
+    #[test]
+    fn rows_that_meet_by_a_unit_which_windows_share_need_a_start() {
+        let keys = [
+            "date_trunc('hour', ts)",
+            "time_bucket(INTERVAL '10 minutes', ts)",
+            "time_bucket(INTERVAL '15 minutes', ts - INTERVAL '1 second')",
+            "time_bucket(INTERVAL '15 minutes', ts, INTERVAL '5 minutes')",
+            "date_trunc('month', ts) + INTERVAL '1 day'",
+            "(ts AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Paris')::DATE",
+            "hour(ts)",
+            "dayofweek(ts)",
+            "strftime(ts, '%Y-%m-%d')",
+            "left(ts::VARCHAR, 13)",
+            "floor(epoch(ts) / 3600)",
+            "epoch(ts) - epoch(ts) % 3600",
+            "ts - minute(ts) * INTERVAL '1 minute'",
+            "day",
+        ];
+        let others = [
+            "SELECT sum(kw) OVER (PARTITION BY date_trunc('hour', minute)) FROM results.s",
+            "SELECT 1 FROM r JOIN results.s ON minute = date_trunc('hour', ts)",
+            "SELECT b.kw FROM r a JOIN r b ON minute(a.ts) = minute(b.ts) WHERE a.ts >= $S",
+            "SELECT lag(sum(kw)) OVER (ORDER BY hour(ts)) FROM r GROUP BY hour(ts)",
+            "SELECT kw FROM r WHERE ts >= $S AND ts IN (SELECT min(ts) FROM r GROUP BY ts::DATE)",
+        ];
+        let all = keys.into_iter().flat_map(meetings_by).chain(others.map(String::from));
+        assert_eq!(Vec::from_iter(all.filter(|sql| seconds(sql).is_some())), [""; 0]);
+    }
+
+    #[test]
+    fn rows_that_meet_by_a_unit_within_a_window_need_no_start() {
+        let keys = [
+            "ts",
+            "time_bucket(INTERVAL '15 minutes', ts)",
+            "date_trunc('minute', ts + INTERVAL '1 hour')",
+            "date_trunc('minute', ts AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Paris')",
+            "epoch(ts)::BIGINT",
+            "m || '/' || ts::VARCHAR",
+            "minute(ts)",
+        ];
+        let others = [
+            "SELECT sum(kw) OVER (PARTITION BY day, ts), lag(kw) OVER (ORDER BY day, ts) FROM r",
+            "SELECT date_trunc('hour', ts), sum(kw) FROM r GROUP BY 1",
+            "SELECT sum(kw) OVER (PARTITION BY day) FROM r WHERE ts >= $S",
+            "SELECT * FROM r EXCEPT SELECT * FROM r WHERE kw < 0",
+            "SELECT * FROM r a JOIN r b USING (day, ts)",
+            "SELECT kw FROM r JOIN l ON ts::DATE = since::DATE",
+        ];
+        let all = keys.into_iter().flat_map(meetings_by).chain(others.map(String::from));
+        assert_eq!(Vec::from_iter(all.filter(|sql| seconds(sql) != Some(0))), [""; 0]);
+        let whole_hour = "SELECT sum(kw) OVER (PARTITION BY hour(ts)) FROM r WHERE ts >= date_trunc('hour', $S)";
+        assert_eq!(seconds(whole_hour), Some(2700));
     }
 
     #[test]

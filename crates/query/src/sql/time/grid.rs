@@ -37,7 +37,7 @@ pub const KERNELS: [Kernel; 6] = [
     Kernel { name: "date_bin", takes: "an interval, a time, and perhaps an origin", types: bin_types, compute: bin },
 ];
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Hash)]
 pub enum Step {
     Microseconds(i64),
     Months(i64),
@@ -45,7 +45,7 @@ pub enum Step {
 }
 
 impl Step {
-    fn of_unit(unit: &str) -> Result<Self> {
+    pub fn of_unit(unit: &str) -> Result<Self> {
         Ok(match unit.to_lowercase().as_str() {
             "microsecond" | "microseconds" | "us" => Self::Microseconds(1),
             "millisecond" | "milliseconds" | "ms" => Self::Microseconds(1000),

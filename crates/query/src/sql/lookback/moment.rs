@@ -1,0 +1,177 @@
+//! What is known of a value that is made from rows' times. Whatever is not understood may be the same in many windows.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Operator, TryCast};
+use itertools::Itertools;
+
+use super::flow::{Scans, Traced, interval, step_of};
+use super::{DAY_US, SECOND_US, gcd};
+use crate::sql::planner::quoted;
+use crate::sql::time::Step;
+
+/// Each gives one of its arguments, or a value between them.
+const CHOICES: [&str; 7] = ["coalesce", "nvl", "nullif", "least", "greatest", "generate_series", "range"];
+/// Every zone's offset is a multiple of this.
+const ZONE_GRAIN_US: i64 = 900 * SECOND_US;
+
+/// Which other rows are asked for, of a table that has no start.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    #[default]
+    None,
+    /// Those that come before or after, among whatever is read.
+    Neighbours,
+    /// Those of some other time, which may lie outside the window.
+    Distance,
+}
+
+#[derive(Clone, Copy)]
+pub struct Moment {
+    /// Those whose times it is made from.
+    pub rows: Scans,
+    pub is_from_now: bool,
+    /// A hash of what was done to the time. It is 0 while the time stays in its window.
+    pub form: u64,
+    /// It is made from the times of two rows.
+    pub is_distance: bool,
+    /// Where the rows are that have the same value.
+    pub peers: Reach,
+    /// All rows of a window have the same, so its neighbours are in others.
+    is_one_per_window: bool,
+    /// At each window's edge it is a multiple of this.
+    grain_us: i64,
+}
+
+impl Moment {
+    pub fn stored(rows: Scans, window_us: i64, is_one_per_window: bool) -> Self {
+        Self { rows, grain_us: window_us, is_one_per_window, ..Self::UNRELATED }
+    }
+
+    pub fn of_rows(self, rows: Scans) -> Self {
+        Self { rows, ..self }
+    }
+
+    pub fn is_time(self) -> bool {
+        self.rows != 0 || self.is_from_now
+    }
+
+    pub fn is_apart_from(self, other: Self) -> bool {
+        self.is_time() && other.is_time() && self.rows & other.rows == 0 && self.rows != other.rows
+    }
+
+    pub fn any(all: &[Self]) -> Self {
+        all.iter().copied().fold(Self::UNRELATED, Self::or)
+    }
+
+    pub fn neighbours(self) -> Reach {
+        self.peers.max(if self.is_one_per_window { Reach::Distance } else { Reach::Neighbours })
+    }
+
+    pub fn date(self) -> Self {
+        self.rounded(Step::Microseconds(DAY_US))
+    }
+
+    /// A unit that does not divide a day may count from a Monday, which windows do not.
+    fn rounded(self, step: Step) -> Self {
+        match step {
+            Step::Microseconds(length) if gcd(self.grain_us, DAY_US).checked_rem(length) == Some(0) => {
+                Self { is_one_per_window: self.is_one_per_window || length == self.grain_us, ..self }
+            }
+            _ => Self { form: hash((self.form, step)), peers: Reach::Distance, ..self },
+        }
+    }
+
+    pub fn of_scalar(expr: &Expr, parts: &[Self]) -> Self {
+        let computed = Self::computed(expr, parts);
+        Self::understood(expr, parts, computed).unwrap_or(Self { peers: Reach::Distance, ..computed })
+    }
+
+    /// If `expr` keeps different times apart.
+    fn computed(expr: &Expr, parts: &[Self]) -> Self {
+        let forms = parts.iter().map(|it| it.form).collect_vec();
+        let form = match expr {
+            Expr::Literal(value, _) => hash(value),
+            Expr::BinaryExpr(it) => hash((it.op, forms)),
+            Expr::ScalarFunction(call) => hash((call.name(), forms)),
+            _ => hash((expr.variant_name(), forms)),
+        };
+        let (any, times) = (Self::any(parts), parts.iter().filter(|it| it.is_time()));
+        let is_distance = any.is_distance || times.tuple_windows().any(|(a, &b)| a.is_apart_from(b));
+        Self { form, is_distance, grain_us: 1, ..any }
+    }
+
+    fn understood(expr: &Expr, parts: &[Self], computed: Self) -> Option<Self> {
+        let moved = |time: Self, by_us| Self { grain_us: gcd(time.grain_us, by_us), ..computed };
+        let plus = |time, span: &Expr| moved(time, interval(span).map_or(1, |it| it.nanoseconds / 1000));
+        Some(match (expr, parts) {
+            (Expr::ScalarFunction(call), _) if matches!(call.name(), "now" | "current_date") => {
+                Self { is_from_now: true, ..Self::UNRELATED }
+            }
+            _ if !computed.is_time() => computed,
+            (Expr::Alias(_) | Expr::Case(_), _) => Self::any(parts),
+            (Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), &[time]) => match field.data_type()
+            {
+                DataType::Date32 => time.date(),
+                DataType::Timestamp(..) => time,
+                other if other.is_numeric() || other.is_string() => computed,
+                _ => return None,
+            },
+            (Expr::Negative(_) | Expr::BinaryExpr(BinaryExpr { op: Operator::StringConcat, .. }), _) => computed,
+            (Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }), &[a, b]) => {
+                if a.is_time() { plus(a, right) } else { plus(b, left) }
+            }
+            (Expr::ScalarFunction(call), _) => match (call.name(), parts) {
+                (name, _) if name == "struct" || CHOICES.contains(&name) => Self::any(parts),
+                ("epoch" | "as_text" | "concat" | "||", _) => computed,
+                ("date_add", &[time, _]) => plus(time, &call.args[1]),
+                ("timezone" | "at_time_zone", _) => moved(Self::any(parts), ZONE_GRAIN_US),
+                ("date_part", &[_, time]) => match quoted(&call.args[0])?.to_lowercase().as_str() {
+                    "epoch" => computed,
+                    // It comes round again, as a meter's name does.
+                    unit => {
+                        let peers = time.rounded(Step::of_unit(unit).ok()?).peers.max(Reach::Neighbours);
+                        Self { peers, ..computed }
+                    }
+                },
+                (_, &[_, time]) => time.rounded(step_of(call)?),
+                _ => return None,
+            },
+            _ => return None,
+        })
+    }
+}
+
+impl Traced for Moment {
+    const UNRELATED: Self = Self {
+        rows: 0,
+        is_from_now: false,
+        form: 0,
+        is_distance: false,
+        peers: Reach::None,
+        is_one_per_window: false,
+        grain_us: 0,
+    };
+
+    fn or(self, other: Self) -> Self {
+        if !self.is_time() || !other.is_time() {
+            return if self.is_time() { self } else { other };
+        }
+        Self {
+            rows: self.rows | other.rows,
+            is_from_now: self.is_from_now || other.is_from_now,
+            form: if self.form == other.form { self.form } else { hash((self.form, other.form)) },
+            is_distance: self.is_distance || other.is_distance,
+            peers: self.peers.max(other.peers),
+            is_one_per_window: self.is_one_per_window && other.is_one_per_window && self.form == other.form,
+            grain_us: gcd(self.grain_us, other.grain_us),
+        }
+    }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
