@@ -6,7 +6,7 @@
 
 **Cause.** The collector cut the CSV into rows, and it has no definition.
 
-**Fix.** The message travels whole inside one JSON object, and the box cuts it with the table's reader of files. 0.6.0 cannot read such an object, so the collector writes it only once its box has left `.takes-whole-messages` in the spool, which it does under cluster version 2.
+**Fix.** The message travels whole inside one JSON object, and the box cuts it with the table's reader of files. 0.6.0 cannot read such an object, so the collector writes it only once its box has given the spool an extended attribute, which it does under cluster version 2. That was a file at first, so an emptied spool never looked empty.
 
 **Test.** `crates/table/tests/routes.rs`: `a_message_of_csv_is_read_by_the_options_of_its_table`.
 

@@ -50,7 +50,7 @@ use crate::journal::Journal;
 pub use crate::request::{Ack, Error, Request, Taken};
 use crate::stream::{Event, Stream};
 use crate::tables::{Known, Tables};
-pub use crate::whole_messages::WHOLE_MESSAGES_FILE;
+pub use crate::whole_messages::takes_whole_messages;
 
 /// For the writes that are not yet synced or listed.
 const MEMORY_BYTES: usize = 32 << 20;

@@ -1,18 +1,49 @@
-//! 0.6.0 reads only messages that a collector has cut into rows. A collector has no token, so it learns from a file in
-//! the spool that its box can no longer go back to that release.
+//! 0.6.0 reads only messages that a collector has cut into rows. A collector has no token, so it learns from the spool
+//! that its box can no longer go back to that release.
+//!
+//! The sign is an extended attribute, since users take any file in a spool for one that has yet to be taken in.
 
 use std::path::Path;
+use std::{fs, io};
+
+use rustix::fs::{XattrFlags, getxattr, setxattr};
 
 use crate::Streams;
 
-pub const WHOLE_MESSAGES_FILE: &str = ".takes-whole-messages";
+const ATTRIBUTE: &str = "user.xorcast.takes-whole-messages";
+/// It is empty, and stands in where the file system keeps no attributes.
+const FOLDER: &str = ".takes-whole-messages";
+
+pub fn takes_whole_messages(spool: &Path) -> io::Result<bool> {
+    Ok(getxattr(spool, ATTRIBUTE, &mut [0_u8; 1]).is_ok() || spool.join(FOLDER).try_exists()?)
+}
+
+fn offer(spool: &Path) -> io::Result<()> {
+    if takes_whole_messages(spool)? {
+        return Ok(());
+    }
+    setxattr(spool, ATTRIBUTE, b"1", XattrFlags::empty()).or_else(|_| fs::create_dir(spool.join(FOLDER)))
+}
 
 impl Streams {
     pub(crate) async fn offer_to_take_whole_messages(&self, spool: &Path) {
-        let (ingester, path) = (&self.0.ingester, spool.join(WHOLE_MESSAGES_FILE));
+        let (ingester, spool) = (&self.0.ingester, spool.to_owned());
         if ingester.catalog.rules().has_v2() {
-            // It mostly fails because the file is there already.
-            _ = ingester.cpu.brief(move || std::fs::File::create_new(path)).await;
+            _ = ingester.cpu.brief(move || offer(&spool)).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_offer_leaves_no_file_in_the_spool() {
+        let spool = tempfile::tempdir().unwrap();
+        assert!(!takes_whole_messages(spool.path()).unwrap());
+        (0..2).for_each(|_| offer(spool.path()).unwrap());
+        assert!(takes_whole_messages(spool.path()).unwrap());
+        assert!(fs::read_dir(&spool).unwrap().all(|it| it.unwrap().path().is_dir()));
     }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use bytes::Bytes;
-use xorcast_node::stream::{INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS, WHOLE_MESSAGES_FILE};
+use xorcast_node::stream::{INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS, takes_whole_messages};
 use xorcast_table::{CsvAs, MessageRow, message_rows};
 
 use crate::exit::bad_file;
@@ -77,7 +77,7 @@ impl Folder {
     /// Syncs their rows, the good ones in order.
     pub fn keep(&mut self, messages: &[Bytes]) -> Result<()> {
         let mut drafts = Drafts::default();
-        let csv = if self.spool.join(WHOLE_MESSAGES_FILE).try_exists()? { CsvAs::Whole } else { CsvAs::Rows };
+        let csv = if takes_whole_messages(&self.spool)? { CsvAs::Whole } else { CsvAs::Rows };
         for message in messages {
             let (table, mut outcome) = (self.table.clone(), Ok(()));
             let mut take = |row| {
