@@ -24,7 +24,7 @@ use xorcast_node::api::Status;
 
 pub use self::fault::Fault;
 use self::process::{Lifetime, Process};
-pub use self::shape::GridArgs;
+pub use self::shape::{GridArgs, ROUND_TRIP_MS_MAX};
 use self::state::EmulatorState;
 pub use self::state::{NodeState, State};
 pub use self::temporary::TemporaryCluster;

@@ -20,7 +20,7 @@ const BOXES_MAX: usize = 4000;
 const FIRST_EMULATOR_PORT: u16 = 7400;
 const MILLISECONDS_MAX: i64 = 2_000;
 /// Calls and elections give up after about a second, and some take two round trips.
-const ROUND_TRIP_MS_MAX: i64 = 500;
+pub const ROUND_TRIP_MS_MAX: i64 = 500;
 const API_PORT: u16 = 7300;
 
 #[derive(Clone, Debug, Default, Args)]

@@ -15,14 +15,15 @@ use xorcast_node::monitor::Diagnosis;
 use super::Authority;
 use super::authority::{BOXES_AT_ONCE_MAX, NAMED_MAX};
 use crate::client::Client;
-use crate::cluster::{NodeState, State};
+use crate::cluster::{NodeState, ROUND_TRIP_MS_MAX, State};
 use crate::commands::ClusterArg;
 use crate::exit::print;
 use crate::host::now_unix_ms;
 
 /// A window is closed by the clock, and its job waits 3 s for the boxes.
 const CLOCK_OFFSET_MS_MAX: i64 = 1000;
-const ROUND_TRIP_MS_MAX: u64 = 700;
+/// What a measured round trip may take on the two boxes and their own segments.
+const ROUND_TRIP_SLACK_MS: u64 = 50;
 const DISK_FREE_BYTES_MIN: u64 = 1 << 30;
 const DISK_FREE_PERCENT_MIN: u64 = 5;
 const NO_LEADER: &str = "no leader. Most voters must be up and in reach, and three quarters after a power cut. \
@@ -239,7 +240,7 @@ impl Survey {
         for (segment, ms) in self.answers.iter().filter_map(|it| Some((it.segment, it.diagnosis.far_round_trip_ms?))) {
             quickest.entry(segment).and_modify(|it: &mut u64| *it = ms.min(*it)).or_insert(ms);
         }
-        let far = Vec::from_iter(quickest.into_iter().filter(|it| it.1 > ROUND_TRIP_MS_MAX));
+        let far = Vec::from_iter(quickest.into_iter().filter(|it| it.1 > ROUND_TRIP_MS_MAX as u64 + ROUND_TRIP_SLACK_MS));
         let text = "Every job waits for several, and from about a second there may be no leader. Check the routes";
         let text = format!("round trips to other segments take over {ROUND_TRIP_MS_MAX} ms. {text}");
         poor.chain(about(&Vec::from_iter(far.iter().map(|it| format!("segment {}", it.0))), text)).collect()
@@ -336,7 +337,7 @@ mod tests {
             ("packets", "b: many packets get lost", |it| it.diagnosis.loses_packets = true),
             ("packets", "b>c: packets over 1400", |it| it.diagnosis.narrow_paths = [("c".into(), 1400)].into()),
             ("packets", "segment 2 is badly joined", |it| it.diagnosis.poor_segments = vec![2]),
-            ("packets", "segment 3: round trips", |it| it.diagnosis.far_round_trip_ms = Some(800)),
+            ("packets", "segment 3: round trips", |it| it.diagnosis.far_round_trip_ms = Some(600)),
             ("clocks", "b: +4 s", |it| it.ahead_ms = (4000, 9000)),
             ("clocks", "b: -60 s", |it| it.ahead_ms = (-60_010, -60_000)),
             ("disks", "b: less than", |it| it.diagnosis.disk_free_bytes = 1 << 29),
