@@ -77,6 +77,8 @@ impl TableData {
         }
         if is_loaded || delivery.word.is_some() {
             self.edit(place, |file, _| file.named_through = file.named_through.max(Some(home)));
+        } else {
+            self.note_strays(place, rules);
         }
         if let Some(word) = delivery.word.clone().filter(|_| delivery.is_complete) {
             delivered.lagging = self.hear_word(source, delivery.via, word, rules, now);

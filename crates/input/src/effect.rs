@@ -142,9 +142,13 @@ impl FileFacts {
         all
     }
 
+    pub fn is_named_in(&self, window: Window) -> bool {
+        self.named_through.is_some_and(|it| window <= it || self.route == Route::PushedByTime)
+    }
+
     /// A note for each of so many listings in a window that no receipt names.
     fn naming(&self, window: Window, listings: usize, claims: &[&Claim]) -> Vec<Note> {
-        let is_named = self.named_through.is_some_and(|it| window <= it || self.route == Route::PushedByTime);
+        let is_named = self.is_named_in(window);
         let by_later_line = usize::from(self.route != Route::Pushed || self.pushed_apart_at.is_none());
         let named = if is_named { claims.iter().map(|it| it.names.len()).max().unwrap_or(by_later_line) } else { 0 };
         let note = if self.is_excused(window) { Note::Excused } else { Note::Unnamed };

@@ -9,7 +9,7 @@ use crate::listing::Listing;
 use crate::shelf::{BlockId, Place};
 use crate::table::TableData;
 use crate::window::{Expiry, Voucher};
-use crate::{Input, Position};
+use crate::{Input, Position, Rules};
 
 pub const DEFAULT_RETENTION_S: u64 = 24 * 3600;
 /// Of one table's files that have expired. Each takes about 100 bytes.
@@ -68,7 +68,7 @@ impl TableData {
     }
 
     /// A window's sums go with it, so its files need a visit only to let go of their objects.
-    pub fn expire(&mut self, windows: &BTreeSet<Window>, files_remembered: usize, now: Position) {
+    pub fn expire(&mut self, windows: &BTreeSet<Window>, files_remembered: usize, rules: Rules, now: Position) {
         let mut visited = BTreeSet::new();
         for &window in windows {
             // Stragglers that expire in their turn say nothing of what the window once had.
@@ -81,6 +81,10 @@ impl TableData {
             expiry.rows = expiry.rows.max(Some(facts.stored().totals.rows).filter(|_| was_whole));
             expiry.had_begun |= facts.has_begun();
             expiry.linked = Some(Vec::from_iter(facts.linked())).filter(|it| !it.is_empty()).or(expiry.linked.take());
+            if rules.has_v2() {
+                let was_so_before = expiry.was_all_named.unwrap_or(expiry.at.is_empty());
+                expiry.was_all_named = Some(was_so_before && facts.is_all_named());
+            }
             expiry.at.push(now);
             for (&id, &is_visited) in &facts.blocks {
                 self.shelf.blocks[&id].windows -= 1;
@@ -204,7 +208,7 @@ impl Input {
         for (name, mut windows) in self.overdue_windows(now_unix_ms, default_retention_s) {
             windows.retain(|window| spared.get(&name).is_none_or(|spared| !spared.contains(window)));
             if !windows.is_empty() {
-                self.tables[&name].expire(&windows, FILES_REMEMBERED_MAX, now);
+                self.tables[&name].expire(&windows, FILES_REMEMBERED_MAX, self.rules, now);
                 did_expire = true;
             }
         }

@@ -195,7 +195,7 @@ impl TableData {
 
     /// Its sources still owe receipts, its results still hold its files, and what was withdrawn may come again.
     fn become_legacy(&mut self, rules: Rules, now: Position) {
-        self.expire(&self.windows.keys().copied().collect(), FILES_OF_DROPPED_TABLE_MAX, now);
+        self.expire(&self.windows.keys().copied().collect(), FILES_OF_DROPPED_TABLE_MAX, rules, now);
         self.settle(now);
         let windows = self.expiries.0.keys().filter(|_| !self.losses.is_empty());
         let digests = windows.map(|&window| ((self.table.created_at, window), (now, self.content(window).digest)));

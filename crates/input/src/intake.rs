@@ -360,7 +360,7 @@ impl TableData {
                 crate::recovery::check_seen(seen, self.table.created_at, now)?;
                 self.check_sources([&source])?;
                 self.hear_from(&source, Some(via), !is_pushed);
-                self.add_receipt(&source, window, files, is_pushed, now);
+                self.add_receipt(&source, window, files, is_pushed, rules, now);
                 changed(true)
             }
             Intake::ShortReceipt { receipt, left_out } => {

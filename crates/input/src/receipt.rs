@@ -22,6 +22,7 @@ impl TableData {
         window: Window,
         files: Vec<(Digest, String)>,
         is_pushed: bool,
+        rules: Rules,
         now: Position,
     ) {
         let facts = self.source_mut(source);
@@ -39,6 +40,7 @@ impl TableData {
                 file.named_through = file.named_through.max(Some(window));
                 file.claim(Claim { window, source: source.clone(), is_pushed, names, at: now });
             });
+            self.note_strays(place, rules);
         }
         // An operator only stands in for a receipt. A file that the receipt leaves out is probably half written.
         if self.window_mut(window).vouchers.insert(source.clone(), Voucher::Receipt) != Some(Voucher::Receipt) {

@@ -1,17 +1,46 @@
 //! Whether a window has its earlier files back, after they expired or went with a table of the same name.
 
+use std::collections::BTreeSet;
+
 use xorcast_model::Window;
 
-use crate::Input;
-use crate::window::Voucher;
+use crate::effect::Note;
+use crate::shelf::Place;
+use crate::table::TableData;
+use crate::window::{Voucher, WindowFacts};
+use crate::{Input, Rules};
+
+impl WindowFacts {
+    pub fn is_all_named(&self) -> bool {
+        self.has_had_strays.is_none()
+            && !self.notes.keys().any(|(_, note)| matches!(note, Note::Unnamed | Note::Excused))
+    }
+}
+
+impl TableData {
+    /// Marks the windows in which this file counts by another window's receipt.
+    pub fn note_strays(&mut self, Place(id, index): Place, rules: Rules) {
+        let file = &self.shelf.files_mut(id)[index];
+        if rules.has_v2() && file.named_through.is_some() {
+            let named = file.live_parts(&self.expiries).filter(|it| it.rows > 0 && file.is_named_in(it.window));
+            let claimed = BTreeSet::from_iter(file.claims.iter().map(|it| it.window));
+            for window in Vec::from_iter(named.map(|it| it.window).filter(|it| !claimed.contains(it))) {
+                self.window_mut(window).has_had_strays = Some(true);
+            }
+        }
+    }
+}
 
 impl Input {
-    /// Whether it lacks a file that it had before it expired, and for which no receipt may have been asked: that of a load, or of a stopped source.
+    /// Whether it lacks a file that it had before it expired, and which its receipts need not name: that of a load, of
+    /// a stopped source, or of another window's receipt.
     pub fn may_lack_unowed_files(&self, table: &str, window: Window) -> bool {
         self.data(table).is_some_and(|data| {
             let stored = data.windows.get(&window).map(|facts| facts.stored()).unwrap_or_default();
-            data.expiries.get(window).is_none_or(|expiry| expiry.known.digest != stored.digest)
-                && (data.has_had_loads() || self.lacks_retired_source(table, window))
+            let expiry = data.expiries.get(window);
+            let was_all_named = expiry.is_some_and(|it| it.was_all_named == Some(true));
+            expiry.is_none_or(|it| it.known.digest != stored.digest)
+                && (!was_all_named || data.has_had_loads() || self.lacks_retired_source(table, window))
         })
     }
 

@@ -361,7 +361,7 @@ impl TableData {
         let (mut due, lagging) = (stream.vouch(window_s), stream.lagging(window_s));
         // The rows that cover such a window may be those that have expired.
         due.retain(|&window| !(rules.has_v2() && self.has_ever_expired(window)));
-        due.into_iter().for_each(|window| self.add_receipt(source, window, Vec::new(), false, now));
+        due.into_iter().for_each(|window| self.add_receipt(source, window, Vec::new(), false, rules, now));
         lagging
     }
 

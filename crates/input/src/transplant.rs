@@ -138,7 +138,7 @@ impl Input {
         for name in self.names_where(|data| !data.table.is_lookup) {
             let data = &mut *self.tables[&name];
             let filled = data.windows.iter().filter(|(_, facts)| facts.changed_at > 0).map(|(&window, _)| window);
-            data.expire(&filled.collect(), FILES_REMEMBERED_MAX, now);
+            data.expire(&filled.collect(), FILES_REMEMBERED_MAX, self.rules, now);
         }
         self.settle(now)
     }

@@ -45,6 +45,9 @@ pub(crate) struct WindowFacts {
     pub is_loaded: bool,
     #[n(10)]
     pub links: Option<crate::coverage::Links>,
+    /// It has had a file that only another window's receipt named. Version 1 does not say.
+    #[n(20)]
+    pub has_had_strays: Option<bool>,
 }
 
 /// Who has said that a source's files of a window are all.
@@ -109,6 +112,9 @@ pub struct Expiry {
     /// The windows that its loads had before and after it. The next load may come later than the retention.
     #[n(7)]
     pub linked: Option<Vec<Window>>,
+    /// Whether its own receipts named all its files, so that they can prove a refill. Version 1 does not say.
+    #[n(20)]
+    pub was_all_named: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]

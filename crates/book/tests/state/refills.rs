@@ -190,3 +190,38 @@ fn a_result_that_holds_withdrawn_rows_gives_way_to_one_that_leaves_a_segment_out
         assert_eq!(state.result("load", nth(1)).unwrap().revision, chosen);
     }
 }
+
+fn spooled(windows: &[Window], id: u64) -> Command {
+    let parts = windows.iter().map(|&window| (window, File { rows: 5 / windows.len() as u64, ..file(0, id) }));
+    intake(Intake::Deliver(Delivery { route: Route::Spooled, ..delivery(Source::INGEST, parts.collect()) }))
+}
+
+#[test]
+fn a_refill_needs_the_files_that_its_own_receipts_had_not_named() {
+    let (by, [_, next_receipt]) = (Stamp::default, vouched(nth(1), 2));
+    let stop = intake(Intake::StopFeeding { whom: Whom::Box(NodeId(1)), by: by() });
+    for stray in [
+        [spooled(&[nth(0)], 2), next_receipt.clone()],
+        [next_receipt, spooled(&[nth(0)], 2)],
+        [push(nth(0), file(1, 2)), stop],
+    ] {
+        let mut state = after(vouched(nth(0), 1).into_iter().chain(stray.clone()).chain([load(nth(0))]));
+        let result = run(&mut state, "load", nth(0));
+        apply(&mut state, [expire(1 << 40), expire(1 << 41)]);
+        apply(&mut state, [1, 3].map(|id| vouched(nth(0), id)).concat());
+        apply(&mut state, [intake(Intake::Dismiss { keep_rows: false, window: nth(0), by: by() })]);
+        assert!(!result.is_provisional() && state.lacks_input_of(&result));
+        apply(&mut state, stray);
+        assert!(!state.lacks_input_of(&result));
+    }
+}
+
+#[test]
+fn a_result_is_void_if_rows_that_were_pushed_into_its_expired_window_go_to_another() {
+    for (windows, is_void) in [(vec![nth(0)], false), (vec![nth(0), nth(1)], true), (vec![nth(1)], true)] {
+        let mut state = after(vouched(nth(0), 1).into_iter().chain([load(nth(0))]));
+        let result = run(&mut state, "load", nth(0));
+        apply(&mut state, [expire(1 << 40), expire(1 << 41), spooled(&windows, 1)]);
+        assert_eq!(state.since_pin(&result).is_void, is_void);
+    }
+}

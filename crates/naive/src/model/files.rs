@@ -270,6 +270,8 @@ impl Model {
     ) {
         let (is_repeat, is_complete) = (first.is_some() && self.is_acknowledged(file), windows.start == 0);
         let is_flawed = file.1.is_flawed(traits);
+        let has_moved = |from| !is_complete || windows.clone().any(|it| it != from && file.1.rows_read(it, traits) > 0);
+        self.end(End::Withdrawn, |it| it.file == file && !it.is_by_time && it.end.is_some() && has_moved(it.window));
         let pushed = Vec::from_iter(self.live_of(file).filter(|it| !it.is_by_time).copied());
         match pushed[..] {
             [only] if windows == WINDOWS && only.rows > 0 && only.rows == file.1.rows_read(only.window, traits) => {

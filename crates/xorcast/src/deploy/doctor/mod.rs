@@ -240,7 +240,8 @@ impl Survey {
         for (segment, ms) in self.answers.iter().filter_map(|it| Some((it.segment, it.diagnosis.far_round_trip_ms?))) {
             quickest.entry(segment).and_modify(|it: &mut u64| *it = ms.min(*it)).or_insert(ms);
         }
-        let far = Vec::from_iter(quickest.into_iter().filter(|it| it.1 > ROUND_TRIP_MS_MAX as u64 + ROUND_TRIP_SLACK_MS));
+        let far =
+            Vec::from_iter(quickest.into_iter().filter(|it| it.1 > ROUND_TRIP_MS_MAX as u64 + ROUND_TRIP_SLACK_MS));
         let text = "Every job waits for several, and from about a second there may be no leader. Check the routes";
         let text = format!("round trips to other segments take over {ROUND_TRIP_MS_MAX} ms. {text}");
         poor.chain(about(&Vec::from_iter(far.iter().map(|it| format!("segment {}", it.0))), text)).collect()
