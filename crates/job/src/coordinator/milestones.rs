@@ -1,7 +1,7 @@
 //! Lets the next coordinator go on after a job's last finished stage.
 //!
 //! A *milestone* lists the results so far. It is stored like one of them, and the *heirs*, which are the boxes that may
-//! coordinate next, are told where. Any milestone of a job is as right as any other, so a lost one costs only time.
+//! coordinate next, are told where. A lost one costs only time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_model::engine::{Plan, Source, StageId};
+use xorcast_model::engine::{Plan, Query, Source, StageId};
 use xorcast_model::{Blob, Digest, NodeId, Object, wire};
 use xorcast_net::Class;
 use xorcast_vault::{BROADCAST_BYTES_MAX, Purpose, margin};
@@ -40,9 +40,14 @@ pub(super) struct Steps {
     pub conflicts: Conflicts,
 }
 
-/// With each finished stage's objects and inline chunks.
 #[derive(Serialize, Deserialize)]
-struct Milestone(Steps, BTreeMap<StageId, (Vec<Object>, Vec<Bytes>)>);
+struct Milestone {
+    /// A stage's ID means something only in one plan, and another coordinator may find other sizes for the tables.
+    query: Query,
+    steps: Steps,
+    /// Each finished stage's objects and inline chunks.
+    results: BTreeMap<StageId, (Vec<Object>, Vec<Bytes>)>,
+}
 
 /// The furthest milestone of each job that this box has been told of, oldest first.
 #[derive(Default)]
@@ -93,13 +98,14 @@ impl Run<'_> {
             return;
         }
         let (steps, results) = (self.steps.clone(), Vec::from_iter(results().map(|(id, it)| (id, it.clone()))));
-        let stages = steps.finished.len();
+        let (stages, query) = (steps.finished.len(), self.job.query.clone());
         self.milestone_at = Instant::now();
         let encode = move || {
             let read = |(id, Dataset { objects, inline })| {
                 Some((id, (objects, inline.iter().map(|it| it.read_all().ok()).collect::<Option<_>>()?)))
             };
-            Some(wire::encode_compressed(&Milestone(steps, results.into_iter().map(read).collect::<Option<_>>()?)))
+            let results = results.into_iter().map(read).collect::<Option<_>>()?;
+            Some(wire::encode_compressed(&Milestone { query, steps, results }))
         };
         self.worker.spawn(async move {
             let content = env.cpu.brief(encode).await.filter(|it| it.len() <= BROADCAST_BYTES_MAX)?;
@@ -113,7 +119,7 @@ impl Run<'_> {
     /// Gives the plan to go on with. A milestone is tried once, since what it lists may be gone.
     pub(super) async fn resume(&mut self, plan: Arc<dyn Plan>) -> Outcome<Arc<dyn Plan>> {
         let Some(place) = self.worker.milestones.take(self.job.key) else { return Ok(plan) };
-        let Some(Milestone(steps, results)) = self.fetch_milestone(&place.object).await else { return Ok(plan) };
+        let Some(Milestone { steps, results, .. }) = self.fetch_milestone(&place.object).await else { return Ok(plan) };
         for (id, (objects, inline)) in results {
             let inline = inline.into_iter().map(|it| self.scratch.keep(it)).collect::<Result<_, _>>()?;
             self.datasets.insert(Source::Stage(id), Dataset { objects, inline });
@@ -132,7 +138,8 @@ impl Run<'_> {
         let fetch = (margin(object, is_away) >= 0).then(|| timeout(wait, self.env.vault.fetch(object, &all)))?;
         let chunks = fetch.await.ok()?.ok()?;
         let milestone: Milestone = self.env.cpu.brief(move || wire::decode_compressed(&chunks.concat()).ok()).await?;
-        let is_in_reach = milestone.1.values().flat_map(|(objects, _)| objects).all(|it| margin(it, is_away) >= 0);
-        is_in_reach.then_some(milestone)
+        let is_in_reach =
+            milestone.results.values().flat_map(|(objects, _)| objects).all(|it| margin(it, is_away) >= 0);
+        (is_in_reach && milestone.query == self.job.query).then_some(milestone)
     }
 }

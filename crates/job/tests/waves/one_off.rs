@@ -286,3 +286,16 @@ async fn the_next_coordinator_goes_on_after_the_last_finished_stage() {
     cluster.boxes[10].worker.inherit(job.key, &[NodeId(0), NodeId(9), NodeId(10)]).await;
     assert_eq!(cluster.check(10, "rekey", job).await.counts.get("stages_inherited"), Some(&1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_stage_is_inherited_from_a_plan_for_tables_of_other_sizes() {
+    let cluster = Cluster::start(Setup { bits_per_second: 2_000_000, ..SMALL }).await;
+    let [first, second] = [1, 2].map(|bytes| {
+        let mut job = cluster.job("rekey", Shuffle::Coded);
+        job.query.tables.push(xorcast_model::engine::QueryTable { name: "t".into(), definition: String::new(), bytes });
+        job
+    });
+    cluster.boxes[0].worker.coordinate_for(first, vec![NodeId(0), NodeId(10)]).await.unwrap();
+    cluster.network.cut(NodeId(0));
+    assert_eq!(cluster.check(10, "rekey", second).await.counts.get("stages_inherited"), None);
+}
