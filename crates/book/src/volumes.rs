@@ -9,7 +9,7 @@ use xorcast_input::Position;
 use xorcast_model::{Object, Window};
 
 use crate::command::{Verdict, changed};
-use crate::{Applied, Job, JobState, Moved, Place, State, window_after};
+use crate::{Applied, Job, JobState, Moved, Place, State, schedule_behind, window_after};
 
 /// One entry of the log lets so many expire.
 const EXPIRING_WINDOWS_MAX: usize = 1_000;
@@ -87,11 +87,19 @@ impl State {
             let end = window_after(now, 1 - i64::from(window_s) - keep_s.min(u32::MAX.into()) as i64);
             let (first, _) = self.series[name].kept_slots_in(Window::EARLIEST..end).next()?;
             let end = self.first_awaited(name, first..end).unwrap_or(end);
+            let end = self.first_in_use(name).map_or(end, |it| it.min(end));
             (first < end).then(|| (name.clone(), end))
         };
         let limited =
             self.schedules.iter().filter_map(|(name, it)| Some((name, it.schedule.keep_s?, it.schedule.window_s)));
         limited.filter_map(due).collect()
+    }
+
+    /// The first of a schedule's windows whose result a running job reads.
+    fn first_in_use(&self, name: &str) -> Option<Window> {
+        let pinned = self.running_jobs().flat_map(|job| &job.pin.results);
+        let read = pinned.filter(|(table, _)| schedule_behind(table) == Some(name)).flat_map(|(_, it)| &it.read);
+        read.map(|&(window, _)| window).min()
     }
 
     /// Whether the window's outputs are kept, or linger.
@@ -160,7 +168,7 @@ impl State {
         position.is_some_and(|it| self.jobs.at(it).output().is_some())
     }
 
-    /// It stops at a window that is running, and after a thousand.
+    /// It stops at a window that is running or being read, and after a thousand.
     pub(crate) fn expire_results(&mut self, name: &str, before: Window) -> Verdict {
         let Some(of) = self.schedules.get(name).filter(|it| it.schedule.keep_s.is_some()) else {
             return changed(false);
@@ -169,6 +177,7 @@ impl State {
         let (mut has_changed, mut left, mut expired) =
             (false, BTreeSet::new(), series.lingering.clone().unwrap_or_default());
         let spares_earlier = self.rules().has_v2();
+        let before = self.first_in_use(name).filter(|_| self.rules().has_v2()).map_or(before, |it| it.min(before));
         self.series_mut(name).kept_from = Some(from);
         for (window, slot) in series.kept_slots_in(Window::EARLIEST..before).take(EXPIRING_WINDOWS_MAX) {
             if slot.jobs.iter().any(|&(_, it)| self.jobs.is_running_at(it)) {

@@ -160,3 +160,17 @@ fn history_that_is_older_than_an_expired_result_runs_is_rolled_up_and_expires_in
     }
     assert_eq!(state.backfill_plan("load", nth(0), nth(4)).unwrap().expired.len(), 4);
 }
+
+#[test]
+fn results_outlast_their_time_while_a_running_job_reads_them() {
+    let mut state = after([load_with(|it| it.keep_s = Some(1_800))].into_iter().chain(vouched(nth(0), 1)));
+    run(&mut state, "load", nth(0));
+    let expiry = Command::ExpireResults { schedule: "load".into(), before: state.due_to_expire(9_000_000)["load"] };
+    let reader = Submission { windows: [nth(0)].into(), tables: ["results.load".into()].into(), ..submission("j") };
+    let results = [("results.load".into(), vec!["n".into()])].into();
+    job(&mut state, Command::Submit(Submission { results, ..reader }));
+    assert!(state.due_to_expire(9_000_000).is_empty());
+    assert_eq!(state.apply(expiry.clone()), Ok(Applied::Unchanged));
+    apply(&mut state, [cancel()]);
+    assert_eq!(state.apply(expiry), Ok(Applied::Changed));
+}
