@@ -234,7 +234,7 @@ impl Input {
             data.windows.get_min().zip(data.windows.get_max()).filter(|_| self.rules.has_v2() && data.has_had_loads());
         let loaded = ends.and_then(|(&(first, _), &(last, _))| {
             let first = data.after_expired(first);
-            let befores = data.loaders.iter().flat_map(|it| it.values().copied()).chain([range.end]);
+            let befores = data.loads_given_up_before().chain([range.end]);
             befores
                 .filter_map(|before| {
                     starts(first, last, &(range.start..before.min(range.end)), data.table.window_s).next()

@@ -1,31 +1,32 @@
 //! Which windows loads vouch for, in a table that no source owes receipts.
 //!
-//! A load vouches for the windows that it has rows of, and says of each which come before and after it. An empty stretch is
-//! whole if the windows at its ends name each other. Any other may be that of a load that never came, and needs an operator.
+//! A load vouches for the windows that it has rows of. An empty stretch is whole if it lies inside a file, or if the readings
+//! keep their pace across it. Any other may be that of a file that never came, and needs an operator.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use itertools::Itertools;
 use xorcast_model::{Digest, Window};
 
 use crate::effect::Note;
+use crate::links::length_s;
 use crate::source::SourceFacts;
 use crate::table::TableData;
-use crate::window::{Voucher, WindowFacts};
-use crate::{Delivery, Input, Rules, Source, window_after};
+use crate::window::WindowFacts;
+use crate::{Input, Rules, Source, window_after};
 
 /// Of the windows that have been begun inside a stretch since its load. Past them it needs an operator.
 const WINDOWS_SEARCHED_MAX: usize = 64;
-/// Rows that lie so many times their own extent away from the rest of their load may be late, or misdated.
-const STRAY_DISTANCE_MIN: i64 = 3;
+/// On each side of a stretch, so many steps between loaded windows show the pace.
+const STEPS_COMPARED: usize = 4;
 
 /// Each is a load's previous or next window, with the key of the file whose withdrawal takes that word back.
 pub(crate) type Links = BTreeSet<(Window, Digest)>;
 
 impl WindowFacts {
     /// Rows that were written off were right, unlike those that were withdrawn.
-    fn has_standing_load(&self) -> bool {
+    pub fn has_standing_load(&self) -> bool {
         self.is_loaded && (self.stored().totals.rows > 0 || self.notes.keys().any(|(_, note)| *note == Note::GivenUp))
     }
 
@@ -42,49 +43,8 @@ impl TableData {
         self.loaded != Default::default() || self.loaders.is_some()
     }
 
-    fn is_owed_receipts(&self) -> bool {
+    pub fn is_owed_receipts(&self) -> bool {
         self.sources.values().any(SourceFacts::is_owed)
-    }
-
-    /// Call it before the load's files are listed.
-    pub fn link_windows(&mut self, load: &[Delivery]) {
-        self.loaders.get_or_insert_default();
-        let mut files = BTreeMap::<Window, Vec<Digest>>::new();
-        for Delivery { source, sha256, parts, .. } in load {
-            let key = key_of(source, *sha256);
-            parts.iter().for_each(|(window, _)| files.entry(*window).or_default().push(key));
-        }
-        for (start, end) in self.stretches_of(&Vec::from_iter(files.keys().copied())) {
-            for (own, other) in [(start, end), (end, start)] {
-                for &key in files.get(&own).into_iter().flatten() {
-                    self.window_mut(own).links.get_or_insert_default().insert((other, key));
-                }
-            }
-        }
-    }
-
-    /// The ends of the empty stretches that a load with rows of these windows, in order, speaks for.
-    fn stretches_of(&self, windows: &[Window]) -> Vec<(Window, Window)> {
-        let length_s = |(start, end): (Window, Window)| end.start_unix_s.saturating_sub(start.start_unix_s);
-        let steps = || windows.iter().copied().tuple_windows();
-        let (Some(pace_s), &[first, .., last]) = (steps().map(length_s).min(), windows) else { return Vec::new() };
-        let leads_to_strays = |(start, end)| {
-            let side_s = length_s((first, start)).min(length_s((end, last))).saturating_add(pace_s);
-            length_s((start, end)) - pace_s >= side_s.saturating_mul(STRAY_DISTANCE_MIN)
-        };
-        // This load is then not all of that time: it has late rows, or corrections.
-        let meets_another_load = |(start, end)| {
-            self.windows.range(start..=end).any(|(&window, facts)| {
-                let steps_alike =
-                    |other| length_s((window, other)).unsigned_abs() == length_s((start, end)).unsigned_abs();
-                facts.has_standing_load() && !facts.linked().any(steps_alike)
-            })
-        };
-        // Two loads that go on from each other, both at their closest pace, leave no room for a third.
-        let seams = [(window_after(first, -pace_s), first), (last, window_after(last, pace_s))];
-        let has_room = |step: &(Window, Window)| length_s(*step) > self.table.window_s.into();
-        let inner = steps().filter(has_room).filter(|&step| !leads_to_strays(step) && !meets_another_load(step));
-        inner.chain(seams.into_iter().filter(has_room)).collect()
     }
 
     pub fn unlink_windows(&mut self, source: &Source, sha256: Digest, windows: impl Iterator<Item = Window>) {
@@ -100,10 +60,45 @@ impl TableData {
         self.windows.get(&window).is_some_and(|facts| facts.has_standing_load())
             || self.is_between_links(window)
             || self.is_inside_old_load(window)
+            || self.is_in_step(window)
+    }
+
+    /// The windows before this one that have had loads, nearest first.
+    pub fn loaded_before(&self, window: Window) -> impl Iterator<Item = Window> {
+        let kept = self.windows.range(..window).rev().take(WINDOWS_SEARCHED_MAX).filter(|it| it.1.is_loaded);
+        let expired = self.expiries.0.range(..window).rev().take(WINDOWS_SEARCHED_MAX).filter(|it| it.1.had_begun);
+        kept.map(|it| *it.0).merge_by(expired.map(|it| *it.0), |a, b| a > b).dedup()
+    }
+
+    /// The same from this one on.
+    pub fn loaded_from(&self, window: Window) -> impl Iterator<Item = Window> {
+        let kept = self.windows.range(window..).take(WINDOWS_SEARCHED_MAX).filter(|it| it.1.is_loaded);
+        let expired = self.expiries.0.range(window..).take(WINDOWS_SEARCHED_MAX).filter(|it| it.1.had_begun);
+        kept.map(|it| *it.0).merge(expired.map(|it| *it.0)).dedup()
+    }
+
+    /// It has loaded rows, or had them when it expired.
+    pub fn load_stands(&self, window: Window) -> bool {
+        self.windows.get(&window).is_some_and(|facts| facts.has_standing_load())
+            || self.expiries.get(window).is_some_and(|expiry| expiry.linked.is_some())
+    }
+
+    /// Whether it lies in a step between loaded windows that is as long as the shortest other one nearby.
+    fn is_in_step(&self, window: Window) -> bool {
+        let earlier = Vec::from_iter(self.loaded_before(window).take(STEPS_COMPARED + 1));
+        let later = Vec::from_iter(self.loaded_from(window).take(STEPS_COMPARED + 1));
+        let Some((&start, &end)) = earlier.first().zip(later.first()) else { return false };
+        let steps = [&earlier, &later].into_iter().flat_map(|side| side.iter().copied().tuple_windows());
+        // Months, and days on which the clocks change, are not quite equal.
+        let is_alike = |pace_s: i64| (length_s((start, end)) - pace_s).abs() <= pace_s / 8;
+        end != window
+            && self.load_stands(start)
+            && self.load_stands(end)
+            && steps.map(length_s).min().is_some_and(is_alike)
     }
 
     /// The windows that the standing loads of this one name, or named when it expired.
-    fn linked_to(&self, window: Window) -> impl Iterator<Item = Window> {
+    pub fn linked_to(&self, window: Window) -> impl Iterator<Item = Window> {
         let expired = self.expiries.get(window).into_iter().flat_map(|expiry| &expiry.linked).flatten().copied();
         self.windows.get(&window).into_iter().flat_map(|facts| facts.linked()).chain(expired)
     }
@@ -136,36 +131,6 @@ impl TableData {
             .all(|end| end.is_some_and(|(&end, facts)| facts.has_standing_load() && self.old_span(end) == Some(span)))
     }
 
-    /// An operator says that no load will come for one window, or for any that starts `before` a time.
-    pub fn give_up_loads(&mut self, source: &Source, only: Option<Window>, before: Window) -> bool {
-        let has_loaded = source.node.is_none() && self.sources.get(source).is_some_and(|it| it.own_files > 0);
-        let is_missing = |window: Window| {
-            window == Window::containing(window.start_unix_s, self.table.window_s) && !self.is_loaded(window)
-        };
-        if !has_loaded || !self.has_had_loads() || !only.is_none_or(is_missing) {
-            return false;
-        }
-        let given_up_before = self.loaders.get_or_insert_default().entry(source.clone()).or_insert(Window::EARLIEST);
-        match only {
-            None => *given_up_before = before.max(*given_up_before),
-            Some(window) => {
-                self.renew(window, true);
-                self.window_mut(window).vouchers.insert(source.clone(), Voucher::Operator);
-            }
-        }
-        true
-    }
-
-    /// The sources whose loads the window does without, by an operator's word.
-    pub fn given_up_loaders(&self, window: Window) -> impl Iterator<Item = &Source> {
-        let loaders = self.loaders.iter().flatten().filter(move |&(source, &before)| {
-            (window < before || self.voucher(source, window) == Some(Voucher::Operator))
-                && !self.is_owed_receipts()
-                && !self.is_loaded(window)
-        });
-        loaders.map(|(source, _)| source)
-    }
-
     /// Whether loads, or an operator in their place, vouch for a window that no source owes.
     pub fn is_covered(&self, window: Window) -> bool {
         self.has_had_loads()
@@ -187,18 +152,20 @@ impl Input {
     pub fn gap_between_loads(&self, table: &str, range: Range<Window>) -> Option<Window> {
         let data = self.data(table).filter(|it| self.rules.has_v2() && it.has_had_loads() && !it.is_owed_receipts())?;
         let loaded = || data.windows.iter().filter(|(_, facts)| facts.has_standing_load()).map(|(&window, _)| window);
-        let given_up_before = data.loaders.iter().flat_map(|it| it.values().copied());
-        let start = given_up_before.fold(range.start.max(data.after_expired(loaded().next()?)), Window::max);
+        let start = range.start.max(data.after_expired(loaded().next()?));
         let (end, window_s) = (range.end.min(loaded().next_back()?), data.table.window_s);
-        let start = Window::containing(start.start_unix_s.saturating_add(i64::from(window_s) - 1), window_s);
-        // A stretch is vouched for as a whole, so its first window stands for it.
+        let round_up =
+            |it: Window| Window::containing(window_after(it, i64::from(window_s) - 1).start_unix_s, window_s);
+        let start = round_up(start);
+        // A stretch is vouched for as a whole, or up to where an operator's word ends.
         let kept = data.windows.range(start..);
         let firsts = [start].into_iter().chain(kept.map(|(&window, _)| window_after(window, window_s.into())));
+        let firsts = firsts.merge(data.loads_given_up_before().map(round_up).filter(|&it| it > start).sorted());
         firsts.take_while(|&window| window < end).find(|&it| !data.is_covered(it) && !data.has_ever_expired(it))
     }
 }
 
 /// A load's source belongs to no box, so its name will do.
-fn key_of(source: &Source, sha256: Digest) -> Digest {
+pub(crate) fn key_of(source: &Source, sha256: Digest) -> Digest {
     Digest::of(&[&sha256.0, source.name.as_bytes()].concat())
 }

@@ -51,14 +51,15 @@ impl TableData {
             self.dismissed.get_or_insert_default().insert(delivery.unpacked.unwrap_or(sha256));
         }
         let is_new = novelty == Novelty::NewReading;
-        let suspicion = suspicion.or_else(|| is_new.then(|| self.mended_copy(&delivery)).flatten());
+        let suspicion =
+            suspicion.map(|why| (why, None)).or_else(|| is_new.then(|| self.mended_copy(&delivery)).flatten());
         let defined_at = self.defined_at();
         let (mut delivered, grown) = self.edit(place, |file, expiries| {
-            if suspicion.is_some()
+            if let Some((why, menders)) = suspicion
                 && file.progress != Progress::Acknowledged
                 && file.live_parts(expiries).next().is_none()
             {
-                (file.suspected_at, file.suspicion) = (Some(now), suspicion);
+                (file.suspected_at, file.suspicion, file.possible_menders) = (Some(now), Some(why), menders);
             }
             // While a twin counts, the bytes have no tombstone.
             if (novelty, route, source.node) == (Novelty::NewReading, Route::Pushed, None)
@@ -66,7 +67,8 @@ impl TableData {
                 && file.parts().any(|it| it.head.withdrawn_at.is_some() && it.head.added_at > file.table)
             {
                 let why = format!("has come as {:?} after a copy was withdrawn", parts[0].1.name);
-                (file.suspected_at, file.suspicion) = (Some(now), Some(why));
+                file.suspected_at = Some(now);
+                file.set_suspicion(why);
             }
             let head = Head { suspected_at: file.suspected_at, ..head };
             Arrival { delivery: &delivery, head, novelty, defined_at, expiries }.enter(file)

@@ -80,10 +80,13 @@ impl TableData {
             }
             expiry.rows = expiry.rows.max(Some(facts.stored().totals.rows).filter(|_| was_whole));
             expiry.had_begun |= facts.has_begun();
-            expiry.linked = Some(Vec::from_iter(facts.linked())).filter(|it| !it.is_empty()).or(expiry.linked.take());
             if rules.has_v2() {
                 let was_so_before = expiry.was_all_named.unwrap_or(expiry.at.is_empty());
                 expiry.was_all_named = Some(was_so_before && facts.is_all_named());
+            }
+            if self.loaders.is_some() && facts.has_standing_load() {
+                expiry.linked =
+                    Some(facts.linked().chain(expiry.linked.take().into_iter().flatten()).unique().collect());
             }
             expiry.at.push(now);
             for (&id, &is_visited) in &facts.blocks {

@@ -88,6 +88,9 @@ pub struct FileFacts {
     /// Any file that came after this may be its mended copy. Version 1 has only `rejected_in`.
     #[n(25)]
     pub first_refused_at: Option<Position>,
+    /// The SHA-256 of the files that `suspicion` rests on, while no receipt has named this one.
+    #[n(26)]
+    pub possible_menders: Option<Vec<Digest>>,
 }
 
 /// A file that an operator's command is about.
@@ -217,6 +220,10 @@ impl FileFacts {
             self.kept.clear();
         }
         (self.flaw, self.refused_since) = (flaw.map(shortened), None);
+    }
+
+    pub fn set_suspicion(&mut self, why: String) {
+        (self.suspicion, self.possible_menders) = (Some(why), None);
     }
 
     pub fn claim(&mut self, claim: Claim) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use xorcast_model::Digest;
 
 use crate::file::FileFacts;
 use crate::receipt::HOLDERS_SEARCHED_MAX;
@@ -19,6 +20,13 @@ impl FileFacts {
         self.claims.iter().map(|claim| claim.at).min()
     }
 
+    /// Its first receipt ends the doubt, if that is also the first to name each file that may have mended it.
+    pub fn meet_fellows(&mut self, first_named: &BTreeSet<Digest>) {
+        if self.possible_menders.take().is_some_and(|files| files.iter().all(|it| first_named.contains(it))) {
+            self.suspicion = None;
+        }
+    }
+
     /// Their collector named both in one receipt, or both were refused for one cause, before any alteration.
     fn is_fellow_of(&self, refused: &Self, table: &TableData) -> bool {
         let refused_by = |file: &Self| file.refused_at().map(|at| table.definition_at(at));
@@ -32,16 +40,17 @@ impl TableData {
         source.node.is_none() && self.sources.get(source).is_none_or(|it| !it.is_owed())
     }
 
-    /// Why a delivery of content that was refused is in doubt. It completes "a file, which".
-    pub fn mended_copy(&self, delivery: &Delivery) -> Option<String> {
+    /// Why a delivery of content that was refused is in doubt, which completes "a file, which". Also gives the files that
+    /// may have mended it, if a receipt can still show that none has.
+    pub fn mended_copy(&self, delivery: &Delivery) -> Option<(String, Option<Vec<Digest>>)> {
         let is_open = !self.table.has_key && delivery.listed_from.is_none();
         let &(newest, _) = delivery.parts.last().filter(|(_, file)| is_open && file.rows > 0)?;
         let content = delivery.unpacked.unwrap_or(delivery.sha256);
         let is_equal = |file: &FileFacts| file.sha256 == delivery.sha256 || file.content() == content;
         let blocks = [delivery.sha256, content].into_iter().flat_map(|it| self.shelf.blocks_with(hint_of_bytes(it)));
         let equals = self.files_in(blocks.map(|(id, _)| id).unique().take(HOLDERS_SEARCHED_MAX));
-        let mut refused = equals.map(|(_, file)| file).filter(|file| is_equal(file) && file.rejection.is_some());
-        refused.find_map(|refused| {
+        let refused = equals.map(|(_, file)| file).filter(|file| is_equal(file) && file.rejection.is_some());
+        let copies = refused.flat_map(|refused| {
             let may_have_mended = |holder: &Source| {
                 [&refused.source, &delivery.source].iter().any(|it| it.holder() == *holder) || self.only_loads(holder)
             };
@@ -52,9 +61,16 @@ impl TableData {
                     && parts().all(|part| part.window <= newest && Some(part.head.added_at) > refused.refused_at())
             };
             let others = self.files_in(self.blocks_in(windows.iter().copied(), may_have_mended));
-            let mut others = others.map(|(_, file)| file);
-            let copy = others.find(|it| may_mend(it) && !is_equal(it) && !it.is_fellow_of(&refused, self))?;
-            Some(format!("was refused before {:?} came, and that may be its mended copy", copy.name()))
-        })
+            let others = others.map(|(_, file)| file);
+            let copies = others.filter(|it| may_mend(it) && !is_equal(it) && !it.is_fellow_of(&refused, self));
+            let awaits_receipt =
+                |it: &FileFacts| it.claims.is_empty() && it.source.holder() == delivery.source.holder();
+            Vec::from_iter(
+                copies.map(|it| (it.name(), (awaits_receipt(&it) && awaits_receipt(&refused)).then_some(it.sha256))),
+            )
+        });
+        let (names, digests): (Vec<_>, Vec<_>) = copies.unzip();
+        let why = format!("was refused before {:?} came, and that may be its mended copy", names.first()?);
+        Some((why, Option::from_iter(digests).filter(|_| delivery.flaw.is_none())))
     }
 }

@@ -122,7 +122,7 @@ impl TableData {
             }
             if let Whom::Source(source) = whom
                 && rules.has_v2()
-                && self.give_up_loads(source, only, before)
+                && self.give_up_loads(source, only, before, now)
             {
                 return changed(true);
             }

@@ -33,15 +33,19 @@ impl TableData {
         files.into_iter().unique().for_each(|(sha256, name)| named.entry(sha256).or_default().push(name));
         // In order of block, so that each is unpacked once.
         let named = named.into_iter().map(|(sha256, names)| (self.find_or_add(source, sha256, window), names)).sorted();
+        let (mut first_named, mut returned) = (BTreeSet::new(), Vec::new());
         for (place, mut names) in named {
             names.truncate(if is_pushed { names.len() } else { 1 });
             self.edit(place, |file, _| {
+                first_named.extend(file.claims.is_empty().then_some(file.sha256));
+                returned.extend(file.possible_menders.as_ref().map(|_| place));
                 file.hear_from(source);
                 file.named_through = file.named_through.max(Some(window));
                 file.claim(Claim { window, source: source.clone(), is_pushed, names, at: now });
             });
             self.note_strays(place, rules);
         }
+        returned.into_iter().for_each(|place| self.edit(place, |file, _| file.meet_fellows(&first_named)));
         // An operator only stands in for a receipt. A file that the receipt leaves out is probably half written.
         if self.window_mut(window).vouchers.insert(source.clone(), Voucher::Receipt) != Some(Voucher::Receipt) {
             for (place, _) in self.files_noted(window..=window, |own, note| own == source && *note == Note::Excused) {

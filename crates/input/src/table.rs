@@ -90,9 +90,9 @@ pub(crate) struct TableData {
     /// From the first to the last window of each load of version 1.
     #[n(20)]
     pub loaded: crate::Spans,
-    /// From the first later load on. For a source, an operator has given up the loads of all windows before this one.
+    /// From the first later load on. The sources of which an operator has given up loads.
     #[n(21)]
-    pub loaders: Option<BTreeMap<Source, Window>>,
+    pub loaders: Option<BTreeMap<Source, Option<crate::lost_loads::LostLoads>>>,
     /// By SHA-256: refused files that an operator has given up, and withdrawn content that has come back in doubt.
     #[n(22)]
     pub dismissed: Option<Shared<BTreeSet<Digest>>>,

@@ -109,7 +109,7 @@ pub struct Expiry {
     /// When a file was withdrawn from `known`, which had all of `rows` until then. Version 1 does not say.
     #[n(6)]
     pub thinned_at: Option<Position>,
-    /// The windows that its loads had before and after it. The next load may come later than the retention.
+    /// If it had loads, the windows that they had before and after it. The next load may come later than the retention.
     #[n(7)]
     pub linked: Option<Vec<Window>>,
     /// Whether its own receipts named all its files, so that they can prove a refill. Version 1 does not say.

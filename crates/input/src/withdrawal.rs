@@ -177,7 +177,8 @@ impl TableData {
 
     fn suspect(&mut self, place: Place, source: &Source, now: Position) {
         self.edit(place, |file, expiries| {
-            (file.suspected_at, file.suspicion) = (Some(now), Some(format!("was withdrawn from {source}")));
+            file.suspected_at = Some(now);
+            file.set_suspicion(format!("was withdrawn from {source}"));
             file.change_parts(|part| expiries.is_live(part), |head| head.suspected_at = Some(now));
             file.kept.clear();
         });

@@ -10,7 +10,7 @@ fn load(files: Vec<Delivery>) -> Command {
 
 #[test]
 fn a_load_makes_its_windows_whole_unless_a_source_owes_them() {
-    let mut state = after([load(vec![spooled("@load", 1, &[nth(1)]), spooled("@load", 2, &[nth(3)])])]);
+    let mut state = after([load(vec![spooled("@load", 1, &[nth(1), nth(3)])])]);
     let whole = |state: &State| [0, 1, 2, 3, 4].map(|it| state.wholeness(TABLE, nth(it), true).is_whole());
     assert_eq!(whole(&state), [false, true, true, true, false]);
     apply(&mut state, [receipt(nth(3), &[])]);
@@ -212,8 +212,8 @@ fn sources_that_read_at_different_minutes_leave_no_seam() {
 
 #[test]
 fn a_folder_that_is_loaded_again_with_a_mended_file_is_whole_again() {
-    let folder = |id| load(vec![loaded(1, &[0, 1]), loaded(id, &[4, 5]), loaded(3, &[8, 9])]);
-    assert_eq!(whole(&after([folder(2), withdraw_loaded(2, 4), folder(4)])), Vec::from_iter(0..10));
+    let folder = |id| load(vec![loaded(1, &[0, 2]), loaded(id, &[4, 6]), loaded(3, &[8, 10])]);
+    assert_eq!(whole(&after([folder(2), withdraw_loaded(2, 4), folder(4)])), Vec::from_iter(0..=10));
 }
 
 #[test]
@@ -231,4 +231,65 @@ fn a_load_joins_one_that_has_expired_and_a_gap_after_that_is_named() {
 fn a_time_inside_a_loaded_window_is_no_gap() {
     let state = after([load(vec![loaded(1, &[0, 1, 2])])]);
     assert_eq!(state.gap_between_loads(TABLE, window_after(nth(0), 1)..nth(9)), None);
+}
+
+/// The whole windows, which are the same if the files come in one load, or each in its own in either order.
+fn whole_however_loaded(files: &[&[i64]]) -> Vec<i64> {
+    let files = Vec::from_iter((1..).zip(files).map(|(id, windows)| loaded(id, windows)));
+    let apart = || files.iter().map(|file| load(vec![file.clone()]));
+    let together = whole(&after([load(files.clone())]));
+    assert_eq!([&whole(&after(apart())), &whole(&after(apart().rev()))], [&together; 2]);
+    together
+}
+
+#[test]
+fn nothing_vouches_for_a_missing_file_however_the_others_are_loaded() {
+    let late: [&[i64]; 2] = [&[0, 1, 2, 3], &[3, 8, 9, 10, 11]];
+    assert_eq!(whole_however_loaded(&late), [0, 1, 2, 3, 8, 9, 10, 11]);
+    assert_eq!(whole_however_loaded(&[&[0, 1], &[4, 5], &[8, 9]]), [0, 1, 4, 5, 8, 9]);
+    assert_eq!(whole_however_loaded(&[&[0, 2], &[8, 10]]), [0, 1, 2, 8, 9, 10]);
+    assert_eq!(whole_however_loaded(&[&[0], &[1], &[3], &[5], &[7], &[8]]), [0, 1, 3, 5, 7, 8]);
+}
+
+#[test]
+fn files_of_one_window_each_join_where_they_keep_their_pace() {
+    let hours = whole_however_loaded(&[&[0], &[4], &[8], &[16], &[20], &[28]]);
+    assert_eq!(hours, Vec::from_iter((0..=8).chain(16..=20).chain([28])));
+    assert_eq!(whole_however_loaded(&[&[0, 4, 8], &[12]]), Vec::from_iter(0..=12));
+}
+
+#[test]
+fn files_of_one_window_each_join_those_that_have_expired() {
+    let hour = |it: i64| load(vec![loaded(it as u64 + 1, &[it])]);
+    let state = after([hour(0), hour(4), expire(0), expire(9_000_000), hour(8)]);
+    assert_eq!(state.last_begun(TABLE, nth(0)..nth(8)), Some(nth(7)));
+}
+
+#[test]
+fn a_load_of_daily_files_vouches_for_their_nights_but_not_for_a_missing_day() {
+    let day = |it: i64| loaded(it as u64 + 1, &Vec::from_iter(96 * it + 32..96 * it + 64 - it));
+    let state = after([load([0, 1, 2, 4].map(day).into())]);
+    assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), Some(nth(2 * 96 + 62)));
+}
+
+#[test]
+fn giving_up_loads_covers_no_later_withdrawal_and_no_later_gap() {
+    let whom = Whom::Source(Source::named("@load"));
+    let declare = intake(Intake::DeclareLost { whom, window: None, before: nth(40), by: Stamp::default() });
+    let files = |it: [(u64, [i64; 2]); 2]| load(it.map(|(id, windows)| loaded(id, &windows)).into());
+    let mut state =
+        after([files([(1, [8, 9]), (2, [12, 13])]), files([(3, [14, 16]), (4, [17, 18])]), declare.clone()]);
+    apply(&mut state, [withdraw_loaded(3, 14), files([(5, [0, 1]), (6, [30, 31])])]);
+    assert_eq!(whole(&state), [0, 1, 8, 9, 10, 11, 12, 13, 17, 18, 30, 31]);
+    let gaps = [0, 8, 17].map(|it| state.gap_between_loads(TABLE, nth(it)..nth(40)));
+    assert_eq!(gaps, [2, 14, 19].map(nth).map(Some));
+    apply(&mut state, [declare]);
+    assert_eq!(whole(&state), Vec::from_iter(0..40));
+}
+
+#[test]
+fn corrections_of_loads_that_have_expired_vouch_for_nothing_between_them() {
+    let days = load(vec![loaded(1, &[0, 1]), loaded(2, &[4, 5])]);
+    let state = after([days, expire(0), expire(9_000_000), load(vec![loaded(3, &[0, 5])])]);
+    assert_eq!(whole(&state), [0; 0]);
 }

@@ -133,10 +133,11 @@ fn known_issue_a_compressed_file_of_release_0_5_counts_beside_a_copy_in_another_
 }
 
 #[test]
-fn known_issue_a_refused_file_that_returns_before_its_receipt_is_in_doubt_beside_a_later_fellow() {
-    let mut state = after([refuse(1, None), spool(2, &[WINDOW])]);
-    alter(&mut state);
-    apply(&mut state, [spool(1, &[WINDOW]), receipt(WINDOW, &[1, 2])]);
-    assert_in_doubt(&state, "may be its mended copy");
-    assert_eq!(lacks_after(&mut state, keep()), "");
+fn a_receipt_that_names_a_returned_file_with_all_later_ones_ends_its_doubt() {
+    for (earlier, is_whole) in [(vec![], true), (sent(BOX, ".", 3).into(), false)] {
+        let mut state = after([refuse(1, None), spool(2, &[WINDOW])].into_iter().chain(earlier));
+        alter(&mut state);
+        apply(&mut state, [spool(1, &[WINDOW]), spool(4, &[WINDOW]), receipt(WINDOW, &[1, 2, 4])]);
+        assert_eq!((lacks(&state).is_empty(), lacks(&state).contains("mended copy")), (is_whole, !is_whole));
+    }
 }

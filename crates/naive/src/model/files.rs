@@ -113,10 +113,16 @@ impl Model {
             }
             let with_rows = Vec::from_iter(windows.clone().filter(|it| has_part(it) && bytes.all_rows() > 0));
             let is_first_entry = !(windows.end..WINDOWS.end).any(|it| has_part(&it));
-            let may_be_mended =
-                !traits.has_key && first.is_none() && is_first_entry && self.may_be_mended(source, bytes, &with_rows);
+            let menders = self.possible_menders(source, bytes, &with_rows);
+            let may_be_mended = !traits.has_key && first.is_none() && is_first_entry && !menders.is_empty();
             if is_new && (was_withdrawn || was_dismissed || may_be_mended) || follows_a_twin {
                 self.say(Fact::Suspect(file));
+                let awaits_receipt = |&(refused, other): &(File, File)| {
+                    other.0 == file.0 && self.first_receipt(refused).or(self.first_receipt(other)).is_none()
+                };
+                if !(was_withdrawn || was_dismissed || follows_a_twin) && menders.iter().all(awaits_receipt) {
+                    menders.iter().for_each(|&(_, other)| self.say(Fact::MayBeMendedBy(file, other)));
+                }
             }
             if !matches!(source, Source::Pusher(_)) || !self.is_claimed(file) {
                 self.hear_from(source, Some(delivery.via), delivery.is_pushed());
@@ -144,35 +150,37 @@ impl Model {
         true
     }
 
-    /// Whether these bytes were refused, and a file has come since that may have their rows of these windows.
-    fn may_be_mended(&self, source: Source, bytes: Bytes, windows: &[Window]) -> bool {
+    fn first_receipt(&self, file: File) -> Option<Time> {
+        let names_it = |&(at, fact): &(Time, Fact)| {
+            matches!(fact, Fact::Named { file: it, window, .. } | Fact::Awaits(it, window)
+                if it == file && Some(at) > self.when(Fact::Emptied(window)))
+        };
+        let (named_at, _) = self.facts().find(names_it)?;
+        let is_its_start = |it: &(Time, Fact)| it.0 <= named_at && matches!(it.1, Fact::Receipt(..) | Fact::Awaits(..));
+        self.facts().rev().find(is_its_start).map(|it| it.0)
+    }
+
+    /// Each refusal of these bytes, with each file that has come since and may have their rows of these windows.
+    fn possible_menders(&self, source: Source, bytes: Bytes, windows: &[Window]) -> Vec<(File, File)> {
         let refused_at = |file| self.facts().find(|it| it.1 == Fact::Refused(file, true)).map(|it| it.0);
         let last_before = |at: Option<Time>, is_meant: fn(Fact) -> bool| {
             self.facts().rev().find(|it| Some(it.0) <= at && is_meant(it.1)).map(|it| it.0)
         };
         let definition = |file| last_before(refused_at(file), |it| matches!(it, Fact::Defined(_)));
-        let first_receipt = |file| {
-            let names_it = |&(at, fact): &(Time, Fact)| {
-                matches!(fact, Fact::Named { file: it, window, .. } | Fact::Awaits(it, window)
-                    if it == file && Some(at) > self.when(Fact::Emptied(window)))
-            };
-            last_before(self.facts().find(names_it).map(|it| it.0), |it| {
-                matches!(it, Fact::Receipt(..) | Fact::Awaits(..))
-            })
-        };
-        Source::all().map(|it| (it, bytes)).filter(|&it| self.is_refused(it) && !self.is_withdrawn(it)).any(|refused| {
-            let others = self.live().filter(|it| it.rows > 0 && it.file.1 != bytes && windows.contains(&it.window));
-            others.map(|it| it.file).any(|other| {
+        let refusals = Source::all().map(|it| (it, bytes)).filter(|&it| self.is_refused(it) && !self.is_withdrawn(it));
+        let others = self.live().filter(|it| it.rows > 0 && it.file.1 != bytes && windows.contains(&it.window));
+        let pairs =
+            itertools::iproduct!(refusals, Vec::from_iter(others.map(|it| it.file))).filter(|&(refused, other)| {
                 let own = if let Source::Pusher(node) = source { Source::Spool(node) } else { source };
                 let is_later = |it: &Listing| {
                     it.rows == 0 || Some(&it.window) <= windows.last() && Some(it.from) > refused_at(refused)
                 };
                 ([refused.0, own].contains(&other.0) || other.0 == Source::Named && !self.is_owed(other.0))
                     && self.live_of(other).all(is_later)
-                    && first_receipt(other).is_none_or(|it| Some(it) != first_receipt(refused))
+                    && self.first_receipt(other).is_none_or(|it| Some(it) != self.first_receipt(refused))
                     && definition(other) != definition(refused)
-            })
-        })
+            });
+        pairs.collect()
     }
 
     /// They may have ended since.
@@ -347,6 +355,20 @@ impl Model {
             self.say(Fact::Named { by: source, window, file, name, is_pushed });
             if !is_pushed {
                 self.say(Fact::Claimed(file));
+            }
+        }
+        for &(bytes, _) in lines {
+            let file = self.identify(source, bytes);
+            let since =
+                self.suspected_at(file).max(self.when_any(|it| matches!(it, Fact::MetFellows(it, _) if it == file)));
+            let menders = Vec::from_iter(self.facts().filter_map(|(at, fact)| match fact {
+                Fact::MayBeMendedBy(it, other) if it == file && Some(at) > since => Some(other),
+                _ => None,
+            }));
+            let are_fellows =
+                menders.iter().all(|&it| self.first_receipt(it) == self.when(Fact::Receipt(source, window)));
+            if !menders.is_empty() {
+                self.say(Fact::MetFellows(file, are_fellows));
             }
         }
         for file in self.files_in(window) {

@@ -65,6 +65,10 @@ enum Fact {
     WithdrawnFromALostTable(File),
     /// Its bytes have been withdrawn.
     Suspect(File),
+    /// It is suspect only for such files, and no receipt has named either.
+    MayBeMendedBy(File, File),
+    /// Whether the next receipt that named it was the first of all those.
+    MetFellows(File, bool),
     /// The window has lost its pushed rows, and the rest of the file is yet to come.
     Awaits(File, Window),
     StruckOff(File, Window),

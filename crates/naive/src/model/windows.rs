@@ -171,7 +171,7 @@ impl Model {
         };
         let is_doubted = |it: &&Listing| {
             self.is_flawed(it.file)
-                || self.suspected_at(it.file).is_some()
+                || self.suspected_at(it.file) > self.when(Fact::MetFellows(it.file, true))
                 || has_an_equal(it)
                 || self.when(Fact::Mended(it.file)) > self.when(Fact::Withdrawn(it.file, true))
         };

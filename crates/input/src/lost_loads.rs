@@ -1,0 +1,69 @@
+//! An operator's word that loads will not come.
+
+use minicbor::{Decode, Encode};
+use xorcast_model::Window;
+
+use crate::table::TableData;
+use crate::window::Voucher;
+use crate::{Position, Source};
+
+/// A word on all windows that start `before` a time. It holds only for what was missing then.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+pub(crate) struct LostLoads {
+    #[n(0)]
+    before: Window,
+    #[n(1)]
+    at: Position,
+    /// The first and the last window that had been loaded.
+    #[n(2)]
+    loaded: Option<(Window, Window)>,
+}
+
+impl TableData {
+    /// For one window, or for any that starts `before` a time.
+    pub fn give_up_loads(&mut self, source: &Source, only: Option<Window>, before: Window, now: Position) -> bool {
+        let has_loaded = source.node.is_none() && self.sources.get(source).is_some_and(|it| it.own_files > 0);
+        let is_missing = |window: Window| {
+            window == Window::containing(window.start_unix_s, self.table.window_s) && !self.is_loaded(window)
+        };
+        if !has_loaded || !self.has_had_loads() || !only.is_none_or(is_missing) {
+            return false;
+        }
+        let loaded = self.loaded_from(Window::EARLIEST).next().zip(self.loaded_before(*Window::ALL.end()).next());
+        let word = self.loaders.get_or_insert_default().entry(source.clone()).or_default();
+        match only {
+            None => {
+                *word = Some(LostLoads { before: word.map_or(before, |it| it.before.max(before)), at: now, loaded })
+            }
+            Some(window) => {
+                self.renew(window, true);
+                self.window_mut(window).vouchers.insert(source.clone(), Voucher::Operator);
+            }
+        }
+        true
+    }
+
+    pub fn loads_given_up_before(&self) -> impl Iterator<Item = Window> {
+        self.loaders.iter().flat_map(|it| it.values().flatten()).map(|word| word.before)
+    }
+
+    /// The sources whose loads the window does without.
+    pub fn given_up_loaders(&self, window: Window) -> impl Iterator<Item = &Source> {
+        let loaders = self.loaders.iter().flatten().filter(move |&(source, word)| {
+            !self.is_owed_receipts()
+                && (self.voucher(source, window) == Some(Voucher::Operator)
+                    || word.is_some_and(|it| self.was_meant(window, it)))
+                && !self.is_loaded(window)
+        });
+        loaders.map(|(source, _)| source)
+    }
+
+    /// Not if a later withdrawal, or a load that has since made the history longer, has left it in a gap.
+    fn was_meant(&self, window: Window, LostLoads { before, at, loaded }: LostLoads) -> bool {
+        let is_new = |end: Window| end < before && loaded.is_none_or(|(first, last)| !(first..=last).contains(&end));
+        let was_emptied = |end| !self.load_stands(end) && self.losses.get(&end).is_some_and(|it| it.withdrawn_at > at);
+        let later = self.loaded_from(window).next();
+        let earlier = self.loaded_before(window).next().filter(|_| later != Some(window));
+        window < before && !earlier.into_iter().chain(later).any(|end| is_new(end) || was_emptied(end))
+    }
+}
