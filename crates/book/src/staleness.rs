@@ -64,7 +64,8 @@ impl State {
         let since = self.input.since_pin(table, pinned, &windows, job.pin.gaps.left_out_of(table));
         let is_outdated = match self.input.table_id(table) == Some(pinned.table) {
             true if since.is_current => false,
-            true => since != Default::default() || !self.has_only_lost_rows(job, table, pinned),
+            true if since.has_withdrawn_input || job.is_provisional() || !self.rules().has_v2() => true,
+            true => !self.input.has_only_lost_files(table, pinned, &windows),
             // A result outlives its table. Another of that name says something of it only by having other files.
             false => {
                 let now = self.input.read(table, &windows, job.pin.gaps.left_out_of(table), self.position);
@@ -72,22 +73,15 @@ impl State {
             }
         };
         let later_rows = if is_outdated { since.later_rows } else { 0 };
-        SincePin { is_outdated, later_rows, has_withdrawn_input: since.has_withdrawn_input, ..SincePin::default() }
-    }
-
-    /// For windows that have had neither later rows nor a withdrawal. A final result is none the worse for a write-off.
-    fn has_only_lost_rows(&self, job: &Job, table: &str, pinned: &Reading) -> bool {
-        let (input, windows) = (&self.input, self.windows_of(job, table));
-        let may_have_others = |&window: &Window| {
-            input.window(table, window).was_refilled
-                || input.window(table, window).changed_at > input.last_write_off(table, window).max(pinned.position)
-                || input.has_lost_pin(table, window, pinned.position)
-        };
-        self.rules().has_v2()
-            && !job.is_provisional()
-            && windows.iter().map(|&it| input.window(table, it).content.totals.rows).sum::<u64>() < pinned.rows_known
-            && windows.iter().any(|&it| input.last_write_off(table, it) > pinned.position)
-            && !windows.iter().any(may_have_others)
+        let is_void =
+            job.schedule.is_some() && !job.is_provisional() && self.input.has_lost_cover(table, pinned, &windows);
+        SincePin {
+            is_outdated,
+            is_void,
+            later_rows,
+            has_withdrawn_input: since.has_withdrawn_input,
+            ..SincePin::default()
+        }
     }
 
     /// For each window in the job's reach that has a result, but for those that it read and that have settled.

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use xorcast_model::{Digest, Window};
 
 use crate::effect::Note;
-use crate::links::length_s;
+use crate::links::{DAY_S, length_s};
 use crate::source::SourceFacts;
 use crate::table::TableData;
 use crate::window::WindowFacts;
@@ -27,7 +27,9 @@ pub(crate) type Links = BTreeSet<(Window, Digest)>;
 impl WindowFacts {
     /// Rows that were written off were right, unlike those that were withdrawn.
     pub fn has_standing_load(&self) -> bool {
-        self.is_loaded && (self.stored().totals.rows > 0 || self.notes.keys().any(|(_, note)| *note == Note::GivenUp))
+        self.is_loaded
+            && self.gutted_at.is_none()
+            && (self.stored().totals.rows > 0 || self.notes.keys().any(|(_, note)| *note == Note::GivenUp))
     }
 
     /// Each once, however many files name it.
@@ -45,15 +47,6 @@ impl TableData {
 
     pub fn is_owed_receipts(&self) -> bool {
         self.sources.values().any(SourceFacts::is_owed)
-    }
-
-    pub fn unlink_windows(&mut self, source: &Source, sha256: Digest, windows: impl Iterator<Item = Window>) {
-        let key = key_of(source, sha256);
-        for window in windows {
-            self.expiries.0.get_mut(&window).into_iter().for_each(|expiry| expiry.linked = None);
-            let links = self.windows.get_mut(&window).and_then(|facts| facts.links.as_mut());
-            links.into_iter().for_each(|links| links.retain(|link| link.1 != key));
-        }
     }
 
     pub fn is_loaded(&self, window: Window) -> bool {
@@ -83,7 +76,8 @@ impl TableData {
             || self.expiries.get(window).is_some_and(|expiry| expiry.linked.is_some())
     }
 
-    /// Whether it lies in a step between loaded windows that is as long as the shortest other one nearby.
+    /// Whether it lies in a step between loaded windows that is as long as the shortest other one nearby, and a pace that
+    /// meters are read at: a part of a day, a day, a week or a month.
     fn is_in_step(&self, window: Window) -> bool {
         let earlier = Vec::from_iter(self.loaded_before(window).take(STEPS_COMPARED + 1));
         let later = Vec::from_iter(self.loaded_from(window).take(STEPS_COMPARED + 1));
@@ -92,6 +86,7 @@ impl TableData {
         // Months, and days on which the clocks change, are not quite equal.
         let is_alike = |pace_s: i64| (length_s((start, end)) - pace_s).abs() <= pace_s / 8;
         end != window
+            && (DAY_S % length_s((start, end)) == 0 || [1, 7, 30].into_iter().any(|days| is_alike(days * DAY_S)))
             && self.load_stands(start)
             && self.load_stands(end)
             && steps.map(length_s).min().is_some_and(is_alike)

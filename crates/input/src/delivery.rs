@@ -73,6 +73,9 @@ impl TableData {
             let head = Head { suspected_at: file.suspected_at, ..head };
             Arrival { delivery: &delivery, head, novelty, defined_at, expiries }.enter(file)
         });
+        if rules.has_v2() {
+            self.note_returns(place, now);
+        }
         grown.into_iter().for_each(|window| self.window_mut(window).grew_at = now);
         if parts.iter().any(|(_, file)| file.rows > 0) {
             self.look_for_equals(place, [sha256, blake3].into_iter().chain(delivery.unpacked), rules, now);

@@ -42,6 +42,7 @@ mod reading;
 mod receipt;
 mod recovery;
 mod refills;
+mod returns;
 mod rules;
 mod sealing;
 mod shelf;
@@ -58,6 +59,7 @@ mod vouchers;
 mod wholeness;
 mod window;
 mod withdrawal;
+mod withdrawn_loads;
 
 pub use calendar::{Feed, RANGE_WINDOWS_MAX, WindowSummary, WindowsNeeded, starts, window_after};
 pub use command::{Applied, Command, Refusal, Stamp};

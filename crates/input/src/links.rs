@@ -11,7 +11,7 @@ use crate::{Delivery, window_after};
 
 /// Rows that lie so many times their own extent away from the rest of their file may be late, or misdated.
 const STRAY_DISTANCE_MIN: i64 = 3;
-const DAY_S: i64 = 86_400;
+pub(crate) const DAY_S: i64 = 86_400;
 
 /// From one window with rows to the next.
 type Step = (Window, Window);
@@ -83,7 +83,11 @@ impl TableData {
         let inner = inner_steps(&all, files.values()).into_iter().filter(has_room);
         let inner = inner.filter(|&step| !self.meets_another_load(step)).flat_map(|it| [it, (it.1, it.0)]);
         let inner = inner.flat_map(|step| keys[&step.0].iter().map(move |&key| (step, key)));
-        let seams = files.iter().flat_map(|(&key, file)| file.seams().filter(has_room).map(move |step| (step, key)));
+        let shows_pace = |file: &Series| {
+            file.steps().min_set_by_key(|&it| length_s(it)).into_iter().any(|it| !self.meets_another_load(it))
+        };
+        let paced = files.iter().filter(|(_, file)| shows_pace(file));
+        let seams = paced.flat_map(|(&key, file)| file.seams().filter(has_room).map(move |step| (step, key)));
         for ((own, other), key) in Vec::from_iter(inner.chain(seams)) {
             self.window_mut(own).links.get_or_insert_default().insert((other, key));
         }

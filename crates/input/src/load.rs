@@ -43,7 +43,10 @@ impl TableData {
             let facts = self.source_mut(source);
             (facts.standing, facts.via) = (Standing::ABSENT, Some(*via));
         }
-        parts.iter().for_each(|&(window, _)| self.window_mut(window).is_loaded = true);
+        for &(window, _) in parts {
+            let facts = self.window_mut(window);
+            (facts.is_loaded, facts.gutted_at) = (true, None);
+        }
     }
 }
 

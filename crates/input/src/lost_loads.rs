@@ -61,9 +61,7 @@ impl TableData {
     /// Not if a later withdrawal, or a load that has since made the history longer, has left it in a gap.
     fn was_meant(&self, window: Window, LostLoads { before, at, loaded }: LostLoads) -> bool {
         let is_new = |end: Window| end < before && loaded.is_none_or(|(first, last)| !(first..=last).contains(&end));
-        let was_emptied = |end| !self.load_stands(end) && self.losses.get(&end).is_some_and(|it| it.withdrawn_at > at);
-        let later = self.loaded_from(window).next();
-        let earlier = self.loaded_before(window).next().filter(|_| later != Some(window));
-        window < before && !earlier.into_iter().chain(later).any(|end| is_new(end) || was_emptied(end))
+        let was_emptied = |end| !self.load_stands(end) && self.has_withdrawal_since(end, at);
+        window < before && !self.loaded_around(window).any(|end| is_new(end) || was_emptied(end))
     }
 }

@@ -449,18 +449,6 @@ impl Input {
         self.window(table, window).changed_at > position && self.data(table).is_some_and(|it| !it.is_loaded(window))
     }
 
-    /// When rows of a window were last written off.
-    pub fn last_write_off(&self, table: &str, window: Window) -> Position {
-        let losses = self.data(table).and_then(|data| data.losses.get(&window));
-        losses
-            .into_iter()
-            .flat_map(|it| it.removals.keys())
-            .filter(|it| it.withdrawn_at.is_none())
-            .map(|it| it.until)
-            .max()
-            .unwrap_or(0)
-    }
-
     fn heirs(&self) -> Vec<String> {
         self.names_where(|data| !data.table.is_lookup).into_iter().chain(self.legacies.keys().cloned()).collect()
     }

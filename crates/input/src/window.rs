@@ -45,6 +45,9 @@ pub(crate) struct WindowFacts {
     pub is_loaded: bool,
     #[n(10)]
     pub links: Option<crate::coverage::Links>,
+    /// When a load was withdrawn that left only what may be its corrections, if none has come since.
+    #[n(11)]
+    pub gutted_at: Option<Position>,
     /// It has had a file that only another window's receipt named. Version 1 does not say.
     #[n(20)]
     pub has_had_strays: Option<bool>,
@@ -160,6 +163,9 @@ pub(crate) struct Losses {
     /// Of jobs that read it in a history that was given up, so that nobody knows which files they hold.
     #[n(3)]
     pub lost_pins: BTreeSet<Position>,
+    /// When listings that had been written off came again, by their digest. Version 1 does not say.
+    #[n(4)]
+    pub returns: Option<BTreeSet<(Digest, Position)>>,
 }
 
 /// Rows that counted between two positions, and were withdrawn or written off.

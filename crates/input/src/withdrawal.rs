@@ -193,7 +193,7 @@ impl TableData {
             }
             return;
         }
-        self.unlink_windows(&file.source, file.sha256, file.parts().map(|part| part.window));
+        self.take_back_load(&file, now);
         // Nobody has been told of its copies if the table has a key, or if they have gone and may come again.
         for (other, equal) in self.equals_of(place, &file) {
             let is_alike = self.table.has_key && (equal.route == Route::Pushed) == (file.route == Route::Pushed);

@@ -4,6 +4,7 @@ mod changes;
 mod commands;
 mod edges_of_results;
 mod jobs;
+mod lost_input;
 mod overtaken;
 mod queries;
 mod recovery;

@@ -293,3 +293,25 @@ fn corrections_of_loads_that_have_expired_vouch_for_nothing_between_them() {
     let state = after([days, expire(0), expire(9_000_000), load(vec![loaded(3, &[0, 5])])]);
     assert_eq!(whole(&state), [0; 0]);
 }
+
+#[test]
+fn corrections_vouch_for_no_more_when_they_are_loaded_again() {
+    let fix = || load(vec![loaded(3, &[0, 3])]);
+    assert_eq!(whole(&after([load(vec![loaded(1, &[0])]), load(vec![loaded(2, &[3])]), fix(), fix()])), [0, 3]);
+}
+
+#[test]
+fn files_of_every_second_day_show_no_pace() {
+    assert_eq!(whole_however_loaded(&[&[0], &[192], &[384]]), [0]);
+}
+
+#[test]
+fn a_correction_does_not_vouch_for_a_window_whose_load_is_withdrawn() {
+    let mut fix = loaded(2, &[1]);
+    fix.parts[0].1.rows = 1;
+    let mut state = after([load(vec![loaded(1, &[1])]), load(vec![fix])]);
+    alter_to(&mut state, Traits { has_key: true, ..PLAIN });
+    assert_eq!(lacks_after(&mut state.clone(), withdraw_loaded(2, 1)), "");
+    assert_eq!(lacks_after(&mut state, withdraw_loaded(1, 1)), "no source");
+    assert_eq!(lacks_after(&mut state, load(vec![loaded(3, &[1])])), "");
+}

@@ -1,0 +1,37 @@
+//! Final results whose files are written off, or whose load is withdrawn.
+
+use xorcast_book::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+use crate::roll_ups::{load, run};
+
+#[test]
+fn an_empty_result_is_void_while_the_load_that_vouched_for_it_is_withdrawn() {
+    let loaded = |id| {
+        let parts = [0, 2].map(|it| (nth(it), File { objects: vec![object(id + 10 * it as u64)], ..file(0, id) }));
+        intake(Intake::Load { files: vec![delivery("@load", parts.into())], by: Stamp::default() })
+    };
+    let mut state = after([loaded(1), load(nth(0))]);
+    run(&mut state, "load", nth(1));
+    let whom = Whom::Source(Source::named("@load"));
+    let withdraw = intake(Intake::Withdraw { whom, window: nth(0), file: "1.csv".into(), by: Stamp::default() });
+    for (command, finals) in [(withdraw, 0), (loaded(2), 1)] {
+        apply(&mut state, [command]);
+        assert_eq!(state.results("load", None, true, 9).len(), finals);
+    }
+}
+
+#[test]
+fn a_final_result_stays_current_while_its_written_off_files_return_one_by_one() {
+    let mut state = after([1, 2, 3].map(|id| vouched(nth(1), id)).concat().into_iter().chain([load(nth(1))]));
+    let id = run(&mut state, "load", nth(1)).id;
+    let (windows, lost) = ([nth(1)].into(), [ObjectId(1), ObjectId(2)].into());
+    let write_off = intake(Intake::WriteOff { segment: SegmentId(0), windows, lost, by: Stamp::default() });
+    for command in [write_off.clone(), push(nth(1), file(0, 1)), write_off, push(nth(1), file(0, 2))] {
+        apply(&mut state, [command]);
+        assert_eq!(state.job(&id).unwrap().since_pin, SincePin::default());
+    }
+    apply(&mut state, [push(nth(1), file(0, 4))]);
+    assert!(state.job(&id).unwrap().since_pin.is_outdated);
+}

@@ -1,0 +1,58 @@
+//! Files that come again after they were written off. A result that read them all is none the worse for either.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use xorcast_model::{Digest, Window};
+
+use crate::shelf::Place;
+use crate::table::TableData;
+use crate::window::{Losses, Removal};
+use crate::{Content, Input, Position, Reading};
+
+impl Losses {
+    fn write_offs(&self) -> impl Iterator<Item = (&Removal, u64)> {
+        self.removals.iter().filter(|(it, _)| it.withdrawn_at.is_none()).map(|(it, &count)| (it, count))
+    }
+
+    /// The listings that counted at a pin, have been written off, and are not back.
+    fn absent_since(&self, pin: Position) -> impl Iterator<Item = Digest> {
+        let since = self.write_offs().filter(|(it, _)| it.until >= pin).into_group_map_by(|(it, _)| it.digest);
+        since.into_iter().flat_map(move |(digest, removals)| {
+            let returns = self.returns.iter().flat_map(|it| it.range((digest, pin)..=(digest, Position::MAX))).count();
+            let gone = removals.iter().map(|it| it.1 as usize).sum::<usize>().saturating_sub(returns);
+            let pinned = removals.iter().filter(|it| it.0.counted_at(pin)).map(|it| it.1 as usize).sum();
+            std::iter::repeat_n(digest, gone.min(pinned))
+        })
+    }
+}
+
+impl TableData {
+    /// Call it when a file has been listed.
+    pub fn note_returns(&mut self, place: Place, now: Position) {
+        if self.losses.is_empty() {
+            return;
+        }
+        let file = self.file_at(place);
+        let has_moved =
+            BTreeSet::from_iter(file.parts().filter(|it| it.head.ended_at == Some(now)).map(|it| it.window));
+        for part in file.parts().filter(|it| it.head.added_at == now && !has_moved.contains(&it.window)) {
+            let digest = part.content(file.blake3).digest;
+            if self.losses.get(&part.window).is_some_and(|it| it.write_offs().any(|it| it.0.digest == digest)) {
+                self.losses[&part.window].returns.get_or_insert_default().insert((digest, now));
+            }
+        }
+    }
+}
+
+impl Input {
+    /// Whether the windows have just what a job read of them, less some files that have been written off.
+    pub fn has_only_lost_files(&self, table: &str, reading: &Reading, windows: &BTreeSet<Window>) -> bool {
+        let Some(data) = self.data(table) else { return false };
+        let absent =
+            windows.iter().filter_map(|it| data.losses.get(it)).flat_map(|it| it.absent_since(reading.position));
+        let absent = Vec::from_iter(absent.map(|digest| Content { digest, ..Content::default() }));
+        !absent.is_empty()
+            && windows.iter().map(|&it| data.content(it)).chain(absent).sum::<Content>().digest == reading.read.digest
+    }
+}
