@@ -12,4 +12,4 @@
 
 **Test.** `test_a_numeric_has_the_places_that_postgresql_gives_it` in `tests/postgres/clients_check.py`.
 
-**Cost.** None. A computed float or text still has nine places, since a column has one number of them. Their zeros are dropped only where the cast goes straight to text.
+**Cost.** None. A computed float or text was [mended later](numeric-has-nine-places.md).

@@ -989,13 +989,57 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         got = {it: self.db.execute(ask.format(it)).fetchall() for it in wanted}
         self.assertEqual({it: str(row[0][0]) for it, row in got.items()}, wanted)
 
-    def test_known_issue_a_computed_float_has_nine_places_as_a_numeric(self) -> None:
-        sql = "SELECT (f / 2)::numeric FROM (VALUES (2e-12)) v (f)"
-        self.assertEqual(self.db.execute(sql).fetchone(), (0,))
+    def test_a_plain_numeric_loses_no_digit(self) -> None:
+        rows = "(VALUES (201, 2e-12, 1e0 / 3, 1e-30, '1.000000000050')) v (n, f, g, tiny, s)"
+        wanted = {
+            "(f / 2)::numeric": "1e-12",
+            "sum(g::numeric)": "0.333333333333333",
+            "(g * 0 + 0.1e0 + 0.2e0)::numeric": "0.3",
+            "s::numeric - 1": "5e-11",
+            "f::numeric * n::numeric * (n * 1e0)::numeric": "8.0802e-8",
+            "round(-g::numeric * g::numeric, 17)": "-0.11111111111111089",
+            "round(100 * tiny::numeric, 2)": "0",
+            "(f::numeric * f::numeric)::numeric(9, 2)": "0",
+            "n::numeric * n::numeric * n::numeric * n::numeric * n::numeric": "328080401001",
+            "round(n::numeric / 200, 2)": "1.01",
+            "trunc((n + 234)::numeric / 100, 2)": "4.35",
+            "(array[f, 2]::numeric[])[1]": "2e-12",
+            "(array[1.23456, 2]::numeric[])[1]": "1.23456",
+            "(array_agg(n)::decimal[])[1]": "201",
+            "array_length(array[1, 2], 1::int)": "2",
+        }
+        for value, due in wanted.items():
+            with self.subTest(value):
+                got = self.db.execute(f"SELECT {value} FROM {rows}").fetchall()
+                self.assertEqual(Decimal(str(got[0][0])), Decimal(due))
+        texts = {
+            "tiny::numeric::text": "0." + "0" * 29 + "1",
+            "s::numeric || ''": "1.000000000050",
+            "max(n::numeric)::text": "201",
+            "concat(n::numeric - 1, ' kW')": "200 kW",
+            "string_agg((n::numeric * 0.5)::text, ',')": "100.5",
+        }
+        for value, due in texts.items():
+            with self.subTest(value):
+                got = self.db.execute(f"SELECT {value} FROM {rows}").fetchall()
+                self.assertEqual(got, [(due,)])
+        for value in [
+            "tiny::numeric",
+            "f::numeric * f::numeric",
+            "n::numeric > '200.9999999999'",
+            "lag(n::numeric, 1, 0.0000000001) OVER ()",
+        ]:
+            with self.subTest(value), self.assertRaisesRegex(psycopg.Error, "places"):
+                self.db.execute(f"SELECT {value} FROM {rows}")
 
-    def test_known_issue_a_numeric_keeps_its_zeros_if_it_is_text_later(self) -> None:
-        sql = "SELECT max(n::numeric)::text FROM (VALUES (20)) v (n)"
-        self.assertEqual(self.db.execute(sql).fetchone(), ("20.000000000",))
+    def test_a_recursive_query_adds_fractions_to_a_plain_numeric(self) -> None:
+        sql = """WITH RECURSIVE t (v) AS (SELECT 0::numeric UNION ALL SELECT v + 0.4 FROM t WHERE v < 1)
+                 SELECT max(v) FROM t"""
+        self.assertEqual(self.db.execute(sql).fetchone(), (Decimal("1.2"),))
+
+    def test_known_issue_a_computed_numeric_has_no_final_zeros_as_text(self) -> None:
+        sql = "SELECT max(n::numeric)::text FROM (VALUES (2.50)) v (n)"
+        self.assertEqual(self.db.execute(sql).fetchone(), ("2.5",))
 
     def test_a_session_is_told_whether_it_may_write(self) -> None:
         for role, wanted in [("admin", "read-write"), ("analyst", "read-only")]:

@@ -29,7 +29,7 @@ use crate::leaf::{Leaf, Origin};
 /// Functions that the rewriting of the text calls, or that the planner replaces.
 const RESPELLED: [Kernel; 13] = [
     super::postgres::NUMERIC,
-    super::postgres::NUMERIC_TEXT,
+    super::postgres::NUMERIC_LIST,
     super::postgres::WITH_PLACES,
     super::postgres::SURE_DIGITS,
     names::COLUMN,

@@ -97,6 +97,7 @@ pub fn compile(query: &Query, tables: &[Table]) -> Result<Compiled> {
     let window = query.window.as_ref().and_then(|it| it.span(tables.iter().map(Table::info)));
     let (plan, header, tables) = read(&query.sql, tables, window, |_| {})?;
     let plan = repairs::apply(repeats::in_ctes(&plan)?)?;
+    let plan = if postgres::numeric::is_in(&query.sql) { postgres::numeric::mend_uses(plan)? } else { plan };
     // Rule by rule, as the analyzer's own check would refuse the subqueries that are about to become joins.
     let plan = SESSION.analyzer().rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
     let passes = [
@@ -132,6 +133,7 @@ fn read<'a>(
             planner::Planner {
                 makes_chains,
                 window: window.clone(),
+                has_plain_numerics: postgres::numeric::is_in(sql),
                 widens_reals: sql.starts_with(xorcast_model::postgres::FOREIGN_SERVER),
             },
         );

@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions_nested::expr_fn::{array_concat, array_element, array_length};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr};
+use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Expr, ExprSchemable, GetFieldAccess, cast, lit};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 use xorcast_model::Window;
 
@@ -34,6 +36,7 @@ const SPELL_ANYTHING: [&str; 10] = [
 #[derive(Debug)]
 pub struct Planner {
     pub makes_chains: bool,
+    pub has_plain_numerics: bool,
     pub widens_reals: bool,
     pub window: Option<Range<Window>>,
 }
@@ -61,6 +64,12 @@ impl ExprPlanner for Planner {
         Ok(PlannerResult::Planned(match raw.op {
             Divide if both(|side| side.is_numeric() || side.is_string()) => double(raw.left) / double(raw.right),
             Divide if is_span(&left) => intervals::DIVIDE.call(vec![raw.left, raw.right]),
+            Multiply
+                if self.has_plain_numerics
+                    && let Some(product) = super::postgres::numeric::product_of(&left, &right) =>
+            {
+                product.call(vec![raw.left, raw.right])
+            }
             Multiply if is_span(&left) => intervals::MULTIPLY.call(vec![raw.left, raw.right]),
             Multiply if is_span(&right) => intervals::MULTIPLY.call(vec![raw.right, raw.left]),
             StringConcat if lists::join_types(&[left.clone(), right.clone()]).is_some() => {
@@ -133,7 +142,7 @@ impl ExprPlanner for Planner {
         let is_list = |arg: &Expr| matches!(arg.get_type(schema), Ok(DataType::List(_)));
         let is_nested = |arg: &Expr| arg.get_type(schema).is_ok_and(|it| it.is_nested());
         let planned = |expr| Ok(PlannerResult::Planned(expr));
-        if let Some(expr) = super::postgres::plan_call(call.func.name(), &mut call.args, schema) {
+        if let Some(expr) = super::postgres::plan_call(call.func.name(), &mut call.args, schema)? {
             return planned(expr);
         }
         match (call.func.name(), &mut call.args[..]) {
@@ -161,7 +170,9 @@ impl ExprPlanner for Planner {
             ("concat", args) if args.iter().all(is_list) => {
                 return planned(unify::operands(array_concat(call.args), schema)?);
             }
-            ("array_length", [_, dimension]) if *dimension != lit(1_i64) => {
+            ("array_length", [_, dimension])
+                if constant(&cast(dimension.clone(), DataType::Int64)) != Some(1_i64.into()) =>
+            {
                 return plan_err!("array_length takes no dimension but 1: write array_length(list[1]) for the second");
             }
             ("character_length", [list]) if is_list(list) => {
@@ -238,4 +249,10 @@ fn operand_type(side: &Expr, own: &DataType, other: &DataType, is_sum: bool) -> 
         None if is_sum && *own == DataType::Date32 && (is_span(other) || *other == TIMESTAMP) => Some(TIMESTAMP),
         _ => None,
     }
+}
+
+/// The value of `expr`, if no row is needed for it.
+pub fn constant(expr: &Expr) -> Option<ScalarValue> {
+    let simplifier = ExprSimplifier::new(SimplifyContext::default());
+    simplifier.simplify(simplifier.coerce(expr.clone(), &DFSchema::empty()).ok()?).ok()?.as_literal().cloned()
 }

@@ -4,17 +4,15 @@ use std::collections::HashMap;
 
 use arrow::datatypes::IntervalMonthDayNano;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Subquery};
-use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use xorcast_model::engine::Source;
 use xorcast_table::Table;
 
 use crate::leaf::{self, Leaf, Origin};
-use crate::sql::planner::quoted;
+use crate::sql::planner::{self, quoted};
 use crate::sql::time::{Step, read_interval, rounding};
 
 /// Each gives its first argument, of some row.
@@ -149,9 +147,8 @@ pub fn interval(constant: &Expr) -> Option<IntervalMonthDayNano> {
     if let Some(text) = quoted(if let Expr::Cast(cast) = constant { &cast.expr } else { constant }) {
         return read_interval(text).ok();
     }
-    let simplifier = ExprSimplifier::new(SimplifyContext::default());
-    match simplifier.simplify(simplifier.coerce(constant.clone(), &DFSchema::empty()).ok()?).ok()? {
-        Expr::Literal(ScalarValue::IntervalMonthDayNano(span), _) => span,
+    match planner::constant(constant)? {
+        ScalarValue::IntervalMonthDayNano(span) => span,
         _ => None,
     }
 }

@@ -1,0 +1,106 @@
+//! Makes decimals of floats, texts and products, and fails where their digits do not fit.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, StringArray};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float64Type, i256};
+use datafusion::common::{Result, ScalarValue, exec_datafusion_err, exec_err};
+
+use crate::sql::arithmetic::check_precision;
+use crate::sql::kernel::{Args, Kernel};
+
+/// For values whose places no type shows. That leaves 18 digits before the point, and holds any float from 0.000001 on.
+pub const UNKNOWN_PLACES: usize = 20;
+
+/// A float becomes a `numeric` by the digits that it is sure of, so 1.005 is not below a half.
+pub const SURE_DIGITS: Kernel = Kernel {
+    name: "#sure_digits",
+    takes: "a float",
+    types: |args| Some((args.to_vec(), DataType::Utf8)),
+    compute: |args| {
+        let digits = if *args.arrays[0].data_type() == DataType::Float32 { f32::DIGITS } else { f64::DIGITS };
+        let floats = arrow::compute::cast(&args.arrays[0], &DataType::Float64)?;
+        let spell = |float: f64| format!("{float:.0$e}", digits as usize - 1).parse().unwrap_or(float).to_string();
+        Ok(Arc::new(StringArray::from_iter(floats.as_primitive::<Float64Type>().iter().map(|it| it.map(spell)))))
+    },
+};
+pub const FITTING: Kernel = Kernel {
+    name: "a cast to numeric",
+    takes: "text",
+    types: |_| Some((vec![DataType::Utf8], DataType::Utf8)),
+    compute: |args| {
+        args.parsed(0, |text| if places_needed(text) > Some(UNKNOWN_PLACES) { too_fine() } else { Ok(()) })?;
+        Ok(args.arrays[0].clone())
+    },
+};
+/// A number's text, with the places that it was written with.
+pub const RESPELL: Kernel = Kernel {
+    name: "a cast through numeric",
+    compute: |args| {
+        let texts = args.parsed(0, |text| {
+            let number = ScalarValue::try_from_string(text.trim().into(), &widest(places_written(text).unwrap_or(0)))?;
+            if places_needed(text) > places(&number.data_type()) {
+                return too_fine();
+            }
+            Ok(number.cast_to(&DataType::Utf8)?.to_string())
+        });
+        Ok(Arc::new(StringArray::from_iter(texts?)))
+    },
+    ..FITTING
+};
+pub const PRODUCT: Kernel = Kernel {
+    name: "numeric multiplication",
+    takes: "two decimals",
+    types: |args| Some((args.to_vec(), widest(args.iter().filter_map(places).max()?.max(UNKNOWN_PLACES)))),
+    // It is rounded only if it keeps more digits than a float is sure of.
+    compute: |args| product(args, 10_i128.pow(f64::DIGITS)),
+};
+pub const ROUGH_PRODUCT: Kernel =
+    Kernel { name: "rounded multiplication", compute: |args| product(args, 0), ..PRODUCT };
+
+fn too_fine<T>() -> Result<T> {
+    exec_err!(
+        "a value needs more than {UNKNOWN_PLACES} places: say how many to keep, as in numeric(38, 9), or use float"
+    )
+}
+
+fn product(args: &Args, least_rounded: i128) -> Result<ArrayRef> {
+    let exact: usize = args.arrays.iter().filter_map(|it| places(it.data_type())).sum();
+    let unit = i256::from(10).wrapping_pow((exact - places(&args.result).unwrap_or(0)) as u32);
+    let one = |left: i128, right: i128| {
+        let size = i256::from_i128(left.abs()) * i256::from_i128(right.abs());
+        let rounded = (size + unit / i256::from(2)) / unit;
+        if rounded < i256::from_i128(least_rounded) && rounded * unit != size {
+            return too_fine();
+        }
+        Ok(rounded.to_i128().ok_or_else(|| exec_datafusion_err!("overflow"))? * left.signum() * right.signum())
+    };
+    let (lefts, rights) = (args.for_each_row(&args.arrays[0])?, args.for_each_row(&args.arrays[1])?);
+    let pairs = lefts.as_primitive::<Decimal128Type>().iter().zip(rights.as_primitive::<Decimal128Type>());
+    let products = pairs.map(|(left, right)| Some(one(left?, right?))).map(Option::transpose);
+    let products = products.collect::<Result<Decimal128Array>>()?;
+    let products: ArrayRef = Arc::new(products.with_data_type(args.result.clone()));
+    check_precision(&products).map(|()| products)
+}
+
+pub fn widest(places: usize) -> DataType {
+    DataType::Decimal128(DECIMAL128_MAX_PRECISION, places.min(DECIMAL128_MAX_PRECISION.into()) as i8)
+}
+
+pub fn places(decimal: &DataType) -> Option<usize> {
+    if let &DataType::Decimal128(_, places) = decimal { places.try_into().ok() } else { None }
+}
+
+pub fn places_written(number: &str) -> Option<usize> {
+    places_in(number, |fraction| fraction)
+}
+
+pub fn places_needed(number: &str) -> Option<usize> {
+    places_in(number, |fraction| fraction.trim_end_matches('0'))
+}
+
+fn places_in(number: &str, counted: fn(&str) -> &str) -> Option<usize> {
+    let (digits, exponent) = number.trim().split_once(['e', 'E']).unwrap_or((number.trim(), "0"));
+    let places = digits.split_once('.').map_or(0, |(_, fraction)| counted(fraction).len());
+    Some(places.saturating_add_signed(exponent.parse::<isize>().ok()?.checked_neg()?))
+}

@@ -1,0 +1,167 @@
+//! A plain `numeric`. Each of PostgreSQL's values has its own places. Here a decimal with places to spare holds them all.
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::functions::core::expr_fn::coalesce;
+use datafusion::functions::string::expr_fn::rtrim;
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit, try_cast};
+use xorcast_model::postgres::ANY_NUMERIC;
+
+use super::NUMERIC;
+use super::digits::{
+    FITTING, PRODUCT, RESPELL, ROUGH_PRODUCT, SURE_DIGITS, UNKNOWN_PLACES, places, places_needed, places_written,
+    widest,
+};
+use crate::rewrite::keeping_names;
+use crate::sql::kernel::Kernel;
+use crate::sql::planner::quoted;
+
+/// Room for what an exact number meets and gives its type to, such as a quoted constant or a recursive query's step.
+const LEAST_PLACES: usize = 9;
+
+pub fn is_in(sql: &str) -> bool {
+    sql.split(ANY_NUMERIC).skip(1).any(|rest| !rest.trim_start().starts_with('('))
+}
+
+pub fn of(value: Expr, schema: &DFSchema) -> Expr {
+    let written = quoted(match &value {
+        Expr::Cast(it) => &it.expr,
+        value => value,
+    });
+    let (value, wanted) = match (value.get_type(schema).unwrap_or(DataType::Null), written.and_then(places_written)) {
+        (exact, _) if exact.is_integer() || exact.is_null() => (value, LEAST_PLACES),
+        (exact, _) if let Some(own) = places(&exact) => (value, own.max(LEAST_PLACES)),
+        (exact, _) if exact.is_decimal() => return value,
+        (_, Some(written)) => (cast(value, DataType::Utf8), written),
+        (float, None) if float.is_floating() => (FITTING.call(vec![SURE_DIGITS.call(vec![value])]), UNKNOWN_PLACES),
+        (text, None) if text.is_string() => (FITTING.call(vec![value]), UNKNOWN_PLACES),
+        _ => (value, LEAST_PLACES),
+    };
+    NUMERIC.call(vec![cast(value, widest(wanted))])
+}
+
+pub fn of_items(list: Expr, schema: &DFSchema) -> Result<Expr> {
+    let as_list = |list, own: usize| cast(list, DataType::new_list(widest(own.max(LEAST_PLACES)), true));
+    match (list.get_type(schema)?, list) {
+        (DataType::List(item), Expr::ScalarFunction(call))
+            if call.name() == "make_array" && !item.data_type().is_nested() =>
+        {
+            Ok(call.func.call(call.args.into_iter().map(|it| of(it, schema)).collect()))
+        }
+        (DataType::List(item), list) if let Some(own) = places(item.data_type()) => Ok(as_list(list, own)),
+        (DataType::List(item), _) if !item.data_type().is_integer() => {
+            plan_err!("give the places of this list's numbers, as in numeric(38, 9)[]")
+        }
+        (_, list) => Ok(as_list(list, 0)),
+    }
+}
+
+/// Of a type that may be a plain `numeric`'s, or be computed from one.
+fn spare_places(data_type: &DataType) -> Option<usize> {
+    let is_widest = matches!(data_type, DataType::Decimal128(DECIMAL128_MAX_PRECISION, _));
+    places(data_type).filter(|&it| is_widest && it >= LEAST_PLACES)
+}
+
+/// For factors whose places would together leave too few digits before the point.
+pub fn product_of(left: &DataType, right: &DataType) -> Option<Kernel> {
+    spare_places(left).or(spare_places(right))?;
+    (places(left)? + places(right)? > UNKNOWN_PLACES).then_some(PRODUCT)
+}
+
+/// Mends the expressions that would show the places to spare, or their end. No type changes.
+pub fn mend_uses(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mended = plan.transform_up_with_subqueries(|node| {
+        let schema = merge_schema(&node.inputs());
+        let down = |expr: Expr| match expr {
+            _ if let Some(cast) = inside(NUMERIC, &expr) => Ok(Transformed::yes(cast.clone())),
+            expr if makes_text(&expr) => expr.map_children(|part| Ok(Transformed::yes(with_own_places(part)))),
+            expr if drops_last_places(&expr) => expr.transform_up(|part| Ok(Transformed::yes(unchecked(part)))),
+            expr => check_constants(&expr, &schema).map(|()| Transformed::yes(expr)),
+        };
+        let up = |expr: Expr| match makes_text(&expr) {
+            true => expr.map_children(|part| Ok(Transformed::yes(without_final_zeros(part, &schema)))),
+            false => Ok(Transformed::yes(by_sure_digits(&expr, &schema).unwrap_or(expr))),
+        };
+        keeping_names(node, |expr| expr.transform_down_up(down, up))
+    });
+    Ok(mended?.data)
+}
+
+fn inside(kernel: Kernel, expr: &Expr) -> Option<&Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    call.args.first().filter(|_| call.name() == kernel.name)
+}
+
+fn is_rounding(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if matches!(call.name(), "round" | "trunc"))
+}
+
+fn drops_last_places(expr: &Expr) -> bool {
+    let Expr::Cast(Cast { field, .. }) = expr else { return is_rounding(expr) };
+    field.data_type().is_integer() || places(field.data_type()).is_some_and(|it| it < UNKNOWN_PLACES)
+}
+
+fn unchecked(expr: Expr) -> Expr {
+    match expr {
+        Expr::ScalarFunction(call) if call.name() == PRODUCT.name => ROUGH_PRODUCT.call(call.args),
+        expr => inside(FITTING, &expr).cloned().unwrap_or(expr),
+    }
+}
+
+fn makes_text(expr: &Expr) -> bool {
+    match expr {
+        Expr::Cast(it) => it.field.data_type().is_string(),
+        Expr::BinaryExpr(it) => it.op == Operator::StringConcat,
+        Expr::ScalarFunction(call) => matches!(call.name(), "||" | "concat" | "concat_ws"),
+        _ => false,
+    }
+}
+
+fn with_own_places(value: Expr) -> Expr {
+    let Some(Expr::Cast(Cast { expr: source, .. })) = inside(NUMERIC, &value) else { return value };
+    RESPELL.call(vec![cast(inside(FITTING, source).unwrap_or(source).clone(), DataType::Utf8)])
+}
+
+fn without_final_zeros(value: Expr, schema: &DFSchema) -> Expr {
+    let has_chosen_places = is_rounding(&value) || matches!(value, Expr::Cast(_));
+    if has_chosen_places || !value.get_type(schema).is_ok_and(|it| spare_places(&it).is_some()) {
+        return value;
+    }
+    ["0", "."].into_iter().fold(cast(value, DataType::Utf8), |text, end| rtrim(vec![text, lit(end)]))
+}
+
+/// PostgreSQL rounds no float to places, so one that is rounded stands for a `numeric`, such as a quotient.
+fn by_sure_digits(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let Expr::ScalarFunction(ScalarFunction { func, args }) = expr else { return None };
+    let [value, places] = &args[..] else { return None };
+    (is_rounding(expr) && value.get_type(schema).ok()? == DataType::Float64).then(|| {
+        let exact = try_cast(SURE_DIGITS.call(vec![value.clone()]), widest(UNKNOWN_PLACES));
+        let rounded = cast(func.call(vec![exact, places.clone()]), DataType::Utf8);
+        coalesce(vec![cast(rounded, DataType::Float64), expr.clone()])
+    })
+}
+
+/// A quoted constant gets the type of what it meets, and so does the default of `lag`.
+fn check_constants(expr: &Expr, schema: &DFSchema) -> Result<()> {
+    let (mut kept, mut needed) = (None, None);
+    expr.apply_children(|part| {
+        kept = kept.max(part.get_type(schema).ok().as_ref().and_then(spare_places));
+        needed = needed.max(match (expr, part) {
+            (Expr::Case(_) | Expr::WindowFunction(_), Expr::Cast(it)) => match it.expr.as_literal() {
+                Some(number) if let Some(own) = places(&number.data_type()) => Some(own),
+                _ => quoted(&it.expr).and_then(places_needed),
+            },
+            _ => quoted(part).and_then(places_needed),
+        });
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    match kept {
+        Some(most) if needed > kept => {
+            plan_err!("a constant has over {most} places: give the numeric beside it as many")
+        }
+        _ => Ok(()),
+    }
+}
