@@ -53,6 +53,21 @@ fn a_window_whose_faults_come_too_late_does_not_count() {
 }
 
 #[test]
+fn any_query_of_the_table_can_be_timed_but_no_row_from_the_future() {
+    let site = Site::with_readings(1, 5, 10_000);
+    site.write(
+        "joined.sql",
+        "with hours as (select date_trunc('hour', ts) as hour, max(kw) as top from readings group by 1)
+         SELECT feeder_id, count(*) AS readings FROM hours JOIN readings ON hour = date_trunc('hour', readings.ts)
+         WHERE kw < top GROUP BY 1 ORDER BY 1 DESC;",
+    );
+    let bench = format!("bench --clock standing {ONE_SEGMENT} {QUICK} --repeats 1 --sql joined.sql");
+    site.ok(&bench);
+    site.write("input/n002/99.csv", "ts,meter_id,feeder_id,rev,kw,kvar,volts\n2070-01-01 00:00:00,M,F,0,1,1,240\n");
+    site.fails(&bench, 2, "rows from the future");
+}
+
+#[test]
 fn a_wrong_answer_or_a_refused_file_ends_the_benchmark() {
     let site = Site::with_readings(1, 5, 10_000);
     let bench = format!("bench --clock standing {ONE_SEGMENT} {QUICK} --repeats 1");

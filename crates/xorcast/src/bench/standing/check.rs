@@ -5,10 +5,11 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use xorcast_model::Shuffle;
-use xorcast_node::api::{Job, JobInput, JobState, Submit, Withdraw};
+use xorcast_node::api::{Job, JobInput, JobState, Submit, WindowTotals, Withdraw};
 
 use super::collectors::{Collector, WINDOW};
 use crate::client::Client;
+use crate::exit::bad_input;
 use crate::files::{name_of, sha256_of};
 use crate::task::{REFERENCE_MEMORY_MIB, Task};
 
@@ -27,6 +28,12 @@ pub struct Checker<'a> {
 impl Checker<'_> {
     /// The schedule must be gone, because this may take files out of its table.
     pub async fn check(&self, table: &str, jobs: &[Job]) -> Result<()> {
+        let windows: Vec<WindowTotals> = self.client.get("/v1/windows", &[("table", table)]).await?;
+        if windows.iter().any(|it| it.window != WINDOW.to_string() && it.input.rows > 0) {
+            return Err(bad_input(
+                "the input has rows from the future or from before 1970, which miss the timed window",
+            ));
+        }
         let mut listed = Files::new();
         for job in jobs.iter().rev().filter(|job| job.state == JobState::Committed) {
             let sha256 = self.client.fetch(job.clone(), self.output).await?.output_sha256;

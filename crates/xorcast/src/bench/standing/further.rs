@@ -19,6 +19,12 @@ const RESULTS_WAIT_MAX_S: f64 = 900.0;
 /// The right answers' digests, by query. Every window has the same rows.
 pub type Answers = Vec<String>;
 
+/// Its first window has all the rows, so no SQL needs a lookback.
+pub async fn set_schedule(client: &Client, name: String, sql: String) -> Result<Schedule> {
+    let request = SetSchedule { name, sql, from: Some(WINDOW.to_string()), lookback_s: Some(0), ..Default::default() };
+    Ok(client.post("/v1/schedules", &request).await?)
+}
+
 pub struct Further<'a> {
     pub args: &'a Args,
     pub table: &'a str,
@@ -48,10 +54,7 @@ impl Further<'_> {
 
     pub async fn set_schedules(&self) -> Result<()> {
         for number in self.schedules() {
-            let (name, sql, from) = (self.name(number), self.sql(number), Some(WINDOW.to_string()));
-            self.client
-                .post::<Schedule>("/v1/schedules", &SetSchedule { name, sql, from, ..Default::default() })
-                .await?;
+            set_schedule(self.client, self.name(number), self.sql(number)).await?;
         }
         Ok(())
     }

@@ -9,12 +9,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use xorcast_model::SegmentId;
 use xorcast_net::{Airtime, Class};
-use xorcast_node::api::{CreateTable, Feed, Job, RemoveSchedule, Schedule, SetSchedule, Table};
+use xorcast_node::api::{CreateTable, Feed, Job, RemoveSchedule, Table};
 
 use super::check::Checker;
 use super::clock::Close;
-use super::collectors::{Collector, Drafts, WINDOW, files_under, landing_s};
-use super::further::{Answers, Further};
+use super::collectors::{Collector, Drafts, files_under, landing_s};
+use super::further::{Answers, Further, set_schedule};
 use super::meter::Meter;
 use super::outcome::Outcome;
 use super::trial::{Plan, Trial};
@@ -164,9 +164,9 @@ impl<'a> Grid<'a> {
         client.post::<Table>("/v1/tables", &CreateTable { statement }).await?;
         drafts.show_folders()?;
         if self.is_first_machine() {
-            let sql = self.task.sql.replace(&format!("FROM {}", table.name), &format!("FROM {name}"));
-            let request = SetSchedule { name: name.clone(), sql, from: Some(WINDOW.to_string()), ..Default::default() };
-            client.post::<Schedule>("/v1/schedules", &request).await?;
+            let own_sql = self.task.sql.trim_end().trim_end_matches(';');
+            let sql = format!("WITH {} AS (SELECT * FROM {name}) ({own_sql}\n)", table.name);
+            set_schedule(client, name.clone(), sql).await?;
             Further { args: self.args, table: name, client }.set_schedules().await?;
         }
         while client.get::<Vec<Feed>>("/v1/feeds", &[("table", name)]).await?.len()
