@@ -1001,6 +1001,8 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             "round(100 * tiny::numeric, 2)": "0",
             "(f::numeric * f::numeric)::numeric(9, 2)": "0",
             "n::numeric * n::numeric * n::numeric * n::numeric * n::numeric": "328080401001",
+            "(n::numeric > '200.9999999999' AND '7'::numeric > '6.6')::int": "1",
+            "extract(epoch FROM timestamp '2027-01-05 00:00:00.123456')::numeric": "1799107200.123456",
             "round(n::numeric / 200, 2)": "1.01",
             "trunc((n + 234)::numeric / 100, 2)": "4.35",
             "(array[f, 2]::numeric[])[1]": "2e-12",
@@ -1026,7 +1028,7 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         for value in [
             "tiny::numeric",
             "f::numeric * f::numeric",
-            "n::numeric > '200.9999999999'",
+            "coalesce(n::numeric, '0.0000000001')",
             "lag(n::numeric, 1, 0.0000000001) OVER ()",
         ]:
             with self.subTest(value), self.assertRaisesRegex(psycopg.Error, "places"):

@@ -1,6 +1,6 @@
 //! A plain `numeric`. Each of PostgreSQL's values has its own places. Here a decimal with places to spare holds them all.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions::core::expr_fn::coalesce;
@@ -36,11 +36,21 @@ pub fn of(value: Expr, schema: &DFSchema) -> Expr {
         (exact, _) if let Some(own) = places(&exact) => (value, own.max(LEAST_PLACES)),
         (exact, _) if exact.is_decimal() => return value,
         (_, Some(written)) => (cast(value, DataType::Utf8), written),
+        // PostgreSQL's is exact, and an epoch has 16 digits.
+        _ if is_part_of_time(&value) => (cast(value, DataType::Utf8), LEAST_PLACES),
         (float, None) if float.is_floating() => (FITTING.call(vec![SURE_DIGITS.call(vec![value])]), UNKNOWN_PLACES),
         (text, None) if text.is_string() => (FITTING.call(vec![value]), UNKNOWN_PLACES),
         _ => (value, LEAST_PLACES),
     };
     NUMERIC.call(vec![cast(value, widest(wanted))])
+}
+
+fn is_part_of_time(value: &Expr) -> bool {
+    match value {
+        Expr::Cast(it) => is_part_of_time(&it.expr),
+        Expr::ScalarFunction(call) => matches!(call.name(), "date_part" | "epoch"),
+        _ => false,
+    }
 }
 
 pub fn of_items(list: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -61,8 +71,11 @@ pub fn of_items(list: Expr, schema: &DFSchema) -> Result<Expr> {
 
 /// Of a type that may be a plain `numeric`'s, or be computed from one.
 fn spare_places(data_type: &DataType) -> Option<usize> {
-    let is_widest = matches!(data_type, DataType::Decimal128(DECIMAL128_MAX_PRECISION, _));
-    places(data_type).filter(|&it| is_widest && it >= LEAST_PLACES)
+    places_of_widest(data_type).filter(|&it| it >= LEAST_PLACES)
+}
+
+fn places_of_widest(data_type: &DataType) -> Option<usize> {
+    places(data_type).filter(|&it| *data_type == widest(it))
 }
 
 /// For factors whose places would together leave too few digits before the point.
@@ -79,7 +92,7 @@ pub fn mend_uses(plan: LogicalPlan) -> Result<LogicalPlan> {
             _ if let Some(cast) = inside(NUMERIC, &expr) => Ok(Transformed::yes(cast.clone())),
             expr if makes_text(&expr) => expr.map_children(|part| Ok(Transformed::yes(with_own_places(part)))),
             expr if drops_last_places(&expr) => expr.transform_up(|part| Ok(Transformed::yes(unchecked(part)))),
-            expr => check_constants(&expr, &schema).map(|()| Transformed::yes(expr)),
+            expr => with_whole_constants(expr, &schema),
         };
         let up = |expr: Expr| match makes_text(&expr) {
             true => expr.map_children(|part| Ok(Transformed::yes(without_final_zeros(part, &schema)))),
@@ -144,24 +157,27 @@ fn by_sure_digits(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
     })
 }
 
-/// A quoted constant gets the type of what it meets, and so does the default of `lag`.
-fn check_constants(expr: &Expr, schema: &DFSchema) -> Result<()> {
-    let (mut kept, mut needed) = (None, None);
+/// A quoted constant would get the type of what it meets, and so would the default of `lag`.
+fn with_whole_constants(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let mut kept = None;
     expr.apply_children(|part| {
-        kept = kept.max(part.get_type(schema).ok().as_ref().and_then(spare_places));
-        needed = needed.max(match (expr, part) {
-            (Expr::Case(_) | Expr::WindowFunction(_), Expr::Cast(it)) => match it.expr.as_literal() {
-                Some(number) if let Some(own) = places(&number.data_type()) => Some(own),
-                _ => quoted(&it.expr).and_then(places_needed),
-            },
-            _ => quoted(part).and_then(places_needed),
-        });
+        kept = kept.max(part.get_type(schema).ok().as_ref().and_then(places_of_widest));
         Ok(TreeNodeRecursion::Continue)
     })?;
-    match kept {
-        Some(most) if needed > kept => {
-            plan_err!("a constant has over {most} places: give the numeric beside it as many")
+    let Some(kept) = kept else { return Ok(Transformed::no(expr)) };
+    let is_test = matches!(expr.get_type(schema), Ok(DataType::Boolean));
+    let has_cast_them = matches!(expr, Expr::Case(_) | Expr::WindowFunction(_));
+    expr.map_children(|part| {
+        let constant = match &part {
+            Expr::Cast(it) if has_cast_them && *it.field.data_type() == widest(kept) => {
+                it.expr.as_literal().and_then(|it| Some(it.cast_to(&DataType::Utf8).ok()?.to_string()))
+            }
+            part => quoted(part).map(str::to_owned),
+        };
+        match constant.as_deref().and_then(places_needed).filter(|&it| it > kept) {
+            Some(needed) if is_test && !has_cast_them => Ok(Transformed::yes(cast(part, widest(needed)))),
+            Some(_) => plan_err!("a constant has over {kept} places: give the numeric beside it as many"),
+            None => Ok(Transformed::no(part)),
         }
-        _ => Ok(()),
-    }
+    })
 }
