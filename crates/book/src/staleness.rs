@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use xorcast_input::{Position, Reading};
-use xorcast_model::Window;
 
 use crate::ranges::Extent;
 use crate::{Job, PinnedResults, SincePin, State};
