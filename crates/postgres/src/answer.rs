@@ -17,6 +17,7 @@ use tokio::io::{AsyncReadExt, BufReader};
 use tokio::sync::Semaphore;
 use xorcast_model::DiskReserve;
 
+use crate::answered_times::AnsweredTimes;
 use crate::rows::{Outcome, encode};
 use crate::{code, error};
 
@@ -38,9 +39,14 @@ impl Answers {
         Arc::new(Self { dir, reserve, turns: Arc::new(Semaphore::new(DECODING_AT_ONCE_MAX)) })
     }
 
-    pub fn of_parquet(self: &Arc<Self>, fields: Vec<FieldInfo>, parquet: File) -> QueryResponse {
+    pub fn of_parquet(
+        self: &Arc<Self>,
+        fields: Vec<FieldInfo>,
+        parquet: File,
+        answered: AnsweredTimes,
+    ) -> QueryResponse {
         let fields = Arc::new(fields);
-        let rest = Undecoded { answers: self.clone(), fields: fields.clone(), parquet, group: 0, offset: 0 };
+        let rest = Undecoded { answers: self.clone(), fields: fields.clone(), parquet, answered, group: 0, offset: 0 };
         let next = |state| async {
             let unsendable = |problem| error(code::SYSTEM_ERROR, format!("the answer cannot be sent: {problem}"));
             next_row(state).await.map_err(unsendable)
@@ -53,6 +59,7 @@ struct Undecoded {
     answers: Arc<Answers>,
     fields: Arc<Vec<FieldInfo>>,
     parquet: File,
+    answered: AnsweredTimes,
     group: usize,
     /// In rows of that group.
     offset: usize,
@@ -93,7 +100,9 @@ impl Undecoded {
         let builder = builder.with_row_groups(vec![self.group]).with_offset(self.offset).with_batch_size(batch_rows);
         let (mut file, mut rows, mut bytes) = (BufWriter::new(tempfile::tempfile_in(&self.answers.dir)?), 0, 0);
         for batch in builder.build()? {
-            let encoded = encode(&batch?, &self.fields)?;
+            let batch = batch?;
+            self.answered.note(&batch)?;
+            let encoded = encode(&batch, &self.fields)?;
             let batch_bytes = encoded.iter().map(|row| size_of::<u32>() + row.len()).sum();
             self.answers.reserve.admit(batch_bytes)?;
             for row in &encoded {

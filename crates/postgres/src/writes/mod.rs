@@ -104,7 +104,8 @@ impl Session {
         let (mut table, columns) = self.resolve(target).await?;
         let columns = Vec::from_iter(columns.into_iter().map(|it| it.name));
         let mut cells = Cells { columns, pieces: Vec::new(), has_sql_numbers: !is_file };
-        let doubts = doubts::settle(&mut table, &mut cells, self.scopes.lock().now.values)?;
+        let answered = self.answered_times(&self.holder(Role::Write)?.name);
+        let doubts = doubts::settle(&mut table, &mut cells, self.scopes.lock().now.values, answered)?;
         Ok(Rows { table, doubts, cells, piece: Vec::new(), count: 0 })
     }
 
@@ -121,8 +122,7 @@ impl Session {
     }
 
     pub async fn insert(&self, text: &Text, values: &[Value]) -> PgWireResult<(Response, Vec<String>)> {
-        // Some clients send a time without a type, so any parameter may be one.
-        let literals = Vec::from_iter(values.iter().map(|it| format!("{}::any", it.literal)));
+        let literals = Vec::from_iter(values.iter().map(|it| it.literal.clone()));
         let (target, lines) = syntax::insert(&text.fill(&literals, &self.scopes.lock().now)?)?;
         let mut rows = self.begin_rows(&target, false).await?;
         for line in lines {
