@@ -159,13 +159,19 @@ fn a_filler_has_no_whole_number_but_those_that_are_shown_to_name_its_meter() {
         |rows: &str| rows.split(' ').fold("meter,ts,n,pf\n".to_owned(), |all, it| all + "M1,2026-03-29 " + it + "\n");
     let rows = |table: &str, rows| read(table, file(rows)).unwrap().lines().count();
     for key in ["", ", PRIMARY KEY (meter, ts)"] {
-        for doubtful in ["02:15,500,", "01:45,480,0.9 02:15,500, 03:00,510,0.9", "01:45,500,0 02:15,500,0"] {
+        for doubtful in [
+            "02:15,500,",
+            "01:45,480,0.9 02:15,500, 03:00,510,0.9",
+            "01:45,500,0 02:15,500,0",
+            "01:30,480,0.9 01:45,500,0.9 02:15,500, 03:00,510,0.9",
+        ] {
             assert_refused(&table(key, ""), file(doubtful), "may be a reading");
         }
         assert_refused(&table(key, ", interval_end_seconds = 900"), file("01:45,480, 03:00,500,"), "may be a reading");
         for sound in ["01:45,7,0.9 02:15,7,", "02:00,7,0 03:00,7,0.9", "01:45,480,0.9 02:15,0,"] {
             assert_eq!(rows(&table(key, ""), sound), 1);
         }
+        assert_eq!(rows(&table(key, ""), "01:45,7,0.9 01:45,8,0.9 02:15,7, 02:15,8,"), 2);
         assert_eq!(rows(&table(key, ", series = ('meter', 'n')"), "02:15,7,"), 0);
     }
     assert_eq!(rows(&table(", PRIMARY KEY (meter, n, ts)", ""), "02:15,7,"), 0);
@@ -192,6 +198,21 @@ fn known_issue_a_csv_output_that_is_loaded_back_moves_by_an_interval() {
     let output = read(table, "ts\n2027-01-05T10:15:00Z\n").unwrap();
     assert_eq!(output, "2027-01-05T10:00:00Z\n");
     assert_eq!(read(table, format!("ts\n{output}")).unwrap(), "2027-01-05T09:45:00Z\n");
+}
+
+/// The rows are just those of a meter with a channel's number.
+#[test]
+fn known_issue_a_whole_reading_that_never_changes_passes_for_an_id_in_a_filler() {
+    let table = "(meter VARCHAR, ts TIMESTAMP, wh INTEGER, pf DOUBLE) \
+                 WITH (time_zone = 'Europe/Paris', skipped_hour = 'filler')";
+    let file = "meter,ts,wh,pf\nM1,2026-03-29 01:45,500,0.9\nM1,2026-03-29 02:15,500,\n";
+    assert_eq!(read(table, file).unwrap().lines().count(), 1);
+}
+
+/// Its cells are just those of an unused channel, as R writes it.
+#[test]
+fn known_issue_a_draft_empties_a_column_whose_every_cell_is_the_text_na() {
+    assert!(draft("region,kw\nNA,1\nNA,NA\n").contains("WITH (null = 'NA')"));
 }
 
 /// It has the shape in which a spreadsheet saves any title.

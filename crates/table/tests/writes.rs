@@ -322,6 +322,26 @@ fn a_correction_whose_field_is_misspelt_is_not_stored() {
 }
 
 #[test]
+fn a_correction_that_names_one_value_rightly_does_not_empty_another() {
+    let columns = "(meter VARCHAR, ts TIMESTAMP, kw INT, kvar INT, rev BIGINT, PRIMARY KEY (meter, ts))";
+    let table = format!("{columns} WITH (version_column = 'rev', optional = 'kvar')");
+    let stored = |name: &str, rev: i64| {
+        [
+            (lines(1_000_000_000), format!("t,meter=a kw=5,{name}=1,rev={rev}i 1800000000")),
+            (WriteFormat::Json, format!(r#"{{"meter": "a", "ts": "2027-01-15", "kw": 5, "{name}": 1, "rev": {rev}}}"#)),
+            (WriteFormat::File, format!("meter,ts,kw,{name},rev\na,2027-01-15,5,1,{rev}\n")),
+        ]
+        .map(|(format, body)| written(&table, format, body).map_or(0, |it| it.sightings.len()))
+    };
+    for (name, rev) in [("kvra", 1), ("KVArr", 1_800_000_000), ("kvar_total", 1), ("reactive", 2)] {
+        assert_eq!(stored(name, rev), [0; 3], "{name}");
+    }
+    for (name, rev) in [("kvar", 2), ("kva", 0), ("rssi", 1), ("rssi", 1_800_000_000)] {
+        assert_eq!(stored(name, rev), [1; 3], "{name}");
+    }
+}
+
+#[test]
 fn tags_may_be_all_of_a_tables_values() {
     let (table, body) = (COLUMNS.replace("kw DECIMAL(9, 3), ", ""), "t,meter=a,note=open value=1 1800000000");
     assert_eq!(write(&table, lines(1_000_000_000), body), ("a,2027-01-15T08:00:00Z,open\n".into(), Vec::new()));

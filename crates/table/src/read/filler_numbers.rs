@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
+
 use super::one_pass::Series;
 use crate::limits::REPEATED_HOUR_ENTRIES_MAX;
 
@@ -16,9 +18,16 @@ pub struct FillerNumbers {
     /// Some row has a fraction that is not zero, so the file's readings are there.
     pub has_seen_reading: bool,
     /// These have a row within an hour of the skipped one. A series includes the integers.
-    beside: BTreeSet<Series>,
+    beside: BTreeMap<Series, Neighbour>,
     /// With the clock of their first dropped row.
     dropped: BTreeMap<Series, i64>,
+}
+
+struct Neighbour {
+    /// Its series without the integers.
+    owner: Series,
+    first_clock_us: i64,
+    has_more_rows: bool,
 }
 
 impl FillerNumbers {
@@ -26,8 +35,12 @@ impl FillerNumbers {
         (!columns.is_empty()).then(|| Self { columns, ..Self::default() })
     }
 
-    pub fn note_beside(&mut self, series: Series) {
-        self.beside.extend((self.beside.len() < REPEATED_HOUR_ENTRIES_MAX).then_some(series));
+    pub fn note_beside(&mut self, series: Series, owner: Series, clock_us: i64) {
+        if let Some(known) = self.beside.get_mut(&series) {
+            known.has_more_rows = true;
+        } else if self.beside.len() < REPEATED_HOUR_ENTRIES_MAX {
+            self.beside.insert(series, Neighbour { owner, first_clock_us: clock_us, has_more_rows: false });
+        }
     }
 
     /// `None` if the file has too many series.
@@ -38,6 +51,15 @@ impl FillerNumbers {
 
     /// Once all is read: the clock of a dropped row whose numbers may be readings.
     pub fn doubt(&self) -> Option<i64> {
-        self.dropped.iter().find(|(series, _)| !self.has_seen_reading || !self.beside.contains(series)).map(|it| *it.1)
+        let with_readings = self.owners_of_readings();
+        let is_id = |series| self.beside.get(series).is_some_and(|it| !with_readings.contains(&it.owner));
+        self.dropped.iter().find(|&(series, _)| !self.has_seen_reading || !is_id(series)).map(|it| *it.1)
+    }
+
+    /// Those that have a number which comes only once, and no two that tell rows of one time apart.
+    fn owners_of_readings(&self) -> BTreeSet<Series> {
+        let lone = self.beside.iter().filter(|(series, it)| !it.has_more_rows && !self.dropped.contains_key(series));
+        let told_apart = self.beside.values().map(|it| (it.owner, it.first_clock_us)).duplicates();
+        &BTreeSet::from_iter(lone.map(|(_, it)| it.owner)) - &told_apart.map(|it| it.0).collect()
     }
 }

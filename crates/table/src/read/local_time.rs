@@ -196,7 +196,8 @@ impl LocalTimes {
             }
             numbers.note_dropped(cell.series(&self.series_columns), cell.clock_us).ok_or_else(too_many)?;
         } else if is_beside && !is_dropped {
-            numbers.note_beside(cell.series(&self.series_columns));
+            let others = self.series_columns.iter().copied().filter(|it| !numbers.columns.contains(it)).collect_vec();
+            numbers.note_beside(cell.series(&self.series_columns), cell.series(&others), cell.clock_us);
         }
         Ok(())
     }

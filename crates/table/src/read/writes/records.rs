@@ -70,7 +70,7 @@ pub fn read(table: &Table, format: &impl Format, doubts: Doubts, sink: RowSink) 
     format.cut(&mut records)?;
     records.convert(true)?;
     records.assembler.finish().map_err(|fault| fault.in_file(super::BODY))?;
-    let mut unread = Vec::from_iter(records.columns.into_iter().filter(|it| it.1.is_none()).map(|it| it.0));
+    let mut unread = Vec::from_iter(records.columns.into_iter().filter(|it| it.1.is_err()).map(|it| it.0));
     unread.sort();
     Ok(LeftOut { bad: records.bad, unread_columns: origin::unread(&unread, &[]) })
 }
@@ -92,12 +92,15 @@ pub struct Records<'a> {
     places: FxHashMap<String, usize>,
     /// The table's columns, and perhaps a date and a time.
     width: usize,
-    columns: FxHashMap<String, Option<usize>>,
+    /// For each name its place, or else the columns that it looks like.
+    columns: FxHashMap<String, std::result::Result<usize, Vec<usize>>>,
     text: Vec<u8>,
     /// Those of the whole records, and then of the one that is being made.
     spans: Vec<Span>,
     numbers: Vec<u64>,
     draft: Draft,
+    /// The draft's, for each place.
+    mentions: Vec<Mention>,
     bad: Refusals,
 }
 
@@ -109,6 +112,13 @@ struct Draft {
     names_reading: bool,
     readings_in_tags: usize,
     column_with_two_values: Option<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Mention {
+    None,
+    Alike,
+    Named,
 }
 
 impl<'a> Records<'a> {
@@ -128,6 +138,7 @@ impl<'a> Records<'a> {
             places,
             width: schema.fields().len(),
             spans: vec![Span::default(); schema.fields().len()],
+            mentions: vec![Mention::None; schema.fields().len()],
             schema,
             columns,
             text,
@@ -144,6 +155,7 @@ impl<'a> Records<'a> {
             self.width += 1;
         }
         self.spans.resize(self.width, Span::default());
+        self.mentions.resize(self.width, Mention::None);
     }
 
     /// The place for a value of this name. If there is none, the value is not stored.
@@ -162,13 +174,26 @@ impl<'a> Records<'a> {
     }
 
     fn place(&mut self, name: &str) -> Option<usize> {
-        self.columns.get(name).copied().unwrap_or_else(|| {
-            let column = self.places.get(&match_key(name)).copied();
-            if self.columns.len() < NAMES_KEPT_MAX {
-                self.columns.insert(name.to_owned(), column);
+        let find = || self.places.get(&match_key(name)).copied();
+        let place = match self.columns.get(name) {
+            Some(Ok(place)) => *place,
+            Some(Err(lookalikes)) => {
+                lookalikes.iter().for_each(|&it| self.mentions[it] = self.mentions[it].max(Mention::Alike));
+                return None;
             }
-            column
-        })
+            None if self.columns.len() < NAMES_KEPT_MAX => {
+                self.columns.insert(name.to_owned(), find().ok_or_else(|| self.table.lookalikes(name)));
+                return self.place(name);
+            }
+            None => find()?,
+        };
+        self.mentions[place] = Mention::Named;
+        Some(place)
+    }
+
+    fn begin_draft(&mut self) {
+        self.draft = Draft { text_start: self.text.len(), ..Draft::default() };
+        self.mentions.fill(Mention::None);
     }
 
     /// A bare number always has a point. It is given the table's decimal mark, by which text is read too.
@@ -214,14 +239,14 @@ impl<'a> Records<'a> {
             self.convert(false)?;
         }
         self.spans.resize((self.numbers.len() + 1) * self.width, Span::default());
-        self.draft = Draft { text_start: self.text.len(), ..Draft::default() };
+        self.begin_draft();
         Ok(())
     }
 
     pub fn refuse(&mut self, number: u64, problem: impl Display) {
         self.spans[self.numbers.len() * self.width..].fill(Span::default());
         self.text.truncate(self.draft.text_start);
-        self.draft = Draft { text_start: self.text.len(), ..Draft::default() };
+        self.begin_draft();
         self.bad.add(|| format!("{} {number}: {problem}", self.unit));
     }
 
@@ -256,6 +281,15 @@ impl<'a> Records<'a> {
             && columns.clone().filter(is_reading).count() > self.draft.readings_in_tags
         {
             return Some(self.table.lack_of_readings());
+        } else if let Some(version) = key.and_then(|it| it.version)
+            && (self.draft.has_unread_value || self.mentions.contains(&Mention::Alike))
+            && let Some(problem) = self.table.misspelt_correction(
+                &String::from_utf8_lossy(cells[version].of(&self.text)),
+                columns.clone().filter(|&it| self.mentions[it] != Mention::Named),
+                |it| self.mentions[it] == Mention::Alike,
+            )
+        {
+            return Some(problem);
         }
         let (key, earlier, mut hasher) = (key?, self.filled.as_mut()?, DefaultHasher::new());
         let identity = key.columns.iter().copied().chain(key.version).chain(columns.end..self.width);
