@@ -461,8 +461,13 @@ class Loads(unittest.TestCase):
     def test_numbers_in_sql_are_not_read_by_the_marks_of_files(self) -> None:
         create("german", "decimal_mark = ',', thousands_mark = '.'")
         with connect() as db:
-            db.execute("INSERT INTO german VALUES ('a', %s, 1.234), ('b', %s, %b)", (iso(START), iso(START), 1.234))
-            db.execute("INSERT INTO german VALUES ('c', %s, %s)", (iso(START), Decimal("-0.5")))
+            db.execute(
+                "INSERT INTO german VALUES ('a', %s, 1.234), ('b', %s, %b)",
+                (iso(START), iso(START), 1.234),
+            )
+            db.execute(
+                "INSERT INTO german VALUES ('c', %s, %s)", (iso(START), Decimal("-0.5"))
+            )
             with db.cursor().copy("COPY german FROM STDIN") as copy:
                 copy.write_row(("d", iso(START), 2.125))
             with db.cursor().copy("COPY german FROM STDIN CSV DELIMITER ';'") as copy:
@@ -476,7 +481,9 @@ class Loads(unittest.TestCase):
             db.autocommit = True
 
             def copy_in(options: str, text: str) -> None:
-                with db.cursor().copy(f"COPY saved FROM STDIN CSV {options}".encode()) as copy:
+                with db.cursor().copy(
+                    f"COPY saved FROM STDIN CSV {options}".encode()
+                ) as copy:
                     copy.write(text)
 
             with self.assertRaisesRegex(psycopg.DataError, "carriage return"):

@@ -6,6 +6,7 @@ import os
 import shutil
 import socket
 import subprocess
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -36,21 +37,28 @@ setUpModule = senders_check.setUpModule
 class Broker:
     """Stands in for a broker, so that a test says just what a collector is sent."""
 
-    def __init__(self, test: unittest.TestCase, table: str) -> None:
-        self.test, self.table = test, table
-        self.folder = Path(node(5)["spool_dir"], ".streams", table, "box")
+    def __init__(
+        self, test: unittest.TestCase, table: str, box: int = 5, source: str = ""
+    ) -> None:
+        self.test, self.table, self.box, self.source = test, table, box, source
+        self.spool = Path(node(box)["spool_dir"])
+        self.folder = self.spool / ".streams" / table / (source or "box")
         self.server = test.enterContext(socket.create_server(("127.0.0.1", 0)))
         self.server.settimeout(120)
         self.collector: subprocess.Popen[bytes] | None = None
 
-    def start_collector(self, topic: str = "m/#", user: str = "") -> None:
+    def stop_collector(self) -> None:
         if self.collector:
             self.collector.kill()
             self.collector.wait()
+
+    def start_collector(self, topic: str = "m/#", user: str = "") -> None:
+        self.stop_collector()
+        source = ["--source", self.source] if self.source else []
         url = f"mqtt://{user}127.0.0.1:{self.server.getsockname()[1]}"
         words = f"collect --mqtt {url} --topic {topic} --table {self.table} --precision s --spool"
         self.collector = subprocess.Popen(
-            [PROGRAM, *words.split(), node(5)["spool_dir"]],
+            [PROGRAM, *words.split(), self.spool, *source],
             env=os.environ | {"XORCAST_MQTT_PASSWORD": "secret"},
             stderr=subprocess.DEVNULL,
             umask=0o077,
@@ -168,6 +176,50 @@ class Collector(unittest.TestCase):
                 (broker.folder / name).unlink()
         eventually(lambda: totals("moved", "--provisional") == "114,114.000")
         self.assertIsNone(totals("moved"))
+
+    def test_a_collector_that_returns_after_another_may_have_lost_rows(self) -> None:
+        create("returned")
+        home, stand_in = (Broker(self, "returned", box, "@north") for box in [5, 4])
+
+        def losses_after_stay(broker: Broker, has_session: bool) -> int:
+            broker.start_collector()
+            broker.accept(has_session)
+            time.sleep(2)
+            now = int(time.time()) - START
+            broker.publish(csv(range(now - 1, now + 1)))
+            eventually(lambda: not list(broker.folder.glob("0*")))
+            broker.stop_collector()
+            # This has the box hand on its rows at once.
+            path = "/v1/write?table=returned&source=north"
+            senders_check.post(path, csv(range(now, now + 1)), broker.box)
+            return len(list(broker.folder.glob("refused/*.why")))
+
+        self.assertEqual(losses_after_stay(home, False), 0)
+        self.assertEqual(losses_after_stay(home, True), 0)
+        self.assertEqual(losses_after_stay(stand_in, False), 1)
+        self.assertEqual(losses_after_stay(stand_in, True), 1)
+        self.assertEqual(losses_after_stay(home, True), 1)
+        self.assertEqual(losses_after_stay(home, True), 1)
+
+    def test_a_footer_is_no_reading_before_an_upgrade_is_finalized(self) -> None:
+        create("unfinalized", "footer = 'Total'")
+        broker = Broker(self, "unfinalized")
+        # No box has said here that it takes whole messages.
+        broker.spool = ROOT / "bare"
+        broker.spool.mkdir()
+        broker.start_collector()
+        broker.accept(has_session=False)
+        broker.publish(f"meter,ts,kw\na,{iso(START)},1\nTotal,{iso(START)},1\n")
+        broker.stop_collector()
+        folder = broker.spool / ".streams/unfinalized"
+        [for_0_6_0] = folder.glob("box/*.json")
+        rows = map(json.loads, for_0_6_0.read_text().splitlines())
+        self.assertEqual([it["meter"] for it in rows], ["a", "Total"])
+        broker.folder.parent.parent.mkdir(exist_ok=True)
+        folder.rename(broker.folder.parent)
+        eventually(lambda: totals("unfinalized", "--provisional") not in (None, "0,"))
+        self.assertEqual(totals("unfinalized", "--provisional"), "1,1.000")
+        eventually(lambda: not list(broker.folder.glob(".*.whole")))
 
     def test_a_message_over_the_limit_stops_no_other(self) -> None:
         create("large")
@@ -370,11 +422,20 @@ class Lines(unittest.TestCase):
         answer = xorcast(f"sql --provisional --window {iso(START)}", counts)
         self.assertEqual(answer.split()[-1], "1,0")
 
-    def test_known_issue_a_write_that_is_refused_whole_is_not_counted(self) -> None:
+    def test_a_write_that_is_refused_whole_counts_with_the_next(self) -> None:
         create("alone")
         self.assertEqual(self.write('alone,meter=a kw="high"'), 400)
-        self.assertEqual(self.write("alone,meter=b kw=1"), 204)
-        self.assertEqual(set_aside_rows("alone", "--provisional"), 0)
+        for meter in "bc":
+            self.assertEqual(self.write(f"alone,meter={meter} kw=1"), 204)
+        self.assertEqual(set_aside_rows("alone", "--provisional"), 1)
+
+    def test_known_issue_a_last_write_that_is_refused_whole_is_not_counted(
+        self,
+    ) -> None:
+        create("ended")
+        self.assertEqual(self.write("ended,meter=b kw=1"), 204)
+        self.assertEqual(self.write('ended,meter=a kw="high"'), 400)
+        self.assertEqual(set_aside_rows("ended", "--provisional"), 0)
 
 
 class Limits(unittest.TestCase):

@@ -34,7 +34,9 @@ pub fn run(input: &[u8]) {
     let (mut objects, mut texts) = (String::new(), String::new());
     for csv in [CsvAs::Whole, CsvAs::Rows] {
         let mut keep = |row| match row {
-            MessageRow::Json(text) | MessageRow::Refused(text) => objects += &(text + "\n"),
+            MessageRow::Json(text) | MessageRow::Refused(text) | MessageRow::WholeCsv(text) => {
+                objects += &(text + "\n")
+            }
             MessageRow::LineProtocol(text) => texts += &(text + "\n"),
         };
         // A message that is too large to cut gives no rows.

@@ -282,6 +282,11 @@ impl Stream {
         self.began_unix_ms.is_some() || self.holders.keys().any(|&it| it != node)
     }
 
+    /// Whether it has had a break since then, and has gone on, as it does with a collector in a new folder.
+    pub fn began_anew_after(&self, unix_ms: i64) -> bool {
+        self.trusted_from_unix_ms.min(self.passed_unix_ms) > Some(unix_ms)
+    }
+
     /// Those that a window waits for, and those that the source seems to have left.
     pub fn lagging(&self, window_s: u32) -> Vec<NodeId> {
         let passed_unix_ms = self.passed_unix_ms.unwrap_or(i64::MIN);

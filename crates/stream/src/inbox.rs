@@ -5,6 +5,8 @@
 //! SPOOL/.streams/TABLE/SOURCE/SERIAL.ns       line protocol, or .us, .ms or .s
 //! SPOOL/.streams/TABLE/SOURCE/SERIAL.lost     rows are missing here, and nobody knows which
 //! SPOOL/.streams/TABLE/SOURCE/SERIAL.began    nothing earlier was kept for this folder: a loss, unless the source is new
+//! SPOOL/.streams/TABLE/SOURCE/SERIAL.MS.began  it was last sent a message then: a loss, if another has stood in since
+//! SPOOL/.streams/TABLE/SOURCE/.SERIAL.whole   read in place of SERIAL.json, whose CSV is cut into rows for 0.6.0
 //! SPOOL/.streams/TABLE/SOURCE/refused/        copies of those that had bad rows, each with its `.why`
 //! ```
 //!
@@ -20,13 +22,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
-use xorcast_catalog::input::{Hold, Word};
+use xorcast_catalog::input::{Hold, Stream, Word};
 use xorcast_catalog::{Intake, Source};
 use xorcast_ingest as ingest;
 use xorcast_model::writes::WriteFormat;
 
 use crate::tables::Known;
-use crate::{Ack, Error, Request, Streams, Taken, check_takes_writes};
+use crate::{Ack, Error, Request, Streams, Taken, check_takes_writes, twin_with_whole_messages};
 
 pub const INBOX_FOLDER: &str = ".streams";
 /// The folder of the source that is named after the box.
@@ -80,10 +82,12 @@ fn next_write(files: &[PathBuf]) -> io::Result<(Vec<PathBuf>, Bytes)> {
     let (mut taken, mut body) = (Vec::new(), Vec::new());
     for path in files.iter().take_while(|it| it.extension() == files[0].extension()) {
         let is_mark = path.extension().is_some_and(|it| it == INBOX_LOSS || it == INBOX_BEGINNING);
-        if body.len() >= WRITE_BYTES || is_mark || fs::metadata(path)?.len() > INBOX_FILE_BYTES_MAX as u64 {
+        let twin = twin_with_whole_messages(path);
+        let read = if fs::symlink_metadata(&twin).is_ok_and(|it| it.is_file()) { &twin } else { path };
+        if body.len() >= WRITE_BYTES || is_mark || fs::metadata(read)?.len() > INBOX_FILE_BYTES_MAX as u64 {
             break;
         }
-        body.extend(fs::read(path)?);
+        body.extend(fs::read(read)?);
         body.extend((body.last() != Some(&b'\n')).then_some(b'\n'));
         taken.push(path.clone());
     }
@@ -184,7 +188,14 @@ impl Streams {
             let ((taken, body), first, noted) = (read.map_err(ingest::Error::from)?, all[0].clone(), uncounted);
             files = all[taken.len().max(1)..].to_vec();
             let outcome = match taken.is_empty() {
-                true if first.extension().is_some_and(|it| it == INBOX_BEGINNING) => self.begin(table, &source).await,
+                true if first.extension().is_some_and(|it| it == INBOX_BEGINNING) => {
+                    let heard_unix_ms = name(&first).split('.').nth(1).and_then(|it| it.parse().ok());
+                    if heard_unix_ms.is_some() && ingester.live.is_adrift() {
+                        // It waits for the log, while the rows behind it go on to live results.
+                        continue;
+                    }
+                    self.begin(table, &source, heard_unix_ms).await
+                }
                 true => Err(Error::TooLarge("the broker has dropped messages, or this one is too large".into())),
                 false => self.take_in_halves(&known, &source, &first, body.clone(), &mut uncounted).await,
             };
@@ -205,7 +216,10 @@ impl Streams {
                 if uncounted != noted {
                     write_whole(&first.with_file_name(UNCOUNTED_FILE), uncounted.to_string().as_bytes())?;
                 }
-                taken.iter().try_for_each(fs::remove_file)
+                taken.iter().try_for_each(fs::remove_file)?;
+                // Most have none.
+                taken.iter().for_each(|it| _ = fs::remove_file(twin_with_whole_messages(it)));
+                io::Result::Ok(())
             };
             ingester.cpu.decoding(finish).await.map_err(ingest::Error::from)?;
         }
@@ -213,13 +227,17 @@ impl Streams {
     }
 
     /// What the source sent between its last collector and this one has reached neither.
-    async fn begin(&self, table: &str, source: &str) -> Result<Taken, Error> {
+    async fn begin(&self, table: &str, source: &str, heard_unix_ms: Option<i64>) -> Result<Taken, Error> {
         let catalog = &self.0.ingester.catalog;
         let stream = catalog.stream(table.into(), Source::named(source), catalog.deadline()).await;
-        match stream.map_err(ingest::Error::from)?.filter(|it| it.was_fed_before(self.0.ingester.link.id())) {
+        let had_another = |stream: &Stream| match heard_unix_ms {
+            Some(unix_ms) => stream.began_anew_after(unix_ms),
+            None => stream.was_fed_before(self.0.ingester.link.id()),
+        };
+        match stream.map_err(ingest::Error::from)?.filter(had_another) {
             None => Ok(Taken::default()),
             Some(_) => Err(ingest::Error::Invalid(
-                "this source had a collector before, and the broker kept no messages for the new one".into(),
+                "this source had another collector before, and the broker may not have kept the messages since for this one".into(),
             )
             .into()),
         }
@@ -239,10 +257,10 @@ impl Streams {
         while let Some(body) = bodies.pop() {
             let request = &Request { source: source.into(), ack: Ack::Box, body: body.clone() };
             let outcome = match precision.map(|place| 1000_i64.pow(place as u32)) {
-                Some(tick_ns) => self.take_lines(Some(&known.table.name), tick_ns, request, *uncounted).await,
+                Some(tick_ns) => self.take_lines(Some(&known.table.name), tick_ns, request, Some(*uncounted)).await,
                 None => {
                     let parts = vec![(known.clone(), WriteFormat::Json)];
-                    self.take(parts, Taken::default(), request, *uncounted, |_, _| Ok(())).await
+                    self.take(parts, Taken::default(), request, Some(*uncounted), |_, _| Ok(())).await
                 }
             };
             match outcome {

@@ -27,6 +27,7 @@ mod peers;
 mod request;
 mod stream;
 mod tables;
+mod uncounted;
 mod whole_messages;
 mod witness;
 
@@ -50,7 +51,7 @@ use crate::journal::Journal;
 pub use crate::request::{Ack, Error, Request, Taken};
 use crate::stream::{Event, Stream};
 use crate::tables::{Known, Tables};
-pub use crate::whole_messages::takes_whole_messages;
+pub use crate::whole_messages::{takes_whole_messages, twin_with_whole_messages};
 
 /// For the writes that are not yet synced or listed.
 const MEMORY_BYTES: usize = 32 << 20;
@@ -80,6 +81,7 @@ struct Shared {
     memory: Arc<Semaphore>,
     turns: [tokio::sync::Mutex<()>; WRITES_READ_AT_ONCE_MAX],
     unread_columns: Mutex<BTreeMap<String, BTreeSet<String>>>,
+    uncounted: Mutex<uncounted::Uncounted>,
     /// By folder, its table and why its files cannot be taken now.
     inbox_errors: Mutex<BTreeMap<std::path::PathBuf, (String, String)>>,
     stop: CancellationToken,
@@ -111,6 +113,7 @@ impl Streams {
             memory,
             turns,
             unread_columns,
+            uncounted: Mutex::default(),
             inbox_errors,
             stop,
         });

@@ -84,13 +84,13 @@ impl Streams {
             };
             Err(ingest::Error::invalid(format!("nothing was stored. {}", refused.describe(rows))))
         };
-        self.take(vec![(known, format)], Taken::default(), &request, 0, judge).await
+        self.take(vec![(known, format)], Taken::default(), &request, None, judge).await
     }
 
     /// Takes every good line, as InfluxDB does, since its senders drop a batch that is refused. With `only_table`, the
     /// lines of other tables are refused.
     pub async fn write_lines(&self, only_table: Option<&str>, tick_ns: i64, request: Request) -> Result<Taken> {
-        self.take_lines(only_table, tick_ns, &request, 0).await
+        self.take_lines(only_table, tick_ns, &request, None).await
     }
 
     pub(crate) async fn take_lines(
@@ -98,7 +98,7 @@ impl Streams {
         only_table: Option<&str>,
         tick_ns: i64,
         request: &Request,
-        uncounted_rows: u64,
+        uncounted_rows: Option<u64>,
     ) -> Result<Taken> {
         let (engine, body) = (self.0.ingester.engine.clone(), request.body.clone());
         let (mut parts, mut taken) = (Vec::new(), Taken::default());
@@ -129,13 +129,14 @@ impl Streams {
         self.take(parts, taken, request, uncounted_rows, |_, _| Ok(())).await
     }
 
-    /// `uncounted_rows` were left out of earlier writes. They count with this one, if it has a good row.
+    /// `uncounted_rows` were left out of earlier writes. They count with this one, if it has a good row. With `None`
+    /// the box keeps that count.
     pub(crate) async fn take(
         &self,
         parts: Vec<(Arc<Known>, WriteFormat)>,
         mut taken: Taken,
         request: &Request,
-        mut uncounted_rows: u64,
+        mut uncounted_rows: Option<u64>,
         judge: impl Fn(&Known, &Written) -> ingest::Result<()>,
     ) -> Result<Taken> {
         let (shared, mut read, mut answers) = (&self.0, Vec::new(), Vec::new());
@@ -159,9 +160,14 @@ impl Streams {
             [&written.bad, &written.strays].into_iter().for_each(|rows| taken.refused.join(rows.clone()));
             shared.note_unread(&known.table.name, &written.unread_columns);
             taken.unread_columns.extend(written.unread_columns.iter().cloned());
+            let table_id = known.table.created_at;
+            let count_later = |rows| shared.uncounted.lock().add(table_id, &request.source, rows);
             if !written.sightings.is_empty() {
-                written.bad.rows += std::mem::take(&mut uncounted_rows);
-                answers.push(shared.admit(known, written, request).await?);
+                let kept_rows = shared.uncounted.lock().take(table_id, &request.source);
+                written.bad.rows += kept_rows + uncounted_rows.as_mut().map_or(0, std::mem::take);
+                answers.push(shared.admit(known, written, request).await.inspect_err(|_| count_later(kept_rows))?);
+            } else if uncounted_rows.is_none() {
+                count_later(written.bad.rows + written.strays.rows);
             }
         }
         drop(turn);

@@ -1,9 +1,9 @@
 //! 0.6.0 reads only messages that a collector has cut into rows. A collector has no token, so it learns from the spool
-//! that its box can no longer go back to that release.
+//! that its box can no longer go back to that release. Until then it leaves them in both forms.
 //!
 //! The sign is an extended attribute, since users take any file in a spool for one that has yet to be taken in.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
@@ -23,6 +23,11 @@ fn offer(spool: &Path) -> io::Result<()> {
         return Ok(());
     }
     setxattr(spool, ATTRIBUTE, b"1", XattrFlags::empty()).or_else(|_| fs::create_dir(spool.join(FOLDER)))
+}
+
+/// It is hidden, so 0.6.0 passes over it.
+pub fn twin_with_whole_messages(file: &Path) -> PathBuf {
+    file.with_file_name(format!(".{}.whole", file.file_stem().unwrap_or_default().display()))
 }
 
 impl Streams {

@@ -83,7 +83,7 @@ impl Taken {
     fn publish(&mut self, messages: &[impl Into<Bytes> + Clone]) -> usize {
         let (mut json, mut lines) = (Vec::new(), Vec::new());
         let mut keep = |row| match row {
-            MessageRow::Json(text) | MessageRow::Refused(text) => json.push(text),
+            MessageRow::Json(text) | MessageRow::Refused(text) | MessageRow::WholeCsv(text) => json.push(text),
             MessageRow::LineProtocol(text) => lines.push(text),
         };
         messages.iter().for_each(|message| message_rows("t", &message.clone().into(), self.csv, &mut keep).unwrap());

@@ -4,10 +4,13 @@ use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use bytes::Bytes;
-use xorcast_node::stream::{INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS, takes_whole_messages};
+use xorcast_node::stream::{
+    INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS, takes_whole_messages, twin_with_whole_messages,
+};
 use xorcast_table::{CsvAs, MessageRow, message_rows};
 
 use crate::exit::bad_file;
@@ -16,7 +19,9 @@ use crate::host::now_unix_ms;
 
 /// It may grow to twice its size as a JSON string.
 const MESSAGE_BYTES_MAX: usize = INBOX_FILE_BYTES_MAX / 2;
-/// A file has more only if it is one row.
+/// Its time of change is that of the last message or connection. Setting that takes no sync.
+pub const SESSION_FILE: &str = ".session";
+/// A file has more only if it is one row, or one message of CSV.
 const FILE_BYTES: usize = 1 << 20;
 /// The box is another user of the spool's group, and must remove what it has taken.
 const GROUP_FOLDER_MODE: u32 = 0o2070;
@@ -48,6 +53,7 @@ impl Folder {
         let serials =
             fs::read_dir(&path)?.flatten().filter_map(|it| name_of(&it.path()).split('.').next()?.parse().ok());
         let serial = serials.fold(now_unix_ms() * 1000, i64::max);
+        remove_lone_twins(&path)?;
         Ok(Self { path, spool: spool.into(), table: table.into(), precision, serial, _lock })
     }
 
@@ -74,34 +80,74 @@ impl Folder {
         self.add(INBOX_BEGINNING, b"")
     }
 
+    /// Only the box can tell whether another collector has stood in meanwhile.
+    pub fn report_return(&mut self) -> Result<()> {
+        if let Ok(heard) = fs::metadata(self.path.join(SESSION_FILE)) {
+            let unix_ms = heard.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+            self.add(&format!("{unix_ms}.{INBOX_BEGINNING}"), b"")?;
+        }
+        Ok(())
+    }
+
     /// Syncs their rows, the good ones in order.
     pub fn keep(&mut self, messages: &[Bytes]) -> Result<()> {
         let mut drafts = Drafts::default();
-        let csv = if takes_whole_messages(&self.spool)? { CsvAs::Whole } else { CsvAs::Rows };
+        let takes_whole = takes_whole_messages(&self.spool)?;
         for message in messages {
             let (table, mut outcome) = (self.table.clone(), Ok(()));
-            let mut take = |row| {
-                if outcome.is_ok() {
-                    outcome = drafts.add(row, self);
+            let mut cut_for_0_6_0 = Ok(());
+            let mut take = |row: MessageRow| {
+                let rows =
+                    (matches!(row, MessageRow::WholeCsv(_)) && !takes_whole).then(|| csv_as_rows(&table, message));
+                match rows.transpose() {
+                    Ok(rows) if outcome.is_ok() => outcome = drafts.add(row, rows, self),
+                    Ok(_) => {}
+                    Err(problem) => cut_for_0_6_0 = Err(problem),
                 }
             };
             let cut = match message.len() < MESSAGE_BYTES_MAX {
-                true => message_rows(&table, message, csv, &mut take),
+                true => message_rows(&table, message, CsvAs::Whole, &mut take),
                 false => Err(format!("it is over the limit of {} MiB", MESSAGE_BYTES_MAX >> 20)),
             };
             outcome?;
-            if let Err(problem) = cut {
+            if let Err(problem) = cut.and(cut_for_0_6_0) {
                 eprintln!("warning: a message was set aside, and its windows wait for an operator: {problem}");
                 self.report_loss(message)?;
             }
         }
-        drafts.flush(self)
+        drafts.flush(self)?;
+        // An older time can only raise a needless doubt.
+        _ = File::open(self.path.join(SESSION_FILE)).and_then(|it| it.set_modified(SystemTime::now()));
+        Ok(())
+    }
+
+    fn next_name(&self, ending: &str) -> String {
+        format!("{:020}.{ending}", self.serial + 1)
     }
 
     fn add(&mut self, ending: &str, content: &[u8]) -> Result<()> {
+        self.write(&self.next_name(ending), content)?;
         self.serial += 1;
-        self.write(&format!("{:020}.{ending}", self.serial), content)
+        Ok(())
     }
+}
+
+fn csv_as_rows(table: &str, message: &Bytes) -> Result<String, String> {
+    let mut rows = String::new();
+    message_rows(table, message, CsvAs::Rows, &mut |row| rows.extend([row.text(), "\n"])).map(|()| rows)
+}
+
+/// A crash leaves them, and so does a box with 0.6.0. A later file could get the same serial.
+fn remove_lone_twins(folder: &Path) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let file = folder.join(name_of(&path).trim_start_matches('.')).with_extension("json");
+        if twin_with_whole_messages(&file) == path && !file.try_exists()? {
+            // The box may just have done so.
+            _ = fs::remove_file(path);
+        }
+    }
+    Ok(())
 }
 
 /// It fails for another user's folder, which is then as that user wants it.
@@ -113,23 +159,35 @@ fn share_with_group(file: &File, mode: u32) {
 #[derive(Default)]
 struct Drafts {
     json: String,
+    /// The same, but with every message of CSV whole.
+    twin: String,
     lines: String,
 }
 
 impl Drafts {
-    fn add(&mut self, row: MessageRow, folder: &mut Folder) -> Result<()> {
-        let (MessageRow::Json(text) | MessageRow::LineProtocol(text) | MessageRow::Refused(text)) = &row;
-        let would_overtake = matches!(row, MessageRow::Json(_)) && !self.lines.is_empty();
-        if would_overtake || self.json.len() + self.lines.len() + text.len() >= FILE_BYTES {
+    /// `cut` has the rows of a message of CSV, if the box may go back to 0.6.0.
+    fn add(&mut self, row: MessageRow, cut: Option<String>, folder: &mut Folder) -> Result<()> {
+        let text = cut.as_deref().map_or(row.text(), str::trim_end);
+        let would_overtake = matches!(row, MessageRow::Json(_) | MessageRow::WholeCsv(_)) && !self.lines.is_empty();
+        if would_overtake
+            || (self.json.len() + text.len()).max(self.twin.len() + row.text().len()) + self.lines.len() >= FILE_BYTES
+        {
             self.flush(folder)?;
         }
-        let draft = if matches!(row, MessageRow::LineProtocol(_)) { &mut self.lines } else { &mut self.json };
-        draft.extend([text, "\n"]);
+        if matches!(row, MessageRow::LineProtocol(_)) {
+            self.lines.extend([text, "\n"]);
+        } else {
+            self.json.extend([text, "\n"]);
+            self.twin.extend([row.text(), "\n"]);
+        }
         Ok(())
     }
 
     fn flush(&mut self, folder: &mut Folder) -> Result<()> {
-        let Self { json, lines } = std::mem::take(self);
+        let Self { json, twin, lines } = std::mem::take(self);
+        if twin != json {
+            folder.write(&name_of(&twin_with_whole_messages(folder.next_name("json").as_ref())), twin.as_bytes())?;
+        }
         let drafts = [("json".to_owned(), json), (folder.precision.clone(), lines)];
         drafts.iter().filter(|it| !it.1.is_empty()).try_for_each(|(ending, text)| folder.add(ending, text.as_bytes()))
     }

@@ -17,13 +17,12 @@ use rumqttc::{
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use xorcast_node::stream::OWN_SOURCE;
 
-use self::folder::Folder;
+use self::folder::{Folder, SESSION_FILE};
 use self::session::{Plan, Session};
 use crate::exit::{bad_file, bad_input};
 
 const PASSWORD_VARIABLE: &str = "XORCAST_MQTT_PASSWORD";
 const CLIENT_ID_FILE: &str = ".client-id";
-const SESSION_FILE: &str = ".session";
 /// All that the protocol allows. MQTT 3 cannot refuse a message, and one that broke the connection would come again.
 const PACKET_BYTES_MAX: usize = 256 << 20;
 /// That wait for a sync, and share one.
@@ -194,9 +193,8 @@ impl Collector {
     async fn begin(&mut self, client: &AsyncClient, is_session_present: bool) -> Result<Plan> {
         let noted = self.on_disk(|folder| folder.read(SESSION_FILE)).await?;
         let session = noted.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_else(Session::unknown);
-        if session == Session::default() {
-            self.on_disk(Folder::report_beginning).await?;
-        }
+        let report = if session == Session::default() { Folder::report_beginning } else { Folder::report_return };
+        self.on_disk(report).await?;
         let plan = session.plan(&self.args.topic, is_session_present);
         if plan.has_lost_messages {
             eprintln!("warning: {LOST_SESSION}");

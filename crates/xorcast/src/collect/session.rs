@@ -71,7 +71,7 @@ mod tests {
         session.plan(&[topic.into()], is_present)
     }
 
-    /// As when it was killed between its saves, or its queue filled while the collector ran on another box.
+    /// As when it was killed between its saves, or its queue filled while the collector was away.
     #[test]
     fn known_issue_a_broker_that_has_the_session_is_taken_to_have_all_its_messages() {
         let earlier = plan(Session::default(), "meters/+", false).session;

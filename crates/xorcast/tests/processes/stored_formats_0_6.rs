@@ -89,8 +89,8 @@ async fn a_request_of_cluster_version_1_counts_once_in_other_pieces() {
 }
 
 #[tokio::test]
-async fn known_issue_a_request_in_other_pieces_counts_twice_until_the_upgrade_is_finalized() {
-    assert_eq!(totals_after_a_repeat(|_| ()).await, "400000,400000\n");
+async fn a_request_in_other_pieces_counts_once_before_the_upgrade_is_finalized() {
+    assert_eq!(totals_after_a_repeat(|_| ()).await, "200000,200000\n");
 }
 
 #[test]

@@ -37,6 +37,15 @@ pub enum MessageRow {
     LineProtocol(String),
     /// JSON that has the row's text and what is wrong with it, and that a table counts as one bad row.
     Refused(String),
+    /// JSON that has all of the message.
+    WholeCsv(String),
+}
+
+impl MessageRow {
+    pub fn text(&self) -> &str {
+        let (Self::Json(text) | Self::LineProtocol(text) | Self::Refused(text) | Self::WholeCsv(text)) = self;
+        text
+    }
 }
 
 /// Gives every row of JSON, line protocol or CSV. An error comes before any row.
@@ -67,7 +76,7 @@ pub fn message_rows(table: &str, message: &Bytes, csv: CsvAs, each: &mut dyn FnM
     } else if !text.is_empty() {
         // An empty message only clears a topic.
         match csv {
-            CsvAs::Whole => each(MessageRow::Json(whole_csv::wrap(message))),
+            CsvAs::Whole => each(MessageRow::WholeCsv(whole_csv::wrap(message))),
             CsvAs::Rows => csv_rows(message.slice_ref(text))?.into_iter().for_each(each),
         }
     }
@@ -134,7 +143,7 @@ mod tests {
     #[test]
     fn every_message_becomes_whole_lines() {
         let shown = |row| match row {
-            MessageRow::Json(text) => format!("JSON {text}\n"),
+            MessageRow::Json(text) | MessageRow::WholeCsv(text) => format!("JSON {text}\n"),
             MessageRow::LineProtocol(text) => format!("line {text}\n"),
             MessageRow::Refused(text) => {
                 assert!(!text.contains('\n'), "{text}");
