@@ -1118,6 +1118,7 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         last = "SELECT max(ts) FROM w WHERE ts > '2027-01-05' AND ts < '2027-01-07'"
         self.db.execute("SET xorcast.provisional = on")
         first = TEN.replace(tzinfo=None, microsecond=123_456)
+        self.db.execute(f"SELECT %s, count(*) FROM r WHERE {WINDOW}", [first])
         # The second batch has the time that the query after the first one gives.
         for hours in [range(2), range(2, 8)]:
             ends = [
@@ -1131,7 +1132,10 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
     def read_elsewhere_and_send_back(self, role: str, time: str) -> None:
         self.alter("SET (time_zone = 'Europe/Paris')")
         with connect(role) as db:
-            row = db.execute(f"SELECT TIMESTAMP '2027-01-05 {time}', 1").fetchone()
+            db.execute("SET xorcast.provisional = on")
+            row = db.execute(
+                f"SELECT TIMESTAMP '2027-01-05 {time}', count(*) FROM w WHERE {WINDOW}"
+            ).fetchone()
         self.db.execute("INSERT INTO w VALUES (%s, %s)", row)
 
     def test_a_time_that_another_connection_has_read_is_not_moved(self) -> None:

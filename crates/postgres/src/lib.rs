@@ -57,7 +57,7 @@ pub struct Server {
     tokens: Tokens,
     answers: Arc<Answers>,
     /// By the token's name.
-    answered_times: Mutex<HashMap<String, Arc<Mutex<answered_times::Times>>>>,
+    answered_times: Mutex<HashMap<String, answered_times::Latest>>,
     sessions: Arc<Semaphore>,
     cancellers: Arc<ConnectionManager>,
     cancel_keys: RandomPidSecretKeyGenerator,

@@ -17,7 +17,7 @@ use xorcast_model::engine::OutputFormat;
 use xorcast_node::http::{Role, TokenDigest};
 use xorcast_node::{Answer, ErrorKind, api};
 
-use crate::answered_times::{AnsweredTimes, Times};
+use crate::answered_times::{AnsweredTimes, Latest, Times};
 use crate::held::Held;
 use crate::inference::{self, Inferred};
 use crate::parameters::Value;
@@ -35,7 +35,7 @@ pub struct Session {
     pub needs_tls: bool,
     pub held: Mutex<Held>,
     login: SetOnce<Login>,
-    answered_times: Arc<Mutex<Times>>,
+    answered_times: Latest,
     pub scopes: Mutex<Scopes>,
 }
 
@@ -305,7 +305,7 @@ impl Session {
         let Settings { provisional, from, to, statement_timeout, .. } = settings;
         let request = api::Sql { sql, from, to, provisional, format: OutputFormat::Parquet, ..api::Sql::default() };
         let limit = if statement_timeout.is_zero() { Duration::MAX } else { statement_timeout };
-        let answered = self.answered_times(&who);
+        let (answered, times) = (self.answered_times(who), Times::of(&request.sql));
         let answer = timeout(limit, self.answer(who, request, is_repeatable)).await;
         let answer = answer.map_err(|_| error(code::CANCELLED, "the query was cancelled, by statement_timeout"))?;
         let Answer { columns, notices, mut file } = answer?;
@@ -316,7 +316,7 @@ impl Session {
         }
         parquet.flush().await?;
         let (fields, parquet) = (rows::fields(&columns, format)?, parquet.into_std().await);
-        Ok((self.server.answers.of_parquet(fields, parquet, answered), notices))
+        Ok((self.server.answers.of_parquet(fields, parquet, answered, times), notices))
     }
 }
 

@@ -19,6 +19,7 @@ const OFFSET_IN_ANSWERS: &[u8] = b"+00";
 
 #[derive(Default)]
 pub struct Doubts {
+    table: String,
     /// For each place among a statement's cells, what would change a query's value there.
     rereadings: Vec<Option<Rereading>>,
     /// There is none if nothing is in doubt.
@@ -45,7 +46,7 @@ pub fn settle(
         None => {
             let time_place =
                 cells.columns.iter().position(|it| parsed.schema().index_of(it).ok() == parsed.time_column());
-            return Ok(Doubts { rereadings, time_place, answered: Some(answered) });
+            return Ok(Doubts { table: table.name.clone(), rereadings, time_place, answered: Some(answered) });
         }
     }
     Ok(Doubts::default())
@@ -80,9 +81,9 @@ impl Doubts {
     fn was_answered(&mut self, time: &[u8]) -> bool {
         let Some(answered) = self.answered.as_ref().filter(|_| !time.is_empty()) else { return false };
         let time = string_to_datetime(&Utc, String::from_utf8_lossy(time).trim());
-        if !time.is_ok_and(|it| answered.has(it.timestamp_micros())) {
+        if !time.is_ok_and(|it| answered.has(&self.table, it.timestamp_micros())) {
             // Its later times may meet an answer's by chance.
-            answered.forget();
+            answered.forget(&self.table);
             self.answered = None;
         }
         self.answered.is_some()
