@@ -113,10 +113,16 @@ impl Node {
 
     /// A request that counted under cluster version 1 keeps the name that it got then.
     async fn naming_of(&self, table: &TableInfo, source: &str, id: Option<&str>, rows: &[Batch]) -> Result<Naming> {
-        let Some(id) = id.filter(|_| self.catalog.rules().has_v2()) else { return Ok(Naming::ByParquet) };
+        let has_v2 = self.catalog.rules().has_v2();
+        // A leader of 0.6.0 does not know the questions.
+        let may_ask = has_v2
+            || (statements(rows).any(|it| it.bytes >= PIECE_BYTES)
+                && self.catalog.leader().borrow().is_some_and(|it| !self.link.is_stranger(it)));
+        let Some(id) = id.filter(|_| may_ask) else { return Ok(Naming::ByParquet) };
         let sent = Digest::of(&cbor::encode(&Vec::from_iter(statements(rows).map(|it| it.digest))));
+        let if_new = if has_v2 { Naming::Whole(sent) } else { Naming::ByParquet };
         if !self.catalog.has_loads_of_version_1(table.name.clone(), self.deadline()).await? {
-            return Ok(Naming::Whole(sent));
+            return Ok(if_new);
         }
         let first = &rows[..Naming::ByParquet.batches_of_file(rows)];
         let (additions, is_one_file) = (self.file_of(table, first).await?.1, first.len() == rows.len());
@@ -127,7 +133,7 @@ impl Node {
         Ok(match known.await?.and_then(|place| contents.get(place)) {
             Some(&content) if is_one_file => Naming::Whole(content),
             Some(_) => Naming::ByParquet,
-            None => Naming::Whole(sent),
+            None => if_new,
         })
     }
 
