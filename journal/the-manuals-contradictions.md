@@ -18,4 +18,4 @@ An independent tester (a model) listed 21 contradictions (X) and 15 promises tha
 | | X12, Y5 | A push keeps its name, since two meters' files may have equal bytes |
 | | X16 | An unforced start allows for a quarter of old disks, and a forced one for s |
 | | X20, Y9 | `querying.md` gives the limit on files beside that on windows. Round trips over 500 ms never worked well |
-| | X21 | No timed run is listed whose answer was not checked |
+| | X21 | `performance.md` names the two runs that were not checked |
