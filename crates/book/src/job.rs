@@ -232,6 +232,9 @@ pub struct Pin {
     /// The sources that [`xorcast_input::NO_BOX`] stands for in `given_up`, unless that is from the results that it read.
     #[n(12)]
     pub given_up_without_box: Option<BTreeSet<String>>,
+    /// For a query, which has no `given_up`: a window that lacks rows which were written off. Version 1 does not say.
+    #[n(13)]
+    pub written_off: Option<Window>,
 }
 
 /// Outputs never change, so a job pins only which results it reads.

@@ -78,6 +78,12 @@ impl State {
         self.last_changes.as_ref().is_some_and(|it| it.outdated.contains_key(name))
     }
 
+    /// Whether a lookup table that was in doubt for this job still is.
+    pub fn has_doubted_lookup(&self, job: &Job) -> bool {
+        let is_doubted = |table| self.last_changes.as_ref().and_then(|it| it.lookups.get(table)?.1).is_some();
+        job.pin.gaps.doubted_lookups.iter().flatten().any(is_doubted)
+    }
+
     /// Those among the tables that a job over these windows cannot be final with.
     pub(crate) fn doubted_lookups(&self, tables: &BTreeSet<String>, extent: Extent) -> Option<BTreeSet<String>> {
         let lookups = &self.last_changes.as_ref()?.lookups;

@@ -214,6 +214,10 @@ impl State {
                 pin.gaps.missing_boxes.extend(self.input.boxes_on(table, window, leave_out));
             }
         }
+        if is_query_id(id) && self.rules().has_v2() {
+            let lacks_rows = |&it: &Window| self.input.lacks_written_off_rows(table, it);
+            pin.written_off = pin.written_off.or(read.iter().copied().find(lacks_rows));
+        }
         pin.set_aside_rows = pin.set_aside_rows.saturating_add(reading.set_aside_rows);
         pin.tables.insert(table.to_owned(), reading.read.totals);
         pin.reads.insert(table.to_owned(), reading);

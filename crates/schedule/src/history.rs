@@ -114,11 +114,26 @@ impl<'a> History<'a> {
     ///
     /// If something that the result's query refers to is gone, it takes a backfill to run.
     pub fn query(&self) -> Option<Query<'_>> {
+        self.presumed_query().filter(|_| !self.awaits_lost_sql())
+    }
+
+    /// Whether it needs a word that went in a restore or a forced recovery, and that an operator must say again.
+    pub fn awaits_lost_change(&self) -> bool {
+        self.awaits_lost_sql() || self.result().is_some_and(|it| self.state.has_doubted_lookup(it))
+    }
+
+    fn awaits_lost_sql(&self) -> bool {
+        self.state.is_schedule_outdated(&self.of.name) && self.takes_the_schedules_query()
+    }
+
+    fn takes_the_schedules_query(&self) -> bool {
+        self.result().is_none_or(|it| self.has_doubted_query(it)) || self.is_backfilling()
+    }
+
+    /// [`Self::query`], as far as this log knows it.
+    pub fn presumed_query(&self) -> Option<Query<'_>> {
         let schedule = &self.of.schedule;
-        if self.result().is_none_or(|it| self.has_doubted_query(it)) || self.is_backfilling() {
-            if self.state.is_schedule_outdated(&self.of.name) {
-                return None;
-            }
+        if self.takes_the_schedules_query() {
             let (tables, lookups) = (schedule.tables.clone(), BTreeMap::new());
             let (range, results) = (self.of.range(self.window), self.of.reach.results.clone());
             return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups, range, results });

@@ -56,7 +56,7 @@ impl<'a> Needs<'a> {
         // Newest first, since one that waits spares its lookback too.
         for window in windows.into_iter().rev() {
             let history = History::new(self.state, of, window);
-            let Some(Query { tables, range, .. }) = history.query() else { continue };
+            let Some(Query { tables, range, .. }) = history.presumed_query() else { continue };
             let read = span(window, range.as_ref());
             let is_at_stake = |table: &String| going.get(table).is_some_and(|it| has_any(it, &read));
             if tables.iter().any(is_at_stake) && self.waits(of, window) {
@@ -75,10 +75,10 @@ impl<'a> Needs<'a> {
         }
         self.waiting.insert((&of.name, window), false);
         let (history, has_begun) = (History::new(self.state, of, window), self.has_begun(of, window));
-        let waits = history.query().filter(|_| has_begun || window >= of.schedule.from).is_some_and(|query| {
+        let waits = history.presumed_query().filter(|_| has_begun || window >= of.schedule.from).is_some_and(|query| {
             let read = span(window, query.range.as_ref());
             query.tables.iter().any(|table| self.is_unsettled(table, &read))
-                || (has_begun && is_owed_a_job(self.state, of, window))
+                || (has_begun && (history.awaits_lost_change() || is_owed_a_job(self.state, of, window)))
         });
         self.waiting.insert((&of.name, window), waits);
         waits

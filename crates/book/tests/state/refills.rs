@@ -225,3 +225,17 @@ fn a_result_is_void_if_rows_that_were_pushed_into_its_expired_window_go_to_anoth
         assert_eq!(state.since_pin(&result).is_void, is_void);
     }
 }
+
+#[test]
+fn a_query_knows_of_written_off_rows_until_they_are_back() {
+    let mut state = after([1, 2].map(|id| add(file(0, id))));
+    let (windows, lost) = ([WINDOW].into(), [ObjectId(1)].into());
+    let write_off = intake(Intake::WriteOff { segment: SegmentId(0), windows, lost, by: Stamp::default() });
+    for (id, command, written_off) in [(1, write_off, Some(WINDOW)), (2, add(file(0, 1)), None)] {
+        apply(&mut state, [command]);
+        assert_eq!(
+            job(&mut state, Command::Submit(submission(&format!(".sql/{id:032}")))).pin.written_off,
+            written_off
+        );
+    }
+}

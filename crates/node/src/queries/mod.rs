@@ -292,6 +292,7 @@ impl Node {
             notices
                 .push(format!("the results that it reads lack {} rows that came after them", job.since_pin.later_rows));
         }
+        notices.extend(job.pin.written_off.map(|it| format!("window {it} lacks rows that were written off")));
         [notices, prepared.notices.clone()].concat()
     }
 

@@ -179,3 +179,20 @@ fn after_a_restore_a_join_runs_once_one_table_is_sent_again_and_the_other_given_
     assert!(log.is_final("s", 2));
     assert!(log.0.result("s", nth(3)).is_none(), "it has only what was sent ahead");
 }
+
+#[test]
+fn input_is_kept_while_its_window_waits_for_a_lost_lookup_version_or_lost_sql() {
+    let traits = Traits { window_s: 900, ..Traits::default() };
+    let create =
+        input::Command::CreateTable { name: "new".into(), definition: "".into(), traits, by: Stamp::default() };
+    for lost in [vec![load(2)], vec![create.into(), setting("s", &["new"], 1, 900, 0)]] {
+        let mut log = joining();
+        log.lose(lost).into_iter().for_each(|it| log.apply(it));
+        log.deliver(2);
+        assert_eq!(log.needed()[0], [2]);
+        log.apply(load(2));
+        log.set("s", &[LOAD, "names"], 1, 900, 0);
+        log.catch_up_while_input_expires();
+        assert!(log.is_final("s", 2) && log.needed()[0].is_empty());
+    }
+}
