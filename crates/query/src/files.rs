@@ -68,24 +68,8 @@ pub fn read(
     Ok(FileRead { rows, bad_rows: reader.take_bad_rows().refusals.rows, unpacked: reader.unpacked() })
 }
 
-/// A compressed file is known by its content even if it is refused.
-pub fn read_by_window(
-    table: &Table,
-    path: &Path,
-    name: &str,
-    plausible: RangeInclusive<Window>,
-    wanted: RangeInclusive<Window>,
-    sink: TimedSink<'_>,
-) -> Result<()> {
-    let outcome = sort_into_windows(table, path, name, plausible, wanted, sink);
-    if let Err(EngineError::Invalid(_)) = outcome {
-        Table::unpacked_digest(path).into_iter().try_for_each(|digest| sink(Timed::Unpacked(digest)))?;
-    }
-    outcome
-}
-
 /// One pass. Nearly every batch lies in one window, and is then not even copied.
-fn sort_into_windows(
+pub fn read_by_window(
     table: &Table,
     path: &Path,
     name: &str,

@@ -31,7 +31,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use xorcast_model::Window;
 use xorcast_model::engine::{
-    Engine, EngineError, FileNotes, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo, TimedSink,
+    Engine, EngineError, FileNotes, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo, Timed, TimedSink,
 };
 use xorcast_model::writes::{Cells, Refusals, Write, Written};
 use xorcast_table::{Alteration, Table};
@@ -112,7 +112,12 @@ impl Engine for SqlEngine {
         wanted: RangeInclusive<Window>,
         sink: TimedSink<'_>,
     ) -> Result<()> {
-        files::read_by_window(&Table::parse(definition)?, path, name, plausible, wanted, sink)
+        let outcome = files::read_by_window(&Table::parse(definition)?, path, name, plausible, wanted, sink);
+        // A compressed file is known by its content even if it is refused.
+        if let Err(EngineError::Invalid(_)) = outcome {
+            Table::unpacked_digest(path).into_iter().try_for_each(|digest| sink(Timed::Unpacked(digest)))?;
+        }
+        outcome
     }
 
     fn measurements(&self, body: &[u8]) -> Result<BTreeMap<String, Refusals>> {
