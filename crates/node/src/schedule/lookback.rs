@@ -37,7 +37,7 @@ impl Node {
             }
             _ if needed.is_unclear => Err(Error::invalid(
                 "the SQL asks for times that may lie outside its window, and does not show how far back it reads. No job \
-                 reads later times: give --lookback SECONDS, which may be 0",
+                 reads window_end() itself, or later times: give --lookback SECONDS, which may be 0",
             )),
             None if needed.seconds < earlier_s => Err(Error::invalid(format!(
                 "the schedule looks back {earlier_s} s, and this SQL does not ask for that: give --lookback \

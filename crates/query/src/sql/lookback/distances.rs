@@ -45,11 +45,18 @@ impl Flow for Walk<'_> {
     }
 
     fn stored(&mut self, scan: &LogicalPlan) -> Option<Vec<Moment>> {
-        let ((table, places), rows) = (scanned(scan, self.tables)?, self.context.new_scan());
+        let Some((table, places)) = scanned(scan, self.tables) else {
+            let are_times = scan.schema().fields().iter().map(|it| it.data_type().is_temporal());
+            return Some(
+                are_times.map(|is_time| if is_time { Moment::LOOKED_UP } else { Moment::UNRELATED }).collect(),
+            );
+        };
         let is_result = schedule_behind(table.name()).is_some();
+        let (own, schema) = (Moment::stored(self.context.new_scan(), self.window_us, is_result), table.schema());
         let of_column = |place| {
-            let time = Moment::stored(rows, self.window_us, is_result && Some(place) == table.time_column());
-            match table.schema().field(place).data_type() {
+            let field = schema.field(place);
+            let time = if Some(place) == table.time_column() { own } else { own.beside(field.name(), is_result) };
+            match field.data_type() {
                 DataType::Timestamp(..) => time,
                 DataType::Date32 => time.date(),
                 _ => Moment::UNRELATED,
@@ -85,7 +92,7 @@ impl Flow for Walk<'_> {
             }
             LogicalPlan::Distinct(Distinct::On(it)) => self.peers_by(&it.on_expr),
             // Each window gives its part of a longer group, unless the SQL counts on earlier rows.
-            LogicalPlan::Aggregate(it) if self.peers_by(&it.group_expr) == Reach::Distance => Reach::Neighbours,
+            LogicalPlan::Aggregate(it) if self.peers_by(&it.group_expr) == Reach::Distance => Reach::Group,
             _ => return,
         };
         if reach > self.of_frames && self.lacks_start(plan) {
@@ -148,18 +155,23 @@ impl Walk<'_> {
 
     fn compare(&mut self, left: Moment, op: Operator, right: Moment) {
         use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+        let both = left.or(right);
+        if both.is_looked_up && both.rows != 0 {
+            self.of_tests = self.of_tests.max(Reach::Neighbours);
+        }
         let reach = match op {
-            _ if left.is_distance || right.is_distance => Reach::Distance,
+            _ if both.is_distance => Reach::Distance,
             _ if !left.is_apart_from(right) => Reach::None,
             Lt | LtEq if right.rows == 0 => Reach::None,
             Gt | GtEq if left.rows == 0 => Reach::None,
             _ if left.form != right.form || left.is_from_now != right.is_from_now => Reach::Distance,
             Eq | NotEq => {
                 let of_pair = self.of_pairs.entry(left.rows | right.rows).or_default();
-                *of_pair = left.or(right).peers.max(*of_pair);
+                *of_pair = both.peers.max(*of_pair);
                 return;
             }
-            _ => left.or(right).neighbours(),
+            _ if both.is_loose => Reach::Distance,
+            _ => both.neighbours(),
         };
         self.of_tests = self.of_tests.max(reach);
     }

@@ -14,6 +14,8 @@ pub struct Starts {
     pub lookback: Lookback,
     /// Some use of a table has one.
     pub has_any: bool,
+    /// An edge is compared with something else than a row's time, such as a lookup table's.
+    pub tests_other_times: bool,
 }
 
 pub fn starts(plan: &LogicalPlan, tables: &[&Table], window_us: i64) -> Starts {
@@ -24,6 +26,7 @@ pub fn starts(plan: &LogicalPlan, tables: &[&Table], window_us: i64) -> Starts {
     Starts {
         lookback: Lookback { seconds, is_unclear, has_unbounded_scan: walk.unbounded != 0 },
         has_any: walk.has_start,
+        tests_other_times: walk.tests_other_times,
     }
 }
 
@@ -62,6 +65,7 @@ impl Test {
 struct Edge {
     /// Counted from the window's start.
     earliest_us: i64,
+    latest_us: i64,
     /// It is a multiple of this.
     grain_us: i64,
 }
@@ -90,6 +94,7 @@ impl Traced for Value {
         match (self, other) {
             (Self::Edge(a), Self::Edge(b)) => Self::Edge(Edge {
                 earliest_us: a.earliest_us.min(b.earliest_us),
+                latest_us: a.latest_us.max(b.latest_us),
                 grain_us: gcd(a.grain_us, b.grain_us),
             }),
             (Self::Time(a), Self::Time(b)) => Self::Time(a | b),
@@ -105,22 +110,27 @@ fn longest_us(months: i64) -> i64 {
 impl Edge {
     fn plus(self, span: IntervalMonthDayNano) -> Self {
         let fixed_us = i64::from(span.days).saturating_mul(DAY_US).saturating_add(span.nanoseconds / 1000);
-        let (months_us, grain_us) = match i64::from(span.months) {
-            0 => (0, self.grain_us),
-            back @ ..0 => (-longest_us(-back), gcd(self.grain_us, DAY_US)),
-            on => ((on * 28).saturating_mul(DAY_US), gcd(self.grain_us, DAY_US)),
-        };
-        let earliest_us = self.earliest_us.saturating_add(months_us).saturating_add(fixed_us);
-        Self { earliest_us, grain_us: gcd(grain_us, fixed_us) }
+        let months = i64::from(span.months);
+        let least_us =
+            |months: i64| if months < 0 { -longest_us(-months) } else { (months * 28).saturating_mul(DAY_US) };
+        Self {
+            earliest_us: self.earliest_us.saturating_add(least_us(months)).saturating_add(fixed_us),
+            latest_us: self.latest_us.saturating_sub(least_us(-months)).saturating_add(fixed_us),
+            grain_us: gcd(if months == 0 { self.grain_us } else { gcd(self.grain_us, DAY_US) }, fixed_us),
+        }
     }
 
-    fn rounded_down(self, step: Step) -> Self {
+    fn rounded_down(self, step: Step, window_us: i64) -> Self {
         let (longest_us, grain_us) = match step {
             Step::Microseconds(length) => (length, gcd(length, DAY_US)),
             Step::Months(months) => (longest_us(months), DAY_US),
             Step::IsoYear => (53 * 7 * DAY_US, DAY_US),
         };
-        Self { earliest_us: self.earliest_us.saturating_sub(longest_us - gcd(self.grain_us, grain_us)), grain_us }
+        Self {
+            earliest_us: self.earliest_us.saturating_sub(longest_us - gcd(self.grain_us, grain_us)),
+            latest_us: self.latest_us.saturating_sub(self.latest_us.rem_euclid(gcd(window_us, grain_us))),
+            grain_us,
+        }
     }
 }
 
@@ -134,6 +144,7 @@ struct Walk<'a> {
     compared_us: i64,
     unbounded: Scans,
     has_start: bool,
+    tests_other_times: bool,
     is_unclear: bool,
 }
 
@@ -203,7 +214,7 @@ impl Flow for Walk<'_> {
         let (test, is_negated) = match expr {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => return self.column(column),
             Expr::Literal(ScalarValue::TimestampMicrosecond(Some(offset_us), None), _) => {
-                return Value::Edge(Edge { earliest_us: *offset_us, grain_us: self.window_us });
+                return Value::Edge(Edge { earliest_us: *offset_us, latest_us: *offset_us, grain_us: self.window_us });
             }
             Expr::ScalarSubquery(query) => return self.subquery(query),
             Expr::BinaryExpr(BinaryExpr { left, op: And, right }) => {
@@ -251,7 +262,7 @@ impl Flow for Walk<'_> {
                         self.compare(base.first().copied().unwrap_or(Value::UNRELATED), Eq, when);
                     }
                 }
-                return understood(expr, &parts).unwrap_or(Value::computed(&parts));
+                return understood(expr, &parts, self.window_us).unwrap_or(Value::computed(&parts));
             }
         };
         if is_negated { Value::UNRELATED } else { Value::Test(test) }
@@ -277,12 +288,12 @@ impl Walk<'_> {
         use Operator::{Eq, Gt, GtEq, IsNotDistinctFrom, Lt, LtEq};
         match (left, right) {
             (Value::Edge(_), Value::Time(_)) => self.compare(right, op.swap().unwrap_or(op), left),
-            (Value::Time(scans), Value::Edge(Edge { earliest_us, .. })) => {
+            (Value::Time(scans), Value::Edge(Edge { earliest_us, latest_us, .. })) => {
                 let is_start = matches!(op, Eq | IsNotDistinctFrom | Gt | GtEq);
                 let is_before_window = matches!(op, Lt | LtEq) && earliest_us == 0;
                 self.compared_us = self.compared_us.min(earliest_us - i64::from(is_before_window));
-                // No job reads beyond its window's end.
-                self.is_unclear |= earliest_us > self.window_us - i64::from(is_start);
+                // No job reads its window's end, or beyond.
+                self.is_unclear |= latest_us > self.window_us - i64::from(is_start || op == LtEq);
                 match op {
                     _ if is_start => Test { scans, from_us: earliest_us },
                     // It asks for whatever a lookback adds.
@@ -293,6 +304,7 @@ impl Walk<'_> {
             _ => {
                 let both = Value::computed(&[left, right]);
                 self.is_unclear |= both.has_time() && both.has_edge();
+                self.tests_other_times |= left.has_edge() != right.has_edge();
                 Test::default()
             }
         }
@@ -300,9 +312,9 @@ impl Walk<'_> {
 }
 
 /// The value of `expr`, given those of its parts, if it still is a row's time or an edge.
-fn understood(expr: &Expr, parts: &[Value]) -> Option<Value> {
+fn understood(expr: &Expr, parts: &[Value], window_us: i64) -> Option<Value> {
     let rounded = |value, step| match value {
-        Value::Edge(edge) => Value::Edge(Edge::rounded_down(edge, step)),
+        Value::Edge(edge) => Value::Edge(Edge::rounded_down(edge, step, window_us)),
         other => other,
     };
     // A test of another row's time keeps no row out.
@@ -324,7 +336,8 @@ fn understood(expr: &Expr, parts: &[Value]) -> Option<Value> {
         (Expr::ScalarFunction(call), _) => match (call.name(), parts) {
             ("coalesce" | "least" | "greatest", _) => parts.iter().copied().reduce(Value::or)?,
             ("generate_series" | "range", [Value::Edge(a), Value::Edge(b), _]) => {
-                Value::Edge(Edge { earliest_us: a.earliest_us.min(b.earliest_us), grain_us: 1 })
+                let latest_us = a.latest_us.max(b.latest_us.saturating_sub((call.name() == "range").into()));
+                Value::Edge(Edge { earliest_us: a.earliest_us.min(b.earliest_us), latest_us, grain_us: 1 })
             }
             (_, &[Value::UNRELATED, value]) => rounded(value, step_of(call)?),
             _ => return None,

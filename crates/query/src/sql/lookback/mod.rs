@@ -22,11 +22,12 @@ pub fn lookback(sql: &str, tables: &[Table], window_s: i64) -> Result<Lookback> 
     let window = Window { start_unix_s: 0 }..Window { start_unix_s: window_s };
     let (plan, _, tables) = read(sql, tables, Some(window), |_| {})?;
     let (plan, window_us) = (repairs::apply(plan)?, window_s.saturating_mul(SECOND_US));
-    let Starts { lookback, has_any } = edges::starts(&plan, &tables, window_us);
+    let Starts { lookback, has_any, tests_other_times } = edges::starts(&plan, &tables, window_us);
     let wants_earlier_rows = match distances::reach(&plan, &tables, window_us) {
         Reach::None => false,
         // A test for the window's start shows that the SQL counts on rows from before it.
-        Reach::Neighbours => has_any && lookback.seconds == 0,
+        Reach::Group => has_any && lookback.seconds == 0,
+        Reach::Neighbours => has_any || tests_other_times,
         Reach::Distance => true,
     };
     Ok(Lookback { is_unclear: lookback.is_unclear || wants_earlier_rows, ..lookback })
@@ -44,6 +45,7 @@ mod tests {
     fn seconds(sql: &str) -> Option<u32> {
         let tables = [
             "CREATE TABLE r (ts TIMESTAMP, m INTEGER, kw INTEGER, day DATE)",
+            "CREATE TABLE sessions (ts TIMESTAMP, began TIMESTAMP) WITH (time_column = 'ts')",
             "CREATE TABLE l (m INTEGER, since TIMESTAMP, hours INTEGER) WITH (lookup = true)",
             "CREATE TABLE \"results.s\" (m INTEGER, kw INTEGER, minute TIMESTAMP, window_start TIMESTAMP)
              WITH (time_column = 'window_start')",
@@ -94,10 +96,7 @@ mod tests {
     fn a_filter_counts_wherever_it_stands_and_a_label_does_not() {
         for (sql, expected) in [
             ("SELECT sum(kw) FILTER (WHERE ts >= $S - INTERVAL '1 hour') FROM r", 3600),
-            (
-                "SELECT * FROM (SELECT ts AS t, lag(kw) OVER (ORDER BY ts) FROM r) WHERE t >= $S - INTERVAL '1 hour'",
-                3600,
-            ),
+            ("SELECT * FROM (SELECT ts AS t, kw FROM r) WHERE t >= $S - INTERVAL '1 hour'", 3600),
             ("WITH w AS (SELECT $S AS s) SELECT sum(kw) FROM r, w WHERE ts >= s - INTERVAL '1 hour'", 3600),
             (
                 "SELECT t, sum(kw) FROM range($S - INTERVAL '1 hour', $E, INTERVAL '1 minute') AS g (t)
@@ -158,6 +157,23 @@ mod tests {
         let pairs = pairs.map(|test| format!("SELECT b.kw FROM r a JOIN r b ON {test}"));
         let passed = pairs.iter().map(String::as_str).chain(others).filter(|sql| seconds(sql).is_some());
         assert_eq!(Vec::from_iter(passed), [""; 0]);
+    }
+
+    #[test]
+    fn rows_that_are_not_shown_to_be_read_make_it_unclear() {
+        let all = [
+            "SELECT * FROM (SELECT ts AS t, lag(kw) OVER (ORDER BY ts) FROM r) WHERE t >= $S - INTERVAL '1 hour'",
+            "SELECT kw FROM r WHERE ts > $S AND ts <= $E",
+            "SELECT kw FROM r WHERE ts BETWEEN $S AND $E",
+            "SELECT kw FROM r WHERE ts >= date_trunc('hour', $S) AND ts < date_trunc('hour', $S) + INTERVAL '1 hour'",
+            "SELECT kw FROM r WHERE ts::DATE = $E::DATE",
+            "SELECT kw FROM r JOIN l ON ts < since WHERE since >= $S",
+            "SELECT kw FROM r WHERE ts >= (SELECT max(since) FROM l WHERE since <= $S)",
+            "SELECT kw FROM r JOIN sessions s ON r.ts >= began AND r.ts < s.ts",
+            "SELECT kw FROM r JOIN sessions s ON r.ts = began",
+            "SELECT r.kw FROM r JOIN results.s ON ts >= minute",
+        ];
+        assert_eq!(Vec::from_iter(all.into_iter().filter(|sql| seconds(sql).is_some())), [""; 0]);
     }
 
     /// Each brings together the rows that have one value of `key`.
@@ -240,6 +256,10 @@ mod tests {
             ),
             ("SELECT count(*) OVER (ORDER BY kw RANGE 5 PRECEDING), sum(kw) OVER (ORDER BY ts) FROM r", 0),
             ("SELECT m FROM r QUALIFY ts - lag(ts) OVER (ORDER BY ts) > INTERVAL '1 minute'", 0),
+            ("SELECT day, sum(kw) FROM r JOIN l ON since <= $S GROUP BY 1", 0),
+            ("SELECT * FROM (SELECT ts::DATE AS d, sum(kw) FROM r GROUP BY 1) WHERE d = $S::DATE", 85_500),
+            ("SELECT 1 FROM sessions WHERE ts - began > INTERVAL '1 hour' AND began < ts", 0),
+            ("SELECT kw FROM r WHERE ts < date_trunc('minute', $E - INTERVAL '1 second') + INTERVAL '1 minute'", 0),
             ("SELECT kw FROM r WHERE ts = (SELECT max(ts) FROM r)", 0),
             ("SELECT m FROM r GROUP BY m HAVING max(ts) < now() - INTERVAL '5 minutes'", 0),
             ("SELECT 1 FROM r a JOIN r b ON b.ts = date_trunc('minute', a.ts) AND hour(a.ts) = hour(b.ts)", 0),

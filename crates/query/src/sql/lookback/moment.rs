@@ -21,6 +21,8 @@ const ZONE_GRAIN_US: i64 = 900 * SECOND_US;
 pub enum Reach {
     #[default]
     None,
+    /// Those of its group, which a lookback may take in whole.
+    Group,
     /// Those that come before or after, among whatever is read.
     Neighbours,
     /// Those of some other time, which may lie outside the window.
@@ -36,6 +38,10 @@ pub struct Moment {
     pub form: u64,
     /// It is made from the times of two rows.
     pub is_distance: bool,
+    /// It is made from a column that may lie outside its row's window.
+    pub is_loose: bool,
+    /// It is made from a time in a lookup table.
+    pub is_looked_up: bool,
     /// Where the rows are that have the same value.
     pub peers: Reach,
     /// All rows of a window have the same, so its neighbours are in others.
@@ -47,6 +53,14 @@ pub struct Moment {
 impl Moment {
     pub fn stored(rows: Scans, window_us: i64, is_one_per_window: bool) -> Self {
         Self { rows, grain_us: window_us, is_one_per_window, ..Self::UNRELATED }
+    }
+
+    pub const LOOKED_UP: Self = Self { is_looked_up: true, ..Self::UNRELATED };
+
+    /// Another column of its row. A result's is taken to meet the time that it was made from.
+    pub fn beside(self, name: &str, is_result: bool) -> Self {
+        let loose = Self { is_loose: true, is_one_per_window: false, ..self };
+        if is_result { loose } else { Self { form: hash(name), peers: Reach::Neighbours, ..loose } }
     }
 
     pub fn of_rows(self, rows: Scans) -> Self {
@@ -149,20 +163,25 @@ impl Traced for Moment {
         is_from_now: false,
         form: 0,
         is_distance: false,
+        is_loose: false,
+        is_looked_up: false,
         peers: Reach::None,
         is_one_per_window: false,
         grain_us: 0,
     };
 
     fn or(self, other: Self) -> Self {
+        let is_looked_up = self.is_looked_up || other.is_looked_up;
         if !self.is_time() || !other.is_time() {
-            return if self.is_time() { self } else { other };
+            return Self { is_looked_up, ..if self.is_time() { self } else { other } };
         }
         Self {
             rows: self.rows | other.rows,
             is_from_now: self.is_from_now || other.is_from_now,
             form: if self.form == other.form { self.form } else { hash((self.form, other.form)) },
             is_distance: self.is_distance || other.is_distance,
+            is_loose: self.is_loose || other.is_loose,
+            is_looked_up,
             peers: self.peers.max(other.peers),
             is_one_per_window: self.is_one_per_window && other.is_one_per_window && self.form == other.form,
             grain_us: gcd(self.grain_us, other.grain_us),
