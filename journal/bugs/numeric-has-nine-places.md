@@ -3,12 +3,12 @@
 **Found by** an independent tester (a model), and as what was left of [an earlier fix](numeric-has-three-places.md).
 
 **How it showed.** Over the PostgreSQL port, the float 1e-12 was 0 as a `numeric`, `max(n::numeric)::text` was `20.000000000`, and `round(201::numeric / 200, 2)` was 1.
-`::numeric[]` and `array_length(a, 1::int)` were refused.
+`::numeric[]` and `array_length(a, 1::int)` were refused. So were a product of four, and a recursive query that multiplies. An epoch lost its last digit even as `numeric(16, 6)`.
 
 **Cause.** A column has one number of places, and nothing checked that a value fitted them.
 
 **Fix.** A float or a text gets 20 places, and fails if it needs more, unless the query rounds it at once. A product is worked out in 76 digits and held to the same places.
-One pass over the plan mends text, rounding and long constants, in place of the rewriting of the SQL's text.
+A large `DOUBLE` keeps 16 digits. One pass over the plan mends text, rounding and long constants, in place of the rewriting of the SQL's text.
 
 **Test.** `test_a_plain_numeric_loses_no_digit` in `tests/postgres/clients_check.py`, of which 20 cases failed.
 

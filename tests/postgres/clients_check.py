@@ -1003,6 +1003,7 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             "n::numeric * n::numeric * n::numeric * n::numeric * n::numeric": "328080401001",
             "(n::numeric > '200.9999999999' AND '7'::numeric > '6.6')::int": "1",
             "extract(epoch FROM timestamp '2027-01-05 00:00:00.123456')::numeric": "1799107200.123456",
+            "(epoch(timestamp '2027-01-05 00:00:00.999999') * 1000)::numeric(16, 3)": "1799107200999.999",
             "round(n::numeric / 200, 2)": "1.01",
             "trunc((n + 234)::numeric / 100, 2)": "4.35",
             "(array[f, 2]::numeric[])[1]": "2e-12",
@@ -1038,6 +1039,16 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         sql = """WITH RECURSIVE t (v) AS (SELECT 0::numeric UNION ALL SELECT v + 0.4 FROM t WHERE v < 1)
                  SELECT max(v) FROM t"""
         self.assertEqual(self.db.execute(sql).fetchone(), (Decimal("1.2"),))
+        grown = sql.replace("v + 0.4", "(v * 1.055 + 0.4)::numeric")
+        self.assertEqual(self.db.execute(grown).fetchone(), (Decimal("1.26721"),))
+
+    def test_an_arrays_dimension_may_be_a_parameter(self) -> None:
+        sql = "SELECT array_length(array[4, 5], %s::integer)"
+        self.db.pgconn.prepare(b"p", sql.replace("%s", "$1").encode())
+        self.assertEqual(self.db.pgconn.describe_prepared(b"p").nfields, 1)
+        self.assertEqual(self.db.execute(sql, ["1"]).fetchone(), (2,))
+        with self.assertRaisesRegex(psycopg.Error, "no dimension but 1"):
+            self.db.execute(sql, ["2"])
 
     def test_known_issue_a_computed_numeric_has_no_final_zeros_as_text(self) -> None:
         sql = "SELECT max(n::numeric)::text FROM (VALUES (2.50)) v (n)"

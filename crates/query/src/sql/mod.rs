@@ -134,6 +134,7 @@ fn read<'a>(
                 makes_chains,
                 window: window.clone(),
                 has_plain_numerics: postgres::numeric::is_in(sql),
+                is_recursive: parsed.is_recursive,
                 widens_reals: sql.starts_with(xorcast_model::postgres::FOREIGN_SERVER),
             },
         );

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions_nested::expr_fn::{array_concat, array_element, array_length};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr};
@@ -37,6 +38,7 @@ const SPELL_ANYTHING: [&str; 10] = [
 pub struct Planner {
     pub makes_chains: bool,
     pub has_plain_numerics: bool,
+    pub is_recursive: bool,
     pub widens_reals: bool,
     pub window: Option<Range<Window>>,
 }
@@ -142,7 +144,7 @@ impl ExprPlanner for Planner {
         let is_list = |arg: &Expr| matches!(arg.get_type(schema), Ok(DataType::List(_)));
         let is_nested = |arg: &Expr| arg.get_type(schema).is_ok_and(|it| it.is_nested());
         let planned = |expr| Ok(PlannerResult::Planned(expr));
-        if let Some(expr) = super::postgres::plan_call(call.func.name(), &mut call.args, schema)? {
+        if let Some(expr) = super::postgres::plan_call(call.func.name(), &mut call.args, schema, self.is_recursive)? {
             return planned(expr);
         }
         match (call.func.name(), &mut call.args[..]) {
@@ -171,7 +173,8 @@ impl ExprPlanner for Planner {
                 return planned(unify::operands(array_concat(call.args), schema)?);
             }
             ("array_length", [_, dimension])
-                if constant(&cast(dimension.clone(), DataType::Int64)) != Some(1_i64.into()) =>
+                if !dimension.exists(|it| Ok(matches!(it, Expr::Placeholder(_))))?
+                    && constant(&cast(dimension.clone(), DataType::Int64)) != Some(1_i64.into()) =>
             {
                 return plan_err!("array_length takes no dimension but 1: write array_length(list[1]) for the second");
             }

@@ -11,6 +11,8 @@ use crate::sql::kernel::{Args, Kernel};
 
 /// For values whose places no type shows. That leaves 18 digits before the point, and holds any float from 0.000001 on.
 pub const UNKNOWN_PLACES: usize = 20;
+/// A DOUBLE of this size may be an epoch, which has 16 digits and is exact in PostgreSQL.
+const EPOCH_MIN: f64 = 1e9;
 
 /// A float becomes a `numeric` by the digits that it is sure of, so 1.005 is not below a half.
 pub const SURE_DIGITS: Kernel = Kernel {
@@ -18,9 +20,13 @@ pub const SURE_DIGITS: Kernel = Kernel {
     takes: "a float",
     types: |args| Some((args.to_vec(), DataType::Utf8)),
     compute: |args| {
-        let digits = if *args.arrays[0].data_type() == DataType::Float32 { f32::DIGITS } else { f64::DIGITS };
+        let digits = |float: f64| match args.arrays[0].data_type() {
+            DataType::Float32 => f32::DIGITS,
+            _ => f64::DIGITS + u32::from(float.abs() >= EPOCH_MIN),
+        };
         let floats = arrow::compute::cast(&args.arrays[0], &DataType::Float64)?;
-        let spell = |float: f64| format!("{float:.0$e}", digits as usize - 1).parse().unwrap_or(float).to_string();
+        let spell =
+            |float: f64| format!("{float:.0$e}", digits(float) as usize - 1).parse().unwrap_or(float).to_string();
         Ok(Arc::new(StringArray::from_iter(floats.as_primitive::<Float64Type>().iter().map(|it| it.map(spell)))))
     },
 };

@@ -80,9 +80,9 @@ fn ask_for_places(call: &mut ast::Function) {
 }
 
 /// What a call of one of this file's kernels stands for.
-pub fn plan_call(name: &str, args: &mut [Expr], schema: &DFSchema) -> Result<Option<Expr>> {
+pub fn plan_call(name: &str, args: &mut [Expr], schema: &DFSchema, is_recursive: bool) -> Result<Option<Expr>> {
     Ok(Some(match args {
-        [value] if name == NUMERIC.name => numeric::of(std::mem::take(value), schema),
+        [value] if name == NUMERIC.name => numeric::of(std::mem::take(value), schema, is_recursive),
         [list] if name == NUMERIC_LIST.name => numeric::of_items(std::mem::take(list), schema)?,
         [value] if name == SURE_DIGITS.name && !value.get_type(schema).is_ok_and(|it| it.is_floating()) => {
             std::mem::take(value)

@@ -19,14 +19,15 @@ use crate::rewrite::keeping_names;
 use crate::sql::kernel::Kernel;
 use crate::sql::planner::quoted;
 
-/// Room for what an exact number meets and gives its type to, such as a quoted constant or a recursive query's step.
+/// Room for what an exact number meets and gives its type to, such as a quoted constant.
 const LEAST_PLACES: usize = 9;
 
 pub fn is_in(sql: &str) -> bool {
     sql.split(ANY_NUMERIC).skip(1).any(|rest| !rest.trim_start().starts_with('('))
 }
 
-pub fn of(value: Expr, schema: &DFSchema) -> Expr {
+/// In a recursive query all have the same places, since a step may not change a column's type.
+pub fn of(value: Expr, schema: &DFSchema, is_recursive: bool) -> Expr {
     let written = quoted(match &value {
         Expr::Cast(it) => &it.expr,
         value => value,
@@ -36,21 +37,11 @@ pub fn of(value: Expr, schema: &DFSchema) -> Expr {
         (exact, _) if let Some(own) = places(&exact) => (value, own.max(LEAST_PLACES)),
         (exact, _) if exact.is_decimal() => return value,
         (_, Some(written)) => (cast(value, DataType::Utf8), written),
-        // PostgreSQL's is exact, and an epoch has 16 digits.
-        _ if is_part_of_time(&value) => (cast(value, DataType::Utf8), LEAST_PLACES),
         (float, None) if float.is_floating() => (FITTING.call(vec![SURE_DIGITS.call(vec![value])]), UNKNOWN_PLACES),
         (text, None) if text.is_string() => (FITTING.call(vec![value]), UNKNOWN_PLACES),
         _ => (value, LEAST_PLACES),
     };
-    NUMERIC.call(vec![cast(value, widest(wanted))])
-}
-
-fn is_part_of_time(value: &Expr) -> bool {
-    match value {
-        Expr::Cast(it) => is_part_of_time(&it.expr),
-        Expr::ScalarFunction(call) => matches!(call.name(), "date_part" | "epoch"),
-        _ => false,
-    }
+    NUMERIC.call(vec![cast(value, widest(if is_recursive { wanted.max(UNKNOWN_PLACES) } else { wanted }))])
 }
 
 pub fn of_items(list: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -59,7 +50,7 @@ pub fn of_items(list: Expr, schema: &DFSchema) -> Result<Expr> {
         (DataType::List(item), Expr::ScalarFunction(call))
             if call.name() == "make_array" && !item.data_type().is_nested() =>
         {
-            Ok(call.func.call(call.args.into_iter().map(|it| of(it, schema)).collect()))
+            Ok(call.func.call(call.args.into_iter().map(|it| of(it, schema, false)).collect()))
         }
         (DataType::List(item), list) if let Some(own) = places(item.data_type()) => Ok(as_list(list, own)),
         (DataType::List(item), _) if !item.data_type().is_integer() => {
