@@ -37,9 +37,8 @@ Seeds shift with the code, so a pass does not show that the cause is gone: 133 a
 
 ## Planted bugs
 
-All 61 patches apply, after `service-sourceless-is-final` was renewed. **None has been built or run on this code.**
-In an earlier try, 8 of 9 `naive-*` patches were not counted as caught. The cause is unknown: by reading, `check.sh` does match what
-`xorcast-naive` prints. That script tries 500 seeds by default, and the rarest of those bugs once showed in 5 of 1,000.
+All 61 were built on 96f26c2f and caught, by a script that does what `check.sh` does with lighter builds. Each patch has its seed.
+The five of K75 took 53 seeds at most. `service-own-clock-expires` showed in 5 of 800 seeds, and `log-terms-not-skipped` in 3 of 1,170.
 
-`check.sh` now stops at the first catch and prints its seed. It first tries a patch's `Seed:` line, though no patch has one yet.
-It has been tried only with a stand-in for the simulator.
+`service-both-routes-count` was missed by 800 seeds: it broke a branch that version 2 never takes. It now keeps a push when the same bytes come by time,
+and is caught as a final result with another window's rows.

@@ -127,15 +127,6 @@ impl<'a> Arrival<'a> {
     fn replace_pushes(&self, file: &mut FileFacts) {
         let now = self.head.added_at;
         file.progress = Progress::Awaited;
-        if self.novelty != Novelty::Unknown {
-            // Results hold a push that has expired, too.
-            let (Delivery { parts, is_complete, .. }, table) = (self.delivery, file.table);
-            let has_moved =
-                |it: &Part| !is_complete || parts.iter().any(|(window, new)| *window != it.window && new.rows > 0);
-            let is_past_push =
-                |it: &Part| !it.head.is_by_time && it.head.added_at > table && !self.expiries.is_live(it);
-            file.take_back(|it| is_past_push(it) && has_moved(it), now, now);
-        }
         if self.has_shape_of(file) {
             file.change_parts(|part| self.expiries.is_live(part), |head| head.is_by_time = true);
             return;

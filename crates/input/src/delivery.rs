@@ -75,6 +75,7 @@ impl TableData {
         });
         if rules.has_v2() {
             self.note_returns(place, now);
+            self.take_back_moved_pushes(place, now);
         }
         grown.into_iter().for_each(|window| self.window_mut(window).grew_at = now);
         if parts.iter().any(|(_, file)| file.rows > 0) {

@@ -128,7 +128,7 @@ impl TableData {
         }
         let refused = self.files_noted(window..=window, |_, note| matches!(note, Note::Refused { .. }));
         refused.iter().for_each(|&(place, _)| self.strike_off(place, window, rules, now));
-        changed(self.call_refilled(window, rules) || !doubts.is_empty() || !refused.is_empty())
+        changed(self.call_refilled(window, rules, now) || !doubts.is_empty() || !refused.is_empty())
     }
 
     pub fn dismiss_files(
@@ -149,7 +149,7 @@ impl TableData {
                 (Some(place), Hindrance::Unnamed) => self.edit(place, |file, _| file.excuse([window], now)),
             }
         }
-        changed((calls_refilled && self.call_refilled(window, Rules::V2)) || !files.is_empty())
+        changed((calls_refilled && self.call_refilled(window, Rules::V2, now)) || !files.is_empty())
     }
 
     fn keep(&mut self, place: Place, window: Window, now: Position) {
@@ -173,7 +173,7 @@ impl TableData {
         }
     }
 
-    fn call_refilled(&mut self, window: Window, rules: Rules) -> bool {
+    fn call_refilled(&mut self, window: Window, rules: Rules, now: Position) -> bool {
         if !self.windows.contains_key(&window) {
             // Queries of other times no longer miss the rows of theirs that expired with it.
             return rules.has_v2() && self.has_ever_expired(window) && self.spills.remove(&window).is_some();
@@ -181,6 +181,11 @@ impl TableData {
         self.touched.insert(window);
         let is_news =
             self.has_ever_expired(window) && !std::mem::replace(&mut self.window_mut(window).is_called_refilled, true);
+        if is_news && rules.has_v2() {
+            let files = self.files_in(self.blocks_in([window], |_| true));
+            let places = Vec::from_iter(files.filter(|(_, file)| file.has_come_both_ways()).map(|(place, _)| place));
+            places.into_iter().for_each(|place| self.take_back_moved_pushes(place, now));
+        }
         self.losses.get_mut(&window).is_some_and(|losses| std::mem::take(&mut losses.is_lost)) || is_news
     }
 }

@@ -2,13 +2,22 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use xorcast_model::Window;
 
 use crate::effect::Note;
+use crate::file::FileFacts;
+use crate::listing::Part;
 use crate::shelf::Place;
 use crate::table::TableData;
 use crate::window::{Voucher, WindowFacts};
-use crate::{Input, Rules};
+use crate::{Input, Position, Rules};
+
+impl FileFacts {
+    pub fn has_come_both_ways(&self) -> bool {
+        !self.listings.iter().map(|it| it.head.is_by_time).all_equal()
+    }
+}
 
 impl WindowFacts {
     pub fn is_all_named(&self) -> bool {
@@ -18,6 +27,22 @@ impl WindowFacts {
 }
 
 impl TableData {
+    /// Results still hold a push that has expired. They are wrong once some of its rows count in another window, by their times.
+    pub fn take_back_moved_pushes(&mut self, place @ Place(id, index): Place, now: Position) {
+        if !self.shelf.files_mut(id)[index].has_come_both_ways() {
+            return;
+        }
+        let is_open = |it| !self.has_ever_expired(it) || self.windows.get(&it).is_some_and(|it| it.is_called_refilled);
+        let file = self.file_at(place);
+        let counting = file.live_parts(&self.expiries).filter(|it| it.head.is_by_time && it.rows > 0);
+        let windows = Vec::from_iter(counting.map(|it| it.window).filter(|&it| is_open(it)));
+        self.edit(place, |edited, expiries| {
+            let is_past_push =
+                |it: &Part| !it.head.is_by_time && it.head.added_at > file.table && !expiries.is_live(it);
+            edited.take_back(|it| is_past_push(it) && windows.iter().any(|&window| window != it.window), now, now)
+        });
+    }
+
     /// Marks the windows in which this file counts by another window's receipt.
     pub fn note_strays(&mut self, Place(id, index): Place, rules: Rules) {
         let file = &self.shelf.files_mut(id)[index];

@@ -227,6 +227,16 @@ fn a_result_is_void_if_rows_that_were_pushed_into_its_expired_window_go_to_anoth
 }
 
 #[test]
+fn pushed_rows_that_go_to_an_expired_window_void_nothing_until_it_is_refilled() {
+    let mut state = after([vouched(nth(0), 1), vouched(nth(1), 2)].concat().into_iter().chain([load(nth(0))]));
+    let result = run(&mut state, "load", nth(0));
+    apply(&mut state, [expire(1 << 40), expire(1 << 41), spooled(&[nth(0), nth(1)], 1)]);
+    assert!(!state.since_pin(&result).is_void);
+    apply(&mut state, [intake(Intake::Dismiss { keep_rows: false, window: nth(1), by: Stamp::default() })]);
+    assert!(state.since_pin(&result).is_void);
+}
+
+#[test]
 fn a_query_knows_of_written_off_rows_until_they_are_back() {
     let mut state = after([1, 2].map(|id| add(file(0, id))));
     let (windows, lost) = ([WINDOW].into(), [ObjectId(1)].into());

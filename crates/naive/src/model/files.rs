@@ -144,7 +144,10 @@ impl Model {
             match whole_into {
                 Some(_) if bytes.all_rows() == 0 && self.is_acknowledged(file) => {}
                 Some(window) => self.list_whole(file, delivery, first, window),
-                None => self.list_by_time(file, delivery, first, traits, windows),
+                None => {
+                    self.list_by_time(file, delivery, first, traits, windows);
+                    self.end_moved_pushes();
+                }
             }
         }
         true
@@ -268,6 +271,15 @@ impl Model {
         self.judge(file, false);
     }
 
+    /// A push that has expired is wrong once some of its rows count in another window.
+    pub(super) fn end_moved_pushes(&mut self) {
+        let is_open = |window| self.when(Fact::Dismissed(window)) >= self.when(Fact::Emptied(window));
+        let counting =
+            Vec::from_iter(self.live().filter(|it| it.is_by_time && it.rows > 0 && is_open(it.window)).copied());
+        let has_moved = |old: &Listing| counting.iter().any(|it| it.file == old.file && it.window != old.window);
+        self.end(End::Withdrawn, |it| !it.is_by_time && it.end.is_some() && has_moved(it));
+    }
+
     fn list_by_time(
         &mut self,
         file: File,
@@ -278,8 +290,6 @@ impl Model {
     ) {
         let (is_repeat, is_complete) = (first.is_some() && self.is_acknowledged(file), windows.start == 0);
         let is_flawed = file.1.is_flawed(traits);
-        let has_moved = |from| !is_complete || windows.clone().any(|it| it != from && file.1.rows_read(it, traits) > 0);
-        self.end(End::Withdrawn, |it| it.file == file && !it.is_by_time && it.end.is_some() && has_moved(it.window));
         let pushed = Vec::from_iter(self.live_of(file).filter(|it| !it.is_by_time).copied());
         match pushed[..] {
             [only] if windows == WINDOWS && only.rows > 0 && only.rows == file.1.rows_read(only.window, traits) => {

@@ -131,6 +131,7 @@ impl Model {
 
         if self.has_record(window) {
             self.say(Fact::Dismissed(window));
+            self.end_moved_pushes();
         }
         true
     }
