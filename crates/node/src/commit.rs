@@ -100,20 +100,18 @@ async fn input_of(node: &Node, lead: &Leadership, job: &Job) -> Result<PinnedInp
     let mut deadline = None;
     loop {
         let id = job.id.clone();
-        let reason = match lead.study_files(move |state| state.pinned_input(&id)).await {
-            Ok(Ok(input)) => return Ok(input),
-            Ok(Err(refusal)) | Err(xorcast_catalog::Error::Refused(refusal)) => {
-                return Err(JobError::Query(refusal.to_string()));
-            }
-            Err(error) => error.to_string(),
+        let read = lead.study_files(move |state| state.pinned_input(&id)).map(|read| match read {
+            Ok(Ok(input)) => Ok(input),
+            Ok(Err(refusal)) | Err(xorcast_catalog::Error::Refused(refusal)) => Err(JobError::Query(refusal.to_string())),
+            Err(error) => Err(JobError::Unavailable { reason: error.to_string(), nodes: Vec::new() }),
+        });
+        let hindrance = Hindrance { node, lead, job };
+        let error = match hindrance.checking(read, || hindrance.check_manifests()).await {
+            Err(error @ JobError::Unavailable { .. }) => error,
+            outcome => return outcome,
         };
-        // Their keepers may be up with empty disks. The scheduler must know that to go on without those files.
-        if let Some(id) = job.schedule.as_ref().map(|_| job.id.clone()) {
-            let manifests = lead.study(move |state| state.with_files(|it| it.pinned_input(&id)).1).await;
-            node.lookout.check_packs(&Vec::from_iter(manifests.iter().map(|it| it.stored.object.clone()))).await;
-        }
         if Instant::now() >= *deadline.get_or_insert(Instant::now() + Duration::from_millis(job.options.deadline_ms)) {
-            return Err(JobError::Unavailable { reason, nodes: Vec::new() });
+            return Err(error);
         }
         sleep(RETRY_DELAY_MAX).await;
     }
@@ -129,9 +127,10 @@ async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Resu
         let input = input_of(node, lead, job).await?;
         let scheduled = job.schedule.as_deref().zip(job.windows.last().copied()).filter(|_| job.pin.range.is_none());
         let pinned_results = input.results.clone();
-        let hindrance = Hindrance::watch(node, lead, job, &input);
+        let hindrance = Hindrance { node, lead, job };
+        let shunned = hindrance.needless(&input);
         let mut spec = node.job_spec(key_of(job), input, scheduled, job.options.shuffle, turn.is_suspended.clone());
-        (spec.shunned, spec.turn_max) = (hindrance.shunned.clone(), turn.length_max);
+        (spec.shunned, spec.turn_max) = (shunned.clone(), turn.length_max);
         if let Some((schedule, window)) = job.schedule.as_deref().zip(job.windows.last()).filter(|_| may_reuse_output) {
             let newest = |state: &State| state.revisions(schedule, *window).find_map(|it| it.output().cloned());
             spec.earlier_output = lead.state(newest).map(|output| output.parts).unwrap_or_default();
@@ -141,7 +140,7 @@ async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Resu
             results.add_to(&mut spec, node, &pinned_results).await?;
             node.worker.coordinate_for(spec, Vec::from_iter(lead.voters())).await
         };
-        let Some(mut outcome) = hindrance.beside(work).await else {
+        let Some(mut outcome) = hindrance.beside(work, &shunned).await else {
             results = StoredResults::default();
             continue;
         };

@@ -1,55 +1,64 @@
 //! Watches one try at a job for what holds it up: packs that are gone, and poor segments that it could do without.
 
 use std::collections::BTreeSet;
-use std::future::pending;
 use std::time::Duration;
 
 use tokio::time::sleep;
 use xorcast_catalog::{Job, Leadership, PinnedInput};
-use xorcast_model::{JobError, SegmentId};
+use xorcast_model::{JobError, Object, SegmentId};
 use xorcast_schedule::Deadline;
 
 use crate::Node;
 
 pub(crate) struct Hindrance<'a> {
-    node: &'a Node,
-    lead: &'a Leadership,
-    job: &'a Job,
+    pub node: &'a Node,
+    pub lead: &'a Leadership,
+    pub job: &'a Job,
+}
+
+impl Hindrance<'_> {
     /// See [`xorcast_job::JobSpec::shunned`].
-    pub shunned: BTreeSet<SegmentId>,
-}
-
-fn needless(node: &Node, input: &PinnedInput) -> BTreeSet<SegmentId> {
-    node.lookout.reach(node.least_faults_max().into()).needless(input.files.values().flatten())
-}
-
-impl<'a> Hindrance<'a> {
-    pub fn watch(node: &'a Node, lead: &'a Leadership, job: &'a Job, input: &PinnedInput) -> Self {
-        Self { node, lead, job, shunned: needless(node, input) }
+    pub fn needless(&self, input: &PinnedInput) -> BTreeSet<SegmentId> {
+        self.node.lookout.reach(self.node.least_faults_max().into()).needless(input.files.values().flatten())
     }
 
     /// The try's outcome, or nothing if another try would do better.
-    pub async fn beside<T>(&self, work: impl Future<Output = Result<T, JobError>>) -> Option<Result<T, JobError>> {
+    pub async fn beside<T>(
+        &self,
+        work: impl Future<Output = Result<T, JobError>>,
+        shunned: &BTreeSet<SegmentId>,
+    ) -> Option<Result<T, JobError>> {
+        tokio::select! { biased;
+            outcome = self.checking(work, || self.check_input()) => Some(outcome),
+            () = self.until_more_is_needless(shunned), if self.job.schedule.is_some() => None,
+        }
+    }
+
+    /// Keepers may be up with empty disks. If the work is late or fails, the scheduler must know that to go on without those files.
+    pub async fn checking<T, F: Future<Output = ()>>(&self, work: impl Future<Output = Result<T, JobError>>, check: impl Fn() -> F) -> Result<T, JobError> {
         let schedule =
             self.job.schedule.as_ref().and_then(|name| self.lead.state(|state| state.schedules().remove(name)));
-        let Some(schedule) = schedule else { return Some(work.await) };
+        let Some(schedule) = schedule else { return work.await };
         let check_when_late = async {
             sleep(Duration::from_millis(Deadline::of(&schedule).doubt_ms().unsigned_abs())).await;
-            self.check_packs().await;
-            pending().await
+            loop {
+                // The packs that are left may be enough only with those of a segment that is yet to be found poor.
+                let more_are_poor = self.node.lookout.until_more_are_poor();
+                check().await;
+                more_are_poor.await;
+            }
         };
         let outcome = tokio::select! { biased;
             outcome = work => outcome,
-            () = self.until_more_is_needless() => return None,
             never = check_when_late => never,
         };
         if matches!(outcome, Err(JobError::Unavailable { .. })) {
-            self.check_packs().await;
+            check().await;
         }
-        Some(outcome)
+        outcome
     }
 
-    async fn until_more_is_needless(&self) {
+    async fn until_more_is_needless(&self, shunned: &BTreeSet<SegmentId>) {
         loop {
             self.node.lookout.news().await;
             let Some(input) = self.input().await else { continue };
@@ -57,17 +66,29 @@ impl<'a> Hindrance<'a> {
             let is_used = |&it: &SegmentId| {
                 !input.results.is_empty() || input.files.values().flatten().any(|file| file.segment == it)
             };
-            if needless(self.node, &input).difference(&self.shunned).any(is_used) {
+            if self.needless(&input).difference(shunned).any(is_used) {
                 return;
             }
         }
     }
 
-    async fn check_packs(&self) {
+    pub async fn check_manifests(&self) {
+        let id = self.job.id.clone();
+        let manifests = self.lead.study(move |state| state.with_files(|it| it.pinned_input(&id)).1).await;
+        self.check_packs(manifests.iter().map(|it| it.stored.object.clone()).collect()).await;
+    }
+
+    async fn check_input(&self) {
         let Some(PinnedInput { files, results, .. }) = self.input().await else { return };
         let outputs = results.values().flatten().flat_map(|bundle| bundle.objects().cloned());
         let objects = Vec::from_iter(outputs.chain(files.into_values().flatten().flat_map(|file| file.objects)));
-        self.node.lookout.check_packs(&objects).await;
+        self.check_packs(objects).await;
+    }
+
+    /// It outlasts the job, since the one that takes its place needs the answer.
+    async fn check_packs(&self, objects: Vec<Object>) {
+        let lookout = self.node.lookout.clone();
+        _ = tokio::spawn(async move { lookout.check_packs(&objects).await }).await;
     }
 
     /// It is large and seldom needed, so it is read anew each time.

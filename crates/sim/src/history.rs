@@ -87,8 +87,8 @@ impl History {
     }
 
     pub fn note(&self, event: impl fmt::Display) {
-        let event = format!("{:9.3} {event}", self.began.elapsed().as_secs_f64());
         tracing::info!("{event}");
+        let event = format!("{:9.3} {event}", self.began.elapsed().as_secs_f64());
         self.outcome.borrow_mut().events.push(event);
     }
 

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
+use tracing_subscriber::fmt::format::Writer;
 use xorcast_sim::{
     Outcome, Scenario, island_scenario, run, run_in_storm, run_on_islands, run_streams, storm_scenario,
     streams_scenario,
@@ -74,13 +76,18 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
+fn simulated_time(line: &mut Writer) -> std::fmt::Result {
+    static FIRST_LINE_AT: OnceLock<tokio::time::Instant> = OnceLock::new();
+    write!(line, "{:9.3}", FIRST_LINE_AT.get_or_init(tokio::time::Instant::now).elapsed().as_secs_f64())
+}
+
 fn replay(scenario: &Scenario, run: Run) -> bool {
     let filter = tracing_subscriber::EnvFilter::builder()
         .parse_lossy(format!("xorcast_sim=info,{}", std::env::var("RUST_LOG").unwrap_or_default()));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
-        .without_time()
+        .with_timer(simulated_time as fn(&mut Writer) -> _)
         .with_level(false)
         .with_target(false)
         .init();

@@ -66,6 +66,7 @@ pub struct Tally {
     mandate: Option<Mandate>,
     has_waited: bool,
     has_seen_newer_log: bool,
+    pub was_refused: bool,
     granted: Supporters,
     confirmed: Supporters,
 }
@@ -83,6 +84,7 @@ impl Tally {
             mandate,
             has_waited: false,
             has_seen_newer_log: false,
+            was_refused: false,
             granted: own.clone(),
             confirmed: own,
         }

@@ -18,7 +18,7 @@ use openraft::type_config::alias::WatchReceiverOf;
 use openraft::{EmptyNode, EntryPayload, OptionalSend};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_model::cbor::Cbor;
 use xorcast_net::Class;
@@ -186,6 +186,27 @@ impl Peer {
         sent.next().await.unwrap_or(Err(NoAnswer::TimedOut))
     }
 
+    /// A campaign waits for slow disks. Once a voter has refused, it does not wait for bad links too: another election may
+    /// get that voter's grant at once. So the `call` is given up then, though its answer is still welcome.
+    async fn counting_on<T>(
+        &self,
+        answer: impl Future<Output = T>,
+        tally: &watch::Sender<Tally>,
+        call: &mut Option<Arc<()>>,
+    ) -> T {
+        let context = &self.peers.context;
+        let ping = || context.call_within::<Support>(context.pace.survey, self.node, Class::Control, &Request::Support);
+        let give_up = async {
+            _ = tally.subscribe().wait_for(|it| it.was_refused).await.map(drop);
+            while ping().await.is_ok() {
+                sleep(context.pace.heartbeat).await;
+            }
+            *call = None;
+            std::future::pending().await
+        };
+        tokio::select! { biased; answer = answer => answer, never = give_up => never }
+    }
+
     async fn ask_for_vote(&self, mut request: VoteRequest<Types>) -> Result<VoteResponse<Types>, NoAnswer> {
         let context = &self.peers.context;
         // Voters compare the log as it is stored, without the entry that nominates them.
@@ -201,8 +222,10 @@ impl Peer {
         };
         let (vote, own_last) = (request.vote, request.last_log_id);
         let wakes_blank = context.standing.lock().mandate_in(vote.leader_id.term) == Some(Mandate::Operator);
-        let Ballot { response, support } = self.call(Request::Vote { request, wakes_blank }).await?;
+        let (ballot, mut call) = (self.call(Request::Vote { request, wakes_blank }), Some(call));
+        let Ballot { response, support } = self.counting_on(ballot, &tally, &mut call).await?;
         if let Some(refusal) = response.as_ref().filter(|response| !response.vote_granted) {
+            tally.send_modify(|tally| tally.was_refused = true);
             if refusal.last_log_id > own_last {
                 tally.send_modify(Tally::saw_newer_log);
             }
@@ -215,10 +238,10 @@ impl Peer {
         }
         drop(call);
         wait_until(Tally::is_granted).await?;
-        let call = self.peers.join_campaign(vote);
+        let mut call = self.peers.join_campaign(vote).map(|(_, call)| call);
         // No other voter can stand in for this one, so heavy loss must not end it at the first try.
         let confirm = || self.call::<Support>(Request::Support);
-        let now = confirm().or_else(|_| confirm()).or_else(|_| confirm()).await?;
+        let now = self.counting_on(confirm().or_else(|_| confirm()).or_else(|_| confirm()), &tally, &mut call).await?;
         if now.run() == support.run() || support == Support::Blank {
             tally.send_modify(|tally| tally.confirm(self.node));
         }

@@ -126,6 +126,12 @@ impl Lookout {
         async move { drop(findings.changed().await) }
     }
 
+    /// Resolves once a segment is poor that was not at this call.
+    pub fn until_more_are_poor(&self) -> impl Future<Output = ()> + use<> {
+        let (known, mut findings) = (self.poor_segments(), self.findings.subscribe());
+        async move { drop(findings.wait_for(|it| !it.poor.is_subset(&known)).await) }
+    }
+
     /// Whether the job reads slow input that nobody waits for any more.
     pub fn is_behind(&self, job_id: &str) -> bool {
         self.behind.lock().contains(job_id)
