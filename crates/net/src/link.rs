@@ -275,6 +275,11 @@ impl Link {
         self.shared().endpoint.lock().multicast_is_limited()
     }
 
+    /// A switch has lately dropped some of this box's multicast, but too little for unicast to take over.
+    pub fn multicast_is_thinned(&self) -> bool {
+        self.shared().endpoint.lock().multicast_is_thinned()
+    }
+
     /// The boxes of the whole grid that are up, but have lately missed a fifth or more of their roll calls.
     pub fn lossy(&self) -> BTreeSet<NodeId> {
         let lossy = self.shared().endpoint.lock().lossy().clone();

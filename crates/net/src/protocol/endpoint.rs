@@ -101,6 +101,10 @@ impl Endpoint {
         self.context.health.is_limited
     }
 
+    pub fn multicast_is_thinned(&self) -> bool {
+        self.limit.drops_multicast()
+    }
+
     /// So much multicast has come at once that its socket may have been full.
     pub fn note_swamped(&mut self) {
         self.witness.swamped_at = Some(self.context.courier.now());

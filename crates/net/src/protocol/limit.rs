@@ -28,6 +28,8 @@ const LULL_WAIT_MAX: Duration = Duration::from_secs(300);
 const REST_PER_AIRTIME: f64 = 100.0;
 /// A switch that we have tired passes roll calls again by then, and the monitor has said so.
 const QUIET_TIME: Duration = Duration::from_millis(1500);
+/// A mild limit shows only under load, which may come once in a window.
+const DROPS_COUNT_FOR: Duration = Duration::from_secs(35 * 60);
 const WARNING_INTERVAL: Duration = Duration::from_millis(350);
 const WARNING_LASTS: Duration = Duration::from_secs(3);
 
@@ -48,9 +50,16 @@ pub struct Limit {
     rests_until: Time,
     warn_at: Option<Time>,
     warned_at: Option<Time>,
+    /// By the last trial but one that did, and the last.
+    drops_seen_at: [Option<Time>; 2],
 }
 
 impl Limit {
+    /// Whether two recent trials have shown a limit, even one under which multicast still takes less air than unicast.
+    pub fn drops_multicast(&self) -> bool {
+        self.drops_seen_at[0].is_some()
+    }
+
     /// The health service wakes us often enough to start a trial.
     pub fn advance(&mut self, is_suspected: bool, courier: &mut Courier, health: &mut Watch, schedule: &mut Schedule) {
         let now = courier.now();
@@ -58,6 +67,9 @@ impl Limit {
             trial.ask(courier);
         }
         if let Some(trial) = self.trial.take_if(|trial| trial.is_over()) {
+            if trial.shows_drops() {
+                self.drops_seen_at = [self.drops_seen_at[1], Some(now)];
+            }
             self.conclude(trial.shows_limit(), courier);
         }
         let overdue = now.checked_sub(self.rests_until).filter(|_| self.trial.is_none());
@@ -72,6 +84,7 @@ impl Limit {
         if self.found_at.is_none() && self.warn_at.take().is_some() {
             health.broadcast(&Frame::Limited(false), courier);
         }
+        self.drops_seen_at[0].take_if(|at| now >= *at + DROPS_COUNT_FOR || health.is_limited);
         self.warned_at.take_if(|at| now >= *at + WARNING_LASTS);
         health.is_limited = self.found_at.is_some() || self.warned_at.is_some();
         let is_due = overdue.is_some_and(|overdue| match self.found_at {

@@ -93,17 +93,30 @@ impl Trial {
         self.asks >= ASKS_MAX || self.witnesses.iter().all(|(_, tally)| tally.is_some())
     }
 
-    /// `None` if it shows neither that there is a limit nor that there is none.
-    pub fn shows_limit(&self) -> Option<bool> {
+    /// The unicast that came, the most multicast that any witness got, and whether all their sockets may have been full.
+    fn counts(&self) -> Option<(usize, usize, bool)> {
         let tallies: Vec<_> = self.witnesses.iter().map(|&(_, tally)| tally).collect::<Option<_>>()?;
-        let unicast: usize = tallies.iter().map(|tally| usize::from(tally.unicast)).sum();
+        let unicast = tallies.iter().map(|tally| usize::from(tally.unicast)).sum();
         let multicast = tallies.iter().map(|tally| usize::from(tally.multicast)).max()?;
+        Some((unicast, multicast, tallies.iter().all(|tally| tally.was_swamped)))
+    }
+
+    /// Whether multicast was dropped while next to no unicast was, however much of it passed.
+    pub fn shows_drops(&self) -> bool {
+        self.counts().is_some_and(|(unicast, multicast, were_swamped)| {
+            16 * unicast >= 15 * SAMPLES && 8 * multicast < 7 * unicast && !were_swamped
+        })
+    }
+
+    /// Of a limit that makes unicast worth its air. `None` if it shows neither that there is one nor that there is none.
+    pub fn shows_limit(&self) -> Option<bool> {
+        let (unicast, multicast, were_swamped) = self.counts()?;
         if unicast < SAMPLES / 2 {
             None
         } else if 8 * multicast >= 7 * unicast {
             Some(false)
         } else {
-            (2 * multicast < unicast && !tallies.iter().all(|tally| tally.was_swamped)).then_some(true)
+            (2 * multicast < unicast && !were_swamped).then_some(true)
         }
     }
 }

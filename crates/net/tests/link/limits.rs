@@ -101,7 +101,7 @@ async fn loss_and_overload_are_not_taken_for_a_limit() {
             }
         };
         let alarm = async {
-            while rig.links.iter().all(|link| !link.multicast_is_limited()) {
+            while rig.links.iter().all(|link| !link.multicast_is_limited() && !link.multicast_is_thinned()) {
                 sleep_ms(50).await;
             }
         };
@@ -114,9 +114,24 @@ async fn loss_and_overload_are_not_taken_for_a_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_limit_that_passes_three_fifths_of_the_multicast_is_named_and_multicast_stays_in_use() {
+    let rig = Rig::new(1, 6).await;
+    rig.network.set_multicast_limit(Some(MulticastLimit { frames: 100, interval: Duration::from_millis(10) }));
+    for _ in 0..8 {
+        assert!(cost_of_multicall(&rig, &nodes(0..6), 5 << 20).await < 2.5);
+    }
+    assert!(rig.links[0].multicast_is_thinned());
+    sleep_ms(36 * 60_000).await;
+    assert!(!rig.links[0].multicast_is_thinned());
+}
+
+#[tokio::test(start_paused = true)]
 async fn known_issue_a_limit_that_passes_most_multicast_costs_air_and_is_not_named() {
     let rig = Rig::new(1, 6).await;
     rig.network.set_multicast_limit(Some(MulticastLimit { frames: 120, interval: Duration::from_millis(10) }));
     let cost = cost_of_multicall(&rig, &nodes(0..6), 5 << 20).await;
-    assert!(cost > 1.15 && !rig.links.iter().any(Link::multicast_is_limited), "{cost}");
+    assert!(
+        cost > 1.15 && !rig.links.iter().any(|it| it.multicast_is_limited() || it.multicast_is_thinned()),
+        "{cost}"
+    );
 }

@@ -28,6 +28,9 @@ pub struct Diagnosis {
     /// The reason is that a switch lets only a little multicast through.
     #[serde(default)]
     pub multicast_is_limited: bool,
+    /// A switch has lately dropped some of its multicast, which is still in use.
+    #[serde(default)]
+    pub multicast_is_thinned: bool,
     /// It has lately missed a fifth or more of its roll calls.
     pub loses_packets: bool,
     /// The MTU of the way to some boxes, where that is below 1,500.
@@ -67,6 +70,7 @@ impl Node {
             down: grid.nodes().filter(|&node| !self.link.is_up(node)).map(|node| grid.name(node)).collect(),
             multicast_is_failing: self.link.multicast_is_failing(),
             multicast_is_limited: self.link.multicast_is_limited(),
+            multicast_is_thinned: self.link.multicast_is_thinned(),
             loses_packets: self.link.lossy().contains(&self.link.id()),
             narrow_paths: self.link.narrow_paths().iter().map(|path| (grid.name(path.to), path.mtu)).collect(),
             poor_segments: self

@@ -215,7 +215,9 @@ impl Survey {
             ),
             false => format!("it does not reach every box of segment {segment}, {advice}"),
         };
-        segments.into_iter().map(finding).collect()
+        let thinned = "a switch has lately dropped some of its multicast, which must then be sent again. \
+                       Lift storm control for multicast on its port";
+        segments.into_iter().map(finding).chain(self.those(|it| it.multicast_is_thinned, thinned)).collect()
     }
 
     fn packets(&self) -> Vec<String> {
