@@ -178,7 +178,7 @@ impl Island {
 
     fn can_read(&self, object: &Object) -> bool {
         self.unreadable.lock().get(&object.id).is_none_or(|since| since.elapsed() >= UNREADABLE_FOR)
-            && may_be_readable(object, |node| !self.live.link.is_up(node))
+            && may_be_readable(object, |node| !self.live.is_in_reach(node))
     }
 
     async fn notes(&self, table: &Table, window: Window) -> Vec<Note> {

@@ -8,10 +8,12 @@
 //! | `briefing`, `author`, `courier`, `lookups` | What the log says of tables and schedules, and how it gets onto every box's disk |
 //! | `notes`, `journal` | The files that a segment has listed, and those that wait for the log |
 //! | `island`, `selection` | How an island finds its files, and counts each once |
+//! | `apart` | How a segment with a poor uplink becomes an island |
 //! | `desk`, `figures`, `shares` | Who has asked for figures, and what they get |
 //!
 //! The `schedule` crate runs the rounds and jobs. Nothing here ever reaches the log, so none of it can change a committed result.
 
+mod apart;
 mod author;
 mod briefing;
 mod calls;
@@ -73,6 +75,7 @@ pub struct Live(Arc<Shared>);
 pub struct Shared {
     parts: Parts,
     adrift_since: watch::Sender<Option<Instant>>,
+    is_set_apart: watch::Sender<bool>,
     briefing: watch::Sender<briefing::Held>,
     /// One change of the briefing's files at a time.
     adopting: tokio::sync::Mutex<()>,
@@ -102,9 +105,10 @@ impl Live {
     pub async fn open(parts: Parts) -> Self {
         let (held, notes) = (briefing::read(&*parts.disk).await, notes::Notes::default());
         journal::read(&*parts.disk, &notes).await;
-        let (adrift_since, adopting, heard, desk) = Default::default();
+        let (adrift_since, is_set_apart, adopting, heard, desk) = Default::default();
         let briefing = watch::Sender::new(held);
-        let live = Self(Arc::new(Shared { parts, adrift_since, briefing, adopting, notes, heard, desk }));
+        let live = Self(Arc::new(Shared { parts, adrift_since, is_set_apart, briefing, adopting, notes, heard, desk }));
+        apart::serve(&live);
         courier::serve(&live);
         lookups::serve(&live);
         notes::serve(&live);
@@ -116,7 +120,7 @@ impl Live {
 
     /// Never returns.
     pub async fn run(self) {
-        tokio::join!(biased; self.watch_leader(), courier::run(&self), journal::run(&self), self.tidy());
+        tokio::join!(biased; self.watch_leader(), courier::run(&self), journal::run(&self), self.tidy(), self.rejoin_when_untold());
     }
 
     pub fn adrift_for(&self) -> Option<Duration> {
@@ -131,12 +135,44 @@ impl Live {
         _ = self.adrift_since.subscribe().wait_for(Option::is_some).await;
     }
 
+    pub fn is_on_island(&self) -> bool {
+        self.is_adrift() || self.is_apart()
+    }
+
+    pub async fn until_on_island(&self) {
+        self.until(|| self.is_on_island()).await;
+    }
+
     /// Resolves once this box does, or does not, coordinate an island.
     pub async fn until_coordinates_island(&self, does: bool) {
-        let (mut adrift, mut health) = (self.adrift_since.subscribe(), self.link.health());
-        while (self.is_adrift() && self.first_box() == self.link.id()) != does {
-            tokio::select! { biased; _ = adrift.changed() => {}, Ok(()) = health.changed() => {} }
+        self.until(|| (self.is_on_island() && self.first_box() == self.link.id()) == does).await;
+    }
+
+    async fn until(&self, is_so: impl Fn() -> bool) {
+        let (mut adrift, mut apart) = (self.adrift_since.subscribe(), self.is_set_apart.subscribe());
+        let (mut health, mut leader) = (self.link.health(), self.catalog.leader());
+        while !is_so() {
+            tokio::select! { biased;
+                _ = adrift.changed() => {}
+                _ = apart.changed() => {}
+                Ok(()) = health.changed() => {}
+                Ok(()) = leader.changed() => {}
+            }
         }
+    }
+
+    /// A leader never leaves its own segment out, whatever the last one said of it.
+    fn is_apart(&self) -> bool {
+        *self.is_set_apart.borrow() && !self.catalog.leader().borrow().is_some_and(|it| self.is_near(it))
+    }
+
+    fn is_near(&self, node: NodeId) -> bool {
+        let grid = self.link.grid();
+        grid.segment_of(node) == grid.segment_of(self.link.id())
+    }
+
+    fn is_in_reach(&self, node: NodeId) -> bool {
+        self.link.is_up(node) && (!self.is_apart() || self.is_near(node))
     }
 
     async fn watch_leader(&self) {
@@ -180,17 +216,18 @@ impl Live {
 
     /// The box that makes live results for this one.
     fn coordinator(&self) -> NodeId {
-        self.catalog.leader().borrow().unwrap_or_else(|| self.first_box())
+        let leader = *self.catalog.leader().borrow();
+        leader.filter(|_| !self.is_apart()).unwrap_or_else(|| self.first_box())
     }
 
     fn first_box(&self) -> NodeId {
-        self.link.grid().nodes().find(|&node| self.link.is_up(node)).unwrap_or(self.link.id())
+        self.link.grid().nodes().find(|&node| self.is_in_reach(node)).unwrap_or(self.link.id())
     }
 
     /// The box that speaks for each segment in reach. The first boxes are the likeliest to be voters, so it is the last.
     fn scribes(&self) -> std::collections::BTreeMap<SegmentId, NodeId> {
-        let (grid, health) = (self.link.grid(), self.link.health().borrow().clone());
-        let up = grid.members.iter().filter(|(node, _)| !health.down.contains(node));
+        let grid = self.link.grid();
+        let up = grid.members.iter().filter(|(node, _)| self.is_in_reach(**node));
         up.fold(Default::default(), |mut scribes, (&node, member)| {
             scribes.insert(member.segment, node);
             scribes

@@ -88,7 +88,12 @@ pub struct Scheduler {
 impl Scheduler {
     /// Submits jobs and runs rounds. Drop it when the leadership is lost.
     pub async fn run(&self, lead: &Leadership) {
-        tokio::join!(biased; self.lookout.run(lead), submitter::run(self, lead.clone()), rounds::run(self, Basis::Log(lead)));
+        tokio::join!(biased;
+            self.lookout.run(lead),
+            submitter::run(self, lead.clone()),
+            rounds::run(self, Basis::Log(lead)),
+            self.live.set_apart(|| self.lookout.poor_segments()),
+        );
     }
 
     /// What a box does whether it leads or not. Never returns.

@@ -1,4 +1,4 @@
-//! While the box has lost the log, it offers a table's files to live results. They stay where they are, and the feed takes
+//! While the box is on an island, it offers a table's files to live results. They stay where they are, and the feed takes
 //! them when the log is back.
 
 use std::cmp::Reverse;
@@ -43,7 +43,7 @@ pub(crate) async fn run(ingester: Ingester, folder: Folder, name: String) {
     let mut offers = Offers { ingester, folder, name, table, readiness, made, checked_at: Instant::now() };
     loop {
         if offers.made.is_empty() {
-            offers.ingester.live.until_adrift().await;
+            offers.ingester.live.until_on_island().await;
         }
         let arrival = offers.folder.disk.arrival();
         match offers.look().await {
@@ -70,7 +70,7 @@ impl Offers {
         let mut entries = self.scan(&table).await?;
         let (files, present) = (entries.len(), BTreeSet::from_iter(entries.iter().map(identity)));
         self.made.retain(|file, _| present.contains(file));
-        if !self.ingester.live.is_adrift() {
+        if !self.ingester.live.is_on_island() {
             return Ok((files, false));
         }
         self.drop_unreadable().await;
