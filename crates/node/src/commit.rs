@@ -102,7 +102,9 @@ async fn input_of(node: &Node, lead: &Leadership, job: &Job) -> Result<PinnedInp
         let id = job.id.clone();
         let read = lead.study_files(move |state| state.pinned_input(&id)).map(|read| match read {
             Ok(Ok(input)) => Ok(input),
-            Ok(Err(refusal)) | Err(xorcast_catalog::Error::Refused(refusal)) => Err(JobError::Query(refusal.to_string())),
+            Ok(Err(refusal)) | Err(xorcast_catalog::Error::Refused(refusal)) => {
+                Err(JobError::Query(refusal.to_string()))
+            }
             Err(error) => Err(JobError::Unavailable { reason: error.to_string(), nodes: Vec::new() }),
         });
         let hindrance = Hindrance { node, lead, job };

@@ -35,7 +35,11 @@ impl Hindrance<'_> {
     }
 
     /// Keepers may be up with empty disks. If the work is late or fails, the scheduler must know that to go on without those files.
-    pub async fn checking<T, F: Future<Output = ()>>(&self, work: impl Future<Output = Result<T, JobError>>, check: impl Fn() -> F) -> Result<T, JobError> {
+    pub async fn checking<T, F: Future<Output = ()>>(
+        &self,
+        work: impl Future<Output = Result<T, JobError>>,
+        check: impl Fn() -> F,
+    ) -> Result<T, JobError> {
         let schedule =
             self.job.schedule.as_ref().and_then(|name| self.lead.state(|state| state.schedules().remove(name)));
         let Some(schedule) = schedule else { return work.await };

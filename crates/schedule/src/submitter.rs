@@ -38,7 +38,6 @@ pub(crate) async fn run(scheduler: &Scheduler, mut lead: Leadership) {
         let has_schedules = lead.state(|state| !state.schedules().is_empty());
         let mut is_closing = false;
         if has_schedules && let Some(now_unix_ms) = scheduler.host.grid_unix_ms().await {
-            memory.verdicts.note(scheduler.lookout.reach(scheduler.host.least_faults_max()), now_unix_ms);
             submit_due(scheduler, &lead, &mut refused, &mut memory, now_unix_ms).await;
             is_closing = lead.state(|state| {
                 state.ranked_schedules().iter().any(|it| nearness(state, it, now_unix_ms) == Nearness::Closing)
@@ -75,15 +74,29 @@ async fn submit_due(
     now_unix_ms: i64,
 ) {
     refused.retain(|_, at| at.elapsed() < RETRY_DELAY);
+    let reach = || scheduler.lookout.reach(scheduler.host.least_faults_max());
+    memory.verdicts.note(reach(), now_unix_ms);
     let awaited = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.awaited());
     memory.arrivals.note(&awaited, &scheduler.link, scheduler.faults_max, now_unix_ms);
-    let (Orders { commands, behind }, overdue_ms) =
+    let (mut orders, overdue_ms) =
         look(scheduler, lead, memory, now_unix_ms, |outlook| (outlook.orders(), outlook.overdue_ms()));
+    if let Some(overdue_ms) = overdue_ms {
+        scheduler.lookout.doubt(Duration::from_millis(overdue_ms.unsigned_abs()));
+    }
+    // To a leader that is cut off, sound files seem lost. What it proposed then would commit once it is back.
+    if !orders.commands.is_empty() && !memory.verdicts.reach.is_clear() {
+        let is_confirmed = lead.confirm().await.is_ok();
+        memory.verdicts.note(reach(), now_unix_ms);
+        if !is_confirmed || scheduler.lookout.may_be_cut_off(lead) {
+            return;
+        }
+        orders = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.orders());
+    }
+    let Orders { commands, behind } = orders;
     scheduler.lookout.note_behind(behind);
     // A segment that comes and goes has one job after another cancelled, before any is overdue.
-    let cancels = commands.iter().any(|it| matches!(it, Command::Cancel { .. })) && !memory.verdicts.reach.is_clear();
-    if let Some(overdue_ms) = cancels.then_some(0).or(overdue_ms) {
-        scheduler.lookout.doubt(Duration::from_millis(overdue_ms.unsigned_abs()));
+    if commands.iter().any(|it| matches!(it, Command::Cancel { .. })) && !memory.verdicts.reach.is_clear() {
+        scheduler.lookout.doubt(Duration::ZERO);
     }
     for command in commands {
         let id = match &command {

@@ -94,6 +94,12 @@ pub fn run_with_struck_close(scenario: &Scenario) -> Outcome {
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 
+/// Every uplink is cut for a moment, around a close.
+pub fn run_with_cut_leader(scenario: &Scenario) -> Outcome {
+    let (outcome, panic) = simulate(scenario, storm::cut_leader::run);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
 /// Live figures are asked for behind an uplink that loses this share of its frames.
 pub fn run_behind_lossy_uplink(scenario: &Scenario, loss: f64) -> Outcome {
     let (outcome, panic) = simulate(scenario, async |world| storm::lossy_uplink::run(world, loss).await);

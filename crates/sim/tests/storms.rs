@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use xorcast_model::Grid;
 use xorcast_sim::{
-    Promise, Scenario, island_scenario, overload_scenario, run_in_storm, run_on_islands, run_overloaded, storm_scenario,
+    Scenario, island_scenario, overload_scenario, run_in_storm, run_on_islands, run_overloaded, storm_scenario,
 };
 
 fn check(seeds: Vec<u64>) {
@@ -38,11 +38,11 @@ fn one_successor_gives_a_final_result_when_a_large_grid_loses_its_leader_at_the_
 }
 
 #[test]
-fn known_issue_live_figures_behind_a_lossy_uplink_lack_its_own_segment() {
+fn live_figures_behind_a_lossy_uplink_have_its_own_segment() {
     let mut scenario = Scenario { grid: Grid::uniform(4, 3), ..storm_scenario(0) };
     scenario.policy.faults_max = 1;
     let broken = |loss| xorcast_sim::run_behind_lossy_uplink(&scenario, loss).violation.map(|it| it.promise);
-    assert_eq!([0.0, 0.75, 1.0].map(broken), [None, Some(Promise::Progress), None]);
+    assert_eq!([0.0, 0.3, 0.5, 0.65, 0.75, 0.85, 0.95, 1.0].map(broken), [None; 8]);
 }
 
 #[test]
@@ -59,7 +59,20 @@ fn known_issue_windows_miss_their_deadlines_while_every_box_stalls() {
 }
 
 #[test]
-#[should_panic(expected = "has no result by its deadline")]
-fn known_issue_a_storm_can_cost_a_deadline() {
+fn a_job_does_without_a_list_of_files_that_is_left_only_behind_a_thin_uplink() {
     check(vec![52_033]);
+}
+
+#[test]
+fn a_refused_candidate_does_not_wait_for_a_voter_behind_a_lossy_uplink() {
+    check(vec![52_154]);
+}
+
+#[test]
+fn a_leader_that_was_cut_off_for_a_moment_leaves_out_no_sound_files() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let mut scenario = Scenario { grid: Grid::uniform(4, 4), ..storm_scenario(seed) };
+        scenario.policy.faults_max = 1;
+        assert_eq!(xorcast_sim::run_with_cut_leader(&scenario).violation, None, "seed {seed}");
+    });
 }

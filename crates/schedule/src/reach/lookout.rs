@@ -14,7 +14,7 @@ use xorcast_vault::{Vault, margin, may_be_readable};
 
 use super::distances::Distances;
 use super::routes::{Routes, Verdict};
-use super::unrest::Unrest;
+use super::unrest::{RETURN_SPREAD, Unrest};
 use super::{Findings, Reach, sounding};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,6 +48,8 @@ pub struct Lookout {
     witnesses: Mutex<VecDeque<Witness>>,
     behind: Mutex<BTreeSet<String>>,
     unrest: Mutex<Unrest>,
+    /// When this box last heard most voters again, after it had not.
+    rejoined_at: Mutex<Option<Instant>>,
 }
 
 /// An unreadable object that is checked again for all of its cell that the same keepers lack.
@@ -61,9 +63,9 @@ struct Witness {
 impl Lookout {
     /// From now on this box answers soundings.
     pub fn new(link: Link, vault: Vault) -> Self {
-        let (distances, findings, doubt, witnesses, behind, unrest) = Default::default();
+        let (distances, findings, doubt, witnesses, behind, unrest, rejoined_at) = Default::default();
         sounding::serve(&link, &distances);
-        Self { link, vault, distances, findings, doubt, witnesses, behind, unrest }
+        Self { link, vault, distances, findings, doubt, witnesses, behind, unrest, rejoined_at }
     }
 
     /// Every box does this, since it is too late for it once the box is asked to sound or to lead. Never returns.
@@ -111,10 +113,24 @@ impl Lookout {
         self.unrest.lock().is_general(&self.link.grid(), self.link.id(), Instant::now())
     }
 
-    async fn watch_unrest(&self) {
-        let mut health = self.link.health();
+    /// Whether boxes may seem down only because this one is cut off, or has just been.
+    pub(crate) fn may_be_cut_off(&self, lead: &Leadership) -> bool {
+        let has_just_rejoined = self.rejoined_at.lock().is_some_and(|at| at.elapsed() < RETURN_SPREAD);
+        (has_just_rejoined || !self.hears_most_voters(lead)) && self.link.usual_stall().is_zero()
+    }
+
+    fn hears_most_voters(&self, lead: &Leadership) -> bool {
+        let voters = lead.voters();
+        2 * voters.iter().filter(|&&it| self.link.is_up(it)).count() > voters.len()
+    }
+
+    async fn watch_unrest(&self, lead: &Leadership) {
+        let (mut health, mut was_cut_off) = (self.link.health(), false);
         loop {
             let down = health.borrow_and_update().down.clone();
+            if std::mem::replace(&mut was_cut_off, !self.hears_most_voters(lead)) {
+                *self.rejoined_at.lock() = Some(Instant::now());
+            }
             self.unrest.lock().note(&down, Instant::now());
             let Ok(()) = health.changed().await else { return };
         }
@@ -205,7 +221,12 @@ impl Lookout {
         self.witnesses.lock().clear();
         *self.unrest.lock() = Unrest::default();
         self.update(|findings| *findings = Findings::default());
-        tokio::join!(self.watch_own_uplink(lead), self.watch_routes(lead), self.watch_witnesses(), self.watch_unrest());
+        tokio::join!(
+            self.watch_own_uplink(lead),
+            self.watch_routes(lead),
+            self.watch_witnesses(),
+            self.watch_unrest(lead)
+        );
     }
 
     /// A box may come back, or get its old disk again.

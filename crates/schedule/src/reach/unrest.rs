@@ -14,7 +14,7 @@ const MEMORY: Duration = Duration::from_secs(30);
 /// While most are, a box is gone only once it has been down for so long.
 const ABSENCE_MIN: Duration = Duration::from_secs(8);
 /// Boxes that come back together are all heard within this time.
-const RETURN_SPREAD: Duration = Duration::from_secs(2);
+pub const RETURN_SPREAD: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Unrest {

@@ -129,7 +129,8 @@ impl<'a> Oracle<'a> {
             let deadline = Instant::now() + REQUEST_WAIT;
             let input = node.catalog.pinned_input(id.clone(), deadline).await??;
             // A manifest behind a thin uplink neither comes nor fails, and must leave time to read the output.
-            let listed = match node.catalog.files(TABLE.into(), window, None, 1_000, deadline - REQUEST_WAIT / 2).await {
+            let listed = match node.catalog.files(TABLE.into(), window, None, 1_000, deadline - REQUEST_WAIT / 2).await
+            {
                 Ok(files) => files,
                 Err(error) => self.files_in_reach(node, job, window, &is_lost).await.ok_or(error)?,
             };
