@@ -195,7 +195,8 @@ impl Peer {
         call: &mut Option<Arc<()>>,
     ) -> T {
         let context = &self.peers.context;
-        let ping = || context.call_within::<Support>(context.pace.survey, self.node, Class::Control, &Request::Support);
+        let wait = || context.pace.survey.max(context.excusable_silence());
+        let ping = || context.call_within::<Support>(wait(), self.node, Class::Control, &Request::Support);
         let give_up = async {
             _ = tally.subscribe().wait_for(|it| it.was_refused).await.map(drop);
             while ping().await.is_ok() {
