@@ -43,8 +43,12 @@ pub(crate) struct Verdicts {
 impl Verdicts {
     pub fn note(&mut self, reach: Reach, now_unix_ms: i64) {
         if reach != self.reach || now_unix_ms.abs_diff(self.since_unix_ms) > VERDICT_AGE_MS_MAX {
-            (self.reach, self.since_unix_ms, self.known) = (reach, now_unix_ms, Mutex::default());
+            self.renew(reach, now_unix_ms);
         }
+    }
+
+    pub fn renew(&mut self, reach: Reach, now_unix_ms: i64) {
+        (self.reach, self.since_unix_ms, self.known) = (reach, now_unix_ms, Mutex::default());
     }
 
     fn of_files(&self, state: &State, table: &str, window: Window) -> Portions {

@@ -65,6 +65,12 @@ fn look<T>(
     read(Outlook { state, grid: &grid, down, arrivals, pages, faults_max, verdicts, now_unix_ms })
 }
 
+fn gives_up_input(command: &Command, refused: &BTreeMap<String, Instant>) -> bool {
+    let Command::Schedules(ScheduleChange::Submit { submission: it, .. }) = command else { return true };
+    let reads_all = it.leave_out.is_empty() && it.leave_out_files.is_empty() && it.unreadable_results.is_empty();
+    !reads_all && !refused.contains_key(&it.id)
+}
+
 /// A job that was refused waits in `refused`, by ID, and holds up no other.
 async fn submit_due(
     scheduler: &Scheduler,
@@ -84,9 +90,10 @@ async fn submit_due(
         scheduler.lookout.doubt(Duration::from_millis(overdue_ms.unsigned_abs()));
     }
     // To a leader that is cut off, sound files seem lost. What it proposed then would commit once it is back.
-    if !orders.commands.is_empty() && !memory.verdicts.reach.is_clear() {
+    // And a file may have been stored anew since it was judged.
+    if !memory.verdicts.reach.is_clear() && orders.commands.iter().any(|it| gives_up_input(it, refused)) {
         let is_confirmed = lead.confirm().await.is_ok();
-        memory.verdicts.note(reach(), now_unix_ms);
+        memory.verdicts.renew(reach(), now_unix_ms);
         if !is_confirmed || scheduler.lookout.may_be_cut_off(lead) {
             return;
         }

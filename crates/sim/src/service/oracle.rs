@@ -215,8 +215,10 @@ impl Service<'_> {
     /// A window keeps the SQL and the lookup versions of its last result, unless a backfill has been asked for since.
     fn check_query(&self, state: &State, job: &Job, window: Window) -> Check {
         let is_earlier_result = |it: &Cow<Job>| it.output().is_some() && it.pin.position < job.pin.position;
-        let Some(last) = job.schedule.as_ref().and_then(|name| state.revisions(name, window).find(is_earlier_result))
-        else {
+        let earlier = || job.schedule.iter().flat_map(|name| state.revisions(name, window)).filter(is_earlier_result);
+        // A provisional answer from no rows is never a window's first result.
+        let has_result = earlier().any(|it| !it.is_provisional() || it.pin.window_rows() > 0);
+        let Some(last) = earlier().next().filter(|_| has_result) else {
             return Ok(());
         };
         // Versions go by position, which means nothing once the log has forgotten.
