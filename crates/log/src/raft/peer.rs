@@ -195,11 +195,11 @@ impl Peer {
         call: &mut Option<Arc<()>>,
     ) -> T {
         let context = &self.peers.context;
-        let wait = || context.pace.survey.max(context.excusable_silence());
-        let ping = || context.call_within::<Support>(wait(), self.node, Class::Control, &Request::Support);
+        let ping = || context.call_within::<Support>(context.pace.survey, self.node, Class::Control, &Request::Support);
         let give_up = async {
             _ = tally.subscribe().wait_for(|it| it.was_refused).await.map(drop);
-            while ping().await.is_ok() {
+            // Where boxes stall, silence is no sign of a bad link.
+            while !context.excusable_silence().is_zero() || ping().await.is_ok() {
                 sleep(context.pace.heartbeat).await;
             }
             *call = None;
