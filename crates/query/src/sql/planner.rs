@@ -172,9 +172,11 @@ impl ExprPlanner for Planner {
             ("concat", args) if args.iter().all(is_list) => {
                 return planned(unify::operands(array_concat(call.args), schema)?);
             }
+            // NULL stands for a parameter while its statement is described.
             ("array_length", [_, dimension])
                 if !dimension.exists(|it| Ok(matches!(it, Expr::Placeholder(_))))?
-                    && constant(&cast(dimension.clone(), DataType::Int64)) != Some(1_i64.into()) =>
+                    && constant(&cast(dimension.clone(), DataType::Int64))
+                        .is_none_or(|it| !it.is_null() && it != 1_i64.into()) =>
             {
                 return plan_err!("array_length takes no dimension but 1: write array_length(list[1]) for the second");
             }
