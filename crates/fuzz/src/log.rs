@@ -68,6 +68,7 @@ fn stories() -> [Vec<Command>; 2] {
             is_complete: true,
             set_aside_rows: 1,
             stored_after: 99,
+            row_digest: None,
             replaces: [ObjectId(id)].into_iter().filter(|_| source == "a").collect(),
             word: None,
             unpacked: None,

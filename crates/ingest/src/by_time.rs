@@ -44,6 +44,7 @@ pub struct Tally {
     /// The reading was broken off, to leave the live lane.
     is_history: bool,
     pub unpacked: Option<Digest>,
+    pub row_digest: Option<Digest>,
 }
 
 impl Tally {
@@ -210,6 +211,9 @@ impl TimedFile<'_> {
                 sha256,
                 blake3,
                 unpacked: tally.unpacked,
+                row_digest: tally
+                    .row_digest
+                    .filter(|_| word.is_none() && flaw.is_none() && self.ingester.catalog.rules().has_v2()),
                 route: self.route,
                 arrived_in: self.pushed_for.unwrap_or(Window::containing(self.now_unix_s, self.table.window_s)),
                 listed_from: std::mem::replace(&mut listed_from, parts.first().map(|&(window, _)| window)),
@@ -309,6 +313,7 @@ impl TimedFile<'_> {
                         tally.strays.push(scratch.keep(csv)?);
                     }
                     Timed::Unpacked(digest) => tally.unpacked = Some(digest),
+                    Timed::RowDigest(digest) => tally.row_digest = Some(digest),
                     Timed::Strays(rows, csv) => {
                         tally.stray_rows += rows;
                         tally.strays.push(scratch.keep(csv)?);

@@ -17,8 +17,9 @@ const HASH_BUFFER_BYTES: usize = 64 << 10;
 pub struct Digests {
     pub sha256: Digest,
     pub blake3: Digest,
-    /// Only the reading of a file gives this.
+    /// Only the reading of a file gives these.
     pub unpacked: Option<Digest>,
+    pub row_digest: Option<Digest>,
 }
 
 impl Digests {
@@ -30,7 +31,7 @@ impl Digests {
             blake3.update(&buffer[..length]);
         }
         let sha256 = Digest(*sha256.finish().as_ref().first_chunk().expect("it has 32 bytes"));
-        Ok(Self { sha256, blake3: blake3.finalize().into(), unpacked: None })
+        Ok(Self { sha256, blake3: blake3.finalize().into(), unpacked: None, row_digest: None })
     }
 }
 

@@ -48,7 +48,7 @@ impl Ingester {
     pub async fn digests_of(&self, delivery: &Delivery) -> Result<Digests> {
         let Delivery { name, path, content } = delivery.clone();
         if let Some(content) = content {
-            return Ok(Digests { sha256: content, blake3: content, unpacked: None });
+            return Ok(Digests { sha256: content, blake3: content, unpacked: None, row_digest: None });
         }
         let hash = self.cpu.heavy(move || Digests::of(std::fs::File::open(path)?));
         hash.await.map_err(|error| match error.kind() {
@@ -76,8 +76,9 @@ impl Ingester {
         let objects = filled.map(|filled| self.put(table, filled, |_| false)).buffered(PUTS_AT_ONCE_MAX).try_concat();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
         let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
-        let (((FileRead { rows, bad_rows, unpacked }, spills), digests), objects) = futures::try_join!(read, objects)?;
-        let digests = Digests { unpacked, ..digests };
+        let (((FileRead { rows, bad_rows, unpacked, row_digest }, spills), digests), objects) =
+            futures::try_join!(read, objects)?;
+        let digests = Digests { unpacked, row_digest: row_digest.filter(|_| self.catalog.rules().has_v2()), ..digests };
         if !table.is_lookup && !spills.is_empty() {
             self.propose(Command::NoteSpills { table: table.name.clone(), window, spills }.into()).await?;
         }

@@ -51,9 +51,10 @@ impl TableData {
             self.dismissed.get_or_insert_default().insert(delivery.unpacked.unwrap_or(sha256));
         }
         let is_new = novelty == Novelty::NewReading;
+        let suspicion = suspicion.or_else(|| is_new.then(|| self.namesake(&delivery)).flatten());
         let suspicion =
             suspicion.map(|why| (why, None)).or_else(|| is_new.then(|| self.mended_copy(&delivery)).flatten());
-        let defined_at = self.defined_at();
+        let (defined_at, row_digest) = (self.defined_at(), delivery.row_digest.filter(|_| rules.has_v2()));
         let (mut delivered, grown) = self.edit(place, |file, expiries| {
             if let Some((why, menders)) = suspicion
                 && file.progress != Progress::Acknowledged
@@ -70,6 +71,7 @@ impl TableData {
                 file.suspected_at = Some(now);
                 file.set_suspicion(why);
             }
+            file.row_digest = row_digest.or(file.row_digest.filter(|_| !is_new));
             let head = Head { suspected_at: file.suspected_at, ..head };
             Arrival { delivery: &delivery, head, novelty, defined_at, expiries }.enter(file)
         });
@@ -79,7 +81,12 @@ impl TableData {
         }
         grown.into_iter().for_each(|window| self.window_mut(window).grew_at = now);
         if parts.iter().any(|(_, file)| file.rows > 0) {
-            self.look_for_equals(place, [sha256, blake3].into_iter().chain(delivery.unpacked), rules, now);
+            self.look_for_equals(
+                place,
+                [sha256, blake3].into_iter().chain(delivery.unpacked).chain(row_digest),
+                rules,
+                now,
+            );
         }
         if is_loaded || delivery.word.is_some() {
             self.edit(place, |file, _| file.named_through = file.named_through.max(Some(home)));
@@ -197,7 +204,7 @@ impl TableData {
     /// Once one file with this content is known to be shared, so are all others that have rows.
     fn look_for_equals(&mut self, place: Place, digests: impl Iterator<Item = Digest>, rules: Rules, now: Position) {
         for digest in digests {
-            let is_equal = |file: &FileFacts| file.sha256 == digest || file.unpacked == Some(digest);
+            let is_equal = |file: &FileFacts| file.digests().contains(&digest);
             'blocks: for id in Vec::from_iter(self.shelf.blocks_with(hint_of_bytes(digest)).map(|(id, _)| id)) {
                 self.shelf.open(id);
                 let equals = Vec::from_iter(self.shelf.files(id).iter().positions(is_equal).map(|it| Place(id, it)));

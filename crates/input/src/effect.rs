@@ -197,8 +197,10 @@ impl FileFacts {
             notes.push(Note::Suspect { sha256, name: self.name(), why });
         }
         if self.is_shared {
-            let (likenesses, is_by_time, is_kept) = (self.likenesses(), part.head.is_by_time, kept_at.is_some());
-            notes.push(Note::Shared { sha256, name: self.name(), likenesses, is_by_time, is_kept });
+            let (is_by_time, is_kept) = (part.head.is_by_time, kept_at.is_some());
+            for likenesses in [self.likenesses()].into_iter().chain(self.row_digest.map(|it| [it; 2])) {
+                notes.push(Note::Shared { sha256, name: self.name(), likenesses, is_by_time, is_kept });
+            }
             notes.extend(self.copied_at.map(|_| Note::Original(sha256)));
         }
     }

@@ -91,6 +91,9 @@ pub struct FileFacts {
     /// The SHA-256 of the files that `suspicion` rests on, while no receipt has named this one.
     #[n(26)]
     pub possible_menders: Option<Vec<Digest>>,
+    /// Any file with the same rows has it too, in whatever order or format.
+    #[n(27)]
+    pub row_digest: Option<Digest>,
 }
 
 /// A file that an operator's command is about.
@@ -164,6 +167,11 @@ impl FileFacts {
     /// Files are equal if they have either in common. Of those that 0.5.0 stored, only the first may be known.
     pub fn likenesses(&self) -> [Digest; 2] {
         [self.blake3, self.content()]
+    }
+
+    /// Those by which it can be found.
+    pub fn digests(&self) -> impl Iterator<Item = Digest> + use<> {
+        self.unpacked.into_iter().chain([self.sha256]).chain(self.row_digest)
     }
 
     /// What the table remembers it by, once it is withdrawn.

@@ -6,6 +6,7 @@ use xorcast_model::{Digest, Window};
 
 pub use crate::file::{Claim, FileFacts, Progress};
 pub use crate::listing::{Head, Listing};
+use crate::namesakes::OldLooks;
 pub use crate::source::{SourceFacts, Standing};
 use crate::table::{TableData, Version};
 pub use crate::untraced::Untraced;
@@ -73,12 +74,13 @@ impl Input {
 impl TableData {
     fn import_files(&mut self, files: impl Iterator<Item = (Window, FileFacts)>, now: Position) {
         const UNPACKED_FILES_MAX: usize = 1_024;
-        let mut homes = BTreeSet::new();
+        let (mut homes, mut looks) = (BTreeSet::new(), OldLooks::default());
         for (index, (home, file)) in files.enumerate() {
             for (window, at) in file.parts().filter_map(|part| Some((part.window, part.head.withdrawn_at?))) {
                 let last = &mut self.losses.entry(window).or_default().withdrawn_at;
                 *last = at.max(*last);
             }
+            looks.add(self, &file, home);
             let (table, source, sha256) = (self.table.created_at, file.source.clone(), file.sha256);
             let place = self.shelf.add(home, FileFacts { table, source, sha256, ..FileFacts::default() });
             self.edit(place, |blank, _| *blank = FileFacts { table, ..file });
@@ -87,6 +89,7 @@ impl TableData {
                 self.shelf.settle(now);
             }
         }
+        looks.note_in(self);
         homes.into_iter().filter(|home| !self.windows.contains_key(home)).for_each(|home| self.shelf.close(home));
         self.spent.extend(self.shelf.blocks.iter().filter(|(_, block)| block.windows == 0).map(|(&id, _)| id));
     }

@@ -255,6 +255,9 @@ pub struct Delivery {
     /// It was read as the [`crate::FirstReading`] at this position says, and not by the table's present options.
     #[n(16)]
     pub read_at: Option<Position>,
+    /// See [`xorcast_model::engine::FileRead::row_digest`]. Version 1 has none.
+    #[n(17)]
+    pub row_digest: Option<Digest>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]

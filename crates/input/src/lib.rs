@@ -35,6 +35,7 @@ mod lost_loads;
 mod manifest;
 mod marks;
 mod mended_copy;
+mod namesakes;
 mod objects;
 mod operator;
 pub mod persistent;

@@ -67,6 +67,9 @@ pub(crate) struct Summary {
     pub notes: Vec<(Window, Source, Note)>,
     #[n(4)]
     pub set_aside_rows: BTreeMap<(Window, SegmentId, Option<Window>), u64>,
+    /// Those of `holders` whose files or receipts concern each window. Version 1 does not say.
+    #[n(5)]
+    pub holders_by_window: Option<BTreeMap<Window, BTreeSet<Source>>>,
 }
 
 impl std::fmt::Display for Manifest {

@@ -10,19 +10,22 @@ use crate::table::TableData;
 use crate::window::{Losses, Removal};
 use crate::{Content, Input, Position, Reading};
 
+/// Past them a result is called outdated, which it may not be.
+const CHOICES_TRIED_MAX: usize = 1_024;
+
 impl Losses {
     fn write_offs(&self) -> impl Iterator<Item = (&Removal, u64)> {
         self.removals.iter().filter(|(it, _)| it.withdrawn_at.is_none()).map(|(it, &count)| (it, count))
     }
 
-    /// The listings that counted at a pin, have been written off, and are not back.
-    fn absent_since(&self, pin: Position) -> impl Iterator<Item = Digest> {
+    /// The listings that have been written off since a pin and are not back, and whether each counted then.
+    fn absent_since(&self, pin: Position) -> impl Iterator<Item = (Digest, bool)> {
         let since = self.write_offs().filter(|(it, _)| it.until >= pin).into_group_map_by(|(it, _)| it.digest);
         since.into_iter().flat_map(move |(digest, removals)| {
             let returns = self.returns.iter().flat_map(|it| it.range((digest, pin)..=(digest, Position::MAX))).count();
             let gone = removals.iter().map(|it| it.1 as usize).sum::<usize>().saturating_sub(returns);
-            let pinned = removals.iter().filter(|it| it.0.counted_at(pin)).map(|it| it.1 as usize).sum();
-            std::iter::repeat_n(digest, gone.min(pinned))
+            let pinned: usize = removals.iter().filter(|it| it.0.counted_at(pin)).map(|it| it.1 as usize).sum();
+            (0..gone).map(move |index| (digest, index < pinned))
         })
     }
 }
@@ -51,8 +54,22 @@ impl Input {
         let Some(data) = self.data(table) else { return false };
         let absent =
             windows.iter().filter_map(|it| data.losses.get(it)).flat_map(|it| it.absent_since(reading.position));
-        let absent = Vec::from_iter(absent.map(|digest| Content { digest, ..Content::default() }));
-        !absent.is_empty()
-            && windows.iter().map(|&it| data.content(it)).chain(absent).sum::<Content>().digest == reading.read.digest
+        let mut rest = reading.read;
+        rest -= windows.iter().map(|&it| data.content(it)).sum();
+        // A later listing may be of a file that it read, as after an expiry. One that it read may have a later twin.
+        let (mut exceptions, mut later) = (Vec::new(), Content::default());
+        for (digest, was_pinned) in absent {
+            let (file, mut exception) = (Content { digest, ..Content::default() }, Content::default());
+            if was_pinned {
+                rest -= file;
+                exception -= file;
+            } else {
+                later += file;
+                exception += file;
+            }
+            exceptions.push(exception);
+        }
+        let choices = exceptions.into_iter().powerset().take(CHOICES_TRIED_MAX).map(|it| it.into_iter().sum());
+        choices.chain([later]).any(|it: Content| it.digest == rest.digest)
     }
 }

@@ -81,7 +81,7 @@ impl TableData {
         mentions
     }
 
-    fn seal(&mut self, draft: Draft, stored: Stored, now: Position) -> Verdict {
+    fn seal(&mut self, draft: Draft, stored: Stored, rules: Rules, now: Position) -> Verdict {
         let own = BTreeSet::from_iter(self.shelf.all_begun_in(draft.window));
         let is_as_seen = |id| own.contains(id) && self.shelf.blocks[id].changed_at <= draft.seen;
         let are_as_seen = draft.blocks.is_sorted_by(|a, b| a < b) && draft.blocks.iter().all(is_as_seen);
@@ -101,6 +101,14 @@ impl TableData {
                 }
             }
             for (window, effect) in file.effects(&self.expiries) {
+                if rules.has_v2() {
+                    summary
+                        .holders_by_window
+                        .get_or_insert_default()
+                        .entry(window)
+                        .or_default()
+                        .insert(file.source.holder());
+                }
                 match effect {
                     Effect::Stored(segment, _, content) => {
                         *summary.totals.entry((window, segment)).or_default() += content
@@ -151,7 +159,7 @@ impl TableData {
     }
 
     fn give_up_manifest(&mut self, manifest: &Manifest, now: Position, rules: Rules) {
-        let Summary { totals, listed_at, notes, set_aside_rows, holders } = manifest.summary();
+        let Summary { totals, listed_at, notes, set_aside_rows, holders, holders_by_window } = manifest.summary();
         let own = self.windows.iter().filter(|(_, facts)| facts.blocks.contains_key(&manifest.block));
         for window in Vec::from_iter(own.map(|(&window, _)| window)) {
             let facts = self.window_mut(window);
@@ -167,6 +175,7 @@ impl TableData {
             }
             if let Some(&from) = listed_at.get(&window).filter(|_| rules.has_v2()) {
                 // What their receipts named is gone, so they owe them again, or an operator's word that names them.
+                let holders = holders_by_window.as_ref().and_then(|it| it.get(&window)).unwrap_or(&holders);
                 holders.iter().for_each(|holder| self.window_mut(window).vouchers.remove_of(holder));
                 for (&(_, segment), &Content { totals, digest }) in totals.iter().filter(|it| it.0.0 == window) {
                     let removal = Removal { from, until: now, segment, rows: totals.rows, withdrawn_at: None, digest };
@@ -184,8 +193,9 @@ impl TableData {
 
 impl Input {
     pub(crate) fn change_sealing(&mut self, change: Sealing, now: Position) -> Verdict {
+        let rules = self.rules;
         match change {
-            Sealing::Seal(draft, stored) => return self.data_mut(&draft.table)?.seal(draft, stored, now),
+            Sealing::Seal(draft, stored) => return self.data_mut(&draft.table)?.seal(draft, stored, rules, now),
             Sealing::Unseal(id, bytes) => {
                 let Some(manifest) = self.manifest(id).cloned() else { return changed(false) };
                 let sealed = Sealed::open(&manifest.stored, &bytes).map_err(|it| Refusal::Invalid(it.to_string()))?;
@@ -197,7 +207,7 @@ impl Input {
             }
             Sealing::GiveUp(id) => {
                 let Some(manifest) = self.manifest(id).cloned() else { return changed(false) };
-                let (rules, data) = (self.rules, self.home_of(&manifest));
+                let data = self.home_of(&manifest);
                 data.give_up_manifest(&manifest, now, rules);
                 data.shelf.settle(now);
             }

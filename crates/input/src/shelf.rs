@@ -138,7 +138,7 @@ fn hints_of(files: &[FileFacts]) -> impl Iterator<Item = Hint> {
     let pushed =
         files.iter().flat_map(|file| &file.listings).filter(|it| !it.head.is_by_time).flat_map(|it| it.parts());
     let pushed = pushed.map(|part| hint_of_push(part.window, &part.head.name));
-    files.iter().flat_map(|file| file.unpacked.into_iter().chain([file.sha256])).map(hint_of_bytes).chain(pushed)
+    files.iter().flat_map(FileFacts::digests).map(hint_of_bytes).chain(pushed)
 }
 
 fn objects_of(files: &[FileFacts]) -> impl Iterator<Item = ObjectId> {

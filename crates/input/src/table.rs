@@ -228,7 +228,7 @@ impl TableData {
         let file = &mut self.shelf.files_mut(id)[index];
         file.catch_up(self.table.created_at, &self.expiries);
         let (old, old_source, old_progress) = (file.clone(), file.source.clone(), file.progress);
-        let old_likenesses = file.likenesses();
+        let old_likenesses = file.likenesses().into_iter().chain(file.row_digest);
         let outcome = change(file, &self.expiries);
         let [old_effects, effects] = crate::change::effects_around(old, file, &self.expiries);
         let (source, progress) = (file.source.clone(), file.progress);
@@ -241,9 +241,10 @@ impl TableData {
         if file.is_shared {
             let with_rows = file.live_parts(&self.expiries).find(|part| part.rows > 0);
             let key = |(likeness, is_by_time)| (likeness, is_by_time, source.holder(), file.sha256);
-            old_likenesses.into_iter().cartesian_product([false, true]).for_each(|it| _ = self.shared.remove(&key(it)));
+            old_likenesses.cartesian_product([false, true]).for_each(|it| _ = self.shared.remove(&key(it)));
             let is_by_time = with_rows.map(|part| part.head.is_by_time);
-            self.shared.extend(file.likenesses().into_iter().cartesian_product(is_by_time).map(key));
+            self.shared
+                .extend(file.likenesses().into_iter().chain(file.row_digest).cartesian_product(is_by_time).map(key));
         }
         for (source, progress, sign) in [(source, progress, 1), (old_source, old_progress, -1)] {
             if progress != Progress::Awaited

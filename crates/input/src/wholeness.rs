@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use xorcast_model::{Digest, NodeId, Window};
 
 use crate::effect::Note;
@@ -115,7 +116,9 @@ impl TableData {
             };
             Some((source.clone(), Doubt { name: name.clone(), sha256: *sha256, cause }))
         });
-        doubts.collect()
+        // A file may equal another both by its bytes and by its rows.
+        let is_equal = |it: &Doubt| matches!(it.cause, Cause::EqualTo(_) | Cause::CopiedBy(_));
+        doubts.dedup_by(|a, b| (&a.0, a.1.sha256) == (&b.0, b.1.sha256) && is_equal(&a.1) && is_equal(&b.1)).collect()
     }
 
     fn notes(&self, window: Window) -> impl Iterator<Item = (&Source, &Note, u32)> {

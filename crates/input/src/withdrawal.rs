@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
-use xorcast_model::Window;
+use xorcast_model::{Digest, Window};
 
 use crate::effect::Note;
 use crate::file::{FileFacts, Progress};
@@ -194,8 +194,9 @@ impl TableData {
             return;
         }
         self.take_back_load(&file, now);
+        self.namesakes_of_unseen(&file).into_iter().for_each(|other| self.suspect(other, &file.source, now));
         // Nobody has been told of its copies if the table has a key, or if they have gone and may come again.
-        for (other, equal) in self.equals_of(place, &file) {
+        for (other, equal) in self.equals_of(place, &file, None) {
             let is_alike = self.table.has_key && (equal.route == Route::Pushed) == (file.route == Route::Pushed);
             let is_live = equal.live_parts(&self.expiries).next().is_some();
             if if is_live { is_alike } else { equal.progress == Progress::Acknowledged } {
@@ -204,11 +205,15 @@ impl TableData {
         }
     }
 
-    /// The other files with its content, however they are packed.
-    fn equals_of(&self, place: Place, file: &FileFacts) -> Vec<(Place, FileFacts)> {
-        let hints = [file.sha256, file.content()].map(hint_of_bytes);
-        let blocks = hints.into_iter().flat_map(|hint| self.shelf.blocks_with(hint)).map(|(id, _)| id).unique();
-        let is_equal = |it: &FileFacts| it.sha256 == file.sha256 || it.content() == file.content();
+    /// The other files with its content, however they are packed, or with these rows.
+    fn equals_of(&self, place: Place, file: &FileFacts, row_digest: Option<Digest>) -> Vec<(Place, FileFacts)> {
+        let hints = [file.sha256, file.content()].into_iter().chain(row_digest).map(hint_of_bytes);
+        let blocks = hints.flat_map(|hint| self.shelf.blocks_with(hint)).map(|(id, _)| id).unique();
+        let is_equal = |it: &FileFacts| {
+            it.sha256 == file.sha256
+                || it.content() == file.content()
+                || (row_digest.is_some() && it.row_digest == row_digest)
+        };
         self.files_in(blocks).filter(|(other, it)| *other != place && is_equal(it)).collect()
     }
 }
@@ -253,7 +258,7 @@ impl Files<'_> {
         let mut meant = MeantFile { rows: going.iter().map(|it| it.rows).sum(), ..file.as_meant(&data.expiries) };
         going.first().into_iter().for_each(|part| meant.name = Label::bare(&part.head.name));
         let minds_copies = file.is_shared && !data.table.has_key && !data.table.counts_equal_files;
-        let equals = if minds_copies { data.equals_of(place, &file) } else { Vec::new() };
+        let equals = if minds_copies { data.equals_of(place, &file, file.row_digest) } else { Vec::new() };
         let is_last_copy = (meant.rows > 0 && staying.is_empty() && file.suspicion.is_none())
             && equals.iter().any(|(_, it)| it.progress == Progress::Withdrawn)
             && equals.iter().all(|(_, it)| it.live_parts(&data.expiries).next().is_none());

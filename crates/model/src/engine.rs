@@ -266,6 +266,8 @@ pub enum Timed {
     Bad(u64, String, Bytes),
     /// See [`FileRead::unpacked`].
     Unpacked(Digest),
+    /// See [`FileRead::row_digest`].
+    RowDigest(Digest),
 }
 
 /// What a file gives besides its chunks.
@@ -276,6 +278,8 @@ pub struct FileRead {
     pub bad_rows: u64,
     /// The SHA-256 of a compressed file's content.
     pub unpacked: Option<Digest>,
+    /// The same for the same good rows in any order or format, if those would count twice and are all that the file says.
+    pub row_digest: Option<Digest>,
 }
 
 pub type TimedSink<'a> = &'a mut (dyn FnMut(Timed) -> Result<()> + Send);

@@ -210,7 +210,7 @@ impl Play {
             return Ok(());
         }
         let is_orphaned = self.rests_on_a_lost_successor(job);
-        let differs = jobs.is_outdated(model, job) && (real.is_outdated || !jobs.lacks_nothing(model, job));
+        let differs = jobs.is_outdated(model, job) && !jobs.lacks_nothing(model, job);
         let is_outdated = differs || real.has_withdrawn_input || is_orphaned;
         agree!(Kind::Current, real.is_outdated, is_outdated, "whether {id} is outdated");
         // A log that has lost a job's files cannot tell which of them a withdrawal meant.

@@ -85,10 +85,7 @@ impl Play {
             Action::Start => _ = self.start()?,
             Action::Commit => self.commit(),
             Action::CatchUp => self.catch_up()?,
-            Action::Dismiss { window, .. }
-            | Action::Expire(window)
-            | Action::DeclareLost { window: Some(window), .. }
-                if self.log.model.was_only_touched(window) => {}
+            Action::Dismiss { window, .. } | Action::Expire(window) if self.log.model.was_only_touched(window) => {}
             Action::Expire(window) => self.expire(window),
             Action::Restart => self.restart()?,
             Action::Recover { lost_steps, shuffle } => self.recover(lost_steps, shuffle)?,

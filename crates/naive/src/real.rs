@@ -277,6 +277,7 @@ impl Sender<'_> {
                 has_optional_column: bytes.has_optional_column,
                 read_at: self.read_at,
                 stored_after: self.seen.position(),
+                row_digest: None,
                 replaces: BTreeSet::new(),
                 word: None,
                 unpacked: None,

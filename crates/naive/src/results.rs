@@ -157,9 +157,12 @@ impl Jobs {
                 let times =
                     |one: &Listing, all: &[Listing]| all.iter().filter(|it| content(it) == content(one)).count();
                 let now = job.holdings(model);
+                let lost = model.written_off_since(job.pinned_at);
                 !job.is_provisional
-                    && job.windows().iter().any(|&it| model.had_a_write_off(it))
                     && now.iter().all(|it| it.rows == 0 || times(it, &now) <= times(it, listings))
+                    && listings
+                        .iter()
+                        .all(|it| it.rows == 0 || times(it, listings) <= times(it, &now) + times(it, &lost))
             }
         }
     }

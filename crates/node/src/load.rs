@@ -158,6 +158,8 @@ impl Node {
         pass.tally.refused_rows = refused_rows.unwrap_or(0);
         // A statement has only columns that its table had, so a repeat gains none.
         notes.has_optional_column &= refused_rows.is_none();
+        // Each transaction counts, unless its request ID says that it is a repeat.
+        pass.tally.row_digest.take_if(|_| refused_rows.is_some());
         if let Some(flaw) = pass.tally.flaw(&file.name) {
             return Err(Error::invalid(flaw));
         } else if pass.tally.rows.len() > input::LOAD_PARTS_MAX {

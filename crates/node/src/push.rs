@@ -254,6 +254,7 @@ impl Node {
             sha256: digests.sha256,
             blake3: digests.blake3,
             unpacked: digests.unpacked,
+            row_digest: digests.row_digest,
             route: Route::Pushed,
             arrived_in: window,
             parts: vec![(window, stored)],

@@ -14,6 +14,7 @@ use xorcast_model::Window;
 use xorcast_model::engine::{EngineError, FileRead, Result, Sink, Timed, TimedSink};
 use xorcast_table::{BadRows, ParquetWriter, Reader, Table};
 
+use crate::row_digest::RowDigest;
 use crate::{error, sql};
 
 const SECOND_US: i64 = 1_000_000;
@@ -51,8 +52,10 @@ pub fn read(
     let mut reader = table.read(path, name)?;
     let stored = StoredColumns::of(table, &reader)?;
     let (mut writer, mut rows) = (ChunkWriter::new(stored.schema.clone()), 0);
+    let mut row_digest = RowDigest::of(table, &reader);
     for batch in &mut reader {
         let batch = canonical(batch?)?;
+        row_digest.iter_mut().for_each(|it| it.add(&batch));
         rows += batch.num_rows() as u64;
         if let Some(column) = table.time_column() {
             let times = batch.column(column).as_primitive::<TimestampMicrosecondType>();
@@ -65,7 +68,12 @@ pub fn read(
         writer.push(&stored.take(&batch)?, chunks)?;
     }
     writer.finish(chunks)?;
-    Ok(FileRead { rows, bad_rows: reader.take_bad_rows().refusals.rows, unpacked: reader.unpacked() })
+    Ok(FileRead {
+        rows,
+        bad_rows: reader.take_bad_rows().refusals.rows,
+        unpacked: reader.unpacked(),
+        row_digest: row_digest.and_then(RowDigest::finish),
+    })
 }
 
 /// One pass. Nearly every batch lies in one window, and is then not even copied.
@@ -89,6 +97,7 @@ pub fn read_by_window(
     let mut reader = table.read(path, name)?.setting_strays_aside(column, plausible_us);
     let mut stray_header = std::mem::take(&mut reader.head);
     let stored = StoredColumns::of(table, &reader)?;
+    let mut row_digest = RowDigest::of(table, &reader);
     loop {
         let (batch, BadRows { refusals, csv, stray_csv, .. }) = (reader.next(), reader.take_bad_rows());
         if let Some(reason) = refusals.reasons.into_iter().next() {
@@ -96,7 +105,9 @@ pub fn read_by_window(
         }
         let Some(batch) = batch else { break };
         let pass_over = |window: Window| *passed_over.entry(window.start_unix_s).or_default() += 1;
-        for (window, rows) in split(canonical(batch?)?, column, window_of, &wanted, pass_over)? {
+        let batch = canonical(batch?)?;
+        row_digest.iter_mut().for_each(|it| it.add(&batch));
+        for (window, rows) in split(batch, column, window_of, &wanted, pass_over)? {
             let count = rows.num_rows() as u64;
             let Some(window) = window else {
                 sink(Timed::Strays(count, [&std::mem::take(&mut stray_header)[..], &stray_csv].concat().into()))?;
@@ -114,6 +125,7 @@ pub fn read_by_window(
         }
     }
     reader.unpacked().into_iter().try_for_each(|digest| sink(Timed::Unpacked(digest)))?;
+    row_digest.and_then(RowDigest::finish).into_iter().try_for_each(|digest| sink(Timed::RowDigest(digest)))?;
     let mut counts = passed_over.into_iter().sorted_unstable();
     counts.try_for_each(|(start_unix_s, rows)| sink(Timed::Rows(Window { start_unix_s }, rows)))?;
     finish(writers, sink)

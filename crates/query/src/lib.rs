@@ -19,6 +19,7 @@ mod reference;
 mod results;
 mod reuse;
 mod rewrite;
+mod row_digest;
 mod run;
 mod sizes;
 mod sql;

@@ -79,6 +79,7 @@ impl Log {
             is_complete: true,
             set_aside_rows: 0,
             stored_after: Position::MAX,
+            row_digest: None,
             replaces: Default::default(),
             word: None,
             unpacked: None,

@@ -16,7 +16,7 @@ fn the_first_seeds_keep_every_promise() {
 
 #[test]
 fn seeds_that_once_waited_for_ever_keep_every_promise() {
-    let seeds = [273, 688, 751, 772, 779, 826, 851, 1_145, 1_330, 1_337, 1_492, 100_580, 105_214, 108_642];
+    let seeds = [178, 273, 688, 751, 772, 779, 826, 851, 1_145, 1_330, 1_337, 1_492, 100_580, 105_214, 108_642];
     seeds.into_par_iter().for_each(|seed| assert_eq!(run(&Scenario::in_service(seed)).violation, None, "seed {seed}"));
 }
 
@@ -25,12 +25,6 @@ fn seeds_that_once_miscounted_set_aside_rows_keep_every_promise() {
     for seed in [133, 426] {
         assert_eq!(run(&Scenario::in_service(seed)).violation, None, "seed {seed}");
     }
-}
-
-#[test]
-fn known_issue_a_refilled_window_can_lack_a_pushers_receipt_for_good() {
-    let violation = run(&Scenario::in_service(178)).violation.expect("the seed no longer shows it");
-    assert!(violation.to_string().ends_with(".ingest has sent no receipt"), "{violation}");
 }
 
 #[test]

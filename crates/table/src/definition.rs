@@ -91,6 +91,10 @@ impl Table {
         Self { definition: canonical(&self.name, self.schema.fields(), &options), options, ..self.clone() }
     }
 
+    pub fn minds_equal_files(&self) -> bool {
+        !self.is_lookup() && self.key.is_none() && self.options.equal_files != Some(EqualFiles::Count)
+    }
+
     pub fn info(&self) -> TableInfo {
         TableInfo {
             name: self.name.clone(),

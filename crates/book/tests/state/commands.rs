@@ -41,6 +41,7 @@ pub fn delivery(source: &str, parts: Vec<(Window, File)>) -> Delivery {
         is_complete: true,
         set_aside_rows: 0,
         stored_after: Position::MAX,
+        row_digest: None,
         replaces: Default::default(),
         word: None,
         unpacked: None,

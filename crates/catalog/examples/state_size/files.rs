@@ -22,6 +22,7 @@ pub fn intakes(node: u16, minute: i64, late_windows: u32, named: i64) -> impl It
         has_optional_column: false,
         read_at: None,
         stored_after: Position::MAX,
+        row_digest: None,
         replaces: Default::default(),
         word: None,
         unpacked: None,

@@ -56,6 +56,7 @@ pub fn delivery(grid: &Grid, node: NodeId, minute: i64) -> Delivery {
         has_optional_column: false,
         read_at: None,
         stored_after: Position::MAX,
+        row_digest: None,
         replaces: Default::default(),
         word: None,
         unpacked: None,

@@ -138,3 +138,19 @@ fn the_sources_of_a_manifest_that_is_given_up_owe_their_receipts_again() {
     let owing = log.state.input().wholeness(TABLE, window_of(0), true).shortfalls;
     assert_eq!(Vec::from_iter(owing.iter().filter_map(|(source, _)| source.node)), [0, 1].map(NodeId));
 }
+
+#[test]
+fn late_rows_in_a_manifest_that_is_given_up_cost_no_other_source_its_receipt() {
+    let mut log = Log::new();
+    let mut late = delivery(&log.grid, NodeId(1), 1);
+    late.parts.insert(0, (window_of(-15), late.parts[0].1.clone()));
+    log.apply(crate::collector::intake(input::Intake::Deliver(late))).unwrap();
+    for node in (0..4).map(NodeId) {
+        log.apply(receipt(node, -15..-15)).unwrap();
+        log.apply(receipt(node, 0..1 + i64::from(node.0 == 1))).unwrap();
+    }
+    let (id, _) = log.seal();
+    log.change(Sealing::GiveUp(id)).unwrap();
+    let owing = log.state.input().wholeness(TABLE, window_of(-15), true).shortfalls;
+    assert_eq!(Vec::from_iter(owing.iter().filter_map(|(source, _)| source.node)), [NodeId(1)]);
+}

@@ -27,6 +27,7 @@ fn add_file(node: NodeId, minute: i64) -> Command {
         has_optional_column: false,
         read_at: None,
         stored_after: 1,
+        row_digest: None,
         replaces: BTreeSet::new(),
         word: None,
         unpacked: None,

@@ -57,6 +57,7 @@ impl TimedFile<'_> {
             has_optional_column: false,
             read_at: None,
             stored_after: position,
+            row_digest: None,
             replaces: BTreeSet::new(),
             word: None,
             unpacked: None,

@@ -114,6 +114,7 @@ pub fn delivery(source: &str, parts: Vec<(Window, File)>) -> Delivery {
         has_optional_column: false,
         read_at: None,
         stored_after: Position::MAX,
+        row_digest: None,
         replaces: Default::default(),
         word: None,
         unpacked: None,

@@ -115,7 +115,7 @@ fn refused_files_that_can_be_read_after_all_need_no_operator_beside_their_fellow
 
 /// A receipt gives only the digest of the packed bytes, so the log cannot tell that the two are equal.
 #[test]
-fn known_issue_withdrawing_a_compressed_file_that_never_came_leaves_a_copy_in_another_packing() {
+fn known_issue_withdrawing_a_compressed_file_that_never_came_leaves_a_copy_of_another_name_and_packing() {
     let copy = deliver(Delivery { unpacked: Some(sha256(9)), ..spooled(".", 2, &[WINDOW]) });
     let mut state = after([copy, receipt(WINDOW, &[1, 2])]);
     alter_to(&mut state, Traits { has_key: true, ..PLAIN });
@@ -124,7 +124,7 @@ fn known_issue_withdrawing_a_compressed_file_that_never_came_leaves_a_copy_in_an
 
 /// That release kept no digest of the content.
 #[test]
-fn known_issue_a_compressed_file_of_release_0_5_counts_beside_a_copy_in_another_packing() {
+fn known_issue_a_compressed_file_of_release_0_5_counts_beside_a_copy_of_another_name_and_packing() {
     for (unpacked, is_final) in [(Some(sha256(9)), false), (None, true)] {
         let old = [deliver(Delivery { unpacked, ..spooled(".", 1, &[WINDOW]) }), receipt(WINDOW, &[1])];
         let state = after(old.into_iter().chain(sent(OTHER, ".", 9)));
@@ -139,5 +139,36 @@ fn a_receipt_that_names_a_returned_file_with_all_later_ones_ends_its_doubt() {
         alter(&mut state);
         apply(&mut state, [spool(1, &[WINDOW]), spool(4, &[WINDOW]), receipt(WINDOW, &[1, 2, 4])]);
         assert_eq!((lacks(&state).is_empty(), lacks(&state).contains("mended copy")), (is_whole, !is_whole));
+    }
+}
+
+#[test]
+fn withdrawing_a_compressed_file_that_never_came_reaches_its_sources_file_of_that_name() {
+    let (source, files) = (Source::new(BOX, "."), vec![(sha256(1), "2.csv.gz".into()), (sha256(2), "2.csv".into())]);
+    let named =
+        intake(Intake::Receipt { source, via: BOX, window: WINDOW, files, is_pushed: false, seen: Position::MAX });
+    for commands in [[spool(2, &[WINDOW]), withdraw("2.csv.gz")], [withdraw("2.csv.gz"), spool(2, &[WINDOW])]] {
+        let mut state = after([named.clone()].into_iter().chain(commands));
+        assert_in_doubt(&state, "was withdrawn");
+        assert_eq!(lacks_after(&mut state, keep()), "");
+    }
+}
+
+#[test]
+fn a_file_with_the_name_and_the_rows_of_a_compressed_one_of_release_0_5_is_in_doubt() {
+    for (name, rows, is_whole) in [("9.csv.gz", 5, false), ("9.csv.gz", 4, true), ("9.csv", 5, true)] {
+        let (mut state, table) = (State { position: 9, ..State::default() }, after([]).table(TABLE).unwrap());
+        let head = import::Head { is_by_time: true, added_at: 5, ..Default::default() };
+        let old = import::FileFacts {
+            source: Source::new(BOX, "."),
+            progress: import::Progress::Acknowledged,
+            listings: vec![import::Listing::new(head, &[(WINDOW, File { rows, ..file(0, 1) })])],
+            names: vec![name.into()],
+            named_through: Some(WINDOW),
+            ..Default::default()
+        };
+        state.input.import(import::TableImport { table, ..Default::default() }, [(WINDOW, old)].into_iter(), 9);
+        apply(&mut state, sent(OTHER, ".", 9));
+        assert_eq!(by_hand(&state).is_whole(), is_whole);
     }
 }

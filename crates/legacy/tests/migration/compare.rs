@@ -307,6 +307,7 @@ fn todays(old: old::Delivery) -> input::Delivery {
         has_optional_column: false,
         read_at: None,
         stored_after: old.stored_after,
+        row_digest: None,
         replaces: old.replaces,
         word: None,
         unpacked: None,

@@ -217,7 +217,11 @@ impl Model {
     }
 
     pub fn had_a_write_off(&self, window: Window) -> bool {
-        self.all_listings().any(|it| it.window == window && matches!(it.end, Some((_, End::WrittenOff))))
+        self.written_off_since(0).iter().any(|it| it.window == window)
+    }
+
+    pub fn written_off_since(&self, since: Time) -> Vec<Listing> {
+        self.all_listings().filter(|it| matches!(it.end, Some((at, End::WrittenOff)) if at > since)).copied().collect()
     }
 
     pub fn was_emptied_since(&self, window: Window, since: Time) -> bool {

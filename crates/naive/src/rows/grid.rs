@@ -226,6 +226,7 @@ impl Grid {
                 set_aside_rows: 4 - rows.len() as u64,
                 has_optional_column: file.content == 0,
                 stored_after: self.position,
+                row_digest: None,
                 replaces: BTreeSet::new(),
                 word: (file.source == Source::Stream).then(|| word(0)),
                 unpacked,

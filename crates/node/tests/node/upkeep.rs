@@ -117,6 +117,7 @@ impl Cluster {
             has_optional_column: false,
             read_at: None,
             stored_after: self.position().await,
+            row_digest: None,
             replaces: BTreeSet::new(),
             word: None,
             unpacked: None,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Spools, UNNAMED, lacks};
+use super::{File, Spools, UNNAMED, lacks};
 use crate::harness::eventually;
 
 #[test]
@@ -149,4 +149,28 @@ fn a_compressed_copy_from_another_source_is_in_doubt_by_either_route() {
         spools.operate(&format!("withdraw --node n001 --window {} --file copy.csv.gz", spools.window(window)));
         spools.ends_final(window, "a,10,10\n");
     }
+}
+
+#[test]
+fn the_same_rows_in_another_order_or_spelling_are_in_doubt() {
+    let spools = Spools::new(&["n000"]);
+    let one = spools.file("a.csv", "a", [0, 1]);
+    let copy = File::new("b.csv", format!("k;v;ts\r\na;1;{}\r\n\"a\";1;{}\r\n", spools.time(1), spools.time(0)));
+    spools.vouch("n000", 0, &[&one, &copy]);
+    [one, copy].iter().for_each(|file| spools.deliver("n000", file));
+    spools.waits(0, "may be a copy");
+    spools.operate(&format!("withdraw --node n000 --window {} --file b.csv", spools.window(0)));
+    spools.ends_final(0, "a,2,2\n");
+}
+
+#[test]
+fn equal_rows_both_count_if_a_title_or_an_unread_column_tells_their_files_apart() {
+    let spools = Spools::new(&["n000"]);
+    let row = format!("{},a,1", spools.time(0));
+    let texts =
+        ["M1", "M2"].map(|it| [format!("ts,k,v,meter\n{row},{it}\n"), format!("Export of {it}\nts,k,v\n{row}\n")]);
+    let files = Vec::from_iter((0..).zip(texts.concat()).map(|(name, text)| File::new(&format!("{name}.csv"), text)));
+    spools.vouch("n000", 0, &Vec::from_iter(&files));
+    files.iter().for_each(|file| spools.deliver("n000", file));
+    spools.ends_final(0, "a,4,4\n");
 }

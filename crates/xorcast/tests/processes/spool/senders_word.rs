@@ -3,9 +3,9 @@
 use super::{File, SCHEMA, Spools};
 
 #[test]
-fn known_issue_without_a_key_the_same_rows_in_another_order_count_twice() {
+fn known_issue_without_a_key_rows_that_two_different_files_share_count_twice() {
     let spools = Spools::new(&["n000"]);
-    let (one, other) = (spools.file("a.csv", "a", [0, 1]), spools.file("b.csv", "a", [1, 0]));
+    let (one, other) = (spools.file("a.csv", "a", [0, 1]), spools.file("b.csv", "a", [1, 2]));
     spools.vouch("n000", 0, &[&one, &other]);
     [one, other].iter().for_each(|file| spools.deliver("n000", file));
     spools.ends_final(0, "a,4,4\n");

@@ -1,0 +1,94 @@
+//! Compressed files whose content the log does not know: 0.5.0 kept no digest of it, and a receipt gives none.
+//! A file that looks like one of them may be a copy in another packing, and is in doubt.
+
+use std::collections::BTreeSet;
+
+use xorcast_model::{Digest, Window, cbor};
+
+use crate::file::{FileFacts, Progress};
+use crate::shelf::Place;
+use crate::table::TableData;
+use crate::{Delivery, Label, Source};
+
+/// They are never forgotten, and take about 3 MB.
+const OLD_LOOKS_MAX: usize = 1 << 15;
+const ENDINGS: [&str; 4] = [".gz", ".gzip", ".zst", ".zstd"];
+
+fn stem_if_packed(name: &str) -> Option<&str> {
+    ENDINGS.iter().find_map(|ending| name.strip_suffix(ending))
+}
+
+fn stem(name: &str) -> &str {
+    stem_if_packed(name).unwrap_or(name)
+}
+
+/// The looks of the compressed files that an import brings: those that were withdrawn, and then the newest.
+#[derive(Default)]
+pub(crate) struct OldLooks(BTreeSet<(bool, Window, Digest, Source)>);
+
+impl OldLooks {
+    /// The file is kept with those of `home`.
+    pub fn add(&mut self, data: &TableData, file: &FileFacts, home: Window) {
+        let is_withdrawn = file.progress == Progress::Withdrawn;
+        let minds_copies = is_withdrawn || !(data.table.has_key || data.table.counts_equal_files);
+        let newest = file.parts().filter(|part| part.rows > 0).map(|part| (part.window, Some(part.rows))).max();
+        let Some((window, rows)) = newest.or(is_withdrawn.then_some((home, None))).filter(|_| minds_copies) else {
+            return;
+        };
+        for name in file.names.iter().filter(|name| stem_if_packed(name).is_some()) {
+            self.0.insert((is_withdrawn, window, data.look(name, window, rows, None), file.source.holder()));
+            if self.0.len() > OLD_LOOKS_MAX {
+                self.0.pop_first();
+            }
+        }
+    }
+
+    pub fn note_in(self, data: &mut TableData) {
+        self.0.into_iter().for_each(|(.., look, holder)| data.note_look(look, holder));
+    }
+}
+
+impl TableData {
+    /// Stands for any file of this name and window, and with these rows or of this holder if they are given.
+    fn look(&self, name: &str, window: Window, rows: Option<u64>, holder: Option<Source>) -> Digest {
+        Digest::of(&cbor::encode(&(self.table.created_at, stem(name), window, rows, holder)))
+    }
+
+    /// Looks lie among the tombstones, which 0.6.0 keeps too. They are of no table, so none passes for a withdrawal.
+    fn note_look(&mut self, look: Digest, holder: Source) {
+        self.withdrawn.insert((look, holder), 0);
+    }
+
+    /// Call it for a file that has been withdrawn. If it never came, this gives its source's files that may be its copies.
+    pub fn namesakes_of_unseen(&mut self, file: &FileFacts) -> Vec<Place> {
+        let mut namesakes = Vec::new();
+        for claim in file.claims.iter().filter(|_| file.names.is_empty()) {
+            for name in claim.names.iter().filter(|name| stem_if_packed(name).is_some()) {
+                self.note_look(self.look(name, claim.window, None, Some(file.source.holder())), file.source.holder());
+                let own = self.files_in(self.blocks_in([claim.window], |it| *it == file.source.holder()));
+                let is_alike = |it: &FileFacts| {
+                    it.names.iter().any(|it| stem(it) == stem(name))
+                        && it.live_parts(&self.expiries).any(|part| part.window == claim.window)
+                };
+                namesakes.extend(own.filter(|(_, it)| is_alike(it)).map(|(place, _)| place));
+            }
+        }
+        namesakes
+    }
+
+    /// Why a new file is in doubt. It completes "a file, which".
+    pub fn namesake(&self, delivery: &Delivery) -> Option<String> {
+        let &(window, ref file) = delivery.parts.last().filter(|it| it.1.rows > 0 && !self.withdrawn.is_empty())?;
+        let name = Label::bare(&file.name);
+        let holder_of = |rows, holder| {
+            let look = self.look(&name, window, rows, holder);
+            self.withdrawn.range((look, Source::default())..).next().filter(|it| it.0.0 == look).map(|it| &it.0.1)
+        };
+        let holder = holder_of(Some(file.rows), None)
+            .or(holder_of(None, None))
+            .or(holder_of(None, Some(delivery.source.holder())))?;
+        Some(format!(
+            "may be a copy of a compressed file of that name, which {holder} had or which was withdrawn from it"
+        ))
+    }
+}
