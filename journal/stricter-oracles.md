@@ -25,10 +25,10 @@ These checks are weaker than they were:
 
 | Check | What it no longer sees |
 |---|---|
-| `naive/src/compare.rs` | After a write-off, a final result that has read all that is left may be current or outdated: the model takes the real answer |
 | `naive/src/model/recovery.rs` | More histories end early after a lost withdrawal. The test still allows that for 1% at most |
-| `naive/src/play.rs` | `declare-lost` is not played on a window that was only touched |
 | The simulated operator | It keeps a correction whose receipt is lost, which 0.6.0 did not need. After any forced recovery it loads a doubted lookup table again, even if no version was lost |
+
+Two more were, and are strict again: whether a result is outdated after a write-off, which [hid a bug](bugs/returned-files-outdate-a-whole-result.md), and `declare-lost` on a window that was only touched.
 
 ## What service seeds 0 to 1,499 then showed
 

@@ -11,9 +11,7 @@ unless another load has rows between them, and one more step of its closest pace
 
 **Test.** `loads::the_windows_of_a_load_that_never_came_wait_for_it_or_for_an_operator` of `input`, and its neighbours.
 
-**Cost.** Loads of one window each show no pace, so gaps between them need an operator, or longer windows. One load that lacks a day's file still vouches for that day, as in 0.6.0.
-
-**Not taken.** Guessing the pace from the table's other loads: every second load may be missing.
+**Since.** The rule now goes [by files](load-vouches-for-a-missing-file.md), not by loads.
 
 **Failed attempt.** The first rule looked for other loads only strictly inside a stretch, and at a load's ends too. An independent tester (a model) passed it with a late row in Monday's last window,
 and found seams between staggered sources. Now the end windows count, and a series does not vouch for a stretch that is three times as long as all that it has on one side.

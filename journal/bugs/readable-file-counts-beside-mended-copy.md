@@ -10,7 +10,5 @@
 
 **Test.** `tombstones::a_refused_file_that_can_be_read_after_all_waits_if_a_mended_copy_may_have_come` of `input`.
 
-**Cost.** A file that is sent again before its receipt, and after a fellow, needs `dismiss --keep-rows`.
-
-**Open.** That cost hits sound use, as an independent tester (a model) showed: `tombstones::known_issue_a_refused_file_that_returns_before_its_receipt_...`. A first receipt that names both
-should end the doubt. That needs each file's possible copies as a stored fact, and was not tried.
+**Failed attempt.** The first rule asked only at delivery, so a file that was moved back before its receipt stayed in doubt, as an independent tester (a model) showed.
+A file now keeps its possible copies as a fact, and a first receipt that names them all ends the doubt: `tombstones::a_receipt_that_names_a_returned_file_with_all_later_ones_ends_its_doubt`.

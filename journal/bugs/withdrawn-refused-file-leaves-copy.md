@@ -10,4 +10,7 @@
 
 **Test.** `tombstones::withdrawing_a_refused_file_reaches_its_content_in_any_packing` of `input`.
 
-**Cost.** A refused file is unpacked once more, up to 1 GiB. **Open:** a file that only a receipt names has no known content (`known_issue_withdrawing_a_compressed_file_that_never_came_...`). Doubting every other file instead would stop the usual cure for a lost file.
+**Cost.** A refused file is unpacked once more, up to 1 GiB.
+
+**Open.** A file that only a receipt names has no known content. Its source's file of the same name, but for the packing's ending, is put in doubt (`input/src/namesakes.rs`).
+A copy of another name or source stays (`known_issue_withdrawing_a_compressed_file_that_never_came_...`): the log is then the same as if it were any other file.

@@ -10,4 +10,4 @@
 
 **Test.** `a_write_off_outdates_no_final_result_but_later_rows_do`. The naive model allows it only if the result has read all that is left.
 
-**Cost.** If only some of the files come again, the result is outdated until the rest have, and `doctor` names it.
+**Since.** It also holds [if only some of the files come again](returned-files-outdate-a-whole-result.md).

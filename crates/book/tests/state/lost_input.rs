@@ -35,3 +35,15 @@ fn a_final_result_stays_current_while_its_written_off_files_return_one_by_one() 
     apply(&mut state, [push(nth(1), file(0, 4))]);
     assert!(state.job(&id).unwrap().since_pin.is_outdated);
 }
+
+#[test]
+fn known_issue_a_keyed_table_that_is_made_again_from_other_files_needs_a_word_for_its_backfill() {
+    let mut state = after(vouched(nth(0), 1).into_iter().chain([load(nth(0))]));
+    run(&mut state, "load", nth(0));
+    let (traits, by) = (Traits { has_key: true, window_s: 900, ..Traits::default() }, Stamp::default());
+    let keyed = xorcast_input::Command::CreateTable { name: TABLE.into(), definition: TABLE.into(), traits, by };
+    let remade = [crate::roll_ups::remove("load"), drop_table(&state, TABLE), keyed.into(), load(nth(0))];
+    apply(&mut state, remade.into_iter().chain([push(nth(0), file(0, 2))]));
+    let runs = |accepts| state.plan_backfill("load", nth(0)..nth(1), accepts).unwrap().windows.len();
+    assert_eq!([false, true].map(runs), [0, 1]);
+}

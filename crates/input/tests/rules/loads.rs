@@ -315,3 +315,18 @@ fn a_correction_does_not_vouch_for_a_window_whose_load_is_withdrawn() {
     assert_eq!(lacks_after(&mut state, withdraw_loaded(1, 1)), "no source");
     assert_eq!(lacks_after(&mut state, load(vec![loaded(3, &[1])])), "");
 }
+
+/// Half-hourly readings give the same log as quarter-hourly ones of which every second file is missing.
+#[test]
+fn known_issue_every_second_window_passes_for_the_pace() {
+    assert_eq!(whole_however_loaded(&[&[0], &[2], &[4]]), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn known_issue_a_load_of_version_1_vouches_for_a_file_that_it_lacks() {
+    let mut state = after([]);
+    state.input.set_rules(Rules::V1);
+    apply(&mut state, [load(vec![loaded(1, &[0, 1]), loaded(3, &[4, 5])])]);
+    state.input.set_rules(Rules::V2);
+    assert_eq!(whole(&state), [0, 1, 2, 3, 4, 5]);
+}

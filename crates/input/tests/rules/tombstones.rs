@@ -172,3 +172,14 @@ fn a_file_with_the_name_and_the_rows_of_a_compressed_one_of_release_0_5_is_in_do
         assert_eq!(by_hand(&state).is_whole(), is_whole);
     }
 }
+
+#[test]
+fn known_issue_a_lost_file_that_version_1_misread_is_refused_when_it_comes_again() {
+    let mut state = after([]);
+    state.input.set_rules(Rules::V1);
+    apply(&mut state, [spool(1, &[WINDOW])]);
+    state.input.set_rules(Rules::V2);
+    let mut again = Delivery { replaces: [object(1).id].into(), ..spooled(".", 1, &[WINDOW]) };
+    again.parts[0].1.rows += 1;
+    assert!(matches!(state.apply(deliver(again)), Err(Refusal::ReadBefore(_))));
+}

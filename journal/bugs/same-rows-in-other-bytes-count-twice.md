@@ -1,0 +1,14 @@
+# The same rows in other bytes counted twice (K19)
+
+**Found by.** Reading.
+
+**How it showed.** Without a key, a copy with other line ends, in another order or in Parquet doubled a final result.
+
+**Cause.** Files were compared only by their bytes.
+
+**Fix.** A box adds up a hash of each row as it reads, and files with the same sum are in doubt as equal ones are (`query/src/row_digest.rs`).
+A file with a title, comments, a footer or an unread column has no such sum, as that may be all that names its meter. Nor have streams and statements, each of which counts by the manual.
+
+**Test.** `spool::duplicates::the_same_rows_in_another_order_or_spelling_are_in_doubt`.
+
+**Cost.** Two short hashes for each cell and 16 more bytes for each file, in tables without a key. The time was not measured. A withdrawal still goes by bytes, so that a mended file needs no operator.
