@@ -1,29 +1,23 @@
-# A receipt that names only a correction passes for the whole
+# After a lost spool, a receipt that named only a correction passed for the whole
 
 **Found by.** An independent tester (a model).
 
 **How it showed.** A file and its receipt were lost with a spool. The collector then sent a correction and a receipt for that alone, and the final
 result had 1 of 900 rows.
 
-**Cause.** The receipt says something false, and all that contradicts it is gone.
+**Cause.** The receipt says something false, and all that contradicts it is gone. The log did not know that anything could be gone.
 
-**Fix.** None: it is **open**. The grid sees a box with a new spool, one file, and a receipt that names it. It sees exactly the same if the window
-truly had that one file and the collector sends it again after the loss, and that must become final. The manual now asks for the whole receipt again,
-and no longer speaks of a further one for the correction. The example collector always names all files.
+**Fix.** A box tells the log each source folder's time of birth, or else its inode. From cluster version 2 on, a change puts in doubt the receipts of windows that had begun and had none.
+They count once an operator has run `declare-lost`, before or after, and the result names the box in `given_up_boxes`. A receipt is not doubted if its window has an unnamed file from the old folder:
+to name that, the collector must have kept its list. The rule is in `input/src/lost_spool.rs`.
 
-**Test.** `known_issue_a_receipt_that_leaves_out_lost_files_makes_a_short_result_final_until_they_come` in
-`crates/xorcast/tests/processes/spool/unknowable.rs` asserts that the short result is
-still final, and that it is put right when the lost file comes.
+**Test.** `crates/input/tests/rules/lost_spools.rs`, and `a_receipt_that_may_leave_out_files_of_a_lost_spool_needs_an_operators_word` in `crates/xorcast/tests/processes/spool/unknowable.rs`.
+The simulator's operator gives that word only for a box that has lost its spool.
 
-**Why no box can tell.** Take two runs. In one, the lost spool held a file and its receipt. In the other it was empty, and the "correction" is the
-window's only file. The box was down while they differed, and the disk on which they did is gone. So every box reads the same bytes in both, and must
-decide alike. The second must be final, or one wiped box would hold back a window that is whole. Each case in which something is left is closed: a
-first file that was listed counts as unnamed, a first receipt that was taken still waits for its file, and a file still in the folder holds the
-further receipt back.
+**Cost.** One command for each lost spool, even if the collector sends its whole outbox again. Every box sees the same in both cases, so no rule can spare the one and catch the other.
+`give_up_after_seconds` stands in for the command.
 
-**Cost.** Nothing.
+**Open.** A source with `@` is promised a failover without a command, so its receipts are believed: see the `known_issue_` test beside the second. So are those of a folder that is emptied in place,
+or comes back with an image of its whole disk, and those sent to a restored grid.
 
-**Tried,** on paper only. Distrusting receipts for windows that began before the spool did. After every re-imaging an operator would have to vouch for windows that
-are whole, with no more knowledge than the box has. A collector that follows the manual, and sends its outbox again, would lose its unaided finals, which
-`spool::losses` and the example collector's check demand. A source with `@` that fails over has the same hole, and must need no command.
-Distrusting such a receipt only if it has far fewer rows than the source's last would spare most of those. That is an estimate, and was not built.
+**Rejected.** An ID in a file: a copy keeps it, and users take any file in a spool for one that waits. Doubting only receipts with few rows: that is an estimate.

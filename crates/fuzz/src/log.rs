@@ -86,6 +86,7 @@ fn stories() -> [Vec<Command>; 2] {
             folders: [(name("a"), Folder::default())].into(),
             holds_files: true,
             has_stood_alone: false,
+            ids: None,
             grid: vec![node..=NodeId(1)],
         }),
         intake(Intake::RollCall { presumed: [].into(), without: [NodeId(1)].into() }),

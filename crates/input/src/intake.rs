@@ -8,7 +8,9 @@ use xorcast_model::{Digest, NodeId, Object, ObjectId, SegmentId, Window};
 
 use crate::dismissal::list;
 use crate::table::TableData;
-use crate::{Applied, File, Hindrance, MeantFile, Position, Rules, Source, Stamp, Verdict, Whom, Word, changed};
+use crate::{
+    Applied, File, FolderIds, Hindrance, MeantFile, Position, Rules, Source, Stamp, Verdict, Whom, Word, changed,
+};
 
 /// Every `sha256` is the first half of one. `via` is the box that a source's word came through.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -29,6 +31,9 @@ pub enum Intake {
         /// The table's folder was not made together with a folder inside it.
         #[n(4)]
         has_stood_alone: bool,
+        /// Version 1 takes no notice of them.
+        #[n(5)]
+        ids: Option<FolderIds>,
     },
     /// Of the boxes that have not been heard from, those `without` a folder are no source, and the rest are.
     #[n(1)]
@@ -344,8 +349,9 @@ impl Intake {
 impl TableData {
     pub fn take_in(&mut self, intake: Intake, rules: Rules, now: Position) -> Verdict {
         match intake {
-            Intake::OpenSpool { node, folders, holds_files, grid, has_stood_alone } => {
+            Intake::OpenSpool { node, folders, holds_files, grid, has_stood_alone, ids } => {
                 let sources = self.open_spool(node, &folders, holds_files, has_stood_alone)?;
+                ids.filter(|_| rules.has_v2()).into_iter().for_each(|ids| self.note_folders(node, ids, now));
                 grid.iter().flat_map(|ids| ids.start().0..=ids.end().0).for_each(|id| self.presume(NodeId(id)));
                 Ok(Applied::Sources(sources))
             }

@@ -145,7 +145,7 @@ impl TableData {
                     self.renew(window, true);
                 }
                 let vouchers = &mut self.window_mut(window).vouchers;
-                let voucher = vouchers.get(&source).unwrap_or(Voucher::Operator);
+                let voucher = vouchers.get(&source).map_or(Voucher::Operator, Voucher::with_operators_word);
                 vouchers.insert(source, voucher);
             } else if only.is_none() {
                 self.source_mut(&source).excused_before = facts.excused_before.max(Some(before));
@@ -180,7 +180,7 @@ impl TableData {
             let facts = self.source_mut(source);
             facts.paused_at = Some(now).filter(|_| rules.has_v2() && !facts.is_undecided());
             facts.standing = if facts.is_undecided() { Standing::Archive } else { Standing::Stopped { owed_before } };
-            (facts.is_collector, facts.has_held_files, facts.resumed_with) = (false, false, None);
+            (facts.is_collector, facts.has_held_files, facts.resumed_with, facts.folder) = (false, false, None, None);
             facts.stream = facts.stream.take().filter(|_| rules.has_v2()).map(|it| it.stopped(unix_ms));
         }
         let mut was_holder = false;

@@ -29,6 +29,7 @@ impl TableData {
         facts.receipts = Some(facts.receipts.map_or((window, window), |it| (it.0.min(window), it.1.max(window))));
         facts.resumed_with.get_or_insert(window);
         self.renew(window, true);
+        let voucher = self.voucher_by_receipt(source, window);
         let mut named = BTreeMap::<_, Vec<_>>::new();
         files.into_iter().unique().for_each(|(sha256, name)| named.entry(sha256).or_default().push(name));
         // In order of block, so that each is unpacked once.
@@ -47,7 +48,7 @@ impl TableData {
         }
         returned.into_iter().for_each(|place| self.edit(place, |file, _| file.meet_fellows(&first_named)));
         // An operator only stands in for a receipt. A file that the receipt leaves out is probably half written.
-        if self.window_mut(window).vouchers.insert(source.clone(), Voucher::Receipt) != Some(Voucher::Receipt) {
+        if self.window_mut(window).vouchers.insert(source.clone(), voucher).is_none_or(|it| it == Voucher::Operator) {
             for (place, _) in self.files_noted(window..=window, |own, note| own == source && *note == Note::Excused) {
                 self.edit(place, |file, _| {
                     file.excused_through = None;

@@ -51,7 +51,7 @@ pub struct Shortfall {
     pub unnamed_files: u32,
     #[n(6)]
     pub doubts: Vec<Doubt>,
-    /// Why no box has written the receipt, if the source is a stream.
+    /// Why no box has written the receipt, if the source is a stream. Otherwise why its receipt does not count.
     #[n(7)]
     pub unvouched: Option<Unvouched>,
 }
@@ -117,10 +117,8 @@ impl fmt::Display for Shortfall {
                  or `table stop-feeding` if it is an archive"
                     .to_owned(),
             );
-        } else if let Some(why) = self.unvouched {
-            said.push(why.to_string());
-        } else if self.lacks_receipt {
-            said.push("has sent no receipt".to_owned());
+        } else if self.lacks_receipt && self.unvouched != Some(Unvouched::SpoolWasLost) {
+            said.push(self.unvouched.map_or("has sent no receipt".to_owned(), |why| why.to_string()));
         } else {
             let names = self.awaited_names.iter().map(|name| format!("{name:?}")).join(", ");
             match (self.awaited_files as usize).saturating_sub(self.awaited_names.len()) {
@@ -133,6 +131,7 @@ impl fmt::Display for Shortfall {
                 1 => said.push("has delivered a file that no receipt names".to_owned()),
                 files => said.push(format!("has delivered {files} files that no receipt names")),
             }
+            said.extend(self.unvouched.map(|why| why.to_string()));
         }
         if !self.doubts.is_empty() {
             let files = self.doubts.iter().join(", and ");

@@ -9,6 +9,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
 
+use crate::lost_spool::KnownFolder;
 use crate::table::TableData;
 use crate::{Folder, Input, Position, Refusal, Rules, Stream, check_name};
 
@@ -165,6 +166,9 @@ pub struct SourceFacts {
     /// From after its last receipt before that, until it fed again. It owes no window that starts before the end.
     #[n(16)]
     pub pause: Option<Range<Window>>,
+    /// Version 1 does not say.
+    #[n(20)]
+    pub folder: Option<KnownFolder>,
 }
 
 impl SourceFacts {
@@ -200,6 +204,7 @@ impl SourceFacts {
             resumed_with: None,
             excused_before: None,
             pause: None,
+            folder: None,
             paused_at: None,
             stream: self.stream.as_ref().filter(|_| rules.has_v2()).and_then(|it| it.successor()),
             ..self.clone()

@@ -140,7 +140,7 @@ pub struct Holder {
     lead_ms: i64,
 }
 
-/// Why a stream's window has no receipt.
+/// Why a stream's window has no receipt, or a collector's does not count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(flat)]
 pub enum Unvouched {
@@ -154,6 +154,8 @@ pub enum Unvouched {
     HeldBy(#[n(0)] NodeId),
     #[n(4)]
     Gap,
+    #[n(5)]
+    SpoolWasLost,
 }
 
 impl fmt::Display for Unvouched {
@@ -164,6 +166,10 @@ impl fmt::Display for Unvouched {
             Self::NotPassed => f.write_str("has not written past the close by lateness_seconds"),
             Self::HeldBy(node) => write!(f, "wrote through {node}, which may still hold rows"),
             Self::Gap => f.write_str("has a gap in its rows that is longer than silence_seconds"),
+            Self::SpoolWasLost => f.write_str(
+                "has a new spool, so its receipt may leave out files that went with the old one: once all that the \
+                 collector has is in, run `table declare-lost`",
+            ),
         }
     }
 }

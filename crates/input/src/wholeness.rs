@@ -37,6 +37,9 @@ impl TableData {
                     let shortfall = shortfalls.entry(source.clone()).or_default();
                     (shortfall.lacks_receipt, shortfall.is_undecided) = (true, facts.is_undecided());
                     shortfall.unvouched = facts.stream.as_ref().and_then(|it| it.obstacle(window, self.table.window_s));
+                    if self.own_voucher(source, window) == Some(Voucher::UnprovenReceipt) {
+                        shortfall.unvouched = Some(Unvouched::SpoolWasLost);
+                    }
                 }
             }
             for (source, note, count) in self.notes(window) {
@@ -126,16 +129,26 @@ impl TableData {
         notes.map(|((source, note), &count)| (source, note, count as u32))
     }
 
+    fn own_voucher(&self, source: &Source, window: Window) -> Option<Voucher> {
+        self.windows.get(&window)?.vouchers.get(source)
+    }
+
+    /// Any receipt is one here, even if it is in doubt.
     pub fn voucher(&self, source: &Source, window: Window) -> Option<Voucher> {
-        let own = self.windows.get(&window).and_then(|facts| facts.vouchers.get(source));
+        let own =
+            self.own_voucher(source, window).map(|it| if it == Voucher::Operator { it } else { Voucher::Receipt });
         own.or_else(|| standing_voucher(self.sources.get(source)?, window))
     }
 
-    /// The same for every source.
+    /// For every source, whose word the window rests on.
     fn vouchers(&self, window: Window) -> impl Iterator<Item = (&Source, &SourceFacts, Option<Voucher>)> {
         let own = self.windows.get(&window).map(|facts| &facts.vouchers);
         self.sources.iter().map(move |(source, facts)| {
-            let own = own.and_then(|vouchers| vouchers.get(source));
+            let own = match own.and_then(|vouchers| vouchers.get(source)) {
+                Some(Voucher::UnprovenReceipt) => None,
+                Some(Voucher::AcceptedReceipt) => Some(Voucher::Operator),
+                own => own,
+            };
             let is_in_doubt = facts.stream.as_ref().is_some_and(|it| it.may_have_lost_rows_of(window));
             let voucher = own.or(standing_voucher(facts, window));
             (source, facts, voucher.filter(|&it| !(is_in_doubt && it == Voucher::Receipt)))

@@ -61,6 +61,18 @@ pub enum Voucher {
     Receipt,
     #[n(1)]
     Operator,
+    /// One that may leave out files of a [lost folder](crate::lost_spool). It needs an operator's word.
+    #[n(2)]
+    UnprovenReceipt,
+    /// Such a one, with that word.
+    #[n(3)]
+    AcceptedReceipt,
+}
+
+impl Voucher {
+    pub fn with_operators_word(self) -> Self {
+        if self == Self::UnprovenReceipt { Self::AcceptedReceipt } else { self }
+    }
 }
 
 /// The live listings of one window that one segment took in.

@@ -89,6 +89,7 @@ impl Sender<'_> {
                     folders,
                     holds_files,
                     has_stood_alone,
+                    ids: None,
                     grid: vec![NodeId(0)..=NodeId(BOXES.end - 1)],
                 }
             }

@@ -11,9 +11,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::{OsStr, OsString};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 pub(crate) use xorcast_catalog::input::Folder as Contents;
 use xorcast_catalog::{Label, Source};
@@ -56,6 +56,8 @@ pub(crate) struct Scan {
     pub holds_files: bool,
     /// How many were listed in folders that are no source.
     pub names_left_alone: usize,
+    /// Of the table's own folder, and the sources inside it.
+    pub ids: BTreeMap<String, u64>,
 }
 
 /// Of a folder that cannot be looked into.
@@ -112,7 +114,20 @@ impl Folder {
             scan.folders.insert(source, Contents { has_receipt: contents.has_receipt && !is_nested, ..contents });
         }
         scan.entries.retain(|entry| entry.status.kind != FileKind::Folder && !is_draft(&entry.name));
+        // After the listing, so that no entry of a new folder passes for one of the old.
+        let inner = scan.folders.keys().filter(|it| sources.contains(*it)).map(|it| (it, self.path.join(it)));
+        for (source, path) in inner.chain([(&self.source, self.path.clone())]) {
+            scan.ids.insert(source.clone(), self.id_of(&path)?);
+        }
         Ok(scan)
+    }
+
+    /// No copy keeps a time of birth. An inode is second best, as it may be used again.
+    fn id_of(&self, folder: &Path) -> io::Result<u64> {
+        match self.disk.made_at(folder).and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok()) {
+            Some(birth) => Ok(birth.as_nanos() as u64),
+            None => Ok(self.disk.status(folder)?.inode),
+        }
     }
 
     /// Whether this folder was there before any of those inside it, be it while the box was down or cut off.

@@ -2,7 +2,8 @@
 //!
 //! A file goes in this order: it is claimed, its rows are stored and listed, and it is removed or set aside. After a
 //! crash at any step it is taken again, and the log counts its content once. The spool keeps no record of its own, so
-//! it may be lost, or restored from any copy: only the collector's receipts say what a window should have.
+//! it may be lost, or restored from any copy: only the collector's receipts say what a window should have. The log
+//! is told when that has happened, since some of those may be gone.
 
 mod adrift;
 mod disk;

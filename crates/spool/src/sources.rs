@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
+use xorcast_catalog::input::{FolderIds, Rules};
 use xorcast_catalog::{Applied, Intake, Source};
 use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::NodeId;
@@ -28,6 +29,8 @@ pub(crate) struct Sources {
 struct Told {
     folders: BTreeMap<String, Contents>,
     holds_files: bool,
+    ids: BTreeMap<String, u64>,
+    rules: Rules,
     /// Ends once one of the other folders is a source, by an operator's word or a receipt through another box.
     announcement: Option<AbortOnDropHandle<()>>,
 }
@@ -70,9 +73,10 @@ impl Sources {
     }
 
     fn is_news(&self, scan: &Scan) -> bool {
-        let Some(Told { folders, holds_files, announcement }) = &self.told else { return true };
+        let Some(Told { folders, holds_files, ids, rules, announcement }) = &self.told else { return true };
         !folders.keys().eq(scan.folders.keys())
             || scan.folders.iter().any(|(name, contents)| !self.names.contains(name) && *contents != folders[name])
+            || (&scan.ids, self.ingester.catalog.rules()) != (ids, *rules)
             || (scan.holds_files && !holds_files && !folders.is_empty())
             || announcement.as_ref().is_some_and(|it| it.is_finished())
     }
@@ -82,7 +86,10 @@ impl Sources {
         let grid = runs_of(self.ingester.link.grid().nodes().collect());
         let (folder, inner) = (folder.clone(), Vec::from_iter(folders.keys().cloned()));
         let has_stood_alone = self.ingester.cpu.brief(move || folder.has_stood_alone(&inner)).await;
-        let open = Intake::OpenSpool { node, folders: folders.clone(), holds_files, grid, has_stood_alone };
+        let ids =
+            Some(FolderIds { by_source: scan.ids.clone(), now_unix_ms: self.ingester.host.grid_unix_ms().await? });
+        let rules = self.ingester.catalog.rules();
+        let open = Intake::OpenSpool { node, folders: folders.clone(), holds_files, grid, has_stood_alone, ids };
         let Applied::Sources(names) = self.ingester.take_in(&self.table, open).await? else {
             return Err(Error::unavailable("the log did not say which folders are sources"));
         };
@@ -91,7 +98,8 @@ impl Sources {
             AbortOnDropHandle::new(tokio::spawn(until_one_feeds(self.ingester.clone(), self.table.clone(), others)))
         });
         self.ingester.live.note_sources(&self.table, &names);
-        (self.names, self.told) = (names, Some(Told { folders, holds_files, announcement }));
+        (self.names, self.told) =
+            (names, Some(Told { folders, holds_files, ids: scan.ids.clone(), rules, announcement }));
         Ok(())
     }
 }

@@ -185,7 +185,7 @@ pub fn sent(via: NodeId, source: &str, id: u64) -> [Command; 2] {
 pub fn open_with(node: u16, folders: &[&str], folder: Folder, holds_files: bool) -> Command {
     let folders = folders.iter().map(|&name| (name.into(), folder)).collect();
     let (node, has_stood_alone) = (NodeId(node), false);
-    intake(Intake::OpenSpool { node, folders, holds_files, grid: vec![BOX..=node], has_stood_alone })
+    intake(Intake::OpenSpool { node, folders, holds_files, grid: vec![BOX..=node], has_stood_alone, ids: None })
 }
 
 /// Each folder has a receipt.

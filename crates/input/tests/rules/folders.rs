@@ -86,7 +86,8 @@ fn a_source_that_fails_over_to_a_box_does_not_end_that_boxs_own() {
 #[test]
 fn nor_does_it_if_the_box_had_not_yet_told_of_its_own() {
     let (folders, grid) = ([("@x".into(), Folder { has_files: false, has_receipt: true })].into(), vec![BOX..=BOX]);
-    let late = intake(Intake::OpenSpool { node: BOX, folders, holds_files: false, grid, has_stood_alone: true });
+    let late =
+        intake(Intake::OpenSpool { node: BOX, folders, holds_files: false, grid, has_stood_alone: true, ids: None });
     let mut state = after([late.clone(), receipt_via(BOX, "@x", WINDOW, &[])]);
     assert_eq!(lacks(&state), "n000 has sent no receipt");
     state.apply(stop_feeding(BOX, Some(Source::SPOOL))).unwrap();

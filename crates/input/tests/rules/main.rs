@@ -10,6 +10,7 @@ mod folders;
 mod late_rows;
 mod loads;
 mod lookups;
+mod lost_spools;
 mod readings;
 mod receipts;
 mod recovery;

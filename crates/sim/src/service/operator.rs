@@ -6,6 +6,7 @@ use futures::future::{OptionFuture, join_all};
 use rand::Rng;
 use tokio::time::Instant;
 use xorcast_catalog::Source;
+use xorcast_catalog::input::Unvouched;
 use xorcast_model::{Digest, NodeId, Window};
 use xorcast_node::{Node, api};
 
@@ -293,11 +294,16 @@ impl Service<'_> {
         }
     }
 
-    /// Once collectors owe nothing. Says that an expired window is whole again, and retires the sources that no
-    /// collector stands behind, where a spool cannot have accounted for them.
+    /// Once collectors owe nothing. Says that a window is whole again after expiry or a lost spool, and retires the
+    /// sources that no collector stands behind, where a spool cannot have accounted for them.
     pub(super) async fn tidy_up(&self, window: Window) {
         let gaps = self.present_gaps(window);
-        for (source, _) in gaps.shortfalls.iter().flat_map(|it| &it.sources) {
+        for (source, shortfall) in gaps.shortfalls.iter().flat_map(|it| &it.sources) {
+            let has_lost_spool = source.node.is_some_and(|node| self.spool(node).was_lost());
+            if has_lost_spool && shortfall.unvouched == Some(Unvouched::SpoolWasLost) && shortfall.awaited_files == 0 {
+                self.world.history.count("operators: receipts of a new spool accepted");
+                self.declare_lost(source, false, window).await;
+            }
             let is_stray_push = |(id, file): (&FileId, &File)| {
                 let has_expired = file.content.rows.keys().any(|it| self.oracle.borrow().expired.contains(it));
                 id.0 == source.node && file.was_ever_pushed && (has_expired || file.is_wrong())

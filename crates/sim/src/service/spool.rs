@@ -61,6 +61,7 @@ struct FileSystem {
     boot: u64,
     has_leases: bool,
     has_notices: bool,
+    was_lost: bool,
     arrivals: watch::Sender<()>,
     removals: Vec<Removal>,
     /// Whatever the box has read, whole or not, by its BLAKE3.
@@ -153,6 +154,7 @@ impl Spool {
             boot: 0,
             has_leases: rng.random_bool(0.9),
             has_notices: rng.random_bool(0.9),
+            was_lost: false,
             arrivals: watch::Sender::new(()),
             removals,
             read,
@@ -249,11 +251,15 @@ impl Spool {
         Backup(system.names.iter().map(|(path, inode)| (path.clone(), system.files[inode].bytes.clone())).collect())
     }
 
+    pub fn was_lost(&self) -> bool {
+        self.0.lock().was_lost
+    }
+
     /// All else is lost, the folders too.
     pub fn restore(&self, backup: &Backup) {
         let mut system = self.0.lock();
-        (system.files, system.names, system.folders) =
-            (BTreeMap::new(), BTreeMap::new(), [(ROOT.into(), Instant::now())].into());
+        (system.files, system.names, system.was_lost) = (BTreeMap::new(), BTreeMap::new(), true);
+        system.folders.retain(|path, _| path == Path::new(ROOT));
         backup.0.iter().for_each(|(path, bytes)| system.create_synced(path, bytes.clone()));
     }
 

@@ -36,6 +36,7 @@ impl Ledger {
                 standing,
                 paused_at: None,
                 pause: None,
+                folder: None,
                 is_collector: is_feeding && (source.is_spool() || source.is_announced()),
                 via: Some(node),
                 receipts: source.receipts,

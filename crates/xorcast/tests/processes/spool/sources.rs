@@ -25,6 +25,8 @@ fn each_of_two_collectors_on_a_box_owes_its_own_receipt() {
     spools.waits(0, &silent);
     fs::create_dir(spools.folder("n000/b")).unwrap();
     spools.deliver_whole("n000/b", 0, &spools.file("data.csv", "b", 0..10));
+    spools.waits(0, "n000/b has a new spool");
+    spools.operate("declare-lost --node n000 --source b");
     spools.ends_final(0, "a,10,10\nb,10,10\n");
 }
 

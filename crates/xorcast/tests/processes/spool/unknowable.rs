@@ -13,12 +13,15 @@ impl Spools {
 }
 
 #[test]
-fn known_issue_a_receipt_that_leaves_out_lost_files_makes_a_short_result_final_until_they_come() {
+fn a_receipt_that_may_leave_out_files_of_a_lost_spool_needs_an_operators_word() {
     let spools = Spools::new(&["n000"]);
     let (lost, correction) = (spools.file("a.csv", "a", 0..10), spools.file("c.csv", "c", [9]));
     spools
         .lose_spool("n000", || [&lost, &spools.receipt(0, &[&lost])].iter().for_each(|it| spools.drop_in("n000", it)));
     spools.deliver_whole("n000", 0, &correction);
+    spools.waits(0, "n000 has a new spool");
+    assert!(spools.site.doctor().contains("n000: has a new spool"));
+    spools.operate("declare-lost --node n000");
     spools.ends_final(0, "c,1,1\n");
 
     spools.deliver("n000", &lost);
@@ -26,6 +29,17 @@ fn known_issue_a_receipt_that_leaves_out_lost_files_makes_a_short_result_final_u
     spools.waits(0, UNNAMED);
     spools.vouch("n000", 0, &[&lost]);
     spools.ends_final(0, "a,10,10\nc,1,1\n");
+}
+
+#[test]
+fn known_issue_a_receipt_that_leaves_out_what_a_failover_left_behind_makes_a_short_result_final() {
+    let spools = Spools::new(&["n000/@x"]);
+    let (left, correction) = (spools.file("a.csv", "a", 0..10), spools.file("c.csv", "c", [9]));
+    fs::create_dir_all(spools.folder("n001/@x")).unwrap();
+    spools.fault("kill n000");
+    [&left, &spools.receipt(0, &[&left])].iter().for_each(|it| spools.drop_in("n000/@x", it));
+    spools.deliver_whole("n001/@x", 0, &correction);
+    spools.ends_final(0, "c,1,1\n");
 }
 
 #[test]
