@@ -145,12 +145,18 @@ impl Input {
         // A file with rows in several of the windows counts once.
         let set_aside = parts().flat_map(|part| &part.set_aside_rows);
         let set_aside = set_aside.filter(|(previous, _)| previous.is_none_or(|it| !windows.contains(&it)));
+        let set_aside = set_aside.map(|(_, &rows)| rows);
+        // Once a file's earlier window has expired and been filled again, one of its terms is negative.
+        let set_aside_rows = match self.rules().has_v2() {
+            true => set_aside.fold(0, u64::wrapping_add).cast_signed().max(0).cast_unsigned(),
+            false => set_aside.fold(0, u64::saturating_add),
+        };
         Ok(Reading {
             table: data.table.created_at,
             position: now,
             read,
             rows_known: windows.iter().map(|&window| data.content(window)).sum::<Content>().totals.rows,
-            set_aside_rows: set_aside.fold(0, |sum, (_, &rows)| sum.saturating_add(rows)),
+            set_aside_rows,
         })
     }
 

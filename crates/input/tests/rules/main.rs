@@ -15,6 +15,7 @@ mod readings;
 mod receipts;
 mod recovery;
 mod repeats;
+mod set_aside_rows;
 mod sources;
 mod streams;
 mod tombstones;
