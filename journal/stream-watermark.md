@@ -46,4 +46,6 @@ once they are of a third of the meters, and of more than one clock's phases. Mea
 
 Keeping the wrong clocks' keys in the log was rejected: 2% of a large source is thousands, and a box that gets one write cannot tell them from busy meters.
 
-A backlog of only wrong clocks is still believed if it is a source's very first write, a box's first after a restart on an island, or longer than a window.
+The stream's head on the disk keeps the same two figures, for a restart on an island. One long write ends the wait only if it goes on from where the source had come: a fast clock's begins with a leap.
+
+A backlog of only wrong clocks is still believed if it is a source's very first write. A sound source of so few meters sends the same bytes, and must get its finals. `front/tests.rs` has a `known_issue_` test.

@@ -14,3 +14,6 @@ To count every such folder would have made each `@` source's first box wait for 
 
 **Open.** So it is if both folders were made within a second: see the `known_issue_` test in `crates/spool/src/folder.rs`. The manual has a standby make them together, and if the `@` collector comes first, the other leaves no trace at all.
 A shorter time would only move the edge, and make a standby on slow flash wait for an operator. The simulator's spools now keep times of birth, and its oracle excuses just that second.
+
+**Measured.** In 2,000 runs of `mkdir -p` on a busy machine with ext4, the two times of birth were at most 8 ms apart. A limit of 30 ms would tell those from the tester's 50 ms. It was not taken: collectors that start
+together can be closer than that, one stall of a box's flash is longer, and each such stall would hold back every final result just after a failover.

@@ -11,3 +11,5 @@
 **Test.** `nor_do_wrong_clocks_that_are_the_first_to_come_after_a_failover` and the next in `crates/stream/src/front/tests.rs`, and the seeds in `crates/sim/tests/service.rs`.
 
 **Cost.** One more read of the log before a box's first `ack=grid` write. After a failover, a final can come up to twice `silence_seconds` later.
+
+**Later.** A restart on an island forgot that number, and any write of over a window ended the wait. Their tests are `a_box_that_restarts_on_an_island_does_not_take_a_few_meters_for_the_whole_source` and `nor_does_one_fast_meters_backlog`.

@@ -18,3 +18,6 @@ What is left is `a_folder_that_is_made_while_its_box_is_down_is_not_owed`, besid
 
 **Why no box can tell without that step.** Take two runs in which a box says that it has no folder, and goes down. In one, a folder is then made on it.
 Every other box reads the same bytes in both, and must decide alike. The run without a folder must give final results.
+
+**Since.** A table that most boxes feed waits for every silent box. The tester's table is fed by one box of five, and stays open, with a `known_issue_` test in `crates/xorcast/tests/processes/spool/unknowable.rs`.
+Waiting only for boxes that died lately was weighed, and not built: each death of any box would stop a small table's finals, and a collector can be installed at any later time.

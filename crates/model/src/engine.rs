@@ -379,6 +379,11 @@ pub trait Engine: Send + Sync {
         Err(EngineError::Invalid("this engine takes no writes".into()))
     }
 
+    /// Tells such a file by its rows alone, so that it is the same after the table was altered.
+    fn digest_of_writes(&self, rows: &[Bytes]) -> Result<crate::Digest> {
+        Ok(crate::Digest::of(&rows.concat()))
+    }
+
     /// Makes a file of those rows of `chunks` whose value in `column` none of `files` has, and gives their number. Each of
     /// those comes with its name.
     fn rows_to_keep(

@@ -137,6 +137,10 @@ impl Engine for SqlEngine {
         Table::parse(definition)?.join_writes(rows, file)
     }
 
+    fn digest_of_writes(&self, rows: &[Bytes]) -> Result<xorcast_model::Digest> {
+        Table::digest_of_writes(rows)
+    }
+
     fn rows_to_keep(
         &self,
         definition: &str,

@@ -153,14 +153,14 @@ impl Stream {
         let (engine, definition) = (ingester.engine.clone(), known.info.definition.clone());
         let folder = ingester.scratch.folder().to_owned();
         let join = move || {
-            let mut file = tempfile::NamedTempFile::new_in(folder)?;
+            let (mut file, content) = (tempfile::NamedTempFile::new_in(folder)?, engine.digest_of_writes(&writes)?);
             engine
                 .join_writes(&definition, &mut writes.into_iter().map(Ok), &mut |piece| Ok(file.write_all(&piece)?))?;
-            Result::Ok(file.into_temp_path())
+            Result::Ok((file.into_temp_path(), content))
         };
-        let (path, name) =
+        let ((path, content), name) =
             (ingester.cpu.heavy(join).await?, format!("{}.rows", Window { start_unix_s: unix_ms.div_euclid(1000) }));
-        let delivery = Delivery { name, path: path.to_path_buf(), content: None };
+        let delivery = Delivery { name, path: path.to_path_buf(), content: Some(content) };
         Ok((path, delivery))
     }
 

@@ -10,6 +10,7 @@ use xorcast_catalog::Table;
 use xorcast_catalog::input::{Mark, Marks};
 
 use crate::Shared;
+use crate::front::Past;
 use crate::journal::{Head, Page};
 use crate::stream::{Event, Stream};
 
@@ -66,7 +67,7 @@ impl Shared {
 
 impl Stream {
     /// After a restart. Gives the source's front, as the last write left it.
-    pub async fn take_over(&self, head: Head, pages: &mut Vec<Page>) -> Option<i64> {
+    pub async fn take_over(&self, mut head: Head, pages: &mut Vec<Page>) -> Option<i64> {
         let (mut marks, mut front_unix_ms, mut has_hole) = (head.marks.clone(), None, head.is_copy.is_some());
         for mut page in std::mem::take(pages) {
             let records = self.shared.journal.read(&page).await.map(|it| it.records).unwrap_or_default();
@@ -87,6 +88,7 @@ impl Stream {
         }
         self.shared.last_serial.fetch_max(marks.last().map_or(0, |it| it.serial), Ordering::Relaxed);
         *self.marks.lock() = marks;
+        head.past.iter_mut().for_each(|it| it.passed_unix_ms = it.passed_unix_ms.max(front_unix_ms));
         *self.head.lock().await = Some(head);
         self.disk.send_replace(if has_hole { DiskCheck::Lacking } else { DiskCheck::Unasked });
         front_unix_ms
@@ -133,7 +135,7 @@ impl Stream {
         let (table, source, witnesses) = (table.clone(), self.source.name.clone(), Some(self.shared.witnesses()));
         let spellings = Some(self.shared.tables.spellings(&self.table));
         let head = match saved.clone() {
-            Some(head) => Head { table, is_held, ..head },
+            Some(head) => Head { table, is_held, past: Some(self.latest_past(head.past)), ..head },
             None => {
                 self.shared.journal.outdate_copies().await?;
                 let began = self.shared.next_mark();
@@ -147,6 +149,7 @@ impl Stream {
                     witnesses,
                     spellings,
                     is_copy: None,
+                    past: None,
                 }
             }
         };
@@ -154,6 +157,14 @@ impl Stream {
         self.marks.lock().catch_up(&head.marks);
         *saved = Some(head);
         Ok(())
+    }
+
+    /// What the log knows of the source once it has this box's words.
+    fn latest_past(&self, saved: Option<Past>) -> Past {
+        let Past { meters, passed_unix_ms } = self.past.lock().or(saved).unwrap_or_default();
+        let said_unix_ms = Some(self.said_unix_ms.load(Ordering::Relaxed)).filter(|&it| it > i64::MIN);
+        let meters = self.census.lock().map_or(meters, |it| it.after(Some(meters)));
+        Past { meters, passed_unix_ms: passed_unix_ms.max(said_unix_ms) }
     }
 
     pub async fn remove_head(&self) {
@@ -170,6 +181,7 @@ impl Stream {
         let mut saved = self.head.lock().await;
         if let Some(head) = saved.as_mut().filter(|_| !pages.is_empty()) {
             let mut new = Head { spellings: Some(self.shared.tables.spellings(&self.table)), ..head.clone() };
+            new.past = Some(self.latest_past(head.past));
             if *self.disk.borrow() == DiskCheck::Settled {
                 new.witnesses = Some(self.shared.witnesses());
             }

@@ -259,12 +259,16 @@ impl<'a> Desk<'a> {
         }
     }
 
-    /// A box that has restarted on an island does without.
+    /// A box that has restarted on an island goes by its head.
     async fn past(&self) -> Past {
         if self.stream.past.lock().is_none() && !self.stream.shared.ingester.live.is_adrift() {
             _ = timeout(PAST_WAIT_MAX, self.stream.look_up()).await;
         }
-        *self.stream.past.lock().get_or_insert_default()
+        if let Some(past) = *self.stream.past.lock() {
+            return past;
+        }
+        let saved = self.stream.head.lock().await.as_ref().and_then(|it| it.past);
+        *self.stream.past.lock().get_or_insert(saved.unwrap_or_default())
     }
 
     fn may_be_final(&self, window: Window, now_unix_ms: i64) -> bool {

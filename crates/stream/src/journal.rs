@@ -18,6 +18,7 @@ use xorcast_catalog::input::{Mark, Marks, Spans};
 use xorcast_model::{Digest, DiskReserve, NodeId, cbor};
 use xorcast_store::{Disk, is_damage};
 
+use crate::front::Past;
 use crate::original;
 
 const FOLDER: &str = "streams";
@@ -75,6 +76,9 @@ pub(crate) struct Head {
     /// It was found in a copy of the data folder, and the log has not heard that yet.
     #[n(8)]
     pub is_copy: Option<bool>,
+    /// Stands in for the log's, after a restart on an island.
+    #[n(9)]
+    pub past: Option<Past>,
 }
 
 /// One write.
@@ -331,6 +335,7 @@ mod tests {
             witnesses,
             spellings,
             is_copy,
+            past: None,
         };
         let (journal, _) = open("first").await;
         futures::try_join!(journal.outdate_copies(), journal.save_head(&head)).unwrap();

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use minicbor::{Decode, Encode};
 use xorcast_catalog::input::Spans;
 use xorcast_model::Patience;
 use xorcast_model::writes::Sighting;
@@ -15,9 +16,11 @@ const HELD_ROWS_MAX: usize = (64 << 10) / size_of::<Sighting>();
 const LEAPS_PER_SILENCE: i64 = 8;
 
 /// What the log knows of the source.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Encode, Decode)]
 pub(crate) struct Past {
+    #[n(0)]
     pub meters: u32,
+    #[n(1)]
     pub passed_unix_ms: Option<i64>,
 }
 
@@ -46,8 +49,10 @@ impl Opening {
         let before = self.reached_unix_ms.max(past.passed_unix_ms).unwrap_or(first);
         let step_ms = (last - before).max(0);
         self.reached_unix_ms = self.reached_unix_ms.max(Some(last));
-        self.alone_ms += step_ms.min(silence_ms / if first <= before + silence_ms { 1 } else { LEAPS_PER_SILENCE });
-        let is_alone = self.alone_ms > lateness_ms(patience) + 2 * silence_ms || last - first.max(before) > memory_ms;
+        // A fast clock's rows begin with a leap.
+        let goes_on = first <= before + silence_ms;
+        self.alone_ms += step_ms.min(silence_ms / if goes_on { 1 } else { LEAPS_PER_SILENCE });
+        let is_alone = self.alone_ms > lateness_ms(patience) + 2 * silence_ms || (goes_on && step_ms > memory_ms);
 
         let times = || all.iter().flat_map(Series::times);
         let is_live = times().all(|it| is_fresh(it, now_unix_ms, silence_ms));

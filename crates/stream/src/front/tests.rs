@@ -234,9 +234,19 @@ fn nor_do_wrong_clocks_that_are_the_first_to_come_after_a_failover() {
 
 #[test]
 fn nor_does_one_fast_meters_backlog() {
-    let front = &mut after(30, Some(0));
-    let rows = Vec::from_iter((600..1_500).flat_map(|second| [0, 1, 2].map(|phase| (0, phase, second))));
-    assert_eq!((write(front, &rows, 9_000), front.unix_ms), (Spans::default(), None));
+    for end_s in [1_500, 8_000] {
+        let front = &mut after(30, Some(0));
+        let rows = Vec::from_iter((600..end_s).flat_map(|second| [0, 1, 2].map(|phase| (0, phase, second))));
+        assert_eq!((write(front, &rows, 9_000), front.unix_ms), (Spans::default(), None));
+    }
+}
+
+/// A sound source of three meters sends the very same write, and must get its receipts.
+#[test]
+fn known_issue_a_sources_first_write_is_believed_though_it_is_one_fast_meters_backlog() {
+    let front = &mut Front::default();
+    write(front, &Vec::from_iter((0..900).flat_map(|made_s| [0, 1, 2].map(|it| (made_s, it, made_s + 600)))), 9_000);
+    assert_eq!(front.unix_ms, Some(1_499_000));
 }
 
 #[test]

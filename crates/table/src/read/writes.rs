@@ -1,6 +1,7 @@
 //! Reads what a sender has written to a box. Every format gives rows by the rules for files.
 
 mod cells;
+mod identity;
 mod json;
 mod line_syntax;
 mod lines;

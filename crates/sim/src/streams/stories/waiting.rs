@@ -73,3 +73,26 @@ fn a_collectors_folder_that_cannot_be_read_holds_windows_back() {
         watch.abort();
     });
 }
+
+#[test]
+fn a_box_that_restarts_on_an_island_does_not_take_a_few_meters_for_the_whole_source() {
+    play(async |story| {
+        let write_all = async |seconds: std::ops::Range<i64>| {
+            let rows = seconds.flat_map(|it| (0..30).map(move |meter| ((meter, it as u64), Some(FIRST_UNIX_S + it))));
+            let request =
+                Request { source: SOURCE.into(), ack: Ack::Box, body: timed_file(&Vec::from_iter(rows)).into() };
+            story.node(HOLDER).streams().write(TABLE, WriteFormat::File, request).await.unwrap();
+            wait(70).await;
+        };
+        write_all(0..10).await;
+        story.strike(Fault::Partition, &[HOLDER, NodeId(4)]);
+        story.strike(Fault::Crash, &[HOLDER]);
+        story.relieve(Fault::Crash, &[HOLDER]).await;
+        story.write(HOLDER, Ack::Box, 10..=900).await;
+        story.relieve(Fault::Partition, &[HOLDER, NodeId(4)]).await;
+        wait(70).await;
+        assert!(!story.first_window().await.1);
+        write_all(10..901).await;
+        assert_eq!(story.first_window().await, (15 * 900, true));
+    });
+}

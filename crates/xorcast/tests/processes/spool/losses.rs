@@ -6,6 +6,16 @@ use std::process::Command;
 use super::{Spools, WINDOW_S, lacks};
 use crate::harness::{entries, eventually};
 
+impl Spools {
+    pub(super) fn lose_packs(&self) {
+        // While they are paused, no repair can come between the removals.
+        self.fault("pause n000 n001 n002");
+        let packs = entries(&self.site.path("c/data")).into_iter().flat_map(|data| entries(&data.join("packs")));
+        packs.for_each(|pack| fs::remove_file(pack).unwrap());
+        self.fault("restart n000 n001 n002");
+    }
+}
+
 #[test]
 fn a_spool_that_is_lost_while_its_collectors_clock_is_ahead_leaves_the_window_waiting() {
     let spools = Spools::new(&["n000"]);
@@ -93,11 +103,7 @@ fn a_file_that_its_keepers_have_lost_is_stored_when_it_comes_again() {
     let (spooled, pushed) = (spools.file("a.csv", "a", 0..10), spools.file("b.csv", "b", 0..10));
     spools.deliver("n000", &spooled);
     spools.push("n001", 0, &[&pushed], None);
-    // While they are paused, no repair can come between the removals.
-    spools.fault("pause n000 n001 n002");
-    let packs = entries(&spools.site.path("c/data")).into_iter().flat_map(|data| entries(&data.join("packs")));
-    packs.for_each(|pack| fs::remove_file(pack).unwrap());
-    spools.fault("restart n000 n001 n002");
+    spools.lose_packs();
     eventually("the doctor names both files", || {
         let report = spools.site.doctor();
         ["n000", "n001"].iter().all(|node| report.contains(&format!("from {node} is lost")))

@@ -242,11 +242,12 @@ fn equal_files_that_were_kept_stay_final_when_the_first_ones_box_is_gone() {
     assert_eq!(spools.ends_final(0, "a,20,20\n")["withdrawn_input"], false);
 }
 
-/// So it does not take the place of a lost one, which must be written off.
 #[tokio::test]
-async fn known_issue_a_write_that_is_repeated_after_an_alteration_is_another_file() {
+async fn a_write_that_is_repeated_after_an_alteration_mends_its_lost_file() {
     let spools = Spools::with_schema(&SCHEMA.replace("v BIGINT", "v BIGINT, PRIMARY KEY (k, ts)"), &[]);
-    let (client, token) = (reqwest::Client::builder().no_proxy().build().unwrap(), spools.site.read("c/admin.token"));
+    // No connection outlasts the restarts.
+    let client = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap();
+    let token = spools.site.read("c/admin.token");
     let api = spools.site.node(1)["api"].as_str().unwrap().to_owned();
     let url = format!("{api}/v1/write?table=t&source=x&ack=grid");
     let stored_after_write = async || {
@@ -256,6 +257,11 @@ async fn known_issue_a_write_that_is_repeated_after_an_alteration_is_another_fil
         serde_json::from_str::<serde_json::Value>(&windows.text().await.unwrap()).unwrap()[0]["input"]["rows"].clone()
     };
     assert_eq!([stored_after_write().await, stored_after_write().await], [3, 3]);
-    spools.alter("ADD COLUMN pf INTEGER");
-    assert_eq!(stored_after_write().await, 6);
+    for alteration in ["ADD COLUMN pf INTEGER", "SET (lateness_seconds = 5)"] {
+        spools.alter(alteration);
+        spools.lose_packs();
+        assert_eq!(stored_after_write().await, 3);
+        spools.site.ok(&format!("{} --provisional", spools.submit(0)));
+        assert_eq!(spools.rows(), "a,3,3\n");
+    }
 }
