@@ -11,3 +11,5 @@
 **Test.** `a_query_knows_of_written_off_rows_until_they_are_back`. It uses the new field, so only the tester's script was seen to fail.
 
 **Cost.** None.
+
+**Tried.** Asking whether the window has a source that was given up. That lapses when it expires (`export-after-write-off-and-refill`), so the notice now lasts until each file is back.

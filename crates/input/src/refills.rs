@@ -1,4 +1,4 @@
-//! Whether a window has its earlier files back, after they expired, were written off, or went with a table of the same name.
+//! Whether a window has its earlier files back, after they expired or went with a table of the same name.
 
 use std::collections::BTreeSet;
 
@@ -67,13 +67,6 @@ impl Input {
             expiry.is_none_or(|it| it.known.digest != stored.digest)
                 && (!was_all_named || data.has_had_loads() || self.lacks_retired_source(table, window))
         })
-    }
-
-    /// A file that is back leaves its removal, but is no longer given up.
-    pub fn lacks_written_off_rows(&self, table: &str, window: Window) -> bool {
-        let losses = self.data(table).and_then(|data| data.losses.get(&window));
-        losses.is_some_and(|it| it.removals.keys().any(|it| it.withdrawn_at.is_none()))
-            && !self.given_up(table, window).is_empty()
     }
 
     /// [`Self::has_met_receipts`], and not for want of any.

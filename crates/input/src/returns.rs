@@ -49,6 +49,19 @@ impl TableData {
 }
 
 impl Input {
+    pub fn lacks_written_off_rows(&self, table: &str, window: Window) -> bool {
+        self.data(table).and_then(|data| data.losses.get(&window)).is_some_and(|losses| {
+            losses.write_offs().any(|(&Removal { digest, until, .. }, _)| {
+                losses
+                    .returns
+                    .iter()
+                    .flat_map(|it| it.range((digest, until)..=(digest, Position::MAX)))
+                    .next()
+                    .is_none()
+            })
+        })
+    }
+
     /// Whether the windows have just what a job read of them, less some files that have been written off.
     pub fn has_only_lost_files(&self, table: &str, reading: &Reading, windows: &BTreeSet<Window>) -> bool {
         let Some(data) = self.data(table) else { return false };

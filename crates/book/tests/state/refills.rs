@@ -241,8 +241,12 @@ fn a_query_knows_of_written_off_rows_until_they_are_back() {
     let mut state = after([1, 2].map(|id| add(file(0, id))));
     let (windows, lost) = ([WINDOW].into(), [ObjectId(1)].into());
     let write_off = intake(Intake::WriteOff { segment: SegmentId(0), windows, lost, by: Stamp::default() });
-    for (id, command, written_off) in [(1, write_off, Some(WINDOW)), (2, add(file(0, 1)), None)] {
-        apply(&mut state, [command]);
+    let dismiss = intake(Intake::Dismiss { keep_rows: false, window: WINDOW, by: Stamp::default() });
+    let refill = [[expire(1 << 40), expire(1 << 41)].as_slice(), &vouched(WINDOW, 2), &[dismiss]].concat();
+    for (id, commands, written_off) in
+        [(1, vec![write_off], Some(WINDOW)), (2, refill, Some(WINDOW)), (3, vouched(WINDOW, 1).into(), None)]
+    {
+        apply(&mut state, commands);
         assert_eq!(
             job(&mut state, Command::Submit(submission(&format!(".sql/{id:032}")))).pin.written_off,
             written_off
