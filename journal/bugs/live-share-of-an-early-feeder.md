@@ -8,8 +8,10 @@
 
 **Fix.** A key that has more than that fraction, and less than its whole count, has no share. It stays so while its count does.
 
-**Open.** If the figures are first made once the fraction has caught up, its share is too low until the close. A `known_issue_...` test there has it. To tell would take a second job, over part of the files.
+If the figures are first made once the fraction has caught up, that cannot be seen. So a window's first figures come with a job over each box's first file. A key that has far more than its part there, or nothing, has no share until its count rises.
 
-**Test.** `crates/live/src/shares.rs`: `a_key_that_reports_early_in_its_window_is_not_called_whole_until_it_is`, and "a feeder that reports once" in `tests/console/results.test.js`.
+**Where it ends.** An early key that has no more than one file's part of its readings looks like an even one that fell silent. Its share is then high, but up to the close a little below the truth.
 
-**Cost.** A feeder whose boxes deliver ahead of the others has no share meanwhile.
+**Test.** `a_key_that_reports_once_does_not_pass_for_an_even_one_if_figures_are_first_made_late` in the process tests. `crates/live/src/shares.rs`: `a_key_that_reports_early_in_its_window_is_not_called_whole_until_it_is`, and "a feeder that reports once" in `tests/console/results.test.js`.
+
+**Cost.** A feeder whose boxes deliver ahead of the others has no share meanwhile. One more small job for each window that is first asked for late.

@@ -8,7 +8,7 @@ use xorcast_catalog::Coverage;
 use xorcast_model::{SegmentId, Window, cbor};
 
 use crate::shares::with_shares;
-use crate::{Due, NoFigures, Usual, tally};
+use crate::{Due, FirstLook, NoFigures, Usual, tally};
 
 pub const FIGURES_BYTES_MAX: u64 = 32 << 20;
 const ZSTD_LEVEL: i32 = 1;
@@ -39,6 +39,14 @@ pub struct Figures {
     /// CSV, by zstd. In a reply it is empty if the asker has it.
     #[cbor(n(1), with = "cbor::shared")]
     pub compressed: Bytes,
+}
+
+impl FirstLook {
+    /// From a job's output as zstd frames.
+    pub fn new(frames: &[Bytes], coverage: &Coverage, share_of_rows: f64) -> Self {
+        let tally = zstd::decode_all(&*frames.concat()).ok().and_then(|csv| tally(&csv, coverage).ok());
+        Self { tally: tally.unwrap_or_default(), share_of_rows }
+    }
 }
 
 impl Figures {

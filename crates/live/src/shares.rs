@@ -16,6 +16,8 @@ const COLUMN: &str = "missing_share";
 const DUE_AFTER_MS: i64 = 90_000;
 /// A key that has more than this, times what is due, does not report evenly through its window.
 const EVEN_PACE_MAX: f64 = 1.05;
+/// The same for a [`FirstLook`]. Collectors are not in step, so a first file may be twice as long as the usual one.
+const EVEN_FIRST_PACE_MAX: f64 = 2.0;
 
 /// The count of each key.
 pub type Tally = Keyed<u64>;
@@ -52,6 +54,16 @@ pub struct Due {
     pub progress: f64,
     /// The keys that were last seen to have more than that, with their counts. Time does not make those count as even.
     ahead: Tally,
+    /// Until it has been judged.
+    pub first_look: Option<FirstLook>,
+}
+
+/// The counts in each box's first file. They stand in for the figures that nobody asked for earlier in the window.
+#[derive(Clone)]
+pub struct FirstLook {
+    pub tally: Tally,
+    /// Of all that there are now.
+    pub share_of_rows: f64,
 }
 
 fn query_of(schedule: &Schedule) -> Digest {
@@ -133,10 +145,19 @@ impl Usual {
 
     /// Gives each key's share. Results that may have lacked rows themselves cannot show that none are missing.
     fn judge<'a>(&'a self, tally: &'a Tally, due: &'a mut Due) -> impl Fn(&str) -> Option<f64> + 'a {
+        let exceeds = |key: &str, count: u64, progress, pace: f64| {
+            self.expected(key, progress).is_some_and(|it| count as f64 > (it as f64 * pace).ceil())
+        };
+        let first_look = due.first_look.take();
         let is_ahead = |&(key, count): &(&str, u64)| {
-            let has_more =
-                self.expected(key, due.progress).is_some_and(|it| count as f64 > (it as f64 * EVEN_PACE_MAX).ceil());
-            let had_more = due.progress < 1.0 && due.ahead.get(key) == Some(count);
+            let has_more = exceeds(key, count, due.progress, EVEN_PACE_MAX);
+            let began_unevenly = first_look.as_ref().is_some_and(|look| {
+                look.tally.get(key).is_none_or(|first| {
+                    let pace = if first >= count { EVEN_PACE_MAX } else { EVEN_FIRST_PACE_MAX };
+                    exceeds(key, first, due.progress * look.share_of_rows, pace)
+                })
+            });
+            let had_more = due.progress < 1.0 && (due.ahead.get(key) == Some(count) || began_unevenly);
             self.counts.get(key).is_some_and(|(whole, _)| count < whole) && (has_more || had_more)
         };
         due.ahead = BTreeMap::from_iter(tally.iter().filter(is_ahead)).into();
@@ -266,9 +287,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "too low")]
-    fn known_issue_an_early_key_passes_for_an_even_one_if_it_is_first_asked_for_late_in_its_window() {
-        assert!(usual(&[(true, &[("a", 40)])]).share("a", 30, 0.8).is_none_or(|it| it == 0.25), "too low");
+    fn first_figures_late_in_a_window_give_shares_only_to_keys_that_began_evenly() {
+        let share = |first: &[(&str, u64)], count| {
+            let first_look = Some(FirstLook { tally: tally(first), share_of_rows: 0.125 });
+            usual(&[(true, &[("a", 40)])]).judge(&tally(&[("a", count)]), &mut Due { first_look, ..due(0.8) })("a")
+        };
+        assert_eq!(
+            [share(&[("a", 30)], 30), share(&[("a", 10)], 30), share(&[("a", 6)], 6), share(&[], 30)],
+            [None; 4]
+        );
+        assert_eq!(
+            [(4, 32), (7, 32), (2, 16), (4, 4)].map(|it| share(&[("a", it.0)], it.1).unwrap()),
+            [0.0, 0.0, 0.5, 0.875]
+        );
     }
 
     #[test]

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use xorcast_catalog::{RankedSchedule, window_after};
+use xorcast_catalog::{RankedSchedule, Totals, window_after};
 use xorcast_job::passing_key;
-use xorcast_live::{Due, FIGURES_BYTES_MAX, Figures, Gathered, Label, NoFigures, Question, Shift, Usual, progress};
+use xorcast_live::{
+    Due, FIGURES_BYTES_MAX, Figures, FirstLook, Gathered, Label, NoFigures, Question, Shift, Usual, progress,
+};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{Digest, JobError, NodeId, Window, cbor};
 
@@ -35,6 +37,7 @@ struct Published {
     /// What its shares go by: the usual counts, and the percent of those that were due.
     judged_by: (Option<Arc<Usual>>, u8),
     due: Due,
+    has_had_first_look: bool,
     /// Live results leave half the time to other work.
     rests_until: Option<Instant>,
 }
@@ -146,8 +149,13 @@ impl Published {
                 return;
             }
         }
-        let key =
-            passing_key(Digest::of(&cbor::encode(&(&label.id, now_unix_ms))), now_unix_ms / 1000 + LEFTOVERS_LAST_S);
+        if usual.is_some() && !is_closed && !self.has_had_first_look {
+            self.due = Due::default();
+            self.due.first_look = first_look(turn, window, input).await;
+            // One that has failed shows no key to be even, and is tried again.
+            self.has_had_first_look = self.due.first_look.as_ref().is_none_or(|it| it.tally.keys().next().is_some());
+        }
+        let key = key_for(turn, &label.id);
         let preview = |mut spec: xorcast_job::JobSpec| {
             spec.query.format = OutputFormat::Csv;
             turn.worker.preview(spec, FIGURES_BYTES_MAX)
@@ -174,6 +182,30 @@ impl Published {
         tracing::debug!(schedule = name, %window, took = ?began.elapsed(), "live result");
         self.rests_until = Some(Instant::now() + began.elapsed().max(REST_MIN));
     }
+}
+
+fn key_for(turn: &Turn<'_>, what: &str) -> Digest {
+    passing_key(Digest::of(&cbor::encode(&(what, turn.unix_ms()))), turn.unix_ms() / 1000 + LEFTOVERS_LAST_S)
+}
+
+/// `None` if those are all the files. They go by name, and any one file would show a key that reports only once.
+async fn first_look(turn: &Turn<'_>, window: Window, input: &Input) -> Option<FirstLook> {
+    let (coverage, mut first) = (turn.ranked().schedule.coverage.clone()?, input.clone());
+    let (mut rows, mut first_rows) = (0, 0);
+    for (_, files) in first.gathered.input.files.iter_mut().filter(|it| input.gathered.files.contains_key(it.0)) {
+        rows += Totals::of(&*files).rows;
+        files.sort_by(|a, b| (a.node, a.rows == 0, &a.name).cmp(&(b.node, b.rows == 0, &b.name)));
+        files.dedup_by_key(|it| it.node);
+        first_rows += Totals::of(&*files).rows;
+    }
+    let share_of_rows = (first_rows < rows).then(|| first_rows as f64 / rows as f64)?;
+    let preview = |mut spec: xorcast_job::JobSpec| {
+        (spec.query.format, spec.series) = (OutputFormat::Csv, None);
+        turn.worker.preview(spec, FIGURES_BYTES_MAX)
+    };
+    let frames = turn.work(key_for(turn, &turn.ranked().name), window, &first, preview).await;
+    let frames = frames.and_then(Result::ok).unwrap_or_default();
+    Some(turn.scheduler.live.cpu.heavy(move || FirstLook::new(&frames, &coverage, share_of_rows)).await)
 }
 
 async fn rows_before(turn: &Turn<'_>, window: Window) -> BTreeMap<NodeId, u64> {

@@ -69,3 +69,17 @@ fn live_shares_follow_the_usual_counts_though_no_file_has_come() {
     spools.deliver("n000", &spools.receipt(4, &[&file]));
     live(&spools, "n001", "near,9,9,0\n");
 }
+
+#[test]
+fn a_key_that_reports_once_does_not_pass_for_an_even_one_if_figures_are_first_made_late() {
+    // Windows of over an hour, of which the open one is three quarters over.
+    let now_unix_s = chrono::Utc::now().timestamp();
+    let stretch = (400..).find(|it| (75..78).contains(&(now_unix_s % (10 * it) * 10 / it))).unwrap();
+    let spools = Spools::stretched(stretch, SCHEMA, "--nodes-per-segment 3", &["n000"]);
+    let early = |second, rows| format!("{},early,1\n", spools.time(second)).repeat(rows);
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "even", 0..10).followed_by(&early(0, 40)));
+    spools.ends_final(0, "early,40,40\neven,10,10\n");
+    spools.deliver("n000", &spools.file("10.csv", "even", [10]).followed_by(&early(10, 30)));
+    (11..18).for_each(|second| spools.deliver("n000", &spools.file(&format!("{second}.csv"), "even", [second])));
+    live(&spools, "n001", "early,30,30,\neven,8,8,0\n");
+}

@@ -119,7 +119,7 @@ impl Spools {
 
     fn stretched(stretch: i64, schema: &str, grid: &str, sources: &[&str]) -> Self {
         let window_s = WINDOW_S * stretch;
-        let (site, start_unix_s) = (Site::new(), Utc::now().timestamp() / window_s * window_s - 3600);
+        let (site, start_unix_s) = (Site::new(), (Utc::now().timestamp() - 3600) / window_s * window_s);
         let this = Self { site, start_unix_s, stretch, serial: AtomicU32::new(0), accepted: Mutex::default() };
         this.site.write("t.sql", &schema.replace("window_seconds = 10", &format!("window_seconds = {window_s}")));
         this.site.write("job.sql", SQL);
