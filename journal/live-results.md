@@ -44,6 +44,6 @@ Deliveries in the 15 s after a blow are counted only if they made it in 10 s. Th
 
 ## Left open
 
-- A segment whose uplink is lossy, and not cut, still hears of a leader now and then. It gets the leader's figures, which may leave it out.
+- Behind a [lossy uplink](bugs/lossy-uplink-hides-own-live-figures.md), a stream's rows count only once they are listed.
 - After the cut, each file is parsed and broadcast a second time.
 - A box that dies on an island takes its offers with it, unless its segment's last box had already asked for them.

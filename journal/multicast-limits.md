@@ -48,7 +48,9 @@ What failed on the way, with the first row's time:
   that one more byte in each roll call and answer, the test of 25 boxes on a wire of half their share saw 2,979 drops,
   where it allows 100. The cause was not traced. Slowing down for a thin wire seems to hang on timing.
 
-A limit that passes more than half of the multicast goes unnamed, and is repaired like loss.
+A limit that passes more than half of the multicast is repaired like loss, which takes less air than unicast. `doctor` names it once two trials
+in 35 minutes have lost an eighth of their multicast, and next to no unicast. That finds 100 frames in 10 ms, of about 170. It misses 120: eight
+long messages set off one trial, which lost 2 frames of 64. Half of a trial is unicast, so it stays under such a limit by itself.
 
 ## Long round trips
 

@@ -25,3 +25,10 @@ there is no election while most voters do. `heavy_loss` passes. These are seeds 
 | 2.5 s | 0 | 8 | 1 | 4 |
 
 Every window was final within a minute of the load's end. The price is that a leader which dies in such an overload may be replaced only after 10 s.
+
+## The deadlines are still missed
+
+With stalls of up to 1.2 s there is no election and no job is cancelled. A window's first job is submitted up to 4 s after the close, and the next about 13 s later, against a deadline of 15 s. With 2.5 s, tasks also fail, as half of an object's keepers
+seem down at any moment. The elections come in the first quarter of a minute, before the voters have stalled twice, and one was a hand-over for a segment that seemed poor.
+
+Tried: letting one stall of a second excuse silence. Seven seeds with 2.5 s had 11 elections with it and 11 without, and no more deadlines were kept. It was taken out. Seed 11 has four elections either way, where two are allowed.

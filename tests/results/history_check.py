@@ -666,6 +666,12 @@ class Shares(OwnSchedule):
         self.register("AABC")
         self.assertIsNone(self.shares_with(1, range(1, 4))["B"])
 
+    def test_known_issue_a_feeder_that_only_gave_a_meter_away_has_no_share(
+        self,
+    ) -> None:
+        self.register("AABC")
+        self.assertEqual(self.shares_with(1, range(1, 5)), {"A": 0, "B": None, "C": 0})
+
 
 class Loads(OwnSchedule):
     def stage(self, role: str, key: str, kw: int, windows: int = 1) -> None:

@@ -18,3 +18,10 @@ fn a_seed_replays_exactly() {
         assert_eq!(run(&scenario), elsewhere, "seed {seed}");
     });
 }
+
+#[test]
+fn known_issue_with_long_round_trips_an_ingest_can_fail() {
+    let round_trip_between_segments = std::time::Duration::from_millis(400);
+    let violation = run(&Scenario { round_trip_between_segments, ..Scenario::from_seed(9) }).violation;
+    assert!(violation.is_some_and(|it| it.to_string().contains("could not ingest")));
+}
