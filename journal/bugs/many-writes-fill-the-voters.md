@@ -10,3 +10,6 @@
 
 **Tried,** on paper. A limit on a table's windows: a day of one-second windows is 86,400, and further writes to the same windows still add listings. A 413 has senders split the batch until it passes, and a 503 stops a collector's live rows behind its history.
 It needs a budget in bytes for the log's state, which every way in obeys.
+
+**Measured.** Thirteen writes of 39,000 one-minute windows each, which is one meter's year, all got a 202 within seconds. Four minutes later each of three voters had passed 430 MiB, with `memory_mib = 256`, and was still growing.
+So a look at the log before each answer would not do: the rows are answered long before they are listed. A refusal in the log would leave a long file half listed, and its first windows would expire before it had room for the last.
