@@ -6,6 +6,6 @@
 
 **Cause.** Only kept windows showed that another load had been there. A correction's own seams then passed for that load's pace. And any loaded row vouched for its window.
 
-**Fix.** Expired windows count too, and a file that meets another load shows no pace. With a key, a window waits if a withdrawal leaves only later rows, and under half as many.
+**Fix.** Expired windows count too, and a file that meets another load shows no pace. After a withdrawal, a window waits while it has no more than a tenth of that file's rows. A half held back a right file that was merely smaller.
 
 **Test.** The tests of `input` in `loads.rs` that have `correction` in their names.

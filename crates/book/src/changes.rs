@@ -145,7 +145,11 @@ impl State {
                         .or_insert_with(|| self.can_run_again(&self.jobs.at(result.position)))
                 })
             };
-            let is_due = review == Review::All || slot.told == Standing::Current || is_stranded();
+            // No commit follows when a load vouches for an empty window again.
+            let may_revive = self.rules().has_v2()
+                && slot.told == Standing::Void
+                && slot.result.as_ref().is_some_and(|it| it.rows == 0);
+            let is_due = review == Review::All || slot.told == Standing::Current || may_revive || is_stranded();
             if is_due && self.review_one(name, window) == Some(Standing::Void) {
                 review = Review::All;
             }

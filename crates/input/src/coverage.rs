@@ -20,6 +20,8 @@ use crate::{Input, Rules, Source, window_after};
 const WINDOWS_SEARCHED_MAX: usize = 64;
 /// On each side of a stretch, so many steps between loaded windows show the pace.
 const STEPS_COMPARED: usize = 4;
+/// Rows that are so many times fewer than those of a withdrawn file may only be its corrections, or late.
+const ROWS_PER_CORRECTION_MIN: u64 = 10;
 
 /// Each is a load's previous or next window, with the key of the file whose withdrawal takes that word back.
 pub(crate) type Links = BTreeSet<(Window, Digest)>;
@@ -27,9 +29,9 @@ pub(crate) type Links = BTreeSet<(Window, Digest)>;
 impl WindowFacts {
     /// Rows that were written off were right, unlike those that were withdrawn.
     pub fn has_standing_load(&self) -> bool {
+        let rows_min = self.withdrawn_rows.unwrap_or(0) / ROWS_PER_CORRECTION_MIN + 1;
         self.is_loaded
-            && self.gutted_at.is_none()
-            && (self.stored().totals.rows > 0 || self.notes.keys().any(|(_, note)| *note == Note::GivenUp))
+            && (self.stored().totals.rows >= rows_min || self.notes.keys().any(|(_, note)| *note == Note::GivenUp))
     }
 
     /// Each once, however many files name it.
@@ -79,8 +81,14 @@ impl TableData {
     /// Whether it lies in a step between loaded windows that is as long as the shortest other one nearby, and a pace that
     /// meters are read at: a part of a day, a day, a week or a month.
     fn is_in_step(&self, window: Window) -> bool {
-        let earlier = Vec::from_iter(self.loaded_before(window).take(STEPS_COMPARED + 1));
-        let later = Vec::from_iter(self.loaded_from(window).take(STEPS_COMPARED + 1));
+        let mut earlier = Vec::from_iter(self.loaded_before(window).take(STEPS_COMPARED + 1));
+        let mut later = Vec::from_iter(self.loaded_from(window).take(STEPS_COMPARED + 1));
+        // If the others keep their pace without it, it was loaded by mistake.
+        if let Ok(withdrawn) =
+            earlier.iter().chain(&later).copied().filter(|&it| !self.load_stands(it)).exactly_one().map_err(drop)
+        {
+            [&mut earlier, &mut later].into_iter().for_each(|side| side.retain(|&it| it != withdrawn));
+        }
         let Some((&start, &end)) = earlier.first().zip(later.first()) else { return false };
         let steps = [&earlier, &later].into_iter().flat_map(|side| side.iter().copied().tuple_windows());
         // Months, and days on which the clocks change, are not quite equal.

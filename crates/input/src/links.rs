@@ -12,6 +12,11 @@ use crate::{Delivery, window_after};
 /// Rows that lie so many times their own extent away from the rest of their file may be late, or misdated.
 const STRAY_DISTANCE_MIN: i64 = 3;
 pub(crate) const DAY_S: i64 = 86_400;
+/// Before a night, and after it.
+const DAYS_COMPARED: i64 = 7;
+/// Fewer do not show which are usual.
+const STEPS_MIN: usize = 12;
+const USUAL_STEP_S_MAX: i64 = 3_600;
 
 /// From one window with rows to the next.
 type Step = (Window, Window);
@@ -51,7 +56,8 @@ impl Series {
     }
 }
 
-/// The steps of a whole load that lie inside one of its files, or between files at the same time every day, as nights do.
+/// The steps of a whole load that lie inside one of its files, that are no longer than a quarter of its others,
+/// or that come at the same time every day, as nights do.
 fn inner_steps<'a>(load: &Series, files: impl Iterator<Item = &'a Series>) -> Vec<Step> {
     let mut inside_files = files.flat_map(Series::steps_without_strays).sorted().peekable();
     let mut reached = Window::EARLIEST;
@@ -60,12 +66,19 @@ fn inner_steps<'a>(load: &Series, files: impl Iterator<Item = &'a Series>) -> Ve
         reached < end
     }));
     let is_daily = |step: Step| {
-        let is_alike = |other: Step| (length_s(other) - length_s(step)).abs() <= length_s(step) / 4;
-        let others = [-DAY_S, DAY_S].map(|it| window_after(step.0, length_s(step) / 2 + it));
-        let around = |middle| between_files.range(..=middle).next_back().filter(|it| middle < *it.1);
-        length_s(step) <= DAY_S && others.into_iter().filter_map(around).any(|(&start, &end)| is_alike((start, end)))
+        let days = (-DAYS_COMPARED..=DAYS_COMPARED).filter(|&day| day != 0);
+        let around = |middle: Window| {
+            Some((*load.0.range(..=middle).next_back()?, *load.0.range(window_after(middle, 1)..).next()?))
+        };
+        let others = days.filter_map(|day| around(window_after(step.0, length_s(step) / 2 + day * DAY_S)));
+        let shortest_s = others.map(length_s).min();
+        length_s(step) <= DAY_S && shortest_s.is_some_and(|it| (it - length_s(step)).abs() <= length_s(step) / 4)
     };
-    load.steps_without_strays().filter(|&step| !between_files.contains_key(&step.0) || is_daily(step)).collect()
+    let lengths_s = Vec::from_iter(load.steps().map(length_s).sorted());
+    let usual_s =
+        if lengths_s.len() < STEPS_MIN { 0 } else { lengths_s[lengths_s.len() * 3 / 4].min(USUAL_STEP_S_MAX) };
+    let is_own = |&step: &Step| !between_files.contains_key(&step.0) || length_s(step) <= usual_s || is_daily(step);
+    load.steps_without_strays().filter(is_own).collect()
 }
 
 impl TableData {
@@ -78,6 +91,7 @@ impl TableData {
             parts.iter().for_each(|(window, _)| keys.entry(*window).or_default().push(key));
             files.entry(key).or_default().0.extend(parts.iter().map(|&(window, _)| window));
         }
+        self.revive_results(keys.keys().copied().collect());
         let all = Series(keys.keys().copied().collect());
         let has_room = |step: &Step| length_s(*step) > self.table.window_s.into();
         let inner = inner_steps(&all, files.values()).into_iter().filter(has_room);

@@ -43,10 +43,7 @@ impl TableData {
             let facts = self.source_mut(source);
             (facts.standing, facts.via) = (Standing::ABSENT, Some(*via));
         }
-        for &(window, _) in parts {
-            let facts = self.window_mut(window);
-            (facts.is_loaded, facts.gutted_at) = (true, None);
-        }
+        parts.iter().for_each(|&(window, _)| self.window_mut(window).is_loaded = true);
     }
 }
 

@@ -1,5 +1,6 @@
 //! An operator's word that loads will not come.
 
+use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use xorcast_model::Window;
 
@@ -29,7 +30,9 @@ impl TableData {
         if !has_loaded || !self.has_had_loads() || !only.is_none_or(is_missing) {
             return false;
         }
-        let loaded = self.loaded_from(Window::EARLIEST).next().zip(self.loaded_before(*Window::ALL.end()).next());
+        let kept = self.windows.iter().filter(|it| it.1.is_loaded).map(|it| *it.0);
+        let loaded = kept.chain(self.expiries.0.keys().copied()).minmax().into_option();
+        self.revive_results(self.windows.keys().copied().collect());
         let word = self.loaders.get_or_insert_default().entry(source.clone()).or_default();
         match only {
             None => {
@@ -58,10 +61,12 @@ impl TableData {
         loaders.map(|(source, _)| source)
     }
 
-    /// Not if a later withdrawal, or a load that has since made the history longer, has left it in a gap.
+    /// Not if a later withdrawal has left it in a gap, or if it follows a load that has since made the history longer.
     fn was_meant(&self, window: Window, LostLoads { before, at, loaded }: LostLoads) -> bool {
-        let is_new = |end: Window| end < before && loaded.is_none_or(|(first, last)| !(first..=last).contains(&end));
+        let is_new = |start: Window| loaded.is_none_or(|(first, last)| !(first..=last).contains(&start));
         let was_emptied = |end| !self.load_stands(end) && self.has_withdrawal_since(end, at);
-        window < before && !self.loaded_around(window).any(|end| is_new(end) || was_emptied(end))
+        window < before
+            && !self.loaded_before(window).next().is_some_and(is_new)
+            && !self.loaded_around(window).any(was_emptied)
     }
 }

@@ -45,9 +45,9 @@ pub(crate) struct WindowFacts {
     pub is_loaded: bool,
     #[n(10)]
     pub links: Option<crate::coverage::Links>,
-    /// When a load was withdrawn that left only what may be its corrections, if none has come since.
+    /// The most rows that a file had which was withdrawn after a load.
     #[n(11)]
-    pub gutted_at: Option<Position>,
+    pub withdrawn_rows: Option<u64>,
     /// It has had a file that only another window's receipt named. Version 1 does not say.
     #[n(20)]
     pub has_had_strays: Option<bool>,

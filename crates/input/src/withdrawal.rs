@@ -193,7 +193,7 @@ impl TableData {
             }
             return;
         }
-        self.take_back_load(&file, now);
+        self.take_back_load(&file);
         self.namesakes_of_unseen(&file).into_iter().for_each(|other| self.suspect(other, &file.source, now));
         // Nobody has been told of its copies if the table has a key, or if they have gone and may come again.
         for (other, equal) in self.equals_of(place, &file, None) {

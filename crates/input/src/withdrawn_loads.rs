@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::iter::successors;
 
+use itertools::Itertools;
 use xorcast_model::Window;
 
 use crate::coverage::key_of;
@@ -14,27 +15,41 @@ use crate::{Input, Position, Reading, window_after};
 const EMPTY_WINDOWS_MAX: usize = 140_000;
 
 impl TableData {
-    pub fn take_back_load(&mut self, file: &FileFacts, now: Position) {
-        let (key, mut stretches) = (key_of(&file.source, file.sha256), BTreeSet::new());
-        for part in Vec::from_iter(file.parts().filter(|_| self.has_had_loads())) {
-            let window = part.window;
-            stretches.extend(self.loaded_before(window).next().map(|start| (start, window)));
-            stretches.extend(self.loaded_from(window_after(window, 1)).next().map(|end| (window, end)));
-            if let Some(expiry) = self.expiries.0.get_mut(&window) {
+    pub fn take_back_load(&mut self, file: &FileFacts) {
+        let (key, parts) =
+            (key_of(&file.source, file.sha256), Vec::from_iter(file.parts().filter(|_| self.has_had_loads())));
+        let Some((first, last)) = parts.iter().map(|part| part.window).minmax().into_option() else { return };
+        for part in &parts {
+            if let Some(expiry) = self.expiries.0.get_mut(&part.window) {
                 expiry.linked = expiry.linked.take().filter(|_| expiry.known.totals.rows > 0);
             }
-            let Some(facts) = self.windows.get_mut(&window).filter(|it| it.is_loaded) else { continue };
-            facts.links.iter_mut().for_each(|links| links.retain(|link| link.1 != key));
-            // A mended file that came first has about as many rows.
-            if self.table.has_key && facts.grew_at > part.head.added_at && facts.stored().totals.rows < part.rows / 2 {
-                facts.gutted_at = Some(now);
-            }
+            let Some(facts) = self.windows.get_mut(&part.window).filter(|it| it.is_loaded) else { continue };
+            // Those that join it to other files hold again for its mended copy.
+            facts.links.iter_mut().for_each(|links| links.retain(|it| it.1 != key || !(first..=last).contains(&it.0)));
+            facts.withdrawn_rows = facts.withdrawn_rows.max(Some(part.rows));
+        }
+        self.touch_around(parts.iter().map(|part| part.window).collect());
+    }
+
+    /// Call it when these windows are vouched for. The void results beside those that were withdrawn may be final again.
+    pub fn revive_results(&mut self, windows: Vec<Window>) {
+        let has_fallen =
+            |window: &Window| self.windows.get(window).is_some_and(|it| it.is_loaded && !it.has_standing_load());
+        self.touch_around(windows.into_iter().filter(has_fallen).collect());
+    }
+
+    /// These windows, and the empty stretches beside them.
+    fn touch_around(&mut self, windows: Vec<Window>) {
+        let mut stretches = BTreeSet::new();
+        for &window in &windows {
+            stretches.extend(self.loaded_before(window).next().map(|start| (start, window)));
+            stretches.extend(self.loaded_from(window_after(window, 1)).next().map(|end| (window, end)));
         }
         let next = |window: &Window| Some(window_after(*window, self.table.window_s.into()));
         let empty = stretches
             .into_iter()
             .flat_map(|(start, end)| successors(next(&start), next).take_while(move |&it| it < end));
-        self.touched.extend(empty.take(EMPTY_WINDOWS_MAX));
+        self.touched.extend(empty.take(EMPTY_WINDOWS_MAX).chain(windows));
     }
 
     /// The window itself if it has had a load, and otherwise the nearest on each side that have.

@@ -279,10 +279,10 @@ fn giving_up_loads_covers_no_later_withdrawal_and_no_later_gap() {
     let files = |it: [(u64, [i64; 2]); 2]| load(it.map(|(id, windows)| loaded(id, &windows)).into());
     let mut state =
         after([files([(1, [8, 9]), (2, [12, 13])]), files([(3, [14, 16]), (4, [17, 18])]), declare.clone()]);
-    apply(&mut state, [withdraw_loaded(3, 14), files([(5, [0, 1]), (6, [30, 31])])]);
-    assert_eq!(whole(&state), [0, 1, 8, 9, 10, 11, 12, 13, 17, 18, 30, 31]);
+    apply(&mut state, [withdraw_loaded(3, 14), files([(5, [0, 1]), (6, [20, 21])]), load(vec![loaded(7, &[30, 31])])]);
+    assert_eq!(whole(&state), [0, 1, 8, 9, 10, 11, 12, 13, 17, 18, 19, 20, 21, 30, 31]);
     let gaps = [0, 8, 17].map(|it| state.gap_between_loads(TABLE, nth(it)..nth(40)));
-    assert_eq!(gaps, [2, 14, 19].map(nth).map(Some));
+    assert_eq!(gaps, [2, 14, 22].map(nth).map(Some));
     apply(&mut state, [declare]);
     assert_eq!(whole(&state), Vec::from_iter(0..40));
 }
@@ -307,13 +307,16 @@ fn files_of_every_second_day_show_no_pace() {
 
 #[test]
 fn a_correction_does_not_vouch_for_a_window_whose_load_is_withdrawn() {
-    let mut fix = loaded(2, &[1]);
-    fix.parts[0].1.rows = 1;
-    let mut state = after([load(vec![loaded(1, &[1])]), load(vec![fix])]);
-    alter_to(&mut state, Traits { has_key: true, ..PLAIN });
+    let of_rows = |id, rows| {
+        let mut file = loaded(id, &[1]);
+        file.parts[0].1.rows = rows;
+        load(vec![file])
+    };
+    let mut state = after([of_rows(1, 100), of_rows(2, 1)]);
     assert_eq!(lacks_after(&mut state.clone(), withdraw_loaded(2, 1)), "");
     assert_eq!(lacks_after(&mut state, withdraw_loaded(1, 1)), "no source");
-    assert_eq!(lacks_after(&mut state, load(vec![loaded(3, &[1])])), "");
+    assert_eq!(lacks_after(&mut state, of_rows(3, 1)), "no source");
+    assert_eq!(lacks_after(&mut state, of_rows(4, 40)), "");
 }
 
 /// Half-hourly readings give the same log as quarter-hourly ones of which every second file is missing.
@@ -329,4 +332,41 @@ fn known_issue_a_load_of_version_1_vouches_for_a_file_that_it_lacks() {
     apply(&mut state, [load(vec![loaded(1, &[0, 1]), loaded(3, &[4, 5])])]);
     state.input.set_rules(Rules::V2);
     assert_eq!(whole(&state), [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_mended_file_takes_over_the_nights_of_the_withdrawn_one() {
+    let day = |id, it: i64| loaded(id, &Vec::from_iter(96 * it + 32..96 * it + 64));
+    let mut state = after([load(vec![day(1, 0), day(2, 1), day(3, 2)]), withdraw_loaded(2, 128)]);
+    assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), Some(nth(64)));
+    apply(&mut state, [load(vec![day(4, 1)])]);
+    assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), None);
+}
+
+#[test]
+fn files_that_are_missing_at_one_time_of_two_days_are_no_nights() {
+    let file = |it: i64| loaded(it as u64 + 1, &Vec::from_iter(24 * it..24 * it + 24));
+    let state = after([load((0..16).filter(|it| ![5, 9].contains(it)).map(file).collect())]);
+    assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), Some(nth(120)));
+}
+
+#[test]
+fn a_load_whose_pace_does_not_fit_its_windows_has_no_gap_between_its_files() {
+    let file = |it: i64| loaded(it as u64 + 1, &Vec::from_iter((0..9).map(|step| 12 * it + step * 4 / 3)));
+    assert_eq!(whole(&after([load((0..3).map(file).collect())])), Vec::from_iter(0..=34));
+}
+
+#[test]
+fn a_stray_file_that_is_withdrawn_leaves_the_pace_as_it_was() {
+    let hours = [0, 4, 8, 12, 6].map(|it| load(vec![loaded(it as u64 + 1, &[it])]));
+    assert_eq!(whole(&after(hours.into_iter().chain([withdraw_loaded(7, 6)]))), Vec::from_iter(0..=12));
+}
+
+#[test]
+fn loads_can_be_given_up_behind_many_windows_of_a_stopped_collector() {
+    let mut state = after([load(vec![loaded(1, &[0, 1]), loaded(2, &[4, 5])])]);
+    let whom = Whom::Source(Source::named("@load"));
+    let declare = intake(Intake::DeclareLost { whom, window: None, before: nth(99), by: Stamp::default() });
+    apply(&mut state, (6..80).map(|it| receipt(nth(it), &[])).chain([stop_feeding(BOX, None), declare]));
+    assert!(state.wholeness(TABLE, nth(2), true).is_whole());
 }

@@ -139,6 +139,7 @@ fn a_receipt_that_names_a_returned_file_with_all_later_ones_ends_its_doubt() {
         alter(&mut state);
         apply(&mut state, [spool(1, &[WINDOW]), spool(4, &[WINDOW]), receipt(WINDOW, &[1, 2, 4])]);
         assert_eq!((lacks(&state).is_empty(), lacks(&state).contains("mended copy")), (is_whole, !is_whole));
+        assert_eq!(lacks_after(&mut state, keep()), "");
     }
 }
 
