@@ -14,3 +14,5 @@
 **Cost.** A short unit that is not understood, such as `strftime(ts, '%H:%M')`, needs `--lookback 0`. A stored column that already holds the hour passes for a plain time.
 
 **Weighed.** Reading the unit unasked: no job reads later rows, so the hour's first three totals would still be short. Refusing `GROUP BY` too: each window's part is a sound answer.
+
+**Attempt that failed.** Any timestamp among the keys was taken to tie rows to a window. A tester showed that a meter's date of installation then hid the hour.

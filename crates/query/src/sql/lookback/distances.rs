@@ -31,7 +31,7 @@ struct Walk<'a> {
     context: Context<Moment>,
     of_tests: Reach,
     of_frames: Reach,
-    /// Of tests that two scans' times agree.
+    /// Of tests, by the scans whose times they compare.
     of_pairs: BTreeMap<Scans, Reach>,
     /// Pairs of scans whose rows meet only within a window, whatever else they agree in.
     tied: BTreeSet<Scans>,
@@ -137,20 +137,30 @@ impl Walk<'_> {
         for part in split_conjunction(test) {
             if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::IsNotDistinctFrom, right }) = part {
                 let (left, right) = (self.value(left), self.value(right));
-                if left.is_apart_from(right) && left.or(right).peers == Reach::None {
+                if left.is_apart_from(right)
+                    && left.form == right.form
+                    && !left.or(right).is_distance
+                    && left.or(right).peers == Reach::None
+                {
                     self.tied.insert(left.rows | right.rows);
                 }
             }
         }
     }
 
-    fn times<'e>(&mut self, keys: impl IntoIterator<Item = &'e Expr>) -> impl Iterator<Item = Moment> {
-        keys.into_iter().map(|it| self.value(it)).filter(|it| it.rows != 0)
+    /// Beside a row's own time, a loose one says nothing of its window.
+    fn telling_times<'e>(&mut self, keys: impl IntoIterator<Item = &'e Expr>) -> Vec<Moment> {
+        keys.into_iter().map(|it| self.value(it)).filter(|it| it.rows != 0).min_set_by_key(|it| it.is_loose)
+    }
+
+    fn keep_to_a_window(&mut self, keys: &[Expr]) -> bool {
+        self.telling_times(keys).iter().any(|it| it.peers == Reach::None)
     }
 
     /// Where the rows are that agree in all the keys.
     fn peers_by(&mut self, keys: &[Expr]) -> Reach {
-        self.times(keys).map(|it| it.peers).min().unwrap_or_default()
+        let widest = keys.iter().map(|it| self.value(it)).filter(|it| it.rows != 0).map(|it| it.peers).max();
+        widest.filter(|_| !self.keep_to_a_window(keys)).unwrap_or_default()
     }
 
     fn compare(&mut self, left: Moment, op: Operator, right: Moment) {
@@ -165,20 +175,21 @@ impl Walk<'_> {
             Lt | LtEq if right.rows == 0 => Reach::None,
             Gt | GtEq if left.rows == 0 => Reach::None,
             _ if left.form != right.form || left.is_from_now != right.is_from_now => Reach::Distance,
-            Eq | NotEq => {
-                let of_pair = self.of_pairs.entry(left.rows | right.rows).or_default();
-                *of_pair = both.peers.max(*of_pair);
-                return;
-            }
+            Eq | NotEq => both.peers,
             _ if both.is_loose => Reach::Distance,
             _ => both.neighbours(),
         };
-        self.of_tests = self.of_tests.max(reach);
+        let of_pair = self.of_pairs.entry(both.rows).or_default();
+        *of_pair = reach.max(*of_pair);
     }
 
     fn reach_of(&mut self, WindowFunction { fun, params }: &WindowFunction) -> Reach {
         use WindowFrameBound::{Following, Preceding};
-        let neighbours = self.times(params.order_by.iter().map(|it| &it.expr)).map(Moment::neighbours).min();
+        if self.keep_to_a_window(&params.partition_by) {
+            return Reach::None;
+        }
+        let neighbours =
+            self.telling_times(params.order_by.iter().map(|it| &it.expr)).into_iter().map(Moment::neighbours).min();
         let frame = &params.window_frame;
         let is_offset = |bound: &&WindowFrameBound| matches!(bound, Preceding(it) | Following(it) if !it.is_null());
         let of_order = match frame.units {

@@ -3,13 +3,15 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Operator, TryCast};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Operator, TryCast, cast};
 use itertools::Itertools;
 
 use super::flow::{Scans, Traced, interval, step_of};
 use super::{DAY_US, SECOND_US, gcd};
-use crate::sql::planner::quoted;
-use crate::sql::time::Step;
+use crate::sql::planner::{constant, quoted};
+use crate::sql::time::{Step, TIMESTAMP};
 
 /// Each gives one of its arguments, or a value between them.
 const CHOICES: [&str; 7] = ["coalesce", "nvl", "nullif", "least", "greatest", "generate_series", "range"];
@@ -149,6 +151,10 @@ impl Moment {
                         Self { peers, ..computed }
                     }
                 },
+                ("date_bin" | "time_bucket", &[_, time, _]) => {
+                    let plain = ScalarFunction::new_udf(call.func.clone(), call.args[..2].to_vec());
+                    moved(time, origin_us(&call.args[2])?).rounded(step_of(&plain)?)
+                }
                 (_, &[_, time]) => time.rounded(step_of(call)?),
                 _ => return None,
             },
@@ -186,6 +192,14 @@ impl Traced for Moment {
             is_one_per_window: self.is_one_per_window && other.is_one_per_window && self.form == other.form,
             grain_us: gcd(self.grain_us, other.grain_us),
         }
+    }
+}
+
+/// Of a bucket's origin, offset or zone.
+fn origin_us(origin: &Expr) -> Option<i64> {
+    match constant(&cast(origin.clone(), TIMESTAMP)) {
+        Some(ScalarValue::TimestampMicrosecond(time_us, _)) => time_us,
+        _ => interval(origin).map(|it| it.nanoseconds / 1000).or(quoted(origin).map(|_| ZONE_GRAIN_US)),
     }
 }
 
