@@ -1004,6 +1004,9 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             "(n::numeric > '200.9999999999' AND '7'::numeric > '6.6')::int": "1",
             "extract(epoch FROM timestamp '2027-01-05 00:00:00.123456')::numeric": "1799107200.123456",
             "(epoch(timestamp '2027-01-05 00:00:00.999999') * 1000)::numeric(16, 3)": "1799107200999.999",
+            "round(sum(tiny::numeric + f::numeric * f::numeric), 2)": "0",
+            "count(*) FILTER (WHERE tiny::numeric < 0.5)": "1",
+            "floor((epoch(timestamp '2027-01-05 00:04:59.999999') / 300)::numeric)": "5997024",
             "round(n::numeric / 200, 2)": "1.01",
             "trunc((n + 234)::numeric / 100, 2)": "4.35",
             "(array[f, 2]::numeric[])[1]": "2e-12",
@@ -1049,6 +1052,10 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.db.execute(sql, ["1"]).fetchone(), (2,))
         with self.assertRaisesRegex(psycopg.Error, "no dimension but 1"):
             self.db.execute(sql, ["2"])
+
+    def test_known_issue_a_test_rounds_a_numeric_to_20_places(self) -> None:
+        sql = "SELECT f::numeric > 0 FROM (VALUES (1e-30)) v (f)"
+        self.assertEqual(self.db.execute(sql).fetchone(), (False,))
 
     def test_known_issue_a_computed_numeric_has_no_final_zeros_as_text(self) -> None:
         sql = "SELECT max(n::numeric)::text FROM (VALUES (2.50)) v (n)"

@@ -37,6 +37,10 @@ pub fn of(value: Expr, schema: &DFSchema, is_recursive: bool) -> Expr {
         (exact, _) if let Some(own) = places(&exact) => (value, own.max(LEAST_PLACES)),
         (exact, _) if exact.is_decimal() => return value,
         (_, Some(written)) => (cast(value, DataType::Utf8), written),
+        // PostgreSQL's parts of a time are exact.
+        (DataType::Float64, None) if value.exists(|it| Ok(calls(it, ["date_part", "epoch"]))).unwrap_or(false) => {
+            (cast(value, DataType::Utf8), UNKNOWN_PLACES)
+        }
         (float, None) if float.is_floating() => (FITTING.call(vec![SURE_DIGITS.call(vec![value])]), UNKNOWN_PLACES),
         (text, None) if text.is_string() => (FITTING.call(vec![value]), UNKNOWN_PLACES),
         _ => (value, LEAST_PLACES),
@@ -77,19 +81,27 @@ pub fn product_of(left: &DataType, right: &DataType) -> Option<Kernel> {
 
 /// Mends the expressions that would show the places to spare, or their end. No type changes.
 pub fn mend_uses(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let gives_places =
+        |it: &Expr| matches!(it, Expr::Cast(to) if matches!(to.field.data_type(), DataType::Decimal128(..30, _)));
+    let rounds = |expr: &Expr| expr.exists(|it| Ok(is_rounding(it) || gives_places(it))).unwrap_or(false);
+    let is_rounded = plan.exists(|node| Ok(node.expressions().iter().any(rounds)))?;
     let mended = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
         let down = |expr: Expr| match expr {
             _ if let Some(cast) = inside(NUMERIC, &expr) => Ok(Transformed::yes(cast.clone())),
             expr if makes_text(&expr) => expr.map_children(|part| Ok(Transformed::yes(with_own_places(part)))),
-            expr if drops_last_places(&expr) => expr.transform_up(|part| Ok(Transformed::yes(unchecked(part)))),
+            expr if drops_last_places(&expr) => without_checks(expr),
             expr => with_whole_constants(expr, &schema),
         };
         let up = |expr: Expr| match makes_text(&expr) {
             true => expr.map_children(|part| Ok(Transformed::yes(without_final_zeros(part, &schema)))),
             false => Ok(Transformed::yes(by_sure_digits(&expr, &schema).unwrap_or(expr))),
         };
-        keeping_names(node, |expr| expr.transform_down_up(down, up))
+        let lift_checks = |expr: Expr| match is_rounded || matches!(expr.get_type(&schema), Ok(DataType::Boolean)) {
+            true => Ok(Transformed::new(without_checks(expr)?.data, true, TreeNodeRecursion::Jump)),
+            false => Ok(Transformed::no(expr)),
+        };
+        keeping_names(node, |expr| expr.transform_down(lift_checks)?.data.transform_down_up(down, up))
     });
     Ok(mended?.data)
 }
@@ -100,7 +112,11 @@ fn inside(kernel: Kernel, expr: &Expr) -> Option<&Expr> {
 }
 
 fn is_rounding(expr: &Expr) -> bool {
-    matches!(expr, Expr::ScalarFunction(call) if matches!(call.name(), "round" | "trunc"))
+    calls(expr, ["round", "trunc"])
+}
+
+fn calls(expr: &Expr, names: [&str; 2]) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if names.contains(&call.name()))
 }
 
 fn drops_last_places(expr: &Expr) -> bool {
@@ -108,11 +124,13 @@ fn drops_last_places(expr: &Expr) -> bool {
     field.data_type().is_integer() || places(field.data_type()).is_some_and(|it| it < UNKNOWN_PLACES)
 }
 
-fn unchecked(expr: Expr) -> Expr {
-    match expr {
-        Expr::ScalarFunction(call) if call.name() == PRODUCT.name => ROUGH_PRODUCT.call(call.args),
-        expr => inside(FITTING, &expr).cloned().unwrap_or(expr),
-    }
+fn without_checks(expr: Expr) -> Result<Transformed<Expr>> {
+    expr.transform_up(|part| {
+        Ok(Transformed::yes(match part {
+            Expr::ScalarFunction(call) if call.name() == PRODUCT.name => ROUGH_PRODUCT.call(call.args),
+            part => inside(FITTING, &part).cloned().unwrap_or(part),
+        }))
+    })
 }
 
 fn makes_text(expr: &Expr) -> bool {
@@ -142,7 +160,7 @@ fn by_sure_digits(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
     let Expr::ScalarFunction(ScalarFunction { func, args }) = expr else { return None };
     let [value, places] = &args[..] else { return None };
     (is_rounding(expr) && value.get_type(schema).ok()? == DataType::Float64).then(|| {
-        let exact = try_cast(SURE_DIGITS.call(vec![value.clone()]), widest(UNKNOWN_PLACES));
+        let exact = try_cast(cast(value.clone(), DataType::Utf8), widest(UNKNOWN_PLACES));
         let rounded = cast(func.call(vec![exact, places.clone()]), DataType::Utf8);
         coalesce(vec![cast(rounded, DataType::Float64), expr.clone()])
     })
