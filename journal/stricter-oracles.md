@@ -42,3 +42,13 @@ The five of K75 took 53 seeds at most. `service-own-clock-expires` showed in 5 o
 
 `service-both-routes-count` was missed by 800 seeds: it broke a branch that version 2 never takes. It now keeps a push when the same bytes come by time,
 and is caught as a final result with another window's rows.
+
+## Later changes to the service simulation
+
+An independent tester (a model) read these, and found the first two weaker.
+
+- After a spool was really lost, the simulated operator runs `declare-lost`, as the fix of K15 demands. That would also hide a needless doubt of a later window on that box.
+- `check_query` does not take a provisional answer from no rows for a window's first result. Nor does the product.
+- `check_later_rows` does not count a file that a job left out with its segment, and that another box has stored again since. Seed 3100257 had raised that false alarm.
+
+The naive models know nothing of spools' IDs or of files with equal rows. They copy the rules for refused files that return and for moved pushes, so they do not prove those.

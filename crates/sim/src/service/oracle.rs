@@ -57,6 +57,8 @@ pub struct Pinned {
     pub at: Instant,
     /// `None` once the log may have forgotten.
     pub input: Option<Input>,
+    /// Files that the window had, and that it left out. They are not later ones if another box stores them again.
+    left_out: BTreeSet<FileId>,
     /// `None` if the reference run fails.
     pub reference: Option<Vec<u8>>,
     pub was_read: bool,
@@ -207,7 +209,11 @@ impl Service<'_> {
         }
         let verb = job.sql.split(' ').next().unwrap_or_default();
         let reference = (!xorcast_toy::overflows(&rows)).then(|| xorcast_toy::reference(verb, &rows));
-        let pinned = Pinned { job: job.clone(), at: Instant::now(), input: Some(input), reference, was_read: false };
+        let listed = with_files(state).input().files(TABLE, window, None, PAGE_ITEMS_MAX);
+        let left_out = listed.iter().filter(|it| it.rows > 0 && job.pin.gaps.left_out.contains(&it.segment));
+        let left_out = left_out.map(|it| self.identify(it)).collect();
+        let pinned =
+            Pinned { job: job.clone(), at: Instant::now(), input: Some(input), left_out, reference, was_read: false };
         self.oracle.borrow_mut().jobs.insert(job.id, pinned);
         Ok(())
     }
@@ -238,7 +244,7 @@ impl Service<'_> {
             let (input, oracle) = (self.present_input(window)?, self.oracle.borrow());
             for pinned in oracle.jobs.values().filter(|it| it.job.windows.contains(&window)) {
                 if let Some(earlier) = pinned.input.as_ref().filter(|_| !oracle.expired.contains(&window)) {
-                    self.check_later_rows(&pinned.job, window, earlier, &input)?;
+                    self.check_later_rows(pinned, window, earlier, &input)?;
                 }
             }
         }
@@ -261,9 +267,16 @@ impl Service<'_> {
         input.map_err(|(promise, what)| (promise, format!("window {window}: {what}")))
     }
 
-    fn check_later_rows(&self, job: &Job, window: Window, pinned: &Input, present: &Input) -> Check {
-        let later =
-            present.iter().filter(|(id, _)| !pinned.contains_key(id) && !self.is_left_out(id, window, &job.pin.gaps));
+    fn check_later_rows(
+        &self,
+        Pinned { job, left_out, .. }: &Pinned,
+        window: Window,
+        pinned: &Input,
+        present: &Input,
+    ) -> Check {
+        let later = present.iter().filter(|(id, _)| {
+            !pinned.contains_key(id) && !left_out.contains(id) && !self.is_left_out(id, window, &job.pin.gaps)
+        });
         let (rows, said) = (later.map(|(_, rows)| rows.len() as u64).sum::<u64>(), job.since_pin.later_rows);
         // A file that was taken out and listed again counts as later, too.
         let is_exact = !job.pin.gaps.leaves_out_files() && !self.record.borrow().may_have_taken_back(window);
