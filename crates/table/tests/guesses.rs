@@ -32,11 +32,19 @@ fn another_header_or_a_row_of_units_is_no_bad_row() {
         ("meter,ts,kvar,kw", "header that differs"),
         ("Zähler,Zeit,Blind,Wirk", "words in place of"),
         (",,MW,Mvar", "gives units"),
+        (",,[kWh],", "gives units"),
+        (",,degC,", "gives units"),
         ("-,UTC,m3,MW", "gives units"),
     ] {
         assert_refused(&table, format!("{PART}{line}\nM3,2027-01-05 10:00,9,1\n"), words);
     }
-    for line in ["M3,never,ERR,ERR", "north,,n/a,n/a", "north,2027-01-05 10:00,offline,offline"] {
+    for line in [
+        "M3,never,ERR,ERR",
+        "north,,n/a,n/a",
+        ",,offline,",
+        "North,,Comm Fail,Fault",
+        "north,2027-01-05 10:00,offline,offline",
+    ] {
         assert_eq!(read(&table, format!("{PART}{line}\n")), read(TABLE, PART), "{line}");
     }
 }
@@ -121,6 +129,20 @@ fn a_files_details_are_no_other_part() {
     let (unix, rows) = ("(ts TIMESTAMP, kw DOUBLE) WITH (timestamp_format = '%s')", "ts,kw\n1799143200,1\n");
     assert_eq!(read(unix, format!("VT1 ratio,11000,110,V\nVT2 ratio,11000,110,V\n{rows}")), read(unix, rows));
     assert_eq!(read(TABLE, format!("Meter,kW,Exported\nM1,peak,2027-01-06\n\n{PART}")), read(TABLE, PART));
+}
+
+#[test]
+fn pairs_of_names_and_values_and_a_total_for_each_day_are_no_other_part() {
+    for clock in ["", " 00:00"] {
+        let pairs = format!(
+            "Start,2027-01-05{clock},Interval,15\nEnd,2027-01-06{clock},Rows,2\nMade,2027-01-07{clock},Version,2\n"
+        );
+        let narrow = PART.replace(",kvar", "").replace(",9", "");
+        assert_eq!(read(&TABLE.replace(", kvar DOUBLE", ""), pairs + &narrow).unwrap().lines().count(), 2);
+    }
+    let (footed, days) = (format!("{TABLE} WITH (footer = 'Daily')"), "Daily totals\n2027-01-05,1.5\n2027-01-06,2.5\n");
+    assert_eq!(read(&footed, format!("{PART}{days}")), read(TABLE, PART));
+    assert_refused(&footed, PART.replace(" 10:00", "") + days, "other columns");
 }
 
 fn draft(bytes: impl AsRef<[u8]>) -> String {

@@ -342,6 +342,29 @@ fn a_correction_that_names_one_value_rightly_does_not_empty_another() {
 }
 
 #[test]
+fn a_message_with_three_places_everywhere_is_read_whatever_comes_with_it() {
+    let table = "(m VARCHAR, ts TIMESTAMP, kw DOUBLE, volts INT, PRIMARY KEY (m, ts))";
+    let messages = [
+        "m,ts,kw,volts\na,2027-01-15,0.500,230.000\nb,2027-01-15,1.500,230.000\n",
+        r#"{"m": "c", "ts": "2027-01-15", "kw": "0.500", "volts": "230.000"}"#,
+        "m,ts,kw,volts\nd,2027-01-15,1,230\n",
+        r#"{"m": "e", "ts": "2027-01-15", "kw": 1, "volts": 230}"#,
+    ];
+    let counts = |last: &'static str| {
+        let mut body = String::new();
+        for message in messages.into_iter().chain([last]) {
+            let keep = &mut |row: xorcast_table::MessageRow| body.extend([row.text(), "\n"]);
+            xorcast_table::message_rows("t", &message.into(), xorcast_table::CsvAs::Whole, keep).unwrap();
+        }
+        written(table, WriteFormat::Json, body).map(|it| (it.sightings.len(), it.bad.rows)).unwrap()
+    };
+    assert_eq!(counts(r#"{"m": "f", "ts": "2027-01-15", "kw": "1.500", "volts": "230.000"}"#), (6, 0));
+    let grouped =
+        r#"[{"m": "f", "ts": "2027-01-15", "volts": "950"}, {"m": "g", "ts": "2027-01-15", "volts": "12.000"}]"#;
+    assert_eq!(counts(grouped), (6, 1));
+}
+
+#[test]
 fn tags_may_be_all_of_a_tables_values() {
     let (table, body) = (COLUMNS.replace("kw DECIMAL(9, 3), ", ""), "t,meter=a,note=open value=1 1800000000");
     assert_eq!(write(&table, lines(1_000_000_000), body), ("a,2027-01-15T08:00:00Z,open\n".into(), Vec::new()));

@@ -1,6 +1,8 @@
 //! In a column of whole numbers, `12.000` is 12 to a program that writes three places, and 12000 to a German one. The first
 //! would not write `950` in the same column. The second would not write `0.000` or `0.5`.
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::{DataType, Field};
 use itertools::Itertools;
 
@@ -19,7 +21,7 @@ fn is_whole(data_type: &DataType) -> bool {
     data_type.is_integer() || matches!(data_type, DataType::Decimal128(_, 0))
 }
 
-fn is_first_group(text: &[u8]) -> bool {
+pub fn is_first_group(text: &[u8]) -> bool {
     let digits = text.strip_prefix(b"-").unwrap_or(text);
     matches!(digits, [b'1'..=b'9', rest @ ..] if rest.len() < 3 && rest.iter().all(u8::is_ascii_digit))
 }
@@ -29,7 +31,7 @@ pub fn is_doubtful(data_type: &DataType, cell: &[u8]) -> bool {
 }
 
 /// Whether it is a number whose point cannot be grouping.
-fn is_fraction(cell: &[u8]) -> bool {
+pub fn is_fraction(cell: &[u8]) -> bool {
     let Some(point) = cell.iter().position(|&byte| byte == b'.') else { return false };
     let (whole, places) = (&cell[..point], cell.len() - point - 1);
     places > 0 && !(places == 3 && is_first_group(whole)) && Numbers::PLAIN.float::<f64>(cell).is_ok()
@@ -39,6 +41,8 @@ fn is_fraction(cell: &[u8]) -> bool {
 pub struct Thousands {
     /// A number in some column has a point that cannot group thousands.
     has_shown_point: bool,
+    /// If rows may be of several senders: the columns in which a number such as `950` came as text. No other tells anything.
+    pub small_texts: Option<BTreeSet<usize>>,
 }
 
 impl Thousands {
@@ -59,7 +63,9 @@ impl Thousands {
             let cells = || cells_of(column).filter(|_| is_whole(field.data_type())).into_iter().flatten();
             let is_small = |cell| is_first_group(cell) && !markers.has(cell, Numbers::PLAIN, options);
             refuse(cells(), field, markers, options).is_err()
-                && (!self.has_shown_point || cells().map(content).any(is_small))
+                && (!self.has_shown_point
+                    || (self.small_texts.as_ref().is_none_or(|it| it.contains(&column))
+                        && cells().map(content).any(is_small)))
         };
         assembler.columns().enumerate().positions(is_in_doubt).collect()
     }

@@ -1,6 +1,8 @@
 //! Refuses a joined file whose parts differ. The other part would be skipped as titles or as a footer, or be read by the
 //! wrong header.
 
+use std::cell::LazyCell;
+
 use arrow::datatypes::DataType;
 use itertools::Itertools;
 
@@ -15,6 +17,9 @@ use crate::read::{Fault, header, sieve};
 const OTHER_HEADER: &str = "it is a header that differs from the first; send the parts as separate files";
 /// What meters write in place of a reading, in lower case.
 const NO_READINGS: [&str; 9] = ["n/a", "#n/a", "na", "nan", "null", "none", "err", "error", "missing"];
+/// In lower case, and without a prefix.
+const UNITS: &str = "w wh va vah var varh v a ah hz j c f k pa bar l m m3 s min h t g pu deg degc degf ohm watt volt amp ampere percent";
+const UNIT_PREFIXES: [&str; 7] = ["", "k", "m", "g", "kilo", "mega", "milli"];
 /// In a table without times, so many like lines are rows.
 const LIST_LINES_MIN: usize = 3;
 /// `20270105` is a date.
@@ -55,11 +60,15 @@ impl CsvFile {
         let has_times = self.typed_positions().any(|it| it.1.is_temporal());
         let names_no_meter = texts.all(|position| cell(position).is_empty() || (has_times && !has_digit(position)));
         let is_name = |&position: &usize| self.header.keys.iter().any(|key| self.names(&row[position..=position], key));
+        let is_all_words =
+            read.iter().all(|&it| is_word(it)) || self.typed_positions().any(|it| it.1.is_temporal() && is_word(it.0));
         let problem = if typed.iter().any(is_name) || self.names_most(row, &read) {
             OTHER_HEADER
         } else if read.len() > 1
             && names_no_meter
-            && self.typed_positions().any(|it| it.1.is_numeric() && is_word(it.0))
+            && self
+                .typed_positions()
+                .any(|it| it.1.is_numeric() && is_word(it.0) && (is_all_words || is_unit(cell(it.0))))
         {
             "it has words in place of all its values; if this row gives units, remove it, and if it is a header, send \
              the parts as separate files"
@@ -74,6 +83,11 @@ impl CsvFile {
         let (text, read) = (&self.text.bytes, self.read_positions());
         let filled = |row: &[Span]| row.iter().filter(|cell| !content(cell.of(text)).is_empty()).count();
         let has_digit = |cell: &Span| cell.of(text).iter().any(u8::is_ascii_digit);
+        let has_clock = |text: &[u8]| text.windows(3).any(|it| matches!(it, [b'0'..=b'9', b':', b'0'..=b'9']));
+        let rows_have_clocks = LazyCell::new(|| has_clock(text));
+        let is_days_total = |row: &[Span]| {
+            filled(row) < read.len() && !row.iter().any(|it| has_clock(it.of(text))) && *rows_have_clocks
+        };
         for delimiter in [self.header.delimiter].into_iter().chain(*b",;\t|").unique() {
             let rows = starts.iter().filter_map(|&start| header::row_at(text, start, delimiter));
             let rows = rows.filter(|row| filled(row) > 1).collect_vec();
@@ -87,11 +101,15 @@ impl CsvFile {
                 run.windows(2).position(|pair| self.names_most(&pair[0], &read) && is_row(&pair[0], &pair[1]))
             };
             let has_rows = |run: &[Vec<Span>]| {
+                // As in `Start,2027-01-05,Interval,15`. Rows would repeat some word.
+                let names = || run.iter().flat_map(|row| row.iter().step_by(2)).filter(|it| it.end > it.start);
+                let are_pairs =
+                    filled(&run[0]) >= 4 && !names().any(has_digit) && names().map(|it| it.of(text)).all_unique();
                 let is_row = |row: &Vec<Span>| match self.has_any_time(row) {
-                    Some(has_time) => has_time && self.has_time_and_number(row),
+                    Some(has_time) => has_time && self.has_time_and_number(row) && !is_days_total(row),
                     None => has_digit(&row[0]) && filled(row) * 2 > read.len(),
                 };
-                let rows = run.iter().positions(is_row).collect_vec();
+                let rows = run.iter().positions(is_row).filter(|_| !are_pairs).collect_vec();
                 // Two may be summaries, such as `Peak` and `Least`, each with its time.
                 let are_timed = rows.iter().all(|&it| has_digit(&run[it][0]) && self.has_any_time(&run[it]).is_some());
                 rows.first().copied().filter(|_| rows.len() >= if are_timed { 2 } else { LIST_LINES_MIN })
@@ -152,6 +170,13 @@ impl CsvFile {
             && cell.of(text).iter().any(u8::is_ascii_digit)
             && (dated.any(reads) || Times::new(options).date(content(cell.of(text))).is_ok())
     }
+}
+
+fn is_unit(cell: &[u8]) -> bool {
+    let cell = String::from_utf8_lossy(cell).to_lowercase();
+    let words = cell.split(|it: char| !it.is_ascii_alphanumeric());
+    let mut bare = words.cartesian_product(UNIT_PREFIXES).filter_map(|(word, prefix)| word.strip_prefix(prefix));
+    bare.any(|word| UNITS.split(' ').any(|unit| word == unit || word.strip_suffix('s') == Some(unit)))
 }
 
 fn is_dated(kind: &DataType) -> bool {

@@ -19,7 +19,7 @@ use crate::read::bad_rows::Sifted;
 use crate::read::column::{BadCell, Cells, Column, Converted, Quoting};
 use crate::read::number::Numbers;
 use crate::read::origin;
-use crate::read::rows::Span;
+use crate::read::rows::{Span, content};
 use crate::read::thousands::{self, Thousands};
 use crate::{Table, excerpt};
 
@@ -125,7 +125,9 @@ impl<'a> Records<'a> {
     fn new(table: &'a Table, doubts: Doubts, sink: RowSink<'a>) -> Self {
         let schema = table.schema();
         let places = FxHashMap::from_iter(schema.fields().iter().map(|field| match_key(field.name())).zip(0..));
-        let (columns, text, numbers, draft, bad, thousands) = Default::default();
+        let (columns, text, numbers, draft, bad) = Default::default();
+        let mut thousands = Thousands::default();
+        thousands.small_texts = table.options.is_any_batch.then(Default::default);
         Self {
             table,
             time_options: table.options.clone(),
@@ -221,9 +223,30 @@ impl<'a> Records<'a> {
     }
 
     pub fn set_text(&mut self, column: usize, text: &str) {
+        if let Some(columns) =
+            self.thousands.small_texts.as_mut().filter(|_| thousands::is_first_group(text.trim().as_bytes()))
+        {
+            columns.insert(column);
+        }
         match text.contains('"') {
             true => self.set_word(column, &format!("\"{}\"", text.replace('"', "\"\""))),
             false => self.set_word(column, text),
+        }
+    }
+
+    /// No point in this record groups thousands, whatever other records have.
+    pub fn trust_points(&mut self) {
+        let (options, cells) = (&self.table.options, &mut self.spans[self.numbers.len() * self.width..]);
+        for (span, (field, markers)) in cells.iter_mut().zip(self.assembler.columns()) {
+            let number = content(span.of(&self.text));
+            if options.decimal_mark.is_none()
+                && thousands::is_doubtful(field.data_type(), number)
+                && !markers.has(number, Numbers::PLAIN, options)
+            {
+                let (start, two_places) = (self.text.len() as u32, number[..number.len() - 1].to_vec());
+                self.text.extend(two_places);
+                *span = Span { start, end: self.text.len() as u32 };
+            }
         }
     }
 
@@ -233,6 +256,13 @@ impl<'a> Records<'a> {
         if let Some(problem) = self.problem() {
             self.refuse(number, problem);
             return Ok(());
+        }
+        let cells = || self.spans[self.numbers.len() * self.width..].iter().map(|it| content(it.of(&self.text)));
+        if self.table.options.is_any_batch
+            && cells().any(|it| it.ends_with(b".000"))
+            && cells().any(thousands::is_fraction)
+        {
+            self.trust_points();
         }
         self.numbers.push(number);
         if self.spans.len() >= BATCH_CELLS || self.text.len() >= BATCH_BYTES {

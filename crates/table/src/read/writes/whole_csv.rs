@@ -59,6 +59,8 @@ pub fn cut(records: &mut Records, message: &Bytes, number: u64) -> Result<()> {
             let Some(column) = records.column(name) else { continue };
             is_text &= str::from_utf8(cell).map(|cell| records.set_word(column, cell)).is_ok();
         }
+        // The message has been judged as a file.
+        records.trust_points();
         match is_text {
             true => records.keep(number)?,
             false => records.refuse(number, "a row of the message has bytes that its encoding lacks; check encoding"),
