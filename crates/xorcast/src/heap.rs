@@ -2,6 +2,7 @@
 //! that it has ever had, and caches would not know of the memory that buffers, parsers and reduces use.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
@@ -22,11 +23,19 @@ const WATCHED_PERCENT: usize = 74;
 const CALM_INTERVALS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
 const GROWTH_BYTES_PER_S_MAX: f64 = 1.5e9;
 const TIGHT_INTERVAL: Duration = Duration::from_millis(10);
+/// Plans take this much between two looks, whatever the limit. A small one keeps it free of the program's pages.
+const BURST_BYTES: usize = 48 << 20;
+const SMALL_LIMIT_BYTES: usize = 256 << 20;
+const BUSY_PROGRAM_BYTES: usize = 16 << 20;
+/// A process may have 65,530 mappings.
+const STRIPES_MAX: usize = 16_384;
 
 /// Larger blocks go straight back to the system. glibc would raise this to 32 MiB, and keep twice that atop each heap,
 /// where no trim reaches it.
 #[cfg(target_env = "gnu")]
 const BLOCK_BYTES_MAX: libc::c_int = 4 << 20;
+/// Under a small limit.
+const SMALL_BLOCK_BYTES_MAX: libc::c_int = 1 << 20;
 
 /// With a heap for each thread, a box stays resident with the sum of its threads' peaks. With one for all, threads that
 /// work at once spend more time waiting for it than working.
@@ -39,9 +48,19 @@ pub fn suit_to(threads: usize) {
         if threads == 1 {
             libc::mallopt(libc::M_ARENA_MAX, 1);
         } else {
-            libc::mallopt(libc::M_MMAP_THRESHOLD, BLOCK_BYTES_MAX);
-            libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * BLOCK_BYTES_MAX);
+            keep_free_blocks_up_to(BLOCK_BYTES_MAX);
         }
+    }
+}
+
+#[allow(unsafe_code)]
+#[cfg_attr(not(target_env = "gnu"), expect(unused_variables))]
+fn keep_free_blocks_up_to(bytes: libc::c_int) {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: these take no pointers, and glibc locks its own settings.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, bytes);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * bytes);
     }
 }
 
@@ -50,6 +69,12 @@ pub fn suit_to(threads: usize) {
 pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<()> {
     let [high, low, growth, watched] =
         [HIGH_PERCENT, LOW_PERCENT, GROWTH_PERCENT, WATCHED_PERCENT].map(|percent| limit_bytes / 100 * percent);
+    let is_small = limit_bytes < SMALL_LIMIT_BYTES;
+    let roomy = if is_small { limit_bytes.saturating_sub(BURST_BYTES) } else { usize::MAX };
+    if is_small {
+        map_program_sparingly();
+        keep_free_blocks_up_to(SMALL_BLOCK_BYTES_MAX);
+    }
     let statm = Statm(File::open("/proc/self/statm")?);
     let watch = move || {
         let resident = || statm.resident_bytes().unwrap_or(0);
@@ -61,7 +86,7 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
             }
             resident()
         };
-        let (mut least, mut relieved_at) = (0, Instant::now());
+        let (mut least, mut after_unmapping, mut relieved_at) = (0, 0, Instant::now());
         loop {
             let found = resident();
             least = least.min(found);
@@ -75,9 +100,17 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
                 let mib = [found, trimmed, reclaimed, least, budget.used_bytes()].map(|bytes| bytes >> 20);
                 tracing::info!(?mib, took = ?began.elapsed(), "memory is short: found, trimmed, reclaimed, left, reserved");
             }
-            let calm_for = Duration::from_secs_f64(watched.saturating_sub(found) as f64 / GROWTH_BYTES_PER_S_MAX);
+            after_unmapping = after_unmapping.min(found);
+            if found >= roomy.max(after_unmapping + growth) {
+                unmap_program();
+                // What every second of its work needs comes back at once.
+                after_unmapping = found.min(resident() + BUSY_PROGRAM_BYTES);
+            }
+            let time_to =
+                |mark: usize| Duration::from_secs_f64(mark.saturating_sub(found) as f64 / GROWTH_BYTES_PER_S_MAX);
             let [shortest, longest] = CALM_INTERVALS;
-            std::thread::sleep(if found >= watched { TIGHT_INTERVAL } else { calm_for.clamp(shortest, longest) });
+            let interval = if found >= watched { TIGHT_INTERVAL } else { time_to(watched).clamp(shortest, longest) };
+            std::thread::sleep(interval.min(time_to(roomy).max(TIGHT_INTERVAL)));
         }
     };
     std::thread::Builder::new().name("trim".into()).spawn(watch).map(drop)
@@ -110,31 +143,49 @@ fn trim() {
     }
 }
 
-#[allow(unsafe_code)]
+/// Most of the program's resident pages served only its start or a query's planning. They stay in the system's cache
+/// while it has room, and come back when they are used.
 fn unmap_program() {
-    // SAFETY: the callback takes no data.
-    unsafe { libc::dl_iterate_phdr(Some(unmap_program_pages), std::ptr::null_mut()) };
+    program_pages().into_iter().for_each(|pages| advise(pages, libc::MADV_DONTNEED));
 }
 
-/// Most of the program's resident pages served only its start or a query's planning, or merely lie beside one that did.
-/// They stay in the system's cache while it has room, and come back when they are used.
-#[allow(unsafe_code)]
-unsafe extern "C" fn unmap_program_pages(
-    program: *mut libc::dl_phdr_info,
-    _: usize,
-    _: *mut libc::c_void,
-) -> libc::c_int {
-    // SAFETY: the loader passes a valid description, with that many headers.
-    let (base, headers) = unsafe {
-        ((*program).dlpi_addr, std::slice::from_raw_parts((*program).dlpi_phdr, (*program).dlpi_phnum.into()))
-    };
-    for segment in headers.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0) {
-        let start = (base + segment.p_vaddr) as usize;
-        let pages =
-            start.next_multiple_of(page_bytes())..(start + segment.p_filesz as usize) / page_bytes() * page_bytes();
-        // SAFETY: these pages were never written, so they come back from the file as they were.
-        unsafe { libc::madvise(pages.start as *mut _, pages.len(), libc::MADV_DONTNEED) };
+/// For each page that is used, the kernel maps 64 KiB or 2 MiB around it, but never past the end of its mapping. So the
+/// program is cut into stripes, which differ in a flag that is of no consequence to pages of a file.
+fn map_program_sparingly() {
+    let bytes: usize = program_pages().iter().map(Range::len).sum();
+    let stripe_bytes = bytes.div_ceil(STRIPES_MAX).next_multiple_of(page_bytes());
+    for pages in program_pages() {
+        for start in pages.clone().step_by(2 * stripe_bytes) {
+            advise(start..pages.end.min(start + stripe_bytes), libc::MADV_DONTDUMP);
+        }
     }
-    // The program comes first. Its libraries are small.
-    1
+}
+
+#[allow(unsafe_code)]
+fn advise(program_pages: Range<usize>, advice: libc::c_int) {
+    // SAFETY: these pages were never written, so they come back from the file as they were.
+    unsafe { libc::madvise(program_pages.start as *mut _, program_pages.len(), advice) };
+}
+
+/// The addresses of those that cannot be written.
+#[allow(unsafe_code)]
+fn program_pages() -> Vec<Range<usize>> {
+    unsafe extern "C" fn list(program: *mut libc::dl_phdr_info, _: usize, all: *mut libc::c_void) -> libc::c_int {
+        // SAFETY: the loader passes a valid description, with that many headers, and the pointer that it was given.
+        let (base, headers, all) = unsafe {
+            let headers = std::slice::from_raw_parts((*program).dlpi_phdr, (*program).dlpi_phnum.into());
+            ((*program).dlpi_addr, headers, &mut *all.cast::<Vec<Range<usize>>>())
+        };
+        for segment in headers.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0) {
+            let start = (base + segment.p_vaddr) as usize;
+            let end = start + segment.p_filesz as usize;
+            all.push(start.next_multiple_of(page_bytes())..end / page_bytes() * page_bytes());
+        }
+        // The program comes first. Its libraries are small.
+        1
+    }
+    let mut all: Vec<Range<usize>> = Vec::new();
+    // SAFETY: the callback takes the data for what it is, and does not keep it.
+    unsafe { libc::dl_iterate_phdr(Some(list), (&raw mut all).cast()) };
+    all
 }

@@ -78,9 +78,12 @@ fn no_plan_takes_a_box_past_its_memory() {
     assert!(peak_mib <= 256, "{peak_mib} MiB");
 }
 
-/// Planning brings in the program's pages faster than they are given back.
+/// Planning brings in over 100 MiB of the program's pages.
 #[test]
-fn known_issue_plans_take_a_box_with_the_least_memory_past_it() {
+fn no_plan_takes_a_box_with_the_least_memory_past_it() {
     let site = site_with_memory(128);
-    assert!((0..20).any(|round| peak_mib_after_plans(&site, round, 3_000_000) > 128));
+    for round in 0..5 {
+        let peak_mib = peak_mib_after_plans(&site, round, 3_000_000);
+        assert!(peak_mib <= 128, "{peak_mib} MiB");
+    }
 }
