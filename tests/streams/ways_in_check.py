@@ -297,6 +297,16 @@ def copy_in(statement: str, text: str) -> None:
 
 
 class Statements(unittest.TestCase):
+    def test_a_parameter_that_jdbc_spells_out_drops_its_idle_offset(self) -> None:
+        create("spelt")
+        text = f"'{iso(START).removesuffix('Z')}-05'"
+        with connect() as db:
+            for kw, kind in enumerate(["timestamp", "timestamp with time zone"], 1):
+                db.execute(
+                    f"INSERT INTO spelt VALUES ('a', ({text}::{kind}), {kw})".encode()
+                )
+        self.assertEqual(totals("spelt"), "1,1.000")
+
     def test_a_long_copy_is_read_as_one_file(self) -> None:
         create(
             "autumn",

@@ -112,7 +112,7 @@ impl Types<'_> {
 }
 
 /// JDBC adds its machine's offset to a date and to a time that has no zone, and counts on PostgreSQL to pass over it.
-fn without_idle_offset<'a>(given: Option<&Type>, text: &'a str) -> &'a str {
+pub fn without_idle_offset<'a>(given: Option<&Type>, text: &'a str) -> &'a str {
     let is_idle = matches!(given, Some(&Type::TIMESTAMP | &Type::DATE));
     split_offset(text).filter(|_| is_idle).map_or(text, |(local, _)| local)
 }

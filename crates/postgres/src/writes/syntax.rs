@@ -2,12 +2,14 @@
 
 use std::iter::Peekable;
 
+use pgwire::api::Type;
 use pgwire::error::{PgWireError, PgWireResult};
 use sqlparser::dialect::GenericDialect;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
 use super::copy_data::Layout;
 use crate::catalog::DEFAULT_SCHEMA;
+use crate::parameters::without_idle_offset;
 use crate::{code, error};
 
 const COPY_FORM: &str =
@@ -176,7 +178,7 @@ impl Tokens {
         }
         let mut is_typed = self.take_word(&["timestamp", "timestamptz", "date", "time"]);
         let sign = if self.take(&Token::Minus) { "-" } else { "" };
-        let cell = match self.rest.next() {
+        let mut cell = match self.rest.next() {
             Some(Token::Number(digits, _)) => Cell::Text(format!("{sign}{digits}")),
             _ if !sign.is_empty() => return Err(self.unsupported()),
             Some(Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text)) if !text.contains('\0') => {
@@ -194,8 +196,18 @@ impl Tokens {
             _ => return Err(self.unsupported()),
         };
         loop {
-            if self.take(&Token::DoubleColon) || (depth > 0 && self.take_word(&["as"])) {
-                self.skip_type()?;
+            let is_short_cast = self.take(&Token::DoubleColon);
+            if is_short_cast || (depth > 0 && self.take_word(&["as"])) {
+                let name = self.name()?;
+                // JDBC's simple mode spells a parameter so.
+                if let (Cell::Text(text), "timestamp" | "date", Some(Token::RParen)) =
+                    (&mut cell, &*name, self.rest.peek())
+                    && is_short_cast
+                    && depth > 0
+                {
+                    *text = without_idle_offset(Some(&Type::TIMESTAMP), text).into();
+                }
+                self.skip_rest_of_type()?;
                 is_typed = true;
             } else if depth > 0 {
                 self.expect(&Token::RParen)?;
@@ -209,8 +221,7 @@ impl Tokens {
         }
     }
 
-    fn skip_type(&mut self) -> PgWireResult<()> {
-        self.name()?;
+    fn skip_rest_of_type(&mut self) -> PgWireResult<()> {
         loop {
             if self.take(&Token::LParen) {
                 self.list(|it| it.rest.next_if(|it| matches!(it, Token::Number(..))).ok_or_else(|| it.unsupported()))?;
