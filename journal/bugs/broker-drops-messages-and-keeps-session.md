@@ -6,9 +6,9 @@
 
 **Cause.** MQTT says only whether the session is there.
 
-**Fix.** None: it is **open**. The manual says how to have Mosquitto save every message.
+**Fix.** Only for a collector that goes back to its old folder. At each connection it leaves a mark with the time of its last message. If the log shows that the source has had a break since then, and has gone on, the box reports a loss. The rest is **open**, as is a return from a stand-in that began before the first collector stopped. The manual says how to have Mosquitto save every message.
 
-**Test.** `known_issue_a_broker_that_has_the_session_is_taken_to_have_all_its_messages` in `crates/xorcast/src/collect/session.rs`.
+**Test.** `test_a_collector_that_returns_after_another_may_have_lost_rows` in `tests/streams/ways_in_check.py`. For what is open, `known_issue_a_broker_that_has_the_session_is_taken_to_have_all_its_messages` in `crates/xorcast/src/collect/session.rs`.
 
 **Tried,** on paper. A message or second session of the collector's own shows nothing of a time in which it was away. To take every new connection for a loss would need an operator after each restart.
-A collector's return could be told from the log, if that kept which folder last fed the source. Collectors that share a source at the same time must not count.
+To take any rows through another box for a stand-in's would need one after each restart of collectors that share a source.

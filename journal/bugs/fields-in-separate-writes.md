@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tried.** Three ways were weighed. Merging by column when rows are read would make a row that nobody sent, and would change the results of stored rows. A box cannot refuse the second write, which may go to another box. Refusing every line that lacks a field would stop senders that follow the manual.
+
+A box could also remember recent keys, and refuse or merge the second line. Arrival would then decide which field counts, where the manual promises that it never does.

@@ -13,3 +13,5 @@
 **Cost.** Readings that are `1` in one file and `1.0` in another need their type declared. About 8 million distinct numbers are remembered, over all columns.
 
 **Tried.** Taking every column of only markers for text. An unused channel, which R writes as `NA`, then made all readings with a gap text.
+
+**Still open** for CSV, since a marker holds for a whole table: `known_issue_a_draft_empties_a_column_whose_every_cell_is_the_text_na`.

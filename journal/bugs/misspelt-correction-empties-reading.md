@@ -11,3 +11,7 @@
 **Test.** `a_correction_whose_field_is_misspelt_is_not_stored` in `crates/table/tests/writes.rs`.
 
 **Cost.** A row that names one reading rightly and another wrongly is still taken with a warning, since senders may bring fields that the table lacks, and leave others out.
+
+**Still open:** `known_issue_a_correction_that_names_one_value_rightly_is_stored_without_a_misspelt_one`, in the same file.
+
+**Tried, and undone.** Refusing a row with a version, if its unknown name looks like a column that it leaves out. Electrical names all look alike: first readings with `kva` and no `kvar` were refused, and Telegraf drops those. Only the stored rows show what is a correction, and a write does not read them.

@@ -26,5 +26,14 @@ grid has one `memory_mib`, so boxes do not differ in what they accept.
 to 256. But a box accepts 128, and the manual bounds what is *resident*, the program's pages included. So the first test was right. At ab06273, six statements near the
 limit took the largest of three boxes to 160 and 151 MiB of 128, 179 of 160, 165 of 192 and 173 of 256, in one run each. With a constant of no bytes it had 114 of 128.
 
-**Still open** for the smallest budgets: `known_issue_plans_take_a_box_with_the_least_memory_past_it` has the first limit again. The excess is clean pages of the
-program, which a plan brings in within one look of the watcher, and which the kernel drops before it kills. A higher least budget was weighed, and would stop grids that run today.
+**The smallest budgets.** Two things were left. For each page of the program that a plan uses, the kernel maps its neighbours, so that a small query made 130 MiB resident. And the allocator kept freed blocks of up to 4 MiB in each thread's heap.
+Under 256 MiB, a box now cuts the program's mapping into stripes of a few pages, which the kernel does not map across. It gives those pages back 48 MiB before its limit, and blocks of over 1 MiB at once.
+
+| Limit of 128 MiB, 72 jobs, a lightly optimized build | Largest box, MiB |
+|---|---|
+| Before | 181 and 189 |
+| Stripes of 16 KiB | 131 |
+| And pages given back early | 120 to 127 |
+| And large blocks given back | 83 to 90 |
+
+The test is `no_plan_takes_a_box_with_the_least_memory_past_it`. Its jobs, which copy a constant of 3 MB again and again, take two to five times as long on a busy machine. A box of 256 MiB or more is as it was.

@@ -6,10 +6,10 @@
 
 **Cause.** A count reaches the log only with rows.
 
-**Fix.** For MQTT, whose messages are acknowledged, the box keeps the count on its disk until the next good row. Over HTTP it is **still open**. The sender gets 400, and nothing is acknowledged.
+**Fix.** For MQTT, whose messages are acknowledged, the box keeps the count on its disk until the next good row. For line protocol over HTTP it keeps it in memory. That is **still open** if the box restarts first, or gets no more rows of the source.
 
-**Test.** `tests/streams/ways_in_check.py`: `test_a_bad_row_costs_only_itself_and_is_counted`, and `test_known_issue_a_write_that_is_refused_whole_is_not_counted`.
+**Test.** `tests/streams/ways_in_check.py`: `test_a_bad_row_costs_only_itself_and_is_counted`, `test_a_write_that_is_refused_whole_counts_with_the_next`, and the `known_issue` test below that.
 
-**Cost.** None.
+**Cost.** A line that is mended and sent again stays counted, as it does after a 422. One that is sent twice counts twice. The count goes to the window of the next rows.
 
-**Tried.** Carrying the count to the source's next write was weighed. A 400 tells the sender to mend the rows and send them again, so whole results would say that they lack rows.
+**Not chosen.** Counting what `/v1/write` refuses whole, whose sender is told to send it all again.

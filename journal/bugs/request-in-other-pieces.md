@@ -10,4 +10,4 @@
 
 **Test.** `test_a_long_request_is_known_in_other_pieces` in `tests/postgres/clients_check.py`, and `a_request_of_cluster_version_1_counts_once_in_other_pieces`.
 
-**Cost.** Three repeats of a request of version 1 still count twice, as in 0.6.0: after an `ALTER`, in other pieces before the upgrade is finalized, and in other pieces if it has over 16 MiB of compressed rows. The log has only a hash of its ID.
+**Cost.** Three repeats of a request of version 1 still count twice, as in 0.6.0: after an `ALTER`, in other pieces while a box with 0.6.0 leads or takes it, and in other pieces if it has over 16 MiB of compressed rows. The log has only a hash of its ID.

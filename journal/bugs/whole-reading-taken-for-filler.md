@@ -10,6 +10,6 @@
 
 **Test.** `crates/table/tests/guesses.rs`: `a_filler_has_no_whole_number_but_those_that_are_shown_to_name_its_meter`.
 
-**Cost.** A file of nothing but such fillers needs `series`. A whole reading that equals its neighbour's, in a row that lacks its fractions, still looks just like an ID.
+**Cost.** A file of nothing but such fillers needs `series`. So does one in which a meter has a number that comes only once around that hour, since that is no ID. A whole reading that never changes there still passes for one, and so does any if integers also tell meters apart: `known_issue_a_whole_reading_that_never_changes_passes_for_an_id_in_a_filler`.
 
 **Tried.** Letting the key alone decide refused sound files whose feeder is a number.

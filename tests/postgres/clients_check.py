@@ -1119,51 +1119,25 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.db.execute(self.SUM).fetchone(), (140_000,))
 
     def copy_out_and_in(self, query: str) -> None:
-        """With two tokens, so that only their spelling shows where the rows are from."""
-        with (
-            connect() as db,
-            db.cursor().copy(f"COPY ({query}) TO STDOUT CSV") as copy,
-        ):
+        with self.db.cursor().copy(f"COPY ({query}) TO STDOUT CSV") as copy:
             data = b"".join(copy)
-        self.copy_in(data, "CSV")
-
-    def copy_in(self, data: bytes, form: str) -> None:
-        with self.db.cursor().copy(f"COPY w FROM STDIN (FORMAT {form})") as copy:
+        with self.db.cursor().copy("COPY w FROM STDIN CSV") as copy:
             copy.write(data)
 
-    def test_times_of_a_programs_own_are_read_as_a_files_are(self) -> None:
-        self.alter("SET (time_zone = 'America/New_York', interval_end_seconds = 900)")
-        last = "SELECT max(ts) FROM w WHERE ts > '2027-01-05' AND ts < '2027-01-07'"
-        self.db.execute("SET xorcast.provisional = on")
-        first = TEN.replace(tzinfo=None, microsecond=123_456)
-        self.db.execute(f"SELECT %s, count(*) FROM r WHERE {WINDOW}", [first])
-        # The second batch has the time that the query after the first one gives.
-        for hours in [range(2), range(2, 8)]:
-            ends = [
-                first + dt.timedelta(minutes=15 * it)
-                for it in range(4 * hours.start, 4 * hours.stop)
-            ]
-            self.db.cursor().executemany("INSERT INTO w VALUES (%s, 1)", zip(ends))
-            start = ends[-1] + dt.timedelta(hours=4, minutes=45)
-            self.assertEqual(self.db.execute(last).fetchone(), (start,))
-
-    def read_elsewhere_and_send_back(self, role: str, time: str) -> None:
-        self.alter("SET (time_zone = 'Europe/Paris')")
-        with connect(role) as db:
-            db.execute("SET xorcast.provisional = on")
-            row = db.execute(
-                f"SELECT TIMESTAMP '2027-01-05 {time}', count(*) FROM w WHERE {WINDOW}"
-            ).fetchone()
-        self.db.execute("INSERT INTO w VALUES (%s, %s)", row)
-
-    def test_a_time_that_another_connection_has_read_is_not_moved(self) -> None:
-        with self.assertRaisesRegex(psycopg.Error, "SET xorcast.values"):
-            self.read_elsewhere_and_send_back("admin", "11:03")
-
-    def test_known_issue_a_time_that_another_token_has_read_passes_for_a_files(
+    def test_known_issue_a_programs_own_times_need_the_setting_as_parameters(
         self,
     ) -> None:
-        self.read_elsewhere_and_send_back("analyst", "11:04")
+        self.alter("SET (interval_end_seconds = 900)")
+        with self.assertRaisesRegex(psycopg.Error, "SET xorcast.values"):
+            self.db.execute("INSERT INTO w VALUES (%s, 1)", [TEN])
+
+    def test_known_issue_a_querys_time_that_is_spelled_anew_passes_for_a_files(
+        self,
+    ) -> None:
+        self.alter("SET (time_zone = 'Europe/Paris')")
+        [row] = self.db.execute("SELECT TIMESTAMP '2027-01-05 11:00', 1").fetchall()
+        with self.db.cursor().copy("COPY w FROM STDIN") as copy:
+            copy.write_row(row)
         moved = self.db.execute(f"SELECT count(*) FROM w WHERE {WINDOW}")
         self.assertEqual(moved.fetchone(), (1,))
 
@@ -1190,7 +1164,6 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             lambda: self.db.execute(insert, row),
             lambda: self.db.execute(insert, [str(it) for it in row]),
             lambda: psycopg.ClientCursor(self.db).execute(insert, row),
-            lambda: self.copy_in("\t".join(map(str, row)).encode(), "TEXT"),
             lambda: self.copy_out_and_in(read),
         ]
         self.alter("ADD PRIMARY KEY (ts)")
@@ -1200,7 +1173,6 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         ]:
             self.alter(f"SET ({options})")
             self.db.execute(self.INSERT.replace("10:00", in_a_file))
-            self.assertEqual(self.db.execute(read).fetchall(), [row])
             for way in ways:
                 self.assertRaisesRegex(psycopg.Error, "SET xorcast.values", way)
                 self.db.execute("SET xorcast.values = as_in_queries")

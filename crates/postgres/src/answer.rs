@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use futures::stream;
-use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::file::metadata::RowGroupMetaData;
 use pgwire::api::results::{FieldInfo, QueryResponse};
@@ -18,7 +17,6 @@ use tokio::io::{AsyncReadExt, BufReader};
 use tokio::sync::Semaphore;
 use xorcast_model::DiskReserve;
 
-use crate::answered_times::{AnsweredTimes, Times};
 use crate::rows::{Outcome, encode};
 use crate::{code, error};
 
@@ -40,16 +38,9 @@ impl Answers {
         Arc::new(Self { dir, reserve, turns: Arc::new(Semaphore::new(DECODING_AT_ONCE_MAX)) })
     }
 
-    pub fn of_parquet(
-        self: &Arc<Self>,
-        fields: Vec<FieldInfo>,
-        parquet: File,
-        answered: AnsweredTimes,
-        times: Times,
-    ) -> QueryResponse {
-        let (fields, times) = (Arc::new(fields), Arc::new(times.into()));
-        let rest =
-            Undecoded { answers: self.clone(), fields: fields.clone(), parquet, answered, times, group: 0, offset: 0 };
+    pub fn of_parquet(self: &Arc<Self>, fields: Vec<FieldInfo>, parquet: File) -> QueryResponse {
+        let fields = Arc::new(fields);
+        let rest = Undecoded { answers: self.clone(), fields: fields.clone(), parquet, group: 0, offset: 0 };
         let next = |state| async {
             let unsendable = |problem| error(code::SYSTEM_ERROR, format!("the answer cannot be sent: {problem}"));
             next_row(state).await.map_err(unsendable)
@@ -62,8 +53,6 @@ struct Undecoded {
     answers: Arc<Answers>,
     fields: Arc<Vec<FieldInfo>>,
     parquet: File,
-    answered: AnsweredTimes,
-    times: Arc<Mutex<Times>>,
     group: usize,
     /// In rows of that group.
     offset: usize,
@@ -104,9 +93,7 @@ impl Undecoded {
         let builder = builder.with_row_groups(vec![self.group]).with_offset(self.offset).with_batch_size(batch_rows);
         let (mut file, mut rows, mut bytes) = (BufWriter::new(tempfile::tempfile_in(&self.answers.dir)?), 0, 0);
         for batch in builder.build()? {
-            let batch = batch?;
-            self.answered.note(&self.times, &batch)?;
-            let encoded = encode(&batch, &self.fields)?;
+            let encoded = encode(&batch?, &self.fields)?;
             let batch_bytes = encoded.iter().map(|row| size_of::<u32>() + row.len()).sum();
             self.answers.reserve.admit(batch_bytes)?;
             for row in &encoded {
@@ -152,8 +139,7 @@ mod tests {
         }
         let fields = fields(&[text_column("t")], &Format::UnifiedText).unwrap();
         let answers = Answers::new(std::env::temp_dir(), DiskReserve::default());
-        let mut response =
-            answers.of_parquet(fields, writer.into_inner().unwrap(), AnsweredTimes::default(), Times::default());
+        let mut response = answers.of_parquet(fields, writer.into_inner().unwrap());
         let rows: Vec<_> = response.data_rows().try_collect().await.unwrap();
         assert!(rows.iter().map(|row| &row.data[4..]).eq(texts.iter().map(String::as_bytes)));
     }

@@ -2,7 +2,6 @@
 //! that a transaction adds are one load.
 
 mod answer;
-mod answered_times;
 mod catalog;
 mod connection;
 mod copy_out;
@@ -23,12 +22,10 @@ mod statement;
 mod untyped;
 mod writes;
 
-use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use pgwire::api::{ConnectionManager, RandomPidSecretKeyGenerator};
 use pgwire::error::{ErrorInfo, PgWireError};
 use tokio::net::TcpListener;
@@ -56,8 +53,6 @@ pub struct Server {
     node: Node,
     tokens: Tokens,
     answers: Arc<Answers>,
-    /// By the token's name.
-    answered_times: Mutex<HashMap<String, answered_times::Latest>>,
     sessions: Arc<Semaphore>,
     cancellers: Arc<ConnectionManager>,
     cancel_keys: RandomPidSecretKeyGenerator,
@@ -65,17 +60,9 @@ pub struct Server {
 
 impl Server {
     pub fn new(node: Node, tokens: Tokens, scratch_dir: PathBuf) -> Self {
-        let (cancellers, cancel_keys, answered_times) = Default::default();
+        let (cancellers, cancel_keys) = Default::default();
         let answers = Answers::new(scratch_dir, node.disk_reserve().clone());
-        Self {
-            node,
-            tokens,
-            answers,
-            answered_times,
-            sessions: Arc::new(Semaphore::new(SESSIONS_MAX)),
-            cancellers,
-            cancel_keys,
-        }
+        Self { node, tokens, answers, sessions: Arc::new(Semaphore::new(SESSIONS_MAX)), cancellers, cancel_keys }
     }
 
     /// With `tls`, a client that does not use it is refused before it is asked for its password. This never returns.

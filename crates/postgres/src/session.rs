@@ -17,7 +17,6 @@ use xorcast_model::engine::OutputFormat;
 use xorcast_node::http::{Role, TokenDigest};
 use xorcast_node::{Answer, ErrorKind, api};
 
-use crate::answered_times::{AnsweredTimes, Latest, Times};
 use crate::held::Held;
 use crate::inference::{self, Inferred};
 use crate::parameters::Value;
@@ -35,7 +34,6 @@ pub struct Session {
     pub needs_tls: bool,
     pub held: Mutex<Held>,
     login: SetOnce<Login>,
-    answered_times: Latest,
     pub scopes: Mutex<Scopes>,
 }
 
@@ -59,7 +57,6 @@ impl Session {
             needs_tls,
             held: Mutex::default(),
             login: SetOnce::new(),
-            answered_times: Arc::default(),
             scopes: Mutex::default(),
         }
     }
@@ -110,11 +107,6 @@ impl Session {
             ErrorKind::Forbidden => error(code::NO_PRIVILEGE, refused),
             _ => refusal(refused),
         })
-    }
-
-    pub fn answered_times(&self, token_name: &str) -> AnsweredTimes {
-        let of_token = self.server.answered_times.lock().entry(token_name.into()).or_default().clone();
-        AnsweredTimes { of_connection: self.answered_times.clone(), of_token }
     }
 
     /// Of the rows that it adds.
@@ -305,7 +297,6 @@ impl Session {
         let Settings { provisional, from, to, statement_timeout, .. } = settings;
         let request = api::Sql { sql, from, to, provisional, format: OutputFormat::Parquet, ..api::Sql::default() };
         let limit = if statement_timeout.is_zero() { Duration::MAX } else { statement_timeout };
-        let (answered, times) = (self.answered_times(who), Times::of(&request.sql));
         let answer = timeout(limit, self.answer(who, request, is_repeatable)).await;
         let answer = answer.map_err(|_| error(code::CANCELLED, "the query was cancelled, by statement_timeout"))?;
         let Answer { columns, notices, mut file } = answer?;
@@ -315,8 +306,8 @@ impl Session {
             parquet.write_all(&piece).await?;
         }
         parquet.flush().await?;
-        let (fields, parquet) = (rows::fields(&columns, format)?, parquet.into_std().await);
-        Ok((self.server.answers.of_parquet(fields, parquet, answered, times), notices))
+        let rows = self.server.answers.of_parquet(rows::fields(&columns, format)?, parquet.into_std().await);
+        Ok((rows, notices))
     }
 }
 

@@ -104,8 +104,7 @@ impl Session {
         let (mut table, columns) = self.resolve(target).await?;
         let columns = Vec::from_iter(columns.into_iter().map(|it| it.name));
         let mut cells = Cells { columns, pieces: Vec::new(), has_sql_numbers: !is_file };
-        let answered = self.answered_times(&self.holder(Role::Write)?.name);
-        let doubts = doubts::settle(&mut table, &mut cells, self.scopes.lock().now.values, answered)?;
+        let doubts = doubts::settle(&mut table, &mut cells, self.scopes.lock().now.values)?;
         Ok(Rows { table, doubts, cells, piece: Vec::new(), count: 0 })
     }
 
@@ -122,7 +121,8 @@ impl Session {
     }
 
     pub async fn insert(&self, text: &Text, values: &[Value]) -> PgWireResult<(Response, Vec<String>)> {
-        let literals = Vec::from_iter(values.iter().map(|it| it.literal.clone()));
+        // Some clients send a time without a type, so any parameter may be one.
+        let literals = Vec::from_iter(values.iter().map(|it| format!("{}::any", it.literal)));
         let (target, lines) = syntax::insert(&text.fill(&literals, &self.scopes.lock().now)?)?;
         let mut rows = self.begin_rows(&target, false).await?;
         for line in lines {

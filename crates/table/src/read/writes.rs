@@ -6,11 +6,9 @@ mod json;
 mod line_syntax;
 mod lines;
 mod message;
-mod misspelt;
 mod records;
 mod whole_csv;
 
-use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::io::Write as _;
 use std::time::Instant;
@@ -21,7 +19,6 @@ use arrow::datatypes::{FieldRef, TimestampMicrosecondType};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow::row::{RowConverter, SortField};
-use arrow::util::display::array_value_to_string;
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
 use xorcast_model::Window;
@@ -240,31 +237,19 @@ fn read_file(mut intake: Intake) -> Result<Intake> {
         None => &[],
     };
     let readings = Vec::from_iter(origins.iter().enumerate().filter(|it| intake.table.is_reading(it.0)));
-    let absent = Vec::from_iter(readings.iter().filter(|it| matches!(it.1, Origin::Folder(_))).map(|it| it.0));
     if let Some(unread) = intake.written.unread_columns.first()
         && !readings.is_empty()
-        && absent.len() == readings.len()
+        && readings.iter().all(|it| matches!(it.1, Origin::Folder(_)))
     {
         let problem = intake.table.lack_of_readings();
         return Err(EngineError::Invalid(format!("{BODY}: {problem}, and the table has no column {unread:?}")));
     }
-    let (table, unread) = (intake.table, &intake.written.unread_columns);
-    let version = table.key().and_then(|it| it.version).filter(|_| !unread.is_empty() && !absent.is_empty());
-    let (lookalikes, mut rows_before) = (BTreeSet::from_iter(unread.iter().flat_map(|it| table.lookalikes(it))), 0);
+    let mut rows_before = 0;
     loop {
         let batch = reader.next().transpose()?;
         intake.written.bad.join(reader.take_bad_rows().refusals);
         let Some(batch) = batch else { return Ok(intake) };
-        let place = |row| format!("{BODY}, row {}", rows_before + row + 1);
-        if let Some(versions) = version.map(|it| batch.column(it)) {
-            for row in 0..versions.len() {
-                let version = array_value_to_string(versions, row).map_err(failed)?;
-                let problem =
-                    table.misspelt_correction(&version, absent.iter().copied(), |it| lookalikes.contains(&it));
-                problem.map_or(Ok(()), |it| Err(EngineError::Invalid(format!("{}: {it}", place(row)))))?;
-            }
-        }
-        intake.add(&batch, place)?;
+        intake.add(&batch, |row| format!("{BODY}, row {}", rows_before + row + 1))?;
         rows_before += batch.num_rows();
     }
 }

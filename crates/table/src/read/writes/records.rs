@@ -70,7 +70,7 @@ pub fn read(table: &Table, format: &impl Format, doubts: Doubts, sink: RowSink) 
     format.cut(&mut records)?;
     records.convert(true)?;
     records.assembler.finish().map_err(|fault| fault.in_file(super::BODY))?;
-    let mut unread = Vec::from_iter(records.columns.into_iter().filter(|it| it.1.is_err()).map(|it| it.0));
+    let mut unread = Vec::from_iter(records.columns.into_iter().filter(|it| it.1.is_none()).map(|it| it.0));
     unread.sort();
     Ok(LeftOut { bad: records.bad, unread_columns: origin::unread(&unread, &[]) })
 }
@@ -92,15 +92,12 @@ pub struct Records<'a> {
     places: FxHashMap<String, usize>,
     /// The table's columns, and perhaps a date and a time.
     width: usize,
-    /// For each name its place, or else the columns that it looks like.
-    columns: FxHashMap<String, std::result::Result<usize, Vec<usize>>>,
+    columns: FxHashMap<String, Option<usize>>,
     text: Vec<u8>,
     /// Those of the whole records, and then of the one that is being made.
     spans: Vec<Span>,
     numbers: Vec<u64>,
     draft: Draft,
-    /// The draft's, for each place.
-    mentions: Vec<Mention>,
     bad: Refusals,
 }
 
@@ -112,13 +109,6 @@ struct Draft {
     names_reading: bool,
     readings_in_tags: usize,
     column_with_two_values: Option<usize>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Mention {
-    None,
-    Alike,
-    Named,
 }
 
 impl<'a> Records<'a> {
@@ -140,7 +130,6 @@ impl<'a> Records<'a> {
             places,
             width: schema.fields().len(),
             spans: vec![Span::default(); schema.fields().len()],
-            mentions: vec![Mention::None; schema.fields().len()],
             schema,
             columns,
             text,
@@ -157,7 +146,6 @@ impl<'a> Records<'a> {
             self.width += 1;
         }
         self.spans.resize(self.width, Span::default());
-        self.mentions.resize(self.width, Mention::None);
     }
 
     /// The place for a value of this name. If there is none, the value is not stored.
@@ -176,26 +164,13 @@ impl<'a> Records<'a> {
     }
 
     fn place(&mut self, name: &str) -> Option<usize> {
-        let find = || self.places.get(&match_key(name)).copied();
-        let place = match self.columns.get(name) {
-            Some(Ok(place)) => *place,
-            Some(Err(lookalikes)) => {
-                lookalikes.iter().for_each(|&it| self.mentions[it] = self.mentions[it].max(Mention::Alike));
-                return None;
+        self.columns.get(name).copied().unwrap_or_else(|| {
+            let column = self.places.get(&match_key(name)).copied();
+            if self.columns.len() < NAMES_KEPT_MAX {
+                self.columns.insert(name.to_owned(), column);
             }
-            None if self.columns.len() < NAMES_KEPT_MAX => {
-                self.columns.insert(name.to_owned(), find().ok_or_else(|| self.table.lookalikes(name)));
-                return self.place(name);
-            }
-            None => find()?,
-        };
-        self.mentions[place] = Mention::Named;
-        Some(place)
-    }
-
-    fn begin_draft(&mut self) {
-        self.draft = Draft { text_start: self.text.len(), ..Draft::default() };
-        self.mentions.fill(Mention::None);
+            column
+        })
     }
 
     /// A bare number always has a point. It is given the table's decimal mark, by which text is read too.
@@ -269,14 +244,14 @@ impl<'a> Records<'a> {
             self.convert(false)?;
         }
         self.spans.resize((self.numbers.len() + 1) * self.width, Span::default());
-        self.begin_draft();
+        self.draft = Draft { text_start: self.text.len(), ..Draft::default() };
         Ok(())
     }
 
     pub fn refuse(&mut self, number: u64, problem: impl Display) {
         self.spans[self.numbers.len() * self.width..].fill(Span::default());
         self.text.truncate(self.draft.text_start);
-        self.begin_draft();
+        self.draft = Draft { text_start: self.text.len(), ..Draft::default() };
         self.bad.add(|| format!("{} {number}: {problem}", self.unit));
     }
 
@@ -311,15 +286,6 @@ impl<'a> Records<'a> {
             && columns.clone().filter(is_reading).count() > self.draft.readings_in_tags
         {
             return Some(self.table.lack_of_readings());
-        } else if let Some(version) = key.and_then(|it| it.version)
-            && (self.draft.has_unread_value || self.mentions.contains(&Mention::Alike))
-            && let Some(problem) = self.table.misspelt_correction(
-                &String::from_utf8_lossy(cells[version].of(&self.text)),
-                columns.clone().filter(|&it| self.mentions[it] != Mention::Named),
-                |it| self.mentions[it] == Mention::Alike,
-            )
-        {
-            return Some(problem);
         }
         let (key, earlier, mut hasher) = (key?, self.filled.as_mut()?, DefaultHasher::new());
         let identity = key.columns.iter().copied().chain(key.version).chain(columns.end..self.width);
