@@ -369,6 +369,14 @@ fn a_message_that_shows_decimal_commas_is_read_by_them() {
 }
 
 #[test]
+fn an_inner_object_may_begin_a_line_and_a_field_may_repeat_the_time_in_another_unit() {
+    let table = format!("{COLUMNS} WITH (timestamp_format = 'unix_ms')");
+    let objects = "{\"meter\": \"a\", \"ts\": 1800000000000, \"kw\": 1, \"more\":\n{\"x\": 1}}\n".repeat(2);
+    let writes = [(WriteFormat::Json, &*objects), (lines(1_000_000_000), "t,meter=a kw=1,ts=1800000000i 1800000000")];
+    assert_eq!(writes.map(|(format, body)| written(&table, format, body).unwrap().sightings.len()), [2, 1]);
+}
+
+#[test]
 fn tags_may_be_all_of_a_tables_values() {
     let (table, body) = (COLUMNS.replace("kw DECIMAL(9, 3), ", ""), "t,meter=a,note=open value=1 1800000000");
     assert_eq!(write(&table, lines(1_000_000_000), body), ("a,2027-01-15T08:00:00Z,open\n".into(), Vec::new()));

@@ -93,6 +93,15 @@ async fn a_request_in_other_pieces_counts_once_before_the_upgrade_is_finalized()
     assert_eq!(totals_after_a_repeat(|_| ()).await, "200000,200000\n");
 }
 
+#[tokio::test]
+async fn known_issue_a_request_of_cluster_version_1_counts_twice_after_an_alteration() {
+    let alter = |site: &Site| {
+        // The second time the column is there.
+        site.command("table alter --cluster c --sql").arg("ALTER TABLE w ADD COLUMN pf DOUBLE").output().unwrap();
+    };
+    assert_eq!(totals_after_a_repeat(alter).await, "400000,400000\n");
+}
+
 #[test]
 fn a_follower_goes_on_from_its_cursor() {
     let site = start_stored_cluster("cluster-0.6.0");

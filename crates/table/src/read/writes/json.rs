@@ -47,7 +47,7 @@ impl Format for Json {
 /// What should be objects, each with the number of its line. A broken one ends before the next line that begins one.
 /// An array that is never closed ends in an empty item.
 pub fn items(body: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
-    let is_sound = serde_json::from_slice::<&RawValue>(body).is_ok();
+    let is_sound = serde_json::Deserializer::from_slice(body).into_iter::<&RawValue>().all(|it| it.is_ok());
     let (mut rest, mut line, mut is_in_array) = (body, 1, false);
     std::iter::from_fn(move || {
         loop {

@@ -92,10 +92,11 @@ impl Lines {
 
 fn is_same_second(text: &str, unix_ns: i128, options: &Options) -> bool {
     let unix_s = unix_ns.div_euclid(1_000_000_000);
-    let Ok(reading) = Times::new(options).timestamp(text.as_bytes()) else {
-        // A count since 1970, in any unit.
-        return text.starts_with(&unix_s.to_string());
-    };
+    // A count since 1970, in any unit.
+    if text.starts_with(&unix_s.to_string()) {
+        return true;
+    }
+    let Ok(reading) = Times::new(options).timestamp(text.as_bytes()) else { return false };
     let local = options.time_zone.filter(|_| reading.offset_s.is_none());
     let instants = match local.map(|zone| zone.from_local_datetime(&clock(reading.clock_us))) {
         Some(both) => [both.earliest(), both.latest()].map(|it| it.map(|it| it.timestamp_micros())),

@@ -111,6 +111,9 @@ fn read(table: &Table, message: &Bytes) -> std::result::Result<(Vec<String>, Vec
     };
     file.gives_any_last_row = true;
     while file.next_batch_showing(Some(&mut BadRows::default()), Some(&mut keep))?.is_some() {}
+    if table.options.decimal_mark.is_none() && file.decimal_mark() == Some(',') {
+        exchange_marks(&table, &file, &mut cells);
+    }
     let mut names = if file.header.headless.is_some() { order } else { file.header.keys };
     if let Some(time) = table.time_column().filter(|&it| matches!(file.header.origins[it], Origin::DateAndTime(..))) {
         // As in a file, the date and the time go before a column that has both.
@@ -119,6 +122,20 @@ fn read(table: &Table, message: &Bytes) -> std::result::Result<(Vec<String>, Vec
         names.iter_mut().filter(is_unread).for_each(String::clear);
     }
     Ok((names, cells))
+}
+
+/// The message has shown decimal commas, but its rows will be read with others', by points.
+fn exchange_marks(table: &Table, file: &CsvFile, cells: &mut [u8]) {
+    let (schema, mut is_number) = (table.schema(), vec![false; file.header.keys.len()]);
+    let numeric = schema.fields().iter().zip(&file.header.origins).filter(|it| it.0.data_type().is_numeric());
+    numeric.flat_map(|it| it.1.positions()).for_each(|position| is_number[position] = true);
+    for (cell, &is_number) in cells.split_mut(|&byte| byte == 0).zip(is_number.iter().cycle()) {
+        if is_number && !table.options.nulls.iter().any(|it| it.as_bytes() == rows::content(cell)) {
+            cell.iter_mut()
+                .filter(|byte| b",.".contains(byte))
+                .for_each(|mark| *mark = if *mark == b',' { b'.' } else { b',' });
+        }
+    }
 }
 
 fn open(table: &Table, message: &Bytes) -> std::result::Result<CsvFile, Fault> {
