@@ -142,11 +142,6 @@ impl CsvFile {
         }
     }
 
-    /// As declared, or as the rows so far have shown it.
-    pub fn decimal_mark(&self) -> Option<char> {
-        self.options.decimal_mark
-    }
-
     fn check_thousands(&mut self) -> Result<(), BadValue> {
         let (text, width) = (&self.text.bytes, self.header.keys.len());
         let spans = if text.contains(&b'.') { &self.cells[..] } else { &[] };

@@ -69,7 +69,7 @@ async fn totals_after_a_repeat(meanwhile: impl Fn(&Site)) -> String {
     client.batch_execute("SET xorcast.request_id = 'a'").await.unwrap();
     let rows = Bytes::from("2027-01-08 04:15:00,1\n".repeat(200_000));
     for piece in [8_192, 500_000] {
-        let mut copy = Box::pin(client.copy_in("COPY w FROM STDIN CSV").await.unwrap());
+        let mut copy = Box::pin(client.copy_in("COPY w (ts, kw) FROM STDIN CSV").await.unwrap());
         for bytes in rows.chunks(piece) {
             copy.send(rows.slice_ref(bytes)).await.unwrap();
         }

@@ -15,7 +15,7 @@ use crate::definition::match_key;
 use crate::options::Headless;
 use crate::read::csv::CsvFile;
 use crate::read::origin::{self, Origin};
-use crate::read::{BadRows, Fault, rows, text};
+use crate::read::{BadRows, Fault, number, rows, text, thousands};
 
 #[derive(Serialize, Deserialize)]
 enum Wrapped {
@@ -111,7 +111,7 @@ fn read(table: &Table, message: &Bytes) -> std::result::Result<(Vec<String>, Vec
     };
     file.gives_any_last_row = true;
     while file.next_batch_showing(Some(&mut BadRows::default()), Some(&mut keep))?.is_some() {}
-    if table.options.decimal_mark.is_none() && file.decimal_mark() == Some(',') {
+    if table.options.decimal_mark.is_none() && table.options.thousands_mark.is_none() {
         exchange_marks(&table, &file, &mut cells);
     }
     let mut names = if file.header.headless.is_some() { order } else { file.header.keys };
@@ -124,13 +124,21 @@ fn read(table: &Table, message: &Bytes) -> std::result::Result<(Vec<String>, Vec
     Ok((names, cells))
 }
 
-/// The message has shown decimal commas, but its rows will be read with others', by points.
+/// If the message shows decimal commas, and no point that cannot group thousands. Its rows will be read with others', by points.
 fn exchange_marks(table: &Table, file: &CsvFile, cells: &mut [u8]) {
     let (schema, mut is_number) = (table.schema(), vec![false; file.header.keys.len()]);
     let numeric = schema.fields().iter().zip(&file.header.origins).filter(|it| it.0.data_type().is_numeric());
     numeric.flat_map(|it| it.1.positions()).for_each(|position| is_number[position] = true);
+    let is_marker = |cell: &[u8]| table.options.nulls.iter().any(|it| it.as_bytes() == rows::content(cell));
+    let numbers = cells.split(|&byte| byte == 0).zip(is_number.iter().cycle());
+    let mut numbers = numbers.filter(|(cell, is_number)| **is_number && !is_marker(cell)).map(|it| rows::content(it.0));
+    if numbers.clone().any(thousands::is_fraction)
+        || !numbers.any(|it| number::decimal_mark_shown([it].into_iter()) == Some(','))
+    {
+        return;
+    }
     for (cell, &is_number) in cells.split_mut(|&byte| byte == 0).zip(is_number.iter().cycle()) {
-        if is_number && !table.options.nulls.iter().any(|it| it.as_bytes() == rows::content(cell)) {
+        if is_number && !is_marker(cell) {
             cell.iter_mut()
                 .filter(|byte| b",.".contains(byte))
                 .for_each(|mark| *mark = if *mark == b',' { b'.' } else { b',' });
