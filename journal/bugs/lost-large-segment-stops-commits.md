@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Tried.** Weighed: having the log record a smaller set of witnesses while boxes are away. A start from old disks would not know of that record, and the three quarters that it hears may be just the boxes that were away.
+
+A trial committed without the wait, on 4 boxes of 16. Then the three voters returned on old disks while the fourth box was away. The log started by itself, and the ID got a second output.
+It is kept as `a_quarter_of_the_boxes_are_too_few_witnesses_since_their_commit_could_be_forgotten_unnoticed` in `crates/catalog/tests/cluster/identity.rs`.

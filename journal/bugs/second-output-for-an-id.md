@@ -12,6 +12,7 @@ only 1,000 IDs.
 
 **Test.** `an_old_id_is_not_used_again_although_the_voters_and_its_holders_are_all_wiped`, whose forerunner showed the second output, and
 `an_id_is_used_again_while_every_box_that_answers_has_an_old_disk`, in `crates/catalog/tests/cluster/identity.rs`.
+`known_issue_an_id_gets_a_second_output_if_every_box_returns_with_an_old_disk` there shows what remains.
 
 **Cost.** Two schedules add about 2 MB a year to each box's disk, and nothing to its memory. A forced recovery that gives something up sends that from
 every box: by reckoning, half a minute for each year on the full grid.

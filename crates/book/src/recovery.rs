@@ -1,14 +1,17 @@
 //! What a forced recovery takes back into the log.
 
+use std::ops::Range;
+
 use minicbor::{Decode, Encode};
 use xorcast_input::{self as input, Reading, Stamp, Touched, WindowState};
 use xorcast_model::{Digest, JobError, Window};
 
 use crate::changes::Review;
 use crate::command::{Verdict, changed};
+use crate::result_tables::results_table;
 use crate::{
-    Command, Failed, Job, JobState, Pin, RecoveryChange, ScheduleChange, State, Submission, Volume, revision_of,
-    schedule_behind, window_after,
+    Command, Failed, Job, JobState, Pin, PinnedResults, RecoveryChange, RestoreStep, ScheduleChange, State, Submission,
+    Volume, revision_of, schedule_behind, window_after,
 };
 
 const LOST: &str = "a forced recovery lost this job. It may have given an output, so its ID is not used again";
@@ -32,6 +35,9 @@ pub struct Caution {
     /// A schedule, and the first and the last window of a backfill.
     #[n(5)]
     pub backfill: Option<(String, Window, Window)>,
+    /// The time from a backup to its restore.
+    #[n(6)]
+    pub restore: Option<Range<Window>>,
 }
 
 /// What a box keeps beside an output or a volume, so that its jobs outlive the log. They have no statistics.
@@ -67,6 +73,9 @@ impl crate::WithFiles<'_> {
                     backfill: Some((name.clone(), *windows.first()?, *windows.last()?)),
                     ..Caution::default()
                 })
+            }
+            Command::Restore(RestoreStep::Finish { .. }) if self.rules().has_v2() => {
+                Some(Caution { restore: self.last_unknown_time(), ..Caution::default() })
             }
             Command::Input(input::Command::LoadLookup { .. }) => {
                 change.is_some().then(|| Caution { change, ..Caution::default() })
@@ -238,6 +247,18 @@ impl State {
             })
     }
 
+    /// Whether a roll-up's successor went with a revision below, and the result that it read is not there to show it.
+    pub(crate) fn has_lost_results_below(&self, job: &Job) -> bool {
+        let has_lost = |(table, pinned): (&String, &PinnedResults)| {
+            let series = schedule_behind(table).and_then(|name| self.series.get(name));
+            series.into_iter().flat_map(|it| it.kept_slots_in(job.span())).any(|(window, slot)| {
+                let read = pinned.read.binary_search_by(|it| window.cmp(&it.0)).map_or(0, |at| pinned.read[at].1);
+                slot.lost_revision > read && slot.result.as_ref().is_none_or(|it| it.revision < read)
+            })
+        };
+        self.may_lack_results() && self.has_lost_revision_after(job) && job.pin.results.iter().any(has_lost)
+    }
+
     /// Takes the ID with a job that no one can submit again.
     fn retire(&mut self, id: &str) {
         if self.has_job(id) {
@@ -263,6 +284,10 @@ impl State {
         let mut tables = self.schedules.get(name).map(|it| it.schedule.tables.clone()).unwrap_or_default();
         tables.extend(self.result(name, window).iter().flat_map(|result| result.pin.reads.keys().cloned()));
         let mut touched = Touched::new();
+        if self.may_lack_results() {
+            tables.extend(self.result(name, window).iter().flat_map(|result| result.pin.results.keys().cloned()));
+            touched.insert(results_table(name), [window].into());
+        }
         for table in tables {
             let windows = self.windows_read(&table, &[window].into(), Some(&own));
             if self.input.window_s(&table) > 0 {
@@ -273,7 +298,8 @@ impl State {
         self.note_touched(touched, Review::All);
     }
 
-    fn recall(&mut self, Caution { input, deed, void_jobs, keep, change, backfill }: Caution) {
+    fn recall(&mut self, Caution { input, deed, void_jobs, keep, change, backfill, restore }: Caution) {
+        restore.into_iter().for_each(|it| self.note_unknown_time(it));
         backfill.into_iter().for_each(|it| self.recall_backfill(it));
         change.into_iter().for_each(|it| self.recall_change(*it));
         if let Some((name, keep_s)) = keep

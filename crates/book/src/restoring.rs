@@ -145,6 +145,19 @@ impl State {
         self.restores.doubt_ids(now);
     }
 
+    /// From a backup to its restore.
+    pub(crate) fn note_unknown_time(&mut self, Range { start, end }: Range<Window>) {
+        self.restores.doubt_ids(end);
+        self.restores.unknown_times.push(start..end.max(start));
+        if self.rules().has_v2() {
+            self.restores.finished_at = Some(self.position);
+        }
+    }
+
+    pub(crate) fn last_unknown_time(&self) -> Option<Range<Window>> {
+        self.restores.unknown_times.last().cloned()
+    }
+
     /// Whether the rows that some tables had in this time may all have gone with a former grid. An operator may give them
     /// up, but an empty result would then take the place of a real one wherever that was copied to. Once collectors have
     /// sent one table's rows again, the operator's word will do for the others.
@@ -203,12 +216,9 @@ impl State {
                     state.ok_or_else(|| Refusal::Invalid("the restored catalog did not arrive whole".into()))?;
                 self.become_restored(state, &settings);
                 let [start, end] = [taken_unix_ms, by.unix_ms].map(|it| Window { start_unix_s: it.div_euclid(1000) });
-                let restores = &mut self.restores;
-                restores.doubt_ids(end);
-                restores.unknown_times.push(start..end.max(start));
-                restores.point = Some(point.clone());
+                self.note_unknown_time(start..end);
+                self.restores.point = Some(point.clone());
                 if self.rules().has_v2() {
-                    self.restores.finished_at = Some(self.position);
                     self.doubt_lookups_from(start);
                 }
                 self.record(by, format!("restored backup {point:?}"));

@@ -135,7 +135,9 @@ impl<'a> Comparison<'a> {
         let (state, mut since, is_scheduled) = (self.state, SincePin::default(), job.schedule.is_some());
         since.add(job.pin.carried.unwrap_or_default());
         since.add(SincePin {
-            is_void: state.may_have_lost_successor(job) || state.has_lost_backfill(job),
+            is_void: state.may_have_lost_successor(job)
+                || state.has_lost_backfill(job)
+                || state.has_lost_results_below(job),
             ..SincePin::default()
         });
         since.add(SincePin { has_withdrawn_input: state.may_hold_withdrawn_input(job), ..SincePin::default() });

@@ -16,13 +16,13 @@ pub type GridClock = dyn Fn() -> BoxFuture<'static, i64> + Send + Sync;
 #[derive(Default)]
 pub struct Amnesia {
     pub clock: OnceLock<Weak<GridClock>>,
-    /// The boxes that had witnessed nothing when they handed in, each with the epoch of that time.
-    wiped: Mutex<BTreeSet<(u64, NodeId)>>,
+    /// The boxes that became witnesses after the log ends, each with the epoch in which it handed in.
+    latecomers: Mutex<BTreeSet<(u64, NodeId)>>,
 }
 
 impl Amnesia {
-    pub fn note_wiped(&self, leadership: &Leadership, node: NodeId) {
-        self.wiped.lock().insert((leadership.epoch(), node));
+    pub fn note_latecomer(&self, leadership: &Leadership, node: NodeId) {
+        self.latecomers.lock().insert((leadership.epoch(), node));
     }
 
     /// `None` until the cluster version has it. `key` stands for the history that was lost.
@@ -32,11 +32,11 @@ impl Amnesia {
         Some(RecoveryChange::Distrust { key, grid, unix_ms: clock().await, may_lack_ids })
     }
 
-    /// Every box that is up notes a job's ID. So one of those that have handed in knows it, if they are most of the grid.
-    pub async fn end_recovery(&self, leadership: &Leadership) -> xorcast_log::Result<()> {
+    /// Every box that is up notes a job's ID. So a lost one is handed in, if most of the grid has been a witness
+    /// since before the log ends.
+    pub async fn end_recovery(&self, leadership: &Leadership, heard: &[NodeId]) -> xorcast_log::Result<()> {
         let (context, epoch) = (&leadership.context, leadership.epoch());
-        let remembering =
-            context.boxes_up().into_iter().filter(|&node| !self.wiped.lock().contains(&(epoch, node))).count();
+        let remembering = heard.iter().filter(|&&node| !self.latecomers.lock().contains(&(epoch, node))).count();
         if 2 * remembering <= context.boxes().len()
             && let Some(change) = self.distrust(leadership, Digest::of(&wire::encode(&("IDs", epoch))), true).await
         {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tokio::sync::Mutex;
-use xorcast_log::{Application, Context, LeaderId, Leadership, LogId, NoAnswer, StateMachine, Unversioned};
-use xorcast_model::cbor;
+use xorcast_log::{Application, Context, LeaderId, Leadership, NoAnswer, StateMachine, Unversioned, Witnessed};
+use xorcast_model::{NodeId, cbor};
 use xorcast_net::Class;
 
 use crate::State;
@@ -57,15 +57,15 @@ impl Application for Hooks {
         Ok(())
     }
 
-    async fn end_recovery(&self, leadership: &Leadership) -> xorcast_log::Result<()> {
-        self.amnesia.end_recovery(leadership).await
+    async fn end_recovery(&self, leadership: &Leadership, heard: &[NodeId]) -> xorcast_log::Result<()> {
+        self.amnesia.end_recovery(leadership, heard).await
     }
 
     async fn hand_in(
         &self,
         context: &Context,
         leader: LeaderId,
-        witnessed: Option<LogId>,
+        witnessed: Option<Witnessed>,
         job_ids: &[String],
     ) -> Result<(), NoAnswer> {
         self.hand_in.lock().await.resume(context, leader, witnessed, job_ids).await

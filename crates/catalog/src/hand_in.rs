@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use xorcast_log::{Context, LeaderId, LogId, NoAnswer, old_job_ids};
+use xorcast_log::{Context, LeaderId, NoAnswer, Witnessed, old_job_ids};
 use xorcast_model::cbor;
 use xorcast_net::Class;
 
@@ -32,7 +32,7 @@ impl HandIn {
         &mut self,
         context: &Context,
         leader: LeaderId,
-        witnessed: Option<LogId>,
+        witnessed: Option<Witnessed>,
         job_ids: &[String],
     ) -> Result<(), NoAnswer> {
         if self.leader != Some(leader) {
@@ -65,10 +65,11 @@ impl HandIn {
         &mut self,
         context: &Context,
         leader: LeaderId,
-        witnessed: Option<LogId>,
+        witnessed: Option<Witnessed>,
     ) -> Result<(), NoAnswer> {
+        let (first, witnessed) = witnessed.map(|it| (it.first, it.last)).unzip();
         let recall = async |cautions| {
-            context.call::<()>(leader.node_id, Class::Control, &Request::Recall { witnessed, cautions }).await
+            context.call::<()>(leader.node_id, Class::Control, &Request::Recall { witnessed, cautions, first }).await
         };
         if self.cautions_after.is_none() {
             recall(Vec::new()).await?;

@@ -57,6 +57,9 @@ pub enum Request {
         witnessed: Option<LogId>,
         #[n(1)]
         cautions: Vec<(Digest, HeldCaution)>,
+        /// See [`xorcast_log::Witnessed`]. 0.6.0 does not say.
+        #[cbor(n(2), with = "foreign")]
+        first: Option<LogId>,
     },
     /// `Result<(), String>`, once the voters have these manifests' files back.
     #[n(20)]

@@ -16,6 +16,7 @@ pub async fn recall(
     leadership: Leadership,
     amnesia: &Amnesia,
     from: NodeId,
+    first: Option<LogId>,
     witnessed: Option<LogId>,
     cautions: Vec<(Digest, HeldCaution)>,
 ) -> Result<(), NoAnswer> {
@@ -27,6 +28,9 @@ pub async fn recall(
             _ => Ok(()),
         }
     };
+    if first.is_none_or(|first| !leadership.has_history_until(first)) {
+        amnesia.note_latecomer(&leadership, from);
+    }
     if let Some(entry) = witnessed {
         let key = Digest::of(&wire::encode(&epoch_of(entry.leader_id.term)));
         let grid = leadership.context.boxes().into_iter().collect();
@@ -37,8 +41,6 @@ pub async fn recall(
             take_back(entry, key, distrust).await?;
         }
         take_back(entry, key, RecoveryChange::CallTheRoll { key, grid }).await?;
-    } else {
-        amnesia.note_wiped(&leadership, from);
     }
     for (key, held) in cautions {
         take_back(held.entry, key, RecoveryChange::Recall { key, caution: held.caution }).await?;

@@ -38,10 +38,10 @@ pub async fn answer(shared: Arc<Shared>, from: NodeId, request: Request) -> Byte
         Request::Restore { committed, started } => {
             reply(shared.log.take_back(|log| restoring::restore(opening(log), committed, started)).await)
         }
-        Request::Recall { witnessed, cautions } => reply(
+        Request::Recall { witnessed, cautions, first } => reply(
             shared
                 .log
-                .take_back(|log| restoring::recall(opening(log), &shared.amnesia, from, witnessed, cautions))
+                .take_back(|log| restoring::recall(opening(log), &shared.amnesia, from, first, witnessed, cautions))
                 .await,
         ),
     }

@@ -5,8 +5,9 @@ use std::io;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use xorcast_model::NodeId;
 
-use crate::{ClusterVersion, Context, LeaderId, Leadership, LogId, NoAnswer, Opening, SnapshotMeta, Terms};
+use crate::{ClusterVersion, Context, LeaderId, Leadership, NoAnswer, Opening, SnapshotMeta, Terms, Witnessed};
 
 /// A pure function of the commands applied to it. It fails only on bytes that it cannot read, and that stops the voter.
 pub trait StateMachine: Any + Send + Sync {
@@ -66,7 +67,8 @@ pub trait Application: Send + Sync {
     async fn before_answer(&self, leadership: &Leadership, command: &[u8], verdict: &[u8]) -> Result<(), NoAnswer>;
 
     /// Runs on the leader once the witnesses of a forced recovery have handed in, before the log serves.
-    async fn end_recovery(&self, _: &Leadership) -> crate::Result<()> {
+    /// It is given the boxes of which this leader has heard all.
+    async fn end_recovery(&self, _: &Leadership, _: &[NodeId]) -> crate::Result<()> {
         Ok(())
     }
 
@@ -76,7 +78,7 @@ pub trait Application: Send + Sync {
         &self,
         context: &Context,
         leader: LeaderId,
-        witnessed: Option<LogId>,
+        witnessed: Option<Witnessed>,
         job_ids: &[String],
     ) -> Result<(), NoAnswer>;
 }

@@ -136,6 +136,7 @@ async fn serve(parts: &Parts, leadership: &Leadership) -> ! {
 async fn open(parts: &Parts, leadership: &Leadership) -> crate::Result<()> {
     let (context, identity) = (&*parts.context, parts.context.config.identity);
     if leadership.is_recovering() {
+        let is_first = leadership.is_first_of_epoch();
         let mut restored = parts.restored.subscribe();
         let stalls = async {
             let pause_max = context.pace.stretch(HAND_IN_PAUSE_MAX);
@@ -148,7 +149,10 @@ async fn open(parts: &Parts, leadership: &Leadership) -> crate::Result<()> {
         }
         let unheard = std::mem::take(&mut *leadership.awaited.lock());
         tracing::warn!(epoch = leadership.epoch(), ?unheard, "a forced recovery has taken in what its witnesses hold");
-        context.application.end_recovery(leadership).await?;
+        // Boxes do not repeat what they have told an earlier leader.
+        let mut heard = Vec::from_iter(context.boxes_up());
+        heard.retain(|node| !unheard.contains(node) && is_first);
+        context.application.end_recovery(leadership, &heard).await?;
     } else if leadership.opening().identity == Some(identity) {
         return Ok(());
     }

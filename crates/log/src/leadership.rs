@@ -26,6 +26,8 @@ use crate::version::Engines;
 use crate::voter::Voter;
 use crate::{ClusterVersion, Error, Result, StateMachine};
 
+/// A log begins with its voters, a leader's blank entry, its version and its identity.
+const OPENING_ENTRIES: u64 = 4;
 const RETRY: Duration = Duration::from_millis(100);
 const WITNESS_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Shorter commands are too cheap to wait for room.
@@ -123,6 +125,11 @@ impl Leadership {
     /// Whether this very entry is part of the log's history.
     pub fn contains(&self, entry: LogId) -> bool {
         self.voter.contains(entry)
+    }
+
+    /// Whether every job that this log lacks came after the entry. None comes before a cluster's first log has opened.
+    pub fn has_history_until(&self, entry: LogId) -> bool {
+        self.contains(entry) || (crate::term::epoch_of(entry.leader_id.term) == 0 && entry.index < OPENING_ENTRIES)
     }
 
     /// As committed. During a change, both the old voters and the new.
@@ -252,6 +259,14 @@ impl Leadership {
 
     pub fn epoch(&self) -> u64 {
         crate::term::epoch_of(self.vote.leader_id.term)
+    }
+
+    /// Ask it before the voters change. The entry that nominates them has a term of its own, in which no box led.
+    pub(crate) fn is_first_of_epoch(&self) -> bool {
+        let replica = self.replica.borrow();
+        let nomination = replica.meta.last_membership.log_id().as_ref().map(|it| it.index);
+        let earlier = replica.lineage.terms.0.iter().filter(|(first, _)| Some(*first) != nomination).nth_back(1);
+        earlier.is_none_or(|&(_, (term, _))| crate::term::epoch_of(term) < self.epoch())
     }
 
     /// Whether a forced recovery has yet to be finished.

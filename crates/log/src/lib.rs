@@ -66,4 +66,4 @@ pub use raft::{LeaderId, LogId, SnapshotMeta, foreign, record};
 pub use releases::check_version_of_folder;
 pub use term::epoch_of;
 pub use version::{CLUSTER_VERSIONS, ClusterVersion, Release};
-pub use witness::check_data_folder;
+pub use witness::{Witnessed, check_data_folder};

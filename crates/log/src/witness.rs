@@ -23,6 +23,7 @@ use crate::gather::{self, Errand, Haste};
 use crate::message::{Finding, NoAnswer, Request};
 use crate::raft::record_file::RecordFile;
 use crate::raft::{LeaderId, LogId, foreign, record};
+use crate::term::epoch_of;
 use crate::{LogIdentity, old_job_ids};
 
 /// Records are appended, so a note costs one sync of one page.
@@ -52,9 +53,18 @@ pub enum Record {
     Voters(#[cbor(n(0), with = "foreign")] LogId, #[n(1)] BTreeSet<NodeId>),
 }
 
+/// The part of a history for which a box has been a witness.
+#[derive(Clone, Copy, Debug)]
+pub struct Witnessed {
+    /// Its first entry since it got its disk, or since the last forced recovery. It may lack the IDs of earlier jobs.
+    pub first: LogId,
+    pub last: LogId,
+}
+
 struct Notes {
     file: RecordFile,
     identity: Option<LogIdentity>,
+    first_entry: Option<LogId>,
     entry: Option<LogId>,
     voters: Option<(LogId, BTreeSet<NodeId>)>,
     job_ids: Vec<String>,
@@ -75,6 +85,7 @@ impl Notes {
         let mut notes = Self {
             file: RecordFile::found(FILE, file_bytes - bytes.len()),
             identity: None,
+            first_entry: None,
             entry: None,
             voters: None,
             job_ids: Vec::new(),
@@ -94,7 +105,11 @@ impl Notes {
     fn apply(&mut self, record: Record) {
         match record {
             Record::Identity(identity) => self.identity = Some(identity),
-            Record::Entry(entry) => self.entry = self.entry.max(Some(entry)),
+            Record::Entry(entry) => {
+                self.first_entry.take_if(|first| epoch_of(first.leader_id.term) < epoch_of(entry.leader_id.term));
+                self.first_entry.get_or_insert(entry);
+                self.entry = self.entry.max(Some(entry));
+            }
             Record::Voters(entry, voters) => self.voters = Some((entry, voters)),
             Record::JobStarted(id) => self.job_ids.push(id),
         }
@@ -112,7 +127,8 @@ impl Notes {
         }
         let whole = records.is_none().then(|| {
             let voters = self.voters.clone().map(|(entry, voters)| Record::Voters(entry, voters));
-            let head = self.entry.map(Record::Entry).into_iter().chain(voters);
+            let first = self.first_entry.filter(|&first| Some(first) != self.entry);
+            let head = first.into_iter().chain(self.entry).map(Record::Entry).chain(voters);
             let old: Vec<_> = head.chain(self.job_ids.iter().cloned().map(Record::JobStarted)).collect();
             encode([&identity].into_iter().chain(&old).chain(&new))
         });
@@ -194,7 +210,8 @@ impl Witness {
         match ask_about(context, entry.leader_id, notes.entry, Way::Gathered).await? {
             Finding::Contained if !notes.is_incomplete => {}
             Finding::Contained | Finding::GivenUp => {
-                context.application.hand_in(context, entry.leader_id, notes.entry, &notes.job_ids).await?
+                let witnessed = notes.entry.map(|last| Witnessed { first: notes.first_entry.unwrap_or(last), last });
+                context.application.hand_in(context, entry.leader_id, witnessed, &notes.job_ids).await?
             }
             Finding::Lacking => return Err(NoAnswer::Disputed),
         }

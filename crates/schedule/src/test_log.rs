@@ -61,30 +61,7 @@ impl Log {
 
     /// Each box has a segment of its own.
     pub fn push_from(&mut self, node: u16, table: &str, index: i64, id: i64) {
-        let (node, segment) = (NodeId(node), SegmentId(node));
-        let (content, source) = (Digest::of(&id.to_le_bytes()), Source::new(node, Source::INGEST));
-        let file = File { node, segment, name: id.to_string(), content, rows: 5, objects: vec![] };
-        let delivery = Delivery {
-            source,
-            sha256: content,
-            blake3: content,
-            via: node,
-            route: Route::Pushed,
-            listed_from: None,
-            flaw: None,
-            has_optional_column: false,
-            read_at: None,
-            arrived_in: nth(index),
-            parts: vec![(nth(index), file)],
-            is_complete: true,
-            set_aside_rows: 0,
-            stored_after: Position::MAX,
-            row_digest: None,
-            replaces: Default::default(),
-            word: None,
-            unpacked: None,
-        };
-        self.apply(input::Command::Intake { table: table.into(), intake: Intake::Deliver(delivery) });
+        self.apply(pushing(node, table, index, id));
     }
 
     pub fn vouch(&mut self, table: &str, index: i64) {
@@ -164,6 +141,33 @@ impl Log {
     pub fn is_final(&self, schedule: &str, index: i64) -> bool {
         self.0.results(schedule, Some(nth(index)), true, 1).iter().any(|job| job.windows.contains(&nth(index)))
     }
+}
+
+pub fn pushing(node: u16, table: &str, index: i64, id: i64) -> Command {
+    let (node, segment) = (NodeId(node), SegmentId(node));
+    let (content, source) = (Digest::of(&id.to_le_bytes()), Source::new(node, Source::INGEST));
+    let file = File { node, segment, name: id.to_string(), content, rows: 5, objects: vec![] };
+    let delivery = Delivery {
+        source,
+        sha256: content,
+        blake3: content,
+        via: node,
+        route: Route::Pushed,
+        listed_from: None,
+        flaw: None,
+        has_optional_column: false,
+        read_at: None,
+        arrived_in: nth(index),
+        parts: vec![(nth(index), file)],
+        is_complete: true,
+        set_aside_rows: 0,
+        stored_after: Position::MAX,
+        row_digest: None,
+        replaces: Default::default(),
+        word: None,
+        unpacked: None,
+    };
+    input::Command::Intake { table: table.into(), intake: Intake::Deliver(delivery) }.into()
 }
 
 /// Its SQL is the names of its tables.

@@ -363,6 +363,34 @@ async fn an_id_is_used_again_while_every_box_that_answers_has_an_old_disk() {
     assert_eq!(cluster.run("job", "second").await, Ok(output("second")));
 }
 
+/// Nothing tells this from a long power cut.
+#[tokio::test(start_paused = true)]
+async fn known_issue_an_id_gets_a_second_output_if_every_box_returns_with_an_old_disk() {
+    let mut cluster = Cluster::of_eight().await;
+    let images = cluster.images();
+    cluster.commit("job", "first").await;
+    cluster.reimage(&cluster.nodes(), Some(&images));
+    assert_eq!(cluster.client().ids_unknown_until(within(10)).await, Ok(None));
+    assert_eq!(cluster.run("job", "second").await, Ok(output("second")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quarter_of_the_boxes_are_too_few_witnesses_since_their_commit_could_be_forgotten_unnoticed() {
+    let mut cluster = Cluster::up(1, 16, Config::new(1, 1)).await;
+    let (images, nodes) = (cluster.images(), cluster.nodes());
+    cluster.crash(&nodes[4..]);
+    let lead = cluster.running[&cluster.leader()].lead().await;
+    lead.propose(Command::Submit(Submission { id: "job".into(), ..Submission::default() })).await.unwrap();
+    lead.have_witnessed("job").await.unwrap_err();
+    let (job, stats) = ("job".into(), Default::default());
+    let commit = Command::Commit { job, attempt: 1, output: output("first"), stats, unix_ms: 0, yardstick: None };
+    lead.propose(commit).await.unwrap();
+    cluster.crash(&nodes[3..4]);
+    cluster.reimage(&VOTERS, Some(&images));
+    cluster.start(&nodes[4..]);
+    assert_eq!(cluster.run("job", "second").await, Ok(output("second")));
+}
+
 #[tokio::test(start_paused = true)]
 async fn holders_hear_of_a_commit_at_once_even_if_its_proposer_has_gone() {
     let mut cluster = Cluster::of_eight().await;

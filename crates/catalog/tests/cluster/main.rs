@@ -10,6 +10,7 @@ mod identity;
 mod recovery;
 mod sealing;
 mod transfers;
+mod unknown_ids;
 mod upgrade;
 mod upkeep;
 mod versions;

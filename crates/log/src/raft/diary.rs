@@ -5,7 +5,7 @@ use std::io;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{Application, Context, LeaderId, Leadership, LogId, NoAnswer, Outcome, StateMachine, Unversioned};
+use crate::{Application, Context, LeaderId, Leadership, NoAnswer, Outcome, StateMachine, Unversioned};
 
 #[derive(Default)]
 pub struct Diary(Vec<u8>);
@@ -50,7 +50,13 @@ impl Application for Diary {
         Ok(())
     }
 
-    async fn hand_in(&self, _: &Context, _: LeaderId, _: Option<LogId>, _: &[String]) -> Result<(), NoAnswer> {
+    async fn hand_in(
+        &self,
+        _: &Context,
+        _: LeaderId,
+        _: Option<crate::Witnessed>,
+        _: &[String],
+    ) -> Result<(), NoAnswer> {
         Ok(())
     }
 }

@@ -46,13 +46,21 @@ impl Log {
 
     /// From a backup at the close of window 1.
     fn restored(self) -> Self {
-        let (bytes, mut new) = (cbor::encode(&self.0), Self(State::default()));
+        let mut new = Self(State::default());
+        self.restore_steps().into_iter().for_each(|it| new.apply(it));
+        new
+    }
+
+    fn restore_steps(&self) -> [Command; 3] {
+        let bytes = cbor::encode(&self.0);
         let (key, point, digest, settings) = (1, String::from("p"), Digest::of(&bytes), Default::default());
         let by = Stamp { unix_ms: 9_000_000, ..Stamp::default() };
-        new.apply(Command::Restore(RestoreStep::Begin { key, point: point.clone() }));
-        new.apply(Command::Restore(RestoreStep::Piece { key, index: 0, bytes }));
-        new.apply(Command::Restore(RestoreStep::Finish { key, point, digest, taken_unix_ms: 1_800_000, settings, by }));
-        new
+        [
+            RestoreStep::Begin { key, point: point.clone() },
+            RestoreStep::Piece { key, index: 0, bytes },
+            RestoreStep::Finish { key, point, digest, taken_unix_ms: 1_800_000, settings, by },
+        ]
+        .map(Command::Restore)
     }
 
     fn deliver(&mut self, index: i64) {
@@ -138,6 +146,84 @@ fn a_backfill_whose_result_was_lost_runs_again_and_the_result_before_it_is_void(
         log.catch_up(NOW_UNIX_MS);
         assert!(log.is_final("up", 1) && log.result("up").sql == table, "{table} {is_id_first}");
     }
+}
+
+#[test]
+fn a_recovery_that_loses_a_restore_still_doubts_the_former_grids_ids() {
+    let mut log = Log(State::default());
+    log.lose(joining().restore_steps()).into_iter().for_each(|it| log.apply(it));
+    assert!(log.0.ids_unknown_until().is_some() && log.0.first_revision() >= 9_000);
+    assert!(log.0.is_empty(), "it can be restored again");
+}
+
+#[test]
+fn a_removed_schedule_stays_removed_unless_it_was_set_again() {
+    let remove = |name: &str| Command::Schedules(ScheduleChange::Remove { name: name.into(), by: Stamp::default() });
+    for (lost, turn) in [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2)] {
+        let mut log = joining();
+        log.set("up", &["results.s"], 1, 900, 0);
+        let mut cautions =
+            log.lose([remove("up"), remove("s"), setting("s", &[LOAD], 1, 900, 0)].into_iter().take(lost));
+        cautions.rotate_left(turn);
+        cautions.into_iter().for_each(|it| log.apply(it));
+        log.deliver(2);
+        assert_eq!((log.0.schedules().len(), log.is_final("s", 2)), (lost - 2, lost == 3), "{lost} {turn}");
+        assert!(log.is_final("s", 1) && log.trouble_count() == 0);
+    }
+}
+
+#[test]
+fn a_roll_up_whose_successor_was_lost_with_the_results_below_is_void_until_those_are_made_again() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        for has_schedules in [true, false] {
+            let set_both = |log: &mut Log| {
+                log.set("s", &[LOAD], 1, 900, 0);
+                log.set("up", &["results.s"], 1, 900, 0);
+            };
+            let (mut lost, mut log) = (Log::new(1, &[]), Log::new(1, &[]));
+            set_both(&mut lost);
+            if has_schedules {
+                set_both(&mut log);
+            }
+            lost.catch_up(NOW_UNIX_MS);
+            let (below, roll_up) = (lost.result("s").id, lost.result("up"));
+            let handed_in = [
+                (vec![], vec![format!("{below}.2"), below]),
+                (vec![], vec![format!("{}.2", roll_up.id)]),
+                (vec![roll_up], vec![]),
+            ];
+            log.0.begin_epoch(1);
+            for (committed, started) in order.map(|it| handed_in[it].clone()) {
+                log.apply(Command::Recovery(RecoveryChange::Restore { committed, started }));
+            }
+            assert!(!log.is_final("up", 1), "{order:?} {has_schedules}");
+            let feed = log.0.changes("up", Default::default(), 9).unwrap().unwrap().changes;
+            assert_eq!(feed.last().unwrap().standing, Some(Standing::Void), "{order:?} {has_schedules}");
+
+            set_both(&mut log);
+            log.push_from(0, LOAD, 1, 7);
+            let files = [1_i64, 7].map(|it| (Digest::of(&it.to_le_bytes()), it.to_string())).into();
+            let (source, window, via) = (Source::new(NodeId(0), Source::INGEST), nth(1), NodeId(0));
+            let receipt = Intake::Receipt { source, window, via, is_pushed: true, seen: Position::MAX, files };
+            for intake in [receipt, Intake::Dismiss { keep_rows: false, window, by: Stamp::default() }] {
+                log.apply(input::Command::Intake { table: LOAD.into(), intake });
+            }
+            log.catch_up(NOW_UNIX_MS);
+            assert!(log.is_final("up", 1) && log.result("up").revision == 3, "{order:?} {has_schedules}");
+        }
+    }
+}
+
+/// No box keeps word of a file until a job has read it.
+#[test]
+fn known_issue_a_result_is_current_again_if_a_recovery_loses_a_late_file_that_no_job_had_read() {
+    let mut log = joining();
+    let mut lost = Log(log.0.clone());
+    lost.push_from(0, LOAD, 1, 7);
+    assert!(lost.0.since_pin(&lost.result("s")).is_outdated);
+    log.lose([pushing(0, LOAD, 1, 7)]).into_iter().for_each(|it| log.apply(it));
+    log.apply(Command::Recovery(RecoveryChange::CallTheRoll { key: Digest::of(b"roll"), grid: [NodeId(0)].into() }));
+    assert!(log.is_final("s", 1) && !log.0.since_pin(&log.result("s")).is_outdated);
 }
 
 #[test]
