@@ -21,3 +21,5 @@ The simulator's operator gives that word only for a box that has lost its spool.
 or comes back with an image of its whole disk, and those sent to a restored grid.
 
 **Rejected.** An ID in a file: a copy keeps it, and users take any file in a spool for one that waits. Doubting only receipts with few rows: that is an estimate.
+
+**Later.** An independent tester (a model) broke the first rule twice. A stop made the log forget the folder, and a file that reached into the next window spared a receipt that did not name it.

@@ -27,6 +27,9 @@ pub struct KnownFolder {
     /// When it was found to have taken another's place.
     #[n(1)]
     replaced: Option<(Position, i64)>,
+    /// Its source was stopped, and has delivered nothing since. So it may have been removed on purpose.
+    #[cbor(n(2), default)]
+    pub is_retired: bool,
 }
 
 impl TableData {
@@ -35,9 +38,10 @@ impl TableData {
         for (name, id) in by_source {
             let facts = self.sources.get_mut(&Source { node: Some(node), name });
             let Some(facts) = facts.filter(|it| it.standing == Standing::Feeding) else { continue };
-            let known = facts.folder.get_or_insert(KnownFolder { id, replaced: None });
-            if known.id != id {
-                *known = KnownFolder { id, replaced: Some((now, now_unix_ms)) };
+            let known = facts.folder.get_or_insert(KnownFolder { id, replaced: None, is_retired: false });
+            if known.id != id || known.is_retired {
+                *known =
+                    KnownFolder { id, replaced: (!known.is_retired).then_some((now, now_unix_ms)), is_retired: false };
             }
         }
     }
@@ -47,9 +51,12 @@ impl TableData {
         let replaced = self.sources.get(source).and_then(|it| it.folder.as_ref()?.replaced);
         let Some((replaced_at, unix_ms)) = replaced else { return Voucher::Receipt };
         // Such a file holds its window back until a receipt names it, which shows that the collector has kept its list.
+        // One with later rows proves nothing, as a later window's receipt names it anyway.
         let has_earlier_file = || {
             self.files_in(self.blocks_in([window], |holder| holder == source)).any(|(_, file)| {
-                file.live_parts(&self.expiries).any(|it| it.window == window && it.head.added_at < replaced_at)
+                file.live_parts(&self.expiries)
+                    .max_by_key(|it| it.window)
+                    .is_some_and(|it| it.window == window && it.head.added_at < replaced_at)
                     && file.named_through < Some(window)
             })
         };

@@ -180,7 +180,8 @@ impl TableData {
             let facts = self.source_mut(source);
             facts.paused_at = Some(now).filter(|_| rules.has_v2() && !facts.is_undecided());
             facts.standing = if facts.is_undecided() { Standing::Archive } else { Standing::Stopped { owed_before } };
-            (facts.is_collector, facts.has_held_files, facts.resumed_with, facts.folder) = (false, false, None, None);
+            (facts.is_collector, facts.has_held_files, facts.resumed_with) = (false, false, None);
+            facts.folder.iter_mut().for_each(|it| it.is_retired = true);
             facts.stream = facts.stream.take().filter(|_| rules.has_v2()).map(|it| it.stopped(unix_ms));
         }
         let mut was_holder = false;

@@ -257,6 +257,7 @@ impl TableData {
         let facts = self.source_mut(source);
         (facts.standing, facts.via, facts.has_held_files) = (Standing::Feeding, via.or(facts.via), true);
         facts.is_collector |= is_collector;
+        facts.folder.iter_mut().for_each(|it| it.is_retired &= via.is_none());
     }
 
     /// It does not owe the windows that the others have closed without it.

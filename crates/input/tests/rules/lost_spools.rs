@@ -66,3 +66,13 @@ fn other_windows_need_no_operator() {
     apply(&mut remade, [new, file, vouch]);
     assert_eq!([lacks(&named), lacks(&remade)], ["", ""]);
 }
+
+#[test]
+fn neither_an_earlier_stop_nor_a_file_that_ends_in_the_next_window_hides_the_loss() {
+    let resumed = vec![stop_feeding(BOX, None), start_feeding(BOX, Source::SPOOL), receipt(nth(0), &[])];
+    for before in [resumed, vec![spool(2, &[WINDOW, NEXT])]] {
+        let mut state = after([vec![folder(Source::SPOOL, 1)], before, vec![folder(Source::SPOOL, 2)]].concat());
+        apply(&mut state, sent(BOX, Source::SPOOL, 1));
+        assert!(lacks(&state).contains(DOUBT));
+    }
+}
