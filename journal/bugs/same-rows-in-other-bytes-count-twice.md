@@ -12,3 +12,5 @@ A file with a title, comments, a footer or an unread column has no such sum, as 
 **Test.** `spool::duplicates::the_same_rows_in_another_order_or_spelling_are_in_doubt`.
 
 **Cost.** Two short hashes for each cell and 16 more bytes for each file, in tables without a key. The time was not measured. A withdrawal still goes by bytes, so that a mended file needs no operator.
+
+**Open.** An empty line or `sep=;` above the header passes for a title, and a table that declares `comment` or `footer` compares no rows at all.

@@ -13,6 +13,8 @@ use crate::{Delivery, Label, Source};
 /// They are never forgotten, and take about 3 MB.
 const OLD_LOOKS_MAX: usize = 1 << 15;
 const ENDINGS: [&str; 4] = [".gz", ".gzip", ".zst", ".zstd"];
+pub(crate) const NAMED_AS_UNSEEN: &str = "is named like a withdrawn file that never came, and may be the only copy of its rows \
+    (if they are right, keep them with `table dismiss --keep-rows`)";
 
 fn stem_if_packed(name: &str) -> Option<&str> {
     ENDINGS.iter().find_map(|ending| name.strip_suffix(ending))
@@ -84,9 +86,10 @@ impl TableData {
             let look = self.look(&name, window, rows, holder);
             self.withdrawn.range((look, Source::default())..).next().filter(|it| it.0.0 == look).map(|it| &it.0.1)
         };
-        let holder = holder_of(Some(file.rows), None)
-            .or(holder_of(None, None))
-            .or(holder_of(None, Some(delivery.source.holder())))?;
+        if holder_of(None, Some(delivery.source.holder())).is_some() {
+            return Some(NAMED_AS_UNSEEN.into());
+        }
+        let holder = holder_of(Some(file.rows), None).or(holder_of(None, None))?;
         Some(format!(
             "may be a copy of a compressed file of that name, which {holder} had or which was withdrawn from it"
         ))

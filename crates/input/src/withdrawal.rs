@@ -7,6 +7,7 @@ use xorcast_model::{Digest, Window};
 use crate::effect::Note;
 use crate::file::{FileFacts, Progress};
 use crate::listing::Part;
+use crate::namesakes::NAMED_AS_UNSEEN;
 use crate::shelf::Place;
 use crate::shelf::hint_of_bytes;
 use crate::table::TableData;
@@ -170,15 +171,15 @@ impl TableData {
             if (equal.route == Route::Pushed) == (route == Route::Pushed)
                 && equal.live_parts(&self.expiries).next().is_some()
             {
-                self.suspect(other, &source, now);
+                self.suspect(other, format!("was withdrawn from {source}"), now);
             }
         }
     }
 
-    fn suspect(&mut self, place: Place, source: &Source, now: Position) {
+    fn suspect(&mut self, place: Place, why: String, now: Position) {
         self.edit(place, |file, expiries| {
             file.suspected_at = Some(now);
-            file.set_suspicion(format!("was withdrawn from {source}"));
+            file.set_suspicion(why);
             file.change_parts(|part| expiries.is_live(part), |head| head.suspected_at = Some(now));
             file.kept.clear();
         });
@@ -194,13 +195,13 @@ impl TableData {
             return;
         }
         self.take_back_load(&file);
-        self.namesakes_of_unseen(&file).into_iter().for_each(|other| self.suspect(other, &file.source, now));
+        self.namesakes_of_unseen(&file).into_iter().for_each(|other| self.suspect(other, NAMED_AS_UNSEEN.into(), now));
         // Nobody has been told of its copies if the table has a key, or if they have gone and may come again.
         for (other, equal) in self.equals_of(place, &file, None) {
             let is_alike = self.table.has_key && (equal.route == Route::Pushed) == (file.route == Route::Pushed);
             let is_live = equal.live_parts(&self.expiries).next().is_some();
             if if is_live { is_alike } else { equal.progress == Progress::Acknowledged } {
-                self.suspect(other, &file.source, now);
+                self.suspect(other, format!("was withdrawn from {}", file.source), now);
             }
         }
     }
@@ -262,6 +263,7 @@ impl Files<'_> {
         let is_last_copy = (meant.rows > 0 && staying.is_empty() && file.suspicion.is_none())
             && equals.iter().any(|(_, it)| it.progress == Progress::Withdrawn)
             && equals.iter().all(|(_, it)| it.live_parts(&data.expiries).next().is_none());
+        let is_last_copy = is_last_copy || file.suspicion.as_deref() == Some(NAMED_AS_UNSEEN);
         Ok(Some(Withdrawal { file: meant, text, is_last_copy }))
     }
 }

@@ -150,7 +150,9 @@ fn withdrawing_a_compressed_file_that_never_came_reaches_its_sources_file_of_tha
         intake(Intake::Receipt { source, via: BOX, window: WINDOW, files, is_pushed: false, seen: Position::MAX });
     for commands in [[spool(2, &[WINDOW]), withdraw("2.csv.gz")], [withdraw("2.csv.gz"), spool(2, &[WINDOW])]] {
         let mut state = after([named.clone()].into_iter().chain(commands));
-        assert_in_doubt(&state, "was withdrawn");
+        assert_in_doubt(&state, "may be the only copy");
+        let withdrawal = state.unsealed().unwrap().withdrawal(TABLE, &Whom::Box(BOX), WINDOW, "2.csv".into());
+        assert!(withdrawal.unwrap().unwrap().is_last_copy);
         assert_eq!(lacks_after(&mut state, keep()), "");
     }
 }
