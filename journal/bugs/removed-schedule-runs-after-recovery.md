@@ -1,14 +1,14 @@
-# A removed schedule ran again after a forced recovery
+# A removed schedule runs again after a forced recovery (open)
 
 **Found by.** Reading.
 
 **How it showed.** The recovery lost the removal, and the schedule gave new final results.
 
-**Cause.** Boxes kept a schedule's last setting, but of its removal only that its results must stay.
+**Cause.** Boxes keep a schedule's last setting, but of its removal only that its results must stay.
 
-**Fix.** A removal is a last change like any other, and is repeated. So is a setting that followed it.
+**Fix.** None. Remove it again.
 
-**Test.** `a_removed_schedule_stays_removed_unless_it_was_set_again` in `crates/schedule/src/history/lost_changes_tests.rs`.
-`a_recovery_takes_back_that_results_are_kept_for_ever` expected the removed schedule to be there without a `--keep`, and now expects it to be gone.
+**Test.** `known_issue_a_schedule_runs_again_if_a_recovery_loses_its_removal` in `crates/schedule/src/history/lost_changes_tests.rs`.
 
-**Cost.** None.
+**Tried.** Repeating the removal, like any last change. An independent tester (a model) showed that a schedule which had been replaced under a new name then ran under neither,
+since a lost schedule is not made again. So it was undone. A fix must repeat both.

@@ -108,9 +108,9 @@ impl State {
             Command::Input(input::Command::LoadLookup { table, by, .. }) => {
                 (table, known.lookups.get(table)?.0.at, by, Target::Lookup(self.lookup_digest(table)?))
             }
-            Command::Schedules(
-                change @ (ScheduleChange::Set { name, by, .. } | ScheduleChange::Remove { name, by }),
-            ) => (name, known.schedules.get(name)?.at, by, Target::Schedule(change.clone().into())),
+            Command::Schedules(change @ ScheduleChange::Set { name, by, .. }) => {
+                (name, known.schedules.get(name)?.at, by, Target::Schedule(change.clone().into()))
+            }
             _ => return None,
         };
         Some(LastChange { name: name.clone(), said: Said { at, unix_ms: by.unix_ms }, to })
@@ -184,7 +184,7 @@ impl State {
                     _ => {}
                 }
             }
-            Target::Schedule(change) if self.schedules.contains_key(&name) || known.schedules.contains_key(&name) => {
+            Target::Schedule(change) if self.schedules.contains_key(&name) => {
                 let own = known.schedules.entry(name.clone()).or_default();
                 match said.partial_cmp(own) {
                     Some(Ordering::Greater) => {
@@ -229,10 +229,8 @@ impl State {
     fn repeat_a_lost_change(&mut self) -> bool {
         let outdated = self.last_changes.get_or_insert_default().outdated.clone();
         outdated.into_iter().filter_map(|(name, change)| Some((name, change?))).any(|(name, mut change)| {
-            if let (ScheduleChange::Set { schedule, .. }, Some(of)) = (&mut change, self.schedules.get(&name)) {
+            if let (ScheduleChange::Set { schedule, by, .. }, Some(of)) = (&mut change, self.schedules.get(&name)) {
                 schedule.keep_s = schedule.keep_s.zip(of.schedule.keep_s).map(|(lost, own)| lost.max(own));
-            }
-            if let ScheduleChange::Set { by, .. } | ScheduleChange::Remove { by, .. } = &mut change {
                 *by = crate::recovery::recovery_stamp(by.unix_ms);
             }
             self.change_schedules(change).is_ok()
