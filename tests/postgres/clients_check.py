@@ -1008,6 +1008,7 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             "count(*) FILTER (WHERE tiny::numeric < 0.5)": "1",
             "floor((epoch(timestamp '2027-01-05 00:04:59.999999') / 300)::numeric)": "5997024",
             "round(n::numeric / 200, 2)": "1.01",
+            "trunc((n * 0 + 20.9e0)::numeric / (n * 0 + 0.2e0)::numeric, 2)": "104.5",
             "trunc((n + 234)::numeric / 100, 2)": "4.35",
             "(array[f, 2]::numeric[])[1]": "2e-12",
             "(array[1.23456, 2]::numeric[])[1]": "1.23456",

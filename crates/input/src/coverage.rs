@@ -19,7 +19,7 @@ use crate::{Input, Rules, Source, window_after};
 /// Of the windows that have been begun inside a stretch since its load. Past them it needs an operator.
 const WINDOWS_SEARCHED_MAX: usize = 64;
 /// On each side of a stretch, so many steps between loaded windows show the pace.
-const STEPS_COMPARED: usize = 4;
+pub(crate) const STEPS_COMPARED: usize = 4;
 /// Rows that are so many times fewer than those of a withdrawn file may only be its corrections, or late.
 const ROWS_PER_CORRECTION_MIN: u64 = 10;
 
@@ -83,9 +83,10 @@ impl TableData {
     fn is_in_step(&self, window: Window) -> bool {
         let mut earlier = Vec::from_iter(self.loaded_before(window).take(STEPS_COMPARED + 1));
         let mut later = Vec::from_iter(self.loaded_from(window).take(STEPS_COMPARED + 1));
-        // If the others keep their pace without it, it was loaded by mistake.
+        // If enough others keep their pace without it, it was loaded by mistake.
         if let Ok(withdrawn) =
             earlier.iter().chain(&later).copied().filter(|&it| !self.load_stands(it)).exactly_one().map_err(drop)
+            && earlier.len() + later.len() > STEPS_COMPARED
         {
             [&mut earlier, &mut later].into_iter().for_each(|side| side.retain(|&it| it != withdrawn));
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use xorcast_model::{Digest, Window};
 
-use crate::coverage::key_of;
+use crate::coverage::{STEPS_COMPARED, key_of};
 use crate::table::TableData;
 use crate::{Delivery, window_after};
 
@@ -56,7 +56,7 @@ impl Series {
     }
 }
 
-/// The steps of a whole load that lie inside one of its files, that are no longer than a quarter of its others,
+/// The steps of a whole load that lie inside one of its files, that are no longer than a quarter of its others and one nearby,
 /// or that come at the same time every day, as nights do.
 fn inner_steps<'a>(load: &Series, files: impl Iterator<Item = &'a Series>) -> Vec<Step> {
     let mut inside_files = files.flat_map(Series::steps_without_strays).sorted().peekable();
@@ -71,13 +71,20 @@ fn inner_steps<'a>(load: &Series, files: impl Iterator<Item = &'a Series>) -> Ve
             Some((*load.0.range(..=middle).next_back()?, *load.0.range(window_after(middle, 1)..).next()?))
         };
         let others = days.filter_map(|day| around(window_after(step.0, length_s(step) / 2 + day * DAY_S)));
-        let shortest_s = others.map(length_s).min();
-        length_s(step) <= DAY_S && shortest_s.is_some_and(|it| (it - length_s(step)).abs() <= length_s(step) / 4)
+        // A few late evenings do not count.
+        let others_s = Vec::from_iter(others.map(length_s).sorted());
+        let short_s = others_s.get(others_s.len() / 4);
+        length_s(step) <= DAY_S && short_s.is_some_and(|it| (it - length_s(step)).abs() <= length_s(step) / 4)
     };
     let lengths_s = Vec::from_iter(load.steps().map(length_s).sorted());
     let usual_s =
         if lengths_s.len() < STEPS_MIN { 0 } else { lengths_s[lengths_s.len() * 3 / 4].min(USUAL_STEP_S_MAX) };
-    let is_own = |&step: &Step| !between_files.contains_key(&step.0) || length_s(step) <= usual_s || is_daily(step);
+    let is_usual = |step: Step| {
+        let earlier = load.0.range(..=step.0).rev().copied().tuple_windows().take(STEPS_COMPARED);
+        let later = load.0.range(step.1..).copied().tuple_windows().take(STEPS_COMPARED);
+        length_s(step) <= usual_s && earlier.chain(later).any(|other| length_s(other) >= length_s(step))
+    };
+    let is_own = |&step: &Step| !between_files.contains_key(&step.0) || is_usual(step) || is_daily(step);
     load.steps_without_strays().filter(is_own).collect()
 }
 

@@ -34,6 +34,7 @@ fn another_header_or_a_row_of_units_is_no_bad_row() {
         (",,MW,Mvar", "gives units"),
         (",,[kWh],", "gives units"),
         (",,degC,", "gives units"),
+        (",,Reactive,Active", "gives units"),
         ("-,UTC,m3,MW", "gives units"),
     ] {
         assert_refused(&table, format!("{PART}{line}\nM3,2027-01-05 10:00,9,1\n"), words);

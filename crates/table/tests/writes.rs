@@ -357,6 +357,8 @@ fn a_message_with_three_places_everywhere_is_read_whatever_comes_with_it() {
     let grouped =
         r#"[{"m": "f", "ts": "2027-01-15", "volts": "950"}, {"m": "g", "ts": "2027-01-15", "volts": "12.000"}]"#;
     assert_eq!(counts(grouped), (6, 1));
+    let beside_others = r#"[{"m": "f", "ts": "2027-01-15", "volts": "950"}, {"m": "4.2", "ts": "2027-01-15", "kw": 0.5, "volts": "12.000"}]"#;
+    assert_eq!(counts(beside_others), (6, 1));
 }
 
 #[test]

@@ -370,3 +370,23 @@ fn loads_can_be_given_up_behind_many_windows_of_a_stopped_collector() {
     apply(&mut state, (6..80).map(|it| receipt(nth(it), &[])).chain([stop_feeding(BOX, None), declare]));
     assert!(state.wholeness(TABLE, nth(2), true).is_whole());
 }
+
+#[test]
+fn a_withdrawal_beside_a_gap_makes_no_pace() {
+    let hours = [0, 2, 3, 4].map(|it| load(vec![loaded(it as u64 + 1, &[it])]));
+    assert_eq!(whole(&after(hours.into_iter().chain([withdraw_loaded(4, 3)]))), [0, 2, 4]);
+}
+
+#[test]
+fn a_slower_part_of_a_load_vouches_for_no_file_that_its_faster_part_lacks() {
+    let windows = (0..96).step_by(4).chain(96..110).chain(113..130);
+    let state = after([load(windows.map(|it| loaded(it as u64 + 1, &[it])).collect())]);
+    assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), Some(nth(110)));
+}
+
+#[test]
+fn one_late_evening_makes_no_gap_of_the_other_nights() {
+    let day = |it: i64| loaded(it as u64 + 1, &Vec::from_iter(96 * it + 32..96 * it + if it == 5 { 88 } else { 64 }));
+    let state = after([load((0..7).map(day).collect())]);
+    assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), Some(nth(5 * 96 + 88)));
+}

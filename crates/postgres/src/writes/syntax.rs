@@ -203,6 +203,7 @@ impl Tokens {
                 if let (Cell::Text(text), "timestamp" | "date", Some(Token::RParen)) =
                     (&mut cell, &*name, self.rest.peek())
                     && is_short_cast
+                    && !is_typed
                     && depth > 0
                 {
                     *text = without_idle_offset(Some(&Type::TIMESTAMP), text).into();

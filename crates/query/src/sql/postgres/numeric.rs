@@ -37,10 +37,7 @@ pub fn of(value: Expr, schema: &DFSchema, is_recursive: bool) -> Expr {
         (exact, _) if let Some(own) = places(&exact) => (value, own.max(LEAST_PLACES)),
         (exact, _) if exact.is_decimal() => return value,
         (_, Some(written)) => (cast(value, DataType::Utf8), written),
-        // PostgreSQL's parts of a time are exact.
-        (DataType::Float64, None) if value.exists(|it| Ok(calls(it, ["date_part", "epoch"]))).unwrap_or(false) => {
-            (cast(value, DataType::Utf8), UNKNOWN_PLACES)
-        }
+        (DataType::Float64, None) if is_part_of_a_time(&value, schema) => (cast(value, DataType::Utf8), UNKNOWN_PLACES),
         (float, None) if float.is_floating() => (FITTING.call(vec![SURE_DIGITS.call(vec![value])]), UNKNOWN_PLACES),
         (text, None) if text.is_string() => (FITTING.call(vec![value]), UNKNOWN_PLACES),
         _ => (value, LEAST_PLACES),
@@ -111,6 +108,13 @@ fn inside(kernel: Kernel, expr: &Expr) -> Option<&Expr> {
     call.args.first().filter(|_| call.name() == kernel.name)
 }
 
+/// Those are exact in PostgreSQL, unless they have met a float.
+fn is_part_of_a_time(value: &Expr, schema: &DFSchema) -> bool {
+    let is_float = |it: &Expr| matches!(it, Expr::Column(_)) && it.get_type(schema).is_ok_and(|it| it.is_floating());
+    value.exists(|it| Ok(calls(it, ["date_part", "epoch"]))).unwrap_or(false)
+        && !value.exists(|it| Ok(is_float(it))).unwrap_or(true)
+}
+
 fn is_rounding(expr: &Expr) -> bool {
     calls(expr, ["round", "trunc"])
 }
@@ -160,7 +164,11 @@ fn by_sure_digits(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
     let Expr::ScalarFunction(ScalarFunction { func, args }) = expr else { return None };
     let [value, places] = &args[..] else { return None };
     (is_rounding(expr) && value.get_type(schema).ok()? == DataType::Float64).then(|| {
-        let exact = try_cast(cast(value.clone(), DataType::Utf8), widest(UNKNOWN_PLACES));
+        let digits = match is_part_of_a_time(value, schema) {
+            true => cast(value.clone(), DataType::Utf8),
+            false => SURE_DIGITS.call(vec![value.clone()]),
+        };
+        let exact = try_cast(digits, widest(UNKNOWN_PLACES));
         let rounded = cast(func.call(vec![exact, places.clone()]), DataType::Utf8);
         coalesce(vec![cast(rounded, DataType::Float64), expr.clone()])
     })

@@ -16,10 +16,8 @@ use crate::read::{Fault, header, sieve};
 
 const OTHER_HEADER: &str = "it is a header that differs from the first; send the parts as separate files";
 /// What meters write in place of a reading, in lower case.
-const NO_READINGS: [&str; 9] = ["n/a", "#n/a", "na", "nan", "null", "none", "err", "error", "missing"];
-/// In lower case, and without a prefix.
-const UNITS: &str = "w wh va vah var varh v a ah hz j c f k pa bar l m m3 s min h t g pu deg degc degf ohm watt volt amp ampere percent";
-const UNIT_PREFIXES: [&str; 7] = ["", "k", "m", "g", "kilo", "mega", "milli"];
+const NO_READINGS: [&str; 12] =
+    ["n/a", "#n/a", "na", "nan", "null", "none", "err", "error", "missing", "offline", "fault", "comm fail"];
 /// In a table without times, so many like lines are rows.
 const LIST_LINES_MIN: usize = 3;
 /// `20270105` is a date.
@@ -60,15 +58,11 @@ impl CsvFile {
         let has_times = self.typed_positions().any(|it| it.1.is_temporal());
         let names_no_meter = texts.all(|position| cell(position).is_empty() || (has_times && !has_digit(position)));
         let is_name = |&position: &usize| self.header.keys.iter().any(|key| self.names(&row[position..=position], key));
-        let is_all_words =
-            read.iter().all(|&it| is_word(it)) || self.typed_positions().any(|it| it.1.is_temporal() && is_word(it.0));
         let problem = if typed.iter().any(is_name) || self.names_most(row, &read) {
             OTHER_HEADER
         } else if read.len() > 1
             && names_no_meter
-            && self
-                .typed_positions()
-                .any(|it| it.1.is_numeric() && is_word(it.0) && (is_all_words || is_unit(cell(it.0))))
+            && self.typed_positions().any(|it| it.1.is_numeric() && is_word(it.0))
         {
             "it has words in place of all its values; if this row gives units, remove it, and if it is a header, send \
              the parts as separate files"
@@ -170,13 +164,6 @@ impl CsvFile {
             && cell.of(text).iter().any(u8::is_ascii_digit)
             && (dated.any(reads) || Times::new(options).date(content(cell.of(text))).is_ok())
     }
-}
-
-fn is_unit(cell: &[u8]) -> bool {
-    let cell = String::from_utf8_lossy(cell).to_lowercase();
-    let words = cell.split(|it: char| !it.is_ascii_alphanumeric());
-    let mut bare = words.cartesian_product(UNIT_PREFIXES).filter_map(|(word, prefix)| word.strip_prefix(prefix));
-    bare.any(|word| UNITS.split(' ').any(|unit| word == unit || word.strip_suffix('s') == Some(unit)))
 }
 
 fn is_dated(kind: &DataType) -> bool {

@@ -109,6 +109,8 @@ struct Draft {
     names_reading: bool,
     readings_in_tags: usize,
     column_with_two_values: Option<usize>,
+    /// A bare number says nothing of how texts are spelled.
+    has_fraction_as_text: bool,
 }
 
 impl<'a> Records<'a> {
@@ -203,6 +205,9 @@ impl<'a> Records<'a> {
         {
             columns.insert(column);
         }
+        self.draft.has_fraction_as_text |=
+            self.schema.fields().get(column).is_some_and(|it| it.data_type().is_numeric())
+                && thousands::is_fraction(text.trim().as_bytes());
         match text.contains('"') {
             true => self.set_word(column, &format!("\"{}\"", text.replace('"', "\"\""))),
             false => self.set_word(column, text),
@@ -232,11 +237,7 @@ impl<'a> Records<'a> {
             self.refuse(number, problem);
             return Ok(());
         }
-        let cells = || self.spans[self.numbers.len() * self.width..].iter().map(|it| content(it.of(&self.text)));
-        if self.table.options.is_any_batch
-            && cells().any(|it| it.ends_with(b".000"))
-            && cells().any(thousands::is_fraction)
-        {
+        if self.table.options.is_any_batch && self.draft.has_fraction_as_text {
             self.trust_points();
         }
         self.numbers.push(number);
