@@ -97,8 +97,11 @@ impl CsvFile {
             let has_rows = |run: &[Vec<Span>]| {
                 // As in `Start,2027-01-05,Interval,15`. Rows would repeat some word.
                 let names = || run.iter().flat_map(|row| row.iter().step_by(2)).filter(|it| it.end > it.start);
-                let are_pairs =
-                    filled(&run[0]) >= 4 && !names().any(has_digit) && names().map(|it| it.of(text)).all_unique();
+                let lacks_name = |pair: &[Span]| filled(&pair[..1]) < filled(&pair[1..]);
+                let are_pairs = filled(&run[0]) >= 4
+                    && !run.iter().flat_map(|row| row.chunks(2)).any(lacks_name)
+                    && !names().any(has_digit)
+                    && names().map(|it| it.of(text)).all_unique();
                 let is_row = |row: &Vec<Span>| match self.has_any_time(row) {
                     Some(has_time) => has_time && self.has_time_and_number(row) && !is_days_total(row),
                     None => has_digit(&row[0]) && filled(row) * 2 > read.len(),
