@@ -6,7 +6,7 @@
 
 **Cause.** The pace was taken from one step, from the whole load, and from the shortest night.
 
-**Fix.** A withdrawn window is passed over only among five. A usual step needs another as long nearby. Nights go by the lower quartile. The pace is still an estimate: only a load that states its span would end that.
+**Fix.** A withdrawn window is passed over only among five. A usual step needs another as long nearby. Nights last over an hour, and go by the lower quartile. The pace is still an estimate: only a load that states its span would end that.
 
 **Test.** The last three of `crates/input/tests/rules/loads.rs`. Only the tester's scripts were seen to fail.
 

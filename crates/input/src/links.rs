@@ -74,7 +74,8 @@ fn inner_steps<'a>(load: &Series, files: impl Iterator<Item = &'a Series>) -> Ve
         // A few late evenings do not count.
         let others_s = Vec::from_iter(others.map(length_s).sorted());
         let short_s = others_s.get(others_s.len() / 4);
-        length_s(step) <= DAY_S && short_s.is_some_and(|it| (it - length_s(step)).abs() <= length_s(step) / 4)
+        (USUAL_STEP_S_MAX + 1..=DAY_S).contains(&length_s(step))
+            && short_s.is_some_and(|it| (it - length_s(step)).abs() <= length_s(step) / 4)
     };
     let lengths_s = Vec::from_iter(load.steps().map(length_s).sorted());
     let usual_s =
