@@ -52,3 +52,6 @@ An independent tester (a model) read these, and found the first two weaker.
 - `check_later_rows` does not count a file that a job left out with its segment, and that another box has stored again since. Seed 3100257 had raised that false alarm.
 
 The naive models know nothing of spools' IDs or of files with equal rows. They copy the rules for refused files that return and for moved pushes, so they do not prove those.
+
+The service check on real processes failed with the fix of K15: it had demanded finals without an operator once lost files were sent again. It now runs `declare-lost`
+for one window of a box whose spool it had destroyed, if `table feeds` asks for that. No missing row is excused by it. That is weaker, by the cost of that fix.

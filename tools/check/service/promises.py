@@ -81,7 +81,7 @@ def pieces_lost(operations: list[Operation], boxes: list[str]) -> set[str]:
 
 
 def every_window_ends_final(evidence: Evidence) -> Iterator[str]:
-    """Only a window whose lost files are not sent again needs an operator, and then it lacks only those."""
+    """Once new spools are accepted, only a window whose lost files are not sent again waits, and it lacks only those."""
     if not (settled := evidence.of("settled")):
         yield "`record-service verify` did not finish"
         return

@@ -7,6 +7,7 @@ as `record`, and give every machine's `verify` time to meet the others'.
 import itertools
 import json
 import random
+import re
 import shutil
 import threading
 import time
@@ -201,7 +202,16 @@ def verify(client: Client, operations: list[Operation]) -> Json:
                 is_at_best = lacking <= lost and (lacking or lacks_others)
                 if is_final or (is_at_best and not are_given_up) or time.monotonic() > deadline:
                     break
+                if not lacking or (are_given_up and lacking <= lost):
+                    accept_new_spools(start)
                 time.sleep(0.5)
+
+    def accept_new_spools(start: int) -> None:
+        """A receipt from a lost spool's successor needs an operator's word. This one excuses no missing piece."""
+        for source in re.split(r"\n(?=\S)", cluster.run("table", "feeds", "--table", TABLE)):
+            if "has a new spool" in source and (box := source.split()[0]) in losers:
+                where = ("--table", TABLE, "--node", box, "--window", window_name(start))
+                cluster.start("table", "declare-lost", *where).wait()
 
     def send(sent: Json) -> Json:
         drop(machine.boxes[sent["box"]].spool_dir / TABLE, sent["name"], file_of(sent["pieces"]))
