@@ -54,4 +54,5 @@ An independent tester (a model) read these, and found the first two weaker.
 The naive models know nothing of spools' IDs or of files with equal rows. They copy the rules for refused files that return and for moved pushes, so they do not prove those.
 
 The service check on real processes failed with the fix of K15: it had demanded finals without an operator once lost files were sent again. It now runs `declare-lost`
-for one window of a box whose spool it had destroyed, if `table feeds` asks for that. No missing row is excused by it. That is weaker, by the cost of that fix.
+for one window of a box whose spool it had destroyed, if `table feeds` asks that for this very window. No missing row is excused by it. Each such command is recorded, and `doubts_end_with_the_loss` forbids
+one for a window that began after the new spool was in use. That is weaker only by the cost of that fix.

@@ -64,6 +64,14 @@ def spooled_file_dropped(evidence: Evidence) -> None:
         op.got["output"]["files"].pop()
 
 
+@breaks(promises.doubts_end_with_the_loss, SERVICE_FORGERIES)
+def sound_spool_doubted(evidence: Evidence) -> None:
+    opening, box = evidence.of("schedule")[0], evidence.of("spool")[0].sent["box"]
+    evidence.operations[:] = [op for op in evidence.operations if op.kind != "lose"]
+    evidence.operations.append(replace(opening, kind="lose", sent={"box": box}))
+    evidence.operations.append(replace(opening, kind="accept", sent={"box": box, "start": 2 * opening.sent["end"]}))
+
+
 @breaks(promises.slots_are_kept, SERVICE_FORGERIES)
 def results_late(evidence: Evidence) -> None:
     for job in (job for job in jobs_in(evidence) if job["ended_unix_ms"]):

@@ -1,5 +1,6 @@
 """The promises of docs/operations/operations.md, for a record of the service."""
 
+import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
@@ -19,8 +20,12 @@ def window_name(start: int) -> str:
     return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(start))
 
 
+def start_of(window: str) -> int:
+    return int(datetime.fromisoformat(window).timestamp())
+
+
 def starts_of(job: Json) -> list[int]:
-    return [int(datetime.fromisoformat(window).timestamp()) for window in job["windows"]]
+    return [start_of(window) for window in job["windows"]]
 
 
 def all_starts(evidence: Evidence) -> range:
@@ -101,6 +106,17 @@ def every_window_ends_final(evidence: Evidence) -> Iterator[str]:
             yield f"{last[start]['job_id']} lacks {sorted(lacking)}, which no fault had taken"
 
 
+def doubts_end_with_the_loss(evidence: Evidence) -> Iterator[str]:
+    """No operator is needed for a window that began after a result had read from the box's newest spool."""
+    lost_at = {op.sent["box"]: op.ended for op in evidence.of("lose")}
+    for box, at in lost_at.items():
+        new = {name for name, piece in evidence.contents.items() if box_of(name) == box and piece["span"][1] > at}
+        back = min((job["ended_unix_ms"] / 1000 for job, read in results(evidence) if read & new), default=math.inf)
+        for start in (op.sent["start"] for op in evidence.of("accept") if op.sent["box"] == box):
+            if start > back + evidence.skew_s:
+                yield f"the receipt of {box} for {window_name(start)} was doubted, though its spool was back"
+
+
 def first_delays(evidence: Evidence) -> dict[int, float]:
     """For each window, the seconds from its close to its first result."""
     delays = defaultdict(list)
@@ -158,6 +174,7 @@ PROMISES: list[Callable[[Evidence], Iterator[str]]] = [
     no_result_is_empty,
     provisional_only_on_request,
     every_window_ends_final,
+    doubts_end_with_the_loss,
     slots_are_kept,
     analysts_get_results,
 ]

@@ -7,7 +7,6 @@ as `record`, and give every machine's `verify` time to meet the others'.
 import itertools
 import json
 import random
-import re
 import shutil
 import threading
 import time
@@ -18,13 +17,19 @@ from itertools import pairwise
 from pathlib import Path
 
 from check.clients import record
-from check.clients.client import Client
+from check.clients.client import Client, outcome_of
 from check.clients.history import Operation
 from check.clients.nemesis import Nemesis
 from check.common.files import drop, drop_receipt, receipt_line, sync
 from check.common.product import Cluster, Json, Violation, eventually
 from check.common.readings import ANALYST_SQL, HEADER, TABLE, TELLING_SQL, make
-from check.service.promises import SCHEDULE, WINDOW_S, pieces_lost, window_name
+from check.service.promises import (
+    SCHEDULE,
+    WINDOW_S,
+    pieces_lost,
+    start_of,
+    window_name,
+)
 
 FILE_S = 5
 METERS = 400
@@ -208,17 +213,19 @@ def verify(client: Client, operations: list[Operation]) -> Json:
 
     def accept_new_spools(start: int) -> None:
         """A receipt from a lost spool's successor needs an operator's word. This one excuses no missing piece."""
-        for source in re.split(r"\n(?=\S)", cluster.run("table", "feeds", "--table", TABLE)):
-            if "has a new spool" in source and (box := source.split()[0]) in losers:
-                where = ("--table", TABLE, "--node", box, "--window", window_name(start))
-                cluster.start("table", "declare-lost", *where).wait()
+        answer = cluster.ask(client.any_box(), "GET", "/v1/feeds", table=TABLE)
+        for feed in json.loads(answer.body) if outcome_of(answer) == OK else []:
+            doubts = (gap for gap in feed["gaps"] if "has a new spool" in gap["reason"])
+            if feed["node"] in losers and any(start_of(it["from"]) <= start < start_of(it["to"]) for it in doubts):
+                accept = partial(declare_lost, feed["node"], "--window", window_name(start))
+                client.record.perform("accept", {"box": feed["node"], "start": start}, accept)
 
     def send(sent: Json) -> Json:
         drop(machine.boxes[sent["box"]].spool_dir / TABLE, sent["name"], file_of(sent["pieces"]))
         return OK
 
-    def declare_lost(box: str) -> Json:
-        end = cluster.start("table", "declare-lost", "--table", TABLE, "--node", box).wait()
+    def declare_lost(box: str, *which: str) -> Json:
+        end = cluster.start("table", "declare-lost", "--table", TABLE, "--node", box, *which).wait()
         return {"outcome": "ok" if end.code == 0 else "unknown", "message": end.stderr}
 
     # Only those that a spool lost. Any other would make up for one that the grid had lost.

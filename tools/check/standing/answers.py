@@ -53,9 +53,11 @@ class Answers:
             some = next(name for name, it in jobs.items() if it["schedule"] == "load")
             return f"{self.view(table, [some], job, jobs)} LIMIT 0"
         else:
+            # A job by hand reads one result. `outdated_is_provisional` judges whether it was right to doubt it.
+            is_doubted = job["provisional"] and not job["schedule"]
             rows = " UNION ALL ".join(
                 f"SELECT *, make_timestamp({starts_of(jobs[it])[0]}000000) AS window_start,"
-                f" {jobs[it]['provisional']} AS provisional FROM {self.answer(it, jobs)[0]}"
+                f" {jobs[it]['provisional'] or is_doubted} AS provisional FROM {self.answer(it, jobs)[0]}"
                 for it in names
             )
         return f"CREATE OR REPLACE VIEW {table} AS {rows}"

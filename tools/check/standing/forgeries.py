@@ -48,6 +48,19 @@ def result_left_out(evidence: Evidence) -> None:
         tables[promises.RESULTS].pop()
 
 
+@breaks(promises.outdated_is_provisional, STANDING_FORGERIES)
+def current_result_doubted(evidence: Evidence) -> None:
+    for job in (job for job in jobs_in(evidence) if job["schedule"] == "roll_up"):
+        job |= {"schedule": None, "provisional": True}
+
+
+@breaks(promises.outdated_is_provisional, STANDING_FORGERIES)
+def outdated_result_trusted(evidence: Evidence) -> None:
+    file_left_out(evidence)
+    for job in (job for job in jobs_in(evidence) if job["schedule"] == "roll_up"):
+        job |= {"schedule": None, "provisional": False}
+
+
 @breaks(promises.newest_never_goes_back, STANDING_FORGERIES)
 def old_result_served(evidence: Evidence) -> None:
     first = next(op for op in evidence.of("result") if op.sent["takes_provisional"] and "job" in op.got)

@@ -30,6 +30,14 @@ def files_of(evidence: Evidence) -> dict[str, Json]:
     return {op.sent["name"]: op.sent for op in evidence.of("deliver")}
 
 
+def times_taken(evidence: Evidence) -> dict[str, float]:
+    return {op.sent["name"]: op.began for op in evidence.of("taken")}
+
+
+def times_withdrawn(evidence: Evidence) -> dict[str, float]:
+    return {op.sent["name"]: op.ended for op in evidence.of("withdraw") if op.outcome == "ok"}
+
+
 @cache
 def jobs_of(evidence: Evidence) -> dict[str, Json]:
     """Each committed job, with the `tables` that it says it pinned, in the order of the log."""
@@ -95,8 +103,7 @@ def acknowledged_is_read(evidence: Evidence) -> Iterator[str]:
     A provisional one may leave out segments that it names, and after more than s faults at once, files that it names
     if over s of their segment's boxes failed.
     """
-    taken = {op.sent["name"]: op.began for op in evidence.of("taken")}
-    withdrawn = {op.sent["name"]: op.ended for op in evidence.of("withdraw") if op.outcome == "ok"}
+    taken, withdrawn = times_taken(evidence), times_withdrawn(evidence)
     for job, window, read in over_readings(evidence):
         before = job["submitted_unix_ms"] / 1000 - evidence.skew_s
         span = window, job["submitted_unix_ms"] / 1000
@@ -132,6 +139,29 @@ def roll_ups_are_honest(evidence: Evidence) -> Iterator[str]:
             yield f"{job['job_id']} read {job['tables'][RESULTS]}"
         if not job["provisional"] and (owed - windows or any(it["provisional"] for it in read)):
             yield f"{job['job_id']} is final, but read {job['tables'][RESULTS]}"
+
+
+def final_results_read_by_hand(evidence: Evidence) -> Iterator[tuple[Json, Json]]:
+    jobs = jobs_of(evidence)
+    for job in (job for job in jobs.values() if not job["schedule"]):
+        read = (jobs[name] for name in job["tables"].get(RESULTS, []) if name in jobs)
+        yield from ((job, result) for result in read if not result["provisional"])
+
+
+def outdated_is_provisional(evidence: Evidence) -> Iterator[str]:
+    """To a job by hand, a final result is provisional if a file has come or gone since, and only then."""
+    files, taken, withdrawn = files_of(evidence), times_taken(evidence), times_withdrawn(evidence)
+    for job, result in final_results_read_by_hand(evidence):
+        read = {name for name, _ in result["tables"][TABLE]}
+        unread = written_for(evidence, starts_of(result)[0]).keys() - read
+        begun = [op.began for op in evidence.of("deliver") if op.sent["name"] in unread]
+        begun += [op.began for op in evidence.of("withdraw") if op.sent["name"] in read]
+        done = [taken[name] for name in unread & taken.keys() if not files[name]["is_wrong"]]
+        done += [withdrawn[name] for name in read & withdrawn.keys()]
+        if job["provisional"] and min(begun, default=math.inf) > job["ended_unix_ms"] / 1000 + evidence.skew_s:
+            yield f"{job['job_id']} is provisional, though {result['job_id']} was final and current"
+        if not job["provisional"] and min(done, default=math.inf) < job["submitted_unix_ms"] / 1000 - evidence.skew_s:
+            yield f"{job['job_id']} is final, though {result['job_id']} was outdated"
 
 
 def newest_never_goes_back(evidence: Evidence) -> Iterator[str]:
@@ -215,6 +245,7 @@ PROMISES: list[Callable[[Evidence], Iterator[str]]] = [
     acknowledged_is_read,
     window_keeps_its_lookup,
     roll_ups_are_honest,
+    outdated_is_provisional,
     newest_never_goes_back,
     every_window_ends_whole,
     slots_are_kept,
