@@ -12,6 +12,13 @@ use crate::ranges::ALL_TIME;
 use crate::{Cancelled, Job, JobState, Pin, SCHEDULER, State};
 
 impl State {
+    /// For a backup, which lacks whatever rows of streams these boxes hold.
+    pub fn without_holders(&self, boxes: &[NodeId], unix_ms: i64) -> Self {
+        let mut copy = self.clone();
+        copy.input.drop_holders(boxes, unix_ms);
+        copy
+    }
+
     /// Ends what was under way. The old grid may have finished it.
     pub fn wind_up(&mut self, unix_ms: i64) {
         for id in Vec::from_iter(self.running_jobs().map(|job| job.id.clone())) {

@@ -135,6 +135,14 @@ impl Input {
         })
     }
 
+    pub fn drop_holders(&mut self, boxes: &[NodeId], unix_ms: i64) {
+        for name in self.names_where(|data| data.table.has_key) {
+            for &node in boxes {
+                self.tables[&name].change_streams(|stream| stream.drop_holder(node, unix_ms, self.rules));
+            }
+        }
+    }
+
     /// Expires every window that has had a file. Nothing may be sealed.
     pub fn shed_readings(&mut self, now: Position) -> Touched {
         for name in self.names_where(|data| !data.table.is_lookup) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::timeout;
 use xorcast_backup::{Content, Kind, Placing, Snapshot, Terms, seal};
-use xorcast_catalog::{Applied, Command, Leadership, RestoreStep, Stamp};
+use xorcast_catalog::{Applied, Command, Leadership, RestoreStep, Stamp, State};
 use xorcast_model::{Object, cbor};
 use xorcast_net::Class;
 use xorcast_vault::Purpose;
@@ -43,10 +43,14 @@ impl Node {
     /// A sealed [`Snapshot`], with all that was committed before the call.
     pub async fn backup_snapshot(&self, who: &str) -> Result<Bytes> {
         let (terms, lead) = (self.backup_terms().await?, self.leading().await?);
-        self.streams().hand_over(self.link.grid().nodes(), xorcast_stream::HandOver::GoOn).await;
+        let mut unheard = Vec::from_iter(self.link.grid().nodes());
+        let answers = self.streams().hand_over(unheard.clone(), xorcast_stream::HandOver::GoOn).await;
+        unheard.retain(|id| !answers.contains_key(id));
         // Its commit also shows that this box still leads.
         lead.propose(Command::Note { what: "read the catalog for a backup".into(), by: self.stamp(who) }).await?;
-        Ok(lead.study(move |state| seal(&Snapshot { terms, state: cbor::encode(state) })).await)
+        let unix_ms = self.best_unix_ms();
+        let copy = move |state: &State| cbor::encode(&state.without_holders(&unheard, unix_ms));
+        Ok(lead.study(move |state| seal(&Snapshot { terms, state: copy(state) })).await)
     }
 
     /// A sealed [`Content`].

@@ -14,7 +14,7 @@ impl Node {
     pub async fn hand_over(&self, api::HandOver { node: name }: api::HandOver) -> Result<()> {
         let id = self.link.grid().find(&name);
         let id = id.ok_or_else(|| Error::new(ErrorKind::NotFound, format!("there is no box {name:?}")))?;
-        if let Some(objection) = self.streams().hand_over([id], HandOver::Leave).await.pop() {
+        if let Some(objection) = self.streams().hand_over([id], HandOver::Leave).await.remove(&id).flatten() {
             return Err(Error::new(ErrorKind::NotNow, format!("{name} {objection}")));
         }
         for table in self.catalog.tables(self.deadline()).await?.into_iter().filter(|it| it.has_key).map(|it| it.name) {

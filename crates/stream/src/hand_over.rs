@@ -1,5 +1,6 @@
 //! Whatever ends or copies a box or a source first has the rows listed that boxes have answered for.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,13 +53,17 @@ pub(crate) fn serve(shared: &Arc<Shared>) {
 }
 
 impl Streams {
-    /// Gives what boxes have against it. One that is dead or slow is not waited for long, so only the log shows who has let go.
-    pub async fn hand_over(&self, boxes: impl IntoIterator<Item = NodeId>, how: HandOver) -> Vec<String> {
+    /// Gives the boxes that answer, and what each has against it. One that is dead or slow is not waited for long.
+    pub async fn hand_over(
+        &self,
+        boxes: impl IntoIterator<Item = NodeId>,
+        how: HandOver,
+    ) -> BTreeMap<NodeId, Option<String>> {
         let link = &self.0.ingester.link;
         let boxes = Vec::from_iter(boxes.into_iter().filter(|&id| link.is_up(id)));
         let answers = link.multicall(&boxes, HAND_OVER, Class::Control, cbor::encode(&how));
         let answers: Vec<_> = answers.take_until(sleep(WAIT_MAX.mul_f64(link.slowness()))).collect().await;
-        answers.into_iter().filter_map(|(_, answer)| cbor::decode(&answer.ok()?).ok()?).collect()
+        answers.into_iter().filter_map(|(id, answer)| Some((id, cbor::decode(&answer.ok()?).ok()?))).collect()
     }
 
     /// Before a clean stop. Gives whether the box now holds no rows.

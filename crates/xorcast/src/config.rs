@@ -229,11 +229,15 @@ pub fn write_token(dir: &Path, name: &str, token: &str) -> Result<()> {
 
 /// Such a name becomes a file's.
 fn check_name(name: &str, of: &str) -> Result<()> {
-    let is_plain = name.starts_with(|c: char| c.is_ascii_alphanumeric())
+    const NAME_BYTES_MAX: usize = 200;
+    let is_plain = name.len() <= NAME_BYTES_MAX
+        && name.starts_with(|c: char| c.is_ascii_alphanumeric())
         && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
     if is_plain {
         Ok(())
     } else {
-        Err(bad_input(format!("{name:?} cannot name a {of}: use letters, digits, '-', '_' and '.'")))
+        Err(bad_input(format!(
+            "{name:?} cannot name a {of}: use up to {NAME_BYTES_MAX} letters, digits, '-', '_' and '.'"
+        )))
     }
 }

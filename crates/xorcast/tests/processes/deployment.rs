@@ -224,6 +224,7 @@ fn boxes_come_and_go_and_keys_change_while_jobs_run() {
     grid.run(2);
     grid.wait_until_well();
 
+    grid.site.fails(&format!("cluster token --cluster c {} --role read", "x".repeat(250)), 2, "up to 200");
     grid.site.ok("cluster token --cluster c forecaster --role read");
     let status = |code| {
         let mut command = grid.site.command("status --cluster c");

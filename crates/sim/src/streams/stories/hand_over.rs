@@ -36,6 +36,27 @@ fn a_backup_has_the_rows_that_were_answered_before_it() {
 }
 
 #[test]
+fn a_backup_calls_no_window_whole_if_it_lacks_a_holders_late_rows() {
+    for is_holder_away in [false, true] {
+        play(async |story| {
+            story.write(HOLDER, Ack::Box, 0..=900).await;
+            wait(20).await;
+            assert!(story.first_window().await.1);
+            if is_holder_away {
+                story.strike(Fault::Crash, &[HOLDER]);
+                wait(20).await;
+            }
+            let leader = story.node(story.0.with_role(xorcast_catalog::Role::Leader)[0]);
+            let copy: xorcast_backup::Snapshot =
+                xorcast_backup::open(&leader.backup_snapshot(WHO).await.unwrap()).unwrap();
+            let state: xorcast_catalog::State = xorcast_model::cbor::decode(&copy.state).unwrap();
+            let gaps = state.gaps(&[TABLE.into()].into(), &[Window { start_unix_s: FIRST_UNIX_S }].into());
+            assert_eq!(gaps.is_empty(), !is_holder_away);
+        });
+    }
+}
+
+#[test]
 fn a_withdrawn_batch_counts_when_it_is_sent_again() {
     play(async |story| {
         story.write(HOLDER, Ack::Grid, 0..10).await;
