@@ -9,3 +9,5 @@
 **Fix.** Expired windows count too, and a file that meets another load shows no pace. After a withdrawal, a window waits while it has no more than a tenth of that file's rows. A half held back a right file that was merely smaller.
 
 **Test.** The tests of `input` in `loads.rs` that have `correction` in their names.
+
+**Since.** The estimates have given way to [stated spans](../stated-spans.md).

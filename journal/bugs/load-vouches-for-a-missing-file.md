@@ -11,8 +11,10 @@ For files of one window, the pace is the shortest step nearby, if it divides a d
 
 **Test.** `loads::nothing_vouches_for_a_missing_file_however_the_others_are_loaded` of `input`, and its neighbours.
 
-**Cost.** If every second file is missing from the start, the log is that of half-hourly readings, which 0.6.0 promised to make final (`known_issue_every_second_window_passes_for_the_pace`).
+**Cost.** If every second file is missing from the start, the log is that of half-hourly readings, which 0.6.0 promised to make final.
 Only a declared pace would tell them apart. Version 1 noted only a load's span, so its loads vouch as before.
 
 **Failed attempt.** An independent tester (a model) broke the first rule: two missing mornings passed for nights, readings every 20 minutes left gaps, and a withdrawal cost the nights or the pace for good.
 A night is now compared with a week on each side, and a load speaks for steps of up to an hour that are usual in it.
+
+**Since.** The estimates have given way to [stated spans](../stated-spans.md).

@@ -8,6 +8,8 @@
 
 **Fix.** A withdrawn window is passed over only among five. A usual step needs another as long nearby. Nights last over an hour, and go by the lower quartile. The pace is still an estimate: only a load that states its span would end that.
 
-**Test.** The last three of `crates/input/tests/rules/loads.rs`. Only the tester's scripts were seen to fail.
+**Test.** The last two of `crates/input/tests/rules/loads.rs`. Only the tester's scripts were seen to fail.
 
 **Cost.** None.
+
+**Since.** These estimates [are gone](../stated-spans.md). `one-late-evening-voids-all-nights`, `mended-file-leaves-nights-void` and `withdrawn-stray-voids-its-neighbours` need `load --from --to`.

@@ -8,6 +8,6 @@
 
 **Fix.** The mark counts only while the window has rows, or they were written off.
 
-**Test.** `loads::a_load_vouches_for_its_own_window_only_while_that_has_rows` of `input`.
+**Test.** `loads::a_window_waits_for_the_namesake_of_each_withdrawn_file` of `input`.
 
 **Cost.** Such a window stays provisional until a load, a receipt or `table declare-lost` reaches it.

@@ -65,6 +65,26 @@ class Folders(unittest.TestCase):
     def test_equal_files_of_two_folders_with_a_key(self) -> None:
         self.check_each_folder_counts_once("keyed", ", PRIMARY KEY (m, ts)", ROW)
 
+    def test_the_command_that_a_load_prints_makes_its_gap_final(self) -> None:
+        write("t.sql", f"CREATE TABLE gaps ({COLUMNS})".encode())
+        xorcast("table create --cluster c --schema t.sql")
+        write("q.sql", b"SELECT count(*) AS n FROM gaps")
+        xorcast(
+            "schedule set --cluster c --name s --sql q.sql --from 2026-03-01T00:00Z"
+        )
+        for hour in "02":
+            write(f"gaps/{hour}", f"ts,m,kw\n2026-03-01 0{hour}:00:00,A,1\n".encode())
+        load = [PROGRAM, "load", "--cluster", "c", "--table", "gaps", "gaps"]
+        done = subprocess.run(
+            load, cwd=ROOT, capture_output=True, text=True, check=True
+        )
+        answer = done.stderr.split("  xorcast ")[1]
+        self.assertIn("--from 2026-03-01T00:15Z --to 2026-03-01T02:00Z", answer)
+        xorcast(answer)
+        result = "schedule result --cluster c --name s --output n.csv --wait 60"
+        xorcast(f"{result} --window 2026-03-01T01:00Z")
+        self.assertEqual((ROOT / "n.csv").read_text(), "n\n0\n")
+
 
 class Infer(unittest.TestCase):
     def test_only_digits_are_a_unix_time(self) -> None:

@@ -67,6 +67,7 @@ reads! {
         |state| state.input().withdrawal(&table, &whom, window, file).map_err(Refusal::from);
     103 fn dismissal(0 table: String, 1 window: Window, 2 choice: Choice) -> Result<Vec<(MeantFile, Hindrance)>, Refusal> =
         |state| state.input().dismissal(&table, window, &choice).map_err(Refusal::from);
+    104 fn gaps_of_loads(0 table: String) -> Vec<Range<Window>> = |state| state.input().gaps_of_loads(&table);
     11 fn job(0 id: String) -> Option<Job> = |state| state.job(&id);
     12 fn jobs(0 filter: JobFilter, 1 before: Option<Position>, 2 limit: usize) -> Vec<Job> =
         |state| state.job_outlines(&filter, before, limit);

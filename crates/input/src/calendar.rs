@@ -233,8 +233,10 @@ impl Input {
         let ends =
             data.windows.get_min().zip(data.windows.get_max()).filter(|_| self.rules.has_v2() && data.has_had_loads());
         let loaded = ends.and_then(|(&(first, _), &(last, _))| {
-            let first = data.after_expired(first);
-            let befores = data.loads_given_up_before().chain([range.end]);
+            let stated = data.stated_spans().filter(|_| data.loaded_before(first).next().is_none());
+            let first = stated.map(|it| it.start).fold(data.after_expired(first), Window::min);
+            let last = data.stated_spans().map(|it| window_after(it.end, -1)).fold(last, Window::max);
+            let befores = data.ends_of_words().chain([range.end]);
             befores
                 .filter_map(|before| {
                     starts(first, last, &(range.start..before.min(range.end)), data.table.window_s).next()

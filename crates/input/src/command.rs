@@ -160,6 +160,7 @@ impl Command {
                     cbor::encode(&("dismiss", table, window))
                 }
                 Intake::DeclareLost { whom, window, .. } => cbor::encode(&("lost", table, whom, window)),
+                Intake::VouchForSpan { span, .. } => cbor::encode(&("span", table, span)),
                 Intake::StartFeeding { source, .. } => cbor::encode(&("start", table, source)),
                 Intake::StopFeeding { whom, .. } => cbor::encode(&("stop", table, whom)),
                 _ => return None,

@@ -1,7 +1,7 @@
 //! Which windows loads vouch for, in a table that no source owes receipts.
 //!
-//! A load vouches for the windows that it has rows of. An empty stretch is whole if it lies inside a file, or if the readings
-//! keep their pace across it. Any other may be that of a file that never came, and needs an operator.
+//! A load vouches for the windows that it has rows of. An empty stretch is whole if the files at its ends reach each other
+//! (`links`), or if a loader has said so (`stated_spans`). Any other may be that of a file that never came.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -10,35 +10,29 @@ use itertools::Itertools;
 use xorcast_model::{Digest, Window};
 
 use crate::effect::Note;
-use crate::links::{DAY_S, length_s};
+use crate::links::STEP_INSIDE_FILE_S_MAX;
 use crate::source::SourceFacts;
 use crate::table::TableData;
 use crate::window::WindowFacts;
-use crate::{Input, Rules, Source, window_after};
+use crate::{Input, PAGE_ITEMS_MAX, Rules, Source, window_after};
 
 /// Of the windows that have been begun inside a stretch since its load. Past them it needs an operator.
 const WINDOWS_SEARCHED_MAX: usize = 64;
-/// On each side of a stretch, so many steps between loaded windows show the pace.
-pub(crate) const STEPS_COMPARED: usize = 4;
-/// Rows that are so many times fewer than those of a withdrawn file may only be its corrections, or late.
-const ROWS_PER_CORRECTION_MIN: u64 = 10;
 
-/// Each is a load's previous or next window, with the key of the file whose withdrawal takes that word back.
+/// Each is a window that a file reaches, with the key of the file whose withdrawal takes that word back.
 pub(crate) type Links = BTreeSet<(Window, Digest)>;
 
 impl WindowFacts {
     /// Rows that were written off were right, unlike those that were withdrawn.
     pub fn has_standing_load(&self) -> bool {
-        let rows_min = self.withdrawn_rows.unwrap_or(0) / ROWS_PER_CORRECTION_MIN + 1;
         self.is_loaded
-            && (self.stored().totals.rows >= rows_min || self.notes.keys().any(|(_, note)| *note == Note::GivenUp))
+            && self.replacements.is_none()
+            && (self.stored().totals.rows > 0 || self.notes.keys().any(|(_, note)| *note == Note::GivenUp))
     }
 
-    /// Each once, however many files name it.
+    /// The first and the last window that its files reach.
     pub fn linked(&self) -> impl Iterator<Item = Window> {
-        let from = |first| Some(self.links.as_ref()?.range((first, Digest::default())..).next()?.0);
-        let first = from(Window::EARLIEST).filter(|_| self.has_standing_load());
-        std::iter::successors(first, move |&last| from(window_after(last, 1)).filter(|&it| it > last))
+        self.links.iter().flat_map(|links| [links.first(), links.last()]).flatten().map(|it| it.0)
     }
 }
 
@@ -53,9 +47,8 @@ impl TableData {
 
     pub fn is_loaded(&self, window: Window) -> bool {
         self.windows.get(&window).is_some_and(|facts| facts.has_standing_load())
-            || self.is_between_links(window)
-            || self.is_inside_old_load(window)
-            || self.is_in_step(window)
+            || (self.windows.get(&window).is_none_or(|facts| facts.replacements.is_none())
+                && (self.is_between_links(window) || self.is_inside_old_load(window) || self.is_stated(window)))
     }
 
     /// The windows before this one that have had loads, nearest first.
@@ -78,41 +71,20 @@ impl TableData {
             || self.expiries.get(window).is_some_and(|expiry| expiry.linked.is_some())
     }
 
-    /// Whether it lies in a step between loaded windows that is as long as the shortest other one nearby, and a pace that
-    /// meters are read at: a part of a day, a day, a week or a month.
-    fn is_in_step(&self, window: Window) -> bool {
-        let mut earlier = Vec::from_iter(self.loaded_before(window).take(STEPS_COMPARED + 1));
-        let mut later = Vec::from_iter(self.loaded_from(window).take(STEPS_COMPARED + 1));
-        // If enough others keep their pace without it, it was loaded by mistake.
-        if let Ok(withdrawn) =
-            earlier.iter().chain(&later).copied().filter(|&it| !self.load_stands(it)).exactly_one().map_err(drop)
-            && earlier.len() + later.len() > STEPS_COMPARED
-        {
-            [&mut earlier, &mut later].into_iter().for_each(|side| side.retain(|&it| it != withdrawn));
-        }
-        let Some((&start, &end)) = earlier.first().zip(later.first()) else { return false };
-        let steps = [&earlier, &later].into_iter().flat_map(|side| side.iter().copied().tuple_windows());
-        // Months, and days on which the clocks change, are not quite equal.
-        let is_alike = |pace_s: i64| (length_s((start, end)) - pace_s).abs() <= pace_s / 8;
-        end != window
-            && (DAY_S % length_s((start, end)) == 0 || [1, 7, 30].into_iter().any(|days| is_alike(days * DAY_S)))
-            && self.load_stands(start)
-            && self.load_stands(end)
-            && steps.map(length_s).min().is_some_and(is_alike)
-    }
-
-    /// The windows that the standing loads of this one name, or named when it expired.
-    pub fn linked_to(&self, window: Window) -> impl Iterator<Item = Window> {
+    /// How far back and forth its files speak for empty windows, or did when it expired.
+    pub fn reach_of(&self, window: Window) -> (Window, Window) {
         let expired = self.expiries.get(window).into_iter().flat_map(|expiry| &expiry.linked).flatten().copied();
-        self.windows.get(&window).into_iter().flat_map(|facts| facts.linked()).chain(expired)
+        let linked = self.windows.get(&window).into_iter().flat_map(|facts| facts.linked()).chain(expired);
+        linked.fold((window, window), |(back, forth), it| (back.min(it), forth.max(it)))
     }
 
     fn is_between_links(&self, window: Window) -> bool {
-        let kept = self.windows.range(..window).rev().map(|(&start, _)| start);
-        let starts = kept.merge_by(self.expiries.0.range(..window).rev().map(|(&start, _)| start), |a, b| a > b);
-        starts
-            .take(WINDOWS_SEARCHED_MAX)
-            .any(|start| self.linked_to(start).any(|end| end > window && self.linked_to(end).contains(&start)))
+        let starts = self.loaded_before(window).take_while(|&it| window < window_after(it, STEP_INSIDE_FILE_S_MAX));
+        starts.filter(|&start| self.load_stands(start)).any(|start| {
+            let (_, forth) = self.reach_of(start);
+            let ends = || self.loaded_from(window_after(window, 1)).take_while(|&end| end <= forth);
+            window < forth && ends().any(|end| self.load_stands(end) && self.reach_of(end).0 <= start)
+        })
     }
 
     /// The start of the empty stretch that ends at this kept window, if an expired one lies before it.
@@ -149,23 +121,47 @@ impl TableData {
         };
         !is_covered && !self.is_owed_receipts()
     }
+
+    /// Of the times that somebody has stated, or given up.
+    pub fn ends_of_words(&self) -> impl Iterator<Item = Window> {
+        self.loads_given_up_before().chain(self.stated_spans().map(|it| it.end))
+    }
+
+    fn starts_of_gaps(&self, range: Range<Window>) -> Option<impl Iterator<Item = Window>> {
+        let loaded = || self.windows.iter().filter(|(_, facts)| facts.has_standing_load()).map(|(&window, _)| window);
+        let start = self.first_window_from(range.start.max(self.after_expired(loaded().next()?)));
+        let end = range.end.min(loaded().next_back()?);
+        // A stretch is vouched for as a whole, or up to where somebody's word ends.
+        let kept = self.windows.range(start..).flat_map(|(&it, _)| [it, window_after(it, self.table.window_s.into())]);
+        let words = self.ends_of_words().map(|it| self.first_window_from(it)).filter(|&it| it > start).sorted();
+        let firsts = [start].into_iter().chain(kept).merge(words).dedup().take_while(move |&it| it < end);
+        Some(firsts.filter(|&it| !self.is_covered(it) && !self.has_ever_expired(it)))
+    }
 }
 
 impl Input {
     /// The first window in a range that lies between loads, and that nobody vouches for.
     pub fn gap_between_loads(&self, table: &str, range: Range<Window>) -> Option<Window> {
-        let data = self.data(table).filter(|it| self.rules.has_v2() && it.has_had_loads() && !it.is_owed_receipts())?;
-        let loaded = || data.windows.iter().filter(|(_, facts)| facts.has_standing_load()).map(|(&window, _)| window);
-        let start = range.start.max(data.after_expired(loaded().next()?));
-        let (end, window_s) = (range.end.min(loaded().next_back()?), data.table.window_s);
-        let round_up =
-            |it: Window| Window::containing(window_after(it, i64::from(window_s) - 1).start_unix_s, window_s);
-        let start = round_up(start);
-        // A stretch is vouched for as a whole, or up to where an operator's word ends.
-        let kept = data.windows.range(start..);
-        let firsts = [start].into_iter().chain(kept.map(|(&window, _)| window_after(window, window_s.into())));
-        let firsts = firsts.merge(data.loads_given_up_before().map(round_up).filter(|&it| it > start).sorted());
-        firsts.take_while(|&window| window < end).find(|&it| !data.is_covered(it) && !data.has_ever_expired(it))
+        self.fed_by_loads(table)?.starts_of_gaps(range)?.next()
+    }
+
+    /// All such stretches, and the windows that wait for the replacement of a withdrawn file. The newest come first.
+    pub fn gaps_of_loads(&self, table: &str) -> Vec<Range<Window>> {
+        let Some(data) = self.fed_by_loads(table) else { return Vec::new() };
+        let between = data.starts_of_gaps(Window::EARLIEST..Window { start_unix_s: i64::MAX }).into_iter().flatten();
+        let awaiting = data.windows.keys().copied().filter(|&it| data.awaits_replacement(it) && !data.is_covered(it));
+        let gaps = between.merge(awaiting).dedup().map(|start| {
+            let next = window_after(start, data.table.window_s.into());
+            let kept = data.windows.range(next..).next().map(|it| *it.0).filter(|_| !data.is_covered(next));
+            let others = data.loaded_from(next).take(1).chain(data.stated_spans().map(|it| it.start));
+            start..kept.map_or(next, |kept| others.filter(|&it| it >= next).fold(kept, Window::min))
+        });
+        let gaps = gaps.coalesce(|a, b| if b.start <= a.end { Ok(a.start..a.end.max(b.end)) } else { Err((a, b)) });
+        Vec::from_iter(gaps).into_iter().rev().take(PAGE_ITEMS_MAX).collect()
+    }
+
+    fn fed_by_loads(&self, table: &str) -> Option<&TableData> {
+        self.data(table).filter(|it| self.rules.has_v2() && it.has_had_loads() && !it.is_owed_receipts())
     }
 }
 

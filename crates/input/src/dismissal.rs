@@ -182,6 +182,7 @@ impl TableData {
         let is_news =
             self.has_ever_expired(window) && !std::mem::replace(&mut self.window_mut(window).is_called_refilled, true);
         if is_news && rules.has_v2() {
+            self.window_mut(window).replacements = None;
             let files = self.files_in(self.blocks_in([window], |_| true));
             let places = Vec::from_iter(files.filter(|(_, file)| file.has_come_both_ways()).map(|(place, _)| place));
             places.into_iter().for_each(|place| self.take_back_moved_pushes(place, now));

@@ -167,6 +167,14 @@ pub enum Intake {
         #[n(1)]
         by: Stamp,
     },
+    /// A loader says that no rows are missing in this time. From version 2 on.
+    #[n(44)]
+    VouchForSpan {
+        #[n(0)]
+        span: std::ops::Range<Window>,
+        #[n(1)]
+        by: Stamp,
+    },
     /// Stands in for every receipt and file that is still owed for the windows that start `before` a time.
     #[n(21)]
     GiveUp {
@@ -332,6 +340,9 @@ impl Intake {
                 let rows: u64 = files.iter().flat_map(|it| &it.parts).map(|(_, file)| file.rows).sum();
                 (by, format!("loaded {rows} rows into table {table:?}, as {:?}", files.first()?.source.name))
             }
+            Self::VouchForSpan { span, by } => {
+                (by, format!("said that table {table:?} has all its loads from {} to {}", span.start, span.end))
+            }
             Self::GiveUp { before, by } => {
                 (by, format!("declared lost the readings that table {table:?} still lacked, before {before}"))
             }
@@ -394,6 +405,7 @@ impl TableData {
                 Ok(Applied::Delivered(Delivered { lagging, ..Delivered::default() }))
             }
             Intake::Load { files, .. } => self.load(files, rules, now).map(Applied::Delivered),
+            Intake::VouchForSpan { span, by } => self.vouch_for_span(span, by.unix_ms),
             Intake::GiveUp { before, .. } => self.give_up(before, rules, now),
             Intake::StopFeeding { whom, by } => self.stop_feeding(&whom, by.unix_ms, rules, now),
             Intake::WriteOff { segment, windows, lost, .. } => self.write_off(segment, &windows, &lost, now),

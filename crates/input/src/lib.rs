@@ -53,6 +53,7 @@ mod shortfall;
 mod source;
 mod spans;
 mod spills;
+mod stated_spans;
 mod stream;
 mod table;
 mod transplant;

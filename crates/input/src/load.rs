@@ -1,8 +1,12 @@
 //! Loads: history, corrections and forecasts. A load vouches for its own rows, and its source owes nothing for it.
 
+use std::collections::BTreeSet;
+
+use crate::coverage::key_of;
+use crate::links::windows_by_file;
 use crate::source::Standing;
 use crate::table::TableData;
-use crate::{Delivered, Delivery, Position, Refusal, Route, Rules};
+use crate::{Delivered, Delivery, Label, Position, Refusal, Route, Rules};
 
 /// Counting a window once for each file that has rows of it. One entry of the log lists them all.
 pub const LOAD_PARTS_MAX: usize = 40_000;
@@ -18,23 +22,29 @@ impl TableData {
         if let Some((first, last)) = windows().min().zip(windows().max()).filter(|_| !rules.has_v2()) {
             self.loaded.add((first.start_unix_s * 1000, last.close_unix_ms(self.table.window_s) - 1), 1);
         }
+        let files = windows_by_file(&deliveries);
         if rules.has_v2() {
-            self.link_windows(&deliveries);
+            self.link_windows(&files);
         }
-        let (mut is_new, mut last_file) = (false, None);
+        let (mut new_files, mut last_file) = (BTreeSet::new(), None);
         let mut deliveries = deliveries.into_iter().peekable();
         while let Some(delivery) = deliveries.next() {
             let identity = |it: &Delivery| (it.source.clone(), it.sha256, it.blake3, it.unpacked);
             let is_inside_a_file =
                 last_file.replace(identity(&delivery)) == last_file && deliveries.peek().map(identity) == last_file;
+            let name = delivery.parts.first().map(|(_, file)| Label::bare(&file.name)).unwrap_or_default();
+            let file = (delivery.source.clone(), delivery.sha256, name);
             let delivered = self.deliver(Delivery { route: Route::Loaded, ..delivery }, rules, now);
-            is_new |= delivered.inspect_err(|_| self.clone_from(&before))?.is_new;
+            new_files.extend(delivered.inspect_err(|_| self.clone_from(&before))?.is_new.then_some(file));
             // Only then can the next entry find this file, which may be its own or an equal one.
             if !is_inside_a_file {
                 self.shelf.settle(now);
             }
         }
-        Ok(Delivered { is_new, ..Delivered::default() })
+        for (source, sha256, name) in &new_files {
+            self.note_replacement(source, name, &files[&key_of(source, *sha256)]);
+        }
+        Ok(Delivered { is_new: !new_files.is_empty(), ..Delivered::default() })
     }
 
     /// Its source must be known, so that an operator can withdraw its files.

@@ -99,6 +99,9 @@ pub(crate) struct TableData {
     /// [`Self::fed_since`] on the grid whose backup was restored. A restore dates all input anew.
     #[n(23)]
     pub fed_before_restore: Option<Window>,
+    /// The times of which a loader has said that nothing is missing, each with its end left out.
+    #[n(24)]
+    pub stated: Option<crate::Spans>,
     #[n(30)]
     pub amnesia: Option<crate::recovery::Amnesia>,
     /// Only from an import until the next `Command::Age`.

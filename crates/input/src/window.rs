@@ -45,9 +45,9 @@ pub(crate) struct WindowFacts {
     pub is_loaded: bool,
     #[n(10)]
     pub links: Option<crate::coverage::Links>,
-    /// The most rows that a file had which was withdrawn after a load.
-    #[n(11)]
-    pub withdrawn_rows: Option<u64>,
+    /// It waits for these, in place of loaded files that were withdrawn. Never empty.
+    #[n(12)]
+    pub replacements: Option<BTreeSet<Digest>>,
     /// It has had a file that only another window's receipt named. Version 1 does not say.
     #[n(20)]
     pub has_had_strays: Option<bool>,

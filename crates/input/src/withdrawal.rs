@@ -194,7 +194,12 @@ impl TableData {
             }
             return;
         }
-        self.take_back_load(&file);
+        if self.has_had_loads() {
+            let copies = self.equals_of(place, &file, file.row_digest);
+            let copies = copies.iter().filter(|_| !self.table.counts_equal_files);
+            let with_copy = copies.flat_map(|(_, it)| it.live_parts(&self.expiries)).map(|it| it.window).collect();
+            self.take_back_load(&file, &with_copy);
+        }
         self.namesakes_of_unseen(&file).into_iter().for_each(|other| self.suspect(other, NAMED_AS_UNSEEN.into(), now));
         // Nobody has been told of its copies if the table has a key, or if they have gone and may come again.
         for (other, equal) in self.equals_of(place, &file, None) {

@@ -14,7 +14,7 @@ use xorcast_model::engine::TableInfo;
 use xorcast_model::{Digest, NodeId, cbor};
 use xorcast_net::Class;
 
-use crate::feeds::check_source_name;
+use crate::feeds::{check_source_name, parse_window};
 use crate::push::{Listed, Pushed, check_file_name};
 use crate::services::STAGED;
 use crate::{Error, ErrorKind, Node, Result, api};
@@ -225,6 +225,28 @@ impl Node {
             };
         ask_all(true, None).await.map_err(|error| LoadError::unknown("counts, but may not be safe yet", error))?;
         Ok(matches!(applied, Applied::Delivered(delivered) if delivered.is_new))
+    }
+
+    /// Says that no rows are missing in this time.
+    pub async fn vouch_for_span(&self, who: &str, api::LoadSpan { table, from, to }: api::LoadSpan) -> Result<()> {
+        let (seen, table) = (self.catalog.position(self.deadline()).await?, self.table(&table).await?.name);
+        if !self.catalog.rules().has_v2() {
+            return Err(Error::new(ErrorKind::NotNow, "to vouch for a time, run `cluster upgrade --finalize` first"));
+        }
+        let intake = Intake::VouchForSpan { span: parse_window(&from)?..parse_window(&to)?, by: self.stamp(who) };
+        self.propose(catalog::Command::from(input::Command::Intake { table, intake }).as_of(seen)).await.map(drop)
+    }
+
+    /// The times that no load vouches for, newest first.
+    pub async fn gaps_of_loads(&self, table: &str) -> Result<Vec<api::LoadSpan>> {
+        let table = self.table(table).await?.name;
+        if !self.catalog.rules().has_v2() {
+            return Ok(Vec::new());
+        }
+        let gaps = self.catalog.gaps_of_loads(table.clone(), self.deadline()).await?.into_iter();
+        Ok(gaps
+            .map(|it| api::LoadSpan { table: table.clone(), from: it.start.to_string(), to: it.end.to_string() })
+            .collect())
     }
 
     async fn ask_for_staged(&self, id: NodeId, request: Request) -> Result<Vec<catalog::Delivery>> {

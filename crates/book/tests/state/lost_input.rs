@@ -9,7 +9,8 @@ use crate::roll_ups::{load, run};
 #[test]
 fn an_empty_result_is_void_while_the_load_that_vouched_for_it_is_withdrawn() {
     let loaded = |id| {
-        let parts = [0, 2].map(|it| (nth(it), File { objects: vec![object(id + 10 * it as u64)], ..file(0, id) }));
+        let file = || File { name: "1.csv".into(), ..file(0, id) };
+        let parts = [0, 2].map(|it| (nth(it), File { objects: vec![object(id + 10 * it as u64)], ..file() }));
         intake(Intake::Load { files: vec![delivery("@load", parts.into())], by: Stamp::default() })
     };
     let mut state = after([loaded(1), load(nth(0))]);

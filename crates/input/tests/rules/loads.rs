@@ -81,13 +81,31 @@ fn withdraw_loaded(id: u64, window: i64) -> Command {
     intake(Intake::Withdraw { whom, window: nth(window), file, by: Stamp::default() })
 }
 
+fn vouch(from: i64, to: i64) -> Command {
+    intake(Intake::VouchForSpan { span: nth(from)..nth(to), by: Stamp::default() })
+}
+
+fn gaps(state: &State) -> Vec<(i64, i64)> {
+    state.gaps_of_loads(TABLE).iter().rev().map(|it| (it.start.start_unix_s / 900, it.end.start_unix_s / 900)).collect()
+}
+
+fn of_rows(mut file: Delivery, rows: u64) -> Command {
+    file.parts.iter_mut().for_each(|(_, part)| part.rows = rows);
+    load(vec![file])
+}
+
+fn named(mut file: Delivery, name: &str) -> Delivery {
+    file.parts.iter_mut().for_each(|(_, part)| part.name = Label::new(name, file.sha256).to_string());
+    file
+}
+
 #[test]
 fn an_empty_window_inside_a_load_gets_a_result_unless_a_file_beside_it_is_withdrawn() {
-    let mut state = after([load(vec![loaded(1, &[1]), loaded(2, &[3, 5]), loaded(3, &[7, 9])])]);
+    let mut state = after([load(vec![loaded(1, &[-1, 1]), loaded(2, &[3, 5]), loaded(3, &[7, 9])])]);
     assert!(state.wholeness(TABLE, NEXT, true).is_whole() && state.window(TABLE, NEXT).is_vouched_for);
     assert_eq!(state.last_begun(TABLE, nth(0)..nth(3)), Some(NEXT));
     apply(&mut state, [withdraw_loaded(2, 3)]);
-    assert_eq!(whole(&state), [1, 7, 8, 9]);
+    assert_eq!(whole(&state), [0, 1, 7, 8, 9]);
 }
 
 #[test]
@@ -121,7 +139,9 @@ fn loads_of_hourly_readings_join_where_no_hour_is_missing() {
 #[test]
 fn a_late_row_or_a_correction_does_not_vouch_for_a_load_that_never_came() {
     let mut state = after([load(vec![loaded(1, &[1, 2])]), load(vec![loaded(3, &[1, 5, 6])])]);
-    apply(&mut state, [load(vec![loaded(4, &[1, 6])]), load(vec![loaded(5, &[2, 5])]), withdraw_loaded(5, 2)]);
+    apply(&mut state, [load(vec![loaded(4, &[1, 6])]), load(vec![loaded(5, &[2, 5])])]);
+    assert_eq!(whole(&state), [1, 2, 5, 6]);
+    apply(&mut state, [withdraw_loaded(5, 2), vouch(2, 3), vouch(5, 6)]);
     assert_eq!(whole(&state), [1, 2, 5, 6]);
 }
 
@@ -170,14 +190,23 @@ fn expired_history_with_a_key_is_filled_again_from_a_new_export_on_an_operators_
 }
 
 #[test]
-fn a_load_vouches_for_its_own_window_only_while_that_has_rows() {
-    let files = |ids: &[u64]| load(ids.iter().map(|&id| spooled("@load", id, &[WINDOW])).collect());
-    let mut state = after([files(&[1, 2]), withdraw("1.csv")]);
-    assert!(state.wholeness(TABLE, WINDOW, true).is_whole());
-    apply(&mut state, [withdraw("2.csv")]);
-    assert!(state.wholeness(TABLE, WINDOW, true).is_sourceless);
-    apply(&mut state, [files(&[3])]);
-    assert!(state.wholeness(TABLE, WINDOW, true).is_whole());
+fn a_window_waits_for_the_namesake_of_each_withdrawn_file() {
+    let file = |id, windows: &[i64], name| load(vec![named(loaded(id, windows), name)]);
+    let files = [file(1, &[1], "1.csv"), file(2, &[1], "2.csv"), file(3, &[1], "3.csv")];
+    let mut state = after(files.into_iter().chain([withdraw_loaded(1, 1), withdraw_loaded(2, 1)]));
+    for command in [file(4, &[1], "1.csv"), file(5, &[1, 2], "2.csv"), file(6, &[1], "6.csv")] {
+        assert_eq!(lacks_after(&mut state, command), "no source");
+    }
+    assert_eq!(lacks_after(&mut state, file(7, &[1], "2.csv")), "");
+}
+
+#[test]
+fn nothing_waits_for_a_withdrawn_file_whose_copy_stays() {
+    let copy = Delivery { unpacked: Some(sha256(1)), ..loaded(2, &[1, 3]) };
+    for id in [1, 2] {
+        let state = after([load(vec![loaded(1, &[1, 3]), copy.clone()]), withdraw_loaded(id, 1)]);
+        assert_eq!(whole(&state), [1, 2, 3]);
+    }
 }
 
 #[test]
@@ -194,12 +223,28 @@ fn a_loaded_file_of_which_a_window_was_lost_is_whole_again_once_it_is_loaded_aga
 fn stray_rows_of_a_load_vouch_for_no_day_between_in_whatever_order_loads_come() {
     let monday = || load(vec![loaded(1, &[0, 1, 2, 3])]);
     for late in 0..4 {
-        let wednesday = || load(vec![loaded(3, &[late, 8, 9, 10, 11, 30])]);
+        let wednesday = || load(vec![loaded(3, &[late, 100, 101, 102, 103, 300])]);
         for loads in [[monday(), wednesday()], [wednesday(), monday()]] {
-            assert_eq!(whole(&after(loads)), [0, 1, 2, 3, 8, 9, 10, 11, 30]);
+            assert_eq!(gaps(&after(loads)), [(4, 100), (104, 300)]);
         }
     }
-    assert_eq!(whole(&after([monday(), load(vec![loaded(3, &[3, 5])])])), [0, 1, 2, 3, 5]);
+}
+
+#[test]
+fn late_rows_vouch_for_no_hour_after_the_file_that_they_are_late_for() {
+    for late in 0..4 {
+        let files = [loaded(1, &[0, 1, 2, 3]), loaded(3, &[late, 8, 9])];
+        for state in [after(files.clone().map(|it| load(vec![it]))), after([load(files.into_iter().rev().collect())])] {
+            assert_eq!(whole(&state), [0, 1, 2, 3, 8, 9]);
+        }
+    }
+    assert_eq!(whole(&after([load(vec![loaded(1, &[2, 3])]), load(vec![loaded(3, &[3, 5])])])), [2, 3, 5]);
+}
+
+#[test]
+fn known_issue_a_late_row_vouches_for_up_to_a_day_if_its_file_comes_first() {
+    let state = after([load(vec![loaded(3, &[1, 4, 5])]), load(vec![loaded(1, &[0, 1])])]);
+    assert_eq!(whole(&state), [0, 1, 2, 3, 4, 5]);
 }
 
 #[test]
@@ -212,7 +257,7 @@ fn sources_that_read_at_different_minutes_leave_no_seam() {
 
 #[test]
 fn a_folder_that_is_loaded_again_with_a_mended_file_is_whole_again() {
-    let folder = |id| load(vec![loaded(1, &[0, 2]), loaded(id, &[4, 6]), loaded(3, &[8, 10])]);
+    let folder = |id| load(vec![loaded(1, &[0, 2]), named(loaded(id, &[4, 6]), "2.csv"), loaded(3, &[8, 10])]);
     assert_eq!(whole(&after([folder(2), withdraw_loaded(2, 4), folder(4)])), Vec::from_iter(0..=10));
 }
 
@@ -244,32 +289,52 @@ fn whole_however_loaded(files: &[&[i64]]) -> Vec<i64> {
 
 #[test]
 fn nothing_vouches_for_a_missing_file_however_the_others_are_loaded() {
-    let late: [&[i64]; 2] = [&[0, 1, 2, 3], &[3, 8, 9, 10, 11]];
-    assert_eq!(whole_however_loaded(&late), [0, 1, 2, 3, 8, 9, 10, 11]);
     assert_eq!(whole_however_loaded(&[&[0, 1], &[4, 5], &[8, 9]]), [0, 1, 4, 5, 8, 9]);
     assert_eq!(whole_however_loaded(&[&[0, 2], &[8, 10]]), [0, 1, 2, 8, 9, 10]);
     assert_eq!(whole_however_loaded(&[&[0], &[1], &[3], &[5], &[7], &[8]]), [0, 1, 3, 5, 7, 8]);
 }
 
 #[test]
-fn files_of_one_window_each_join_where_they_keep_their_pace() {
-    let hours = whole_however_loaded(&[&[0], &[4], &[8], &[16], &[20], &[28]]);
-    assert_eq!(hours, Vec::from_iter((0..=8).chain(16..=20).chain([28])));
-    assert_eq!(whole_however_loaded(&[&[0, 4, 8], &[12]]), Vec::from_iter(0..=12));
+fn nights_between_files_are_named_and_final_once_a_span_is_stated() {
+    let day = |it: i64| loaded(it as u64 + 1, &Vec::from_iter(96 * it + 32..96 * it + 64));
+    let mut state = after([load([0, 1, 2, 4].map(day).into())]);
+    assert_eq!(gaps(&state), [(64, 128), (160, 224), (256, 416)]);
+    apply(&mut state, [vouch(0, 96), vouch(96, 288), vouch(384, 480)]);
+    assert_eq!((gaps(&state), whole(&state).len()), (vec![(288, 384)], 40));
+    assert_eq!([9, 300, 999].map(|it| state.last_begun(TABLE, nth(-9)..nth(it))), [8, 287, 479].map(nth).map(Some));
+    assert!(state.given_up(TABLE, nth(70)).is_empty());
 }
 
 #[test]
-fn files_of_one_window_each_join_those_that_have_expired() {
-    let hour = |it: i64| load(vec![loaded(it as u64 + 1, &[it])]);
-    let state = after([hour(0), hour(4), expire(0), expire(9_000_000), hour(8)]);
-    assert_eq!(state.last_begun(TABLE, nth(0)..nth(8)), Some(nth(7)));
+fn a_span_is_refused_if_it_has_no_window_or_reaches_far_ahead() {
+    let mut state = after([load(vec![loaded(1, &[0])])]);
+    assert_eq!(
+        [(3, 3), (3, 1), (0, 98), (0, 97)].map(|it| state.apply(vouch(it.0, it.1)).is_ok()),
+        [false, false, false, true]
+    );
 }
 
 #[test]
-fn a_load_of_daily_files_vouches_for_their_nights_but_not_for_a_missing_day() {
-    let day = |it: i64| loaded(it as u64 + 1, &Vec::from_iter(96 * it + 32..96 * it + 64 - it));
-    let state = after([load([0, 1, 2, 4].map(day).into())]);
-    assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), Some(nth(2 * 96 + 62)));
+fn a_stated_span_pays_for_no_later_withdrawal() {
+    let mut state =
+        after([load(vec![loaded(1, &[1]), loaded(2, &[3]), loaded(3, &[5])]), vouch(0, 7), withdraw_loaded(2, 3)]);
+    assert_eq!((whole(&state), gaps(&state)), (vec![0, 1, 5, 6], vec![(2, 5)]));
+    apply(&mut state, [vouch(2, 5)]);
+    assert_eq!((whole(&state), gaps(&state)), (Vec::from_iter(0..7), vec![]));
+}
+
+#[test]
+fn daily_and_monthly_files_of_hourly_or_quarter_hourly_readings_need_no_word() {
+    for (windows, step) in [(96, 1), (96, 4), (2880, 1), (2880, 4)] {
+        let file = |it: i64| {
+            loaded(
+                10_000 * it as u64 + it as u64 + 1,
+                &Vec::from_iter((it * windows..(it + 1) * windows).step_by(step)),
+            )
+        };
+        let state = after([load([0, 1, 2, 4].map(file).into())]);
+        assert_eq!(gaps(&state), [(3 * windows + 1 - step as i64, 4 * windows)]);
+    }
 }
 
 #[test]
@@ -306,23 +371,22 @@ fn files_of_every_second_day_show_no_pace() {
 }
 
 #[test]
-fn a_correction_does_not_vouch_for_a_window_whose_load_is_withdrawn() {
-    let of_rows = |id, rows| {
-        let mut file = loaded(id, &[1]);
-        file.parts[0].1.rows = rows;
-        load(vec![file])
-    };
-    let mut state = after([of_rows(1, 100), of_rows(2, 1)]);
-    assert_eq!(lacks_after(&mut state.clone(), withdraw_loaded(2, 1)), "");
+fn no_number_of_other_rows_pays_for_a_withdrawn_file() {
+    let mut state = after([of_rows(loaded(1, &[1]), 8), of_rows(loaded(2, &[1]), 1)]);
     assert_eq!(lacks_after(&mut state, withdraw_loaded(1, 1)), "no source");
-    assert_eq!(lacks_after(&mut state, of_rows(3, 1)), "no source");
-    assert_eq!(lacks_after(&mut state, of_rows(4, 40)), "");
+    assert_eq!(lacks_after(&mut state, of_rows(loaded(3, &[1]), 40)), "no source");
 }
 
-/// Half-hourly readings give the same log as quarter-hourly ones of which every second file is missing.
 #[test]
-fn known_issue_every_second_window_passes_for_the_pace() {
-    assert_eq!(whole_however_loaded(&[&[0], &[2], &[4]]), [0, 1, 2, 3, 4]);
+fn a_stated_span_pays_for_a_withdrawn_file_however_few_rows_there_are() {
+    let state =
+        after([of_rows(loaded(1, &[0]), 72), withdraw_loaded(1, 0), of_rows(loaded(2, &[0, 4]), 3), vouch(0, 1)]);
+    assert_eq!(whole(&state), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn gaps_between_files_do_not_pass_for_a_pace_because_they_recur() {
+    assert_eq!(whole_however_loaded(&[&[0], &[2], &[4]]), [0, 2, 4]);
 }
 
 #[test]
@@ -337,10 +401,10 @@ fn known_issue_a_load_of_version_1_vouches_for_a_file_that_it_lacks() {
 #[test]
 fn a_mended_file_takes_over_the_nights_of_the_withdrawn_one() {
     let day = |id, it: i64| loaded(id, &Vec::from_iter(96 * it + 32..96 * it + 64));
-    let mut state = after([load(vec![day(1, 0), day(2, 1), day(3, 2)]), withdraw_loaded(2, 128)]);
-    assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), Some(nth(64)));
-    apply(&mut state, [load(vec![day(4, 1)])]);
-    assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), None);
+    let mut state = after([load(vec![day(1, 0), day(2, 1), day(3, 2)]), vouch(0, 288), withdraw_loaded(2, 128)]);
+    assert_eq!(gaps(&state), [(64, 224)]);
+    apply(&mut state, [load(vec![named(day(4, 1), "2.csv")])]);
+    assert_eq!(gaps(&state), []);
 }
 
 #[test]
@@ -357,9 +421,10 @@ fn a_load_whose_pace_does_not_fit_its_windows_has_no_gap_between_its_files() {
 }
 
 #[test]
-fn a_stray_file_that_is_withdrawn_leaves_the_pace_as_it_was() {
-    let hours = [0, 4, 8, 12, 6].map(|it| load(vec![loaded(it as u64 + 1, &[it])]));
-    assert_eq!(whole(&after(hours.into_iter().chain([withdraw_loaded(7, 6)]))), Vec::from_iter(0..=12));
+fn a_stray_file_that_is_withdrawn_holds_back_only_its_own_window() {
+    let state = after([load(vec![loaded(1, &[0, 4])]), load(vec![loaded(2, &[2])]), withdraw_loaded(2, 2)]);
+    assert_eq!((whole(&state), gaps(&state)), (vec![0, 1, 3, 4], vec![(2, 3)]));
+    assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(9)), Some(nth(2)));
 }
 
 #[test]
@@ -379,14 +444,7 @@ fn a_withdrawal_beside_a_gap_makes_no_pace() {
 
 #[test]
 fn a_slower_part_of_a_load_vouches_for_no_file_that_its_faster_part_lacks() {
-    let windows = (0..96).step_by(4).chain(96..110).chain(113..130);
-    let state = after([load(windows.map(|it| loaded(it as u64 + 1, &[it])).collect())]);
+    let quarters = (96..110).chain(113..130).map(|it| loaded(it as u64 + 1, &[it]));
+    let state = after([load(quarters.chain([loaded(50, &Vec::from_iter((3..96).step_by(4)))]).collect())]);
     assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), Some(nth(110)));
-}
-
-#[test]
-fn one_late_evening_makes_no_gap_of_the_other_nights() {
-    let day = |it: i64| loaded(it as u64 + 1, &Vec::from_iter(96 * it + 32..96 * it + if it == 5 { 88 } else { 64 }));
-    let state = after([load((0..7).map(day).collect())]);
-    assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), Some(nth(5 * 96 + 88)));
 }

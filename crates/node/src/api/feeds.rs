@@ -145,6 +145,16 @@ pub struct SettledFile {
     pub is_kept: bool,
 }
 
+/// A time of a table that is fed by loads.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LoadSpan {
+    pub table: String,
+    pub from: String,
+    /// The first window to leave out.
+    pub to: String,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SendReceipt {

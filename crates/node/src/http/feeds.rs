@@ -27,8 +27,8 @@ pub(super) fn add_to(routes: &mut Routes) {
 }
 
 #[derive(Deserialize, JsonSchema)]
-struct TableParams {
-    table: String,
+pub(super) struct TableParams {
+    pub table: String,
 }
 
 #[derive(Deserialize, JsonSchema)]

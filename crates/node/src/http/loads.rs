@@ -3,7 +3,8 @@
 use axum::extract::State;
 use axum::{Extension, Json};
 
-use super::{Api, Payload, Role, Routes, TokenDigest};
+use super::feeds::TableParams;
+use super::{Api, Params, Payload, Role, Routes, TokenDigest};
 use crate::push::Pushed;
 use crate::{Delivery, Result, api};
 
@@ -15,6 +16,25 @@ pub(super) fn add_to(routes: &mut Routes) {
         "Stores files from the inbox, which count once a load names them",
     );
     routes.post("/v1/load", Role::Write, load, "Makes staged files count, all or none. Answers whether any is new");
+    routes.post("/v1/load/vouch", Role::Write, vouch, "Says that no load is missing between two times");
+    routes.get("/v1/load/gaps", Role::Write, gaps, "The times between loads that nothing vouches for, newest first");
+}
+
+async fn vouch(
+    State(api): State<Api>,
+    Extension(holder): Extension<TokenDigest>,
+    Payload(request): Payload<api::LoadSpan>,
+) -> Result<Json<()>> {
+    let table = holder.table_for(&request.table)?.to_owned();
+    api.node.vouch_for_span(&holder.name, api::LoadSpan { table, ..request }).await.map(Json)
+}
+
+async fn gaps(
+    State(api): State<Api>,
+    Extension(holder): Extension<TokenDigest>,
+    Params(params): Params<TableParams>,
+) -> Result<Json<Vec<api::LoadSpan>>> {
+    api.node.gaps_of_loads(holder.table_for(&params.table)?).await.map(Json)
 }
 
 async fn stage(

@@ -40,7 +40,8 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
         TroubleKind::Sourceless(table) => {
             format!(
                 "no result is final, since table {table} has no source for window {window}. Have its collectors send receipts, or load \
-                 that window. If no load will come, run `table declare-lost --table {table} --source @load`, with the loads' source"
+                 that window. If nothing is missing, say so with `load --table {table} --from {window} --to END`. If a load is lost, \
+                 run `table declare-lost --table {table} --source @load`, with the loads' source"
             )
         }
         TroubleKind::Expired(input) => format!(

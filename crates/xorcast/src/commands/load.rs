@@ -4,12 +4,17 @@ use std::cell::Cell;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use xorcast_model::Window;
+use xorcast_node::api::LoadSpan;
 
 use super::ClusterArg;
 use super::ingest::warn_about;
+use crate::client::Client;
 use crate::exit::{bad_input, print};
 use crate::input::{InputFile, scan};
 use crate::progress::{Step, bytes};
+
+const GAPS_NAMED_MAX: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,12 +25,49 @@ pub struct Args {
     /// What `table withdraw --source` calls it. The same bytes from one source count once [default: @load]
     #[arg(long, value_name = "@NAME")]
     source: Option<String>,
+    /// With --to, says that the table lacks no rows from this time on, once these files are in. Empty windows are then final
+    #[arg(long, value_name = "W", requires = "to")]
+    from: Option<Window>,
+    /// The first window that --from leaves out
+    #[arg(long, value_name = "W", requires = "from")]
+    to: Option<Window>,
     /// Files, or folders of them. Each file goes to one segment, so several spread the load
-    #[arg(required = true, value_name = "FILE")]
+    #[arg(required_unless_present = "from", value_name = "FILE")]
     files: Vec<PathBuf>,
 }
 
 pub async fn load(args: Args) -> Result<()> {
+    if !args.files.is_empty() {
+        load_files(&args).await?;
+    }
+    let client = args.cluster.client()?;
+    if let Some((from, to)) = args.from.zip(args.to) {
+        let span = LoadSpan { table: args.table.clone(), from: from.to_string(), to: to.to_string() };
+        client.post::<()>("/v1/load/vouch", &span).await?;
+        print(format_args!("Nothing is missing from {from} to {to}"))?;
+    }
+    warn_of_gaps(&client, &args.cluster, &args.table).await;
+    Ok(())
+}
+
+/// The command has done its work by now, so a grid that cannot tell does not fail it.
+pub async fn warn_of_gaps(client: &Client, cluster: &ClusterArg, table: &str) {
+    let gaps: Vec<LoadSpan> = client.get("/v1/load/gaps", &[("table", table)]).await.unwrap_or_default();
+    if !gaps.is_empty() {
+        eprintln!(
+            "warning: a file may be missing in these times, so schedules give no final results there. Load it, or if nothing \
+             is missing, run:"
+        );
+    }
+    for LoadSpan { table, from, to } in gaps.iter().take(GAPS_NAMED_MAX) {
+        eprintln!("  xorcast load --cluster {} --table {table} --from {from} --to {to}", cluster.dir.display());
+    }
+    if let Some(first) = gaps.last().filter(|_| gaps.len() > GAPS_NAMED_MAX) {
+        eprintln!("  There are more, as far back as {} at least. One command may span them all", first.from);
+    }
+}
+
+async fn load_files(args: &Args) -> Result<()> {
     let found = args.files.iter().map(|path| scan(path)).collect::<Result<Vec<_>>>()?;
     let files = Vec::from_iter(found.into_iter().flatten().map(|file| InputFile { is_whole: false, ..file }));
     if files.is_empty() {

@@ -239,8 +239,10 @@ pub async fn execute(command: Command) -> Result<()> {
             file,
             last_copy,
         } => {
-            let request = Withdraw { table, node, source: source.source, window: window.to_string(), file, last_copy };
-            withdraw(&cluster.client()?, request).await
+            let (client, source, window) = (cluster.client()?, source.source, window.to_string());
+            withdraw(&client, Withdraw { table: table.clone(), node, source, window, file, last_copy }).await?;
+            super::load::warn_of_gaps(&client, &cluster, &table).await;
+            Ok(())
         }
         Command::DeclareLost {
             table: TableArg { cluster, table },
