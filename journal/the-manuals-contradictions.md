@@ -19,3 +19,5 @@ An independent tester (a model) listed 21 contradictions (X) and 15 promises tha
 | | X16 | An unforced start allows for a quarter of old disks, and a forced one for s |
 | | X20, Y9 | `querying.md` gives the limit on files beside that on windows. Round trips over 500 ms never worked well |
 | | X21 | `performance.md` names the two runs that were not checked |
+| The weaker one stays, as the stronger cannot be kept | Y11 | Giving a leader up after 5 s made stalling boxes elect one after another: see [overload](overload.md). `catalog.md` has both waits |
+| | Y15 | The gain is up to r, and the README gives it for minute readings. The full load needs 16 machines, and `performance.md` names the release of its figures |

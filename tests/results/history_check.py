@@ -244,6 +244,8 @@ class Queries(unittest.TestCase):
         xorcast(
             f"export --table r --from {window(-2)} --to {window(3)} --output exported"
         )
+        with self.assertRaises(subprocess.CalledProcessError):
+            xorcast("schedule follow --name s --to exported --once")
         found = duckdb.execute(
             f"SELECT count(*), count(DISTINCT filename) FROM '{ROOT}/exported/*.parquet'"
         )

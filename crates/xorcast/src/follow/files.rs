@@ -11,8 +11,11 @@ use xorcast_table::ParquetWriter;
 
 use super::Sink;
 use super::delivery::{Delivery, PROVISIONAL, Rows, reader};
+use crate::exit::bad_input;
 
 pub const CURSOR_FILE: &str = "_cursor";
+/// Lists the files that `export` wrote, which have the same names as a follower's.
+pub const EXPORTED_FILE: &str = ".exported";
 
 #[async_trait]
 pub trait Files: Send + Sync {
@@ -30,7 +33,11 @@ pub fn file_name(window: Window) -> String {
 #[async_trait]
 impl<T: Files> Sink for T {
     async fn cursor(&mut self) -> Result<Option<String>> {
-        Ok(self.get(CURSOR_FILE).await?.map(|it| String::from_utf8(it.into())).transpose()?)
+        let cursor = self.get(CURSOR_FILE).await?;
+        if cursor.is_none() && self.get(EXPORTED_FILE).await?.is_some() {
+            return Err(bad_input("the destination has an export, whose files would be replaced"));
+        }
+        Ok(cursor.map(|it| String::from_utf8(it.into())).transpose()?)
     }
 
     async fn advance(&mut self, from: Option<&str>, delivery: &Delivery, to: &str) -> Result<bool> {
