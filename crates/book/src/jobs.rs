@@ -198,7 +198,9 @@ impl State {
         let Some((name, window)) = job.slot() else { return };
         self.series_mut(name).list(&job, window);
         if job.output().is_some() {
-            self.roll_up_versions.extend(job.pin.versions.values().filter(|_| !job.pin.results.is_empty()));
+            let read_nothing = self.rules().has_v2() && job.pin.reads.values().all(|it| it.read.totals.rows == 0);
+            self.roll_up_versions
+                .extend(job.pin.versions.values().filter(|_| read_nothing || !job.pin.results.is_empty()));
             self.note_commit(name, window, &job);
             self.note_yardstick(name, window, &job);
             if !self.stores_outputs_of(name, window) {

@@ -64,6 +64,12 @@ impl State {
         if let Some((range, &window_s)) = job.readings_range().zip(other_length_s) {
             windows.extend(steps(range.clone(), window_s));
         }
+        let is_another_table = job.pin.reads.get(table).is_some_and(|it| Some(it.table) != self.input.table_id(table));
+        if let Some((name, window)) = job.slot().filter(|_| is_another_table && self.rules().has_v2())
+            && let Some(series) = self.series.get(name)
+        {
+            windows.extend(steps(window..window_after(window, series.window_s.into()), self.input.window_s(table)));
+        }
         windows
     }
 

@@ -60,7 +60,7 @@ pub struct State {
     /// The last of each table.
     #[n(6)]
     pub(crate) alterations: Map<String, Alteration>,
-    /// The lookup versions that roll-ups have read.
+    /// The lookup versions that roll-ups and empty windows have read. No readings keep those.
     #[n(7)]
     pub(crate) roll_up_versions: BTreeSet<Position>,
     #[n(8)]

@@ -73,6 +73,7 @@ impl TableData {
         for &window in windows {
             // Stragglers that expire in their turn say nothing of what the window once had.
             let was_whole = !self.is_expired(window);
+            let is_short_refill = was_whole && self.has_ever_expired(window) && self.may_lack_unowed_files(window);
             let Some(facts) = self.windows.remove(&window) else { continue };
             let expiry = self.expiries.0.entry(window).or_default();
             if was_whole || expiry.at.is_empty() {
@@ -83,6 +84,7 @@ impl TableData {
             if rules.has_v2() {
                 let was_so_before = expiry.was_all_named.unwrap_or(expiry.at.is_empty());
                 expiry.was_all_named = Some(was_so_before && facts.is_all_named());
+                expiry.was_refilled_short = expiry.was_refilled_short.or(is_short_refill.then_some(true));
             }
             if self.loaders.is_some() && facts.has_standing_load() {
                 expiry.linked =

@@ -43,6 +43,16 @@ impl TableData {
         });
     }
 
+    /// Whether it lacks a file that it had before it expired, and which its receipts need not name: that of a load, of
+    /// a stopped source, or of another window's receipt.
+    pub fn may_lack_unowed_files(&self, window: Window) -> bool {
+        let stored = self.windows.get(&window).map(|facts| facts.stored()).unwrap_or_default();
+        let expiry = self.expiries.get(window);
+        let was_all_named = expiry.is_some_and(|it| it.was_all_named == Some(true));
+        expiry.is_none_or(|it| it.known.digest != stored.digest || it.was_refilled_short.is_some())
+            && (!was_all_named || self.has_had_loads() || self.lacks_retired_source(window))
+    }
+
     /// Marks the windows in which this file counts by another window's receipt.
     pub fn note_strays(&mut self, Place(id, index): Place, rules: Rules) {
         let file = &self.shelf.files_mut(id)[index];
@@ -57,16 +67,8 @@ impl TableData {
 }
 
 impl Input {
-    /// Whether it lacks a file that it had before it expired, and which its receipts need not name: that of a load, of
-    /// a stopped source, or of another window's receipt.
     pub fn may_lack_unowed_files(&self, table: &str, window: Window) -> bool {
-        self.data(table).is_some_and(|data| {
-            let stored = data.windows.get(&window).map(|facts| facts.stored()).unwrap_or_default();
-            let expiry = data.expiries.get(window);
-            let was_all_named = expiry.is_some_and(|it| it.was_all_named == Some(true));
-            expiry.is_none_or(|it| it.known.digest != stored.digest)
-                && (!was_all_named || data.has_had_loads() || self.lacks_retired_source(table, window))
-        })
+        self.data(table).is_some_and(|data| data.may_lack_unowed_files(window))
     }
 
     /// [`Self::has_met_receipts`], and not for want of any.

@@ -140,6 +140,14 @@ impl TableData {
         own.or_else(|| standing_voucher(self.sources.get(source)?, window))
     }
 
+    pub fn lacks_retired_source(&self, window: Window) -> bool {
+        self.sources.iter().any(|(source, facts)| {
+            !facts.is_owed()
+                && facts.receipts.is_some_and(|(first, last)| (first..=last).contains(&window))
+                && self.voucher(source, window) != Some(Voucher::Receipt)
+        })
+    }
+
     /// For every source, whose word the window rests on.
     fn vouchers(&self, window: Window) -> impl Iterator<Item = (&Source, &SourceFacts, Option<Voucher>)> {
         let own = self.windows.get(&window).map(|facts| &facts.vouchers);
@@ -197,12 +205,7 @@ impl Input {
 
     /// Whether a source that sent receipts in the window's time, and has been stopped since, has none for it.
     pub fn lacks_retired_source(&self, table: &str, window: Window) -> bool {
-        let Some(data) = self.data(table) else { return false };
-        data.sources.iter().any(|(source, facts)| {
-            !facts.is_owed()
-                && facts.receipts.is_some_and(|(first, last)| (first..=last).contains(&window))
-                && data.voucher(source, window) != Some(Voucher::Receipt)
-        })
+        self.data(table).is_some_and(|data| data.lacks_retired_source(window))
     }
 
     /// Whether the window is whole by its sources' own receipts, and every file that they name has come or was withdrawn.

@@ -130,6 +130,9 @@ pub struct Expiry {
     /// Whether its own receipts named all its files, so that they can prove a refill. Version 1 does not say.
     #[n(20)]
     pub was_all_named: Option<bool>,
+    /// Whether `known` has dropped a file that a refill lacked, and which a result may still hold.
+    #[n(21)]
+    pub was_refilled_short: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]

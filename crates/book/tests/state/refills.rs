@@ -174,6 +174,43 @@ fn a_refill_needs_the_files_that_had_been_loaded() {
 }
 
 #[test]
+fn a_second_refill_needs_the_loaded_file_that_the_first_lacked() {
+    let mut state = after(vouched(nth(0), 1).into_iter().chain([loaded(2), load(nth(0))]));
+    let result = run(&mut state, "load", nth(0));
+    for round in [1, 4] {
+        let refill = [1, 3].map(|id| vouched(nth(0), id)).concat();
+        apply(&mut state, [expire(round << 40), expire(round << 41)].into_iter().chain(refill));
+        state.apply(intake(Intake::Dismiss { keep_rows: false, window: nth(0), by: Stamp::default() })).unwrap();
+        assert!(state.lacks_input_of(&result), "{round}");
+    }
+}
+
+#[test]
+fn rows_in_any_shorter_window_of_a_new_table_outdate_a_result() {
+    for after_s in [0, 300, 600, 900] {
+        let mut state = after([loaded(1), load(nth(0))]);
+        let result = run(&mut state, "load", nth(0));
+        let traits = xorcast_input::Traits { window_s: 300, ..Default::default() };
+        let (name, definition, by) = (TABLE.into(), "shorter".into(), Stamp::default());
+        let create = xorcast_input::Command::CreateTable { name, definition, traits, by }.into();
+        let remade = [crate::roll_ups::remove("load"), drop_table(&state, TABLE), create];
+        apply(&mut state, remade.into_iter().chain([push(xorcast_input::window_after(nth(0), after_s), file(0, 2))]));
+        assert_eq!(state.since_pin(&result).is_outdated, after_s < 900, "{after_s}");
+    }
+}
+
+#[test]
+fn a_lookup_version_stays_for_a_window_that_was_given_up() {
+    let tables = [TABLE.into(), "names".into()].into();
+    let scheduled = Submission { tables, windows: [nth(2)].into(), schedule: Some("s".into()), ..submission("j") };
+    let given_up = [create("names", true), load_names(2), declare_lost(None)];
+    let mut state = after([vouched(nth(1), 1), vouched(nth(3), 4)].concat().into_iter().chain(given_up));
+    let version = job(&mut state, Command::Submit(scheduled)).pin.versions["names"];
+    apply(&mut state, [commit(1, 10), load_names(3), expire(1 << 40), expire(1 << 41), expire(1 << 42)]);
+    assert!(state.has_lookup_version("names", version));
+}
+
+#[test]
 fn a_result_that_holds_withdrawn_rows_gives_way_to_one_that_leaves_a_segment_out() {
     let far = File { segment: SegmentId(7), ..file(1, 3) };
     let mut state = after([push(nth(1), file(0, 1)), push(nth(1), file(0, 2)), push(nth(1), far), load(nth(1))]);
