@@ -221,8 +221,6 @@ pub struct Outline {
     pub scans: Vec<Scan>,
     /// It has one scan, of which any so many rows will do.
     pub any_rows: Option<u64>,
-    /// Of a query that has a window.
-    pub lookback: Lookback,
 }
 
 /// How far before its window a query asks for rows, wherever on the calendar a window of that length lies.
@@ -434,6 +432,11 @@ pub trait Engine: Send + Sync {
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>>;
+
+    /// Of a query that has a window. `feeders` has the query behind each table of results that it, or one of those, reads.
+    fn lookback(&self, _query: &Query, _feeders: &BTreeMap<String, Query>) -> Result<Lookback> {
+        Ok(Lookback::default())
+    }
 
     /// Refuses whatever `plan` would. `SHOW TABLES` lists `all_tables`.
     fn outline(&self, _query: &Query, _all_tables: &[String]) -> Result<Outline> {

@@ -40,11 +40,12 @@ pub trait Sandbox: Send + Sync {
 /// Answers a request, if it is for one kind of trial.
 pub type Kind = fn(&[u8], &dyn Engine) -> Option<Bytes>;
 
-pub const KINDS: [Kind; 6] = [
+pub const KINDS: [Kind; 7] = [
     answer::<Planning>,
     answer::<Numbering>,
     answer::<Typing>,
     answer::<Outlining>,
+    answer::<LookingBack>,
     answer::<Sketching>,
     answer::<TableStatement>,
 ];
@@ -121,6 +122,21 @@ impl Trial for Outlining {
     fn run(self, engine: &dyn Engine) -> Result<Self::Finding> {
         let (outline, peak_bytes) = meter::peak_of(|| engine.outline(&self.query, &self.all_tables));
         Ok((outline?, peak_bytes))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LookingBack {
+    pub query: Query,
+    pub feeders: BTreeMap<String, Query>,
+}
+
+impl Trial for LookingBack {
+    const NAME: &str = "looking back";
+    type Finding = xorcast_model::engine::Lookback;
+
+    fn run(self, engine: &dyn Engine) -> Result<Self::Finding> {
+        Ok(engine.lookback(&self.query, &self.feeders)?)
     }
 }
 

@@ -184,6 +184,10 @@ impl Engine for SqlEngine {
         error::without_panic(EngineError::Invalid, || outline::of(query, all_tables))
     }
 
+    fn lookback(&self, query: &Query, feeders: &BTreeMap<String, Query>) -> Result<xorcast_model::engine::Lookback> {
+        error::without_panic(EngineError::Invalid, || sql::lookback(query, feeders))
+    }
+
     fn numeric_parameters(&self, query: &Query) -> Result<BTreeSet<String>> {
         inspect(query, sql::numeric_parameters)
     }

@@ -1,10 +1,14 @@
 //! How far before its window a schedule's job reads.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
 use xorcast_catalog::{GivenLookback, RankedSchedule, window_after};
-use xorcast_model::engine::{Lookback, OutputFormat};
+use xorcast_model::engine::{Lookback, OutputFormat, Query, schedule_behind};
 use xorcast_model::{OwnWindow, Window};
 
-use crate::trial::Outlining;
+use super::result_columns::query_tables;
+use crate::trial::LookingBack;
 use crate::{Error, ErrorKind, Node, Result};
 
 impl Node {
@@ -64,11 +68,25 @@ impl Node {
         if !sql.to_lowercase().contains("from") {
             return Ok(Lookback::default());
         }
-        let mut query = self.query(sql, OutputFormat::Csv).await?;
-        self.add_result_tables(&mut query).await?;
-        let start = Window::containing(query.now_unix_ms / 1000, window_s);
-        query.window = Some(OwnWindow::Between(start..window_after(start, window_s.into())));
-        let needed = self.try_out(Outlining { query, all_tables: Vec::new() }).await?.0.lookback;
+        let plain = self.query(sql, OutputFormat::Csv).await?;
+        let query_of = |sql: &str, window_s: u32| {
+            let start = Window::containing(plain.now_unix_ms / 1000, window_s);
+            let window = Some(OwnWindow::Between(start..window_after(start, window_s.into())));
+            Query { sql: sql.to_owned(), window, ..plain.clone() }
+        };
+        let (mut query, mut feeders) = (query_of(sql, window_s), BTreeMap::new());
+        let mut names = Vec::from_iter(self.add_result_tables(&mut query).await?.into_keys());
+        let all = if names.is_empty() { Vec::new() } else { self.catalog.ranked_schedules(self.deadline()).await? };
+        while let Some(name) = names.pop() {
+            if let Some(of) = all.iter().find(|it| schedule_behind(&name) == Some(&it.name))
+                && let Entry::Vacant(place) = feeders.entry(name)
+            {
+                let feeder = place.insert(query_of(&of.schedule.sql, of.schedule.window_s));
+                feeder.tables.extend(query_tables(&of.reach.results));
+                names.extend(of.reach.results.keys().cloned());
+            }
+        }
+        let needed = self.try_out(LookingBack { query, feeders }).await?;
         Ok(Lookback { seconds: needed.seconds.div_ceil(window_s).saturating_mul(window_s), ..needed })
     }
 }

@@ -78,7 +78,7 @@ impl Node {
     }
 }
 
-fn query_tables(columns: &ResultColumns) -> impl Iterator<Item = QueryTable> {
+pub(super) fn query_tables(columns: &ResultColumns) -> impl Iterator<Item = QueryTable> {
     columns.iter().map(|(name, columns)| QueryTable {
         name: name.clone(),
         definition: results_definition(name, columns),

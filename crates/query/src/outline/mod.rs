@@ -49,11 +49,7 @@ pub fn of(query: &Query, all_tables: &[String]) -> Result<Outline> {
     let scans = bounds::scans(&compiled.plan, &named).map_err(invalid)?;
     let reads_one = scans.len() == 1 && compiled.tables.len() == 1;
     let is_unordered = tokens.iter().all(|token| keyword(token) != Keyword::ORDER);
-    let window = query.window.as_ref().and_then(|it| it.span(tables.iter().map(Table::info)));
-    let window_s = window.map(|it| it.end.start_unix_s.saturating_sub(it.start.start_unix_s));
-    let lookback = window_s.map(|it| crate::sql::lookback(&sql, &tables, it)).transpose().map_err(invalid)?;
     Ok(Outline {
-        lookback: lookback.unwrap_or_default(),
         sql,
         columns: output.fields().iter().zip(compiled.plan.schema().fields()).map(column).collect(),
         any_rows: sample::rows_needed(&compiled.plan).filter(|_| is_unordered && reads_one),

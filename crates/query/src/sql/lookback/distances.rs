@@ -3,30 +3,62 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, LogicalPlan, Operator, WindowFrameBound, WindowFrameUnits};
 use itertools::Itertools;
-use xorcast_model::engine::schedule_behind;
+use xorcast_model::engine::{Source, schedule_behind};
 use xorcast_table::Table;
 
-use super::edges;
 use super::flow::{Context, Flow, PICK_A_ROW, Scans, Traced, scanned};
+use super::lookups::Lookups;
 use super::moment::{Moment, Reach};
+use super::{edges, gcd};
+use crate::leaf::{Leaf, Origin};
 
 const RANKS: [&str; 6] = ["row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile"];
 
-pub fn reach(plan: &LogicalPlan, tables: &[&Table], window_us: i64) -> Reach {
-    let mut walk = Walk { tables, window_us, ..Walk::default() };
+/// For each table of results, the columns of which a value may be in several windows for being a time's unit or label.
+pub type Periods = BTreeMap<String, BTreeSet<usize>>;
+
+/// Those of this plan's result.
+pub fn periods(plan: &LogicalPlan, tables: &[&Table], periods: &Periods, window_us: i64) -> BTreeSet<usize> {
+    let mut walk = Walk { tables, periods: Some(periods), window_us, ..Walk::default() };
+    walk.edges = walk.context.new_scan();
+    walk.columns(plan).into_iter().positions(|it| walk.sharers(it) == Reach::Distance).collect()
+}
+
+pub fn reach(plan: &LogicalPlan, tables: &[&Table], periods: &Periods, window_us: i64) -> Reach {
+    let mut walk = Walk { tables, periods: Some(periods), window_us, ..Walk::default() };
     walk.columns(plan);
+    let distant = walk.lookups.distant_pairs().into_iter();
+    let distant = distant.filter(|pair| !walk.unions.iter().any(|sides| are_on_two(sides, *pair)));
+    walk.of_pairs.extend(distant.map(|(a, b)| (a | b, Reach::Distance)));
+    if walk.lookups.pick_recent_periods() {
+        walk.of_tests = Reach::Distance;
+    }
     let untied = walk.of_pairs.iter().filter(|(pair, _)| !walk.tied.contains(pair));
     let of_tests = untied.map(|(_, &reach)| reach).fold(walk.of_tests, Reach::max);
     walk.of_frames.max(if walk.lacks_start(plan) { of_tests } else { Reach::None })
 }
 
+fn are_on_two(sides: &[Scans], (a, b): (Scans, Scans)) -> bool {
+    let side_of = |scans: Scans| sides.iter().position(|side| side & scans != 0);
+    side_of(a).zip(side_of(b)).is_some_and(|(a, b)| a != b)
+}
+
 #[derive(Default)]
 struct Walk<'a> {
     tables: &'a [&'a Table],
+    periods: Option<&'a Periods>,
+    /// To a reader of results, the edges of their window are times like any other: those of this scan.
+    edges: Scans,
+    lookups: Lookups,
+    /// How often a row's time has been held against a lookup's.
+    lookup_tests: usize,
+    /// The sides of each, whose rows do not meet.
+    unions: Vec<Vec<Scans>>,
     window_us: i64,
     context: Context<Moment>,
     of_tests: Reach,
@@ -46,17 +78,23 @@ impl Flow for Walk<'_> {
 
     fn stored(&mut self, scan: &LogicalPlan) -> Option<Vec<Moment>> {
         let Some((table, places)) = scanned(scan, self.tables) else {
-            let are_times = scan.schema().fields().iter().map(|it| it.data_type().is_temporal());
-            return Some(
-                are_times.map(|is_time| if is_time { Moment::LOOKED_UP } else { Moment::UNRELATED }).collect(),
-            );
+            let mut own = 0;
+            if let Some((Leaf { origin: Origin::Stored(Source::Table(name)), .. }, _)) = Leaf::of(scan) {
+                own = self.context.new_scan();
+                self.lookups.add(own, name);
+            }
+            return Some(scan.schema().fields().iter().map(|field| Moment::looked_up(own, field)).collect());
         };
+        let periods = self.periods.and_then(|all| all.get(table.name()));
         let is_result = schedule_behind(table.name()).is_some();
         let (own, schema) = (Moment::stored(self.context.new_scan(), self.window_us, is_result), table.schema());
         let of_column = |place| {
             let field = schema.field(place);
             let time = if Some(place) == table.time_column() { own } else { own.beside(field.name(), is_result) };
+            let is_period = periods.is_some_and(|it| it.contains(&place));
             match field.data_type() {
+                DataType::Timestamp(..) | DataType::Date32 if is_period => time.shared_by_windows(),
+                _ if is_period => time.tested(),
                 DataType::Timestamp(..) => time,
                 DataType::Date32 => time.date(),
                 _ => Moment::UNRELATED,
@@ -69,8 +107,9 @@ impl Flow for Walk<'_> {
         Moment::any(inputs)
     }
 
-    fn visit(&mut self, plan: &LogicalPlan, _: &[Scans]) {
+    fn visit(&mut self, plan: &LogicalPlan, sides: &[Scans]) {
         let reach = match plan {
+            LogicalPlan::Union(_) => return self.unions.push(sides.to_vec()),
             LogicalPlan::Filter(filter) => return self.require(&filter.predicate),
             LogicalPlan::Join(join) => {
                 let tests = join.on.iter().map(|(a, b)| a.clone().eq(b.clone())).chain(join.filter.clone());
@@ -102,8 +141,17 @@ impl Flow for Walk<'_> {
 
     fn value(&mut self, expr: &Expr) -> Moment {
         use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
-        let parts = self.parts(expr);
+        let (earlier_tests, parts) = (self.lookup_tests, self.parts(expr));
+        // The windows' sums add up. Their means before and after some event do not.
+        if self.lookup_tests > earlier_tests
+            && matches!(expr, Expr::AggregateFunction(call) if !matches!(call.func.name(), "sum" | "count"))
+        {
+            self.of_tests = Reach::Distance;
+        }
         let tests = match (expr, &parts[..]) {
+            (Expr::Literal(ScalarValue::TimestampMicrosecond(Some(offset_us), None), _), _) if self.edges != 0 => {
+                return Moment::stored(self.edges, gcd(self.window_us, *offset_us), false);
+            }
             (Expr::Column(column) | Expr::OuterReferenceColumn(_, column), _) => return self.column(column),
             (Expr::ScalarSubquery(query), _) => return self.subquery(query),
             (Expr::BinaryExpr(BinaryExpr { op: op @ (Eq | NotEq | Lt | LtEq | Gt | GtEq), .. }), &[_, right]) => {
@@ -121,8 +169,8 @@ impl Flow for Walk<'_> {
             }
             _ => return self.made(expr, &parts),
         };
-        tests.into_iter().for_each(|(op, right)| self.compare(parts[0], op, right));
-        Moment::UNRELATED
+        tests.iter().for_each(|&(op, right)| self.compare(parts[0], op, right));
+        Moment::any(&parts).tested()
     }
 }
 
@@ -133,10 +181,15 @@ impl Walk<'_> {
 
     /// Notes a test that all rows must pass.
     fn require(&mut self, test: &Expr) {
-        self.value(test);
         for part in split_conjunction(test) {
+            let outcome = self.value(part);
+            self.lookups.note_required(outcome);
             if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::IsNotDistinctFrom, right }) = part {
+                let is_join = [left, right].iter().all(|it| it.any_column_refs() || it.contains_outer());
                 let (left, right) = (self.value(left), self.value(right));
+                if is_join {
+                    self.lookups.note_required_equality(left, right);
+                }
                 if left.is_apart_from(right)
                     && left.form == right.form
                     && !left.or(right).is_distance
@@ -157,9 +210,18 @@ impl Walk<'_> {
         self.telling_times(keys).iter().any(|it| it.peers == Reach::None)
     }
 
+    fn sharers(&self, value: Moment) -> Reach {
+        match value.rows {
+            0 if self.lookups.labelled_by(value) != 0 => Reach::Distance,
+            0 => Reach::None,
+            _ => value.sharers(),
+        }
+    }
+
     /// Where the rows are that agree in all the keys.
     fn peers_by(&mut self, keys: &[Expr]) -> Reach {
-        let widest = keys.iter().map(|it| self.value(it)).filter(|it| it.rows != 0).map(|it| it.peers).max();
+        let values = keys.iter().map(|it| self.value(it)).collect_vec();
+        let widest = values.into_iter().map(|it| self.sharers(it)).max();
         widest.filter(|_| !self.keep_to_a_window(keys)).unwrap_or_default()
     }
 
@@ -168,6 +230,13 @@ impl Walk<'_> {
         let both = left.or(right);
         if both.is_looked_up && both.rows != 0 {
             self.of_tests = self.of_tests.max(Reach::Neighbours);
+            self.lookup_tests += usize::from(both.lookups != 0);
+        }
+        self.lookups.note_comparison(left, op, right);
+        let [a, b] = [left, right].map(|it| if it.rows == 0 { self.lookups.labelled_by(it) } else { 0 });
+        let (of_left, of_right) = (a | left.rows, b | right.rows);
+        if op == Eq && a | b != 0 && of_left != 0 && of_right != 0 && of_left & of_right == 0 {
+            self.of_pairs.insert(of_left | of_right, Reach::Distance);
         }
         let reach = match op {
             _ if both.is_distance => Reach::Distance,
@@ -175,7 +244,8 @@ impl Walk<'_> {
             Lt | LtEq if right.rows == 0 => Reach::None,
             Gt | GtEq if left.rows == 0 => Reach::None,
             _ if left.form != right.form || left.is_from_now != right.is_from_now => Reach::Distance,
-            Eq | NotEq => both.peers,
+            Eq => both.sharers(),
+            NotEq => both.peers,
             _ if both.is_loose => Reach::Distance,
             _ => both.neighbours(),
         };
@@ -203,7 +273,9 @@ impl Walk<'_> {
     /// What `expr` makes of its parts' times.
     fn made(&mut self, expr: &Expr, parts: &[Moment]) -> Moment {
         match expr {
-            _ if !parts.iter().any(|it| it.is_time()) => Moment::of_scalar(expr, parts),
+            Expr::AggregateFunction(_) | Expr::WindowFunction(_) if !parts.iter().any(|it| it.is_time()) => {
+                Moment::of_scalar(expr, parts).aggregated()
+            }
             Expr::AggregateFunction(call) if PICK_A_ROW.contains(&call.func.name()) => parts[0],
             Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => parts[0],
             Expr::WindowFunction(call) if PICK_A_ROW.contains(&call.fun.name()) && parts[0].rows != 0 => {

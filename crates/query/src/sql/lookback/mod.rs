@@ -2,28 +2,31 @@
 
 mod distances;
 mod edges;
-mod flow;
+pub mod flow;
+mod lookups;
 mod moment;
 
-use datafusion::common::Result;
+use std::collections::BTreeMap;
+
+use datafusion::logical_expr::LogicalPlan;
 use xorcast_model::Window;
-use xorcast_model::engine::Lookback;
+use xorcast_model::engine::{Lookback, Query, Result};
 use xorcast_table::Table;
 
+use self::distances::Periods;
 use self::edges::Starts;
 use self::moment::Reach;
 use super::{read, repairs};
+use crate::error::invalid;
 
 const SECOND_US: i64 = 1_000_000;
 const DAY_US: i64 = 86_400 * SECOND_US;
 
-pub fn lookback(sql: &str, tables: &[Table], window_s: i64) -> Result<Lookback> {
-    // An edge then is its own offset. No other time is a constant yet, but a cast of its text.
-    let window = Window { start_unix_s: 0 }..Window { start_unix_s: window_s };
-    let (plan, _, tables) = read(sql, tables, Some(window), |_| {})?;
-    let (plan, window_us) = (repairs::apply(plan)?, window_s.saturating_mul(SECOND_US));
+pub fn lookback(query: &Query, feeders: &BTreeMap<String, Query>) -> Result<Lookback> {
+    let Written { plan, tables, window_us } = Written::of(query)?;
+    let (periods, tables) = (periods_in(&tables, feeders, window_us), Vec::from_iter(&tables));
     let Starts { lookback, has_any, tests_other_times } = edges::starts(&plan, &tables, window_us);
-    let wants_earlier_rows = match distances::reach(&plan, &tables, window_us) {
+    let wants_earlier_rows = match distances::reach(&plan, &tables, &periods, window_us) {
         Reach::None => false,
         // A test for the window's start shows that the SQL counts on rows from before it.
         Reach::Group => has_any && lookback.seconds == 0,
@@ -33,25 +36,93 @@ pub fn lookback(sql: &str, tables: &[Table], window_s: i64) -> Result<Lookback> 
     Ok(Lookback { is_unclear: lookback.is_unclear || wants_earlier_rows, ..lookback })
 }
 
+/// A query's plan before it is optimized, and the tables that it reads.
+struct Written {
+    plan: LogicalPlan,
+    tables: Vec<Table>,
+    window_us: i64,
+}
+
+impl Written {
+    fn of(query: &Query) -> Result<Self> {
+        let tables = query.tables.iter().map(|it| Table::parse(&it.definition)).collect::<Result<Vec<_>>>()?;
+        let window = query.window.as_ref().and_then(|it| it.span(tables.iter().map(Table::info)));
+        let window_s = window.map_or(0, |it| it.end.start_unix_s.saturating_sub(it.start.start_unix_s));
+        // An edge then is its own offset. No other time is a constant yet, but a cast of its text.
+        let window = Window { start_unix_s: 0 }..Window { start_unix_s: window_s };
+        let (plan, _, read) = read(&query.sql, &tables, Some(window), |_| {}).map_err(invalid)?;
+        Ok(Self {
+            plan: repairs::apply(plan).map_err(invalid)?,
+            tables: read.into_iter().cloned().collect(),
+            window_us: window_s.saturating_mul(SECOND_US),
+        })
+    }
+}
+
+/// Follows each table of results to its SQL, to learn which columns hold a period that windows of this length share.
+fn periods_in(tables: &[Table], feeders: &BTreeMap<String, Query>, window_us: i64) -> Periods {
+    fn add(periods: &mut Periods, tables: &[Table], unseen: &mut BTreeMap<String, Query>, window_us: i64) {
+        for table in tables {
+            // SQL that only an earlier release accepted must not stop another schedule.
+            let Some(Ok(feeder)) = unseen.remove(table.name()).as_ref().map(Written::of) else { continue };
+            add(periods, &feeder.tables, unseen, window_us);
+            let own = distances::periods(&feeder.plan, &Vec::from_iter(&feeder.tables), periods, window_us);
+            periods.insert(table.name().to_owned(), own);
+        }
+    }
+    let mut periods = Periods::new();
+    add(&mut periods, tables, &mut feeders.clone(), window_us);
+    periods
+}
+
 fn gcd(a: i64, b: i64) -> i64 {
     if b == 0 { a.saturating_abs() } else { gcd(b, a.wrapping_rem(b)) }
 }
 
 #[cfg(test)]
 mod tests {
+    use xorcast_model::OwnWindow;
+    use xorcast_model::engine::QueryTable;
+
     use super::*;
+
+    fn query(sql: &str, definitions: &[&str], window_s: i64) -> Query {
+        let table = |it: &&str| QueryTable {
+            name: Table::parse(it).unwrap().name().into(),
+            definition: it.to_string(),
+            bytes: 0,
+        };
+        Query {
+            sql: sql.replace("$S", "window_start()").replace("$E", "window_end()"),
+            tables: definitions.iter().map(table).collect(),
+            window: Some(OwnWindow::Between(Window { start_unix_s: 0 }..Window { start_unix_s: window_s })),
+            ..Query::default()
+        }
+    }
 
     /// `None` if it is unclear. `$S` and `$E` are the edges of a quarter hour.
     fn seconds(sql: &str) -> Option<u32> {
+        seconds_after(&["SELECT m, kw, date_trunc('minute', ts) AS minute FROM r"], sql, 900)
+    }
+
+    /// The feeders are the schedules `s` and `t`.
+    fn seconds_after(feeders: &[&str], sql: &str, window_s: i64) -> Option<u32> {
         let tables = [
             "CREATE TABLE r (ts TIMESTAMP, m INTEGER, kw INTEGER, day DATE)",
             "CREATE TABLE sessions (ts TIMESTAMP, began TIMESTAMP) WITH (time_column = 'ts')",
             "CREATE TABLE l (m INTEGER, since TIMESTAMP, hours INTEGER) WITH (lookup = true)",
-            "CREATE TABLE \"results.s\" (m INTEGER, kw INTEGER, minute TIMESTAMP, window_start TIMESTAMP)
-             WITH (time_column = 'window_start')",
+            "CREATE TABLE e (id INTEGER, meter INTEGER, began TIMESTAMP, ended TIMESTAMP) WITH (lookup = true)",
+            include_str!("../../../../../examples/schema.sql"),
         ];
-        let sql = sql.replace("$S", "window_start()").replace("$E", "window_end()");
-        let found = lookback(&sql, &tables.map(|it| Table::parse(it).unwrap()), 900).unwrap();
+        let (mut last, mut earlier) = (query(sql, &tables, window_s), BTreeMap::new());
+        for (name, sql) in ["results.s", "results.t"].into_iter().zip(feeders) {
+            let feeder = Query { tables: last.tables.clone(), ..query(sql, &[], 900) };
+            let columns = crate::engine().plan(&feeder).unwrap().result_columns().join(", ");
+            let definition = format!("CREATE TABLE \"{name}\" ({columns}) WITH (time_column = 'window_start')");
+            last.tables.push(QueryTable { name: name.into(), definition, bytes: 0 });
+            earlier.insert(name.into(), feeder);
+        }
+        let found = lookback(&last, &earlier).unwrap();
         (!found.is_unclear && (found.seconds == 0 || !found.has_unbounded_scan)).then_some(found.seconds)
     }
 
@@ -210,6 +281,10 @@ mod tests {
             "epoch(ts) - epoch(ts) % 3600",
             "ts - minute(ts) * INTERVAL '1 minute'",
             "day",
+            "hour(ts) < 7",
+            "CASE WHEN hour(ts) BETWEEN 7 AND 22 THEN 'day' ELSE 'night' END",
+            "CASE WHEN kw > 0 AND dayofweek(ts) IN (0, 6) THEN 1 ELSE 2 END + 10",
+            "CASE WHEN ts::TIME < TIME '07:00' THEN 0 ELSE 1 END",
         ];
         let others = [
             "SELECT sum(kw) OVER (PARTITION BY date_trunc('hour', minute)) FROM results.s",
@@ -218,6 +293,8 @@ mod tests {
             "SELECT count(*) OVER (PARTITION BY began, date_trunc('hour', ts)) FROM sessions",
             "SELECT lag(began) OVER (ORDER BY began, time_bucket('15 minutes', ts)) FROM sessions",
             "SELECT sum(kw) OVER (PARTITION BY day, minute(ts)) FROM r",
+            "SELECT count(*) OVER (PARTITION BY began) FROM sessions",
+            "SELECT 1 FROM sessions a JOIN sessions b USING (began)",
             "SELECT lag(sum(kw)) OVER (ORDER BY hour(ts)) FROM r GROUP BY hour(ts)",
             "SELECT kw FROM r WHERE ts >= $S AND ts IN (SELECT min(ts) FROM r GROUP BY ts::DATE)",
         ];
@@ -247,11 +324,83 @@ mod tests {
             "SELECT * FROM (SELECT ts, count(*) OVER (PARTITION BY ts ORDER BY began) FROM sessions) WHERE ts >= $S",
             "SELECT * FROM r a JOIN r b USING (day, ts)",
             "SELECT kw FROM r JOIN l ON ts::DATE = since::DATE",
+            "SELECT CASE WHEN hour(ts) < 7 THEN 'night' END, avg(kw) FILTER (WHERE minute(ts) < 5) FROM r GROUP BY 1",
+            "SELECT sum(CASE WHEN hour(ts) < 7 THEN kw END) OVER (PARTITION BY m) FROM r",
+            "SELECT sum(kw) OVER (PARTITION BY ts, hour(ts) < 7) FROM r",
+            "SELECT count(*) OVER (PARTITION BY spell) FROM (SELECT sum(is_gap::INTEGER) OVER (ORDER BY ts) AS spell
+             FROM (SELECT ts, ts - lag(ts) OVER (ORDER BY ts) > INTERVAL '1 minute' AS is_gap FROM r))",
         ];
         let all = keys.into_iter().flat_map(meetings_by).chain(others.map(String::from));
         assert_eq!(Vec::from_iter(all.filter(|sql| seconds(sql) != Some(0))), [""; 0]);
         let whole_hour = "SELECT sum(kw) OVER (PARTITION BY hour(ts)) FROM r WHERE ts >= date_trunc('hour', $S)";
         assert_eq!(seconds(whole_hour), Some(2700));
+    }
+
+    #[test]
+    fn a_column_of_results_is_judged_by_the_sql_that_made_it() {
+        let readers = [
+            "SELECT sum(kw) OVER (PARTITION BY k) FROM results.s",
+            "SELECT sum(kw) OVER (PARTITION BY k) FROM results.t",
+            "SELECT 1 FROM results.s JOIN results.t USING (k)",
+        ];
+        for (key, by_quarter, by_hour) in [
+            ("date_trunc('minute', ts)", Some(0), Some(0)),
+            ("$S", Some(0), Some(0)),
+            ("$E", Some(0), Some(0)),
+            ("m", Some(0), Some(0)),
+            ("date_trunc('hour', ts)", None, Some(0)),
+            ("date_trunc('hour', $S)", None, Some(0)),
+            ("hour(ts)", None, Some(0)),
+            ("strftime(ts, '%Y-%m-%d')", None, None),
+            ("CASE WHEN hour(ts) < 7 THEN 'night' END", None, None),
+        ] {
+            let feeders = [&format!("SELECT kw, {key} AS k FROM r"), "SELECT k, kw FROM results.s"];
+            for sql in readers {
+                assert_eq!(
+                    [900, 3600].map(|it| seconds_after(&feeders, sql, it)),
+                    [by_quarter, by_hour],
+                    "{key}: {sql}"
+                );
+            }
+            let within = "SELECT k, sum(s.kw) FROM results.s JOIN results.t USING (window_start, k) GROUP BY 1";
+            assert_eq!(seconds_after(&feeders, within, 900), Some(0), "{key}");
+        }
+        let load = include_str!("../../../../../examples/recipes/measured_load.sql");
+        assert_eq!(
+            seconds_after(
+                &[load],
+                &include_str!("../../../../../examples/recipes/hourly.sql").replace("results.load", "results.s"),
+                3600
+            ),
+            Some(0)
+        );
+    }
+
+    #[test]
+    fn rows_may_pick_a_lookups_row_by_time_but_not_meet_by_it() {
+        let meeting = [
+            "SELECT b.kw - a.kw FROM e JOIN r a ON a.ts = began JOIN r b ON b.ts = ended AND a.m = b.m",
+            "SELECT (SELECT max(kw) FROM r WHERE ts = began), (SELECT max(kw) FROM r WHERE ts = ended) FROM e",
+            "SELECT 1 FROM (SELECT id FROM r JOIN e ON ts < began) a JOIN (SELECT id FROM r JOIN e ON ts >= began) b USING (id)",
+            "SELECT 1 FROM e, r a, r b WHERE a.ts BETWEEN began AND ended AND b.ts BETWEEN began AND ended",
+            "SELECT sum(kw) OVER (PARTITION BY m, began) FROM valid",
+            "SELECT sum(kw) OVER (PARTITION BY id) FROM r JOIN e ON ts >= began AND ts < ended",
+            "SELECT sum(kw) OVER (PARTITION BY l.m) FROM r JOIN l ON hour(ts) = hours",
+            "SELECT avg(kw) / avg(kw) FILTER (WHERE ts < began) FROM r JOIN e ON m = meter",
+            "SELECT id, sum(kw) FROM valid WHERE ended > now() - INTERVAL '15 minutes' GROUP BY 1",
+        ];
+        let picking = [
+            "SELECT id, began, avg(kw) FROM valid GROUP BY 1, 2",
+            "SELECT rank() OVER (PARTITION BY id ORDER BY kw), sum(kw) OVER (PARTITION BY began, ts) FROM valid",
+            "SELECT kw / total FROM valid JOIN (SELECT id, sum(kw) AS total FROM valid GROUP BY 1) USING (id)",
+            "SELECT sum(kw) OVER (PARTITION BY since) FROM r JOIN l ON date_trunc('minute', ts) = since",
+            "SELECT 1 FROM l LEFT JOIN r a ON a.ts = since LEFT JOIN r b ON since = b.ts",
+            "SELECT sum(CASE WHEN ts >= since THEN kw * hours ELSE kw END) FROM r JOIN l USING (m)",
+            "SELECT kw FROM valid UNION ALL SELECT kw FROM r JOIN e ON m = meter AND ts >= ended",
+        ];
+        let valid = "WITH valid AS (SELECT * FROM r JOIN e ON m = meter AND ts >= began AND ts < ended)";
+        let all = meeting.map(|it| (it, None)).into_iter().chain(picking.map(|it| (it, Some(0))));
+        assert_eq!(Vec::from_iter(all.filter(|(sql, expected)| seconds(&format!("{valid} {sql}")) != *expected)), []);
     }
 
     #[test]
@@ -282,15 +431,14 @@ mod tests {
     fn every_shipped_query_over_readings_can_be_scheduled_as_it_is() {
         let read = |path: &std::path::Path| std::fs::read_to_string(path).unwrap_or_default();
         let examples = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples");
-        let tables =
-            ["schema.sql", "recipes/registers_schema.sql"].map(|it| Table::parse(&read(&examples.join(it))).unwrap());
+        let tables = ["schema.sql", "recipes/registers_schema.sql"].map(|it| read(&examples.join(it)));
         let files = [examples.join("recipes"), examples].into_iter().flat_map(|it| it.read_dir().unwrap());
         let texts =
             files.map(|it| it.unwrap().path()).filter(|it| it.extension() == Some("sql".as_ref())).map(|it| read(&it));
         let queries = Vec::from_iter(texts.filter(|sql| !sql.contains("CREATE") && !sql.contains("results.")));
         assert!(queries.len() >= 8);
         for (sql, window_s) in itertools::iproduct!(queries, [10, 60, 900]) {
-            let found = lookback(&sql, &tables, window_s).unwrap();
+            let found = lookback(&query(&sql, &[&tables[0], &tables[1]], window_s), &BTreeMap::new()).unwrap();
             assert!(!found.is_unclear && (found.seconds == 0 || !found.has_unbounded_scan), "{sql}");
         }
     }

@@ -2,7 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Operator, TryCast, cast};
@@ -44,8 +44,14 @@ pub struct Moment {
     pub is_loose: bool,
     /// It is made from a time in a lookup table.
     pub is_looked_up: bool,
+    /// The lookup tables whose columns it is made from.
+    pub lookups: Scans,
+    /// Tests of these scans' times chose it, so it may name a period, such as the night.
+    pub labelled: Scans,
     /// Where the rows are that have the same value.
     pub peers: Reach,
+    /// It is loose, and no SQL shows how it was made.
+    is_stored_apart: bool,
     /// All rows of a window have the same, so its neighbours are in others.
     is_one_per_window: bool,
     /// At each window's edge it is a multiple of this.
@@ -57,12 +63,38 @@ impl Moment {
         Self { rows, grain_us: window_us, is_one_per_window, ..Self::UNRELATED }
     }
 
-    pub const LOOKED_UP: Self = Self { is_looked_up: true, ..Self::UNRELATED };
+    pub fn looked_up(lookups: Scans, field: &Field) -> Self {
+        let is_looked_up = field.data_type().is_temporal();
+        Self { lookups, is_looked_up, form: if is_looked_up { hash(field.name()) } else { 0 }, ..Self::UNRELATED }
+    }
+
+    /// What a test of it gives.
+    pub fn tested(self) -> Self {
+        Self { labelled: self.labelled | self.rows, lookups: self.lookups, ..Self::UNRELATED }
+    }
+
+    /// What many rows make of it.
+    pub fn aggregated(self) -> Self {
+        Self { labelled: 0, lookups: 0, ..self }
+    }
+
+    pub fn shared_by_windows(self) -> Self {
+        Self { peers: Reach::Distance, ..self }
+    }
+
+    /// Where the rows are that meet by it. Nothing says how many windows share a table's other times.
+    pub fn sharers(self) -> Reach {
+        if self.is_stored_apart { Reach::Distance } else { self.peers }
+    }
 
     /// Another column of its row. A result's is taken to meet the time that it was made from.
     pub fn beside(self, name: &str, is_result: bool) -> Self {
         let loose = Self { is_loose: true, is_one_per_window: false, ..self };
-        if is_result { loose } else { Self { form: hash(name), peers: Reach::Neighbours, ..loose } }
+        if is_result {
+            loose
+        } else {
+            Self { form: hash(name), peers: Reach::Neighbours, is_stored_apart: true, ..loose }
+        }
     }
 
     pub fn of_rows(self, rows: Scans) -> Self {
@@ -125,8 +157,9 @@ impl Moment {
             (Expr::ScalarFunction(call), _) if matches!(call.name(), "now" | "current_date") => {
                 Self { is_from_now: true, ..Self::UNRELATED }
             }
+            (Expr::Alias(_), &[value]) => value,
             _ if !computed.is_time() => computed,
-            (Expr::Alias(_) | Expr::Case(_), _) => Self::any(parts),
+            (Expr::Case(_), _) => Self::any(parts),
             (Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), &[time]) => match field.data_type()
             {
                 DataType::Date32 => time.date(),
@@ -171,6 +204,9 @@ impl Traced for Moment {
         is_distance: false,
         is_loose: false,
         is_looked_up: false,
+        is_stored_apart: false,
+        lookups: 0,
+        labelled: 0,
         peers: Reach::None,
         is_one_per_window: false,
         grain_us: 0,
@@ -178,8 +214,9 @@ impl Traced for Moment {
 
     fn or(self, other: Self) -> Self {
         let is_looked_up = self.is_looked_up || other.is_looked_up;
+        let (lookups, labelled) = (self.lookups | other.lookups, self.labelled | other.labelled);
         if !self.is_time() || !other.is_time() {
-            return Self { is_looked_up, ..if self.is_time() { self } else { other } };
+            return Self { is_looked_up, lookups, labelled, ..if self.is_time() { self } else { other } };
         }
         Self {
             rows: self.rows | other.rows,
@@ -188,6 +225,9 @@ impl Traced for Moment {
             is_distance: self.is_distance || other.is_distance,
             is_loose: self.is_loose || other.is_loose,
             is_looked_up,
+            is_stored_apart: self.is_stored_apart || other.is_stored_apart,
+            lookups,
+            labelled,
             peers: self.peers.max(other.peers),
             is_one_per_window: self.is_one_per_window && other.is_one_per_window && self.form == other.form,
             grain_us: gcd(self.grain_us, other.grain_us),
