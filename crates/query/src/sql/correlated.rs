@@ -338,12 +338,18 @@ fn carried_names(plan: &LogicalPlan) -> Option<Vec<&str>> {
             // It calls a second column `k` "k:1".
             names.iter().all(|name| !name.contains(':') && plan.schema().fields_with_unqualified_name(name).len() <= 1)
         }
-        _ => plan
-            .expressions()
-            .iter()
-            .all(|it| matches!(it, Expr::Column(_)) || !names.contains(&&*it.qualified_name().1)),
+        _ => plan.expressions().iter().all(|it| matches!(it, Expr::Column(_)) || !names.contains(&&*bare_name(it))),
     };
     is_clear.then_some(names)
+}
+
+/// A cast goes by the name of what it casts.
+fn bare_name(expr: &Expr) -> String {
+    match expr {
+        Expr::Cast(it) => bare_name(&it.expr),
+        Expr::TryCast(it) => bare_name(&it.expr),
+        other => other.qualified_name().1,
+    }
 }
 
 fn is_bound(subquery: &LogicalPlan, outer: &LogicalPlan) -> bool {
