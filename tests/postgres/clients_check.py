@@ -1054,6 +1054,16 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(psycopg.Error, "no dimension but 1"):
             self.db.execute(sql, ["2"])
 
+    def test_a_mean_or_quotient_of_decimals_rounds_as_a_numeric(self) -> None:
+        rows = "(VALUES (1.00, 1.005e0), (1.01, 1.005e0)) v (d, f)"
+        for sql, expected in [
+            (f"SELECT round(avg(d), 2) FROM {rows} -- a cent", 1.01),
+            (f"SELECT round(s / 2, 2) FROM (SELECT sum(d) AS s FROM {rows});", 1.01),
+            (f"SELECT (SELECT round(round(avg(d), 3), 2) FROM {rows})", 1.01),
+            (f"SELECT round(avg(f), 2) FROM {rows}", 1.0),
+        ]:
+            self.assertEqual(self.db.execute(sql).fetchone(), (expected,), sql)
+
     def test_known_issue_a_test_rounds_a_numeric_to_20_places(self) -> None:
         sql = "SELECT f::numeric > 0 FROM (VALUES (1e-30)) v (f)"
         self.assertEqual(self.db.execute(sql).fetchone(), (False,))

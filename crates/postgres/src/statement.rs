@@ -414,5 +414,8 @@ fn text(tokens: &[Spelled]) -> PgWireResult<Text> {
         }
         at = end;
     }
+    if words.windows(2).any(|it| matches!(it, ["round" | "trunc", "("])) {
+        pieces.push(Piece::Type(dialect::EXACT_ROUNDING.into(), String::new()));
+    }
     Ok(Text(pieces))
 }

@@ -97,7 +97,11 @@ pub fn compile(query: &Query, tables: &[Table]) -> Result<Compiled> {
     let window = query.window.as_ref().and_then(|it| it.span(tables.iter().map(Table::info)));
     let (plan, header, tables) = read(&query.sql, tables, window, |_| {})?;
     let plan = repairs::apply(repeats::in_ctes(&plan)?)?;
-    let plan = if postgres::numeric::is_in(&query.sql) { postgres::numeric::mend_uses(plan)? } else { plan };
+    let plan = match &query.sql {
+        sql if postgres::numeric::is_in(sql) => postgres::numeric::mend_uses(plan)?,
+        sql if sql.contains(xorcast_model::postgres::EXACT_ROUNDING) => postgres::rounding::apply(plan)?,
+        _ => plan,
+    };
     // Rule by rule, as the analyzer's own check would refuse the subqueries that are about to become joins.
     let plan = SESSION.analyzer().rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
     let passes = [

@@ -115,7 +115,7 @@ fn is_part_of_a_time(value: &Expr, schema: &DFSchema) -> bool {
         && !value.exists(|it| Ok(is_float(it))).unwrap_or(true)
 }
 
-fn is_rounding(expr: &Expr) -> bool {
+pub(super) fn is_rounding(expr: &Expr) -> bool {
     calls(expr, ["round", "trunc"])
 }
 
@@ -160,7 +160,7 @@ fn without_final_zeros(value: Expr, schema: &DFSchema) -> Expr {
 }
 
 /// PostgreSQL rounds no float to places, so one that is rounded stands for a `numeric`, such as a quotient.
-fn by_sure_digits(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
+pub(super) fn by_sure_digits(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
     let Expr::ScalarFunction(ScalarFunction { func, args }) = expr else { return None };
     let [value, places] = &args[..] else { return None };
     (is_rounding(expr) && value.get_type(schema).ok()? == DataType::Float64).then(|| {
