@@ -830,6 +830,32 @@ class Copies(OwnSchedule):
         until(lambda: not self.refusal(f"--to {url}"))
         self.assertEqual(db.execute(f"SELECT * FROM {self.name}").rowcount, 2)
 
+    def test_a_webhook_hears_nothing_of_a_result_that_was_only_outdated(self) -> None:
+        kinds: list[str] = []
+
+        class Receiver(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                kinds.append(json.loads(body)["kind"])
+                self.send_response(204)
+                self.end_headers()
+
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Receiver))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        sink = f"--webhook http://127.0.0.1:{server.server_port}/"
+        withdraw = f"table withdraw --table {self.name} --source @load --window {window(0)} --file"
+        self.load("a.csv", 1, 0)
+        self.schedule("sum(kw) // (2 - count(*)) AS fails_on_late_rows")
+        self.await_changes(1)
+        self.follow(sink)
+        self.load("late.csv", 2, 0)
+        self.await_changes(1, "outdated")
+        xorcast(f"{withdraw} late.csv")
+        self.await_changes(1, "current")
+        self.follow(sink)
+        self.assertEqual(kinds, ["committed"])
+
     def test_a_webhook_gets_each_result_once_past_a_rate_limit(self) -> None:
         posts: list[tuple[str, Any]] = []
         schedule = self.schedule

@@ -24,6 +24,8 @@ use crate::exit::bad_input;
 use crate::files::WholeFile;
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(60);
+/// An older result is posted again if it becomes current again.
+const REMEMBERED_JOBS_MAX: usize = 1000;
 
 pub struct Webhook {
     http: reqwest::Client,
@@ -46,6 +48,21 @@ impl Webhook {
         let http =
             reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ANSWER_WAIT_MAX).build()?;
         Ok(Self { http, url: url.clone(), schedule: args.name.clone(), cursor_path, skips_empty: args.skip_empty })
+    }
+
+    /// The last jobs whose results the receiver has, and was not told are void.
+    fn believed_jobs(&self) -> Result<Vec<String>> {
+        let saved = read_if_there(&self.jobs_path())?.unwrap_or_default();
+        Ok(String::from_utf8_lossy(&saved).lines().map(str::to_owned).collect())
+    }
+
+    fn remember(&self, jobs: &[String]) -> Result<()> {
+        let last = &jobs[jobs.len().saturating_sub(REMEMBERED_JOBS_MAX)..];
+        WholeFile::create(&self.jobs_path())?.finish_with(last.join("\n").as_bytes())
+    }
+
+    fn jobs_path(&self) -> PathBuf {
+        self.cursor_path.with_added_extension("jobs")
     }
 
     async fn post(&self, delivery: &Delivery) -> Result<()> {
@@ -84,14 +101,25 @@ impl Sink for Webhook {
 
     async fn advance(&mut self, from: Option<&str>, delivery: &Delivery, to: &str) -> Result<bool> {
         let is_first = delivery.change.kind == ChangeKind::Committed && delivery.change.is_revision == Some(false);
+        let (id, kind) = (&delivery.change.job_id, delivery.change.kind);
+        let mut believed = if from.is_some() { self.believed_jobs()? } else { Vec::new() };
+        let is_believed = believed.extract_if(.., |it| it == id).count() > 0;
+        // Before the post, since the receiver may act on one that seems to fail.
+        if kind == ChangeKind::Void {
+            self.remember(&believed)?;
+        }
         match &delivery.rows {
             Rows::Keep => {}
+            // It was only outdated, which the receiver never heard.
+            _ if kind == ChangeKind::Current && is_believed => {}
             Rows::Replace(parquet) if self.skips_empty && is_first && has_no_rows(parquet)? => {}
             _ => self.post(delivery).await?,
         }
         if self.cursor().await?.as_deref() != from {
             return Ok(false);
         }
+        believed.extend((kind != ChangeKind::Void).then(|| id.clone()));
+        self.remember(&believed)?;
         WholeFile::create(&self.cursor_path)?.finish_with(to.as_bytes()).map(|()| true)
     }
 }
