@@ -449,7 +449,7 @@ class Lines(unittest.TestCase):
 
 
 class Limits(unittest.TestCase):
-    def test_known_issue_a_join_on_long_texts_lacks_memory(self) -> None:
+    def test_a_join_on_long_texts_that_compress_well(self) -> None:
         create("long")
         rows = (f"{it}{'x' * 1_000_000},{iso(START)},1\n" for it in range(150))
         with gzip.open(ROOT / "long.gz", "wt", compresslevel=1) as file:
@@ -458,7 +458,7 @@ class Limits(unittest.TestCase):
         xorcast("load --table long long.gz")
         join = "SELECT count(*) FROM long a JOIN long b ON a.meter = b.meter"
         done = senders_check.run(f"sql --window {iso(START)}", join)
-        self.assertIn("out of memory", done.stderr)
+        self.assertEqual(done.stdout.split()[1:], ["150"], done.stderr)
 
     def test_a_plain_body_over_the_limit_is_refused_for_good(self) -> None:
         host, port = node(0)["api"].removeprefix("http://").split(":")

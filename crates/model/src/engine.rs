@@ -65,6 +65,8 @@ pub const SLOTS: usize = 32;
 /// A set of slots: bit `i` stands for slot `i`.
 pub type Slots = u32;
 
+pub const OUT_OF_MEMORY: &str = "out of memory";
+
 #[derive(Debug, thiserror::Error)]
 pub enum EngineError {
     /// The SQL or the file is at fault, and was refused before anything ran.
@@ -77,7 +79,7 @@ pub enum EngineError {
     #[error("{0}")]
     Local(String),
     /// The work needs more memory than this box gives one call. The query is at fault if others say the same.
-    #[error("out of memory: {0}")]
+    #[error("{OUT_OF_MEMORY}: {0}")]
     Memory(String),
 }
 

@@ -10,8 +10,8 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use xorcast_model::engine::{
-    EngineError, Lender, OutputFormat, Plan, Printer, Query, QueryTable, Resources, Result, ResultFile, Reuse, Sink,
-    Source, Stage, StageId, StageInfo, Step,
+    EngineError, Lender, OUT_OF_MEMORY, OutputFormat, Plan, Printer, Query, QueryTable, Resources, Result, ResultFile,
+    Reuse, Sink, Source, Stage, StageId, StageInfo, Step,
 };
 use xorcast_model::meter::metered;
 use xorcast_model::{Blob, Digest, Window};
@@ -88,6 +88,14 @@ impl SqlPlan {
         }
     }
 
+    fn bets_on_short_rows(&self, behind: StageId) -> bool {
+        let walk = self.query.plan.apply_with_subqueries(|node| {
+            let is_join = matches!(node, LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_));
+            Ok(if is_join { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        });
+        behind & cut::SHORT_ROWS_BET == 0 && matches!(walk, Ok(TreeNodeRecursion::Stop))
+    }
+
     fn cut(&self, sizes: Sizes) -> Result<Cut> {
         cut::cut(&self.query, self.format, &self.table_bytes, sizes, self.lent.as_ref()).map_err(invalid)
     }
@@ -114,6 +122,10 @@ impl Plan for SqlPlan {
 
     fn losing(self: Arc<Self>, bets: StageId) -> Arc<dyn Plan> {
         Arc::new(Self { lost_bets: self.lost_bets | bets & cut::BET_BITS, ..Arc::unwrap_or_clone(self) })
+    }
+
+    fn bet_lost_by(&self, failure: &str) -> Option<StageId> {
+        (failure.starts_with(OUT_OF_MEMORY) && self.bets_on_short_rows(self.lost_bets)).then_some(cut::SHORT_ROWS_BET)
     }
 
     fn printer(&self, info: &StageInfo, resources: &Resources) -> Result<Option<Arc<dyn Printer>>> {
@@ -177,6 +189,7 @@ impl Plan for SqlPlan {
 
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {
         let (spec, sides) = (self.spec(info)?, Sides::new(&info.sides, sides, resources, &self.lookups));
+        let sides = sides.betting_on_short_rows(self.bets_on_short_rows(info.id));
         Ok(Arc::new(metered(resources.working_bytes_max, || SqlStage::new(spec, &sides, resources))?))
     }
 

@@ -149,7 +149,29 @@ impl Machine {
         sources.iter().map(|source| self.chunks(source)).collect()
     }
 
-    fn run(&mut self, mut plan: Arc<dyn Plan>, file: Sink<'_>) -> Result<()> {
+    /// The header waits for the first rows, since only a run that has written nothing can begin again.
+    fn run(&mut self, plan: Arc<dyn Plan>, file: Sink<'_>) -> Result<()> {
+        let (mut first, mut pieces) = (None, 0);
+        let outcome = self.run_steps(plan.clone(), &mut |piece| {
+            pieces += 1;
+            if pieces == 1 {
+                first = Some(piece);
+                return Ok(());
+            }
+            first.take().into_iter().chain([piece]).try_for_each(&mut *file)
+        });
+        match outcome {
+            Err(error)
+                if pieces <= 1
+                    && let Some(bet) = plan.bet_lost_by(&error.to_string()) =>
+            {
+                self.run_steps(plan.losing(bet), file)
+            }
+            outcome => outcome.and_then(|()| first.map_or(Ok(()), file)),
+        }
+    }
+
+    fn run_steps(&mut self, mut plan: Arc<dyn Plan>, file: Sink<'_>) -> Result<()> {
         let mut finished = Vec::new();
         loop {
             let info = match plan.next_step(&finished)? {

@@ -17,7 +17,7 @@ use crate::sparse::cut_again;
 
 /// The keys of about this many runs are worked out and searched together.
 const SEARCHED_RUNS: usize = 512;
-/// Matches are written out once their text is this long.
+/// Runs are searched, and matches written out, once their text is this long.
 const MATCHED_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +61,9 @@ impl Join<'_> {
         let (all, key_schema) = (vec![true; kinds.len()], project(self.schema, &key.columns)?);
         while !chunks.is_empty() {
             let (mut opened, mut heads) = (Vec::new(), Rows::new(key.columns.len()));
+            let mut text_bytes = 0;
             while heads.len < SEARCHED_RUNS
+                && text_bytes < MATCHED_BYTES_MAX
                 && let Some(chunk) = chunks.split_off_first()
             {
                 let mut runs = read_runs(&kinds, chunk, &all)?;
@@ -73,6 +75,7 @@ impl Join<'_> {
                     runs.decode_heads(column, 0..runs.len(), lane)?;
                 }
                 heads.len += runs.len();
+                text_bytes += runs.bodies.len() + runs.heads.iter().map(|lane| lane.bytes.len()).sum::<usize>();
                 opened.push(Opened { runs, stored });
             }
             let keys = (self.keys_of)(&batch_of(key_schema.clone(), heads.lanes.iter(), heads.len)?)?;

@@ -144,7 +144,14 @@ impl<'a> Run<'a> {
             let info = match self.env.cpu.planning(move || planner.next_step(&so_far)).await? {
                 Step::Run(info) => info,
                 Step::Finish(_) if self.is_round => return Ok(Vec::new()),
-                Step::Finish(sources) => return self.finish(plan, self.steps.finished.clone(), sources).await,
+                Step::Finish(sources) => match self.finish(plan.clone(), self.steps.finished.clone(), sources).await {
+                    Err(failure) if let Some(bet) = bet_lost_by(&*plan, &failure) => {
+                        self.steps.lost_bets.push(bet);
+                        plan = plan.losing(bet);
+                        continue;
+                    }
+                    outcome => return outcome,
+                },
             };
             self.leave_milestone();
             let outputs = match self.try_stage(&plan, &info, loan.take()).await? {
@@ -211,6 +218,7 @@ impl<'a> Run<'a> {
                 self.timeline.note("key_changed", Vec::new(), reason);
                 Ok(Tried::Lost(info.bets.even_key))
             }
+            Err(failure) if let Some(bet) = bet_lost_by(&**plan, &failure) => Ok(Tried::Lost(bet)),
             outcome => outcome.map(|outputs| self.judge_round(info, outputs)),
         }
     }
@@ -444,4 +452,9 @@ impl<'a> Run<'a> {
         }
         Ok(parts)
     }
+}
+
+fn bet_lost_by(plan: &dyn Plan, failure: &Failure) -> Option<StageId> {
+    let (Failure::Memory(reason) | Failure::Job(JobError::Query(reason))) = failure else { return None };
+    plan.bet_lost_by(reason)
 }

@@ -102,6 +102,11 @@ pub trait Plan: Send + Sync {
     /// stages have other ids, unless they are the same, so any plan of the query can run them. What is `finished` stays so.
     fn losing(self: Arc<Self>, bets: StageId) -> Arc<dyn Plan>;
 
+    /// A bet that the whole plan makes, if a step that failed for this reason may succeed without it.
+    fn bet_lost_by(&self, _failure: &str) -> Option<StageId> {
+        None
+    }
+
     /// That of the stage, without its side inputs.
     fn printer(&self, _info: &StageInfo, _resources: &Resources) -> Result<Option<Arc<dyn Printer>>> {
         Ok(None)

@@ -118,7 +118,8 @@ impl Cutter<'_> {
     fn lookup_bytes(&self, flow: &Flow) -> Option<u64> {
         let Flow::Spread(branches) = flow else { return None };
         let is_of_lookups = branches.iter().flat_map(|branch| &branch.source).all(|source| self.is_lookup(source));
-        Some(self.weigh(branches).0).filter(|&bytes| is_of_lookups && bytes <= LOOKUP_BYTES_MAX)
+        Some(self.weigh(branches).0)
+            .filter(|&bytes| is_of_lookups && !self.has_long_rows() && bytes <= LOOKUP_BYTES_MAX)
     }
 
     fn is_lookup(&self, source: &Source) -> bool {

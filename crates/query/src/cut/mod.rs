@@ -50,6 +50,8 @@ const ORDINAL_BITS: u32 = 8;
 /// Each bit from this on is set if a bet was lost.
 const BETS_FROM_BIT: u32 = 16;
 pub const BET_BITS: StageId = StageId::MAX << BETS_FROM_BIT;
+/// The bet that a join's rows are few enough to hold if they are stored in few bytes. Long texts may compress to nothing.
+pub const SHORT_ROWS_BET: StageId = 1 << (StageId::BITS - 1);
 
 pub fn ordinal(id: StageId) -> usize {
     id as usize % (1 << ORDINAL_BITS)
@@ -64,7 +66,7 @@ pub struct Sizes<'a> {
 }
 
 impl Sizes<'_> {
-    pub const ALL_LARGE: Self = Self { behind: StageId::MAX, measured: &[] };
+    pub const ALL_LARGE: Self = Self { behind: !SHORT_ROWS_BET, measured: &[] };
 }
 
 struct Cutter<'a> {
@@ -97,7 +99,7 @@ pub fn cut(
         lent,
         questions: 0,
         bets: 0,
-        answers: 0,
+        answers: sizes.behind & SHORT_ROWS_BET,
         stages: Vec::new(),
         path: Vec::new(),
     };
@@ -303,7 +305,14 @@ impl Cutter<'_> {
         (bytes, stages)
     }
 
+    fn has_long_rows(&self) -> bool {
+        self.answers & SHORT_ROWS_BET != 0
+    }
+
     fn fits(&mut self, branches: &[Branch], bytes_max: u64) -> bool {
+        if self.has_long_rows() {
+            return branches.iter().all(|branch| branch.source.is_none());
+        }
         let (table_bytes, stages) = self.weigh(branches);
         if table_bytes > bytes_max || stages.is_empty() {
             return table_bytes <= bytes_max;

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use xorcast_model::engine::{Bets, StageId};
 
 use super::flow::Keyed;
-use super::{BETS_FROM_BIT, Cutter, key};
+use super::{BETS_FROM_BIT, Cutter, SHORT_ROWS_BET, key};
 
 impl Cutter<'_> {
     /// Says whether rows that agree on `exprs` are now in one task. The key may be narrower even if they are not.
@@ -65,7 +65,7 @@ impl Cutter<'_> {
 
     /// The bit that stands for the next bet, unless that is lost. So is any for which an id has no room.
     fn bet(&mut self) -> Option<StageId> {
-        let bit = StageId::checked_shl(1, BETS_FROM_BIT + self.bets)?;
+        let bit = StageId::checked_shl(1, BETS_FROM_BIT + self.bets).filter(|&it| it != SHORT_ROWS_BET)?;
         self.bets += 1;
         self.answers |= self.sizes.behind & bit;
         (self.sizes.behind & bit == 0).then_some(bit)

@@ -10,7 +10,7 @@ use datafusion::common::{Result, ScalarValue, exec_err, internal_datafusion_err}
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, read_chunks};
-use xorcast_model::engine::{self, Resources, Source};
+use xorcast_model::engine::{self, EngineError, Resources, Source};
 use xorcast_model::{Blob, Scratch};
 
 use super::feed::{self, Feed};
@@ -19,10 +19,13 @@ use super::{Limits, decoded_bytes, execute, keep_in, relabel};
 use crate::error::external;
 use crate::leaf::{Leaf, Origin};
 use crate::rewrite;
+use crate::sizes::value_bytes;
 use crate::sql::{sort, total_order};
 
 /// A side that decodes to more than this stays in the scratch space, as chunks.
 const HELD_BYTES_MAX: usize = 16 << 20;
+/// Each map holds a side whole. One with more text than this is better shuffled.
+const COPIED_TEXT_BYTES_MAX: usize = 64 << 20;
 
 /// The sources that this box has whole.
 pub struct Sides<'a> {
@@ -30,6 +33,7 @@ pub struct Sides<'a> {
     pub(super) resources: &'a Resources,
     limits: Limits<'a>,
     pub(super) lookups: &'a Lookups,
+    bets_on_short_rows: bool,
 }
 
 impl<'a> Sides<'a> {
@@ -39,7 +43,13 @@ impl<'a> Sides<'a> {
             resources,
             limits: Limits::of(resources),
             lookups,
+            bets_on_short_rows: false,
         }
+    }
+
+    /// A side with too much text then fails before any map has tried to hold it.
+    pub fn betting_on_short_rows(self, bets_on_short_rows: bool) -> Self {
+        Self { bets_on_short_rows, ..self }
     }
 
     pub fn until(self, cancelled: &'a AtomicBool) -> Self {
@@ -81,7 +91,13 @@ impl<'a> Sides<'a> {
         let (mut held, mut bytes, mut chunks) = (Vec::new(), 0, Vec::new());
         let mut keep = keep_in(&self.resources.scratch, &mut chunks);
         let mut writer = ChunkWriter::for_result(leaf.schema.clone());
+        let mut text_bytes = 0;
         let mut emit = |batch: RecordBatch| {
+            let texts = batch.columns().iter().filter(|it| !it.data_type().is_primitive());
+            text_bytes += texts.map(|it| value_bytes(it, 0..it.len())).sum::<usize>();
+            if self.bets_on_short_rows && text_bytes > COPIED_TEXT_BYTES_MAX {
+                return Err(EngineError::Memory("a side of a join has too much text to copy to every box".into()));
+            }
             bytes += decoded_bytes(&batch);
             held.push(relabel(&batch, &leaf.schema)?);
             if bytes > HELD_BYTES_MAX {
