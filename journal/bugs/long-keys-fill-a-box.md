@@ -12,4 +12,4 @@
 
 **Cost.** A sort of many short rows and over 64 MiB of long ones is slow.
 
-**Still open.** A join of two such tables fails for lack of memory. With 400 MB of texts, boxes of 512 MiB reached 1,480 before it did. A side is copied to every box if it has under 1 MiB as stored (`query/src/cut/join.rs`), and a map cannot spill. The log would have to keep each file's decoded size, which was not built: `test_known_issue_a_join_on_long_texts_lacks_memory` in `tests/streams/ways_in_check.py`.
+[Joins](join-on-long-texts.md) needed more.

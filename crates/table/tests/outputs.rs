@@ -62,6 +62,16 @@ fn both_formats_give_the_same_table() {
 }
 
 #[test]
+fn namesakes_of_the_tables_own_columns_keep_their_values() {
+    for names in [["provisional"; 3], ["provisional", "provisional_1", "n"], ["N", "n", "n"]] {
+        let column = |(name, value)| (name, Arc::new(Int64Array::from(vec![value])) as ArrayRef);
+        let rows = RecordBatch::try_from_iter(names.into_iter().zip(1_i64..).map(column)).unwrap();
+        let table = read_back(&rows, OutputFormat::Parquet, &result_columns(&rows.schema()).join(", ")).unwrap();
+        assert_eq!(&table.columns()[..3], rows.columns(), "{names:?}");
+    }
+}
+
+#[test]
 fn a_value_that_no_longer_fits_its_column_is_not_rounded() {
     for format in [OutputFormat::Csv, OutputFormat::Parquet] {
         let read = |value: i64| {

@@ -50,6 +50,21 @@ fn column_names<'a>(header: impl Iterator<Item = &'a str>) -> Vec<String> {
     distinct_names(header, &[WINDOW_START, PROVISIONAL, ""], match_key)
 }
 
+/// Parquet's writer has numbered namesakes already. The table shows whether a number was the writer's or the query's.
+fn parquet_names(table: &Table, file: &Schema) -> Vec<String> {
+    let header = file.fields().iter().map(|field| field.name().as_str()).collect_vec();
+    let as_written = |place: usize, name: &str| {
+        distinct_names(header[..place].iter().copied().chain([name]), &[], str::to_owned).remove(place)
+    };
+    let unnumbered = header.iter().enumerate().map(|(place, &name)| match name.rsplit_once('_') {
+        Some((stem, _)) if header.contains(&stem) && as_written(place, stem) == name => stem,
+        _ => name,
+    });
+    let readings = [column_names(header.iter().copied()), column_names(unnumbered)];
+    let unknown = |names: &Vec<String>| names.iter().filter(|it| field_named(table, it).is_none()).count();
+    readings.into_iter().dedup().min_by_key(unknown).unwrap_or_default()
+}
+
 /// A value of a type that no table has, such as an interval or a list, is its text.
 fn column_type(data_type: &DataType) -> DataType {
     match plain_type(data_type) {
@@ -138,7 +153,7 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
             let mut whole = Vec::new();
             Pieces::of(file).read_to_end(&mut whole)?;
             let reader = ParquetRecordBatchReaderBuilder::try_new(Bytes::from(whole)).map_err(|it| unreadable(&it))?;
-            let names = column_names(reader.schema().fields().iter().map(|field| field.name().as_str()));
+            let names = parquet_names(table, reader.schema());
             reader.with_batch_size(BATCH_ROWS).build().map_err(|it| unreadable(&it))?.try_for_each(|batch| {
                 let batch = batch.map_err(|it| unreadable(&it))?;
                 emit(&names, batch.columns(), batch.num_rows())

@@ -40,7 +40,12 @@ pub fn reach(plan: &LogicalPlan, tables: &[&Table], periods: &Periods, window_us
     }
     let untied = walk.of_pairs.iter().filter(|(pair, _)| !walk.tied.contains(pair));
     let of_tests = untied.map(|(_, &reach)| reach).fold(walk.of_tests, Reach::max);
-    walk.of_frames.max(if walk.lacks_start(plan) { of_tests } else { Reach::None })
+    // The sign of a distance is not followed. It may reach ahead if nothing is read for it to reach back to.
+    let starts = edges::starts(plan, tables, window_us);
+    if starts.is_open_ended && starts.lookback.seconds == 0 && !walk.measured.is_subset(&walk.tied) {
+        return Reach::Distance;
+    }
+    walk.of_frames.max(if starts.lookback.has_unbounded_scan { of_tests } else { Reach::None })
 }
 
 fn are_on_two(sides: &[Scans], (a, b): (Scans, Scans)) -> bool {
@@ -67,6 +72,8 @@ struct Walk<'a> {
     of_pairs: BTreeMap<Scans, Reach>,
     /// Pairs of scans whose rows meet only within a window, whatever else they agree in.
     tied: BTreeSet<Scans>,
+    /// Pairs whose distance is tested.
+    measured: BTreeSet<Scans>,
 }
 
 impl Flow for Walk<'_> {
@@ -249,6 +256,7 @@ impl Walk<'_> {
             _ if both.is_loose => Reach::Distance,
             _ => both.neighbours(),
         };
+        self.measured.extend((both.is_distance && !both.is_from_now).then_some(both.rows));
         let of_pair = self.of_pairs.entry(both.rows).or_default();
         *of_pair = reach.max(*of_pair);
     }

@@ -2,7 +2,9 @@
 
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, JoinType, LogicalPlan, Operator, TryCast};
+use datafusion::logical_expr::{
+    BinaryExpr, Cast, Expr, JoinType, LogicalPlan, Operator, TryCast, WindowFrameBound, WindowFrameUnits,
+};
 use xorcast_model::engine::Lookback;
 use xorcast_table::Table;
 
@@ -16,17 +18,21 @@ pub struct Starts {
     pub has_any: bool,
     /// An edge is compared with something else than a row's time, such as a lookup table's.
     pub tests_other_times: bool,
+    /// Some use of a table starts with the window, and has no end.
+    pub is_open_ended: bool,
 }
 
 pub fn starts(plan: &LogicalPlan, tables: &[&Table], window_us: i64) -> Starts {
     let mut walk = Walk { tables, window_us, ..Walk::default() };
     walk.columns(plan);
     let seconds = walk.from_us.unsigned_abs().div_ceil(SECOND_US as u64).try_into().unwrap_or(u32::MAX);
-    let is_unclear = walk.is_unclear || walk.compared_us < walk.from_us;
+    let looks_ahead = walk.steps.iter().any(|(earlier, later)| earlier & walk.own != 0 && later & !walk.ended != 0);
+    let is_unclear = walk.is_unclear || looks_ahead || walk.compared_us < walk.from_us;
     Starts {
         lookback: Lookback { seconds, is_unclear, has_unbounded_scan: walk.unbounded != 0 },
         has_any: walk.has_start,
         tests_other_times: walk.tests_other_times,
+        is_open_ended: walk.own & !walk.ended != 0,
     }
 }
 
@@ -35,6 +41,8 @@ pub fn starts(plan: &LogicalPlan, tables: &[&Table], window_us: i64) -> Starts {
 enum Value {
     /// A row's time, or that rounded down, from any of these scans.
     Time(Scans),
+    /// The same, plus so many microseconds.
+    Shifted(Scans, i64),
     Edge(Edge),
     Test(Test),
     Computed {
@@ -48,15 +56,28 @@ enum Value {
 struct Test {
     scans: Scans,
     from_us: i64,
+    /// The scans of which it keeps no rows from before the window, and none from after it.
+    own: Scans,
+    ended: Scans,
 }
 
 impl Test {
     fn and(self, other: Self) -> Self {
-        Self { scans: self.scans | other.scans, from_us: self.from_us.min(other.from_us) }
+        Self {
+            scans: self.scans | other.scans,
+            from_us: self.from_us.min(other.from_us),
+            own: self.own | other.own,
+            ended: self.ended | other.ended,
+        }
     }
 
     fn or(self, other: Self) -> Self {
-        Self { scans: self.scans & other.scans, ..self.and(other) }
+        Self {
+            scans: self.scans & other.scans,
+            own: self.own & other.own,
+            ended: self.ended & other.ended,
+            ..self.and(other)
+        }
     }
 }
 
@@ -72,11 +93,27 @@ struct Edge {
 
 impl Value {
     fn has_time(self) -> bool {
-        matches!(self, Self::Time(_) | Self::Computed { from_time: true, .. })
+        matches!(self, Self::Time(_) | Self::Shifted(..) | Self::Computed { from_time: true, .. })
     }
 
     fn has_edge(self) -> bool {
         matches!(self, Self::Edge(_) | Self::Computed { from_edge: true, .. })
+    }
+
+    fn shifted(self) -> Option<(i64, Scans)> {
+        match self {
+            Self::Time(scans) => Some((0, scans)),
+            Self::Shifted(scans, by_us) => Some((by_us, scans)),
+            _ => None,
+        }
+    }
+
+    fn plus(self, span: IntervalMonthDayNano) -> Option<Self> {
+        if let Self::Edge(edge) = self {
+            return Some(Self::Edge(edge.plus(span)));
+        }
+        let (by_us, scans) = self.shifted()?;
+        Some(Self::Shifted(scans, Edge { earliest_us: by_us, latest_us: by_us, grain_us: 1 }.plus(span).latest_us))
     }
 
     fn computed(parts: &[Self]) -> Self {
@@ -143,6 +180,11 @@ struct Walk<'a> {
     from_us: i64,
     compared_us: i64,
     unbounded: Scans,
+    /// As in a [`Test`], of all filters so far.
+    own: Scans,
+    ended: Scans,
+    /// Scans whose rows meet at some distance, the earlier first.
+    steps: Vec<(Scans, Scans)>,
     has_start: bool,
     tests_other_times: bool,
     is_unclear: bool,
@@ -186,6 +228,9 @@ impl Flow for Walk<'_> {
                 };
                 let test = aggregate.aggr_expr.iter().map(of_call).reduce(Test::or).unwrap_or_default();
                 self.filter_by(test, Scans::MAX);
+            }
+            LogicalPlan::Window(window) if sides[0] & !self.ended != 0 => {
+                self.is_unclear |= window.window_expr.iter().any(|call| self.has_frame_ahead(call));
             }
             LogicalPlan::AsOfJoin(_) => {
                 let any = Value::computed(&Vec::from_iter(plan.expressions().iter().map(|expr| self.value(expr))));
@@ -271,11 +316,26 @@ impl Flow for Walk<'_> {
 
 impl Walk<'_> {
     fn filter_by(&mut self, test: Test, filtered: Scans) {
+        self.own |= test.own & filtered;
+        self.ended |= test.ended & filtered;
         if test.scans & filtered != 0 {
             self.unbounded &= !(test.scans & filtered);
             self.has_start = true;
             self.from_us = self.from_us.min(test.from_us);
         }
+    }
+
+    fn has_frame_ahead(&mut self, call: &Expr) -> bool {
+        let Expr::WindowFunction(call) = call.clone().unalias() else { return false };
+        let (frame, [order]) = (&call.params.window_frame, &call.params.order_by[..]) else { return false };
+        let is_ahead = |bound: &WindowFrameBound| match bound {
+            WindowFrameBound::Following(offset) => order.asc && !offset.is_null(),
+            WindowFrameBound::Preceding(offset) => !order.asc && !offset.is_null(),
+            WindowFrameBound::CurrentRow => false,
+        };
+        frame.units == WindowFrameUnits::Range
+            && (is_ahead(&frame.start_bound) || is_ahead(&frame.end_bound))
+            && self.value(&order.expr).has_time()
     }
 
     fn condition(&mut self, expr: &Expr) -> Test {
@@ -294,14 +354,22 @@ impl Walk<'_> {
                 self.compared_us = self.compared_us.min(earliest_us - i64::from(is_before_window));
                 // No job reads its window's end, or beyond.
                 self.is_unclear |= latest_us > self.window_us - i64::from(is_start || op == LtEq);
+                let is_end = matches!(op, Eq | IsNotDistinctFrom | Lt | LtEq);
+                let end = Test { ended: if is_end { scans } else { 0 }, ..Test::default() };
                 match op {
-                    _ if is_start => Test { scans, from_us: earliest_us },
+                    _ if is_start => {
+                        Test { scans, from_us: earliest_us, own: if earliest_us < 0 { 0 } else { scans }, ..end }
+                    }
                     // It asks for whatever a lookback adds.
-                    Lt | LtEq if earliest_us <= 0 => Test { scans, from_us: 0 },
-                    _ => Test::default(),
+                    Lt | LtEq if earliest_us <= 0 => Test { scans, ..end },
+                    _ => end,
                 }
             }
             _ => {
+                if let Some((a, b)) = left.shifted().zip(right.shifted()).filter(|(a, b)| a.0 != b.0 && a.1 & b.1 == 0)
+                {
+                    self.steps.push((a.max(b).1, a.min(b).1));
+                }
                 let both = Value::computed(&[left, right]);
                 self.is_unclear |= both.has_time() && both.has_edge();
                 self.tests_other_times |= left.has_edge() != right.has_edge();
@@ -327,12 +395,12 @@ fn understood(expr: &Expr, parts: &[Value], window_us: i64) -> Option<Value> {
             DataType::Timestamp(_, zone) if zone.as_deref().is_none_or(|it| matches!(it, "UTC" | "+00:00")) => value,
             _ => return None,
         },
-        (Expr::BinaryExpr(BinaryExpr { left, op, right }), _) => Value::Edge(match (parts, op) {
-            ([Value::Edge(edge), _], Operator::Plus) => edge.plus(interval(right)?),
-            ([_, Value::Edge(edge)], Operator::Plus) => edge.plus(interval(left)?),
-            ([Value::Edge(edge), _], Operator::Minus) => edge.plus(interval(right)?.checked_neg()?),
+        (Expr::BinaryExpr(BinaryExpr { left, op, right }), _) => match (parts, op) {
+            (&[Value::UNRELATED, time], Operator::Plus) => time.plus(interval(left)?)?,
+            ([time, _], Operator::Plus) => time.plus(interval(right)?)?,
+            ([time, _], Operator::Minus) => time.plus(interval(right)?.checked_neg()?)?,
             _ => return None,
-        }),
+        },
         (Expr::ScalarFunction(call), _) => match (call.name(), parts) {
             ("coalesce" | "least" | "greatest", _) => parts.iter().copied().reduce(Value::or)?,
             ("generate_series" | "range", [Value::Edge(a), Value::Edge(b), _]) => {

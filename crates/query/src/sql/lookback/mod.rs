@@ -25,7 +25,7 @@ const DAY_US: i64 = 86_400 * SECOND_US;
 pub fn lookback(query: &Query, feeders: &BTreeMap<String, Query>) -> Result<Lookback> {
     let Written { plan, tables, window_us } = Written::of(query)?;
     let (periods, tables) = (periods_in(&tables, feeders, window_us), Vec::from_iter(&tables));
-    let Starts { lookback, has_any, tests_other_times } = edges::starts(&plan, &tables, window_us);
+    let Starts { lookback, has_any, tests_other_times, .. } = edges::starts(&plan, &tables, window_us);
     let wants_earlier_rows = match distances::reach(&plan, &tables, &periods, window_us) {
         Reach::None => false,
         // A test for the window's start shows that the SQL counts on rows from before it.
@@ -245,6 +245,30 @@ mod tests {
             "SELECT r.kw FROM r JOIN results.s ON ts >= minute",
         ];
         assert_eq!(Vec::from_iter(all.into_iter().filter(|sql| seconds(sql).is_some())), [""; 0]);
+    }
+
+    #[test]
+    fn a_start_does_not_bound_the_rows_that_lie_ahead() {
+        let frame =
+            |order: &str, end: &str| format!("SELECT avg(kw) OVER (ORDER BY {order}) FROM r WHERE ts >= $S {end}");
+        let (ahead, behind) =
+            ("RANGE BETWEEN CURRENT ROW AND INTERVAL '1 hour' FOLLOWING", "RANGE INTERVAL '1 hour' PRECEDING");
+        let pair = |test: &str, of_b: &str| {
+            format!("SELECT 1 FROM r a JOIN r b ON {test} WHERE a.ts >= $S AND b.ts >= $S {of_b}")
+        };
+        let all = [
+            (frame(&format!("ts {ahead}"), ""), None),
+            (frame(&format!("ts DESC {behind}"), ""), None),
+            (frame(&format!("ts DESC {ahead}"), ""), Some(0)),
+            (frame(&format!("ts {ahead}"), "AND ts < $E"), Some(0)),
+            (pair("b.ts = a.ts + INTERVAL '1 hour'", ""), None),
+            (pair("b.ts - a.ts = INTERVAL '1 hour'", ""), None),
+            (pair("b.ts BETWEEN a.ts - INTERVAL '1 hour' AND a.ts + INTERVAL '1 hour'", "- INTERVAL '1 hour'"), None),
+            (pair("b.ts = a.ts + INTERVAL '1 minute'", "AND b.ts < $E"), Some(0)),
+            (pair("b.ts + INTERVAL '1 hour' = a.ts", "- INTERVAL '1 hour'"), Some(3600)),
+            (pair("b.ts BETWEEN a.ts - INTERVAL '1 hour' AND a.ts", "- INTERVAL '1 hour'"), Some(3600)),
+        ];
+        assert_eq!(Vec::from_iter(all.into_iter().filter(|(sql, expected)| seconds(sql) != *expected)), []);
     }
 
     /// Each brings together the rows that have one value of `key`.

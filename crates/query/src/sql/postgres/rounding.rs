@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use super::numeric::{by_sure_digits, is_rounding};
 use crate::rewrite::keeping_names;
 use crate::sql::lookback::flow::{Context, Flow, Scans, Traced};
+use crate::sql::planner::quoted;
 
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut walk = Walk::default();
@@ -74,6 +75,7 @@ impl Flow for Walk {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => self.column(column),
             Expr::ScalarSubquery(query) => self.subquery(query),
             Expr::Literal(value, _) => (&value.data_type()).into(),
+            Expr::Cast(cast) if quoted(&cast.expr).is_some() => cast.field.data_type().into(),
             _ => self.parts(expr).into_iter().fold(MadeOf::UNRELATED, MadeOf::or),
         };
         if made_of == MadeOf::ExactNumbers && is_rounding(expr) {
