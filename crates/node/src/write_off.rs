@@ -139,7 +139,11 @@ impl Node {
             return Ok(());
         }
         let mut files = files_of(lead, table.clone(), window, others).await?;
-        let has_moved_here = |it: &Object| 2 * kept_on(&grid, segment, it) >= it.placement.keepers.len();
+        let has_moved_here = |it: &Object| {
+            let here = kept_on(&grid, segment, it);
+            let elsewhere = it.placement.keepers.len() - here;
+            here >= elsewhere || elsewhere < it.placement.k.into()
+        };
         files.retain(|file| file.segment == segment || file.objects.iter().any(has_moved_here));
         let unread = self.vault.unreadable(files.iter().flat_map(|file| &file.objects).collect()).await?;
         let lost = given_up(&unread, request);

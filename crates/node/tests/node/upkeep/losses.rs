@@ -95,6 +95,19 @@ async fn an_object_that_only_an_unlisted_box_has_is_repaired_by_that_box() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_spread_file_is_written_off_with_a_segment_that_it_cannot_do_without() {
+    let cluster = Cluster::of(3, 5, S).await;
+    let mut object = cluster.nodes[0].vault.put_volume(super::chunks()).await.unwrap();
+    let placement = &mut object.placement;
+    let (there, elsewhere): (Vec<_>, Vec<_>) = placement.keepers.drain(..).partition(|it| it.node.0 >= 10);
+    placement.keepers = [&elsewhere[..usize::from(placement.k) - 1], &there[..1]].concat();
+    cluster.list("a", &object).await.unwrap();
+    (10..15).for_each(|node| cluster.kill(node));
+    sleep(Duration::from_secs(8)).await;
+    assert_eq!(cluster.nodes[0].write_off("test", write_off(2, true)).await.unwrap().files, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_file_is_written_off_with_the_segment_that_it_has_moved_to() {
     let cluster = Cluster::of(3, 5, S).await;
     let object = cluster.nodes[14].vault.put(super::chunks(), Purpose::Input { window: WINDOW }).await.unwrap();
