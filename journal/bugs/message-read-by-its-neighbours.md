@@ -11,3 +11,5 @@
 **Test.** `a_message_with_three_places_everywhere_is_read_whatever_comes_with_it` and `a_message_that_shows_decimal_commas_is_read_by_them` in `crates/table/tests/writes.rs`.
 
 **Cost.** A JSON row with the text `"230.000"`, and no fraction, still depends on the rows that come with it.
+
+**Scripts.** `mqtt-neighbour-costs-good-rows` and `meter-name-settles-thousands`.

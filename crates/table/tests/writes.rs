@@ -371,6 +371,19 @@ fn a_message_that_shows_decimal_commas_is_read_by_them() {
 }
 
 #[test]
+fn a_comma_among_whole_numbers_costs_a_message_only_its_row() {
+    let table = "(m VARCHAR, ts TIMESTAMP, kw DOUBLE, wh INT, PRIMARY KEY (m, ts))";
+    let read = |message: &'static str| {
+        let mut body = String::new();
+        let keep = &mut |row: xorcast_table::MessageRow| body += row.text();
+        xorcast_table::message_rows("t", &message.into(), xorcast_table::CsvAs::Whole, keep).unwrap();
+        write(table, WriteFormat::Json, body)
+    };
+    let (rows, reasons) = read("m;ts;kw;wh\na;2027-01-15;1.234;5\nb;2027-01-15;3.456;7,5\n");
+    assert_eq!((&*rows, reasons.len()), ("a,2027-01-15T00:00:00Z,1.234,5\n", 1));
+}
+
+#[test]
 fn an_inner_object_may_begin_a_line_and_a_field_may_repeat_the_time_in_another_unit() {
     let table = format!("{COLUMNS} WITH (timestamp_format = 'unix_ms')");
     let objects = "{\"meter\": \"a\", \"ts\": 1800000000000, \"kw\": 1, \"more\":\n{\"x\": 1}}\n".repeat(2);

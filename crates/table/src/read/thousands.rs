@@ -17,7 +17,7 @@ use crate::options::Options;
 const PROBLEM: &str =
     "may be thousands; declare decimal_mark = ',' and thousands_mark = '.', or else decimal_mark = '.'";
 
-fn is_whole(data_type: &DataType) -> bool {
+pub fn is_whole(data_type: &DataType) -> bool {
     data_type.is_integer() || matches!(data_type, DataType::Decimal128(_, 0))
 }
 

@@ -126,19 +126,24 @@ fn read(table: &Table, message: &Bytes) -> std::result::Result<(Vec<String>, Vec
 
 /// If the message shows decimal commas, and no point that cannot group thousands. Its rows will be read with others', by points.
 fn exchange_marks(table: &Table, file: &CsvFile, cells: &mut [u8]) {
-    let (schema, mut is_number) = (table.schema(), vec![false; file.header.keys.len()]);
-    let numeric = schema.fields().iter().zip(&file.header.origins).filter(|it| it.0.data_type().is_numeric());
-    numeric.flat_map(|it| it.1.positions()).for_each(|position| is_number[position] = true);
+    let (schema, mut kinds) = (table.schema(), vec![None; file.header.keys.len()]);
+    for (field, origin) in schema.fields().iter().zip(&file.header.origins).filter(|it| it.0.data_type().is_numeric()) {
+        origin.positions().into_iter().for_each(|position| kinds[position] = Some(field.data_type()));
+    }
     let is_marker = |cell: &[u8]| table.options.nulls.iter().any(|it| it.as_bytes() == rows::content(cell));
-    let numbers = cells.split(|&byte| byte == 0).zip(is_number.iter().cycle());
-    let mut numbers = numbers.filter(|(cell, is_number)| **is_number && !is_marker(cell)).map(|it| rows::content(it.0));
-    if numbers.clone().any(thousands::is_fraction)
-        || !numbers.any(|it| number::decimal_mark_shown([it].into_iter()) == Some(','))
-    {
+    let numbers = cells.split(|&byte| byte == 0).zip(kinds.iter().cycle()).filter(|it| !is_marker(it.0));
+    let mut numbers = numbers.filter_map(|(cell, &kind)| Some((rows::content(cell), kind?)));
+    // Among whole numbers `7,5` is bad by either mark, and so speaks for neither.
+    let shows_comma = |(cell, kind): (&[u8], &DataType)| {
+        let mut places = cell.iter().rev().take_while(|&&byte| byte != b',');
+        number::decimal_mark_shown([cell].into_iter()) == Some(',')
+            && (!thousands::is_whole(kind) || places.all(|&digit| digit == b'0'))
+    };
+    if numbers.clone().any(|it| thousands::is_fraction(it.0)) || !numbers.any(shows_comma) {
         return;
     }
-    for (cell, &is_number) in cells.split_mut(|&byte| byte == 0).zip(is_number.iter().cycle()) {
-        if is_number && !is_marker(cell) {
+    for (cell, kind) in cells.split_mut(|&byte| byte == 0).zip(kinds.iter().cycle()) {
+        if kind.is_some() && !is_marker(cell) {
             cell.iter_mut()
                 .filter(|byte| b",.".contains(byte))
                 .for_each(|mark| *mark = if *mark == b',' { b'.' } else { b',' });
