@@ -211,6 +211,11 @@ impl Files<'_> {
         Some(data.first_reading(&file, data.standing_part(&file, pushed_as)?.head))
     }
 
+    /// The newest first.
+    pub fn earlier_definitions(&self, table: &str) -> impl Iterator<Item = &String> {
+        self.data(table).into_iter().flat_map(|it| it.replaced_definitions.values().rev())
+    }
+
     pub fn has_loads_of_version_1(&self, table: &str) -> bool {
         self.data(table).is_some_and(|it| it.loaded != crate::Spans::default())
     }

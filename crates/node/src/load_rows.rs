@@ -10,7 +10,7 @@ use xorcast_model::writes::{Cells, Refusals};
 use xorcast_model::{Blob, Digest, Window, cbor};
 
 use crate::load::{LoadError, source_of};
-use crate::{Node, Result, api};
+use crate::{ErrorKind, Node, Result, api};
 
 /// A statement's cells are cut at the first end of a client's message after so many.
 pub const PIECE_BYTES: usize = 256 << 10;
@@ -18,6 +18,8 @@ pub const PIECE_BYTES: usize = 256 << 10;
 const FILE_BYTES_MAX: usize = 16 << 20;
 const SHORT_STATEMENT_PIECES: usize = 64;
 const OTHER_BATCHES_MAX: usize = 2_048;
+/// Between a request of cluster version 1 and its repeat. Each costs a pass over the rows.
+const ALTERATIONS_MAX: usize = 8;
 
 /// Some of a statement's rows.
 pub struct Batch {
@@ -98,7 +100,7 @@ impl Node {
         while !rest.is_empty() {
             let own;
             (own, rest) = rest.split_at(naming.batches_of_file(rest));
-            let (path, additions) = self.file_of(&table, own).await?;
+            let (path, additions) = self.file_of(&table.definition, own).await?;
             let content = if let Naming::Whole(content) = naming { content } else { digest_of(&additions) };
             let key = Digest::of(format!("{:?}", (&node, self.best_unix_ms(), &path)).as_bytes()).to_string();
             let content = Some(identity_of_rows(request_id.as_ref().unwrap_or(&key), files.len(), content));
@@ -125,23 +127,51 @@ impl Node {
             return Ok(if_new);
         }
         let first = &rows[..Naming::ByParquet.batches_of_file(rows)];
-        let (additions, is_one_file) = (self.file_of(table, first).await?.1, first.len() == rows.len());
+        let is_one_file = first.len() == rows.len();
         let cuts = if is_one_file { statements(rows).map(|it| it.bytes / PIECE_BYTES).sum() } else { 0 };
+        let additions = self.file_of(&table.definition, first).await?.1;
+        match self.known_content(table, source, id, additions, cuts).await? {
+            Some(content) if is_one_file => return Ok(Naming::Whole(content)),
+            Some(_) => return Ok(Naming::ByParquet),
+            None if is_one_file => {}
+            None => return Ok(if_new),
+        }
+        for definition in self.catalog.earlier_definitions(table.name.clone(), ALTERATIONS_MAX, self.deadline()).await?
+        {
+            let additions = match self.file_of(&definition, rows).await {
+                // They have values that the table could not hold then.
+                Err(error) if error.kind == ErrorKind::Invalid => break,
+                file => file?.1,
+            };
+            // Narrower rows made fewer batches.
+            let cuts = cuts + additions.len();
+            if let Some(content) = self.known_content(table, source, id, additions, cuts).await? {
+                return Ok(Naming::Whole(content));
+            }
+        }
+        Ok(if_new)
+    }
+
+    /// That under which the log has a request's first file.
+    async fn known_content(
+        &self,
+        table: &TableInfo,
+        source: &str,
+        id: &str,
+        additions: Vec<Digest>,
+        cuts: usize,
+    ) -> Result<Option<Digest>> {
         let contents = self.cpu.for_intake().heavy(move || in_other_batches(&additions, cuts)).await;
         let identities = contents.iter().map(|&it| identity_of_rows(id, 0, it)).collect();
         let known = self.catalog.first_known(table.name.clone(), source_of(Some(source))?, identities, self.deadline());
-        Ok(match known.await?.and_then(|place| contents.get(place)) {
-            Some(&content) if is_one_file => Naming::Whole(content),
-            Some(_) => Naming::ByParquet,
-            None => if_new,
-        })
+        Ok(known.await?.and_then(|place| contents.get(place).copied()))
     }
 
     /// With the digests of its pieces.
-    async fn file_of(&self, table: &TableInfo, batches: &[Batch]) -> Result<(TempPath, Vec<Digest>)> {
+    async fn file_of(&self, definition: &str, batches: &[Batch]) -> Result<(TempPath, Vec<Digest>)> {
         let writes = Vec::from_iter(batches.iter().map(|it| it.rows.clone()));
         let is_long = Naming::ByParquet.batches_of_file(batches) < batches.len();
-        let (engine, definition) = (self.engine.clone(), table.definition.clone());
+        let (engine, definition) = (self.engine.clone(), definition.to_owned());
         let mut file = NamedTempFile::new_in(self.scratch.folder())?;
         let join = move || {
             let mut additions = Vec::new();

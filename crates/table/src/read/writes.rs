@@ -109,7 +109,17 @@ impl Table {
         for rows in writes {
             let rows = rows?;
             for batch in StreamReader::try_new(zstd::Decoder::with_buffer(&rows[..])?, None).map_err(failed)? {
-                let batch = batch.map_err(failed)?;
+                let mut batch = batch.map_err(failed)?;
+                // The table may have gained columns since it had this definition.
+                while batch
+                    .columns()
+                    .iter()
+                    .skip(schema.fields().len())
+                    .next_back()
+                    .is_some_and(|it| it.null_count() == it.len())
+                {
+                    batch.remove_column(batch.num_columns() - 1);
+                }
                 let kinds = |fields: &[FieldRef]| {
                     Vec::from_iter(fields.iter().map(|it| (it.name().clone(), it.data_type().clone())))
                 };

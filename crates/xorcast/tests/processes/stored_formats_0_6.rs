@@ -94,12 +94,12 @@ async fn a_request_in_other_pieces_counts_once_before_the_upgrade_is_finalized()
 }
 
 #[tokio::test]
-async fn known_issue_a_request_of_cluster_version_1_counts_twice_after_an_alteration() {
+async fn a_request_of_cluster_version_1_counts_once_after_an_alteration() {
     let alter = |site: &Site| {
         // The second time the column is there.
         site.command("table alter --cluster c --sql").arg("ALTER TABLE w ADD COLUMN pf DOUBLE").output().unwrap();
     };
-    assert_eq!(totals_after_a_repeat(alter).await, "400000,400000\n");
+    assert_eq!(totals_after_a_repeat(alter).await, "200000,200000\n");
 }
 
 #[test]
