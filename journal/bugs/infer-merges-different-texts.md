@@ -14,4 +14,4 @@
 
 **Tried.** Taking every column of only markers for text. An unused channel, which R writes as `NA`, then made all readings with a gap text.
 
-**Still open** for CSV, since a marker holds for a whole table: `known_issue_a_draft_empties_a_column_whose_every_cell_is_the_text_na`.
+**Then.** The draft still had `null = 'NA'` if another column needed it. Now it keeps that column's type and leaves the option out, with a note. Such a cell is refused until someone adds it, which `ALTER` can do too: `a_draft_asks_whether_a_column_of_nothing_but_na_is_text`. A file with an unused channel costs that one edit. Its script is `infer-makes-readings-text`.

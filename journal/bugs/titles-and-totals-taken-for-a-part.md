@@ -11,3 +11,5 @@
 **Test.** `pairs_of_names_and_values_and_a_total_for_each_day_are_no_other_part` and `another_header_or_a_row_of_units_is_no_bad_row` in `crates/table/tests/guesses.rs`.
 
 **Cost.** A row of unusual units counts as one bad row.
+
+**Script.** `titles-and-footers-newly-refused`.

@@ -60,8 +60,6 @@ pub(crate) struct Options {
     pub trusts_last_line: bool,
     /// The rows may come again with any others, so none may get its time by its neighbours. No table declares it.
     pub is_any_batch: bool,
-    /// A row that only others could show to be a filler is bad. No table declares it.
-    pub judges_rows_alone: bool,
     pub is_lookup: bool,
     pub time_column: Option<String>,
     /// `None` is [`DEFAULT_WINDOW_S`].

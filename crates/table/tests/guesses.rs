@@ -173,7 +173,7 @@ fn no_inferred_type_makes_two_texts_one() {
 }
 
 #[test]
-fn a_filler_has_no_whole_number_but_those_that_are_shown_to_name_its_meter() {
+fn a_filler_has_no_whole_number_but_those_that_are_declared_to_name_its_meter() {
     let table = |key: &str, option: &str| {
         let options = format!("time_zone = 'Europe/Paris', skipped_hour = 'filler'{option}");
         format!("(meter VARCHAR, ts TIMESTAMP, n INTEGER, pf DOUBLE{key}) WITH ({options})")
@@ -187,15 +187,17 @@ fn a_filler_has_no_whole_number_but_those_that_are_shown_to_name_its_meter() {
             "01:45,480,0.9 02:15,500, 03:00,510,0.9",
             "01:45,500,0 02:15,500,0",
             "01:30,480,0.9 01:45,500,0.9 02:15,500, 03:00,510,0.9",
+            "01:45,500,0.9 02:15,500,",
+            "01:45,7,0.9 01:45,8,0.9 02:15,7, 02:15,8,",
         ] {
             assert_refused(&table(key, ""), file(doubtful), "may be a reading");
         }
         assert_refused(&table(key, ", interval_end_seconds = 900"), file("01:45,480, 03:00,500,"), "may be a reading");
-        for sound in ["01:45,7,0.9 02:15,7,", "02:00,7,0 03:00,7,0.9", "01:45,480,0.9 02:15,0,"] {
-            assert_eq!(rows(&table(key, ""), sound), 1);
-        }
-        assert_eq!(rows(&table(key, ""), "01:45,7,0.9 01:45,8,0.9 02:15,7, 02:15,8,"), 2);
-        assert_eq!(rows(&table(key, ", series = ('meter', 'n')"), "02:15,7,"), 0);
+        assert_eq!(rows(&table(key, ""), "01:45,480,0.9 02:15,0, 02:30,,0"), 1);
+        let declared = table(key, ", series = ('meter', 'n')");
+        assert_eq!(rows(&declared, "01:45,7,0.9 01:45,8,0.9 02:15,7, 02:15,8,"), 2);
+        assert_eq!(rows(&declared, "02:00,7,0 03:00,7,0.9"), 1);
+        assert_eq!(rows(&declared, "02:15,7,"), 0);
     }
     assert_eq!(rows(&table(", PRIMARY KEY (meter, n, ts)", ""), "02:15,7,"), 0);
 }
@@ -223,25 +225,31 @@ fn known_issue_a_csv_output_that_is_loaded_back_moves_by_an_interval() {
     assert_eq!(read(table, format!("ts\n{output}")).unwrap(), "2027-01-05T09:45:00Z\n");
 }
 
-/// The rows are just those of a meter with a channel's number.
 #[test]
-fn known_issue_a_whole_reading_that_never_changes_passes_for_an_id_in_a_filler() {
-    let table = "(meter VARCHAR, ts TIMESTAMP, wh INTEGER, pf DOUBLE) \
-                 WITH (time_zone = 'Europe/Paris', skipped_hour = 'filler')";
-    let file = "meter,ts,wh,pf\nM1,2026-03-29 01:45,500,0.9\nM1,2026-03-29 02:15,500,\n";
-    assert_eq!(read(table, file).unwrap().lines().count(), 1);
+fn a_draft_asks_whether_a_column_of_nothing_but_na_is_text() {
+    let asking = draft("region,kw,pf\nNA,1,?\nNA,NA,1\n");
+    let words = ["kw BIGINT", "WITH (null = '?');", "region has no value but NA", "add null = 'NA'"];
+    assert!(words.iter().all(|it| asking.contains(it)), "{asking}");
+    assert!(draft("region,kw\nEU,1\nEU,NA\n").contains("WITH (null = 'NA')"));
 }
 
-/// Its cells are just those of an unused channel, as R writes it.
 #[test]
-fn known_issue_a_draft_empties_a_column_whose_every_cell_is_the_text_na() {
-    assert!(draft("region,kw\nNA,1\nNA,NA\n").contains("WITH (null = 'NA')"));
+fn a_name_alone_above_a_registers_header_is_not_taken_for_a_title() {
+    let text = "spare,\nmeter,feeder\nM1,1\n";
+    for (feeder, is_lookup) in [("VARCHAR", false), ("VARCHAR", true), ("INT", true)] {
+        let table = |more: &str| format!("(meter VARCHAR, feeder {feeder}) WITH (lookup = {is_lookup}{more})");
+        assert_refused(&table(""), text, "line 1: a row of data stands above the header; if it is a title, declare");
+        assert_eq!(read(&table(", comment = 'spare'"), text).unwrap(), "M1,1\n");
+        for title in ["Register", "Register,\n,", "Meter register,"] {
+            assert_eq!(read(&table(""), text.replace("spare,", title)).unwrap(), "M1,1\n");
+        }
+    }
 }
 
 /// It has the shape in which a spreadsheet saves any title.
 #[test]
-fn known_issue_a_lone_row_of_one_word_above_the_header_passes_for_a_title() {
-    assert_eq!(read("(meter VARCHAR, feeder VARCHAR)", "spare,\nmeter,feeder\nM1,F1\n").unwrap(), "M1,F1\n");
+fn known_issue_a_lone_name_of_several_words_above_a_register_passes_for_a_title() {
+    assert_eq!(read("(meter VARCHAR, feeder VARCHAR)", "old spare,\nmeter,feeder\nM1,F1\n").unwrap(), "M1,F1\n");
 }
 
 #[test]

@@ -93,6 +93,9 @@ pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
     }
     rule_out_guesses(&mut guesses);
     let (mut columns, mut options, mut notes) = (Vec::new(), Vec::<String>::new(), Vec::new());
+    // A column of nothing else may be an unused channel, or the region NA.
+    let unclear = guesses.iter().filter(|it| it.candidates.is_none()).flat_map(|it| &it.markers).collect_vec();
+    let mut awaits_markers = false;
     for guess in &guesses {
         let (candidates, name) = (guess.candidates.as_deref().unwrap_or_default(), spelled(&guess.name));
         let clashes = |it: &&Candidate| {
@@ -118,7 +121,15 @@ pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
         let cuts = chosen.is_some_and(|it| it.table.options.sub_microsecond.is_some());
         notes.extend(cuts.then(|| format!("{name} has fractions of a microsecond, which are cut")));
         options.extend(chosen.and_then(|it| it.option.clone()));
-        options.extend(guess.markers.iter().filter(|_| chosen.is_some()).map(|it| format!("null = {}", literal(it))));
+        for marker in guess.markers.iter().filter(|_| chosen.is_some()) {
+            let option = format!("null = {}", literal(marker));
+            if unclear.contains(&marker) {
+                awaits_markers = true;
+                notes.push(format!("{marker} in {name} is refused. If it means no value in every column, add {option}. Otherwise make {name} a VARCHAR"));
+            } else {
+                options.push(option);
+            }
+        }
         columns.push((name, chosen.map_or("VARCHAR", |it| &it.sql_type)));
     }
     notes.extend(
@@ -137,7 +148,9 @@ pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
 
     let table = Table::parse(&statement)?;
     let mut shown = csv_header(&table.schema());
-    if let Some(batch) = table.read(first, first_name)?.next().transpose()? {
+    let reader = table.read(first, first_name)?;
+    let mut reader = if awaits_markers { reader.setting_bad_rows_aside() } else { reader };
+    if let Some(batch) = reader.next().transpose()? {
         write_csv_rows(&batch.slice(0, batch.num_rows().min(ROWS_SHOWN)), &mut shown)?;
     }
     let shown = String::from_utf8_lossy(&shown);

@@ -14,7 +14,6 @@ use rustc_hash::FxBuildHasher;
 
 use super::assemble::BadValue;
 use super::column::{BadCell, Converted};
-use super::filler_numbers::{self, FillerNumbers};
 use super::one_pass::{Doubt, Evidence, OnePass, Series};
 use super::spring_ends::{Readings, SpringEnds, Stamp};
 use super::time;
@@ -52,8 +51,8 @@ pub struct LocalTimes {
     last_before: BTreeMap<Series, i64>,
     /// Where times mark ends, and the skipped hour is not shifted.
     pub spring_ends: Option<SpringEnds>,
-    filler_numbers: Option<FillerNumbers>,
-    judges_rows_alone: bool,
+    /// The integers that are taken for IDs, though neither the key nor `series` says so.
+    assumed_id_columns: Vec<usize>,
 }
 
 /// How far a series has come through a repeated hour.
@@ -117,9 +116,7 @@ impl LocalTimes {
         let assumed =
             series_columns.iter().copied().filter(|it| fields[*it].data_type().is_integer() && !is_declared(it));
         Some(Self {
-            filler_numbers: FillerNumbers::new(assumed.collect())
-                .filter(|_| options.skipped_hour == Some(SkippedHour::Filler)),
-            judges_rows_alone: options.judges_rows_alone,
+            assumed_id_columns: assumed.collect(),
             zone: options.time_zone?,
             repeated_hour: options.repeated_hour,
             skipped_hour: options.skipped_hour,
@@ -157,12 +154,14 @@ impl LocalTimes {
                     BadValue { column, cell: BadCell { row, problem } }
                 };
                 let instant = self.instant(&cell).map_err(bad)?;
-                self.note_numbers(&cell, instant.is_none()).map_err(bad)?;
                 match instant {
                     Some(instant_us) => {
                         instants[row] = time::in_range(instant_us).map_err(|_| bad("is out of range".into()))?;
                     }
-                    None => dropped.push(row),
+                    None => {
+                        self.check_has_no_whole_reading(&cell).map_err(bad)?;
+                        dropped.push(row);
+                    }
                 }
             }
             let instants = TimestampMicrosecondArray::new(instants.into(), clocks.nulls().cloned());
@@ -179,34 +178,22 @@ impl LocalTimes {
         array.is_valid(row) && is_local.get(row) == Some(&true) && (is_skipped(clock_us) || is_skipped(clock_us - 1))
     }
 
-    fn note_numbers(&mut self, cell: &Cell, is_dropped: bool) -> Result<(), String> {
-        const HOUR_US: i64 = 3_600 * SECOND_US;
-        let Some(numbers) = self.filler_numbers.as_ref().filter(|_| cell.column == self.main_column) else {
-            return Ok(());
-        };
-        let has_seen_reading = numbers.has_seen_reading || self.readings(cell) == Readings::Real;
-        // Some zones skip only half an hour.
-        let is_beside = (-2..=2).any(|halves| self.instants(cell.clock_us + halves * HOUR_US / 2) == LocalResult::None);
-        let Some(numbers) = &mut self.filler_numbers else { return Ok(()) };
-        numbers.has_seen_reading = has_seen_reading;
-        let is_set = |&column: &usize| !matches!(&*cell.text(column), "" | "0");
-        if is_dropped && numbers.columns.iter().any(is_set) {
-            if self.judges_rows_alone {
-                return Err(filler_numbers::DOUBT.into());
-            }
-            numbers.note_dropped(cell.series(&self.series_columns), cell.clock_us).ok_or_else(too_many)?;
-        } else if is_beside && !is_dropped {
-            let others = self.series_columns.iter().copied().filter(|it| !numbers.columns.contains(it)).collect_vec();
-            numbers.note_beside(cell.series(&self.series_columns), cell.series(&others), cell.clock_us);
+    /// No other row can show whether a whole number is an ID or a reading.
+    fn check_has_no_whole_reading(&self, filler: &Cell) -> Result<(), String> {
+        let is_set = |&column: &usize| !matches!(&*filler.text(column), "" | "0");
+        if self.skipped_hour == Some(SkippedHour::Filler) && self.assumed_id_columns.iter().any(is_set) {
+            return Err(
+                "looks like a filler for the hour that the clocks skipped, but has a whole number that may be a \
+                        reading; name the columns that are IDs in series = ('meter_id'), or declare skipped_hour = \
+                        'drop' or 'shift'"
+                    .into(),
+            );
         }
         Ok(())
     }
 
-    /// A filler in doubt, or a series that does not show which pass of a repeated hour its rows are in.
+    /// A series that does not show which pass of a repeated hour its rows are in.
     pub fn unsettled(&self) -> Option<(usize, String)> {
-        if let Some(clock_us) = self.filler_numbers.as_ref().and_then(FillerNumbers::doubt) {
-            return Some((self.main_column, format!("\"{}\" {}", clock(clock_us), filler_numbers::DOUBT)));
-        }
         if let Some(one_pass) = &self.one_pass {
             let side = if one_pass.outward_us < 0 { "before" } else { "after" };
             let (clock_us, problem) = match one_pass.doubt()? {

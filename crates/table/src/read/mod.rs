@@ -8,7 +8,6 @@ mod column;
 mod compression;
 mod csv;
 mod ending;
-mod filler_numbers;
 mod header;
 mod infer;
 mod interval_end;

@@ -54,7 +54,6 @@ pub struct LeftOut {
 pub fn read(table: &Table, format: &impl Format, doubts: Doubts, sink: RowSink) -> Result<LeftOut> {
     let mut table = table.clone();
     table.options.repeated_hour.take_if(|_| doubts != Doubts::AsInFile);
-    table.options.judges_rows_alone = doubts != Doubts::AsInFile;
     let mut records = Records::new(&table, doubts, sink);
     if let Some(spring_ends) = records.assembler.spring_ends() {
         let (table, format) = (table.clone(), format.clone());
