@@ -1142,13 +1142,16 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(psycopg.Error, "SET xorcast.values"):
             self.db.execute("INSERT INTO w VALUES (%s, 1)", [TEN])
 
-    def test_known_issue_a_querys_time_that_is_spelled_anew_passes_for_a_files(
+    def copy_row(self, row: tuple[object, ...]) -> None:
+        with self.db.cursor().copy("COPY w FROM STDIN") as copy:
+            copy.write_row(row)
+
+    def test_known_issue_a_querys_time_that_is_printed_into_sql_passes_for_a_files(
         self,
     ) -> None:
         self.alter("SET (time_zone = 'Europe/Paris')")
-        [row] = self.db.execute("SELECT TIMESTAMP '2027-01-05 11:00', 1").fetchall()
-        with self.db.cursor().copy("COPY w FROM STDIN") as copy:
-            copy.write_row(row)
+        [(ts,)] = self.db.execute("SELECT TIMESTAMP '2027-01-05 11:00'").fetchall()
+        self.db.execute(f"INSERT INTO w VALUES ('{ts}', 1)")
         moved = self.db.execute(f"SELECT count(*) FROM w WHERE {WINDOW}")
         self.assertEqual(moved.fetchone(), (1,))
 
@@ -1176,6 +1179,7 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             lambda: self.db.execute(insert, [str(it) for it in row]),
             lambda: psycopg.ClientCursor(self.db).execute(insert, row),
             lambda: self.copy_out_and_in(read),
+            lambda: self.copy_row(row),
         ]
         self.alter("ADD PRIMARY KEY (ts)")
         for options, in_a_file in [
@@ -1191,6 +1195,7 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
                 self.db.execute("RESET xorcast.values")
             self.db.execute("SET xorcast.values = as_in_files")
             self.db.execute(insert, [f"2027-01-05 {in_a_file}", 1])
+            self.copy_row((f"2027-01-05 {in_a_file}", 1))
             self.db.execute("RESET xorcast.values")
             if "time_zone" in options:
                 self.db.execute(insert, [TEN, 1])

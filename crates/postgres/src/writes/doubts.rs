@@ -36,7 +36,7 @@ pub fn settle(table: &mut TableInfo, cells: &mut Cells, values: Option<Values>) 
 }
 
 impl Doubts {
-    /// `is_typed` tells the places that the client gave as times, and not as text.
+    /// `is_typed` tells the places that a program may have given as times, and not as text.
     pub fn check(&self, cells: &[u8], is_typed: impl Fn(usize) -> bool) -> Result<(), String> {
         let cells = cells.split(|&byte| byte == 0);
         for (place, (moved, cell)) in self.0.iter().zip(cells.clone()).enumerate() {

@@ -58,6 +58,8 @@ pub struct Copying {
     cutter: Cutter,
     awaits_header: bool,
     must_header_match: bool,
+    /// Drivers spell their typed values in the other format.
+    is_csv: bool,
     /// A client hears of it only when it has sent all.
     failure: Option<PgWireError>,
 }
@@ -137,8 +139,9 @@ impl Session {
     pub async fn begin_copy(&self, target: &Target, layout: &Layout) -> PgWireResult<Response> {
         let (rows, cutter) = (self.begin_rows(target, layout.is_csv).await?, Cutter::new(layout.clone()));
         let response = CopyResponse::new(0, rows.cells.columns.len(), futures::stream::empty());
-        let (awaits_header, must_header_match) = (layout.has_header, layout.must_header_match);
-        *self.copying.lock().await = Some(Copying { rows, cutter, awaits_header, must_header_match, failure: None });
+        let Layout { has_header: awaits_header, must_header_match, is_csv, .. } = *layout;
+        *self.copying.lock().await =
+            Some(Copying { rows, cutter, awaits_header, must_header_match, is_csv, failure: None });
         Ok(Response::CopyIn(response))
     }
 
@@ -230,12 +233,12 @@ impl Rows {
 impl Copying {
     /// `None` is the end.
     fn cut(&mut self, data: Option<&[u8]>) -> PgWireResult<()> {
-        let Self { rows, cutter, awaits_header, must_header_match, .. } = self;
+        let Self { rows, cutter, awaits_header, must_header_match, is_csv, .. } = self;
         let row = |cells: &[u8], width| {
             if std::mem::take(awaits_header) {
                 rows.check_header(cells, *must_header_match)
             } else {
-                rows.add(cells, width, |_| false)
+                rows.add(cells, width, |_| !*is_csv)
             }
         };
         let outcome = match data {
