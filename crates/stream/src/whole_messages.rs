@@ -1,28 +1,23 @@
 //! 0.6.0 reads only messages that a collector has cut into rows. A collector has no token, so it learns from the spool
 //! that its box can no longer go back to that release. Until then it leaves them in both forms.
 //!
-//! The sign is an extended attribute, since users take any file in a spool for one that has yet to be taken in.
+//! The sign is an extended attribute, since users take any file in a spool for one that has yet to be taken in. Without
+//! it nothing is read otherwise: the collector only goes on writing both forms.
 
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 
 use crate::Streams;
 
 const ATTRIBUTE: &str = "user.xorcast.takes-whole-messages";
-/// It is empty, and stands in where the file system keeps no attributes.
-const FOLDER: &str = ".takes-whole-messages";
 
-pub fn takes_whole_messages(spool: &Path) -> io::Result<bool> {
-    Ok(getxattr(spool, ATTRIBUTE, &mut [0_u8; 1]).is_ok() || spool.join(FOLDER).try_exists()?)
+pub fn takes_whole_messages(spool: &Path) -> bool {
+    getxattr(spool, ATTRIBUTE, &mut [0_u8; 1]).is_ok()
 }
 
-fn offer(spool: &Path) -> io::Result<()> {
-    if takes_whole_messages(spool)? {
-        return Ok(());
-    }
-    setxattr(spool, ATTRIBUTE, b"1", XattrFlags::empty()).or_else(|_| fs::create_dir(spool.join(FOLDER)))
+fn offer(spool: &Path) -> rustix::io::Result<()> {
+    if takes_whole_messages(spool) { Ok(()) } else { setxattr(spool, ATTRIBUTE, b"1", XattrFlags::empty()) }
 }
 
 /// It is hidden, so 0.6.0 passes over it.
@@ -46,9 +41,9 @@ mod tests {
     #[test]
     fn the_offer_leaves_no_file_in_the_spool() {
         let spool = tempfile::tempdir().unwrap();
-        assert!(!takes_whole_messages(spool.path()).unwrap());
+        assert!(!takes_whole_messages(spool.path()));
         (0..2).for_each(|_| offer(spool.path()).unwrap());
-        assert!(takes_whole_messages(spool.path()).unwrap());
-        assert!(fs::read_dir(&spool).unwrap().all(|it| it.unwrap().path().is_dir()));
+        assert!(takes_whole_messages(spool.path()));
+        assert_eq!(std::fs::read_dir(&spool).unwrap().count(), 0);
     }
 }

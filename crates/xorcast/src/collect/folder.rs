@@ -92,7 +92,7 @@ impl Folder {
     /// Syncs their rows, the good ones in order.
     pub fn keep(&mut self, messages: &[Bytes]) -> Result<()> {
         let mut drafts = Drafts::default();
-        let takes_whole = takes_whole_messages(&self.spool)?;
+        let takes_whole = takes_whole_messages(&self.spool);
         for message in messages {
             let (table, mut outcome) = (self.table.clone(), Ok(()));
             let mut cut_for_0_6_0 = Ok(());
