@@ -13,3 +13,5 @@
 **Cost.** Until an upgrade is finalized, messages are cut as before. The cells of a message are converted twice: once for the checks of a file, and once beside the rows of other messages.
 
 **Tried.** Always going by position under `header = 'ignored'`. An independent tester (a model) showed that this swapped the values of a sender which names its columns in another order. A header that names the key and has a column in another's place now goes by names.
+
+**Script.** `mqtt-header-is-now-ignored`, for the first fix.

@@ -201,6 +201,40 @@ class Collector(unittest.TestCase):
         self.assertEqual(losses_after_stay(home, True), 1)
         self.assertEqual(losses_after_stay(home, True), 1)
 
+    def test_a_stand_in_that_began_early_hides_no_loss(self) -> None:
+        create("overlap", "lateness_seconds = 0, silence_seconds = 2")
+        home, stand_in = (Broker(self, "overlap", box, "@north") for box in [5, 4])
+
+        def losses_after_rows(broker: Broker) -> int:
+            now = int(time.time()) - START
+            broker.publish(csv(range(now - 1, now + 1)))
+            eventually(lambda: not list(broker.folder.glob("0*")))
+            path = "/v1/write?table=overlap&source=north"
+            senders_check.post(path, csv(range(now, now + 1)), broker.box)
+            return len(list(broker.folder.glob("refused/*.why")))
+
+        def losses_after_start(broker: Broker, has_session: bool) -> int:
+            broker.start_collector()
+            broker.accept(has_session)
+            return losses_after_rows(broker)
+
+        self.assertEqual(losses_after_start(home, False), 0)
+        home.stop_collector()
+        time.sleep(5)
+        self.assertEqual(losses_after_start(home, True), 0)
+        self.assertEqual(losses_after_start(stand_in, False), 1)
+        time.sleep(2)
+        self.assertEqual(losses_after_rows(home), 0)
+        home.stop_collector()
+        for _ in range(6):
+            time.sleep(1)
+            losses_after_rows(stand_in)
+        stand_in.stop_collector()
+        self.assertEqual(losses_after_start(home, True), 1)
+        time.sleep(2)
+        losses_after_rows(home)
+        self.assertEqual(losses_after_start(home, True), 1)
+
     def test_a_footer_is_no_reading_before_an_upgrade_is_finalized(self) -> None:
         create("unfinalized", "footer = 'Total'")
         broker = Broker(self, "unfinalized")
@@ -414,8 +448,8 @@ class Exports(unittest.TestCase):
 
 
 class Lines(unittest.TestCase):
-    def write(self, line: str) -> int:
-        url = f"{node(0)['api']}/api/v2/write?precision=s"
+    def write(self, line: str, source: str = "lines", box: int = 0) -> int:
+        url = f"{node(box)['api']}/api/v2/write?precision=s&bucket={source}"
         headers = {"Authorization": f"Token {token()}"}
         return HTTP.post(
             url, f"{line} {START}", headers=headers, timeout=60
@@ -438,6 +472,20 @@ class Lines(unittest.TestCase):
         for meter in "bc":
             self.assertEqual(self.write(f"alone,meter={meter} kw=1"), 204)
         self.assertEqual(set_aside_rows("alone", "--provisional"), 1)
+
+    def test_that_count_outlasts_a_restart_and_any_number_of_sources(self) -> None:
+        create("restarted")
+        for source in range(1_030):
+            self.assertEqual(
+                self.write('restarted,meter=a kw="x"', f"s{source}", 7), 400
+            )
+        for _ in range(2):
+            for fault in ["kill", "restart"]:
+                xorcast(f"cluster fault {fault} {node(7)['name']}")
+            eventually(
+                lambda: self.write(f"restarted,meter={time.time()} kw=1", box=7) == 204
+            )
+        self.assertEqual(set_aside_rows("restarted", "--provisional"), 1_030)
 
     def test_known_issue_a_last_write_that_is_refused_whole_is_not_counted(
         self,

@@ -293,6 +293,13 @@ impl Stream {
         self.trusted_from_unix_ms.min(self.passed_unix_ms) > Some(unix_ms)
     }
 
+    /// Whether another box has fed it for over a silence since then, so that rows which this one has missed may leave no gap.
+    pub fn went_on_without(&self, node: NodeId, unix_ms: i64) -> bool {
+        let lead_ms = self.holders.get(&node).map_or(0, |it| it.lead_ms.max(0));
+        self.holders.keys().any(|&it| it != node)
+            && self.passed_unix_ms > Some(unix_ms.saturating_add(lead_ms).saturating_add(self.patience.silence_ms()))
+    }
+
     /// Those that a window waits for, and those that the source seems to have left.
     pub fn lagging(&self, window_s: u32) -> Vec<NodeId> {
         let passed_unix_ms = self.passed_unix_ms.unwrap_or(i64::MIN);

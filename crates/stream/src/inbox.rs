@@ -228,11 +228,11 @@ impl Streams {
 
     /// What the source sent between its last collector and this one has reached neither.
     async fn begin(&self, table: &str, source: &str, heard_unix_ms: Option<i64>) -> Result<Taken, Error> {
-        let catalog = &self.0.ingester.catalog;
+        let (catalog, own) = (&self.0.ingester.catalog, self.0.ingester.link.id());
         let stream = catalog.stream(table.into(), Source::named(source), catalog.deadline()).await;
         let had_another = |stream: &Stream| match heard_unix_ms {
-            Some(unix_ms) => stream.began_anew_after(unix_ms),
-            None => stream.was_fed_before(self.0.ingester.link.id()),
+            Some(unix_ms) => stream.began_anew_after(unix_ms) || stream.went_on_without(own, unix_ms),
+            None => stream.was_fed_before(own),
         };
         match stream.map_err(ingest::Error::from)?.filter(had_another) {
             None => Ok(Taken::default()),

@@ -154,27 +154,35 @@ impl Streams {
             judge(&known, &written)?;
             read.push((known, written));
         }
-        let deadline = shared.ingester.catalog.deadline();
+        let (deadline, mut has_other_counts) = (shared.ingester.catalog.deadline(), false);
         for (known, mut written) in read {
             taken.rows += written.sightings.len() as u64;
             [&written.bad, &written.strays].into_iter().for_each(|rows| taken.refused.join(rows.clone()));
             shared.note_unread(&known.table.name, &written.unread_columns);
             taken.unread_columns.extend(written.unread_columns.iter().cloned());
-            let table_id = known.table.created_at;
-            let count_later = |rows| shared.uncounted.lock().add(table_id, &request.source, rows);
             if !written.sightings.is_empty() {
-                let kept_rows = shared.uncounted.lock().take(table_id, &request.source);
+                let kept_rows = shared.uncounted.take(&known.table);
+                has_other_counts |= kept_rows > 0;
                 written.bad.rows += kept_rows + uncounted_rows.as_mut().map_or(0, std::mem::take);
-                answers.push(shared.admit(known, written, request).await.inspect_err(|_| count_later(kept_rows))?);
-            } else if uncounted_rows.is_none() {
-                count_later(written.bad.rows + written.strays.rows);
+                let answer = shared.admit(known.clone(), written, request).await;
+                let count_later = move || shared.uncounted.add(&known.table, kept_rows);
+                answers.push((answer.inspect_err(|_| count_later())?, count_later));
+            } else if uncounted_rows.is_none() && written.bad.rows + written.strays.rows > 0 {
+                shared.uncounted.add(&known.table, written.bad.rows + written.strays.rows);
+                has_other_counts = true;
             }
         }
         drop(turn);
         let unsure =
             || ingest::Error::unavailable("the rows are not safe yet: send them again, here or to another box");
-        let answers = answers.into_iter().map(async |answer| answer.await.unwrap_or_else(|_| Err(unsure())));
-        timeout_at(deadline, try_join_all(answers)).await.map_err(|_| unsure())??;
+        let answers = answers.into_iter().map(|(answer, count_later)| async move {
+            answer.await.unwrap_or_else(|_| Err(unsure())).inspect_err(|_| count_later())
+        });
+        let outcome = timeout_at(deadline, try_join_all(answers)).await;
+        if has_other_counts {
+            shared.uncounted.save().await;
+        }
+        outcome.map_err(|_| unsure())??;
         Ok(taken)
     }
 
