@@ -186,6 +186,17 @@ fn a_second_refill_needs_the_loaded_file_that_the_first_lacked() {
 }
 
 #[test]
+fn known_issue_a_refill_without_an_expired_correction_makes_the_old_result_current() {
+    let mut state = after(vouched(nth(0), 1).into_iter().chain([load(nth(0))]));
+    let result = run(&mut state, "load", nth(0));
+    apply(&mut state, [expire(1 << 40), expire(1 << 41), loaded(2), expire(1 << 42), expire(1 << 43)]);
+    assert!(state.since_pin(&result).is_outdated);
+    apply(&mut state, vouched(nth(0), 1));
+    state.apply(intake(Intake::Dismiss { keep_rows: false, window: nth(0), by: Stamp::default() })).unwrap();
+    assert!(!state.since_pin(&result).is_outdated);
+}
+
+#[test]
 fn rows_in_any_shorter_window_of_a_new_table_outdate_a_result() {
     for after_s in [0, 300, 600, 900] {
         let mut state = after([loaded(1), load(nth(0))]);
