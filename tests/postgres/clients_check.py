@@ -1064,8 +1064,13 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         ]:
             self.assertEqual(self.db.execute(sql).fetchone(), (expected,), sql)
 
+    def test_a_tiny_numeric_is_not_zero_in_a_test(self) -> None:
+        sql = "SELECT f::numeric > 0, (-f)::numeric < 0, f::numeric < 0.0000000000000000001, round(f::numeric, 2)"
+        row = self.db.execute(f"{sql} FROM (VALUES (1e-30)) v (f)").fetchone()
+        self.assertEqual(row, (True, True, True, 0))
+
     def test_known_issue_a_test_rounds_a_numeric_to_20_places(self) -> None:
-        sql = "SELECT f::numeric > 0 FROM (VALUES (1e-30)) v (f)"
+        sql = "SELECT f::numeric > (f / 2)::numeric FROM (VALUES (1e-30)) v (f)"
         self.assertEqual(self.db.execute(sql).fetchone(), (False,))
 
     def test_known_issue_a_computed_numeric_has_no_final_zeros_as_text(self) -> None:

@@ -39,6 +39,24 @@ pub const FITTING: Kernel = Kernel {
         Ok(args.arrays[0].clone())
     },
 };
+/// Cuts a number to the places that fit. If that drops something it does not end in 0, so it still compares with any
+/// shorter number, and rounds to one, as it did.
+pub const CUT_TO_FIT: Kernel = Kernel {
+    name: "a rounded cast to numeric",
+    compute: |args| {
+        let cut = |text: &str| match text.trim().split_once('.') {
+            Some((whole, fraction))
+                if places_needed(text) > Some(UNKNOWN_PLACES) && fraction.bytes().all(|it| it.is_ascii_digit()) =>
+            {
+                let (kept, last) = fraction[..UNKNOWN_PLACES].split_at(UNKNOWN_PLACES - 1);
+                format!("{whole}.{kept}{}", last.max("1"))
+            }
+            _ => text.to_owned(),
+        };
+        Ok(Arc::new(StringArray::from_iter(args.parsed(0, |text| Ok(cut(text)))?)))
+    },
+    ..FITTING
+};
 /// A number's text, with the places that it was written with.
 pub const RESPELL: Kernel = Kernel {
     name: "a cast through numeric",

@@ -12,8 +12,8 @@ use xorcast_model::postgres::ANY_NUMERIC;
 
 use super::NUMERIC;
 use super::digits::{
-    FITTING, PRODUCT, RESPELL, ROUGH_PRODUCT, SURE_DIGITS, UNKNOWN_PLACES, places, places_needed, places_written,
-    widest,
+    CUT_TO_FIT, FITTING, PRODUCT, RESPELL, ROUGH_PRODUCT, SURE_DIGITS, UNKNOWN_PLACES, places, places_needed,
+    places_written, widest,
 };
 use crate::rewrite::keeping_names;
 use crate::sql::kernel::Kernel;
@@ -132,7 +132,7 @@ fn without_checks(expr: Expr) -> Result<Transformed<Expr>> {
     expr.transform_up(|part| {
         Ok(Transformed::yes(match part {
             Expr::ScalarFunction(call) if call.name() == PRODUCT.name => ROUGH_PRODUCT.call(call.args),
-            part => inside(FITTING, &part).cloned().unwrap_or(part),
+            part => inside(FITTING, &part).map(|text| CUT_TO_FIT.call(vec![text.clone()])).unwrap_or(part),
         }))
     })
 }
@@ -148,7 +148,10 @@ fn makes_text(expr: &Expr) -> bool {
 
 fn with_own_places(value: Expr) -> Expr {
     let Some(Expr::Cast(Cast { expr: source, .. })) = inside(NUMERIC, &value) else { return value };
-    RESPELL.call(vec![cast(inside(FITTING, source).unwrap_or(source).clone(), DataType::Utf8)])
+    RESPELL.call(vec![cast(
+        inside(FITTING, source).or(inside(CUT_TO_FIT, source)).unwrap_or(source).clone(),
+        DataType::Utf8,
+    )])
 }
 
 fn without_final_zeros(value: Expr, schema: &DFSchema) -> Expr {
