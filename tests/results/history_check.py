@@ -715,6 +715,25 @@ class Loads(OwnSchedule):
         self.assertEqual(self.commit("admin", *["part"] * 1000), "50")
 
 
+class QueriesOfLoads(OwnSchedule):
+    def test_an_answer_is_provisional_while_a_load_is_missing(self) -> None:
+        def marks() -> list[str]:
+            sql = f"SELECT count(*) FROM {self.name}"
+            asked = ({"sql": sql, "windows": [window(it)]} for it in range(4))
+            answers = (call("POST", "/v1/sql", json=it) for it in asked)
+            return [it.headers["xorcast-provisional"] for it in answers]
+
+        self.load("a.csv", 1, 0)
+        self.load("c.csv", 3, 2)
+        self.assertEqual(marks(), ["false", "true", "false", "false"])
+        self.load("b.csv", 2, 1)
+        self.assertEqual(marks(), ["false"] * 4)
+        xorcast(
+            f"table withdraw --table {self.name} --source @load --window {window(2)} --file c.csv"
+        )
+        self.assertEqual(marks(), ["false", "false", "true", "false"])
+
+
 class Copies(OwnSchedule):
     def test_a_revision_keeps_the_columns_of_its_own_sql(self) -> None:
         self.load("a.csv", 1, 0)

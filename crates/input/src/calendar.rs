@@ -94,6 +94,9 @@ pub struct WindowsNeeded {
     /// The newest of the range that precedes the table's first receipt, with the boxes that have not vouched for it.
     #[n(2)]
     pub unvouched: Option<(Window, BTreeSet<NodeId>)>,
+    /// One of the range that lies between loads, or whose load was withdrawn, and that nobody vouches for.
+    #[n(3)]
+    pub unloaded: Option<Window>,
 }
 
 pub fn window_after(window: Window, seconds: i64) -> Window {
@@ -347,6 +350,9 @@ impl Input {
         let held = owing.take_if(|(window, _)| holds_rows && is_asked_for(*window));
         within.extend(held.map(|(window, _)| window));
         let unvouched = owing.map(|(window, owing)| (window, owing.iter().filter_map(|(_, it)| it.via).collect()));
-        Ok(WindowsNeeded { within, spilling: spilling.map(|(&window, _)| window).collect(), unvouched })
+        let is_withdrawn = |&it: &Window| data.awaits_replacement(it) && data.is_sourceless(it, self.rules);
+        let unloaded = self.gap_between_loads(table, range.clone());
+        let unloaded = unloaded.or_else(|| self.kept_windows(table, range.clone()).find(is_withdrawn));
+        Ok(WindowsNeeded { within, spilling: spilling.map(|(&window, _)| window).collect(), unvouched, unloaded })
     }
 }

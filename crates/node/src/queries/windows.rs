@@ -42,6 +42,8 @@ struct Choice {
     passed_over: BTreeSet<Window>,
     /// By table, the newest window of the range from before its first receipt.
     unvouched: BTreeMap<String, Window>,
+    /// By table, a window that may be that of a file which was never loaded.
+    unloaded: BTreeMap<String, Window>,
     /// Boxes that are down, and could have rows of such a time, which the query takes in only because it has no start.
     in_doubt: BTreeSet<NodeId>,
     /// Any others with as many rows would have done.
@@ -89,6 +91,7 @@ impl Node {
             bounds,
             passed_over,
             unvouched,
+            unloaded,
             in_doubt,
             is_sample,
             short_sample,
@@ -96,7 +99,7 @@ impl Node {
         (prepared.submission.windows, prepared.submission.range) = (windows, of_results);
         prepared.submission.bounds =
             Some(bounds).filter(|it| it.values().flatten().count() > 1 && self.catalog.rules().has_v2());
-        (prepared.is_sample, prepared.is_in_doubt) = (is_sample, !in_doubt.is_empty());
+        (prepared.is_sample, prepared.is_in_doubt) = (is_sample, !in_doubt.is_empty() || !unloaded.is_empty());
         if !short_sample.is_empty()
             && !prepared.request.provisional
             && self.gaps_of(prepared.submission.clone()).await?.is_some()
@@ -126,6 +129,12 @@ impl Node {
                 self.names(&in_doubt).join(", ")
             ));
         }
+        notices.extend(unloaded.into_iter().map(|(table, window)| {
+            format!(
+                "the answer is provisional: no load of table {table:?} vouches for window {window}; if it lacks nothing, \
+                 say so with `xorcast load --from --to`"
+            )
+        }));
         notices.extend(unvouched.into_iter().map(|(table, window)| {
             format!("table {table:?} has no receipts for window {window} and earlier, which are taken as they are")
         }));
@@ -256,6 +265,7 @@ impl Node {
                 choice.windows.insert(window);
             }
         }
+        choice.unloaded.extend(needed.unloaded.map(|window| (table.to_owned(), window)));
         choice.windows.extend(needed.within);
         Ok(needed.spilling)
     }
