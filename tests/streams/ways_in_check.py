@@ -282,6 +282,24 @@ class Collector(unittest.TestCase):
         eventually(lambda: totals("narrowed") not in (None, "0,"))
         self.assertEqual(totals("narrowed"), "121,121.000")
 
+    def test_a_restart_drops_no_retained_message_that_has_not_had_its_turn(
+        self,
+    ) -> None:
+        create("interrupted")
+        broker = Broker(self, "interrupted")
+        broker.start_collector()
+        broker.accept(has_session=False)
+        broker.publish(reading("c"), "m/c", is_retained=True)
+        broker.publish(reading("d"), "m/d")
+        for kw in [1, 1000]:
+            broker.start_collector()
+            broker.accept(has_session=True)
+            for meter, value in [("c", 1000), ("d", 1000), ("e", kw)]:
+                broker.publish(reading(meter, value), f"m/{meter}", is_retained=True)
+        broker.publish(csv(range(61)))
+        eventually(lambda: totals("interrupted") not in (None, "0,"))
+        self.assertEqual(totals("interrupted"), "123,123.000")
+
     def test_no_acknowledgement_outlives_its_connection(self) -> None:
         create("reconnected")
         broker = Broker(self, "reconnected")

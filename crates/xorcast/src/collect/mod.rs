@@ -1,6 +1,7 @@
 //! `xorcast collect`: from an MQTT broker to the box's inbox for streams. A message is acknowledged once its rows are synced.
 
 mod folder;
+mod heard;
 mod session;
 
 use std::fs;
@@ -18,6 +19,7 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use xorcast_node::stream::OWN_SOURCE;
 
 use self::folder::{Folder, SESSION_FILE};
+use self::heard::{HEARD_FILE, Heard};
 use self::session::{Plan, Session};
 use crate::exit::{bad_file, bad_input};
 
@@ -73,6 +75,7 @@ type Queued = (Packet, OwnedSemaphorePermit);
 struct Collector {
     args: Args,
     folder: Arc<Mutex<Folder>>,
+    heard: Arc<Mutex<Heard>>,
     /// What has been said of why the broker is out of reach.
     trouble: String,
 }
@@ -89,7 +92,9 @@ pub async fn collect(args: Args) -> Result<()> {
     }
     let folder = Folder::open(&args.spool, &args.table, &source, format!("{:?}", args.precision).to_lowercase())?;
     let options = options(&args, &folder)?;
-    let mut collector = Collector { args, folder: Arc::new(folder.into()), trouble: String::new() };
+    let path = folder.path_of(HEARD_FILE);
+    let heard = Arc::new(Heard::open(path.clone()).map_err(bad_file(&path))?.into());
+    let mut collector = Collector { args, folder: Arc::new(folder.into()), heard, trouble: String::new() };
     loop {
         // On a new connection a message's number may be another's, so nothing of the last one is kept.
         let ((client, events), (sender, packets)) =
@@ -109,6 +114,7 @@ fn client_id(folder: &Folder) -> Result<String> {
     }
     let id = format!("xorcast{:016x}", rand::random::<u64>());
     if folder.read(SESSION_FILE)?.is_none() {
+        folder.write(HEARD_FILE, b"")?;
         folder.write(SESSION_FILE, &serde_json::to_vec(&Session::default())?)?;
     }
     folder.write(CLIENT_ID_FILE, id.as_bytes()).map(|()| id)
@@ -179,9 +185,14 @@ impl Collector {
                     _ => {}
                 }
             }
-            let wanted = messages.iter().filter(|it| plan.wants(&it.topic, it.retain));
-            let payloads = Vec::from_iter(wanted.map(|it| it.payload.clone()));
-            self.on_disk(move |folder| folder.keep(&payloads)).await?;
+            let mut heard = self.heard.clone().lock_owned().await;
+            let wanted = messages.iter().filter(|it| plan.wants(&it.topic, it.retain && heard.may_have(&it.topic)));
+            let (topics, payloads): (Vec<_>, Vec<_>) = wanted.map(|it| (it.topic.clone(), it.payload.clone())).unzip();
+            self.on_disk(move |folder| {
+                folder.keep(&payloads)?;
+                Ok(heard.add(topics.iter().map(String::as_str))?)
+            })
+            .await?;
             for message in messages {
                 _ = client.ack(message).await;
             }
