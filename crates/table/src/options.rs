@@ -60,6 +60,8 @@ pub(crate) struct Options {
     pub trusts_last_line: bool,
     /// The rows may come again with any others, so none may get its time by its neighbours. No table declares it.
     pub is_any_batch: bool,
+    /// The rows are of several messages, so one in a repeated hour refuses them all. No table declares it.
+    pub has_many_messages: bool,
     pub is_lookup: bool,
     pub time_column: Option<String>,
     /// `None` is [`DEFAULT_WINDOW_S`].

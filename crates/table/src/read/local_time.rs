@@ -53,6 +53,7 @@ pub struct LocalTimes {
     pub spring_ends: Option<SpringEnds>,
     /// The integers that are taken for IDs, though neither the key nor `series` says so.
     assumed_id_columns: Vec<usize>,
+    has_many_messages: bool,
 }
 
 /// How far a series has come through a repeated hour.
@@ -117,6 +118,7 @@ impl LocalTimes {
             series_columns.iter().copied().filter(|it| fields[*it].data_type().is_integer() && !is_declared(it));
         Some(Self {
             assumed_id_columns: assumed.collect(),
+            has_many_messages: options.has_many_messages,
             zone: options.time_zone?,
             repeated_hour: options.repeated_hour,
             skipped_hour: options.skipped_hour,
@@ -365,7 +367,7 @@ impl LocalTimes {
         let is_new = (self.one_pass.as_mut().filter(|_| cell.column == self.main_column)).is_none_or(|it| {
             it.add_row(cell.series(&self.key_columns), cell.series(&self.certain_series_columns), cell.clock_us)
         });
-        let outcome = match self.repeated_hour {
+        let outcome = match self.repeated_hour.filter(|_| !self.has_many_messages) {
             None => {
                 Err("write its UTC offset in the file, or declare repeated_hour = 'in_order' if the file has both \
                          passes in order, or 'earlier' or 'later' if it has only that one"

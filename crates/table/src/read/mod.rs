@@ -48,7 +48,7 @@ use xorcast_model::{Digest, IntakeRules};
 pub use self::bad_rows::BadRows;
 use self::compression::Unpacked;
 pub use self::infer::infer;
-pub use self::writes::{CsvAs, MessageRow, measurements, message_rows};
+pub use self::writes::{CsvAs, MESSAGE_END, MessageRow, measurements, message_rows};
 use crate::Table;
 use crate::limits::FILE_BYTES_MAX;
 

@@ -20,15 +20,17 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
+use itertools::Itertools;
 use rustc_hash::FxBuildHasher;
 use xorcast_model::Window;
 use xorcast_model::engine::{EngineError, Result, Sink, Writes};
 use xorcast_model::writes::{Cells, Refusals, Sighting, Write, WriteFormat, Written};
 
+pub use self::json::MESSAGE_END;
 pub use self::lines::measurements;
 pub use self::message::{CsvAs, MessageRow, message_rows};
 use self::records::{Doubts, Format, LeftOut};
-use super::origin::Origin;
+use super::origin::{self, Origin};
 use crate::limits::{ROW_BYTES_MAX, WRITE_PAGES_BYTES_MAX, WRITE_READING_MAX, WRITE_ROWS_MAX, WRITE_VALUE_BYTES_MAX};
 use crate::options::SubMicrosecond;
 use crate::{Key, ParquetWriter, SECOND_US, Table, excerpt, value_bytes};
@@ -50,7 +52,7 @@ impl Table {
         let body = write.body.clone();
         let Intake { encoder, written, .. } = match write.format.clone() {
             WriteFormat::File => read_file(Intake::new(&table, write)?)?,
-            WriteFormat::Json => read_records(&table, write, &json::Json(body))?,
+            WriteFormat::Json => read_messages(&table, write, json::Json::new(body))?,
             WriteFormat::Lines { measurement, tick_ns } => {
                 read_records(&table, write, &lines::Lines { body, measurement, tick_ns })?
             }
@@ -168,6 +170,15 @@ impl<'a> Intake<'a> {
         })
     }
 
+    fn with_records(mut self, table: &Table, format: &impl Format, doubts: Doubts) -> Result<Self> {
+        let LeftOut { bad, unread_columns } =
+            records::read(table, format, doubts, &mut |batch, place, _| self.add(batch, place))?;
+        self.written.bad.join(bad);
+        let unread = Vec::from_iter(self.written.unread_columns.drain(..).merge(unread_columns).dedup());
+        self.written.unread_columns = origin::unread(&unread, &[]);
+        Ok(self)
+    }
+
     /// `place` says where a row is in the body.
     fn add(&mut self, batch: &RecordBatch, place: impl Fn(usize) -> String) -> Result<()> {
         let Written { sightings, bad, strays, .. } = &mut self.written;
@@ -217,16 +228,29 @@ fn meters(table: &Table, batch: &RecordBatch) -> Result<Vec<u64>> {
 }
 
 /// A sender cannot mend what it has sent, so a time that would refuse a file costs only its row.
-fn read_records<'a>(table: &'a Table, write: &'a Write, format: &impl Format) -> Result<Intake<'a>> {
-    let read = |doubts| {
-        let mut intake = Intake::new(table, write)?;
-        let LeftOut { bad, unread_columns } =
-            records::read(table, format, doubts, &mut |batch, place, _| intake.add(batch, place))?;
-        (intake.written.bad, intake.written.unread_columns) = (bad, unread_columns);
-        Ok(intake)
-    };
+fn with_fewest_doubts<T>(read: impl Fn(Doubts) -> Result<T>) -> Result<T> {
     let again = |outcome, doubts| if matches!(outcome, Err(EngineError::Invalid(_))) { read(doubts) } else { outcome };
     [Doubts::BadLocalTimes, Doubts::BadIntervalsToo].into_iter().fold(read(Doubts::AsInFile), again)
+}
+
+fn read_records<'a>(table: &'a Table, write: &'a Write, format: &impl Format) -> Result<Intake<'a>> {
+    with_fewest_doubts(|doubts| Intake::new(table, write)?.with_records(table, format, doubts))
+}
+
+/// Which messages come together is chance, so only its own rows say which pass of a repeated hour one is in.
+fn read_messages<'a>(table: &'a Table, write: &'a Write, all: json::Json) -> Result<Intake<'a>> {
+    if table.options.repeated_hour.is_none() || all.clone().messages().nth(1).is_none() {
+        return read_records(table, write, &all);
+    }
+    let mut for_many = table.clone();
+    for_many.options.has_many_messages = true;
+    match Intake::new(table, write)?.with_records(&for_many, &all, Doubts::AsInFile) {
+        Err(EngineError::Invalid(_)) => all.messages().try_fold(Intake::new(table, write)?, |intake, message| {
+            let trial = |doubts| records::read(table, &message, doubts, &mut |_, _, _| Ok(())).map(|_| doubts);
+            intake.with_records(table, &message, with_fewest_doubts(trial)?)
+        }),
+        outcome => outcome,
+    }
 }
 
 fn read_file(mut intake: Intake) -> Result<Intake> {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use xorcast_node::stream::{
     INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS, takes_whole_messages, twin_with_whole_messages,
 };
-use xorcast_table::{CsvAs, MessageRow, message_rows};
+use xorcast_table::{CsvAs, MESSAGE_END, MessageRow, message_rows};
 
 use crate::exit::bad_file;
 use crate::files::{WholeFile, name_of};
@@ -55,6 +55,10 @@ impl Folder {
         let serial = serials.fold(now_unix_ms() * 1000, i64::max);
         remove_lone_twins(&path)?;
         Ok(Self { path, spool: spool.into(), table: table.into(), precision, serial, _lock })
+    }
+
+    pub fn path_of(&self, name: &str) -> PathBuf {
+        self.path.join(name)
     }
 
     pub fn read(&self, name: &str) -> Result<Option<String>> {
@@ -110,6 +114,7 @@ impl Folder {
                 false => Err(format!("it is over the limit of {} MiB", MESSAGE_BYTES_MAX >> 20)),
             };
             outcome?;
+            drafts.end_message();
             if let Err(problem) = cut.and(cut_for_0_6_0) {
                 eprintln!("warning: a message was set aside, and its windows wait for an operator: {problem}");
                 self.report_loss(message)?;
@@ -183,6 +188,14 @@ impl Drafts {
         Ok(())
     }
 
+    fn end_message(&mut self) {
+        for draft in [&mut self.json, &mut self.twin] {
+            if !draft.ends_with(MESSAGE_END) && draft.pop().is_some() {
+                draft.push_str(MESSAGE_END);
+            }
+        }
+    }
+
     fn flush(&mut self, folder: &mut Folder) -> Result<()> {
         let Self { json, twin, lines } = std::mem::take(self);
         if twin != json {
@@ -190,5 +203,44 @@ impl Drafts {
         }
         let drafts = [("json".to_owned(), json), (folder.precision.clone(), lines)];
         drafts.iter().filter(|it| !it.1.is_empty()).try_for_each(|(ending, text)| folder.add(ending, text.as_bytes()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use xorcast_model::Window;
+    use xorcast_model::writes::{Write, WriteFormat};
+    use xorcast_table::Table;
+
+    use super::*;
+
+    /// The rows that are stored, and those that are set aside.
+    fn counts(rule: &str, messages: &[Bytes]) -> (usize, u64) {
+        let spool = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(spool.path(), "t", "box", "s".into()).unwrap();
+        let file = folder.path_of(&folder.next_name("json"));
+        folder.keep(messages).unwrap();
+        let body = fs::read(twin_with_whole_messages(&file)).or_else(|_| fs::read(file)).unwrap().into();
+        let options = format!("time_zone = 'Europe/Paris', repeated_hour = {rule}");
+        let table = Table::parse(&format!("CREATE TABLE t (m VARCHAR, ts TIMESTAMP, kw DOUBLE) WITH ({options})"));
+        let write = Write { format: WriteFormat::Json, body, plausible: Window::ALL, folder: spool.path().into() };
+        table.unwrap().read_write(&write).map(|it| (it.sightings.len(), it.bad.rows)).unwrap()
+    }
+
+    #[test]
+    fn no_message_gets_its_pass_of_a_repeated_hour_from_another() {
+        let hour = "02:00 02:15 02:30 02:45";
+        let both = &*format!("01:45 {hour} {hour} 03:00");
+        for (head, row) in [("m,ts,kw\n", "M,2026-10-25 T,1"), ("", r#"{"m": "M", "ts": "2026-10-25 T", "kw": 1}"#)] {
+            let message = |(meter, times): (&str, &str)| {
+                let rows = times.split(' ').map(|time| row.replace('M', meter).replace('T', time));
+                Bytes::from(format!("{head}{}", rows.format("\n")))
+            };
+            let twice = [("a", hour), ("a", hour), ("b", hour)].map(message);
+            assert_eq!(counts("'earlier', single_pass = true", &twice), (12, 0));
+            assert_eq!(counts("'in_order'", &twice[..2]), (0, 8));
+            assert_eq!(counts("'in_order'", &[("a", both), ("b", "01:45 02:00")].map(message)), (11, 1));
+        }
     }
 }

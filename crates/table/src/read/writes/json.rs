@@ -17,20 +17,42 @@ use crate::read::blocks::MARK;
 /// An object with this name stands for a row that could not be cut into cells. Its value says why.
 pub const REFUSED: &str = "xorcast.refused";
 
+/// Ends the last line of each message in a collector's file. To any other reader it is a line's end.
+pub const MESSAGE_END: &str = " \t \n";
+
 #[derive(Clone)]
-pub struct Json(pub Bytes);
+pub struct Json {
+    body: Bytes,
+    lines_before: u64,
+}
+
+impl Json {
+    pub fn new(body: Bytes) -> Self {
+        Self { body, lines_before: 0 }
+    }
+
+    pub fn messages(mut self) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let end = memchr::memmem::find(&self.body, MESSAGE_END.as_bytes());
+            let body = self.body.split_to(end.map_or(self.body.len(), |at| at + MESSAGE_END.len()));
+            let message = Self { body, lines_before: self.lines_before };
+            self.lines_before += memchr::memchr_iter(b'\n', &message.body).count() as u64;
+            Some(message).filter(|it| !it.body.is_empty())
+        })
+    }
+}
 
 #[derive(Deserialize)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl Format for Json {
     fn cut(&self, records: &mut Records) -> Result<()> {
-        let body = self.0.strip_prefix(MARK).unwrap_or(&self.0);
+        let body = self.body.strip_prefix(MARK).unwrap_or(&self.body);
         let is_array = body.trim_ascii_start().starts_with(b"[");
         (records.unit, records.filled) = (if is_array { "item" } else { "line" }, Some(Default::default()));
         records.take_dates_and_times();
         for (item, (line, object)) in (1..).zip(items(body)) {
-            let number = if is_array { item } else { line };
+            let number = if is_array { item } else { self.lines_before + line };
             if let Some(message) = whole_csv::unwrap(object) {
                 whole_csv::cut(records, &message, number)?;
                 continue;

@@ -77,7 +77,7 @@ fn read(table: &Table, message: &Bytes) -> std::result::Result<(Vec<String>, Vec
         schema.fields().iter().enumerate().filter(|(at, it)| table.takes_null(it) && table.time_column() != Some(*at));
     table.options.optional = may_lack.map(|(_, field)| match_key(field.name())).collect();
     table.options.requires_line_end = false;
-    // Local times are settled later, beside the rows of other messages.
+    // Local times are settled later, where one in doubt costs only its row.
     table.options.time_zone = None;
     // UTF-8 with commas and a header is taken whatever the table's files are like.
     table.options.encoding.take_if(|_| str::from_utf8(message).is_ok() && !message.contains(&0));
