@@ -81,6 +81,10 @@ impl PackPolicy {
         *self.kept.voters.lock() = voters;
     }
 
+    pub fn is_voter(&self, node: NodeId) -> bool {
+        self.kept.voters.lock().contains(&node)
+    }
+
     /// Where voters are few the grid is large, and its log wears their flash about as much as the whole copy would.
     fn is_spared(&self, node: NodeId, cell: &Cell) -> bool {
         let voters = self.kept.voters.lock();

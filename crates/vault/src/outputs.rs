@@ -90,3 +90,28 @@ pub fn choose(grid: &Grid, candidates: &[NodeId], copies: usize, is_small: bool)
     }
     targets
 }
+
+/// A forced recovery finds a job beside its output, and follows the loss of the voters. So these make way for others of
+/// their segment, if that leaves too few of them to hold all the copies.
+pub fn outlast_voters(
+    grid: &Grid,
+    targets: &mut Vec<NodeId>,
+    others: &[NodeId],
+    copies: usize,
+    is_voter: impl Fn(NodeId) -> bool,
+) {
+    let (mut changed, voters) = (targets.clone(), Vec::from_iter(targets.iter().copied().positions(&is_voter)));
+    let mut surplus = (voters.len() + 1).saturating_sub(copies);
+    for index in voters.into_iter().rev() {
+        let segment = grid.segment_of(changed[index]);
+        let fits = |it: &NodeId| grid.segment_of(*it) == segment && !is_voter(*it) && !changed.contains(it);
+        if surplus > 0
+            && let Some(other) = others.iter().copied().find(fits)
+        {
+            (changed[index], surplus) = (other, surplus - 1);
+        }
+    }
+    if surplus == 0 {
+        *targets = changed;
+    }
+}

@@ -306,7 +306,10 @@ impl Vault {
             });
         }
         let is_small = content.manifest.bytes() <= SMALL_OUTPUT_BYTES_MAX;
-        let targets = (candidates.len() >= copies).then(|| outputs::choose(&grid, &candidates, copies, is_small))?;
+        let mut targets =
+            (candidates.len() >= copies).then(|| outputs::choose(&grid, &candidates, copies, is_small))?;
+        candidates.retain(|&it| !link.has_been_late(it, Lateness::Costly) && link.keeps_pace(it));
+        outputs::outlast_voters(&grid, &mut targets, &candidates, copies, |it| self.0.shelf.policy.is_voter(it));
         if content.takes_turns {
             self.0.dealt.lock().note(&targets, content.manifest.bytes());
         }

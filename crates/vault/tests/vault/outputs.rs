@@ -94,3 +94,13 @@ async fn a_restore_spreads_an_output_that_has_enough_copies_too_near_each_other(
     let restored = cluster.vaults[0].restore(&object, Protection::Copies, |_| false).await.unwrap();
     assert_eq!((restored.id, far_copies(&cluster, &restored)), (object.id, 4));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_output_outlasts_the_disks_of_all_voters() {
+    let cluster = Cluster::start(1, 8, 1, 3).await;
+    cluster.vaults[0].note_voters((0..3).map(id));
+    for (seed, purpose) in (0..30).cartesian_product([Purpose::Output, Purpose::Result]) {
+        let keepers = keepers(&cluster.vaults[0].put(chunks(seed, 1), purpose).await.unwrap());
+        assert!(keepers.iter().any(|&it| it >= 3), "{keepers:?}");
+    }
+}
