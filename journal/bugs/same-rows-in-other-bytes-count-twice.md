@@ -13,4 +13,5 @@ A file with a title, comments, a footer or an unread column has no such sum, as 
 
 **Cost.** Two short hashes for each cell and 16 more bytes for each file, in tables without a key. The time was not measured. A withdrawal still goes by bytes, so that a mended file needs no operator.
 
-**Open.** An empty line or `sep=;` above the header passes for a title, and a table that declares `comment` or `footer` compares no rows at all.
+**Failed attempt.** An empty line or `sep=;` above the header passed for a title, and a table that declared `comment` or `footer` compared no rows at all. An independent tester (a model) found it (`copy-below-blank-line-counts-twice`).
+The reader now notes whether it has skipped any text: `a_copy_is_in_doubt_unless_its_skipped_lines_say_something`.

@@ -72,7 +72,7 @@ pub fn read(
         rows,
         bad_rows: reader.take_bad_rows().refusals.rows,
         unpacked: reader.unpacked(),
-        row_digest: row_digest.and_then(RowDigest::finish),
+        row_digest: row_digest.and_then(|it| it.finish(&reader)),
     })
 }
 
@@ -125,7 +125,7 @@ pub fn read_by_window(
         }
     }
     reader.unpacked().into_iter().try_for_each(|digest| sink(Timed::Unpacked(digest)))?;
-    row_digest.and_then(RowDigest::finish).into_iter().try_for_each(|digest| sink(Timed::RowDigest(digest)))?;
+    row_digest.and_then(|it| it.finish(&reader)).into_iter().try_for_each(|digest| sink(Timed::RowDigest(digest)))?;
     let mut counts = passed_over.into_iter().sorted_unstable();
     counts.try_for_each(|(start_unix_s, rows)| sink(Timed::Rows(Window { start_unix_s }, rows)))?;
     finish(writers, sink)

@@ -10,9 +10,9 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 pub struct RowDigest(u128);
 
 impl RowDigest {
-    /// `None` if copies do no harm, or if what the table does not read of the file may tell its rows from equal ones.
+    /// `None` if copies do no harm, or if a column that the table does not read may tell its rows from equal ones.
     pub fn of(table: &Table, reader: &Reader) -> Option<Self> {
-        (table.minds_equal_files() && reader.unread_columns.is_empty() && !reader.may_skip_lines).then(Self::default)
+        (table.minds_equal_files() && reader.unread_columns.is_empty()).then(Self::default)
     }
 
     pub fn add(&mut self, batch: &RecordBatch) {
@@ -35,9 +35,9 @@ impl RowDigest {
         self.0 = rows.iter().fold(self.0, |sum, row| sum.wrapping_add(xxh3_128(&row.to_le_bytes())));
     }
 
-    /// `None` without rows.
-    pub fn finish(self) -> Option<Digest> {
-        (self.0 != 0).then(|| Digest(self.0.to_le_bytes()))
+    /// `None` without rows, or if a line that was skipped may tell them from equal ones.
+    pub fn finish(self, reader: &Reader) -> Option<Digest> {
+        (self.0 != 0 && !reader.has_skipped_text).then(|| Digest(self.0.to_le_bytes()))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{File, Spools, UNNAMED, lacks};
+use super::{File, SCHEMA, Spools, UNNAMED, lacks};
 use crate::harness::eventually;
 
 #[test]
@@ -161,6 +161,21 @@ fn the_same_rows_in_another_order_or_spelling_are_in_doubt() {
     spools.waits(0, "may be a copy");
     spools.operate(&format!("withdraw --node n000 --window {} --file b.csv", spools.window(0)));
     spools.ends_final(0, "a,2,2\n");
+}
+
+#[test]
+fn a_copy_is_in_doubt_unless_its_skipped_lines_say_something() {
+    let spools = Spools::with_schema(&SCHEMA.replace("WITH (", "WITH (comment = '#', footer = 'End', "), &["n000"]);
+    let text = |key: &str| format!("ts,k,v\n{},{key},1\n", spools.time(0));
+    let copies = [format!("\n{}\n", text("a")), format!("sep=;\n{}", text("a").replace(',', ";"))];
+    let others = ["# M1\n", "# M2\n", "End of M3\n", "End of M4\n"].map(|it| text("b") + it);
+    let texts = copies.into_iter().chain(others);
+    let files = Vec::from_iter((0..).zip(texts).map(|(name, text)| File::new(&format!("{name}.csv"), text)));
+    spools.vouch("n000", 0, &Vec::from_iter(&files));
+    files.iter().for_each(|file| spools.deliver("n000", file));
+    spools.waits(0, "may be a copy");
+    spools.operate(&format!("withdraw --node n000 --window {} --file 1.csv", spools.window(0)));
+    spools.ends_final(0, "a,1,1\nb,4,4\n");
 }
 
 #[test]
