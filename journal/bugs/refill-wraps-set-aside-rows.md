@@ -8,4 +8,6 @@
 
 **Test.** `crates/input/tests/rules/set_aside_rows.rs`.
 
-**Open.** A job that reads both windows counts none of that file's set-aside rows: see the `known_issue_` test there. To mend the names, an expiry would have to open the file's block, which may be sealed. That was not tried.
+**Then.** A job that read both windows counted none of those rows. An expiring window now passes its own name for them on to the later ones.
+
+**Open.** It cannot if it expires before an earlier window that only some of its files have: see the `known_issue_` test there. The expiry would have to open their blocks, which may be sealed and out of reach.

@@ -7,8 +7,8 @@ use xorcast_model::Window;
 
 use crate::listing::Listing;
 use crate::shelf::{BlockId, Place};
-use crate::table::TableData;
-use crate::window::{Expiry, Voucher};
+use crate::table::{TableData, count};
+use crate::window::{Expiry, Voucher, WindowFacts};
 use crate::{Input, Position, Rules};
 
 pub const DEFAULT_RETENTION_S: u64 = 24 * 3600;
@@ -70,6 +70,9 @@ impl TableData {
     /// A window's sums go with it, so its files need a visit only to let go of their objects.
     pub fn expire(&mut self, windows: &BTreeSet<Window>, files_remembered: usize, rules: Rules, now: Position) {
         let mut visited = BTreeSet::new();
+        if rules.has_v2() {
+            self.pass_on_set_aside_rows(windows);
+        }
         for &window in windows {
             // Stragglers that expire in their turn say nothing of what the window once had.
             let was_whole = !self.is_expired(window);
@@ -115,6 +118,27 @@ impl TableData {
             self.forget_block(id, now);
         }
         visited.into_iter().for_each(|id| self.visit(id, now));
+    }
+
+    /// A file's set-aside rows stand under its previous window. If that expires, the one before it takes its place.
+    /// Where its files differ in that, only their blocks could tell, which may be out of reach.
+    fn pass_on_set_aside_rows(&mut self, expiring: &BTreeSet<Window>) {
+        let mut heirs = BTreeMap::new();
+        let earlier =
+            |it: &WindowFacts| Vec::from_iter(it.segments.values().flat_map(|it| it.set_aside_rows.keys().copied()));
+        for (window, facts) in expiring.iter().filter_map(|it| self.windows.get_key_value(it)) {
+            let heir = earlier(facts).into_iter().map(|it| heirs.get(&it).copied().unwrap_or(it)).all_equal_value();
+            heirs.extend(heir.ok().map(|it| (Some(*window), it)));
+        }
+        let all = self.windows.iter().take_while(|_| !heirs.is_empty());
+        let following = all.filter(|(_, facts)| earlier(facts).iter().any(|it| heirs.contains_key(it)));
+        for window in Vec::from_iter(following.map(|it| *it.0)) {
+            for part in self.windows[&window].segments.values_mut() {
+                for (previous, rows) in std::mem::take(&mut part.set_aside_rows) {
+                    count(&mut part.set_aside_rows, heirs.get(&previous).copied().unwrap_or(previous), rows, true);
+                }
+            }
+        }
     }
 
     pub fn forget_block(&mut self, id: BlockId, now: Position) {

@@ -307,7 +307,7 @@ impl TableData {
     }
 }
 
-fn count<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K, amount: u64, is_added: bool) {
+pub(crate) fn count<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K, amount: u64, is_added: bool) {
     let before = counts.remove(&key).unwrap_or(0);
     let after = if is_added { before.wrapping_add(amount) } else { before.wrapping_sub(amount) };
     counts.extend((after > 0).then_some((key, after)));
