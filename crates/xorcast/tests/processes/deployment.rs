@@ -2,6 +2,7 @@
 
 mod changes;
 mod drains;
+mod equal_files;
 mod returns;
 mod settings;
 mod streams;
