@@ -8,7 +8,7 @@
 
 **Fix.** A withdrawn window is passed over only among five. A usual step needs another as long nearby. Nights last over an hour, and go by the lower quartile. The pace is still an estimate: only a load that states its span would end that.
 
-**Test.** The last two of `crates/input/tests/rules/loads.rs`. Only the tester's scripts were seen to fail.
+**Test.** `loads::a_withdrawal_beside_a_gap_makes_no_pace` of `input`, and the next. Only the tester's scripts were seen to fail.
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-//! Which windows loads vouch for, in a table that no source owes receipts.
+//! Which windows loads vouch for.
 //!
 //! A load vouches for the windows that it has rows of. An empty stretch is whole if the files at its ends reach each other
 //! (`links`), or if a loader has said so (`stated_spans`). Any other may be that of a file that never came.
@@ -109,17 +109,40 @@ impl TableData {
 
     /// Whether loads, or an operator in their place, vouch for a window that no source owes.
     pub fn is_covered(&self, window: Window) -> bool {
-        self.has_had_loads()
-            && !self.is_owed_receipts()
-            && (self.is_loaded(window) || self.given_up_loaders(window).next().is_some())
+        self.has_had_loads() && !self.is_owed_receipts() && self.has_word_on_loads(window)
+    }
+
+    pub fn has_word_on_loads(&self, window: Window) -> bool {
+        self.is_loaded(window) || self.given_up_loaders(window).next().is_some()
+    }
+
+    /// Whether it may lack a load. Where sources owe receipts, that is so only in the history that was loaded for the time
+    /// before their first. To excuse them for that time says nothing of the loads.
+    pub fn is_left_to_loads(&self, window: Window) -> bool {
+        if !self.is_owed_receipts() {
+            return true;
+        }
+        let end = match self.windows.get(&window) {
+            Some(facts) if facts.replacements.is_some() => Some(window),
+            Some(facts) if facts.changed_at > 0 => None,
+            _ => self.loaded_before(window).next().and_then(|_| self.loaded_from(window).next()),
+        };
+        end.is_some_and(|end| self.sources.values().filter_map(|it| it.receipts).all(|(first, _)| end < first))
+    }
+
+    pub fn lacks_load(&self, window: Window) -> bool {
+        self.has_had_loads() && self.is_left_to_loads(window) && !self.has_word_on_loads(window)
     }
 
     pub fn is_sourceless(&self, window: Window, rules: Rules) -> bool {
-        let is_covered = match rules.has_v2() {
-            true => self.is_covered(window),
-            false => self.windows.get(&window).is_some_and(|it| it.is_loaded) || self.old_span(window).is_some(),
-        };
-        !is_covered && !self.is_owed_receipts()
+        match (rules.has_v2(), self.is_owed_receipts()) {
+            (true, true) => self.lacks_load(window) && !self.is_expired(window),
+            (true, false) => !self.is_covered(window),
+            (false, true) => false,
+            (false, false) => {
+                !self.windows.get(&window).is_some_and(|it| it.is_loaded) && self.old_span(window).is_none()
+            }
+        }
     }
 
     /// Of the times that somebody has stated, or given up.
@@ -135,7 +158,7 @@ impl TableData {
         let kept = self.windows.range(start..).flat_map(|(&it, _)| [it, window_after(it, self.table.window_s.into())]);
         let words = self.ends_of_words().map(|it| self.first_window_from(it)).filter(|&it| it > start).sorted();
         let firsts = [start].into_iter().chain(kept).merge(words).dedup().take_while(move |&it| it < end);
-        Some(firsts.filter(|&it| !self.is_covered(it) && !self.has_ever_expired(it)))
+        Some(firsts.filter(|&it| self.lacks_load(it) && !self.has_ever_expired(it)))
     }
 }
 
@@ -149,10 +172,10 @@ impl Input {
     pub fn gaps_of_loads(&self, table: &str) -> Vec<Range<Window>> {
         let Some(data) = self.fed_by_loads(table) else { return Vec::new() };
         let between = data.starts_of_gaps(Window::EARLIEST..Window { start_unix_s: i64::MAX }).into_iter().flatten();
-        let awaiting = data.windows.keys().copied().filter(|&it| data.awaits_replacement(it) && !data.is_covered(it));
+        let awaiting = data.windows.keys().copied().filter(|&it| data.awaits_replacement(it) && data.lacks_load(it));
         let gaps = between.merge(awaiting).dedup().map(|start| {
             let next = window_after(start, data.table.window_s.into());
-            let kept = data.windows.range(next..).next().map(|it| *it.0).filter(|_| !data.is_covered(next));
+            let kept = data.windows.range(next..).next().map(|it| *it.0).filter(|_| data.lacks_load(next));
             let others = data.loaded_from(next).take(1).chain(data.stated_spans().map(|it| it.start));
             start..kept.map_or(next, |kept| others.filter(|&it| it >= next).fold(kept, Window::min))
         });
@@ -161,7 +184,7 @@ impl Input {
     }
 
     fn fed_by_loads(&self, table: &str) -> Option<&TableData> {
-        self.data(table).filter(|it| self.rules.has_v2() && it.has_had_loads() && !it.is_owed_receipts())
+        self.data(table).filter(|it| self.rules.has_v2() && it.has_had_loads())
     }
 }
 

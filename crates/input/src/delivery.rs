@@ -55,6 +55,7 @@ impl TableData {
         let suspicion =
             suspicion.map(|why| (why, None)).or_else(|| is_new.then(|| self.mended_copy(&delivery)).flatten());
         let (defined_at, row_digest) = (self.defined_at(), delivery.row_digest.filter(|_| rules.has_v2()));
+        let is_unwatched = rules.has_v2() && !is_loaded && !self.expects_receipts();
         let (mut delivered, grown) = self.edit(place, |file, expiries| {
             if let Some((why, menders)) = suspicion
                 && file.progress != Progress::Acknowledged
@@ -73,7 +74,10 @@ impl TableData {
             }
             file.row_digest = row_digest.or(file.row_digest.filter(|_| !is_new));
             let head = Head { suspected_at: file.suspected_at, ..head };
-            Arrival { delivery: &delivery, head, novelty, defined_at, expiries }.enter(file)
+            let outcome = Arrival { delivery: &delivery, head, novelty, defined_at, expiries }.enter(file);
+            file.pushed_in_part_at =
+                file.pushed_in_part_at.or(is_unwatched.then_some(now)).filter(|_| file.progress == Progress::Awaited);
+            outcome
         });
         if rules.has_v2() {
             self.note_returns(place, now);

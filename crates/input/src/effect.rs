@@ -11,6 +11,8 @@ use crate::listing::Part;
 use crate::window::{Expiries, Removal};
 use crate::{Content, Position, Route, Source};
 
+const IN_PART: &str = "has come only in part (if its `ingest` has failed, run that again)";
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Effect {
     /// The window must be able to find the file, and perhaps visit it when it expires.
@@ -193,7 +195,8 @@ impl FileFacts {
             notes.push(Note::Flawed { sha256, name: self.name(), reason, kept_at });
         }
         let Some(part) = rows else { return };
-        if let Some(why) = self.suspicion.clone().filter(|_| kept_at.is_none()) {
+        let in_part = || self.pushed_in_part_at.map(|_| IN_PART.to_owned());
+        if let Some(why) = self.suspicion.clone().or_else(in_part).filter(|_| kept_at.is_none()) {
             notes.push(Note::Suspect { sha256, name: self.name(), why });
         }
         if self.is_shared {

@@ -94,6 +94,9 @@ pub struct FileFacts {
     /// Any file with the same rows has it too, in whatever order or format.
     #[n(27)]
     pub row_digest: Option<Digest>,
+    /// When some of its windows were pushed, if the others have yet to follow and no receipt would show that.
+    #[n(28)]
+    pub pushed_in_part_at: Option<Position>,
 }
 
 /// A file that an operator's command is about.

@@ -195,12 +195,16 @@ impl TableData {
 
     /// Its sources still owe receipts, its results still hold its files, and what was withdrawn may come again.
     fn become_legacy(&mut self, rules: Rules, now: Position) {
+        if rules.has_v2() && self.has_had_loads() {
+            self.note_lost_covers();
+        }
         self.expire(&self.windows.keys().copied().collect(), FILES_OF_DROPPED_TABLE_MAX, rules, now);
         self.settle(now);
         let windows = self.expiries.0.keys().filter(|_| !self.losses.is_empty());
         let digests = windows.map(|&window| ((self.table.created_at, window), (now, self.content(window).digest)));
         let former_digests = OrdMap::from_iter(digests).union(self.former_digests.clone());
-        let Self { table, sources, shelf, expiries, losses, spent, withdrawn, dismissed, .. } = std::mem::take(self);
+        let Self { table, sources, shelf, expiries, losses, spent, withdrawn, dismissed, lost_covers, .. } =
+            std::mem::take(self);
         let heard = sources.into_iter().filter(|(_, facts)| facts.standing != Standing::Presumed);
         let sources = heard.filter_map(|(source, facts)| Some((source, facts.successor(rules)?))).collect();
         let emptied = |Expiry { at, forgotten, .. }| Expiry { at, forgotten, known_from: now, ..Expiry::default() };
@@ -216,6 +220,7 @@ impl TableData {
             withdrawn,
             dismissed,
             former_digests,
+            lost_covers,
             ..Self::default()
         };
     }

@@ -33,7 +33,6 @@ impl TableData {
     /// Call it before the load's files are listed.
     pub fn link_windows(&mut self, files: &BTreeMap<Digest, BTreeSet<Window>>) {
         self.loaders.get_or_insert_default();
-        self.revive_results(files.values().flatten().copied().collect());
         let lengths_s = i64::from(self.table.window_s) + 1..=STEP_INSIDE_FILE_S_MAX;
         let mut earlier = BTreeSet::new();
         for (&key, windows) in files.iter().sorted_by_key(|(_, windows)| windows.last().copied()) {

@@ -44,6 +44,9 @@ impl TableData {
         for (source, sha256, name) in &new_files {
             self.note_replacement(source, name, &files[&key_of(source, *sha256)]);
         }
+        if rules.has_v2() {
+            self.revive_results(files.into_values().flatten().collect());
+        }
         Ok(Delivered { is_new: !new_files.is_empty(), ..Delivered::default() })
     }
 

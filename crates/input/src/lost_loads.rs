@@ -53,7 +53,7 @@ impl TableData {
     /// The sources whose loads the window does without.
     pub fn given_up_loaders(&self, window: Window) -> impl Iterator<Item = &Source> {
         let loaders = self.loaders.iter().flatten().filter(move |&(source, word)| {
-            !self.is_owed_receipts()
+            self.is_left_to_loads(window)
                 && (self.voucher(source, window) == Some(Voucher::Operator)
                     || word.is_some_and(|it| self.was_meant(window, it)))
                 && !self.is_loaded(window)

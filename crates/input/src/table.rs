@@ -102,6 +102,9 @@ pub(crate) struct TableData {
     /// The times of which a loader has said that nothing is missing, each with its end left out.
     #[n(24)]
     pub stated: Option<crate::Spans>,
+    /// For dropped tables of this name, by the start of each empty stretch that a withdrawal left unvouched: its end, and when.
+    #[n(25)]
+    pub lost_covers: Option<Shared<crate::withdrawn_loads::LostCovers>>,
     #[n(30)]
     pub amnesia: Option<crate::recovery::Amnesia>,
     /// Only from an import until the next `Command::Age`.

@@ -1,17 +1,20 @@
 //! A loaded file that is withdrawn takes its word for its windows with it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
+use itertools::Itertools;
 use xorcast_model::{Digest, Window, cbor};
 
 use crate::coverage::key_of;
 use crate::file::FileFacts;
 use crate::table::TableData;
-use crate::{Input, Position, Reading, Source, window_after};
+use crate::{Input, Position, Reading, Source, TableId, window_after};
 
 /// Whose results one withdrawal has judged anew: four years of quarter hours.
 const EMPTY_WINDOWS_MAX: usize = 140_000;
+
+pub(crate) type LostCovers = BTreeMap<(TableId, Window), (Window, Position)>;
 
 /// A file replaces a withdrawn one that had its source, its name, and its first and last window.
 fn replacement_of(source: &Source, name: &str, windows: &BTreeSet<Window>) -> Digest {
@@ -24,12 +27,13 @@ impl TableData {
         let windows = BTreeSet::from_iter(file.parts().map(|part| part.window));
         let key = key_of(&file.source, file.sha256);
         let replacement = replacement_of(&file.source, file.names.last().map_or("", |it| it), &windows);
+        let is_owed = self.sources.get(&file.source).is_some_and(|it| it.is_owed());
         for window in &windows {
             if let Some(expiry) = self.expiries.0.get_mut(window) {
                 expiry.linked = expiry.linked.take().filter(|_| expiry.known.totals.rows > 0);
             }
             let Some(facts) = self.windows.get_mut(window).filter(|it| it.is_loaded) else { continue };
-            if !with_copy.contains(window) {
+            if !is_owed && !with_copy.contains(window) {
                 facts.replacements.get_or_insert_default().insert(replacement);
             }
             facts.links.iter_mut().for_each(|links| links.retain(|it| it.1 != key));
@@ -58,9 +62,7 @@ impl TableData {
 
     /// Call it when these windows are vouched for. The void results beside those that were withdrawn may be final again.
     pub fn revive_results(&mut self, windows: Vec<Window>) {
-        let has_fallen =
-            |window: &Window| self.windows.get(window).is_some_and(|it| it.is_loaded && !it.has_standing_load());
-        self.touch_around(windows.into_iter().filter(has_fallen).collect());
+        self.touch_around(windows.into_iter().filter(|&it| self.has_withdrawal_since(it, 0)).collect());
     }
 
     /// These windows, and the empty stretches beside them.
@@ -91,20 +93,55 @@ impl TableData {
     pub fn has_withdrawal_since(&self, window: Window, position: Position) -> bool {
         self.losses.get(&window).is_some_and(|it| it.withdrawn_at > position)
     }
+
+    /// If it is empty and nobody vouches for it, when a load beside it was last withdrawn.
+    fn cover_lost_at(&self, window: Window) -> Option<Position> {
+        let is_bare = self.content(window).totals.rows == 0
+            && !self.has_ever_expired(window)
+            && self.windows.get(&window).is_none_or(|it| it.vouchers.is_empty());
+        let ends = is_bare.then(|| self.loaded_around(window))?;
+        let at = ends.filter_map(|end| self.losses.get(&end)).map(|it| it.withdrawn_at).max();
+        at.filter(|&at| at > 0 && !self.has_any_word(window))
+    }
+
+    fn has_any_word(&self, window: Window) -> bool {
+        let is_excused = || self.sources.keys().any(|source| self.voucher(source, window).is_some());
+        self.has_word_on_loads(window) || (!self.lacks_load(window) && is_excused())
+    }
+
+    /// Call it before the table is dropped. Its void results outlive it.
+    pub fn note_lost_covers(&mut self) {
+        self.touch_around(self.losses.keys().copied().collect());
+        let window_s = self.table.window_s.into();
+        let lost =
+            self.touched.iter().filter_map(|&it| Some((it..window_after(it, window_s), self.cover_lost_at(it)?)));
+        let runs =
+            lost.coalesce(
+                |a, b| if (a.0.end, a.1) == (b.0.start, b.1) { Ok((a.0.start..b.0.end, a.1)) } else { Err((a, b)) },
+            );
+        for (run, at) in Vec::from_iter(runs) {
+            self.lost_covers.get_or_insert_default().insert((self.table.created_at, run.start), (run.end, at));
+        }
+    }
+
+    /// [`Self::cover_lost_at`] in a table of this name that was dropped, unless this one vouches for the window.
+    fn former_cover_lost_at(&self, table: TableId, window: Window) -> Option<Position> {
+        let (_, &(end, at)) =
+            self.lost_covers.as_ref()?.range((table, Window::EARLIEST)..=(table, window)).next_back()?;
+        (window < end && !self.has_any_word(window)).then_some(at)
+    }
 }
 
 impl Input {
     /// Whether a job read an empty window for which only a load vouched that has been withdrawn since.
     pub fn has_lost_cover(&self, table: &str, reading: &Reading, windows: &BTreeSet<Window>) -> bool {
-        let data = self.data(table).filter(|it| self.rules.has_v2() && it.table.created_at == reading.table);
-        data.filter(|it| it.has_had_loads() && !it.losses.is_empty() && !it.is_owed_receipts()).is_some_and(|data| {
-            windows.iter().any(|&window| {
-                data.content(window).totals.rows == 0
-                    && !data.has_ever_expired(window)
-                    && data.windows.get(&window).is_none_or(|it| it.vouchers.is_empty())
-                    && data.loaded_around(window).any(|end| data.has_withdrawal_since(end, reading.position))
-                    && !data.is_covered(window)
-            })
+        let data = self.legacies.get(table).or(self.tables.get(table));
+        data.filter(|it| self.rules.has_v2() && !it.losses.is_empty()).is_some_and(|data| {
+            let lost_at = |&window: &Window| match data.table.created_at == reading.table {
+                true => data.has_had_loads().then(|| data.cover_lost_at(window))?,
+                false => data.former_cover_lost_at(reading.table, window),
+            };
+            windows.iter().filter_map(lost_at).any(|at| at > reading.position)
         })
     }
 }

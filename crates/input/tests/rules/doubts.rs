@@ -269,3 +269,15 @@ fn a_withdrawn_file_does_not_come_back_unasked_in_another_compression() {
         assert!(lacks(&state).contains("was withdrawn from"), "{}", lacks(&state));
     }
 }
+
+#[test]
+fn without_receipts_a_push_that_is_listed_in_part_is_in_doubt_until_the_rest_comes() {
+    let whole = Delivery { route: Route::PushedByTime, ..spooled(Source::INGEST, 1, &[nth(-1), WINDOW]) };
+    let half = Delivery { parts: whole.parts[1..].to_vec(), is_complete: false, ..whole.clone() };
+    for answer in [deliver(whole), withdraw("1.csv"), keep()] {
+        let mut state = after([deliver(half.clone())]);
+        assert!(!by_hand(&state).is_whole());
+        apply(&mut state, [answer]);
+        assert!(by_hand(&state).is_whole());
+    }
+}

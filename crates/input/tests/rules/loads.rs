@@ -448,3 +448,36 @@ fn a_slower_part_of_a_load_vouches_for_no_file_that_its_faster_part_lacks() {
     let state = after([load(quarters.chain([loaded(50, &Vec::from_iter((3..96).step_by(4)))]).collect())]);
     assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(999)), Some(nth(110)));
 }
+
+fn give_up_all(source: &str) -> Command {
+    let whom = Whom::Source(Source::named(source));
+    intake(Intake::DeclareLost { whom, window: None, before: nth(12), by: Stamp::default() })
+}
+
+#[test]
+fn excusing_a_collector_gives_up_no_load_from_before_its_time() {
+    let files = load(vec![loaded(1, &[1]), loaded(2, &[3]), loaded(3, &[4]), loaded(4, &[10])]);
+    let first_receipt = receipt_via(BOX, "@north", nth(8), &[]);
+    let state = after([first_receipt, give_up_all("@north"), files, withdraw_loaded(3, 4), withdraw_loaded(4, 10)]);
+    assert_eq!((whole(&state), gaps(&state)), (Vec::from_iter((0..2).chain(5..12)), vec![(2, 3), (4, 5)]));
+    for word in [vouch(2, 5), give_up_all("@load")] {
+        let mut state = state.clone();
+        apply(&mut state, [word]);
+        assert_eq!((whole(&state), gaps(&state)), (Vec::from_iter(0..12), vec![]));
+    }
+}
+
+#[test]
+fn neither_a_new_collector_nor_a_new_table_vouches_in_place_of_a_withdrawn_load() {
+    let announce = |state: &mut State| apply(state, [start_feeding(BOX, "@north")]);
+    for change in [announce, remake] {
+        let mut state = after([load(vec![loaded(1, &[0, 3]), loaded(2, &[4, 6])])]);
+        let pins = [1, 2, 5].map(|it| (pin(&mut state, nth(it)).reading, [nth(it)].into()));
+        let are_void = |state: &State| pins.each_ref().map(|(it, windows)| state.has_lost_cover(TABLE, it, windows));
+        apply(&mut state, [withdraw_loaded(1, 0)]);
+        change(&mut state);
+        assert_eq!(are_void(&state), [true, true, false]);
+        apply(&mut state, [load(vec![named(loaded(3, &[0, 3]), "1.csv")])]);
+        assert_eq!(are_void(&state), [false; 3]);
+    }
+}

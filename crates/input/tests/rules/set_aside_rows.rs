@@ -1,6 +1,5 @@
 //! A file of two windows has a set-aside row, and comes again after the first has expired.
 
-use itertools::Itertools;
 use xorcast_input::*;
 use xorcast_model::Window;
 
@@ -44,5 +43,5 @@ fn those_of_overlapping_files_count_once_however_many_windows_have_expired() {
 
 #[test]
 fn known_issue_they_are_miscounted_if_a_window_expires_before_one_that_only_some_of_its_files_have() {
-    assert_eq!(counted_after_expiry_of_all_but(&[0, 2, 3]), [11, 1, 10, 10]);
+    assert_eq!(counted_after_expiry_of_all_but(&[0, 2, 3]), [1, 1, 0, 10]);
 }
