@@ -53,25 +53,21 @@ fn stories() -> [Vec<Command>; 2] {
         intake(Intake::Receipt { source, via: node, window, files, is_pushed: false, seen: 99 })
     };
     let deliver = |source, id: u64| {
+        let route = if source == Source::INGEST { Route::Pushed } else { Route::Spooled };
+        let plain = Delivery::new(
+            Source::new(node, source),
+            node,
+            route,
+            [Digest([!id as u8; 16]), file(id).content],
+            window,
+            99,
+        );
         intake(Intake::Deliver(Delivery {
-            source: Source::new(node, source),
-            sha256: Digest([!id as u8; 16]),
-            blake3: file(id).content,
-            via: node,
-            route: if source == Source::INGEST { Route::Pushed } else { Route::Spooled },
-            listed_from: None,
             flaw: (id == 9).then(String::new),
-            has_optional_column: false,
-            read_at: None,
-            arrived_in: window,
             parts: vec![(window, file(id))],
-            is_complete: true,
             set_aside_rows: 1,
-            stored_after: 99,
-            row_digest: None,
             replaces: [ObjectId(id)].into_iter().filter(|_| source == "a").collect(),
-            word: None,
-            unpacked: None,
+            ..plain
         }))
     };
     let output = Output { parts: vec![OutputPart { object: object(5), bytes: 1 }] };

@@ -211,9 +211,7 @@ impl TimedFile<'_> {
                 sha256,
                 blake3,
                 unpacked: tally.unpacked,
-                row_digest: tally
-                    .row_digest
-                    .filter(|_| word.is_none() && flaw.is_none() && self.ingester.catalog.rules().has_v2()),
+                row_digest: tally.row_digest.filter(|_| word.is_none() && flaw.is_none()),
                 route: self.route,
                 arrived_in: self.pushed_for.unwrap_or(Window::containing(self.now_unix_s, self.table.window_s)),
                 listed_from: std::mem::replace(&mut listed_from, parts.first().map(|&(window, _)| window)),

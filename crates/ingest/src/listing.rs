@@ -36,7 +36,14 @@ impl Digests {
 }
 
 impl Ingester {
-    pub async fn take_in(&self, table: &str, intake: Intake) -> Result<Applied> {
+    pub async fn take_in(&self, table: &str, mut intake: Intake) -> Result<Applied> {
+        // Version 1's entries are those that 0.6.0 would write.
+        let deliveries = match &mut intake {
+            Intake::Deliver(delivery) => std::slice::from_mut(delivery),
+            Intake::Load { files, .. } => files,
+            _ => &mut [],
+        };
+        deliveries.iter_mut().for_each(|it| _ = it.row_digest.take_if(|_| !self.catalog.rules().has_v2()));
         self.propose(Command::Intake { table: table.to_owned(), intake }.into()).await
     }
 

@@ -78,7 +78,7 @@ impl Ingester {
         let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
         let (((FileRead { rows, bad_rows, unpacked, row_digest }, spills), digests), objects) =
             futures::try_join!(read, objects)?;
-        let digests = Digests { unpacked, row_digest: row_digest.filter(|_| self.catalog.rules().has_v2()), ..digests };
+        let digests = Digests { unpacked, row_digest, ..digests };
         if !table.is_lookup && !spills.is_empty() {
             self.propose(Command::NoteSpills { table: table.name.clone(), window, spills }.into()).await?;
         }

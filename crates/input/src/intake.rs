@@ -273,6 +273,39 @@ pub struct Delivery {
     pub row_digest: Option<Digest>,
 }
 
+impl Delivery {
+    /// All of a sound, plain file, as yet without rows.
+    pub fn new(
+        source: Source,
+        via: NodeId,
+        route: Route,
+        [sha256, blake3]: [Digest; 2],
+        arrived_in: Window,
+        stored_after: Position,
+    ) -> Self {
+        Self {
+            source,
+            via,
+            sha256,
+            blake3,
+            route,
+            arrived_in,
+            parts: Vec::new(),
+            listed_from: None,
+            is_complete: true,
+            flaw: None,
+            set_aside_rows: 0,
+            has_optional_column: false,
+            stored_after,
+            replaces: BTreeSet::new(),
+            word: None,
+            unpacked: None,
+            read_at: None,
+            row_digest: None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub struct Delivered {
     #[n(0)]

@@ -263,13 +263,15 @@ impl Sender<'_> {
             let by_time = windows.clone().map(|it| (it, bytes.rows_read(it, traits))).filter(|it| it.1 > 0);
             let rows = whole_into.map_or(by_time.collect(), |window| vec![(window, bytes.all_rows())]);
             let part = |(index, rows)| (window(index), self.file(via, name.clone(), blake3(bytes), index, rows));
-            input::Delivery {
-                source: source(delivery.source),
-                via: NodeId(via),
-                sha256: sha256(bytes),
-                blake3: blake3(bytes),
+            let plain = input::Delivery::new(
+                source(delivery.source),
+                NodeId(via),
                 route,
-                arrived_in: window(delivery.arrived_in()),
+                [sha256(bytes), blake3(bytes)],
+                window(delivery.arrived_in()),
+                self.seen.position(),
+            );
+            input::Delivery {
                 parts: rows.into_iter().map(part).collect(),
                 listed_from: (windows.end < WINDOWS.end).then(|| window(windows.end)),
                 is_complete: windows.start == 0,
@@ -277,11 +279,7 @@ impl Sender<'_> {
                 set_aside_rows: bytes.is_flawed(traits).into(),
                 has_optional_column: bytes.has_optional_column,
                 read_at: self.read_at,
-                stored_after: self.seen.position(),
-                row_digest: None,
-                replaces: BTreeSet::new(),
-                word: None,
-                unpacked: None,
+                ..plain
             }
         })
     }

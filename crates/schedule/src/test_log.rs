@@ -147,26 +147,8 @@ pub fn pushing(node: u16, table: &str, index: i64, id: i64) -> Command {
     let (node, segment) = (NodeId(node), SegmentId(node));
     let (content, source) = (Digest::of(&id.to_le_bytes()), Source::new(node, Source::INGEST));
     let file = File { node, segment, name: id.to_string(), content, rows: 5, objects: vec![] };
-    let delivery = Delivery {
-        source,
-        sha256: content,
-        blake3: content,
-        via: node,
-        route: Route::Pushed,
-        listed_from: None,
-        flaw: None,
-        has_optional_column: false,
-        read_at: None,
-        arrived_in: nth(index),
-        parts: vec![(nth(index), file)],
-        is_complete: true,
-        set_aside_rows: 0,
-        stored_after: Position::MAX,
-        row_digest: None,
-        replaces: Default::default(),
-        word: None,
-        unpacked: None,
-    };
+    let plain = Delivery::new(source, node, Route::Pushed, [content, content], nth(index), Position::MAX);
+    let delivery = Delivery { parts: vec![(nth(index), file)], ..plain };
     input::Command::Intake { table: table.into(), intake: Intake::Deliver(delivery) }.into()
 }
 

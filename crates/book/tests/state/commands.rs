@@ -26,26 +26,16 @@ pub fn file(node: u16, id: u64) -> File {
 
 pub fn delivery(source: &str, parts: Vec<(Window, File)>) -> Delivery {
     let (node, blake3) = (parts[0].1.node, parts[0].1.content);
-    Delivery {
-        source: Source::new(node, source),
-        sha256: Digest::of(&blake3.0),
-        blake3,
-        via: node,
-        route: if source == Source::INGEST { Route::Pushed } else { Route::Spooled },
-        arrived_in: parts[0].0,
-        listed_from: None,
-        flaw: None,
-        has_optional_column: false,
-        read_at: None,
-        parts,
-        is_complete: true,
-        set_aside_rows: 0,
-        stored_after: Position::MAX,
-        row_digest: None,
-        replaces: Default::default(),
-        word: None,
-        unpacked: None,
-    }
+    let route = if source == Source::INGEST { Route::Pushed } else { Route::Spooled };
+    let plain = Delivery::new(
+        Source::new(node, source),
+        node,
+        route,
+        [Digest::of(&blake3.0), blake3],
+        parts[0].0,
+        Position::MAX,
+    );
+    Delivery { parts, ..plain }
 }
 
 pub fn intake(intake: Intake) -> Command {

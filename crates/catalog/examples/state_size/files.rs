@@ -7,25 +7,11 @@ pub fn intakes(node: u16, minute: i64, late_windows: u32, named: i64) -> impl It
     let (window, via) = (Window { start_unix_s: minute / 15 * 900 }, NodeId(node));
     let (source, part) = (Source::new(via, Source::SPOOL), file(node, minute));
     let sha256 = |minute| Digest::of(&file(node, minute).content.0);
+    let plain =
+        Delivery::new(source.clone(), via, Route::Spooled, [sha256(minute), part.content], window, Position::MAX);
     let deliver = Intake::Deliver(Delivery {
-        source: source.clone(),
-        via,
-        sha256: sha256(minute),
-        blake3: part.content,
-        route: Route::Spooled,
-        arrived_in: window,
         parts: late_parts(&part, window, late_windows).chain([(window, part.clone())]).collect(),
-        listed_from: None,
-        is_complete: true,
-        flaw: None,
-        set_aside_rows: 0,
-        has_optional_column: false,
-        read_at: None,
-        stored_after: Position::MAX,
-        row_digest: None,
-        replaces: Default::default(),
-        word: None,
-        unpacked: None,
+        ..plain
     });
     let receipt = (minute % 15 == 14).then(|| {
         let files = (minute + 1 - named..=minute).map(|it| (sha256(it), format!("{it}.csv"))).collect();

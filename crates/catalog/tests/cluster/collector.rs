@@ -41,26 +41,9 @@ pub fn delivery(grid: &Grid, node: NodeId, minute: i64) -> Delivery {
         Object { id: ObjectId(noise as u64), digest, chunks: bytes as u32 / 10_000, bytes, placement, excerpt: None };
     let name = Label::new(&name(node, minute), sha256).to_string();
     let file = File { node, segment, name, content: blake3, rows: bytes / 5, objects: vec![object] };
-    Delivery {
-        source: Source::new(node, Source::SPOOL),
-        via: node,
-        sha256,
-        blake3,
-        route: Route::Spooled,
-        arrived_in: window,
-        parts: vec![(window, file)],
-        listed_from: None,
-        is_complete: true,
-        flaw: None,
-        set_aside_rows: 0,
-        has_optional_column: false,
-        read_at: None,
-        stored_after: Position::MAX,
-        row_digest: None,
-        replaces: Default::default(),
-        word: None,
-        unpacked: None,
-    }
+    let plain =
+        Delivery::new(Source::new(node, Source::SPOOL), node, Route::Spooled, [sha256, blake3], window, Position::MAX);
+    Delivery { parts: vec![(window, file)], ..plain }
 }
 
 pub fn deliver(grid: &Grid, node: NodeId, minute: i64) -> Command {

@@ -1,8 +1,7 @@
 //! Keeping the voters healthy and the log small.
 
-use std::collections::BTreeSet;
-
 use futures::future::join_all;
+use std::collections::BTreeSet;
 use xorcast_catalog::{Applied, Command, Config, Delivery, File, Intake, Role, Route, Source, Stamp, input};
 use xorcast_model::{Digest, NodeId, SegmentId, Window};
 
@@ -12,26 +11,8 @@ fn add_file(node: NodeId, minute: i64) -> Command {
     let name = format!("{minute}.csv");
     let (content, window) = (Digest::of(format!("{node}/{name}").as_bytes()), Window { start_unix_s: minute * 60 });
     let file = File { node, segment: SegmentId(0), name, content, rows: 1, objects: Vec::new() };
-    let delivery = Delivery {
-        source: Source::new(node, Source::INGEST),
-        via: node,
-        sha256: content,
-        blake3: content,
-        route: Route::Pushed,
-        arrived_in: window,
-        parts: vec![(window, file)],
-        listed_from: None,
-        is_complete: true,
-        flaw: None,
-        set_aside_rows: 0,
-        has_optional_column: false,
-        read_at: None,
-        stored_after: 1,
-        row_digest: None,
-        replaces: BTreeSet::new(),
-        word: None,
-        unpacked: None,
-    };
+    let plain = Delivery::new(Source::new(node, Source::INGEST), node, Route::Pushed, [content, content], window, 1);
+    let delivery = Delivery { parts: vec![(window, file)], ..plain };
     input::Command::Intake { table: "first".into(), intake: Intake::Deliver(delivery) }.into()
 }
 

@@ -1,8 +1,6 @@
 //! Lets live results read a file while the log is out of reach. Nothing is acknowledged: its sender keeps it, and takes it
 //! in again when the log is back.
 
-use std::collections::BTreeSet;
-
 use xorcast_catalog::{Delivery, File, Route};
 use xorcast_live::{Offer, first_recent, offer_key};
 use xorcast_model::Window;
@@ -42,26 +40,15 @@ impl TimedFile<'_> {
             let objects = pass.objects.iter().filter(|it| it.0 == window).map(|it| it.1.clone()).collect();
             (window, File { node, segment, name: listed_name.to_owned(), content: digests.blake3, rows, objects })
         };
-        let delivery = Delivery {
-            source: file.source,
-            via: node,
-            sha256: digests.sha256,
-            blake3: digests.blake3,
-            route: Route::Spooled,
-            arrived_in: Window::containing(now_unix_s, table.window_s),
-            parts: pass.tally.rows.range(wanted).map(part).collect(),
-            listed_from: None,
-            is_complete: true,
-            flaw: None,
-            set_aside_rows: 0,
-            has_optional_column: false,
-            read_at: None,
-            stored_after: position,
-            row_digest: None,
-            replaces: BTreeSet::new(),
-            word: None,
-            unpacked: None,
-        };
+        let plain = Delivery::new(
+            file.source,
+            node,
+            Route::Spooled,
+            [digests.sha256, digests.blake3],
+            Window::containing(now_unix_s, table.window_s),
+            position,
+        );
+        let delivery = Delivery { parts: pass.tally.rows.range(wanted).map(part).collect(), ..plain };
         Ok(ingester.live.offer(table, &delivery))
     }
 }

@@ -99,26 +99,10 @@ pub fn sha256(id: u64) -> Digest {
 
 pub fn delivery(source: &str, parts: Vec<(Window, File)>) -> Delivery {
     let (via, blake3) = (parts[0].1.node, parts[0].1.content);
-    Delivery {
-        source: Source::new(via, source),
-        via,
-        sha256: Digest::of(&blake3.0),
-        blake3,
-        route: if source == Source::INGEST { Route::Pushed } else { Route::Spooled },
-        arrived_in: WINDOW,
-        parts,
-        listed_from: None,
-        is_complete: true,
-        flaw: None,
-        set_aside_rows: 0,
-        has_optional_column: false,
-        read_at: None,
-        stored_after: Position::MAX,
-        row_digest: None,
-        replaces: Default::default(),
-        word: None,
-        unpacked: None,
-    }
+    let route = if source == Source::INGEST { Route::Pushed } else { Route::Spooled };
+    let plain =
+        Delivery::new(Source::new(via, source), via, route, [Digest::of(&blake3.0), blake3], WINDOW, Position::MAX);
+    Delivery { parts, ..plain }
 }
 
 pub fn spooled(source: &str, id: u64, windows: &[Window]) -> Delivery {

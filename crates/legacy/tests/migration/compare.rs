@@ -292,24 +292,19 @@ fn rows_by_content(files: Vec<input::File>) -> BTreeMap<Digest, u64> {
 }
 
 fn todays(old: old::Delivery) -> input::Delivery {
+    let route = if old.source.name == old::Source::INGEST { input::Route::Pushed } else { input::Route::Spooled };
+    let plain = input::Delivery::new(
+        input::Source::new(old.source.node, &old.source.name),
+        old.source.node,
+        route,
+        [old.sha256, old.blake3],
+        old.arrived_in,
+        old.stored_after,
+    );
     input::Delivery {
-        source: input::Source::new(old.source.node, &old.source.name),
-        via: old.source.node,
-        sha256: old.sha256,
-        blake3: old.blake3,
-        route: if old.source.name == old::Source::INGEST { input::Route::Pushed } else { input::Route::Spooled },
-        arrived_in: old.arrived_in,
         parts: old.parts.into_iter().map(|(window, file)| (window, file.into())).collect(),
-        listed_from: None,
-        is_complete: true,
-        flaw: None,
         set_aside_rows: old.set_aside_rows,
-        has_optional_column: false,
-        read_at: None,
-        stored_after: old.stored_after,
-        row_digest: None,
         replaces: old.replaces,
-        word: None,
-        unpacked: None,
+        ..plain
     }
 }

@@ -207,30 +207,25 @@ impl Grid {
         }
         let (mut entries, mut listed_from) = (Vec::new(), None);
         while let Some(part) = parts.pop_last().filter(|_| way != Way::HalfSpool || entries.is_empty()) {
+            let route = match way {
+                Way::Spool | Way::HalfSpool => Route::Spooled,
+                Way::Push if is_split => Route::PushedByTime,
+                Way::Push => Route::Pushed,
+                Way::Load => Route::Loaded,
+            };
+            let plain =
+                input::Delivery::new(file.source.real(), NodeId(via), route, [sha256, blake3], part.0, self.position);
             entries.push(input::Delivery {
-                source: file.source.real(),
-                via: NodeId(via),
-                sha256,
-                blake3,
-                route: match way {
-                    Way::Spool | Way::HalfSpool => Route::Spooled,
-                    Way::Push if is_split => Route::PushedByTime,
-                    Way::Push => Route::Pushed,
-                    Way::Load => Route::Loaded,
-                },
-                arrived_in: part.0,
                 listed_from: listed_from.replace(part.0),
                 parts: vec![part],
                 is_complete: parts.is_empty(),
                 flaw: is_flawed.then(|| "rows were set aside".into()),
                 set_aside_rows: 4 - rows.len() as u64,
                 has_optional_column: file.content == 0,
-                stored_after: self.position,
-                row_digest: None,
-                replaces: BTreeSet::new(),
                 word: (file.source == Source::Stream).then(|| word(0)),
                 unpacked,
                 read_at: first.map(|it| it.at),
+                ..plain
             });
         }
         let is_acknowledged = !is_flawed && entries.iter().any(|it| it.is_complete);

@@ -102,26 +102,15 @@ impl Cluster {
     }
 
     async fn push_of(&self, file: File) -> Delivery {
-        Delivery {
-            source: Source::new(file.node, Source::INGEST),
-            via: file.node,
-            sha256: file.content,
-            blake3: file.content,
-            route: Route::Pushed,
-            arrived_in: WINDOW,
-            parts: vec![(WINDOW, file)],
-            listed_from: None,
-            is_complete: true,
-            flaw: None,
-            set_aside_rows: 0,
-            has_optional_column: false,
-            read_at: None,
-            stored_after: self.position().await,
-            row_digest: None,
-            replaces: BTreeSet::new(),
-            word: None,
-            unpacked: None,
-        }
+        let plain = Delivery::new(
+            Source::new(file.node, Source::INGEST),
+            file.node,
+            Route::Pushed,
+            [file.content, file.content],
+            WINDOW,
+            self.position().await,
+        );
+        Delivery { parts: vec![(WINDOW, file)], ..plain }
     }
 
     async fn position(&self) -> u64 {
