@@ -459,7 +459,10 @@ fn excusing_a_collector_gives_up_no_load_from_before_its_time() {
     let files = load(vec![loaded(1, &[1]), loaded(2, &[3]), loaded(3, &[4]), loaded(4, &[10])]);
     let first_receipt = receipt_via(BOX, "@north", nth(8), &[]);
     let state = after([first_receipt, give_up_all("@north"), files, withdraw_loaded(3, 4), withdraw_loaded(4, 10)]);
-    assert_eq!((whole(&state), gaps(&state)), (Vec::from_iter((0..2).chain(5..12)), vec![(2, 3), (4, 5)]));
+    assert_eq!(
+        (whole(&state), gaps(&state)),
+        (Vec::from_iter([0, 1, 3].into_iter().chain(5..12)), vec![(2, 3), (4, 5)])
+    );
     for word in [vouch(2, 5), give_up_all("@load")] {
         let mut state = state.clone();
         apply(&mut state, [word]);
