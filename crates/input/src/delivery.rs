@@ -52,6 +52,7 @@ impl TableData {
         }
         let is_new = novelty == Novelty::NewReading;
         let suspicion = suspicion.or_else(|| is_new.then(|| self.namesake(&delivery)).flatten());
+        let suspicion = suspicion.or_else(|| is_new.then(|| self.copy_read_otherwise(&delivery)).flatten());
         let suspicion =
             suspicion.map(|why| (why, None)).or_else(|| is_new.then(|| self.mended_copy(&delivery)).flatten());
         let (defined_at, row_digest) = (self.defined_at(), delivery.row_digest.filter(|_| rules.has_v2()));

@@ -159,6 +159,30 @@ impl TableData {
         Ok(if is_split { Novelty::Split } else { Novelty::Repeat })
     }
 
+    /// Why a new file is in doubt, if earlier options gave its content other windows. No window would pair the two.
+    pub fn copy_read_otherwise(&self, delivery: &Delivery) -> Option<String> {
+        let is_by_time = delivery.route != Route::Pushed && delivery.word.is_none();
+        if !is_by_time || self.replaced_definitions.is_empty() || self.table.counts_equal_files {
+            return None;
+        }
+        let (content, name) = (delivery.unpacked.unwrap_or(delivery.sha256), &delivery.parts.first()?.1.name);
+        let differs = |file: &FileFacts| {
+            self.standing_part(file, None).is_some_and(|first| {
+                self.definition_at(first.head.first_read_at()) != self.table.definition
+                    && (delivery.unpacked.is_some() || folders_of(&first.head.name) == folders_of(name))
+                    && !has_the_same_rows(delivery, file, &first)
+            })
+        };
+        let mut files = self.files_in(self.shelf.blocks_with(hint_of_bytes(content)).map(|(id, _)| id));
+        let (_, equal) =
+            files.find(|(_, it)| it.content() == content && it.is_sound() && it.is_listed_by_time() && differs(it))?;
+        Some(format!(
+            "has the same content as {:?} of {}, whose times earlier options read otherwise",
+            equal.name(),
+            equal.source
+        ))
+    }
+
     /// No box can read as a release of version 1 did, and the rows of a stream or a `COPY` have been read by the present
     /// options before they are known as a repeat. Only what is stored shows whether such readings agree.
     fn was_read_otherwise(&self, delivery: &Delivery, file: &FileFacts) -> bool {

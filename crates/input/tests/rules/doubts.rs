@@ -281,3 +281,15 @@ fn without_receipts_a_push_that_is_listed_in_part_is_in_doubt_until_the_rest_com
         assert!(by_hand(&state).is_whole());
     }
 }
+
+#[test]
+fn a_copy_that_later_options_put_into_other_windows_is_in_doubt() {
+    for (has_key, window, is_whole) in [(false, NEXT, false), (true, NEXT, false), (true, WINDOW, true)] {
+        let mut state = after([spool(1, &[window]), receipt(window, &[1])]);
+        alter_to(&mut state, Traits { has_key, ..PLAIN });
+        let copy = Delivery { unpacked: Some(sha256(1)), ..spooled(OWN, 2, &[WINDOW]) };
+        apply(&mut state, [deliver(copy), receipt(WINDOW, &[2])]);
+        assert_eq!(by_hand(&state).is_whole(), is_whole);
+        assert_eq!(lacks_after(&mut state, keep()), "");
+    }
+}
