@@ -18,11 +18,15 @@ impl Losses {
         self.removals.iter().filter(|(it, _)| it.withdrawn_at.is_none()).map(|(it, &count)| (it, count))
     }
 
+    fn returns_since(&self, digest: Digest, since: Position) -> usize {
+        self.returns.iter().flat_map(|it| it.range((digest, since)..=(digest, Position::MAX))).count()
+    }
+
     /// The listings that have been written off since a pin and are not back, and whether each counted then.
     fn absent_since(&self, pin: Position) -> impl Iterator<Item = (Digest, bool)> {
         let since = self.write_offs().filter(|(it, _)| it.until >= pin).into_group_map_by(|(it, _)| it.digest);
         since.into_iter().flat_map(move |(digest, removals)| {
-            let returns = self.returns.iter().flat_map(|it| it.range((digest, pin)..=(digest, Position::MAX))).count();
+            let returns = self.returns_since(digest, pin);
             let gone = removals.iter().map(|it| it.1 as usize).sum::<usize>().saturating_sub(returns);
             let pinned: usize = removals.iter().filter(|it| it.0.counted_at(pin)).map(|it| it.1 as usize).sum();
             (0..gone).map(move |index| (digest, index < pinned))
@@ -50,16 +54,8 @@ impl TableData {
 
 impl Input {
     pub fn lacks_written_off_rows(&self, table: &str, window: Window) -> bool {
-        self.data(table).and_then(|data| data.losses.get(&window)).is_some_and(|losses| {
-            losses.write_offs().any(|(&Removal { digest, until, .. }, _)| {
-                losses
-                    .returns
-                    .iter()
-                    .flat_map(|it| it.range((digest, until)..=(digest, Position::MAX)))
-                    .next()
-                    .is_none()
-            })
-        })
+        let losses = self.data(table).and_then(|data| data.losses.get(&window));
+        losses.is_some_and(|losses| losses.write_offs().any(|(it, _)| losses.returns_since(it.digest, it.until) == 0))
     }
 
     /// Whether the windows have just what a job read of them, less some files that have been written off.
