@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{Digest, Window};
-use xorcast_node::api::{Sql, Table};
+use xorcast_node::api::{Sql, Table, Upgrade};
 
 use super::ClusterArg;
 use crate::exit::{bad_file, bad_input, print};
@@ -77,6 +77,7 @@ pub async fn export(args: Args) -> Result<()> {
     let (folder, mut files) = (Folder::create(args.output.clone())?, 0);
     let (list, identity) = (args.output.join(OWN_FILES), format!("{} {}", client.fingerprint(), table.created_at));
     let mut own_files = OwnFiles::open(&list, identity).map_err(bad_file(&list))?;
+    let tells_of_write_offs = client.get::<Upgrade>("/v1/upgrade", &()).await?.cluster_version >= 2;
     for window in (first..args.to.start_unix_s).step_by(window_s as usize).map(|start_unix_s| Window { start_unix_s }) {
         let request = Sql {
             sql: format!("SELECT * FROM \"{}\"", table.name),
@@ -90,11 +91,19 @@ pub async fn export(args: Args) -> Result<()> {
         let path = args.output.join(file_name(window));
         // The earlier file may by now be the only copy.
         let earlier = path.exists().then(|| std::fs::read(&path)).transpose().map_err(bad_file(&path))?;
-        if let Some(earlier) = earlier.filter(|it| !answer.notices.is_empty() || !own_files.contains(it))
+        let doubt_about = |earlier: &[u8]| {
+            if !answer.notices.is_empty() {
+                Some("may be incomplete")
+            } else if !own_files.contains(earlier) {
+                Some("the file may be of another table")
+            } else {
+                (!tells_of_write_offs).then_some("no query tells of a write-off until the upgrade is finalized")
+            }
+        };
+        if let Some(earlier) = earlier
+            && let Some(doubt) = doubt_about(&earlier)
             && !has_rows_of(&answer.file, &earlier.into())?
         {
-            let doubt =
-                if answer.notices.is_empty() { "the file may be of another table" } else { "may be incomplete" };
             return Err(bad_file(&path)(format!(
                 "its window now lacks some of its rows, and {doubt}: keep the file elsewhere, or remove it"
             )));

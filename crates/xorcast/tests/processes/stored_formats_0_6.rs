@@ -103,6 +103,30 @@ async fn a_request_of_cluster_version_1_counts_once_after_an_alteration() {
 }
 
 #[test]
+fn an_export_keeps_its_rows_that_were_written_off_before_the_upgrade_is_finalized() {
+    let site = start_stored_cluster("cluster-0.6.0");
+    site.write("w.sql", "CREATE TABLE w (ts TIMESTAMP, kw INTEGER)");
+    site.write("w.csv", "ts,kw\n2027-01-08T04:15:00Z,1\n");
+    site.ok("table create --cluster c --schema w.sql");
+    site.ok("ingest --cluster c --node n000 --table w --window 2027-01-08T04:15Z w.csv");
+    let export = "export --cluster c --table w --from 2027-01-08T04:15Z --to 2027-01-08T04:30Z --output lake";
+    (0..2).for_each(|_| assert_eq!(site.ok(export), "wrote 1 files\n"));
+    let exported = || fs::read(site.path("lake/2027-01-08T0415Z.parquet")).unwrap();
+    let only_copy = exported();
+
+    site.ok("cluster down --cluster c");
+    entries(&site.path("c/data")).iter().for_each(|data| fs::remove_dir_all(data.join("packs")).unwrap());
+    site.ok("cluster up --cluster c");
+    let mut write_off = site.command("table write-off --cluster c --table w --segment 0");
+    eventually("the file is written off", || write_off.output().unwrap().stdout.starts_with(b"w: wrote off 1 files"));
+    site.fails(export, 2, "until the upgrade is finalized");
+    let mut finalize = site.command("cluster upgrade --cluster c --finalize");
+    eventually("the upgrade is finalized", || finalize.output().unwrap().status.success());
+    site.fails(export, 2, "lacks rows that were written off");
+    assert_eq!(exported(), only_copy);
+}
+
+#[test]
 fn a_follower_goes_on_from_its_cursor() {
     let site = start_stored_cluster("cluster-0.6.0");
     let copies =
