@@ -8,7 +8,7 @@
 
 **Fix.** The refusal is final, and says to upgrade the boxes that are up.
 
-**Test.** None of the project, which has no old program at hand.
+**Test.** `known_issue_a_write_off_is_refused_until_the_leader_is_upgraded_from_0_6_0` in `crates/node/tests/node/upgrade.rs`. Boxes of cluster version 1 that give no answer for the service stand in for 0.6.0.
 
 **Cost.** None.
 

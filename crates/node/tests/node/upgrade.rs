@@ -5,8 +5,9 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::Release;
 use xorcast_model::{Grid, NodeId, Window};
+use xorcast_net::Service;
 use xorcast_net::sim::Network;
-use xorcast_node::api::{Finalize, JobState};
+use xorcast_node::api::{Finalize, JobState, WriteOff};
 use xorcast_node::{ErrorKind, Node, Parts, Result};
 use xorcast_store::MemoryDisk;
 use xorcast_toy::Row;
@@ -30,9 +31,17 @@ fn other_engine() -> Release {
 
 impl Site {
     async fn start(segments: u16, boxes_each: u16) -> Self {
+        Self::of_release(segments, boxes_each, Release::own()).await
+    }
+
+    async fn of_release(segments: u16, boxes_each: u16, release: Release) -> Self {
         let network = Network::new(Grid::uniform(segments, boxes_each), 0);
         let disks = Vec::from_iter(network.grid().nodes().map(|id| MemoryDisk::new(id.0.into())));
-        let on_disk = |id: NodeId| Parts { disk: disks[usize::from(id.0)].mount(), ..parts(&network, id, S) };
+        let on_disk = |id: NodeId| {
+            let mut parts = Parts { disk: disks[usize::from(id.0)].mount(), ..parts(&network, id, S) };
+            parts.log.release = release.clone();
+            parts
+        };
         let nodes = start_all(&network, on_disk).await;
         Self { network, disks, nodes, rows: Vec::new(), starts: 1_000 }
     }
@@ -126,4 +135,25 @@ async fn a_box_that_is_too_new_says_so_with_its_own_disk_or_an_empty_one() {
     assert!(reason.contains("too new: the grid"), "{reason}");
     site.upgrade(5, Release::own()).await;
     site.assert_computes(5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_write_off_is_refused_until_the_leader_is_upgraded_from_0_6_0() {
+    const WRITE_OFF: Service = Service(161);
+    let mut site = Site::of_release(1, 6, Release { cluster_versions: 1..=1, ..Release::own() }).await;
+    site.assert_computes(0).await;
+    // 0.6.0 lacks the service. The link tells a caller the same of a handler that ends without an answer.
+    site.nodes.iter().for_each(|it| it.link.serve(WRITE_OFF, |_, _| async { std::panic::resume_unwind(Box::new(())) }));
+    let leader = site.nodes[0].catalog.leader().borrow().unwrap();
+    let asked = (usize::from(leader.0) + 1) % 6;
+    site.upgrade(asked, Release::own()).await;
+    let order = || WriteOff { table: "t".into(), ..WriteOff::default() };
+    let refusal = site.nodes[asked].write_off("test", order()).await.unwrap_err();
+    assert!(refusal.kind == ErrorKind::NotNow && refusal.message.contains("the leader runs 0.6.0"), "{refusal}");
+
+    for index in 0..6 {
+        site.upgrade(index, Release::own()).await;
+    }
+    assert_eq!(site.nodes[asked].upgrade().await.unwrap().cluster_version, 1);
+    assert_eq!(site.nodes[asked].write_off("test", order()).await.unwrap().files, 0);
 }
