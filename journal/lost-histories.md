@@ -5,14 +5,14 @@ A forced recovery and a restore both go on from an old log. Whatever would delet
 | Lost command | After a forced recovery |
 |---|---|
 | Withdrawal, its undoing, `alter`, `start-feeding`, a first receipt or write | Boxes hand it in |
-| Retention, `--keep`, a schedule's removal | Boxes hand it in, and the longer time holds. The schedule itself runs again |
+| Retention, `--keep` | Boxes hand it in, and the longer time holds |
 | A stream's word | No window that had begun gets a receipt, and every box is presumed to hold rows |
-| A file or a receipt | Its source owes it. A restored result that read it marks the window |
+| A file or a receipt | Its source owes it. A restored result that read it marks the window. A schedule's final result that it had outdated [stays so](bugs/recovery-loses-late-file-unnoticed.md) |
 | `dismiss`, `declare-lost`, `stop-feeding`, `write-off`, expiry | The window waits again, or `doctor` names what has been swept |
 | A job or a volume | Its holders hand it in, and any witness its ID. If half of the boxes cannot, unknown IDs are refused |
-| A schedule's SQL | Boxes hand it in. If it does not fit this log, the schedule runs no new window |
+| Making, changing or removing a schedule | Boxes hand in the last. If it does not fit this log, the schedule runs no new window, and `doctor` names it |
 | A lookup version | Boxes hand in its digest. Results with another are provisional, and do not keep it |
-| A new schedule, a load that no result read, a table or its drop | **Not taken back.** The operator must repeat it, and results may be final before that |
+| A load that no result read, a table or its drop | **Not taken back.** The operator must repeat it, and results may be final before that |
 
 A restore has no witnesses. It doubts streams, lookup tables and unknown IDs, and starts each retention again.
 

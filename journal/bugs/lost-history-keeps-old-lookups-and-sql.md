@@ -12,4 +12,4 @@
 
 **Cost.** A load waits for most boxes to note it. After a restore, each lookup table needs a command.
 
-**Tried.** Weighed: doubting every restored schedule. The runbook of 0.6.0 gets a final result straight after `restore`, and programs that follow it must keep working. Bringing a lost version itself back would send its whole list of objects to every box, and its packs may have been swept.
+**Tried.** Weighed: doubting every restored schedule. The runbook of 0.6.0 gets a final result straight after `restore`, and programs that follow it must keep working. Doubting only windows after the backup would spare that example, but no real grid, nor `skip-empty-stops-working-after-restore`. The new grid gets the same backup whether or not the SQL changed later, so it must stop in both cases or in neither. `restore` names each schedule. Bringing a lost version itself back would send its whole list of objects to every box, and its packs may have been swept.

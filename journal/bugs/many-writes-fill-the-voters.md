@@ -13,3 +13,5 @@ It needs a budget in bytes for the log's state, which every way in obeys.
 
 **Measured.** Thirteen writes of 39,000 one-minute windows each, which is one meter's year, all got a 202 within seconds. Four minutes later each of three voters had passed 430 MiB, with `memory_mib = 256`, and was still growing.
 So a look at the log before each answer would not do: the rows are answered long before they are listed. A refusal in the log would leave a long file half listed, and its first windows would expire before it had room for the last.
+
+The leader could reserve room before the answer, for writes of over a thousand windows only. Smaller batches, spools and a box that is cut off would pass that by, and every expired window keeps a record, so it would bound nothing.

@@ -1,14 +1,16 @@
-# A removed schedule runs again after a forced recovery (open)
+# A removed schedule ran again after a forced recovery
 
 **Found by.** Reading.
 
 **How it showed.** The recovery lost the removal, and the schedule gave new final results.
 
-**Cause.** Boxes keep a schedule's last setting, but of its removal only that its results must stay.
+**Cause.** Boxes kept a schedule's last setting, but of its removal only that its results must stay.
 
-**Fix.** None. Remove it again.
+**Fix.** The last word on each name is repeated, be it a setting or a removal, and whether or not the log has the schedule. A setting comes with its rank, so the order of handing in does not matter,
+and with its tables' IDs, so it never runs on another table of the same name. `doctor` names one that does not fit.
 
-**Test.** `known_issue_a_schedule_runs_again_if_a_recovery_loses_its_removal` in `crates/schedule/src/history/lost_changes_tests.rs`.
+**Test.** `a_recovery_gives_the_schedules_of_the_lost_history_in_whatever_order_they_are_handed_in` and `a_lost_schedule_of_a_lost_table_is_named_until_it_is_set_or_removed` in `crates/schedule/src/history/lost_changes_tests.rs`.
 
-**Tried.** Repeating the removal, like any last change. An independent tester (a model) showed that a schedule which had been replaced under a new name then ran under neither,
-since a lost schedule is not made again. So it was undone. A fix must repeat both.
+**Cost.** None.
+
+**Tried.** Repeating only the removal. An independent tester (a model) showed that a schedule which had been replaced under a new name then ran under neither (`recovery-loses-both-names-of-a-schedule`).

@@ -43,6 +43,8 @@ pub struct Restored {
     pub orphans: Vec<(String, String, String)>,
     /// The lookup tables that later windows cannot be final with, until they are loaded or confirmed.
     pub doubted_lookups: Vec<String>,
+    /// They run as they were at the backup.
+    pub schedules: Vec<String>,
 }
 
 pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreOptions) -> Result<Restored> {
@@ -84,6 +86,7 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
         lost,
         orphans: orphans(&state, &to, &old.grid, &terms.grid),
         doubted_lookups: Vec::from_iter(state.input().tables().into_iter().map(|it| it.name).filter(is_doubted)),
+        schedules: state.schedules().into_keys().collect(),
     };
     if restored.was_done {
         return Ok(restored);

@@ -137,6 +137,7 @@ impl State {
             .for_each(|(table, windows)| self.unsettle_readers(table, windows, &mut Vec::new(), &mut reached));
         let mut can_follow = BTreeMap::new();
         for (name, window) in reached.iter().flat_map(|(name, windows)| windows.iter().map(move |&it| (name, it))) {
+            self.look_for_lost_input(name, window);
             let slot = self.series[name].slot(window);
             let mut is_stranded = || {
                 slot.result.as_ref().is_some_and(|result| {
@@ -226,7 +227,7 @@ impl State {
         }
     }
 
-    fn review(&mut self, name: &str, mut windows: BTreeSet<Window>) {
+    pub(crate) fn review(&mut self, name: &str, mut windows: BTreeSet<Window>) {
         windows.retain(|&window| self.review_one(name, window).is_some());
         self.note_touched([(results_table(name), windows)].into(), Review::All);
     }

@@ -10,7 +10,7 @@
 //! | `ranges`, `staleness`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
 //! | `results`, `baselines`, `shares`, `yardsticks`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
 //! | `changes` | Follows a change of input to the results that it reaches |
-//! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `lost_changes`, `recovery`, `restoring`, `state` | The commands |
+//! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `lost_changes`, `lost_input`, `recovery`, `restoring`, `state` | The commands |
 //! | `transplant` | Fits a backup's state to a new grid |
 
 mod applier;
@@ -29,6 +29,7 @@ mod intake;
 mod job;
 mod jobs;
 mod lost_changes;
+mod lost_input;
 mod objects;
 mod packed;
 mod pins;
@@ -66,6 +67,7 @@ pub use glance::Glance;
 pub use import::{Import, ImportedJob};
 pub use job::*;
 pub use lost_changes::LastChange;
+pub use lost_input::OutdatedResults;
 pub use objects::Owner;
 pub use pins::PinnedInput;
 pub use queries::{QUERY_ID_PREFIX, has_no_start, is_query_id};

@@ -4,14 +4,15 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{self as input, POSITION_BITS, Position};
+use xorcast_input::{self as input, POSITION_BITS, Position, TableId};
 use xorcast_model::engine::LATEST_PREFIX;
 use xorcast_model::{Digest, Window, cbor};
 
 use crate::changes::Review;
 use crate::command::Verdict;
+use crate::lost_input::OutdatedResults;
 use crate::ranges::{ALL_TIME, Extent, LATEST};
-use crate::{Command, Job, ScheduleChange, State, window_after};
+use crate::{Command, Job, Rank, ScheduleChange, State, window_after};
 
 /// An operator's last word on a lookup table or a schedule, as boxes keep it.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -30,7 +31,20 @@ enum Target {
     #[n(0)]
     Lookup(#[n(0)] Digest),
     #[n(1)]
-    Schedule(#[n(0)] Box<ScheduleChange>),
+    Schedule(#[n(0)] Box<ScheduleWord>),
+}
+
+/// A setting or a removal. A recovery repeats either, whether or not its log has the schedule.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+struct ScheduleWord {
+    #[n(0)]
+    change: ScheduleChange,
+    /// The schedule's, after a setting.
+    #[n(1)]
+    rank: Option<Rank>,
+    /// Those that it was written for. Others of the same names will not do.
+    #[n(2)]
+    tables: BTreeMap<String, TableId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
@@ -59,15 +73,17 @@ pub(crate) struct LastChanges {
     schedules: BTreeMap<String, Said>,
     /// Schedules whose last change this log lacks, with that change if it is known to be the last.
     #[n(2)]
-    outdated: BTreeMap<String, Option<ScheduleChange>>,
+    outdated: BTreeMap<String, Option<ScheduleWord>>,
     /// Those that were asked for in a lost history.
     #[n(3)]
     backfills: BTreeSet<(String, Window, Window)>,
+    /// By schedule, those that no input of this log has outdated yet.
+    #[n(4)]
+    pub outdated_results: BTreeMap<String, OutdatedResults>,
 }
 
 impl LastChange {
-    /// Of the changes with one digest, a box need keep only the one with the last position.
-    pub fn subject_and_position(&self) -> (Digest, Position) {
+    pub(crate) fn subject_and_position(&self) -> (Digest, Position) {
         (Digest::of(&cbor::encode(&(&self.name, matches!(self.to, Target::Lookup(_))))), self.said.at)
     }
 }
@@ -76,6 +92,21 @@ impl State {
     /// Whether the schedule was changed in a lost history, and that change does not fit this one.
     pub fn is_schedule_outdated(&self, name: &str) -> bool {
         self.last_changes.as_ref().is_some_and(|it| it.outdated.contains_key(name))
+    }
+
+    /// One that the schedule was last set on in a lost history. This one may have another of that name.
+    pub(crate) fn lost_table_of(&self, schedule: &str) -> Option<&String> {
+        let word = self.last_changes.as_ref()?.outdated.get(schedule)?.as_ref()?;
+        word.tables.iter().find(|&(table, &id)| self.input.table_id(table) != Some(id)).map(|(table, _)| table)
+    }
+
+    /// Those that a lost history had, and that cannot be set in this one.
+    pub(crate) fn lost_schedules(&self) -> impl Iterator<Item = (&String, Window)> {
+        let outdated = self.last_changes.iter().flat_map(|it| &it.outdated);
+        outdated.filter(|(name, _)| !self.schedules.contains_key(*name)).map(|(name, word)| match word {
+            Some(ScheduleWord { change: ScheduleChange::Set { schedule, .. }, .. }) => (name, schedule.from),
+            _ => (name, Window { start_unix_s: 0 }),
+        })
     }
 
     /// Whether a lookup table that was in doubt for this job still is.
@@ -108,8 +139,16 @@ impl State {
             Command::Input(input::Command::LoadLookup { table, by, .. }) => {
                 (table, known.lookups.get(table)?.0.at, by, Target::Lookup(self.lookup_digest(table)?))
             }
-            Command::Schedules(change @ ScheduleChange::Set { name, by, .. }) => {
-                (name, known.schedules.get(name)?.at, by, Target::Schedule(change.clone().into()))
+            Command::Schedules(
+                change @ (ScheduleChange::Set { name, by, .. } | ScheduleChange::Remove { name, by }),
+            ) => {
+                // A retry may come after another change, which has a caution of its own.
+                let said = known.schedules.get(name).filter(|it| it.unix_ms == by.unix_ms)?;
+                let set = self.schedules.get(name);
+                let tables = set.iter().flat_map(|it| &it.schedule.tables);
+                let tables = tables.filter_map(|it| Some((it.clone(), self.input.table_id(it)?))).collect();
+                let word = ScheduleWord { change: change.clone(), rank: set.map(|it| it.rank), tables };
+                (name, said.at, by, Target::Schedule(word.into()))
             }
             _ => return None,
         };
@@ -159,7 +198,7 @@ impl State {
             }
             _ => None,
         };
-        let applied = self.change_schedules(change)?;
+        let applied = self.change_schedules(change, None)?;
         if let Some((name, said)) = word {
             let known = self.last_changes.get_or_insert_default();
             if known.outdated.remove(&name).is_some() {
@@ -184,20 +223,21 @@ impl State {
                     _ => {}
                 }
             }
-            Target::Schedule(change) if self.schedules.contains_key(&name) => {
+            Target::Schedule(word) => {
                 let own = known.schedules.entry(name.clone()).or_default();
                 match said.partial_cmp(own) {
                     Some(Ordering::Greater) => {
                         *own = said;
-                        known.outdated.insert(name, Some(*change));
+                        known.outdated.insert(name, Some(*word));
                     }
-                    None => _ = known.outdated.insert(name, None),
+                    None if word.rank.is_some() || self.schedules.contains_key(&name) => {
+                        known.outdated.insert(name, None);
+                    }
                     _ => {}
                 }
                 // One may fit only after another.
                 while self.repeat_a_lost_change() {}
             }
-            Target::Schedule(_) => {}
         }
     }
 
@@ -228,12 +268,16 @@ impl State {
 
     fn repeat_a_lost_change(&mut self) -> bool {
         let outdated = self.last_changes.get_or_insert_default().outdated.clone();
-        outdated.into_iter().filter_map(|(name, change)| Some((name, change?))).any(|(name, mut change)| {
-            if let (ScheduleChange::Set { schedule, by, .. }, Some(of)) = (&mut change, self.schedules.get(&name)) {
+        outdated.into_iter().filter_map(|(name, word)| Some((name, word?))).any(|(name, word)| {
+            let ScheduleWord { mut change, rank, .. } = word;
+            if let (ScheduleChange::Set { schedule, .. }, Some(of)) = (&mut change, self.schedules.get(&name)) {
                 schedule.keep_s = schedule.keep_s.zip(of.schedule.keep_s).map(|(lost, own)| lost.max(own));
+            }
+            if let ScheduleChange::Set { by, .. } | ScheduleChange::Remove { by, .. } = &mut change {
                 *by = crate::recovery::recovery_stamp(by.unix_ms);
             }
-            self.change_schedules(change).is_ok()
+            self.lost_table_of(&name).is_none()
+                && self.change_schedules(change, rank).is_ok()
                 && self.last_changes.get_or_insert_default().outdated.remove(&name).is_some()
         })
     }

@@ -38,6 +38,8 @@ pub struct Caution {
     /// The time from a backup to its restore.
     #[n(6)]
     pub restore: Option<Range<Window>>,
+    #[n(7)]
+    pub outdated: Option<Box<crate::OutdatedResults>>,
 }
 
 /// What a box keeps beside an output or a volume, so that its jobs outlive the log. They have no statistics.
@@ -51,6 +53,12 @@ pub enum Holding {
 }
 
 impl Caution {
+    /// Of the cautions with one subject, a box need keep only the one with the last position.
+    pub fn subject_and_position(&self) -> Option<(Digest, input::Position)> {
+        let of_change = self.change.as_ref().map(|it| it.subject_and_position());
+        of_change.or(self.outdated.as_ref().map(|it| it.subject_and_position()))
+    }
+
     /// The box that keeps it, if not all do.
     pub fn only_keeper(&self) -> Option<xorcast_model::NodeId> {
         self.input.as_ref()?.only_keeper()
@@ -298,7 +306,7 @@ impl State {
         self.note_touched(touched, Review::All);
     }
 
-    fn recall(&mut self, Caution { input, deed, void_jobs, keep, change, backfill, restore }: Caution) {
+    fn recall(&mut self, Caution { input, deed, void_jobs, keep, change, backfill, restore, outdated }: Caution) {
         restore.into_iter().for_each(|it| self.note_unknown_time(it));
         backfill.into_iter().for_each(|it| self.recall_backfill(it));
         change.into_iter().for_each(|it| self.recall_change(*it));
@@ -321,6 +329,7 @@ impl State {
             self.jobs.put(job);
         }
         self.note_touched(touched, Review::All);
+        outdated.into_iter().for_each(|it| self.recall_outdated(*it));
         deed.into_iter().for_each(|(by, what)| self.record(recovery_stamp(by.unix_ms), what));
     }
 }

@@ -32,14 +32,15 @@ impl State {
         self.schedules.iter().filter_map(move |(reader, it)| Some((reader, it.reach.results.get(&table)?)))
     }
 
-    pub(crate) fn change_schedules(&mut self, change: ScheduleChange) -> Verdict {
+    /// A setting that a forced recovery repeats comes with the rank that it gave.
+    pub(crate) fn change_schedules(&mut self, change: ScheduleChange, lost_rank: Option<Rank>) -> Verdict {
         let (by, what, subject) = match change {
             ScheduleChange::Submit { seen, .. } if seen < self.plans_changed_at => return changed(false),
             ScheduleChange::Submit { submission, .. } => return self.submit(submission),
             ScheduleChange::Set { name, schedule, priority, reach, columns, by } => {
                 let earlier = self.schedules.get(&name);
                 let new = Rank { priority: 0, made_at: self.position, made_unix_ms: Some(by.unix_ms) };
-                let rank = earlier.map_or(new, |it| it.rank);
+                let rank = lost_rank.or(earlier.map(|it| it.rank)).unwrap_or(new);
                 let rank = Rank { priority: priority.unwrap_or(rank.priority), ..rank };
                 let set = RankedSchedule { name: name.clone(), schedule, rank, reach };
                 self.check_fit(&set, &columns)?;

@@ -138,6 +138,7 @@ impl<'a> Comparison<'a> {
             is_void: state.may_have_lost_successor(job)
                 || state.has_lost_backfill(job)
                 || state.has_lost_results_below(job),
+            is_outdated: state.lacks_lost_input(job),
             ..SincePin::default()
         });
         since.add(SincePin { has_withdrawn_input: state.may_hold_withdrawn_input(job), ..SincePin::default() });

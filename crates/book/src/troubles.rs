@@ -53,6 +53,12 @@ pub enum TroubleKind {
     /// See [`State::is_schedule_outdated`].
     #[n(21)]
     Outdated,
+    /// Its result was outdated by input that a forced recovery has lost.
+    #[n(22)]
+    LateInputIsLost,
+    /// It is outdated, since a forced recovery has lost the making of this table.
+    #[n(23)]
+    TableIsLost(#[n(0)] String),
 }
 
 type Feeds<'a> = BTreeMap<&'a String, BTreeMap<Source, Feed>>;
@@ -60,7 +66,9 @@ type Feeds<'a> = BTreeMap<&'a String, BTreeMap<Source, Feed>>;
 impl State {
     /// For each schedule, the first window with each kind of trouble. A source that is merely behind is in [`Self::feeds`].
     pub fn troubles(&self) -> Vec<Trouble> {
-        self.schedules.values().flat_map(|of| self.troubles_of(of)).collect()
+        let lost =
+            |(name, window): (&String, _)| Trouble { schedule: name.clone(), window, kind: self.lost_change_of(name) };
+        self.schedules.values().flat_map(|of| self.troubles_of(of)).chain(self.lost_schedules().map(lost)).collect()
     }
 
     fn troubles_of(&self, of: &RankedSchedule) -> Vec<Trouble> {
@@ -84,10 +92,15 @@ impl State {
         let without_result = unsettled.filter(|(_, slot)| slot.result.is_none()).filter_map(|(window, _)| {
             Some(Trouble { schedule: of.name.clone(), window, kind: self.obstacle_to_first_result(of, window)? })
         });
-        let outdated = Trouble { schedule: of.name.clone(), window: of.schedule.from, kind: TroubleKind::Outdated };
+        let outdated =
+            Trouble { schedule: of.name.clone(), window: of.schedule.from, kind: self.lost_change_of(&of.name) };
         let all = self.is_schedule_outdated(&of.name).then_some(outdated).into_iter().chain(all);
         let all = all.merge_by(without_result, |a, b| a.window < b.window);
         all.merge_by(self.missing_load(of), |a, b| a.window < b.window).unique_by(|it| discriminant(&it.kind)).collect()
+    }
+
+    fn lost_change_of(&self, schedule: &str) -> TroubleKind {
+        self.lost_table_of(schedule).cloned().map_or(TroubleKind::Outdated, TroubleKind::TableIsLost)
     }
 
     /// Such a window has no job that could show it.
@@ -131,7 +144,8 @@ impl State {
         let SincePin { is_void, later_rows, .. } = self.since_pin(result);
         let lacks_kept_rows = later_rows > 0 && self.can_be_mended(of, window);
         if !is_void && !result.is_provisional() && !lacks_kept_rows {
-            return None;
+            return (self.lacks_lost_input(result) && self.can_be_mended(of, window))
+                .then_some(TroubleKind::LateInputIsLost);
         }
         let tables = result.pin.tables.keys().cloned().collect();
         let gaps = match can_run_again {

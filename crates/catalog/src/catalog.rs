@@ -59,6 +59,7 @@ impl Shared {
             tokio::select! { biased;
                 () = lead.lost() => {}
                 never = holders::tend(&lead.context, &lead, &mut changed) => never,
+                never = crate::outdated_results::have_noted(lead.clone()) => never,
             }
         }
     }

@@ -25,7 +25,7 @@ pub struct HeldCaution {
 
 pub async fn keep(disk: &dyn Disk, held: &HeldCaution) -> io::Result<()> {
     let (digest, bytes) = (Digest::of(&cbor::encode(&held.caution)), record::frame(cbor::encode(held)));
-    let Some((subject, position)) = held.caution.change.as_ref().map(|it| it.subject_and_position()) else {
+    let Some((subject, position)) = held.caution.subject_and_position() else {
         return disk.put(&format!("{FOLDER}/{digest}"), bytes).await;
     };
     // A lookup table may be loaded for every window.

@@ -5,7 +5,7 @@
 //! | Modules | Job |
 //! |---|---|
 //! | `machine`, `application` | What the log asks of its application |
-//! | `held_cautions`, `held_results`, `holders` | What boxes hold in case the log is lost |
+//! | `held_cautions`, `held_results`, `holders`, `outdated_results` | What boxes hold in case the log is lost |
 //! | `hand_in`, `restoring`, `amnesia` | How that comes back after a forced recovery |
 //! | `message`, `service`, `reads` | What boxes ask of each other |
 //! | `catalog`, `leadership`, `listed`, `manifests`, `interest`, `error` | The handles that the rest of a box uses |
@@ -26,6 +26,7 @@ mod listed;
 mod machine;
 mod manifests;
 mod message;
+mod outdated_results;
 mod reads;
 mod restoring;
 mod service;

@@ -13,6 +13,12 @@ impl Play {
     pub fn check_that_nothing_is_owed(&self) -> Check {
         let Log { state, model, jobs, .. } = &self.log;
         for schedule in Schedule::ALL.into_iter().filter(|it| state.schedules().contains_key(it.name())) {
+            // It was last set on a table that went in a forced recovery.
+            if state.is_schedule_outdated(schedule.name())
+                && self.told.iter().any(|it| it.was_given_up && matches!(it.action, Action::Create(_)))
+            {
+                continue;
+            }
             for window in schedule.windows() {
                 let (read, is_provisional) = jobs.pin(model, Some(schedule), &schedule.reads(window), None);
                 let last = jobs.results(schedule, window).next();

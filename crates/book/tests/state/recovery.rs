@@ -271,11 +271,12 @@ fn a_recovery_takes_back_that_results_are_kept_for_ever() {
     let mut brief = roll_ups::load(nth(0));
     let Command::Schedules(ScheduleChange::Set { schedule, .. }) = &mut brief else { unreachable!() };
     schedule.keep_s = Some(3_600);
-    for lifting in [roll_ups::load(nth(0)), roll_ups::remove("load")] {
+    // The results of a schedule that was removed never expire.
+    for (lifting, keep_s) in [(roll_ups::load(nth(0)), Some(None)), (roll_ups::remove("load"), None)] {
         let (mut state, lost) = (after([brief.clone()]), after([brief.clone(), lifting.clone()]));
         let recall = |caution| Command::Recovery(RecoveryChange::Recall { key: Digest::default(), caution });
         apply(&mut state, lost.unsealed().unwrap().caution_after(&lifting).map(recall));
-        assert_eq!(state.schedules()["load"].keep_s, None);
+        assert_eq!(state.schedules().get("load").map(|it| it.keep_s), keep_s);
     }
 }
 

@@ -57,8 +57,17 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
              {table}. Load its newest files, or run `xorcast confirm --lookup {table}`"
         ),
         TroubleKind::Outdated => {
-            "no new window runs, since a forced recovery has lost a change of this schedule. Set it again".into()
+            "no new window runs, since a forced recovery has lost a change of this schedule. Set it again, or remove it"
+                .into()
         }
+        TroubleKind::TableIsLost(table) => format!(
+            "no new window runs, since a forced recovery has lost the table {table} that this schedule was set on. Remove \
+             the schedule, drop any older table of that name, and make both again"
+        ),
+        TroubleKind::LateInputIsLost => format!(
+            "the result of window {window} lacks late input that a forced recovery has lost. Deliver that again, or run \
+             `schedule backfill` for that window to go without it"
+        ),
         TroubleKind::Void(gaps) => {
             format!("the result of window {window} is void, and no new one can be final: {gaps}")
         }

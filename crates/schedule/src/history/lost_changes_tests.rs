@@ -1,5 +1,6 @@
 //! What schedules do after a forced recovery or a restore has lost changes.
 
+use itertools::Itertools;
 use xorcast_catalog::*;
 use xorcast_model::*;
 
@@ -21,6 +22,10 @@ fn load(version: u8) -> Command {
     .into()
 }
 
+fn recalling(caution: Caution) -> Command {
+    Command::Recovery(RecoveryChange::Recall { key: Digest::of(&cbor::encode(&caution)), caution })
+}
+
 /// Schedule `s` joins a lookup table. Window 1 has its result, and window 2 no input.
 fn joining() -> Log {
     let mut log = Log::new(1, &[]);
@@ -38,8 +43,7 @@ impl Log {
         self.0.begin_epoch(1);
         let recall = |command: Command| {
             lost.apply(command.clone()).unwrap();
-            let caution = lost.unsealed().unwrap().caution_after(&command)?;
-            Some(Command::Recovery(RecoveryChange::Recall { key: Digest::of(&cbor::encode(&caution)), caution }))
+            lost.unsealed().unwrap().caution_after(&command).map(recalling)
         };
         commands.into_iter().filter_map(recall).collect()
     }
@@ -156,13 +160,56 @@ fn a_recovery_that_loses_a_restore_still_doubts_the_former_grids_ids() {
     assert!(log.0.is_empty(), "it can be restored again");
 }
 
+fn removing(name: &str) -> Command {
+    Command::Schedules(ScheduleChange::Remove { name: name.into(), by: Stamp::default() })
+}
+
+fn creating(name: &str) -> Command {
+    let traits = Traits { window_s: 900, ..Traits::default() };
+    input::Command::CreateTable { name: name.into(), definition: "".into(), traits, by: Stamp::default() }.into()
+}
+
 #[test]
-fn known_issue_a_schedule_runs_again_if_a_recovery_loses_its_removal() {
-    let mut log = joining();
-    let remove = Command::Schedules(ScheduleChange::Remove { name: "s".into(), by: Stamp::default() });
-    log.lose([remove]).into_iter().for_each(|it| log.apply(it));
-    log.deliver(2);
-    assert!(log.is_final("s", 2));
+fn a_recovery_gives_the_schedules_of_the_lost_history_in_whatever_order_they_are_handed_in() {
+    let set = |name, table| setting(name, &[table], 1, 900, 0);
+    for lost in [
+        vec![removing("up"), removing("s")],
+        vec![set("new", LOAD), set("top", "results.new"), removing("up"), removing("s")],
+        vec![set("new", LOAD), set("top", "results.new"), removing("top"), removing("new")],
+        vec![removing("up"), removing("s"), set("s", LOAD), set("up", "results.s")],
+        vec![removing("up"), set("new", LOAD), set("up", "results.new"), removing("s")],
+        vec![set("b", LOAD), set("a", LOAD), removing("never")],
+    ] {
+        for order in (0..lost.len()).permutations(lost.len()) {
+            let mut log = joining();
+            log.apply(set("up", "results.s"));
+            let mut whole = Log(log.0.clone());
+            lost.iter().for_each(|it| whole.apply(it.clone()));
+            let cautions = log.lose(lost.clone());
+            order.iter().for_each(|&it| log.apply(cautions[it].clone()));
+            assert_eq!(log.0.ranked_schedules(), whole.0.ranked_schedules(), "{order:?}");
+            log.deliver(2);
+            for name in ["s", "up", "new", "top"] {
+                let has_result = log.0.result(name, nth(2)).is_some_and(|it| !it.is_provisional());
+                assert_eq!(has_result, whole.0.schedules().contains_key(name), "{name} {order:?}");
+            }
+            assert!(log.is_final("s", 1) && log.trouble_count() == 0, "{:?}", log.0.troubles());
+        }
+    }
+}
+
+#[test]
+fn a_lost_schedule_of_a_lost_table_is_named_until_it_is_set_or_removed() {
+    for answer in [setting("t", &["new"], 1, 900, 0), removing("t")] {
+        let mut log = joining();
+        let cautions = log.lose([creating("new"), setting("t", &["new"], 1, 900, 0), removing("s")]);
+        // Another table of that name need not be what the schedule was written for.
+        [creating("new")].into_iter().chain(cautions).for_each(|it| log.apply(it));
+        assert!(log.0.schedules().is_empty());
+        assert_eq!(Vec::from_iter(log.0.troubles().into_iter().map(|it| it.schedule)), ["t"]);
+        log.apply(answer);
+        assert_eq!(log.trouble_count(), 0);
+    }
 }
 
 #[test]
@@ -207,24 +254,85 @@ fn a_roll_up_whose_successor_was_lost_with_the_results_below_is_void_until_those
     }
 }
 
-/// No box keeps word of a file until a job has read it.
-#[test]
-fn known_issue_a_result_is_current_again_if_a_recovery_loses_a_late_file_that_no_job_had_read() {
+/// Schedule `s` and its roll-up `up`, after a recovery has lost a late file of window 1. Boxes hand in what is given.
+fn without_a_late_file() -> (Log, [Command; 2], Log) {
     let mut log = joining();
+    log.set("up", &["results.s"], 1, 900, 0);
+    log.catch_up(NOW_UNIX_MS);
     let mut lost = Log(log.0.clone());
     lost.push_from(0, LOAD, 1, 7);
-    assert!(lost.0.since_pin(&lost.result("s")).is_outdated);
-    log.lose([pushing(0, LOAD, 1, 7)]).into_iter().for_each(|it| log.apply(it));
-    log.apply(Command::Recovery(RecoveryChange::CallTheRoll { key: Digest::of(b"roll"), grid: [NodeId(0)].into() }));
-    assert!(log.is_final("s", 1) && !log.0.since_pin(&log.result("s")).is_outdated);
+    assert_eq!(lost.0.schedules_judged_since(log.0.position()), ["s", "up"]);
+    log.0.begin_epoch(1);
+    (log, lost.outdated_results(), lost)
+}
+
+impl Log {
+    fn outdated_results(&self) -> [Command; 2] {
+        ["s", "up"].map(|name| recalling(self.0.outdated_results(name).into()))
+    }
+
+    fn withdraw_late_file(&mut self) {
+        let (whom, window, by) = (Whom::Box(NodeId(0)), nth(1), Stamp::default());
+        let intake = Intake::Withdraw { whom, window, file: "7".into(), by };
+        self.apply(input::Command::Intake { table: LOAD.into(), intake });
+    }
+
+    #[track_caller]
+    fn assert_outdated(&mut self, is_outdated: bool) {
+        self.catch_up(NOW_UNIX_MS);
+        for name in ["s", "up"] {
+            assert_eq!(self.0.since_pin(&self.result(name)).is_outdated, is_outdated, "{name}");
+            let feed = self.0.changes(name, Default::default(), 99).unwrap().unwrap().changes;
+            assert_eq!(feed.last().unwrap().standing == Some(Standing::Outdated), is_outdated, "{name}");
+            assert!(self.is_final(name, 1));
+        }
+        assert_eq!(self.trouble_count(), usize::from(is_outdated));
+    }
+}
+
+#[test]
+fn a_result_is_outdated_by_a_lost_late_file_until_that_is_back_and_withdrawn_or_a_backfill_goes_without() {
+    for (order, is_backfilled) in [[0, 1], [1, 0]].into_iter().cartesian_product([false, true]) {
+        let (mut log, handed_in, _) = without_a_late_file();
+        order.into_iter().for_each(|it| log.apply(handed_in[it].clone()));
+        log.assert_outdated(true);
+        if is_backfilled {
+            log.backfill("s", 1);
+        } else {
+            log.push_from(0, LOAD, 1, 7);
+            log.withdraw_late_file();
+        }
+        log.assert_outdated(false);
+    }
+}
+
+#[test]
+fn a_lost_late_file_that_had_been_withdrawn_outdates_nothing() {
+    for order in (0..4).permutations(4) {
+        let (mut log, earlier, mut lost) = without_a_late_file();
+        lost.withdraw_late_file();
+        let handed_in = [earlier, lost.outdated_results()].concat();
+        order.into_iter().for_each(|it| log.apply(handed_in[it].clone()));
+        log.assert_outdated(false);
+    }
+}
+
+#[test]
+fn known_issue_a_job_by_hand_is_current_again_if_a_recovery_loses_a_late_file() {
+    let mut log = joining();
+    let (id, tables, windows) = ("j".into(), [LOAD.to_owned()].into(), [nth(1)].into());
+    log.apply(Command::Submit(Submission { id, tables, windows, ..Submission::default() }));
+    let mut lost = Log(log.0.clone());
+    lost.push_from(0, LOAD, 1, 7);
+    let handed_in = log.lose([pushing(0, LOAD, 1, 7)]);
+    handed_in.into_iter().chain(lost.outdated_results()).for_each(|it| log.apply(it));
+    assert_eq!([lost, log].map(|it| it.0.job("j").unwrap().since_pin.is_outdated), [true, false]);
 }
 
 #[test]
 fn a_schedule_waits_if_its_lost_sql_reads_a_lost_table() {
-    let (mut log, traits) = (joining(), Traits { window_s: 900, ..Traits::default() });
-    let create =
-        input::Command::CreateTable { name: "new".into(), definition: "".into(), traits, by: Stamp::default() };
-    log.lose([create.into(), setting("s", &["new"], 1, 900, 0)]).into_iter().for_each(|it| log.apply(it));
+    let mut log = joining();
+    log.lose([creating("new"), setting("s", &["new"], 1, 900, 0)]).into_iter().for_each(|it| log.apply(it));
     log.deliver(2);
     assert!(log.0.result("s", nth(2)).is_none() && log.trouble_count() == 1);
     log.set("s", &[LOAD, "names"], 1, 900, 0);
@@ -261,10 +369,7 @@ fn after_a_restore_a_join_runs_once_one_table_is_sent_again_and_the_other_given_
 
 #[test]
 fn input_is_kept_while_its_window_waits_for_a_lost_lookup_version_or_lost_sql() {
-    let traits = Traits { window_s: 900, ..Traits::default() };
-    let create =
-        input::Command::CreateTable { name: "new".into(), definition: "".into(), traits, by: Stamp::default() };
-    for lost in [vec![load(2)], vec![create.into(), setting("s", &["new"], 1, 900, 0)]] {
+    for lost in [vec![load(2)], vec![creating("new"), setting("s", &["new"], 1, 900, 0)]] {
         let mut log = joining();
         log.lose(lost).into_iter().for_each(|it| log.apply(it));
         log.deliver(2);
@@ -274,4 +379,30 @@ fn input_is_kept_while_its_window_waits_for_a_lost_lookup_version_or_lost_sql() 
         log.catch_up_while_input_expires();
         assert!(log.is_final("s", 2) && log.needed()[0].is_empty());
     }
+}
+
+/// After a recovery has lost that the table of schedule `s` was dropped and made again.
+fn with_a_replaced_table() -> Log {
+    let mut log = joining();
+    let (name, id) = (LOAD.into(), log.0.input().table_id(LOAD).unwrap());
+    let drop = input::Command::DropTable { name, id, by: Stamp::default() };
+    let lost = [removing("s"), drop.into(), creating(LOAD), setting("s", &[LOAD], 1, 900, 0)];
+    log.lose(lost).into_iter().rev().for_each(|it| log.apply(it));
+    log.deliver(2);
+    log
+}
+
+#[test]
+fn a_schedule_does_not_run_on_a_table_that_a_lost_history_had_replaced() {
+    let log = with_a_replaced_table();
+    assert!(log.0.result("s", nth(2)).is_none());
+    assert_eq!(log.0.troubles()[0].kind, TroubleKind::TableIsLost(LOAD.into()));
+}
+
+#[test]
+fn known_issue_a_job_by_hand_reads_a_table_that_a_lost_history_had_replaced() {
+    let mut log = with_a_replaced_table();
+    let (id, tables, windows) = ("j".into(), [LOAD.to_owned()].into(), [nth(2)].into());
+    log.apply(Command::Submit(Submission { id, tables, windows, ..Submission::default() }));
+    assert!(!log.0.job("j").unwrap().is_provisional());
 }

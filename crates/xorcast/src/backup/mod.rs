@@ -114,8 +114,18 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let (remote, place) =
         (BackupClient::new(args.cluster.client()?, Some(Place::Folder(progress.clone()))), Place::open(&args.from)?);
     let options = RestoreOptions { point: args.point, renames: args.rename, key: rand::random() };
-    let Restored { point, taken_unix_ms, has_input, was_done, objects, bytes, lost, orphans, doubted_lookups } =
-        xorcast_backup::restore(&place, &remote, options).await.map_err(with_exit_code)?;
+    let Restored {
+        point,
+        taken_unix_ms,
+        has_input,
+        was_done,
+        objects,
+        bytes,
+        lost,
+        orphans,
+        doubted_lookups,
+        schedules,
+    } = xorcast_backup::restore(&place, &remote, options).await.map_err(with_exit_code)?;
     _ = std::fs::remove_dir_all(progress);
     if was_done {
         return print(format_args!("{point} has been restored into this grid already, so nothing was changed"));
@@ -131,6 +141,11 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         eprintln!(
             "xorcast: lookup table {table:?} may have changed since the backup. Later results stay provisional until \
              you load its newest files, or run `xorcast confirm --lookup {table}`"
+        );
+    }
+    for name in schedules {
+        eprintln!(
+            "xorcast: schedule {name:?} runs as it did at the backup. If it has changed since, set it before collectors resume"
         );
     }
     let time = DateTime::from_timestamp_millis(taken_unix_ms).unwrap_or_default().format("%Y-%m-%dT%H:%M:%SZ");

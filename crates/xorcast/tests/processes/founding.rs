@@ -288,3 +288,39 @@ fn what_held_results_back_outlives_the_entries_that_a_forced_recovery_loses() {
     site.ok(&submit);
     assert_eq!(site.read("new.csv"), "k,v\nmended,1\n");
 }
+
+#[test]
+fn a_result_stays_outdated_until_the_late_file_that_a_recovery_lost_is_back() {
+    let grid = Grid::start(1);
+    let site = &grid.site;
+    let ingest = |words: &str| site.ok(&format!("ingest --cluster c --node n000 --table t --window {WINDOW} {words}"));
+    let deliver = |name: &str| {
+        site.write("receipt.txt", &crate::spool::File::new(name, site.read(name)).receipt_line());
+        ingest(&format!("--receipt receipt.txt {name}"));
+    };
+    let result = || {
+        site.ok("schedule result --cluster c --name s --wait 60 --output out.csv --report report.json");
+        (site.read("out.csv"), site.json("report.json")["outdated"] == true)
+    };
+    deliver("a.csv");
+    let set = format!("schedule set --cluster c --name s --sql sum.sql --from {WINDOW}");
+    site.ok(&set);
+    assert_eq!(result(), (FIRST.into(), false));
+    // So that no job reads the late file, however long the recovery takes.
+    site.ok("schedule remove --cluster c --name s");
+    grid.take_images_of_voters();
+
+    let cautions = || entries(&site.path(&format!("c/data/{}/cautions", grid.others[0]))).len();
+    let before = cautions();
+    ingest("b.csv");
+    assert_eq!(result(), (FIRST.into(), true));
+    eventually("a box has noted it", || cautions() > before);
+    grid.recover_from_images();
+    assert_eq!(result(), (FIRST.into(), true));
+    site.ok(&set);
+    assert!(site.doctor().contains("late input that a forced recovery has lost"));
+
+    deliver("b.csv");
+    eventually("the result is revised", || result() == (format!("{FIRST}z,9\n"), false));
+    assert!(!site.doctor().contains("late input"));
+}
