@@ -4,7 +4,7 @@ A forced recovery and a restore both go on from an old log. Whatever would delet
 
 | Lost command | After a forced recovery |
 |---|---|
-| Withdrawal, its undoing, `alter`, `start-feeding`, a first receipt or write | Boxes hand it in |
+| Withdrawal, its undoing, the dismissal of a refused file, `alter`, `start-feeding`, a first receipt or write | Boxes hand it in |
 | Retention, `--keep` | Boxes hand it in, and the longer time holds |
 | A stream's word | No window that had begun gets a receipt, and every box is presumed to hold rows |
 | A file or a receipt | Its source owes it. A restored result that read it marks the window. A schedule's final result that it had outdated [stays so](bugs/recovery-loses-late-file-unnoticed.md) |

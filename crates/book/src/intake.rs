@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use xorcast_input::{Applied, Command, Feed, Position, Spared, WindowSummary};
+use xorcast_input::{Applied, Command, Feed, POSITION_BITS, Position, Spared, WindowSummary};
 use xorcast_model::Window;
 
 use crate::changes::Review;
@@ -26,7 +26,9 @@ impl State {
 
     /// Newest first.
     pub fn windows(&self, table: &str, before: Option<Window>, limit: usize) -> Vec<WindowSummary> {
-        self.input.windows(table, before, limit, self.is_scheduled(table))
+        let recovered_at = self.position >> POSITION_BITS << POSITION_BITS;
+        let windows = self.input.windows(table, before, limit, self.is_scheduled(table)).into_iter();
+        windows.map(|it| WindowSummary { intact_since: it.intact_since.max(Some(recovered_at)), ..it }).collect()
     }
 
     /// Whether an `Age` with this retention would drop anything.

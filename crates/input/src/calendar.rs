@@ -80,6 +80,9 @@ pub struct WindowSummary {
     /// When a file was last added or withdrawn.
     #[n(4)]
     pub changed_at: Position,
+    /// From then on, only withdrawals have taken rows from it. A leader of release 0.6.0 does not say.
+    #[n(5)]
+    pub intact_since: Option<Position>,
 }
 
 /// The windows that a query over a range needs of one table.
@@ -258,7 +261,14 @@ impl Input {
             let lacks = data.debts(window, is_scheduled);
             let missing_boxes = lacks.shortfalls.iter().filter_map(|(_, it)| it.via).sorted().dedup().collect();
             let (totals, refused_files) = (facts.stored().totals, lacks.refused_files.len() as u64);
-            WindowSummary { window, totals, refused_files, missing_boxes, changed_at: facts.changed_at }
+            WindowSummary {
+                window,
+                totals,
+                refused_files,
+                missing_boxes,
+                changed_at: facts.changed_at,
+                intact_since: Some(data.intact_since(window)),
+            }
         });
         summaries.collect()
     }

@@ -17,8 +17,8 @@ use crate::source::Standing;
 use crate::table::TableData;
 use crate::window::Removal;
 use crate::{
-    Command, DEFAULT_RETENTION_S, Delivery, Hold, Input, Intake, Position, Refusal, Route, Rules, Source, Table,
-    TableId, Touched, Traits, Whom, window_after,
+    Command, DEFAULT_RETENTION_S, Delivery, Hindrance, Hold, Input, Intake, MeantFile, Position, Refusal, Route, Rules,
+    Source, Table, TableId, Touched, Traits, Whom, window_after,
 };
 
 /// Those above count forced recoveries, so that a position of a history that was given up is before all of this one's.
@@ -107,6 +107,14 @@ pub enum Caution {
         #[n(1)]
         retention_s: Option<u64>,
     },
+    /// By SHA-256, refused files that were given up. Mended copies may count in their place.
+    #[n(7)]
+    Dismissed {
+        #[n(0)]
+        table: String,
+        #[n(1)]
+        files: BTreeSet<Digest>,
+    },
 }
 
 /// What a table knows of histories that went in a forced recovery, or before a restore.
@@ -144,6 +152,35 @@ impl Caution {
 impl TableData {
     pub fn is_lost(&self, window: Window) -> bool {
         self.losses.get(&window).is_some_and(|losses| losses.is_lost)
+    }
+
+    /// A file that only a lost history may have had, which an operator names by its whole SHA-256.
+    pub fn forgotten_file(&self, whom: &Whom, text: &str) -> Option<MeantFile> {
+        let digits = self.amnesia.as_ref().and(text.get(..32)).filter(|_| text.len() == 64)?;
+        let sha256 = Digest(u128::from_str_radix(digits, 16).ok()?.to_be_bytes());
+        let through_box = self.sources.iter().filter(|(_, it)| it.via.map(Whom::Box).as_ref() == Some(whom));
+        let sources =
+            Vec::from_iter(self.sources.keys().filter(|it| whom.covers(it)).chain(through_box.map(|it| it.0)));
+        let source = *sources.first()?;
+        let mut near = self.files_in(sources.iter().flat_map(|it| self.blocks_of(it, hint_of_bytes(sha256))));
+        near.all(|(_, it)| it.sha256 != sha256 || it.listings.is_empty()).then(|| MeantFile {
+            source: source.clone(),
+            sha256,
+            name: String::new(),
+            rows: 0,
+        })
+    }
+
+    /// So it is refused when its collector sends it again.
+    pub fn withdraw_forgotten(&mut self, file: &MeantFile, window: Window, now: Position) -> bool {
+        let is_news = !self.is_withdrawn(&file.source, file.sha256);
+        if is_news {
+            let place = self.find_or_add(&file.source, file.sha256, window);
+            for window in self.take_out(place, window, |_| true, now, Rules::V2, now) {
+                self.losses.entry(window).or_default().withdrawn_at = now;
+            }
+        }
+        is_news
     }
 
     fn withdrawals(&self, whom: &Whom, window: Window, rules: Rules) -> Caution {
@@ -328,6 +365,14 @@ impl crate::Files<'_> {
                 })
             }
             Intake::Withdraw { whom, window, .. } => Some(data.withdrawals(whom, *window, rules)),
+            Intake::DismissFiles { files, .. } => {
+                let refused = files.iter().filter(|it| it.1 == Hindrance::Refused).flat_map(|(meant, _)| {
+                    let near = data.files_in(data.blocks_of(&meant.source, hint_of_bytes(meant.sha256)));
+                    near.filter(|(_, it)| it.sha256 == meant.sha256).flat_map(|(_, it)| [it.sha256, it.content()])
+                });
+                let files = BTreeSet::from_iter(refused);
+                (!files.is_empty()).then(|| Caution::Dismissed { table: table.clone(), files })
+            }
             Intake::Deliver(delivery) if rules.has_v2() => data.undoings(std::slice::from_ref(delivery)),
             Intake::Load { files, .. } if rules.has_v2() => data.undoings(files),
             Intake::Receipt { source, via, window, is_pushed, .. } if *is_pushed || source.node.is_none() => {
@@ -388,6 +433,9 @@ impl Input {
                         (data.table.definition.clone(), Traits { has_key, counts_equal_files, ..Traits::default() });
                     _ = data.alter(created_at, from, definition, traits, at);
                 }
+            }
+            Caution::Dismissed { table, files } => {
+                self.heir_mut(&table).dismissed.get_or_insert_default().extend(files)
             }
             Caution::Feeds { table, source } => self.heir_mut(&table).hear_from(&source, None, true),
             Caution::Pushes { table, source, via } => self.heir_mut(&table).hear_from(&source, Some(via), true),

@@ -35,6 +35,13 @@ impl Losses {
 }
 
 impl TableData {
+    /// From then on, this log has taken no row from the window but by a withdrawal.
+    pub fn intact_since(&self, window: Window) -> Position {
+        let write_offs = self.losses.get(&window).into_iter().flat_map(|it| it.write_offs()).map(|(it, _)| it.until);
+        let expiry = self.expiries.get(window).and_then(|it| it.at.last().copied());
+        write_offs.chain(expiry).fold(self.table.created_at, Position::max)
+    }
+
     /// Call it when a file has been listed.
     pub fn note_returns(&mut self, place: Place, now: Position) {
         if self.losses.is_empty() {

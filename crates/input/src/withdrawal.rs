@@ -64,7 +64,14 @@ impl TableData {
     }
 
     pub fn withdraw(&mut self, whom: &Whom, window: Window, text: &str, rules: Rules, now: Position) -> Verdict {
-        let Some((place, file)) = self.resolve(whom, window, text, rules)? else { return changed(false) };
+        let known = self.resolve(whom, window, text, rules);
+        if known.is_err()
+            && rules.has_v2()
+            && let Some(file) = self.forgotten_file(whom, text)
+        {
+            return changed(self.withdraw_forgotten(&file, window, now));
+        }
+        let Some((place, file)) = known? else { return changed(false) };
         if rules.has_v2() {
             file.parts()
                 .filter(|it| it.head.is_by_time || it.window == window)
@@ -102,6 +109,9 @@ impl TableData {
         let why = match &meant[..] {
             [] if has_withdrawn_namesake => return Ok(None),
             [] if !is_known => return Err(self.not_feeding(whom)),
+            [] if self.amnesia.is_some() && rules.has_v2() => format!(
+                "in window {window}, {whom} has no file {text:?}. If a restore or a recovery has lost it, give its whole SHA-256"
+            ),
             [] => format!("in window {window}, {whom} has no file {text:?}"),
             // A mended file often has the name of the one that was withdrawn, and a repeated request must not take it out.
             [(_, file)] if has_withdrawn_namesake => format!(
@@ -258,7 +268,13 @@ impl Files<'_> {
             }
             _ => text.clone(),
         };
-        let Some((place, file)) = data.resolve(whom, window, &text, Rules::V2)? else { return Ok(None) };
+        let known = data.resolve(whom, window, &text, Rules::V2);
+        if known.is_err()
+            && let Some(file) = data.forgotten_file(whom, &text)
+        {
+            return Ok(Some(Withdrawal { file, text, is_last_copy: false }));
+        }
+        let Some((place, file)) = known? else { return Ok(None) };
         let goes = |it: &Part| it.head.is_by_time || (it.window == window && answers_to(&text, &it.head.name, &file));
         let (going, staying): (Vec<_>, Vec<_>) = file.live_parts(&data.expiries).partition(goes);
         let mut meant = MeantFile { rows: going.iter().map(|it| it.rows).sum(), ..file.as_meant(&data.expiries) };

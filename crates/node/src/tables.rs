@@ -122,13 +122,24 @@ impl Node {
 
     /// Newest first.
     pub async fn windows(&self, table: &str, limit: usize) -> Result<Vec<api::WindowTotals>> {
+        self.windows_before(table, None, limit).await
+    }
+
+    pub async fn windows_before(
+        &self,
+        table: &str,
+        before: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<api::WindowTotals>> {
+        let before = before.map(crate::feeds::parse_window).transpose()?;
         let table = self.table(table).await?;
-        let windows = self.catalog.windows(table.name, None, limit, self.deadline()).await?;
+        let windows = self.catalog.windows(table.name, before, limit, self.deadline()).await?;
         let view = |summary: xorcast_catalog::WindowSummary| api::WindowTotals {
             window: summary.window.to_string(),
             input: summary.totals.into(),
             refused_files: summary.refused_files,
             missing_boxes: self.names(&summary.missing_boxes),
+            intact_since: summary.intact_since,
         };
         Ok(windows.into_iter().map(view).collect())
     }

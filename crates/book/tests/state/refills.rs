@@ -4,6 +4,7 @@ use xorcast_book::*;
 use xorcast_model::*;
 
 use crate::commands::*;
+use crate::results::withdraw;
 use crate::roll_ups::{load, ranked, run};
 
 pub fn declare_lost(window: Option<Window>) -> Command {
@@ -300,4 +301,21 @@ fn a_query_knows_of_written_off_rows_until_they_are_back() {
             written_off
         );
     }
+}
+
+#[test]
+fn a_window_stays_intact_through_withdrawals_and_through_no_other_loss() {
+    let whole = after([1, 2].map(|id| add(file(0, id))));
+    let intact_since = |state: &State| state.windows(&whole.input().tables()[0].name, None, 1)[0].intact_since.unwrap();
+    let stays_intact = |change: &dyn Fn(&mut State)| {
+        let mut state = whole.clone();
+        change(&mut state);
+        intact_since(&state) == intact_since(&whole)
+    };
+    let (windows, lost) = ([WINDOW].into(), [ObjectId(1)].into());
+    let write_off = intake(Intake::WriteOff { segment: SegmentId(0), windows, lost, by: Stamp::default() });
+    assert!(stays_intact(&|it| apply(it, [add(file(0, 3)), withdraw(1), withdraw(2), withdraw(3)])));
+    assert!(!stays_intact(&|it| apply(it, [write_off.clone()])));
+    assert!(!stays_intact(&|it| apply(it, [expire(1 << 40), expire(1 << 41), add(file(0, 2))])));
+    assert!(!stays_intact(&|it| it.begin_epoch(1)));
 }

@@ -347,3 +347,55 @@ fn streams_get_receipts_again_once_a_clock_that_was_fast_at_a_restore_is_called_
         assert_eq!(are_whole(&state), [false, true]);
     }
 }
+
+#[test]
+fn a_file_that_was_dismissed_in_a_lost_history_is_in_doubt_when_it_comes_again() {
+    let rejection = Rejection { name: "1.csv".into(), reason: "no".into(), windows: [WINDOW].into(), unpacked: None };
+    let reject = intake(Intake::Reject { source: Source::new(BOX, "."), via: BOX, sha256: sha256(1), rejection });
+    let (mut state, mut lost) = (recovered(&after([])), after([reject, spool(2, &[WINDOW]), receipt(WINDOW, &[1, 2])]));
+    let files = lost.unsealed().unwrap().dismissal(TABLE, WINDOW, &Choice::default()).unwrap();
+    let dismissal = Intake::DismissFiles { window: WINDOW, files, calls_refilled: true, by: Stamp::default() };
+    recall(&mut state, &mut lost, intake(dismissal));
+    apply(&mut state, [spool(1, &[WINDOW]), spool(2, &[WINDOW]), receipt(WINDOW, &[1, 2])]);
+    assert!(lacks(&state).contains("was dismissed"), "{}", lacks(&state));
+}
+
+#[test]
+fn once_a_history_is_lost_a_file_can_be_withdrawn_by_its_whole_digest_before_it_comes() {
+    let (mut state, digest) = (after([spool(2, &[WINDOW]), spool(3, &[NEXT])]), |id| sha256(id).to_string().repeat(2));
+    assert!(state.apply(withdraw(&digest(1))).is_err(), "the log has forgotten nothing");
+    state.input.distrust_streams(0, &Default::default());
+    for unclear in ["1.csv", &digest(1)[..12], &digest(3)] {
+        assert!(state.apply(withdraw(unclear)).unwrap_err().to_string().contains("has no file"));
+    }
+    let plan = state.unsealed().unwrap().withdrawal(TABLE, &Whom::Box(BOX), WINDOW, digest(1));
+    assert_eq!(plan.unwrap().unwrap().file.sha256, sha256(1));
+    let mut once_more = recovered(&state);
+    recall(&mut once_more, &mut state, withdraw(&digest(1)));
+    assert_eq!(
+        once_more.apply(deliver(Delivery { stored_after: once_more.position, ..spooled(".", 1, &[WINDOW]) })),
+        Err(Refusal::Withdrawn)
+    );
+    assert_eq!(state.apply(withdraw(&digest(1))), Ok(Applied::Unchanged));
+    assert_eq!(state.apply(spool(1, &[WINDOW])), Err(Refusal::Withdrawn));
+    assert_eq!((lacks_after(&mut state, receipt(WINDOW, &[1, 2])), rows(&state)), (String::new(), vec![5, 5]));
+    assert!(lacks_after(&mut state, deliver(spooled_on(OTHER, ".", 1, &[WINDOW]))).contains("was withdrawn"));
+}
+
+#[test]
+fn known_issue_a_recovery_takes_back_an_alteration_and_not_how_earlier_files_were_read() {
+    let (mut state, mut lost) = (recovered(&after([])), after([spool(1, &[WINDOW])]));
+    let Table { name, created_at: id, definition: from, .. } = lost.table(TABLE).unwrap();
+    let alter = Command::AlterTable {
+        name,
+        id,
+        from,
+        to: "local time".into(),
+        statement: String::new(),
+        traits: PLAIN,
+        by: Stamp::default(),
+    };
+    recall(&mut state, &mut lost, alter);
+    let moved = |it: &mut State| it.apply(deliver(Delivery { stored_after: it.position, ..spooled(".", 1, &[NEXT]) }));
+    assert!(matches!(moved(&mut lost), Err(Refusal::ReadBefore(_))) && moved(&mut state).is_ok());
+}

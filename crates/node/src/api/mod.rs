@@ -59,6 +59,8 @@ pub struct WindowTotals {
     pub input: Totals,
     pub refused_files: u64,
     pub missing_boxes: Vec<String>,
+    /// While this stays the same, only withdrawals and corrections take rows from the window.
+    pub intact_since: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

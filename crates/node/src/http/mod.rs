@@ -210,6 +210,8 @@ struct PageParams {
 #[serde(deny_unknown_fields)]
 struct WindowsParams {
     table: String,
+    /// Only windows that start before this time.
+    before: Option<String>,
     limit: Option<usize>,
 }
 
@@ -277,7 +279,10 @@ async fn windows(
     State(api): State<Api>,
     Params(params): Params<WindowsParams>,
 ) -> Result<Json<Vec<api::WindowTotals>>> {
-    api.node.windows(&params.table, params.limit.unwrap_or(DEFAULT_PAGE_ITEMS)).await.map(Json)
+    api.node
+        .windows_before(&params.table, params.before.as_deref(), params.limit.unwrap_or(DEFAULT_PAGE_ITEMS))
+        .await
+        .map(Json)
 }
 
 async fn upload(

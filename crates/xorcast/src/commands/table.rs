@@ -296,7 +296,7 @@ pub async fn execute(command: Command) -> Result<()> {
             if windows.len() == usize::from(limit) {
                 eprintln!("xorcast: these are the newest {} windows: see --limit", windows.len());
             }
-            windows.iter().try_for_each(|WindowTotals { window, input, refused_files, missing_boxes }| {
+            windows.iter().try_for_each(|WindowTotals { window, input, refused_files, missing_boxes, .. }| {
                 let mut lacks = if *refused_files > 0 { format!("  {refused_files} refused") } else { String::new() };
                 if !missing_boxes.is_empty() {
                     lacks += &format!("  waiting for {}", missing_boxes.join(" "));

@@ -25,7 +25,7 @@ use xorcast_node::api::{Change, ChangeKind, Changes, ChangesQuery, Schedule};
 
 use self::delivery::Delivery;
 pub use self::delivery::{has_no_rows, has_rows_of};
-pub use self::files::file_name;
+pub use self::files::{EXPORTED_FILE, file_name};
 pub use self::folder::Folder;
 pub use self::s3::Bucket;
 use crate::client::Client;
