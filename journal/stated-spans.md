@@ -5,14 +5,14 @@ Five rules in turn estimated the readings' pace, what a night is, which rows are
 
 **Decision.** Those estimates are gone. The loader can [state the time](../docs/reference/loading.md#empty-windows) that is complete, and `load` prints the command for each gap.
 Without that word, a file speaks only for the steps between its own rows, up to a day, and for one such step at each end, up to an hour (`input/src/links.rs`).
-The windows of a withdrawn file wait for its namesake or for a word (`withdrawn_loads.rs`). No count of rows decides.
+The windows of a withdrawn file wait for a word, or for a later file of its source that is its namesake or as large (`withdrawn_loads.rs`).
+That count is an inference, and another meter's file can pass (`known_issue_another_meters_...`). It stays because 0.6.0's manual lets a mended file have any name: without it, five testers' scripts waited.
 
 | Not chosen | Why |
 |---|---|
 | A command vouches from its first row to its last, as in 0.6.0 | A folder that lacks Tuesday's file makes Tuesday final and empty |
 | A file vouches from its first row to its last, and no further | Two corrections or one misdated row vouch for all between. And daily files of hourly readings leave three quarter hours open at each midnight |
 | Any later load pays for a withdrawn file | So would a correction, or tomorrow's late row |
-| A later load with as many rows does | So would another district's file |
 
-**Cost.** These now need the word: nights between files, one file for each hourly reading, over a day without rows, and a withdrawal with no replacement or one of another name.
+**Cost.** These now need the word: nights between files, one file for each hourly reading, over a day without rows, and a withdrawal with no replacement, or with one that came first, or is smaller and has another name.
 The two limits are conventions: a late row still vouches for up to a day, if its file comes before the one that it is late for (`known_issue_a_late_row_...`).

@@ -6,8 +6,10 @@
 
 **Cause.** A window stood again once it had over a tenth of the withdrawn file's rows.
 
-**Fix.** The debt is recorded. Only a file of the same name and span, `load --from --to`, or an operator's word pays it. See [the decision](../stated-spans.md).
+**Fix.** The debt is recorded. Only a later file of its source that is its namesake or as large, `load --from --to`, or an operator's word pays it. See [the decision](../stated-spans.md).
 
-**Test.** `loads::no_number_of_other_rows_pays_for_a_withdrawn_file` of `input`, and its neighbour.
+**Test.** `loads::no_correction_and_no_other_source_pays_for_a_withdrawn_file` of `input`, and its neighbour.
 
-**Cost.** A mended file under another name needs `--from` and `--to`. So do the scripts `mended-times-leave-midnight-void`, `right-file-first-is-taken-for-corrections` and `feed-stays-void-after-mended-load`.
+**Cost.** A smaller file under another name needs `--from` and `--to`, as in the script `right-file-first-is-taken-for-corrections`.
+
+**Open.** Another meter's later file of the same source passes for the replacement. To ask for the name held back ordinary corrections.

@@ -13,6 +13,8 @@ use crate::{Delivery, window_after};
 pub(crate) const STEP_INSIDE_FILE_S_MAX: i64 = 86_400;
 const STEP_BETWEEN_FILES_S_MAX: i64 = 3_600;
 
+pub(crate) type RowsByWindow = BTreeMap<Window, u64>;
+
 /// From one window with rows to the next.
 type Step = (Window, Window);
 
@@ -21,30 +23,33 @@ fn length_s((start, end): Step) -> i64 {
 }
 
 /// The windows of each file, by its key.
-pub(crate) fn windows_by_file(load: &[Delivery]) -> BTreeMap<Digest, BTreeSet<Window>> {
-    let mut files = BTreeMap::<_, BTreeSet<_>>::new();
+pub(crate) fn windows_by_file(load: &[Delivery]) -> BTreeMap<Digest, RowsByWindow> {
+    let mut files = BTreeMap::<_, RowsByWindow>::new();
     for Delivery { source, sha256, parts, .. } in load {
-        files.entry(key_of(source, *sha256)).or_default().extend(parts.iter().map(|&(window, _)| window));
+        files
+            .entry(key_of(source, *sha256))
+            .or_default()
+            .extend(parts.iter().map(|(window, file)| (*window, file.rows)));
     }
     files
 }
 
 impl TableData {
     /// Call it before the load's files are listed.
-    pub fn link_windows(&mut self, files: &BTreeMap<Digest, BTreeSet<Window>>) {
+    pub fn link_windows(&mut self, files: &BTreeMap<Digest, RowsByWindow>) {
         self.loaders.get_or_insert_default();
         let lengths_s = i64::from(self.table.window_s) + 1..=STEP_INSIDE_FILE_S_MAX;
         let mut earlier = BTreeSet::new();
-        for (&key, windows) in files.iter().sorted_by_key(|(_, windows)| windows.last().copied()) {
-            let steps = windows.iter().copied().tuple_windows().filter(|&it| lengths_s.contains(&length_s(it)));
+        for (&key, windows) in files.iter().sorted_by_key(|(_, windows)| windows.keys().next_back().copied()) {
+            let steps = windows.keys().copied().tuple_windows().filter(|&it| lengths_s.contains(&length_s(it)));
             let steps = Vec::from_iter(steps.filter(|&it| !self.meets_another_file(it, &earlier)));
             let short_s = steps.iter().map(|&it| length_s(it)).filter(|&it| it <= STEP_BETWEEN_FILES_S_MAX).max();
-            let ends = [(windows.first(), -1), (windows.last(), 1)].into_iter();
+            let ends = [(windows.keys().next(), -1), (windows.keys().next_back(), 1)].into_iter();
             let outward = ends.filter_map(|(end, sign)| Some((*end?, window_after(*end?, sign * short_s?))));
             for (own, other) in steps.into_iter().flat_map(|it| [it, (it.1, it.0)]).chain(outward) {
                 self.window_mut(own).links.get_or_insert_default().insert((other, key));
             }
-            earlier.extend(windows);
+            earlier.extend(windows.keys());
         }
     }
 

@@ -45,7 +45,7 @@ impl TableData {
             self.note_replacement(source, name, &files[&key_of(source, *sha256)]);
         }
         if rules.has_v2() {
-            self.revive_results(files.into_values().flatten().collect());
+            self.revive_results(files.into_values().flat_map(|it| it.into_keys()).collect());
         }
         Ok(Delivered { is_new: !new_files.is_empty(), ..Delivered::default() })
     }

@@ -47,7 +47,7 @@ pub(crate) struct WindowFacts {
     pub links: Option<crate::coverage::Links>,
     /// It waits for these, in place of loaded files that were withdrawn. Never empty.
     #[n(12)]
-    pub replacements: Option<BTreeSet<Digest>>,
+    pub replacements: Option<BTreeSet<crate::withdrawn_loads::Replacement>>,
     /// It has had a file that only another window's receipt named. Version 1 does not say.
     #[n(20)]
     pub has_had_strays: Option<bool>,

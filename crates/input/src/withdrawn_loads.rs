@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
 use itertools::Itertools;
+use minicbor::{Decode, Encode};
 use xorcast_model::{Digest, Window, cbor};
 
 use crate::coverage::key_of;
 use crate::file::FileFacts;
+use crate::links::RowsByWindow;
 use crate::table::TableData;
 use crate::{Input, Position, Reading, Source, TableId, window_after};
 
@@ -16,38 +18,78 @@ const EMPTY_WINDOWS_MAX: usize = 140_000;
 
 pub(crate) type LostCovers = BTreeMap<(TableId, Window), (Window, Position)>;
 
-/// A file replaces a withdrawn one that had its source, its name, and its first and last window.
-fn replacement_of(source: &Source, name: &str, windows: &BTreeSet<Window>) -> Digest {
-    Digest::of(&cbor::encode(&(&source.name, name, windows.first(), windows.last())))
+/// A withdrawn file that some windows wait to have replaced.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub(crate) struct Replacement {
+    #[n(0)]
+    source: Source,
+    #[n(1)]
+    namesake: Digest,
+    /// How many wait, and the rows that it had of them.
+    #[n(2)]
+    windows: usize,
+    #[n(3)]
+    rows: u64,
+}
+
+/// The same for files with one name, and one first and last window.
+fn namesake_of(name: &str, rows: &RowsByWindow) -> Digest {
+    Digest::of(&cbor::encode(&(name, rows.keys().next(), rows.keys().next_back())))
+}
+
+fn total<'a>(rows: impl IntoIterator<Item = &'a u64>) -> u64 {
+    rows.into_iter().copied().fold(0, u64::saturating_add)
 }
 
 impl TableData {
     /// Nothing says whether the rows that stay are all. So its windows wait, but for those in which a copy of it counts.
     pub fn take_back_load(&mut self, file: &FileFacts, with_copy: &BTreeSet<Window>) {
-        let windows = BTreeSet::from_iter(file.parts().map(|part| part.window));
+        let rows = RowsByWindow::from_iter(file.parts().map(|part| (part.window, part.rows)));
         let key = key_of(&file.source, file.sha256);
-        let replacement = replacement_of(&file.source, file.names.last().map_or("", |it| it), &windows);
         let is_owed = self.sources.get(&file.source).is_some_and(|it| it.is_owed());
-        for window in &windows {
+        let mut waiting = rows.clone();
+        waiting
+            .retain(|it, _| !is_owed && !with_copy.contains(it) && self.windows.get(it).is_some_and(|it| it.is_loaded));
+        let replacement = Replacement {
+            source: file.source.clone(),
+            namesake: namesake_of(file.names.last().map_or("", |it| it), &rows),
+            windows: waiting.len(),
+            rows: total(waiting.values()),
+        };
+        for window in rows.keys() {
             if let Some(expiry) = self.expiries.0.get_mut(window) {
                 expiry.linked = expiry.linked.take().filter(|_| expiry.known.totals.rows > 0);
             }
             let Some(facts) = self.windows.get_mut(window).filter(|it| it.is_loaded) else { continue };
-            if !is_owed && !with_copy.contains(window) {
-                facts.replacements.get_or_insert_default().insert(replacement);
+            if waiting.contains_key(window) {
+                facts.replacements.get_or_insert_default().insert(replacement.clone());
             }
             facts.links.iter_mut().for_each(|links| links.retain(|it| it.1 != key));
         }
-        self.touch_around(windows.into_iter().collect());
+        self.touch_around(rows.into_keys().collect());
     }
 
-    /// Call it for each new file of a load.
-    pub fn note_replacement(&mut self, source: &Source, name: &str, windows: &BTreeSet<Window>) {
-        let Some((&first, &last)) = windows.first().zip(windows.last()) else { return };
-        let own = replacement_of(source, name, windows);
-        for window in Vec::from_iter(self.losses.range(first..=last).map(|it| *it.0)) {
+    /// A new file of a load replaces one that was withdrawn from its source: its namesake, or else one of whose windows it has
+    /// all, with no fewer rows in them or just as many in all.
+    pub fn note_replacement(&mut self, source: &Source, name: &str, rows: &RowsByWindow) {
+        let Some((&first, &last)) = rows.keys().next().zip(rows.keys().next_back()) else { return };
+        let (waiting, mut shared) =
+            (Vec::from_iter(self.losses.range(first..=last).map(|it| *it.0)), BTreeMap::<_, Vec<_>>::new());
+        for (window, facts) in waiting.iter().filter_map(|it| self.windows.get_key_value(it)) {
+            for awaited in facts.replacements.iter().flatten().filter(|it| it.source == *source) {
+                shared.entry(awaited).or_default().extend(rows.get(window).copied());
+            }
+        }
+        let (namesake, own_rows) = (namesake_of(name, rows), total(rows.values()));
+        let as_large = shared
+            .iter()
+            .filter(|&(it, rows)| rows.len() == it.windows && (total(rows) >= it.rows || own_rows == it.rows));
+        let paid =
+            shared.keys().find(|it| it.namesake == namesake).or(as_large.map(|it| it.0).max_by_key(|it| it.rows));
+        let Some(paid) = paid.map(|&it| it.clone()) else { return };
+        for window in waiting {
             if let Some(facts) = self.windows.get_mut(&window) {
-                facts.replacements.take_if(|it| it.remove(&own) && it.is_empty());
+                facts.replacements.take_if(|it| it.remove(&paid) && it.is_empty());
             }
         }
     }

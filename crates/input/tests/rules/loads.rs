@@ -194,7 +194,7 @@ fn a_window_waits_for_the_namesake_of_each_withdrawn_file() {
     let file = |id, windows: &[i64], name| load(vec![named(loaded(id, windows), name)]);
     let files = [file(1, &[1], "1.csv"), file(2, &[1], "2.csv"), file(3, &[1], "3.csv")];
     let mut state = after(files.into_iter().chain([withdraw_loaded(1, 1), withdraw_loaded(2, 1)]));
-    for command in [file(4, &[1], "1.csv"), file(5, &[1, 2], "2.csv"), file(6, &[1], "6.csv")] {
+    for command in [file(4, &[1], "1.csv"), of_rows(named(loaded(5, &[1, 2]), "2.csv"), 4), file(3, &[1], "3.csv")] {
         assert_eq!(lacks_after(&mut state, command), "no source");
     }
     assert_eq!(lacks_after(&mut state, file(7, &[1], "2.csv")), "");
@@ -371,10 +371,28 @@ fn files_of_every_second_day_show_no_pace() {
 }
 
 #[test]
-fn no_number_of_other_rows_pays_for_a_withdrawn_file() {
+fn no_correction_and_no_other_source_pays_for_a_withdrawn_file() {
     let mut state = after([of_rows(loaded(1, &[1]), 8), of_rows(loaded(2, &[1]), 1)]);
     assert_eq!(lacks_after(&mut state, withdraw_loaded(1, 1)), "no source");
-    assert_eq!(lacks_after(&mut state, of_rows(loaded(3, &[1]), 40)), "no source");
+    assert_eq!(lacks_after(&mut state, of_rows(loaded(3, &[1]), 7)), "no source");
+    assert_eq!(lacks_after(&mut state, of_rows(spooled("@south", 4, &[nth(1)]), 40)), "no source");
+}
+
+#[test]
+fn a_later_file_with_as_many_rows_and_all_its_windows_replaces_one_withdrawn_file() {
+    let state = after([of_rows(loaded(1, &[1, 2]), 6), withdraw_loaded(1, 1)]);
+    for (windows, rows, lacks) in [(&[1, 2][..], 6, ""), (&[1, 2], 7, ""), (&[1, 2, 3], 4, ""), (&[1], 12, "no source")]
+    {
+        assert_eq!(lacks_after(&mut state.clone(), of_rows(loaded(2, windows), rows)), lacks);
+    }
+    let mut state = after([load(vec![loaded(1, &[1]), loaded(2, &[1])]), withdraw_loaded(1, 1), withdraw_loaded(2, 1)]);
+    assert_eq!([3, 4].map(|id| lacks_after(&mut state, load(vec![loaded(id, &[1])]))), ["no source", ""]);
+}
+
+#[test]
+fn known_issue_another_meters_later_file_passes_for_the_replacement_of_a_withdrawn_one() {
+    let meter = |id, name| load(vec![named(loaded(id, &[1]), name)]);
+    assert_eq!(lacks(&after([meter(1, "1.csv"), withdraw_loaded(1, 1), meter(2, "meter=2/day.csv")])), "");
 }
 
 #[test]
