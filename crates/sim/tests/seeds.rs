@@ -20,6 +20,12 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
+fn an_output_is_stored_on_the_last_boxes_though_they_are_far() {
+    let round_trip_between_segments = std::time::Duration::from_millis(400);
+    assert_eq!(run(&Scenario { round_trip_between_segments, ..Scenario::from_seed(59) }).violation, None);
+}
+
+#[test]
 fn known_issue_with_long_round_trips_an_ingest_can_fail() {
     let round_trip_between_segments = std::time::Duration::from_millis(400);
     let violation = run(&Scenario { round_trip_between_segments, ..Scenario::from_seed(9) }).violation;

@@ -126,6 +126,8 @@ impl<'a> Spread<'a> {
                 self.lagging.iter().for_each(|&node| self.vault.0.link.note_late(node, Lateness::Costly));
                 self.top_ups += 1;
                 self.send(&targets);
+            } else if self.needs_lagging_and_lower_k() {
+                return Err(std::mem::take(&mut self.failures));
             } else if !self.is_safe(&self.with(&self.pending)) || !self.wait(Self::last_patience, |_| true).await {
                 self.lagging.iter().for_each(|&node| self.vault.0.link.note_late(node, Lateness::Costly));
                 self.failures.extend(self.lagging.iter().map(|&node| (node, Refusal::Silent)));
@@ -241,10 +243,18 @@ impl<'a> Spread<'a> {
 
     /// How long to wait for lagging boxes that no others can stand in for.
     fn last_patience(&self) -> Duration {
-        let others =
-            self.object.placement.keepers.len() + self.pending.len() - self.lagging.len() + self.unasked().len();
-        let can_do_without = others >= self.content.boxes_needed;
-        if can_do_without { self.patience(REPLACE_WAIT_MIN) } else { LAST_RESORT_WAIT + self.queueing_time_max() }
+        if self.needs_lagging() { LAST_RESORT_WAIT + self.queueing_time_max() } else { self.patience(REPLACE_WAIT_MIN) }
+    }
+
+    /// Whether all other boxes are too few for any `k`.
+    fn needs_lagging(&self) -> bool {
+        let asked = self.object.placement.keepers.len() + self.pending.len() - self.lagging.len();
+        asked + self.unasked().len() < self.content.boxes_needed
+    }
+
+    /// Others have failed, so that not even the lagging boxes can save this attempt. The next must still count on those.
+    fn needs_lagging_and_lower_k(&self) -> bool {
+        self.object.placement.k > 1 && !self.is_safe(&self.with(&self.pending)) && self.needs_lagging()
     }
 
     /// Waits until a box answers or an awaited one straggles. False if `patience` since the latest answer ends first.
@@ -343,10 +353,17 @@ impl<'a> Spread<'a> {
         self.vault.candidates(&placement.cell, is_asked)
     }
 
-    /// Boxes that would make the object safe without the lagging ones. Each top-up asks more spares than the last.
+    /// Boxes that would make the object safe without the lagging ones, or with them if there is no other way.
     /// It looks at the whole grid, so it is not for every answer.
     fn top_up(&self) -> Option<Vec<NodeId>> {
-        let hoped = self.with(self.pending.difference(&self.lagging));
+        self.top_up_of(self.with(self.pending.difference(&self.lagging))).or_else(|| {
+            let hoped = self.with(&self.pending);
+            (!self.is_safe(&hoped) && self.needs_lagging()).then(|| self.top_up_of(hoped))?
+        })
+    }
+
+    /// Each top-up asks more spares than the last.
+    fn top_up_of(&self, hoped: Object) -> Option<Vec<NodeId>> {
         let mut unasked = self.unasked();
         let Object { placement, .. } = &hoped;
         if self.content.protection == Protection::Copies {

@@ -166,6 +166,19 @@ async fn slow_boxes_are_waited_for_when_there_are_no_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_box_is_waited_for_if_those_that_are_yet_to_be_asked_are_too_few() {
+    for (purpose, slow) in [Purpose::Output, INPUT].into_iter().flat_map(|it| (1..8).map(move |slow| (it, slow))) {
+        for (s, full) in [(7, None), (6, Some(slow % 7 + 1))] {
+            let cluster = Cluster::start(2, 4, s, 1).await;
+            cluster.disks[slow].set_sync_latency(Duration::from_secs(5));
+            full.inspect(|&it| cluster.disks[it].set_capacity(Some(0)));
+            let kept = cluster.vaults[0].put(chunks(1, 5), purpose).await.map(|it| keepers(&it).len());
+            assert_eq!(kept, Ok(usize::from(s) + 1), "{purpose:?}: box {slow} is slow, and {full:?} full");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_refusal_names_the_boxes_and_the_causes() {
     let cluster = Cluster::start(1, 5, 2, 2).await;
     cluster.kill([1, 2]);
