@@ -31,7 +31,7 @@ impl State {
     }
 
     /// Without any, nothing can change any more. So a roll-up that never gets better holds results no longer than readings last.
-    fn has_readings_behind(&self, name: &str, windows: &Range<Window>) -> bool {
+    pub(crate) fn has_readings_behind(&self, name: &str, windows: &Range<Window>) -> bool {
         self.schedules.get(name).into_iter().flat_map(|of| &of.schedule.tables).any(|table| {
             match schedule_behind(table) {
                 Some(below) => self.has_readings_behind(below, windows),

@@ -9,7 +9,7 @@ use xorcast_input::{Feed, Source};
 use xorcast_model::{JobError, Window};
 
 use crate::ranges::ALL_TIME;
-use crate::{Gaps, Job, JobState, RankedSchedule, SCHEDULER, SincePin, State, window_after};
+use crate::{Gaps, Job, JobState, RankedSchedule, SCHEDULER, SincePin, State, schedule_behind, window_after};
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Trouble {
@@ -59,6 +59,9 @@ pub enum TroubleKind {
     /// It is outdated, since a forced recovery has lost the making of this table.
     #[n(23)]
     TableIsLost(#[n(0)] String),
+    /// A roll-up would read this schedule's result of that window, which is no longer kept.
+    #[n(24)]
+    ExpiredResult(#[n(0)] String, #[n(1)] Window),
 }
 
 type Feeds<'a> = BTreeMap<&'a String, BTreeMap<Source, Feed>>;
@@ -142,6 +145,9 @@ impl State {
             return Some(if can_run_again { TroubleKind::InputIsGone } else { TroubleKind::QueryIsGone });
         }
         let SincePin { is_void, later_rows, .. } = self.since_pin(result);
+        if let Some(kind) = self.expired_result_below(result, is_void).filter(|_| is_void || later_rows > 0) {
+            return Some(kind);
+        }
         let lacks_kept_rows = later_rows > 0 && self.can_be_mended(of, window);
         if !is_void && !result.is_provisional() && !lacks_kept_rows {
             return (self.lacks_lost_input(result) && self.can_be_mended(of, window))
@@ -168,6 +174,16 @@ impl State {
             let is_unexplained = is_void && gaps.results.values().all(|it| it.provisional.is_empty());
             self.newcomer(&gaps, feeds).or_else(|| is_unexplained.then(|| TroubleKind::Void(Box::new(gaps))))
         }
+    }
+
+    /// As in [`Self::can_be_mended`], only a void result matters once the readings have gone too.
+    fn expired_result_below(&self, roll_up: &Job, is_void: bool) -> Option<TroubleKind> {
+        roll_up.pin.results.iter().filter(|_| self.rules().has_v2()).find_map(|(table, pinned)| {
+            let below = schedule_behind(table)?;
+            let &(window, _) = pinned.read.iter().find(|(window, _)| self.has_expired(below, *window))?;
+            let has_readings = || roll_up.pin.range.as_ref().is_some_and(|it| self.has_readings_behind(below, it));
+            (is_void || has_readings()).then(|| TroubleKind::ExpiredResult(below.to_owned(), window))
+        })
     }
 
     /// Nothing is owed for the time before any source had begun.

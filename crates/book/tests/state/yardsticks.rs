@@ -81,6 +81,39 @@ fn results_outlast_their_time_until_the_roll_up_over_them_is_final() {
     assert!(state.due_to_expire(9_000_000)["load"] > nth(1));
 }
 
+/// A final roll-up, of whose two results the first has expired. All readings are kept.
+fn half_expired() -> State {
+    let files = (0..2).flat_map(|index| vouched(nth(index), index as u64)).chain(vouched(nth(1), 2));
+    let mut state = after([load_with(|it| it.keep_s = Some(1_800)), sum()].into_iter().chain(files));
+    for (name, index) in [("load", 0), ("load", 1), ("sum", 0)] {
+        assert!(!run(&mut state, name, nth(index)).is_provisional());
+    }
+    let before = state.due_to_expire((nth(1).start_unix_s + 1_800) * 1000)["load"];
+    apply(&mut state, [Command::ExpireResults { schedule: "load".into(), before }]);
+    state
+}
+
+#[test]
+fn a_roll_up_that_an_expired_result_keeps_from_running_again_is_a_trouble() {
+    assert_eq!(half_expired().troubles(), []);
+    for change in [Vec::from_iter(vouched(nth(1), 3)), vec![withdraw(nth(1), 2)]] {
+        let mut state = half_expired();
+        apply(&mut state, change);
+        run(&mut state, "load", nth(1));
+        let kind = TroubleKind::ExpiredResult("load".into(), nth(0));
+        assert_eq!(state.troubles(), [Trouble { schedule: "sum".into(), window: nth(0), kind }]);
+    }
+}
+
+#[test]
+fn known_issue_a_roll_up_over_an_expired_result_stays_void_though_all_readings_are_kept() {
+    let mut state = half_expired();
+    apply(&mut state, [withdraw(nth(1), 2)]);
+    run(&mut state, "load", nth(1));
+    assert!(state.since_pin(&state.result("sum", nth(0)).unwrap()).is_void);
+    assert_eq!(state.backfill_plan("sum", nth(0), nth(2)).unwrap().expired.len(), 1);
+}
+
 #[test]
 fn a_roll_up_over_a_result_that_is_good_again_is_still_owed_a_job() {
     let mut state = after([load(nth(0)), sum()].into_iter().chain(vouched(nth(0), 1)).chain(vouched(nth(1), 2)));

@@ -48,6 +48,11 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
             "window {window} is not final with all its rows, since input of window {input} has expired or was lost. \
              Deliver all of it again, and run `xorcast table dismiss`"
         ),
+        TroubleKind::ExpiredResult(below, input) => format!(
+            "the result of window {window} is out of date and cannot be made again, since `--keep` has deleted the result \
+             of {below:?} for window {input}. While the readings are kept, set both schedules under new names, with `--from` \
+             and a `--keep` that outlasts the table's retention"
+        ),
         TroubleKind::Newcomer(source, input) => format!(
             "window {window} is not final, since {source} began after window {input}. Excuse it with `xorcast table \
              declare-lost`"
