@@ -43,13 +43,13 @@ impl State {
     pub(crate) fn take_in(&mut self, mut command: Command) -> Verdict {
         self.condemned.check_ids(command.object_ids())?;
         let (deed, subject) = (command.describe(), command.subject());
-        let (mut altered, mut dropped) = (None, None);
+        let (mut altered, mut dropped, mut outdated) = (None, None, Vec::new());
         let sets_retention = matches!(command, Command::SetRetention { .. });
         match &mut command {
             Command::AlterTable { name, .. } => altered = Some(name.clone()),
             Command::DropTable { name, id, .. } if self.input.table_id(name) == Some(*id) => {
                 self.check_can_be_dropped(name)?;
-                dropped = self.input.table(name);
+                (dropped, outdated) = (self.input.table(name), self.results_outdated_by(name));
             }
             Command::Age { agreed_unix_ms, default_retention_s: Some(retention_s), spared, spared_versions } => {
                 self.spare_what_is_read(*agreed_unix_ms, *retention_s, spared, spared_versions);
@@ -58,6 +58,7 @@ impl State {
         }
         let may_expire = matches!(command, Command::Age { .. });
         let (applied, touched) = self.input.apply(command, self.position)?;
+        outdated.into_iter().for_each(|job| self.jobs.put(job));
         let has_withdrawn = touched.iter().any(|(table, windows)| {
             windows.iter().any(|&it| self.input.window(table, it).withdrawn_at == self.position)
         });

@@ -223,7 +223,7 @@ pub struct Pin {
     /// See [`Submission::range`].
     #[n(9)]
     pub range: Option<Range<Window>>,
-    /// For a job that came without digests: what had happened to its input by then.
+    /// What had happened to its input when it came without digests, or when its table was dropped.
     #[n(10)]
     pub carried: Option<SincePin>,
     /// With a range, the length of the windows of each table of readings. They say what it read when the table is gone.

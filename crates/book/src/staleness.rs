@@ -1,13 +1,13 @@
 //! Whether a job is current: whether what it read is what its windows have now.
 //!
 //! Readings are compared by the digest of their content, and results by their windows and revisions. Neither depends on a
-//! place in the log or on the order of events, and nothing is marked when input changes.
+//! place in the log or on the order of events, and nothing is marked when input changes. Only a table's drop leaves a mark.
 
 use std::collections::BTreeMap;
 
 use xorcast_input::{Position, Reading};
 
-use crate::ranges::Extent;
+use crate::ranges::{ALL_TIME, Extent};
 use crate::{Job, PinnedResults, SincePin, State};
 
 impl SincePin {
@@ -58,6 +58,20 @@ impl State {
             .is_some_and(|slot| slot.lost_revision > job.revision)
     }
 
+    /// The results that a table has outdated, each with that noted in its pin. Its drop would take the evidence away.
+    pub(crate) fn results_outdated_by(&self, table: &str) -> Vec<Job> {
+        let readers = self.series.values().filter(|it| it.tables.contains(table) && self.rules().has_v2());
+        let results = readers.flat_map(|it| it.unsettled_in(ALL_TIME)).filter_map(|(_, slot)| {
+            let mut job = self.jobs.at(slot.result.as_ref()?.position).into_owned();
+            let since = self.since_reading(&job, table, job.pin.reads.get(table)?);
+            let lasting = SincePin { is_outdated: true, later_rows: since.later_rows, ..SincePin::default() };
+            job.pin.carried.get_or_insert_default().add(lasting);
+            // Withdrawals outlive their table.
+            (since.is_outdated && !since.has_withdrawn_input).then_some(job)
+        });
+        results.collect()
+    }
+
     fn since_reading(&self, job: &Job, table: &str, pinned: &Reading) -> SincePin {
         let windows = self.windows_of(job, table);
         let since = self.input.since_pin(table, pinned, &windows, job.pin.gaps.left_out_of(table));
@@ -66,6 +80,7 @@ impl State {
             true if since.has_withdrawn_input || job.is_provisional() || !self.rules().has_v2() => true,
             true => !self.input.has_only_lost_files(table, pinned, &windows),
             // A result outlives its table. Another of that name says something of it only by having other files.
+            false if self.rules().has_v2() => since.has_other_rows,
             false => {
                 let now = self.input.read(table, &windows, job.pin.gaps.left_out_of(table), self.position);
                 now.is_ok_and(|now| now.read.totals.rows > 0 && now.read.digest != pinned.read.digest)

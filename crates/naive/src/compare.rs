@@ -153,6 +153,7 @@ impl Play {
             is_committed,
             was_restored,
             outlived_at,
+            left_outdated_at: None,
         };
         self.check_rerun(&job)?;
         self.count(match (schedule.and_then(Schedule::below), is_provisional) {

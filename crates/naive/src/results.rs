@@ -19,6 +19,8 @@ pub struct Job {
     pub was_restored: bool,
     /// When a table was last dropped while it was not void.
     pub outlived_at: Option<Time>,
+    /// When a table was first dropped while it was its window's result, and outdated.
+    pub left_outdated_at: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -59,6 +61,7 @@ impl Job {
 
     pub fn restore(&mut self, kept_until: Time) {
         self.was_restored |= self.pinned_at > kept_until;
+        self.left_outdated_at.take_if(|at| *at >= kept_until);
         if let Read::Results(results) = &mut self.read {
             results.iter_mut().for_each(|it| it.restore(kept_until));
         }
@@ -115,8 +118,20 @@ impl Jobs {
         for index in 0..self.0.len() {
             if !self.has_withdrawn_input(model, &self.0[index]) {
                 self.0[index].outlived_at = Some(model.now);
+                let job = &self.0[index];
+                let is_result =
+                    job.schedule.and_then(|it| self.results(it, job.window).next()).is_some_and(|it| it.id == job.id);
+                let differs = self.is_outdated(model, job) && !self.lacks_nothing(model, job);
+                if is_result && differs && matches!(job.read, Read::Rows { .. }) {
+                    self.0[index].left_outdated_at.get_or_insert(model.now);
+                }
             }
         }
+    }
+
+    /// A roll-up has its own copies of the results that it read.
+    fn stays_outdated(&self, job: &Job) -> bool {
+        self.0.iter().any(|it| it.id == job.id && it.left_outdated_at.is_some())
     }
 
     /// The results that a roll-up read are no longer the last.
@@ -130,15 +145,19 @@ impl Jobs {
 
     /// A roll-up has nothing new to read until the schedule below it has run again.
     pub fn has_other_input(&self, model: &Model, job: &Job) -> bool {
-        if matches!(job.read, Read::Results(_)) { self.is_revised(job) } else { self.is_outdated(model, job) }
+        if matches!(job.read, Read::Results(_)) { self.is_revised(job) } else { self.differs(model, job) }
     }
 
     pub fn is_outdated(&self, model: &Model, job: &Job) -> bool {
+        self.stays_outdated(job) || self.differs(model, job)
+    }
+
+    fn differs(&self, model: &Model, job: &Job) -> bool {
         match &job.read {
             Read::Results(read) => self.is_revised(job) || read.iter().any(|it| self.is_outdated(model, it)),
             // A result outlives its table. Another of that name says something of it only by having other rows.
             Read::Rows { table, .. } if *table != model.table => {
-                let now = Vec::from_iter(model.live().filter(|it| job.would_read(it) && it.rows > 0).copied());
+                let now = Vec::from_iter(job.holdings(model).into_iter().filter(|it| it.rows > 0));
                 !now.is_empty() && job.differs_from(&now)
             }
             Read::Rows { .. } => job.differs_from(&job.holdings(model)),
@@ -159,6 +178,7 @@ impl Jobs {
                 let now = job.holdings(model);
                 let lost = model.written_off_since(job.pinned_at);
                 !job.is_provisional
+                    && !self.stays_outdated(job)
                     && now.iter().all(|it| it.rows == 0 || times(it, &now) <= times(it, listings))
                     && listings
                         .iter()

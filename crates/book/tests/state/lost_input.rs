@@ -48,3 +48,23 @@ fn known_issue_a_keyed_table_that_is_made_again_from_other_files_needs_a_word_fo
     let runs = |accepts| state.plan_backfill("load", nth(0)..nth(1), accepts).unwrap().windows.len();
     assert_eq!([false, true].map(runs), [0, 1]);
 }
+
+#[test]
+fn a_result_stays_outdated_when_its_later_rows_expire_or_their_table_is_dropped() {
+    let remake = |state: &mut State| {
+        let commands = [crate::roll_ups::remove("load"), drop_table(state, TABLE), create(TABLE, false), load(nth(0))];
+        apply(state, commands);
+    };
+    let age = |state: &mut State| apply(state, [expire(1 << 40), expire(1 << 41)]);
+    for (before, afterwards) in [(&remake as &dyn Fn(&mut State), &age as &dyn Fn(&mut State)), (&age, &remake)] {
+        let mut state = after(vouched(nth(0), 1).into_iter().chain([load(nth(0))]));
+        let id = run(&mut state, "load", nth(0)).id;
+        before(&mut state);
+        assert_eq!(state.job(&id).unwrap().since_pin, SincePin::default());
+        apply(&mut state, vouched(nth(0), 1).into_iter().chain(vouched(nth(0), 2)));
+        let since = state.job(&id).unwrap().since_pin;
+        assert!(since.is_outdated && since.later_rows > 0);
+        afterwards(&mut state);
+        assert_eq!(state.job(&id).unwrap().since_pin, since);
+    }
+}
