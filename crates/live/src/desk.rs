@@ -102,8 +102,13 @@ pub(crate) struct Desk {
 #[derive(Default)]
 struct Counter {
     schedules: Vec<RankedSchedule>,
-    /// With the time when each was last asked.
-    questions: BTreeMap<Question, (Instant, Option<Answer>)>,
+    questions: BTreeMap<Question, Asked>,
+}
+
+struct Asked {
+    first_at: Instant,
+    last_at: Instant,
+    answer: Option<Answer>,
 }
 
 impl Desk {
@@ -131,8 +136,8 @@ impl Shift {
 
     pub fn note_schedules(&self, schedules: &[RankedSchedule]) {
         self.0.desk.change(|counter| {
-            counter.questions.retain(|question, (asked_at, _)| {
-                asked_at.elapsed() < INTEREST_LASTS && check(schedules, question, self.0.unix_s()).is_ok()
+            counter.questions.retain(|question, asked| {
+                asked.last_at.elapsed() < INTEREST_LASTS && check(schedules, question, self.0.unix_s()).is_ok()
             });
             (counter.schedules != schedules).then(|| counter.schedules = schedules.to_vec()).is_some()
         });
@@ -143,10 +148,22 @@ impl Shift {
         counter.iter().flat_map(|it| it.questions.keys()).filter(|it| it.schedule == schedule).cloned().collect()
     }
 
+    pub fn has_questions(&self) -> bool {
+        self.0.desk.counter.borrow().as_ref().is_some_and(|it| !it.questions.is_empty())
+    }
+
+    /// Whether a reader of the `open` window has spent half of its wait for the first figures.
+    pub fn is_overdue(&self, schedule: &str, open: Window) -> bool {
+        self.0.desk.counter.borrow().iter().flat_map(|it| &it.questions).any(|(question, asked)| {
+            let is_of_open = question.schedule == schedule && question.window.is_none_or(|it| it == open);
+            is_of_open && asked.answer.is_none() && asked.first_at.elapsed() >= FIRST_WAIT / 2
+        })
+    }
+
     pub fn answer(&self, question: &Question, answer: Result<Figures, NoFigures>) {
         let gist = |answer: &Answer| answer.as_ref().map(|it| it.label.id.clone()).map_err(NoFigures::clone);
         self.0.desk.change(|counter| {
-            let Some((_, known)) = counter.questions.get_mut(question) else { return false };
+            let Some(Asked { answer: known, .. }) = counter.questions.get_mut(question) else { return false };
             let new = gist(&answer);
             known.replace(answer).is_none_or(|old| gist(&old) != new)
         });
@@ -264,9 +281,10 @@ impl Live {
             let mut known = Err(NoFigures::NoCoordinator);
             self.desk.change(|counter| {
                 known = check(&counter.schedules, question, self.unix_s()).map(|()| {
-                    let slot = counter.questions.entry(question.clone()).or_insert((Instant::now(), None));
-                    slot.0 = Instant::now();
-                    slot.1.clone()
+                    let new = Asked { first_at: Instant::now(), last_at: Instant::now(), answer: None };
+                    let asked = counter.questions.entry(question.clone()).or_insert(new);
+                    asked.last_at = Instant::now();
+                    asked.answer.clone()
                 });
                 false
             });
@@ -296,7 +314,7 @@ impl Live {
     /// By schedule, for the figures that this box makes while somebody asks for them.
     pub fn ages(&self) -> BTreeMap<String, Duration> {
         let (counter, mut ages) = (self.desk.counter.borrow(), BTreeMap::new());
-        for (question, (_, answer)) in counter.iter().flat_map(|it| &it.questions) {
+        for (question, Asked { answer, .. }) in counter.iter().flat_map(|it| &it.questions) {
             let Some(Ok(Figures { label, .. })) = answer else { continue };
             let age = Duration::from_millis(((self.unix_ms)() - label.as_of_unix_ms).max(0) as u64);
             ages.entry(question.schedule.clone()).and_modify(|it| *it = age.min(*it)).or_insert(age);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Leadership, PinnedInput, RankedSchedule, Schedule, State};
 use xorcast_live::{Gathered, Island};
-use xorcast_model::{Digest, Moment, Object, SegmentId, Window, wire};
+use xorcast_model::{Digest, Moment, NodeId, Object, SegmentId, Window, wire};
 
 use crate::close::{Nearness, nearness};
 use crate::deadline::Deadline;
@@ -30,6 +30,37 @@ pub(crate) struct Input {
     pub gathered: Gathered,
     /// The segments whose files were taken out.
     unfit: BTreeSet<SegmentId>,
+    /// If the files that have come since then were taken out too.
+    pub as_of_unix_ms: Option<i64>,
+}
+
+/// Which files a round has taken in.
+pub(crate) struct Taken {
+    pub changed_at: u64,
+    unix_ms: i64,
+    files: BTreeSet<Digest>,
+}
+
+fn identity(node: NodeId, name: &str) -> Digest {
+    Digest::of(&wire::encode(&(node, name)))
+}
+
+impl Input {
+    pub fn taken(&self, changed_at: u64, unix_ms: i64) -> Taken {
+        let files = self.gathered.input.files.values().flatten().map(|it| identity(it.node, &it.name)).collect();
+        Taken { changed_at, unix_ms, files }
+    }
+
+    /// The SQL, the lookup tables and the withdrawals stay today's.
+    pub fn limited_to(mut self, taken: &Taken) -> Self {
+        let was_taken = |node, name: &str| taken.files.contains(&identity(node, name));
+        for (table, named) in &mut self.gathered.files {
+            named.retain(|it| was_taken(it.node, &it.name));
+            let files = self.gathered.input.files.get_mut(table);
+            files.into_iter().for_each(|files| files.retain(|it| was_taken(it.node, &it.name)));
+        }
+        Self { as_of_unix_ms: Some(taken.unix_ms), ..self }
+    }
 }
 
 impl Basis<'_> {
@@ -80,7 +111,8 @@ impl Basis<'_> {
         let (lead, schedule) = match self {
             Self::Log(lead) => (lead, schedule.clone()),
             Self::Island(island) => {
-                return Some(Input { gathered: island.input(schedule, window, now_unix_ms).await?, unfit: [].into() });
+                let gathered = island.input(schedule, window, now_unix_ms).await?;
+                return Some(Input { gathered, unfit: [].into(), as_of_unix_ms: None });
             }
         };
         let gather = move |state: &xorcast_catalog::WithFiles<'_>| {
@@ -97,7 +129,7 @@ impl Basis<'_> {
         let unfit = reach.unfit_for_rounds(readings.iter().flat_map(|files| files.iter()));
         readings.iter_mut().for_each(|files| files.retain(|file| !unfit.contains(&file.segment)));
         files.values_mut().for_each(|files| files.retain(|file| !unfit.contains(&file.segment)));
-        Some(Input { gathered: Gathered { input, files }, unfit })
+        Some(Input { gathered: Gathered { input, files }, unfit, as_of_unix_ms: None })
     }
 
     /// Whether one of these schedules is about to make its newest window's first result or is at it, or the last of them

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use xorcast_catalog::{RankedSchedule, Totals, window_after};
 use xorcast_job::passing_key;
@@ -27,7 +28,10 @@ const LEFTOVERS_LAST_S: i64 = 600;
 
 /// One schedule's figures, by window.
 #[derive(Default)]
-pub(crate) struct Publisher(BTreeMap<Window, Published>);
+pub(crate) struct Publisher {
+    open: Mutex<Option<Window>>,
+    windows: Mutex<BTreeMap<Window, Arc<tokio::sync::Mutex<Published>>>>,
+}
 
 #[derive(Default)]
 struct Published {
@@ -51,7 +55,8 @@ pub(crate) struct Rounds {
 }
 
 impl Publisher {
-    pub async fn answer(&mut self, turn: &Turn<'_>, shift: &Shift, questions: Vec<Question>, mut rounds: Rounds) {
+    /// Answers all questions but those about closed windows that have rows.
+    pub async fn answer_open(&self, turn: &Turn<'_>, shift: &Shift, questions: Vec<Question>, mut rounds: Rounds) {
         let RankedSchedule { name, schedule, .. } = turn.ranked();
         let (open, mut asked) = (Window::containing(turn.began.1 / 1000, schedule.window_s), Vec::new());
         for question in questions {
@@ -64,16 +69,43 @@ impl Publisher {
                 continue;
             };
             asked.push(window);
+            if window < open {
+                continue;
+            }
             let input = rounds.input.take_if(|_| window == open);
             let awaits_round = window == open && input.is_none() && rounds.covered.is_some_and(|it| it != change);
             change = rounds.covered.filter(|_| input.is_some()).unwrap_or(change);
-            let published = self.0.entry(window).or_default();
+            let mut published = self.of(window).lock_owned().await;
             if !awaits_round {
                 published.renew(turn, shift, window, change, input).await;
             }
             published.answer.iter().for_each(|answer| shift.answer(&question, answer.clone()));
         }
-        self.0.retain(|window, _| asked.contains(window));
+        self.windows.lock().retain(|window, _| asked.contains(window));
+    }
+
+    /// The windows before this one get no more rounds.
+    pub fn note_open(&self, window: Window) {
+        *self.open.lock() = Some(window);
+    }
+
+    /// A backlog can make this take long, so it runs beside the open window's work.
+    pub async fn answer_closed(&self, turn: &Turn<'_>, shift: &Shift, question: &Question) {
+        let find = async || {
+            let open = (*self.open.lock())?;
+            find_rows(turn, question.window, open).await.filter(|it| it.0 < open)
+        };
+        let Some((window, change)) = find().await else { return };
+        let mut published = self.of(window).lock_owned().await;
+        published.renew(turn, shift, window, change, None).await;
+        // Another may have become the newest meanwhile.
+        if find().await.is_some_and(|it| it.0 == window) {
+            published.answer.iter().for_each(|answer| shift.answer(question, answer.clone()));
+        }
+    }
+
+    fn of(&self, window: Window) -> Arc<tokio::sync::Mutex<Published>> {
+        self.windows.lock().entry(window).or_default().clone()
     }
 }
 
@@ -133,7 +165,7 @@ impl Published {
         let mut label = Label {
             id,
             window,
-            as_of_unix_ms: now_unix_ms,
+            as_of_unix_ms: input.as_of_unix_ms.unwrap_or(now_unix_ms),
             segments: gathered.files.values().flatten().map(|file| file.segment).collect(),
             log_heard_unix_ms: log_heard_unix_ms.unwrap_or(now_unix_ms),
             is_of_island,

@@ -3,8 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Leadership, PinnedInput, RankedSchedule};
 use xorcast_job::{JobSpec, Worker};
@@ -12,7 +14,7 @@ use xorcast_live::Shift;
 use xorcast_model::{Digest, NodeId, SegmentId, Window, wire};
 use xorcast_net::Link;
 
-use crate::basis::{Basis, Input};
+use crate::basis::{Basis, Input, Taken};
 use crate::pace::{Outlook, Pace};
 use crate::publisher::{Publisher, Rounds};
 use crate::relocation::{CLOSE_DISTANCE_MS_MIN, EARLY_FILES_PER_BOX_MAX, better_leader};
@@ -49,14 +51,57 @@ pub(crate) async fn run(scheduler: &Scheduler, basis: Basis<'_>) {
     );
 }
 
+/// Schedules that take turns.
+struct Lane<'a> {
+    scheduler: &'a Scheduler,
+    basis: Basis<'a>,
+    shift: &'a Shift,
+    worker: &'a Worker,
+    places: Range<usize>,
+    publishers: Mutex<BTreeMap<String, Arc<Publisher>>>,
+}
+
+/// An open window's rounds.
+#[derive(Default)]
+struct Progress {
+    pace: Pace,
+    /// The last that took in all there was, if no figures were made of it.
+    unpublished: Option<Taken>,
+}
+
 async fn run_in_turn(scheduler: &Scheduler, basis: Basis<'_>, shift: &Shift, worker: &Worker, places: Range<usize>) {
-    let (mut paces, mut moved_for) = (BTreeMap::<Digest, Pace>::new(), None);
-    let mut publishers = BTreeMap::<String, Publisher>::new();
+    let lane = Lane { scheduler, basis, shift, worker, places, publishers: Mutex::default() };
+    tokio::join!(biased; tend_open_windows(&lane), tend_closed_windows(&lane));
+}
+
+async fn tend_closed_windows(&Lane { scheduler, basis, shift, worker, ref places, ref publishers }: &Lane<'_>) {
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        if !shift.has_questions() {
+            continue;
+        }
+        let schedules = basis.schedules(scheduler);
+        for place in places.start..places.end.min(schedules.len()) {
+            let (schedules, name) = (&schedules[..=place], &schedules[place].name);
+            let Some(publisher) = publishers.lock().get(name).cloned() else { continue };
+            for question in shift.questions(name) {
+                let Some(now_unix_ms) = basis.unix_ms(scheduler).await else { break };
+                let turn = Turn { scheduler, basis, worker, schedules, began: (Instant::now(), now_unix_ms) };
+                publisher.answer_closed(&turn, shift, &question).await;
+            }
+        }
+    }
+}
+
+async fn tend_open_windows(&Lane { scheduler, basis, shift, worker, ref places, ref publishers }: &Lane<'_>) {
+    let (mut paces, mut moved_for) = (BTreeMap::<Digest, Progress>::new(), None);
     loop {
         sleep(LOOK_INTERVAL).await;
         let schedules = basis.schedules(scheduler);
         shift.note_schedules(&schedules);
-        publishers.retain(|name, _| schedules.iter().skip(places.start).take(places.len()).any(|it| it.name == *name));
+        publishers
+            .lock()
+            .retain(|name, _| schedules.iter().skip(places.start).take(places.len()).any(|it| it.name == *name));
         if schedules.is_empty() {
             worker.retain_series(|_| false);
         }
@@ -79,14 +124,36 @@ async fn run_in_turn(scheduler: &Scheduler, basis: Basis<'_>, shift: &Shift, wor
                 continue;
             }
             let is_watched = questions.iter().any(|it| it.window.is_none_or(|it| it == window));
+            let publisher = publishers.lock().entry(name.clone()).or_default().clone();
+            publisher.note_open(window);
             let mut rounds = Rounds { covered: None, input: None };
             if window >= schedule.from && (is_watched || basis.has_unasked_rounds(scheduler, place)) {
-                let pace = paces.entry(basis.series(name, window)).or_default();
-                rounds.input = round_if_due(&turn, window, pace, is_watched, &mut moved_for).await;
-                rounds.covered = pace.covered();
+                let progress = paces.entry(basis.series(name, window)).or_default();
+                rounds = advance(&turn, shift, window, progress, is_watched, &mut moved_for).await;
             }
-            publishers.entry(name.clone()).or_default().answer(&turn, shift, questions, rounds).await;
+            publisher.answer_open(&turn, shift, questions, rounds).await;
         }
+    }
+}
+
+/// A reader who has waited long for first figures gets those of the last round, and the next round begins again after that.
+async fn advance(
+    turn: &Turn<'_>,
+    shift: &Shift,
+    window: Window,
+    progress: &mut Progress,
+    is_watched: bool,
+    moved_for: &mut Option<Digest>,
+) -> Rounds {
+    let has_unpublished = progress.unpublished.is_some();
+    let is_overdue = || has_unpublished && shift.is_overdue(&turn.ranked().name, window) && !turn.must_yield(window);
+    let input = round_if_due(turn, window, progress, is_watched, moved_for, &is_overdue).await;
+    match progress.unpublished.take_if(|_| is_overdue()) {
+        Some(taken) => {
+            let input = turn.input(window, true).await.map(|it| it.limited_to(&taken));
+            Rounds { covered: Some(taken.changed_at), input }
+        }
+        None => Rounds { covered: progress.pace.covered(), input },
     }
 }
 
@@ -94,9 +161,10 @@ async fn run_in_turn(scheduler: &Scheduler, basis: Basis<'_>, shift: &Shift, wor
 async fn round_if_due(
     turn: &Turn<'_>,
     window: Window,
-    pace: &mut Pace,
+    Progress { pace, unpublished }: &mut Progress,
     is_watched: bool,
     moved_for: &mut Option<Digest>,
+    must_make_way: &(impl Fn() -> bool + Sync),
 ) -> Option<Input> {
     let (Turn { scheduler, basis, worker, .. }, RankedSchedule { name, schedule, .. }) = (turn, turn.ranked());
     let ((changed_at, bytes), series) = (basis.last_change(schedule, window).await, basis.series(name, window));
@@ -111,7 +179,7 @@ async fn round_if_due(
         window_ms: i64::from(schedule.window_s) * 1000,
     };
     let (began, now_unix_ms) = (Instant::now(), turn.unix_ms());
-    if !pace.is_due(&outlook, now_unix_ms) || turn.must_yield(window) {
+    if !pace.is_due(&outlook, now_unix_ms) || turn.must_yield(window) || must_make_way() {
         return None;
     }
     let (input, is_hurried) = (turn.input(window, is_watched).await?, pace.is_hurried(&outlook, now_unix_ms));
@@ -135,11 +203,16 @@ async fn round_if_due(
         }
         worker.round(spec)
     };
-    let outcome = turn.work(key, window, &input, round).await;
+    let outcome = turn.work_unless(must_make_way, key, window, &input, round).await;
+    if outcome.is_none() && must_make_way() {
+        return None;
+    }
     let has_more = outcome.and_then(|it| it.inspect_err(|error| tracing::warn!(name, %error, "a round failed")).ok());
     tracing::info!(schedule = name, %window, bytes, took = ?began.elapsed(), ?has_more, is_air_short, "round");
     pace.note(&outlook, now_unix_ms, began.elapsed(), has_more);
-    (is_watched && has_more == Some(false)).then_some(input)
+    has_more.filter(|it| !it)?;
+    *unpublished = (!is_watched).then(|| input.taken(changed_at, now_unix_ms));
+    is_watched.then_some(input)
 }
 
 /// Only once most boxes have delivered, and while no job would have to start again. A leader that is elected later in

@@ -47,12 +47,27 @@ impl Turn<'_> {
     where
         F: Future<Output = Result<T, JobError>>,
     {
+        self.work_unless(|| false, key, window, input, run).await
+    }
+
+    pub async fn work_unless<T, F>(
+        &self,
+        must_make_way: impl Fn() -> bool,
+        key: Digest,
+        window: Window,
+        input: &Input,
+        run: impl FnOnce(JobSpec) -> F,
+    ) -> Option<Result<T, JobError>>
+    where
+        F: Future<Output = Result<T, JobError>>,
+    {
+        let must_yield = || self.must_yield(window) || must_make_way();
         let (RankedSchedule { name, schedule, .. }, (_running, is_suspended)) = (self.ranked(), watch::channel(false));
         let (pinned, shuffle) = (input.gathered.input.clone(), schedule.options.shuffle);
         let mut spec = self.scheduler.host.job_spec(key, pinned, Some((name, window)), shuffle, is_suspended);
         spec.series.iter_mut().for_each(|series| series.name = self.basis.series(name, window));
         let pressed = async {
-            while !self.must_yield(window) {
+            while !must_yield() {
                 sleep(LOOK_INTERVAL).await;
             }
         };
@@ -62,7 +77,7 @@ impl Turn<'_> {
             () = self.basis.until_hindered(self.scheduler, schedule, input) => None,
         };
         self.worker.release(key);
-        if !matches!(outcome, Some(Ok(_))) && !self.must_yield(window) {
+        if !matches!(outcome, Some(Ok(_))) && !must_yield() {
             self.basis.check_packs(self.scheduler, input).await;
         }
         outcome

@@ -23,6 +23,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
 use std::time::Duration;
 
+pub use crate::storm::backlog::scenario as backlog_scenario;
 pub use history::{Promise, Violation};
 pub use scenario::{Regime, Scenario};
 pub use storm::islands::scenario as island_scenario;
@@ -97,6 +98,12 @@ pub fn run_with_struck_close(scenario: &Scenario) -> Outcome {
 /// Every uplink is cut for a moment, around a close.
 pub fn run_with_cut_leader(scenario: &Scenario) -> Outcome {
     let (outcome, panic) = simulate(scenario, storm::cut_leader::run);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
+/// Three segments return from a storm with a backlog.
+pub fn run_with_backlog(scenario: &Scenario) -> Outcome {
+    let (outcome, panic) = simulate(scenario, async |world| storm::backlog::run(world).await);
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 

@@ -40,6 +40,9 @@ struct Arguments {
     /// Run a schedule while every box is slow, and queries flood in
     #[arg(long, conflicts_with_all = ["service", "storms", "islands", "streams"])]
     overload: bool,
+    /// Let three segments return from a storm with a backlog, and check the window that is open then
+    #[arg(long, conflicts_with_all = ["service", "storms", "islands", "streams", "overload"])]
+    backlog: bool,
     /// The time that each fsync takes, or a range to draw it from [default: by the seed]
     #[arg(long, value_name = "MIN[-MAX]", value_delimiter = '-')]
     fsync_ms: Vec<u64>,
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
         Arguments { islands: true, .. } => (island_scenario, run_on_islands),
         Arguments { streams: true, .. } => (streams_scenario, run_streams),
         Arguments { overload: true, .. } => (xorcast_sim::overload_scenario, xorcast_sim::run_overloaded),
+        Arguments { backlog: true, .. } => (xorcast_sim::backlog_scenario, xorcast_sim::run_with_backlog),
         Arguments { service: true, .. } => (Scenario::in_service, run),
         _ => (Scenario::from_seed, run),
     };

@@ -38,6 +38,12 @@ fn one_successor_gives_a_final_result_when_a_large_grid_loses_its_leader_at_the_
 }
 
 #[test]
+fn the_open_window_keeps_its_slots_when_segments_return_with_a_backlog() {
+    let run = |seed| xorcast_sim::run_with_backlog(&xorcast_sim::backlog_scenario(seed)).violation;
+    (0..2).into_par_iter().for_each(|seed| assert_eq!(run(seed), None, "seed {seed}"));
+}
+
+#[test]
 fn live_figures_behind_a_lossy_uplink_have_its_own_segment() {
     let mut scenario = Scenario { grid: Grid::uniform(4, 3), ..storm_scenario(0) };
     scenario.policy.faults_max = 1;

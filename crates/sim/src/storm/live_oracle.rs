@@ -130,6 +130,10 @@ impl<'a> Oracle<'a> {
         self.listed.borrow_mut().retain(|(_, name), _| !recent.contains(name));
     }
 
+    pub fn origins(&self, digests: &BTreeSet<String>) -> BTreeSet<NodeId> {
+        digests.iter().map(|it| self.files.borrow()[it].0.node).collect()
+    }
+
     pub fn broke_progress(&self, what: String) {
         self.world.history.broke(Promise::Progress, what);
     }

@@ -1,6 +1,7 @@
 //! A schedule runs through a storm that strikes whole segments and the routes between them. Every window must have a
 //! result by its deadline, and a final one once the storm is over.
 
+pub mod backlog;
 pub mod cut_leader;
 pub mod islands;
 mod live_oracle;
