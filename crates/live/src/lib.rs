@@ -76,6 +76,8 @@ pub struct Shared {
     parts: Parts,
     adrift_since: watch::Sender<Option<Instant>>,
     is_set_apart: watch::Sender<bool>,
+    /// It has a leader, but too few boxes in reach to store a file, so the log gets none.
+    is_stranded: watch::Sender<bool>,
     briefing: watch::Sender<briefing::Held>,
     /// One change of the briefing's files at a time.
     adopting: tokio::sync::Mutex<()>,
@@ -105,9 +107,19 @@ impl Live {
     pub async fn open(parts: Parts) -> Self {
         let (held, notes) = (briefing::read(&*parts.disk).await, notes::Notes::default());
         journal::read(&*parts.disk, &notes).await;
-        let (adrift_since, is_set_apart, adopting, heard, desk) = Default::default();
+        let (adrift_since, is_set_apart, is_stranded, adopting, heard, desk) = Default::default();
         let briefing = watch::Sender::new(held);
-        let live = Self(Arc::new(Shared { parts, adrift_since, is_set_apart, briefing, adopting, notes, heard, desk }));
+        let live = Self(Arc::new(Shared {
+            parts,
+            adrift_since,
+            is_set_apart,
+            is_stranded,
+            briefing,
+            adopting,
+            notes,
+            heard,
+            desk,
+        }));
         apart::serve(&live);
         courier::serve(&live);
         lookups::serve(&live);
@@ -120,7 +132,14 @@ impl Live {
 
     /// Never returns.
     pub async fn run(self) {
-        tokio::join!(biased; self.watch_leader(), courier::run(&self), journal::run(&self), self.tidy(), self.rejoin_when_untold());
+        tokio::join!(biased;
+            self.watch_leader(),
+            courier::run(&self),
+            journal::run(&self),
+            self.tidy(),
+            self.rejoin_when_untold(),
+            self.watch_boxes(),
+        );
     }
 
     pub fn adrift_for(&self) -> Option<Duration> {
@@ -136,7 +155,12 @@ impl Live {
     }
 
     pub fn is_on_island(&self) -> bool {
-        self.is_adrift() || self.is_apart()
+        self.is_adrift() || self.is_apart() || *self.is_stranded.borrow()
+    }
+
+    /// Resolves once this box is, or is not, stranded.
+    pub async fn until_stranded(&self, is: bool) {
+        _ = self.is_stranded.subscribe().wait_for(|&it| it == is).await;
     }
 
     pub async fn until_on_island(&self) {
@@ -151,10 +175,12 @@ impl Live {
     async fn until(&self, is_so: impl Fn() -> bool) {
         let (mut adrift, mut apart) = (self.adrift_since.subscribe(), self.is_set_apart.subscribe());
         let (mut health, mut leader) = (self.link.health(), self.catalog.leader());
+        let mut stranded = self.is_stranded.subscribe();
         while !is_so() {
             tokio::select! { biased;
                 _ = adrift.changed() => {}
                 _ = apart.changed() => {}
+                _ = stranded.changed() => {}
                 Ok(()) = health.changed() => {}
                 Ok(()) = leader.changed() => {}
             }
@@ -195,6 +221,18 @@ impl Live {
         }
     }
 
+    async fn watch_boxes(&self) {
+        let is_stranded = || self.catalog.leader().borrow().is_some() && self.vault.lacks_boxes();
+        loop {
+            self.until(is_stranded).await;
+            if timeout(HOPELESS_MAX.mul_f64(self.link.slowness()), self.until(|| !is_stranded())).await.is_err() {
+                self.is_stranded.send_replace(true);
+                self.until(|| !self.vault.lacks_boxes()).await;
+                self.is_stranded.send_replace(false);
+            }
+        }
+    }
+
     async fn tidy(&self) {
         loop {
             sleep(TIDY_INTERVAL).await;
@@ -217,7 +255,7 @@ impl Live {
     /// The box that makes live results for this one.
     fn coordinator(&self) -> NodeId {
         let leader = *self.catalog.leader().borrow();
-        leader.filter(|_| !self.is_apart()).unwrap_or_else(|| self.first_box())
+        leader.filter(|_| !self.is_apart() && !*self.is_stranded.borrow()).unwrap_or_else(|| self.first_box())
     }
 
     fn first_box(&self) -> NodeId {

@@ -302,6 +302,17 @@ mod tests {
         );
     }
 
+    /// All 40 were due in its first file, so it lacks 0.9. An even key that fell silent looks the same.
+    #[test]
+    fn known_issue_an_early_key_that_lacks_nearly_all_has_a_low_share_until_the_close() {
+        let (usual, counts) = (usual(&[(true, &[("a", 40)])]), tally(&[("a", 4)]));
+        let share = |progress| {
+            let first_look = Some(FirstLook { tally: counts.clone(), share_of_rows: 0.1 / progress });
+            usual.judge(&counts, &mut Due { first_look, ..due(progress) })("a")
+        };
+        assert_eq!([0.5, 1.0].map(share), [Some(0.8), Some(0.9)]);
+    }
+
     #[test]
     fn meters_that_a_lookup_table_has_moved_are_not_missing_but_others_are() {
         let before = Arc::new(usual(&[(true, &[("a", 100), ("b", 100), ("c", 100)])]));

@@ -91,9 +91,20 @@ impl Scheduler {
         tokio::join!(biased;
             self.lookout.run(lead),
             submitter::run(self, lead.clone()),
-            rounds::run(self, Basis::Log(lead)),
+            self.run_rounds(lead),
             self.live.set_apart(|| self.lookout.poor_segments()),
         );
+    }
+
+    /// A stranded leader leaves them to its island, which has the files that the log cannot get.
+    async fn run_rounds(&self, lead: &Leadership) {
+        loop {
+            tokio::select! { biased;
+                () = self.live.until_stranded(true) => {}
+                () = rounds::run(self, Basis::Log(lead)) => {}
+            }
+            self.live.until_stranded(false).await;
+        }
     }
 
     /// What a box does whether it leads or not. Never returns.

@@ -24,6 +24,11 @@ fn islands_give_exact_live_results_and_every_row_counts_once_afterwards() {
         .for_each(|seed| assert_eq!(run_on_islands(&island_scenario(seed)).violation, None, "seed {seed}"));
 }
 
+#[test]
+fn a_side_that_keeps_the_log_with_too_few_boxes_to_store_a_file_has_live_figures() {
+    assert_eq!(run_on_islands(&island_scenario(3_100_042)).violation, None);
+}
+
 /// The leader is behind a bad uplink, a sound segment gets the blame, shards lie on a lossy one, and holders on a thin one.
 #[test]
 fn storms_that_once_broke_a_deadline() {

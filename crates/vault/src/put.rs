@@ -169,9 +169,8 @@ impl Vault {
         self.0.listener.tell(topic, manifest.digest(), &chunks);
         let mut boxes_needed = self.boxes_needed(protection);
         // What can be made again does not wait for more boxes than an island has.
-        let up = || self.0.link.grid().nodes().filter(|&node| self.0.link.is_up(node)).count();
-        if job.is_some() && up() < boxes_needed {
-            boxes_needed = up().div_ceil(2).max(1);
+        if job.is_some() && self.boxes_up() < boxes_needed {
+            boxes_needed = self.boxes_up().div_ceil(2).max(1);
         }
         let content = Arc::new(Content {
             chunks,
@@ -253,6 +252,15 @@ impl Vault {
     /// The fewest boxes that can protect an object.
     pub(crate) fn boxes_needed(&self, protection: Protection) -> usize {
         self.boxes_needed_for(self.0.config.s, protection)
+    }
+
+    /// Whether so few boxes are up that no input can be stored.
+    pub fn lacks_boxes(&self) -> bool {
+        self.boxes_up() < self.boxes_needed(Protection::Shards)
+    }
+
+    fn boxes_up(&self) -> usize {
+        self.0.link.grid().nodes().filter(|&node| self.0.link.is_up(node)).count()
     }
 
     pub fn boxes_needed_for(&self, s: u8, protection: Protection) -> usize {

@@ -3,6 +3,7 @@
 mod definitions;
 mod disks;
 mod hand_over;
+mod live;
 mod waiting;
 
 use std::collections::BTreeSet;
