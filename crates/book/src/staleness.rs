@@ -80,10 +80,18 @@ impl State {
             true if since.has_withdrawn_input || job.is_provisional() || !self.rules().has_v2() => true,
             true => !self.input.has_only_lost_files(table, pinned, &windows),
             // A result outlives its table. Another of that name says something of it only by having other files.
-            false if self.rules().has_v2() => since.has_other_rows,
             false => {
-                let now = self.input.read(table, &windows, job.pin.gaps.left_out_of(table), self.position);
-                now.is_ok_and(|now| now.read.totals.rows > 0 && now.read.digest != pinned.read.digest)
+                let left_out = job.pin.gaps.left_out_of(table);
+                // Of an expired window, the log knows no segments.
+                let has_expired =
+                    self.rules().has_v2() && windows.iter().any(|&it| self.input.window(table, it).is_expired);
+                let now = match has_expired {
+                    true => self.input.content_of(table, &windows),
+                    false => {
+                        self.input.read(table, &windows, left_out, self.position).map(|it| it.read).unwrap_or_default()
+                    }
+                };
+                now.totals.rows > 0 && now.digest != pinned.read.digest
             }
         };
         let later_rows = if is_outdated { since.later_rows } else { 0 };

@@ -35,8 +35,6 @@ pub struct Reading {
 pub struct SincePin {
     /// Its windows have just the content that it read, but for what it left out.
     pub is_current: bool,
-    /// They have rows, or had when they expired, and not just those that it read. That may be in a later table of the name.
-    pub has_other_rows: bool,
     /// Acknowledged for its windows since.
     pub later_rows: u64,
     pub has_withdrawn_input: bool,
@@ -202,10 +200,14 @@ impl Input {
             if is_same_table { rows.saturating_add(removed_rows).saturating_sub(reading.rows_known) } else { rows };
         SincePin {
             is_current: has_same_content && is_same_table,
-            has_other_rows: content.totals.rows > 0 && content.digest != reading.read.digest,
             later_rows: if has_same_content && left_out.is_empty() { 0 } else { later_rows },
             has_withdrawn_input: may_hold_unseen || (holds && !has_same_content && !had_same_content),
         }
+    }
+
+    /// What the present table's windows have, or had when they expired.
+    pub fn content_of(&self, table: &str, windows: &BTreeSet<Window>) -> Content {
+        self.tables.get(table).into_iter().flat_map(|data| windows.iter().map(|&it| data.content(it))).sum()
     }
 }
 
