@@ -15,3 +15,5 @@
 **Tried.** Three ways were weighed. Merging by column when rows are read would make a row that nobody sent, and would change the results of stored rows. A box cannot refuse the second write, which may go to another box. Refusing every line that lacks a field would stop senders that follow the manual.
 
 A box could also remember recent keys, and refuse or merge the second line. Arrival would then decide which field counts, where the manual promises that it never does.
+
+Such a line is byte for byte one that the manual promises to store, that of a meter which lacks a reading. A table whose readings are `NOT NULL` refuses it.

@@ -11,4 +11,4 @@
 **Test.** `crates/table/tests/writes.rs`: `lines_are_read_as_their_senders_mean_them`.
 
 **Cost.** A tag with two backslashes in a row now keeps both, so it is another key than before, and its line counts twice if it is sent again after the upgrade. That is **open**, with a `known_issue_` test in the same file.
-Going by the cluster version would only move the change to the finalizing. A fix needs each table to remember the release that made it, and was not built.
+Going by the cluster version would only move the change to the finalizing. Having each table of 0.6.0 keep the old reading would go on making two meters one there, which loses readings.

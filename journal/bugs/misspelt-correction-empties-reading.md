@@ -16,4 +16,4 @@
 
 **Tried, and undone.** Refusing a row with a version, if its unknown name looks like a column that it leaves out. Electrical names all look alike: first readings with `kva` and no `kvar` were refused, and Telegraf drops those. Only the stored rows show what is a correction, and a write does not read them.
 
-**Weighed.** The exact form of that rule refuses every row of a table with versions that has an unknown name and leaves out a column, until the table lists the name. It refuses the same first readings (`first-readings-refused-as-misspelt`). For files alone (`misspelt-correction-in-a-file-empties`), each `ADD COLUMN` would stop every spool whose files have a column to spare. The manual promises both. `NOT NULL` guards a reading, and the earlier row stays stored, so withdrawing the correction brings it back.
+**Weighed.** The exact form of that rule refuses every row of a table with versions that has an unknown name and leaves out a column, until the table lists the name. A misspelt correction has byte for byte the form of a row that the manual promises to store, so it refuses the same first readings (`first-readings-refused-as-misspelt`). For files alone (`misspelt-correction-in-a-file-empties`), each `ADD COLUMN` would stop every spool whose files have a column to spare. The manual promises both. `NOT NULL` guards a reading, and the earlier row stays stored, so withdrawing the correction brings it back.

@@ -378,6 +378,21 @@ class Statements(unittest.TestCase):
             "n\n60000\n",
         )
 
+    def test_a_copy_stores_no_comment_and_no_footer(self) -> None:
+        create("remarks", "comment = '#', footer = 'Total'")
+        statement = "COPY remarks FROM STDIN CSV HEADER"
+        for meter in ["#b", "Total", '"Total"']:
+            with self.assertRaisesRegex(
+                psycopg.DataError, "row 3: .* comment or footer"
+            ):
+                copy_in(statement, csv(range(1)) + f"{meter},{iso(START)},2\n")
+        copy_in(statement, "#" + csv(range(1)))
+        with connect() as db:
+            db.execute("SET xorcast.values = as_in_queries")
+            with db.cursor().copy(statement.encode()) as copy:
+                copy.write(f"meter,ts,kw\n#7,{iso(START)},5\n")
+        self.assertEqual(totals("remarks"), "3,7.000")
+
     def test_a_copy_cuts_no_time(self) -> None:
         create("fine")
         with self.assertRaisesRegex(psycopg.DataError, "sub_microsecond"):

@@ -337,6 +337,13 @@ fn known_issue_a_correction_that_names_one_value_rightly_is_stored_without_a_mis
 }
 
 #[test]
+fn a_reading_that_is_not_null_can_be_neither_misspelt_nor_left_out() {
+    let table = "(meter VARCHAR, ts TIMESTAMP, kw INT, kvar INT NOT NULL, PRIMARY KEY (meter, ts))";
+    let stored = |fields| written(table, lines(1_000_000_000), format!("t,meter=a {fields} 1800000000")).unwrap();
+    assert_eq!(["kw=5,kvar=1", "kw=5,kvra=1", "kw=5"].map(stored).map(|it| it.bad.rows), [0, 1, 1]);
+}
+
+#[test]
 fn a_message_with_three_places_everywhere_is_read_whatever_comes_with_it() {
     let table = "(m VARCHAR, ts TIMESTAMP, kw DOUBLE, volts INT, PRIMARY KEY (m, ts))";
     let messages = [

@@ -6,6 +6,7 @@ use xorcast_model::engine::TableInfo;
 use xorcast_model::writes::Cells;
 use xorcast_table::{Rereading, Table};
 
+use super::Layout;
 use crate::parameters::has_offset;
 use crate::settings::Values;
 use crate::{code, error};
@@ -55,6 +56,34 @@ impl Doubts {
                  SET xorcast.values = as_in_queries, or as_in_files",
                 text()
             ));
+        }
+        Ok(())
+    }
+}
+
+/// A line of CSV that the table would skip in a file may as well be a row that a program sends.
+pub struct Remarks {
+    table: Table,
+    delimiter: u8,
+}
+
+impl Remarks {
+    pub fn new(table: &TableInfo, layout: &Layout, values: Option<Values>) -> Option<Self> {
+        let may_be_file = layout.is_csv && values != Some(Values::AsInQueries);
+        Some(Self {
+            table: Table::parse(&table.definition).ok().filter(|_| may_be_file)?,
+            delimiter: layout.delimiter(),
+        })
+    }
+
+    pub fn check(&self, cells: &[u8]) -> Result<(), String> {
+        let line = Vec::from_iter(cells.iter().map(|&byte| if byte == 0 { self.delimiter } else { byte }));
+        if self.table.is_remark(&line) {
+            return Err(
+                "it begins as the table's comment or footer does, and COPY skips no line: use `xorcast load` or, \
+                        if it is a row, FORMAT text"
+                    .into(),
+            );
         }
         Ok(())
     }

@@ -60,6 +60,7 @@ pub struct Copying {
     must_header_match: bool,
     /// Drivers spell their typed values in the other format.
     is_csv: bool,
+    remarks: Option<doubts::Remarks>,
     /// A client hears of it only when it has sent all.
     failure: Option<PgWireError>,
 }
@@ -140,8 +141,9 @@ impl Session {
         let (rows, cutter) = (self.begin_rows(target, layout.is_csv).await?, Cutter::new(layout.clone()));
         let response = CopyResponse::new(0, rows.cells.columns.len(), futures::stream::empty());
         let Layout { has_header: awaits_header, must_header_match, is_csv, .. } = *layout;
+        let remarks = doubts::Remarks::new(&rows.table, layout, self.scopes.lock().now.values);
         *self.copying.lock().await =
-            Some(Copying { rows, cutter, awaits_header, must_header_match, is_csv, failure: None });
+            Some(Copying { rows, cutter, awaits_header, must_header_match, is_csv, remarks, failure: None });
         Ok(Response::CopyIn(response))
     }
 
@@ -233,11 +235,12 @@ impl Rows {
 impl Copying {
     /// `None` is the end.
     fn cut(&mut self, data: Option<&[u8]>) -> PgWireResult<()> {
-        let Self { rows, cutter, awaits_header, must_header_match, is_csv, .. } = self;
+        let Self { rows, cutter, awaits_header, must_header_match, is_csv, remarks, .. } = self;
         let row = |cells: &[u8], width| {
             if std::mem::take(awaits_header) {
                 rows.check_header(cells, *must_header_match)
             } else {
+                remarks.iter().try_for_each(|it| it.check(cells))?;
                 rows.add(cells, width, |_| !*is_csv)
             }
         };

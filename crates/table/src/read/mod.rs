@@ -156,6 +156,11 @@ impl Table {
         })
     }
 
+    /// Whether a line of CSV begins as the table's comments or footers do.
+    pub fn is_remark(&self, line: &[u8]) -> bool {
+        [&self.options.comments, &self.options.footers].iter().any(|starts| sieve::begins_with_any(line, starts))
+    }
+
     /// [`FileNotes::doubtful_titles`] alone. A file that cannot be read has none: reading it will say why.
     pub fn doubtful_titles(&self, path: &Path, name: &str) -> Option<String> {
         let Ok(Source::Csv(file)) = open(self, path, name) else { return None };
