@@ -14,4 +14,6 @@ A table's second column of times is no longer trusted to stay in a window.
 **Cost.** Such SQL needs `--lookback`, which may be 0. A sender's integer or text that stands for an hour cannot be told from a meter's name, and the manual says so.
 A reader is not judged again when the schedule that it reads gets other SQL.
 
+**Still open.** That sender's hour, and an event's ID from a lookup that is also joined by meter, which looks like a feeder's: `known_issue_a_period_that_looks_like_a_name_or_a_distance_both_ways_passes`.
+
 **Weighed.** Asking at every join on a lookup's times, or every partition by a result's time, would refuse the manual's own `valid_from` join and a share of each minute's total.

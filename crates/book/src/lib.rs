@@ -68,7 +68,7 @@ pub use import::{Import, ImportedJob};
 pub use job::*;
 pub use lost_changes::LastChange;
 pub use lost_input::OutdatedResults;
-pub use objects::Owner;
+pub use objects::{Owner, WRITTEN_OFF_RESULTS};
 pub use pins::PinnedInput;
 pub use queries::{QUERY_ID_PREFIX, has_no_start, is_query_id};
 pub use recovery::{Caution, Holding};

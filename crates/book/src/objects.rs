@@ -12,7 +12,7 @@ use crate::command::{Verdict, changed};
 use crate::stored::{List, Map};
 use crate::{Applied, Command, JobState, Refusal, State};
 
-pub(crate) const WRITTEN_OFF_RESULTS: &str = "written-off results";
+pub const WRITTEN_OFF_RESULTS: &str = "written-off results";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(flat)]

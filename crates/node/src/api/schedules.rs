@@ -128,6 +128,9 @@ pub struct Change {
     pub is_revision: Option<bool>,
 }
 
+/// Ends the error for the rows of a result that may yet come back with its disks.
+pub const WRITTEN_OFF: &str = "was lost, and has been written off: backfill its window";
+
 /// Asks for a result's rows in its own columns, with `window_start`, `provisional` and `missing_share`.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

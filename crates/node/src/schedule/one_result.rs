@@ -1,9 +1,11 @@
 //! One result in the columns of its own SQL, for those who keep a copy. The schedule may have other columns by now.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use xorcast_catalog::{Bundled, Job, results_definition};
+use xorcast_catalog::{Bundled, Job, WRITTEN_OFF_RESULTS, results_definition};
+use xorcast_model::cbor;
 use xorcast_model::engine::{EmptyCell, OutputFormat, Plan, QueryTable, RESULTS_PREFIX, ResultFile};
 
 use super::result_rows::Reading;
@@ -16,6 +18,9 @@ impl Node {
         let is_provisional = mark || job.is_provisional();
         let result = Bundled { window, revision: job.revision, member: 0, is_provisional, dropped_columns: Vec::new() };
         let (output, scratch) = (self.output_of(&job, 0)?, self.scratch.for_job());
+        if self.is_written_off(&job).await? {
+            return Err(Error::new(ErrorKind::NotFound, format!("the output of job {id:?} {}", api::WRITTEN_OFF)));
+        }
         let keep = |piece| {
             let scratch = scratch.clone();
             async move { Ok(self.cpu.brief(move || scratch.keep(piece)).await?) }
@@ -66,6 +71,12 @@ impl Node {
             bytes: parquet.iter().map(|it| it.len() as u64).sum(),
             pieces: stream::iter(parquet).map(|it| Ok(it.read_all()?)).boxed(),
         })
+    }
+
+    async fn is_written_off(&self, job: &Job) -> Result<bool> {
+        let setting = self.catalog.setting(WRITTEN_OFF_RESULTS.into(), self.deadline()).await?;
+        let lost: BTreeSet<_> = setting.and_then(|it| cbor::decode(&it.value).ok()).unwrap_or_default();
+        Ok(!lost.is_disjoint(&job.stored_objects().map(|it| it.id).collect()))
     }
 
     /// Those that the schedule has now.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use xorcast_model::Window;
 use xorcast_node::ErrorKind;
-use xorcast_node::api::{Change, ChangeKind, Job, ResultRows};
+use xorcast_node::api::{Change, ChangeKind, Job, ResultRows, WRITTEN_OFF};
 
 use crate::client::Client;
 
@@ -19,6 +19,8 @@ pub struct Delivery {
     /// After the change.
     pub cursor: String,
     pub rows: Rows,
+    /// Its rows may yet come back with their disks.
+    pub is_written_off: bool,
 }
 
 /// A result that has expired has no rows to give, which must not empty the copy.
@@ -33,16 +35,19 @@ impl Delivery {
         let cursor = change.cursor.clone().context(OLD_BOX)?;
         let window = change.window.parse().map_err(anyhow::Error::msg)?;
         let mark = matches!(change.kind, ChangeKind::Outdated | ChangeKind::Void);
+        let mut is_written_off = false;
         let rows = match client.download("/v1/result/rows", &ResultRows { id: change.job_id.clone(), mark }).await {
             Err(error) if error.kind == ErrorKind::NotFound => {
-                anyhow::ensure!(client.get::<Job>("/v1/job", &[("id", &change.job_id)]).await?.output_expired, OLD_BOX);
+                is_written_off = error.to_string().ends_with(WRITTEN_OFF);
+                let query = [("id", &change.job_id)];
+                anyhow::ensure!(is_written_off || client.get::<Job>("/v1/job", &query).await?.output_expired, OLD_BOX);
                 let was_missed =
                     change.kind == ChangeKind::Committed && change.is_revision == Some(true) && !is_from_start;
                 if mark || was_missed { Rows::MarkProvisional } else { Rows::Keep }
             }
             parquet => Rows::Replace(parquet?),
         };
-        Ok(Self { change, window, cursor, rows })
+        Ok(Self { change, window, cursor, rows, is_written_off })
     }
 
     pub fn parquet(&self) -> Option<&Bytes> {

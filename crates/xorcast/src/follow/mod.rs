@@ -6,6 +6,7 @@
 mod delivery;
 mod files;
 mod folder;
+mod place;
 mod postgres;
 mod s3;
 mod webhook;
@@ -27,6 +28,7 @@ use self::delivery::Delivery;
 pub use self::delivery::{has_no_rows, has_rows_of};
 pub use self::files::{EXPORTED_FILE, file_name};
 pub use self::folder::Folder;
+use self::place::Place;
 pub use self::s3::Bucket;
 use crate::client::Client;
 use crate::commands::ClusterArg;
@@ -125,33 +127,35 @@ async fn open(args: &Args) -> Result<Box<dyn Sink>> {
     })
 }
 
-/// It is saved behind its schedule's name, since the windows of two would replace each other.
-fn cursor_in(saved: &str, name: &str) -> Result<String> {
-    match saved.trim().split_once(' ') {
-        Some((owner, cursor)) if owner == name => Ok(cursor.to_owned()),
-        _ => Err(bad_input(format!("the destination already follows another schedule: {:?}", saved.trim()))),
-    }
-}
-
 /// Ends only with `--once`, or with an error.
 async fn catch_up(client: &Client, args: &Args, sink: &mut dyn Sink, delivered: &mut u64) -> Result<()> {
+    let mut last_warning = None;
     loop {
         let mut saved = in_time(sink.cursor()).await?;
-        let cursor = saved.as_deref().map(|it| cursor_in(it, &args.name)).transpose()?;
-        let is_from_start = cursor.is_none();
-        let news = news(client, args, cursor).await?;
-        if news.is_empty() && args.once {
-            return Ok(());
-        }
-        let fetches = stream::iter(news).map(|change| Delivery::fetch(client, change, is_from_start));
+        let mut place = Place::read(saved.as_deref(), &args.name)?;
+        let is_from_start = place.cursor.is_none();
+        let news = news(client, args, place.cursor.clone()).await?;
+        let is_retry = news.is_empty();
+        let changes = if is_retry { place.owed.clone() } else { news };
+        let fetches = stream::iter(changes).map(|change| Delivery::fetch(client, change, is_from_start));
         let mut deliveries = fetches.buffered(FETCHES_AT_ONCE_MAX);
         while let Some(delivery) = deliveries.try_next().await? {
-            let next = format!("{} {}", args.name, delivery.cursor);
+            if is_retry && delivery.is_written_off {
+                continue;
+            }
+            place.pass(&delivery)?;
+            let next = place.text(&args.name)?;
             if !in_time(sink.advance(saved.as_deref(), &delivery, &next)).await? {
                 break;
             }
             saved = Some(next);
             *delivered += u64::from(delivery.parquet().is_some());
+        }
+        if let Some(warning) = place.warning().filter(|it| Some(it) != last_warning.as_ref()) {
+            eprintln!("xorcast: {}", last_warning.insert(warning));
+        }
+        if is_retry && args.once {
+            return Ok(());
         }
     }
 }

@@ -83,7 +83,8 @@ impl Webhook {
             body.extend(b"null");
         }
         body.push(b'}');
-        let key = Digest::of(format!("{} {}", self.schedule, delivery.cursor).as_bytes());
+        let lack = if delivery.is_written_off { " without rows" } else { "" };
+        let key = Digest::of(format!("{} {}{lack}", self.schedule, delivery.cursor).as_bytes());
         let request = self.http.post(self.url.clone()).header(CONTENT_TYPE, "application/json");
         let request = request.header("idempotency-key", key.to_string()).body(body);
         // Its address is often its secret.
@@ -118,7 +119,7 @@ impl Sink for Webhook {
         if self.cursor().await?.as_deref() != from {
             return Ok(false);
         }
-        believed.extend((kind != ChangeKind::Void).then(|| id.clone()));
+        believed.extend((kind != ChangeKind::Void && !delivery.is_written_off).then(|| id.clone()));
         self.remember(&believed)?;
         WholeFile::create(&self.cursor_path)?.finish_with(to.as_bytes()).map(|()| true)
     }

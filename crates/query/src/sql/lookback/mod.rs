@@ -427,6 +427,21 @@ mod tests {
         assert_eq!(Vec::from_iter(all.filter(|(sql, expected)| seconds(&format!("{valid} {sql}")) != *expected)), []);
     }
 
+    /// Here `m` stands for the hour, and `id` for an event.
+    #[test]
+    fn known_issue_a_period_that_looks_like_a_name_or_a_distance_both_ways_passes() {
+        for (sql, passed_s) in [
+            ("SELECT sum(kw) OVER (PARTITION BY m) FROM r", 0),
+            ("SELECT sum(kw) OVER (PARTITION BY id) FROM r JOIN e ON m = meter AND ts BETWEEN began AND ended", 0),
+            (
+                "SELECT 1 FROM r a JOIN r b ON abs(epoch(b.ts - a.ts)) < 60 WHERE a.ts >= $S AND b.ts >= $S - '1 minute'",
+                60,
+            ),
+        ] {
+            assert_eq!(seconds(sql), Some(passed_s), "{sql}");
+        }
+    }
+
     #[test]
     fn times_that_meet_within_the_rows_asked_for_need_no_more() {
         for (sql, expected) in [

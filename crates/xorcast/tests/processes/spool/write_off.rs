@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::{File, Spools};
+use super::{File, Spools, WINDOW_S};
 use crate::harness::eventually;
 
 const LOST: &str = "n006 n007 n008";
@@ -40,6 +40,40 @@ fn files_that_were_wiped_are_written_off_and_count_if_they_come_again() {
 
     spools.deliver_whole("n007", 0, &lost);
     spools.ends_final(0, "a,10,10\nb,7,7\n");
+}
+
+#[test]
+fn a_follower_passes_a_result_that_is_written_off_and_copies_it_when_its_disks_return() {
+    let spools = Spools::on("--nodes-per-segment 3 -s 1", &["n000"]);
+    let deliver = |window: i64, name: &str| {
+        spools.deliver_whole("n000", window, &spools.file(name, "a", [window * WINDOW_S]));
+        spools.ends_final(window, "a,1,1\n");
+    };
+    let move_packs = |from: &str, to: &str| {
+        spools.fault("kill n000 n001 n002");
+        for node in ["n000", "n001", "n002"] {
+            let [from, to] = [from, to].map(|it| spools.site.path(&format!("c/data/{node}/{it}")));
+            _ = fs::remove_dir_all(&to);
+            fs::rename(from, to).unwrap();
+        }
+        spools.fault("restart n000 n001 n002");
+    };
+    let follow = || spools.run("schedule follow --name s --to copy --once");
+    let has = |window| {
+        let name = spools.window(window).to_string().replace(':', "");
+        spools.site.path(&format!("copy/{name}.parquet")).exists()
+    };
+    deliver(0, "a.csv");
+    move_packs("packs", "away");
+    spools.run("table write-off --segment 0 --accept-loss");
+    deliver(1, "b.csv");
+    follow();
+    assert_eq!([0, 1].map(has), [false, true]);
+    move_packs("away", "packs");
+    eventually("the copy has it", || {
+        _ = (spools.site.doctor(), follow());
+        has(0)
+    });
 }
 
 #[test]
