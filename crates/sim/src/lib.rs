@@ -103,7 +103,12 @@ pub fn run_with_cut_leader(scenario: &Scenario) -> Outcome {
 
 /// Three segments return from a storm with a backlog.
 pub fn run_with_backlog(scenario: &Scenario) -> Outcome {
-    let (outcome, panic) = simulate(scenario, async |world| storm::backlog::run(world).await);
+    run_with_backlog_at(scenario, 0.8)
+}
+
+/// The same, where the lossy uplink loses this share of its frames.
+pub fn run_with_backlog_at(scenario: &Scenario, loss: f64) -> Outcome {
+    let (outcome, panic) = simulate(scenario, async |world| storm::backlog::run(world, loss).await);
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 

@@ -37,7 +37,7 @@ struct Story<'a> {
     windows: Vec<Window>,
 }
 
-pub async fn run(world: &World<'_>) {
+pub async fn run(world: &World<'_>, loss: f64) {
     let first = window_after(Window::containing(world.unix_ms() / 1000, WINDOW_S), WINDOW_S.into());
     let windows = Vec::from_iter((0..WINDOWS).map(|it| window_after(first, it * i64::from(WINDOW_S))));
     let (name, sql, from) = (SCHEDULE.into(), format!("group {TABLE}"), Some(first.to_string()));
@@ -45,7 +45,7 @@ pub async fn run(world: &World<'_>) {
     insist(world, NodeId(0), async |node| node.create_table(WHO, format!("{TABLE} {WINDOW_S}")).await).await;
     insist(world, NodeId(0), async |node| node.set_schedule(WHO, schedule.clone()).await).await;
     let story = Story { world, oracle: Oracle::new(world, "group", None), windows };
-    tokio::join!(biased; join_all(world.scenario.grid.nodes().map(|node| story.collect(node))), story.judge());
+    tokio::join!(biased; join_all(world.scenario.grid.nodes().map(|node| story.collect(node))), story.judge(loss));
     for &window in &story.windows {
         story.oracle.check_final(window).await;
     }
@@ -73,7 +73,7 @@ impl Story<'_> {
         }
     }
 
-    async fn judge(&self) {
+    async fn judge(&self, loss: f64) {
         let (world, grid) = (self.world, &self.world.scenario.grid);
         until(world, self.windows[0].close_unix_ms(WINDOW_S) + 8_000).await;
         let leading = world.with_role(Role::Leader).pop().and_then(|it| grid.segment_of(it));
@@ -84,7 +84,7 @@ impl Story<'_> {
             [cut_off, lossy].into_iter().zip(losses).for_each(|(&it, loss)| world.network.set_uplink_loss(it, loss))
         };
         world.history.note(format_args!("{cut_off:?} is cut off, {dark:?} dark and {lossy:?} lossy"));
-        set_loss([1.0, 0.8]);
+        set_loss([1.0, loss]);
         grid.nodes_on(*dark).for_each(|node| world.crash(node));
         for &window in &self.windows[1..RETURN_WINDOW] {
             self.ask_for_live_figures(window, spared).await;
