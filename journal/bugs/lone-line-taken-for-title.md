@@ -15,7 +15,6 @@ still marks a block of titles, and a phrase with gaps above IDs is still a headi
 
 **Tried.** Refusing every line that fits. `Sheet1,,` is how a spreadsheet saves any title, and such files are ordinary. What is left cannot be told
 apart: a row with just one cell filled, unlike any of the first hundred, at the top of an unsorted file, has that title's bytes. The sender is [told](title-dropped-unseen.md).
+That is **still open**: `known_issue_a_lone_row_of_one_word_above_the_header_passes_for_a_title` in `crates/table/tests/guesses.rs`.
 
-**Then.** The table settles it. In a lookup table, or one of text alone, a name by itself is a whole row, so one word is refused there until `comment` names it: `a_name_alone_above_a_registers_header_is_not_taken_for_a_title` in `crates/table/tests/guesses.rs`. In any other table such a line has neither a time nor a reading.
-
-**Still open** for several words above rows of one-word names, which is every register's usual title: `known_issue_a_lone_name_of_several_words_above_a_register_passes_for_a_title`.
+**Tried, and undone.** Refusing one word only in a lookup table, or one of text alone, where a name by itself is a whole row. That refused an ordinary header of two rows, and a name of several words still passed.

@@ -39,7 +39,6 @@ fn a_row_is_never_taken_for_a_title() {
         (REGISTER, "0001,F1\nmeter,feeder\n"),
         (REGISTER, "Main Street,North\nmeter,feeder\n"),
         (REGISTER, "M0001,\nmeter,feeder\n"),
-        (REGISTER, "Register,\nmeter,feeder\nA,F1\n"),
         ("(meter VARCHAR)", "Abbey\nmeter\nzoo\n"),
         (READINGS, "A,x,\nmeter,site,kw\n"),
         ("(meter VARCHAR, kw DECIMAL(9, 3))", "A;1,5\nmeter;kw\nz;3,5\n"),
@@ -49,7 +48,7 @@ fn a_row_is_never_taken_for_a_title() {
     }
     assert_refused("(m VARCHAR, kw DOUBLE) WITH (header = 'ignored', delimiter = ';')", "A;1,5\n", "a row of data");
     assert_eq!(read(&format!("{REGISTER} WITH (header = 'ignored')"), "a,b\nA,F1\n").as_deref(), Ok("A,F1\n"));
-    for title in ["Register", "Register,\n,", "Printed by:,", "Register of 2027"] {
+    for title in ["Register,", "Printed by:,", "Register of 2027"] {
         assert_eq!(read(REGISTER, format!("{title}\nmeter,feeder\nA,F1\n")).as_deref(), Ok("A,F1\n"));
     }
 }

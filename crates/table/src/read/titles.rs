@@ -25,8 +25,6 @@ pub struct Neighbours {
     pub header: Line,
     /// A blank line stands just above the header.
     pub has_gap: bool,
-    /// It is a lookup table, or has only text. A name alone is then a whole row, where a reading needs a value.
-    pub lists_names: bool,
 }
 
 impl Neighbours {
@@ -70,10 +68,7 @@ impl Neighbours {
         let mut alike = self.rows.iter().filter(|row| has_digit(row.cell(position)) == has_digit(first));
         let is_sorted = self.is_sorted();
         let is_only_column = line.0.len() == 1 && !self.rows.is_empty();
-        !is_heading
-            && (is_only_column
-                || (self.lists_names && line.0.len() > 1)
-                || alike.any(|row| is_sorted || line.has_gaps_of(row)))
+        !is_heading && (is_only_column || alike.any(|row| is_sorted || line.has_gaps_of(row)))
     }
 
     /// With the header among the rows, either way round, and with or without regard to letter case.

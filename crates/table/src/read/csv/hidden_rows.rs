@@ -59,9 +59,7 @@ impl CsvFile {
         let titles = &text[..start as usize];
         let is_blank = |line: &[u8]| line.iter().all(|&byte| byte.is_ascii_whitespace() || byte == delimiter);
         let has_gap = header::line_starts(titles).last().is_some_and(|last| is_blank(&titles[last..]));
-        let lists_names =
-            self.options.is_lookup || self.assembler.columns().all(|it| *it.0.data_type() == DataType::Utf8);
-        self.neighbours = Neighbours { above, rows, header, has_gap, lists_names };
+        self.neighbours = Neighbours { above, rows, header, has_gap };
     }
 
     fn line(&self, row: &[Span]) -> Line {
