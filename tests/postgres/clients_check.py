@@ -1160,6 +1160,13 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         moved = self.db.execute(f"SELECT count(*) FROM w WHERE {WINDOW}")
         self.assertEqual(moved.fetchone(), (1,))
 
+    def test_a_copy_of_text_takes_times_in_the_tables_own_format(self) -> None:
+        options = "time_zone = 'Europe/Paris', timestamp_format = '%d.%m.%Y %H:%M'"
+        self.alter(f"SET ({options})")
+        self.copy_row(("05.01.2027 11:00", 1))
+        stored = self.db.execute(f"SELECT count(*) FROM w WHERE {WINDOW}")
+        self.assertEqual(stored.fetchone(), (1,))
+
     def test_a_copy_with_offsets_is_known_for_a_querys(self) -> None:
         for options in [
             "decimal_mark = ',', thousands_mark = '.'",

@@ -13,6 +13,7 @@ use crate::{code, error};
 
 /// With 0 for any digit.
 const FORM_IN_ANSWERS: &[u8] = b"0000-00-00 00:00:00.000000";
+const DAY_FORM: &[u8] = b"0000-00-00";
 const OFFSET_IN_ANSWERS: &[u8] = b"+00";
 
 /// The places among a statement's cells that may have two meanings.
@@ -89,7 +90,16 @@ impl Remarks {
     }
 }
 
+/// They begin a time with its day in ISO 8601.
+pub fn is_as_drivers_spell(cell: &[u8]) -> bool {
+    shape(cell).take(DAY_FORM.len()).eq(DAY_FORM.iter().copied())
+}
+
+fn shape(cell: &[u8]) -> impl Iterator<Item = u8> {
+    cell.iter().map(|&it| if it.is_ascii_digit() { b'0' } else { it })
+}
+
 fn is_as_in_answers(cell: &[u8]) -> bool {
     let cell = cell.strip_suffix(OFFSET_IN_ANSWERS).unwrap_or(cell);
-    cell.iter().map(|&it| if it.is_ascii_digit() { b'0' } else { it }).eq(FORM_IN_ANSWERS.iter().copied())
+    shape(cell).eq(FORM_IN_ANSWERS.iter().copied())
 }

@@ -241,7 +241,8 @@ impl Copying {
                 rows.check_header(cells, *must_header_match)
             } else {
                 remarks.iter().try_for_each(|it| it.check(cells))?;
-                rows.add(cells, width, |_| !*is_csv)
+                let cell = |place| cells.split(|&byte| byte == 0).nth(place);
+                rows.add(cells, width, |place| !*is_csv && cell(place).is_some_and(doubts::is_as_drivers_spell))
             }
         };
         let outcome = match data {
