@@ -14,3 +14,4 @@ and with its tables' IDs, so it never runs on another table of the same name. `d
 **Cost.** None.
 
 **Tried.** Repeating only the removal. An independent tester (a model) showed that a schedule which had been replaced under a new name then ran under neither (`recovery-loses-both-names-of-a-schedule`).
+The first version of the fix took a lost first job of such a schedule for a sign of lost input, so queries of whole windows were refused. A new schedule runs without new input (`the_lost_first_job_of_a_lost_schedule_runs_again_and_puts_no_input_in_doubt`).

@@ -80,6 +80,9 @@ pub(crate) struct LastChanges {
     /// By schedule, those that no input of this log has outdated yet.
     #[n(4)]
     pub outdated_results: BTreeMap<String, OutdatedResults>,
+    /// When a recovery last repeated a change of each schedule, and whether its log had had that.
+    #[n(5)]
+    repeated: Option<BTreeMap<String, (Position, bool)>>,
 }
 
 impl LastChange {
@@ -92,6 +95,14 @@ impl State {
     /// Whether the schedule was changed in a lost history, and that change does not fit this one.
     pub fn is_schedule_outdated(&self, name: &str) -> bool {
         self.last_changes.as_ref().is_some_and(|it| it.outdated.contains_key(name))
+    }
+
+    /// Leaves aside what the last forced recovery has made or removed.
+    pub(crate) fn had_schedule_at_recovery(&self, name: &str) -> bool {
+        match self.last_changes.as_ref().and_then(|it| it.repeated.as_ref()?.get(name)) {
+            Some(&(at, was_known)) if !input::was_recovered_between(at, self.position) => was_known,
+            _ => self.schedules.contains_key(name),
+        }
     }
 
     /// One that the schedule was last set on in a lost history. This one may have another of that name.
@@ -276,9 +287,14 @@ impl State {
             if let ScheduleChange::Set { by, .. } | ScheduleChange::Remove { by, .. } = &mut change {
                 *by = crate::recovery::recovery_stamp(by.unix_ms);
             }
-            self.lost_table_of(&name).is_none()
-                && self.change_schedules(change, rank).is_ok()
-                && self.last_changes.get_or_insert_default().outdated.remove(&name).is_some()
+            let was_known = self.had_schedule_at_recovery(&name);
+            if self.lost_table_of(&name).is_some() || self.change_schedules(change, rank).is_err() {
+                return false;
+            }
+            let known = self.last_changes.get_or_insert_default();
+            known.outdated.remove(&name);
+            known.repeated.get_or_insert_default().insert(name, (self.position, was_known));
+            true
         })
     }
 }

@@ -278,7 +278,7 @@ impl State {
         self.adopt(Job { state: JobState::Failed(Failed { error: JobError::Query(LOST.into()), unix_ms: 0 }), ..job });
         if let Some((name, rest)) = id.rsplit_once('@')
             && let Some(window) = rest.split('.').next().and_then(|it| it.parse().ok())
-            && (self.schedules.contains_key(name) || revision_of(id) > 1)
+            && (self.had_schedule_at_recovery(name) || revision_of(id) > 1)
         {
             self.note_lost_revision(name, window, revision_of(id));
         }
@@ -290,6 +290,9 @@ impl State {
         let (own, slot) = (window..window_after(window, series.window_s.into()), series.slot_mut(window));
         slot.lost_revision = slot.lost_revision.max(revision);
         let mut tables = self.schedules.get(name).map(|it| it.schedule.tables.clone()).unwrap_or_default();
+        if tables.is_empty() && self.rules().has_v2() && self.had_schedule_at_recovery(name) {
+            tables.clone_from(&self.series[name].tables);
+        }
         tables.extend(self.result(name, window).iter().flat_map(|result| result.pin.reads.keys().cloned()));
         let mut touched = Touched::new();
         if self.may_lack_results() {

@@ -406,3 +406,22 @@ fn known_issue_a_job_by_hand_reads_a_table_that_a_lost_history_had_replaced() {
     log.apply(Command::Submit(Submission { id, tables, windows, ..Submission::default() }));
     assert!(!log.0.job("j").unwrap().is_provisional());
 }
+
+#[test]
+fn the_lost_first_job_of_a_lost_schedule_runs_again_and_puts_no_input_in_doubt() {
+    let mut log = joining();
+    log.lose([setting("new", &[LOAD], 1, 900, 0)]).into_iter().for_each(|it| log.apply(it));
+    let started = vec![format!("new@{}", nth(1))];
+    log.apply(Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started }));
+    assert!(!log.0.input().is_lost(LOAD, nth(1)));
+    log.catch_up(NOW_UNIX_MS);
+    assert!(log.is_final("new", 1) && log.result("new").revision == 2);
+
+    // The next recovery's log has the schedule, so only new input can have started a job.
+    let removal = log.lose([removing("new")]).remove(0);
+    log.0.begin_epoch(2);
+    log.apply(removal);
+    let started = vec![format!("new@{}", nth(2))];
+    log.apply(Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started }));
+    assert!(log.0.input().is_lost(LOAD, nth(2)));
+}
