@@ -159,11 +159,11 @@ impl TableData {
         let digits = self.amnesia.as_ref().and(text.get(..32)).filter(|_| text.len() == 64)?;
         let sha256 = Digest(u128::from_str_radix(digits, 16).ok()?.to_be_bytes());
         let through_box = self.sources.iter().filter(|(_, it)| it.via.map(Whom::Box).as_ref() == Some(whom));
-        let sources =
-            Vec::from_iter(self.sources.keys().filter(|it| whom.covers(it)).chain(through_box.map(|it| it.0)));
-        let source = *sources.first()?;
-        let mut near = self.files_in(sources.iter().flat_map(|it| self.blocks_of(it, hint_of_bytes(sha256))));
-        near.all(|(_, it)| it.sha256 != sha256 || it.listings.is_empty()).then(|| MeantFile {
+        let source = self.sources.keys().filter(|it| whom.covers(it)).chain(through_box.map(|it| it.0)).next()?;
+        // If any source has it, the operator has named the wrong one, or the wrong window.
+        let near = self.files_in(self.shelf.blocks_with(hint_of_bytes(sha256)).map(|(id, _)| id));
+        let mut known = near.filter(|(_, it)| [it.sha256, it.content()].contains(&sha256) && !it.is_blank());
+        known.all(|(_, it)| it.progress == Progress::Withdrawn && it.listings.is_empty()).then(|| MeantFile {
             source: source.clone(),
             sha256,
             name: String::new(),

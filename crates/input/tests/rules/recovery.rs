@@ -365,8 +365,10 @@ fn once_a_history_is_lost_a_file_can_be_withdrawn_by_its_whole_digest_before_it_
     let (mut state, digest) = (after([spool(2, &[WINDOW]), spool(3, &[NEXT])]), |id| sha256(id).to_string().repeat(2));
     assert!(state.apply(withdraw(&digest(1))).is_err(), "the log has forgotten nothing");
     state.input.distrust_streams(0, &Default::default());
-    for unclear in ["1.csv", &digest(1)[..12], &digest(3)] {
-        assert!(state.apply(withdraw(unclear)).unwrap_err().to_string().contains("has no file"));
+    let mut with_another_source = state.clone();
+    apply(&mut with_another_source, [deliver(spooled_on(OTHER, "@south", 4, &[WINDOW]))]);
+    for unclear in ["1.csv", &digest(1)[..12], &digest(3), &digest(4)] {
+        assert!(with_another_source.apply(withdraw(unclear)).unwrap_err().to_string().contains("has no file"));
     }
     let plan = state.unsealed().unwrap().withdrawal(TABLE, &Whom::Box(BOX), WINDOW, digest(1));
     assert_eq!(plan.unwrap().unwrap().file.sha256, sha256(1));
