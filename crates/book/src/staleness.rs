@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use xorcast_input::{Position, Reading};
+use xorcast_input::{Position, Reading, WindowState};
 
 use crate::ranges::{ALL_TIME, Extent};
 use crate::{Job, PinnedResults, SincePin, State};
@@ -82,9 +82,10 @@ impl State {
             // A result outlives its table. Another of that name says something of it only by having other files.
             false => {
                 let left_out = job.pin.gaps.left_out_of(table);
-                // Of an expired window, the log knows no segments.
+                // Of an expired window, the log knows no segments. One that a recovery has marked still has its files.
+                let lacks_files = |it: WindowState| it.content.totals != it.stored;
                 let has_expired =
-                    self.rules().has_v2() && windows.iter().any(|&it| self.input.window(table, it).is_expired);
+                    self.rules().has_v2() && windows.iter().any(|&it| lacks_files(self.input.window(table, it)));
                 let now = match has_expired {
                     true => self.input.content_of(table, &windows),
                     false => {
