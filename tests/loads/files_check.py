@@ -65,6 +65,23 @@ class Folders(unittest.TestCase):
     def test_equal_files_of_two_folders_with_a_key(self) -> None:
         self.check_each_folder_counts_once("keyed", ", PRIMARY KEY (m, ts)", ROW)
 
+    def test_a_column_that_is_added_for_a_folder_hides_no_packed_copy(self) -> None:
+        write("t.sql", b"CREATE TABLE added (ts TIMESTAMP, kw INTEGER)")
+        xorcast("table create --cluster c --schema t.sql")
+        target = "--cluster c --table added"
+        write("before/m=A/x", ROW)
+        xorcast(f"load {target} before")
+        xorcast(
+            "table alter --cluster c --sql", "ALTER TABLE added ADD COLUMN m VARCHAR"
+        )
+        for meter in "AB":
+            write(f"after/m={meter}/x.gz", gzip.compress(ROW))
+        xorcast(f"load {target} after")
+        with self.assertRaisesRegex(AssertionError, "same content"):
+            meters("added")
+        xorcast(f"table withdraw {target} {WINDOW} --source @load --file m=A/x")
+        self.assertEqual(meters("added"), ["A", "B"])
+
     def test_the_command_that_a_load_prints_makes_its_gap_final(self) -> None:
         write("t.sql", f"CREATE TABLE gaps ({COLUMNS})".encode())
         xorcast("table create --cluster c --schema t.sql")

@@ -45,6 +45,7 @@ pub struct Tally {
     is_history: bool,
     pub unpacked: Option<Digest>,
     pub row_digest: Option<Digest>,
+    pub former_contents: Option<Vec<Digest>>,
 }
 
 impl Tally {
@@ -211,6 +212,7 @@ impl TimedFile<'_> {
                 sha256,
                 blake3,
                 unpacked: tally.unpacked,
+                former_contents: tally.former_contents.clone(),
                 row_digest: tally.row_digest.filter(|_| word.is_none() && flaw.is_none()),
                 route: self.route,
                 arrived_in: self.pushed_for.unwrap_or(Window::containing(self.now_unix_s, self.table.window_s)),

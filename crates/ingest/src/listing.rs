@@ -43,7 +43,9 @@ impl Ingester {
             Intake::Load { files, .. } => files,
             _ => &mut [],
         };
-        deliveries.iter_mut().for_each(|it| _ = it.row_digest.take_if(|_| !self.catalog.rules().has_v2()));
+        if !self.catalog.rules().has_v2() {
+            deliveries.iter_mut().for_each(|it| (it.row_digest, it.former_contents) = (None, None));
+        }
         self.propose(Command::Intake { table: table.to_owned(), intake }.into()).await
     }
 

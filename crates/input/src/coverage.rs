@@ -78,7 +78,7 @@ impl TableData {
         linked.fold((window, window), |(back, forth), it| (back.min(it), forth.max(it)))
     }
 
-    fn is_between_links(&self, window: Window) -> bool {
+    pub fn is_between_links(&self, window: Window) -> bool {
         let starts = self.loaded_before(window).take_while(|&it| window < window_after(it, STEP_INSIDE_FILE_S_MAX));
         starts.filter(|&start| self.load_stands(start)).any(|start| {
             let (_, forth) = self.reach_of(start);

@@ -209,7 +209,7 @@ fn has_the_same_rows(delivery: &Delivery, file: &FileFacts, first: &Part) -> boo
 }
 
 /// Those such as `meter=M1` directly above a file, which may give its rows values.
-fn folders_of(name: &str) -> Vec<&str> {
+pub(crate) fn folders_of(name: &str) -> Vec<&str> {
     name.rsplit('/').skip(1).take_while(|folder| folder.contains('=')).collect()
 }
 

@@ -271,6 +271,9 @@ pub struct Delivery {
     /// See [`xorcast_model::engine::FileRead::row_digest`]. Version 1 has none.
     #[n(17)]
     pub row_digest: Option<Digest>,
+    /// What a loaded file's `unpacked` was while the table had fewer of its folders' columns. Version 1 has none.
+    #[n(24)]
+    pub former_contents: Option<Vec<Digest>>,
 }
 
 impl Delivery {
@@ -302,6 +305,7 @@ impl Delivery {
             unpacked: None,
             read_at: None,
             row_digest: None,
+            former_contents: None,
         }
     }
 }

@@ -2,8 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use xorcast_model::Digest;
+
 use crate::coverage::key_of;
+use crate::first_reading::folders_of;
 use crate::links::windows_by_file;
+use crate::shelf::hint_of_bytes;
 use crate::source::Standing;
 use crate::table::TableData;
 use crate::{Delivered, Delivery, Label, Position, Refusal, Route, Rules};
@@ -34,7 +38,8 @@ impl TableData {
                 last_file.replace(identity(&delivery)) == last_file && deliveries.peek().map(identity) == last_file;
             let name = delivery.parts.first().map(|(_, file)| Label::bare(&file.name)).unwrap_or_default();
             let file = (delivery.source.clone(), delivery.sha256, name);
-            let delivered = self.deliver(Delivery { route: Route::Loaded, ..delivery }, rules, now);
+            let unpacked = rules.has_v2().then(|| self.content_before_alter(&delivery)).flatten().or(delivery.unpacked);
+            let delivered = self.deliver(Delivery { route: Route::Loaded, unpacked, ..delivery }, rules, now);
             new_files.extend(delivered.inspect_err(|_| self.clone_from(&before))?.is_new.then_some(file));
             // Only then can the next entry find this file, which may be its own or an equal one.
             if !is_inside_a_file {
@@ -48,6 +53,16 @@ impl TableData {
             self.revive_results(files.into_values().flat_map(|it| it.into_keys()).collect());
         }
         Ok(Delivered { is_new: !new_files.is_empty(), ..Delivered::default() })
+    }
+
+    /// That of an equal file under the same folders. A column that was added for one of them must not hide the copy.
+    fn content_before_alter(&self, Delivery { former_contents, parts, .. }: &Delivery) -> Option<Digest> {
+        let folders = folders_of(&parts.first()?.1.name);
+        former_contents.iter().flatten().copied().find(|&content| {
+            let mut files = self.files_in(self.shelf.blocks_with(hint_of_bytes(content)).map(|(id, _)| id));
+            !self.replaced_definitions.is_empty()
+                && files.any(|(_, it)| it.content() == content && it.names.iter().any(|it| folders_of(it) == folders))
+        })
     }
 
     /// Its source must be known, so that an operator can withdraw its files.

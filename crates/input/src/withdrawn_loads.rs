@@ -42,29 +42,32 @@ fn total<'a>(rows: impl IntoIterator<Item = &'a u64>) -> u64 {
 }
 
 impl TableData {
-    /// Nothing says whether the rows that stay are all. So its windows wait, but for those in which a copy of it counts.
+    /// Nothing says whether the rows that stay are all. So its windows wait, but for those in which a copy of it counts,
+    /// and those that are now empty, as other files say they are.
     pub fn take_back_load(&mut self, file: &FileFacts, with_copy: &BTreeSet<Window>) {
         let rows = RowsByWindow::from_iter(file.parts().map(|part| (part.window, part.rows)));
         let key = key_of(&file.source, file.sha256);
+        for window in rows.keys() {
+            if let Some(expiry) = self.expiries.0.get_mut(window) {
+                expiry.linked = expiry.linked.take().filter(|_| expiry.known.totals.rows > 0);
+            }
+            let links = self.windows.get_mut(window).and_then(|facts| facts.links.as_mut());
+            links.into_iter().for_each(|links| links.retain(|it| it.1 != key));
+        }
         let is_owed = self.sources.get(&file.source).is_some_and(|it| it.is_owed());
         let mut waiting = rows.clone();
-        waiting
-            .retain(|it, _| !is_owed && !with_copy.contains(it) && self.windows.get(it).is_some_and(|it| it.is_loaded));
+        waiting.retain(|window, _| {
+            let facts = self.windows.get(window).filter(|it| it.is_loaded && !is_owed && !with_copy.contains(window));
+            facts.is_some_and(|it| it.stored().totals.rows > 0 || !self.is_between_links(*window))
+        });
         let replacement = Replacement {
             source: file.source.clone(),
             namesake: namesake_of(file.names.last().map_or("", |it| it), &rows),
             windows: waiting.len(),
             rows: total(waiting.values()),
         };
-        for window in rows.keys() {
-            if let Some(expiry) = self.expiries.0.get_mut(window) {
-                expiry.linked = expiry.linked.take().filter(|_| expiry.known.totals.rows > 0);
-            }
-            let Some(facts) = self.windows.get_mut(window).filter(|it| it.is_loaded) else { continue };
-            if waiting.contains_key(window) {
-                facts.replacements.get_or_insert_default().insert(replacement.clone());
-            }
-            facts.links.iter_mut().for_each(|links| links.retain(|it| it.1 != key));
+        for window in waiting.into_keys() {
+            self.window_mut(window).replacements.get_or_insert_default().insert(replacement.clone());
         }
         self.touch_around(rows.into_keys().collect());
     }

@@ -153,8 +153,11 @@ impl Node {
         let (mut notes, _hold) = (pushed.examine(ingester, table, None).await?, self.vault.hold_puts());
         let (mut pass, _, _turn) = file.store_in_turn(&Delivery { content: Some(sha256), ..delivery.clone() }).await?;
         // Folders that give its rows nothing must not hide that it is a copy.
-        let content = content_under(&file.name, &notes.folder_keys, pass.tally.unpacked.unwrap_or(own.sha256));
-        pass.tally.unpacked = Some(content).filter(|&it| it != sha256);
+        let (keys, bytes) = (&notes.folder_keys, pass.tally.unpacked.unwrap_or(own.sha256));
+        let mut contents =
+            Vec::from_iter((0..=keys.len()).map(|count| content_under(&file.name, &keys[..count], bytes)));
+        pass.tally.unpacked = contents.pop().filter(|&it| it != sha256);
+        pass.tally.former_contents = Some(contents).filter(|it| !it.is_empty());
         pass.tally.refused_rows = refused_rows.unwrap_or(0);
         // A statement has only columns that its table had, so a repeat gains none.
         notes.has_optional_column &= refused_rows.is_none();

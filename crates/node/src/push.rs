@@ -255,6 +255,7 @@ impl Node {
             blake3: digests.blake3,
             unpacked: digests.unpacked,
             row_digest: digests.row_digest,
+            former_contents: None,
             route: Route::Pushed,
             arrived_in: window,
             parts: vec![(window, stored)],

@@ -439,8 +439,10 @@ fn a_load_whose_pace_does_not_fit_its_windows_has_no_gap_between_its_files() {
 }
 
 #[test]
-fn a_stray_file_that_is_withdrawn_holds_back_only_its_own_window() {
-    let state = after([load(vec![loaded(1, &[0, 4])]), load(vec![loaded(2, &[2])]), withdraw_loaded(2, 2)]);
+fn a_stray_file_that_is_withdrawn_holds_back_its_own_window_only_if_rows_stay_there() {
+    let mut state = after([load(vec![loaded(1, &[0, 4])]), load(vec![loaded(2, &[2])]), withdraw_loaded(2, 2)]);
+    assert_eq!(whole(&state), [0, 1, 2, 3, 4]);
+    apply(&mut state, [load(vec![loaded(3, &[2]), loaded(4, &[2])]), withdraw_loaded(3, 2)]);
     assert_eq!((whole(&state), gaps(&state)), (vec![0, 1, 3, 4], vec![(2, 3)]));
     assert_eq!(state.gap_between_loads(TABLE, nth(0)..nth(9)), Some(nth(2)));
 }

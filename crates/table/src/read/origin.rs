@@ -51,7 +51,10 @@ pub fn folder_keys(table: &Table, origins: &[Origin], name: &str) -> Vec<String>
         schema.fields().iter().zip(origins).filter(|(_, it)| matches!(it, Origin::Folder(it) if !it.is_empty()));
     let given = given.map(|(field, _)| match_key(field.name())).collect_vec();
     let keys = partition_folders(name).filter_map(|folder| Some(folder.split_once('=')?.0));
-    keys.filter(|key| given.contains(&match_key(&percent_decode_str(key).decode_utf8_lossy()))).map_into().collect()
+    let column =
+        |key: &&str| given.iter().position(|it| *it == match_key(&percent_decode_str(key).decode_utf8_lossy()));
+    // Those of added columns come last.
+    keys.filter(|key| column(key).is_some()).sorted_by_key(column).map_into().collect()
 }
 
 /// The match keys of a file that has the table's columns in order.
