@@ -15,6 +15,7 @@ use crate::{
 /// Every `sha256` is the first half of one. `via` is the box that a source's word came through.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[cbor(flat)]
+#[expect(clippy::large_enum_variant, reason = "most are deliveries")]
 pub enum Intake {
     /// What a box's folder for the table holds. From now on each box of the `grid` is counted on, until it has said that
     /// it has no such folder.

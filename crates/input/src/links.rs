@@ -53,13 +53,23 @@ impl TableData {
         }
     }
 
-    /// Whether an earlier file has rows there, and skips less. The new one may then have only late rows, or corrections.
+    /// Whether earlier files that skip less have rows at both its ends, or rows there that are closer together.
+    /// The new one may then have only corrections, or late rows.
     fn meets_another_file(&self, step @ (start, end): Step, earlier: &BTreeSet<Window>) -> bool {
-        let kept = self.windows.range(start..=end).filter(|(_, it)| it.is_loaded && it.stored().totals.rows > 0);
-        let expired = self.expiries.0.range(start..=end).filter(|(_, it)| it.known.totals.rows > 0);
-        kept.map(|it| it.0).chain(expired.map(|it| it.0)).chain(earlier.range(start..=end)).any(|&window| {
+        let with_rows = |first: Window, last: Window| {
+            let kept = self.windows.range(first..=last).filter(|(_, it)| it.is_loaded && it.stored().totals.rows > 0);
+            let expired = self.expiries.0.range(first..=last).filter(|(_, it)| it.known.totals.rows > 0);
+            kept.map(|it| it.0).chain(expired.map(|it| it.0)).chain(earlier.range(first..=last)).copied()
+        };
+        let skips_less = |&window: &Window| {
             let (back, forth) = self.reach_of(window);
             length_s((back, window)).max(length_s((window, forth))) < length_s(step)
-        })
+        };
+        let near_s = length_s(step) - 1;
+        let is_crowded = |own| with_rows(window_after(own, -near_s), window_after(own, near_s)).any(|it| it != own);
+        let has_both_ends = [start, end].into_iter().all(|it| with_rows(it, it).next().is_some());
+        with_rows(start, end)
+            .filter(skips_less)
+            .any(|it| is_crowded(it) || (has_both_ends && (it == start || it == end)))
     }
 }

@@ -30,6 +30,8 @@ pub(crate) struct Replacement {
     windows: usize,
     #[n(3)]
     rows: u64,
+    #[n(4)]
+    sha256: Digest,
 }
 
 /// The same for files with one name, and one first and last window.
@@ -63,6 +65,7 @@ impl TableData {
         let replacement = Replacement {
             source: file.source.clone(),
             namesake: namesake_of(file.names.last().map_or("", |it| it), &rows),
+            sha256: file.sha256,
             windows: waiting.len(),
             rows: total(waiting.values()),
         };
@@ -72,27 +75,25 @@ impl TableData {
         self.touch_around(rows.into_keys().collect());
     }
 
-    /// A new file of a load replaces one that was withdrawn from its source: its namesake, or else one of whose windows it has
-    /// all, with no fewer rows in them or just as many in all.
+    /// In each window, a new file of a load replaces one that was withdrawn from its source: its namesake, or else one of
+    /// whose windows it has all, with no fewer rows in them or just as many in all.
     pub fn note_replacement(&mut self, source: &Source, name: &str, rows: &RowsByWindow) {
         let Some((&first, &last)) = rows.keys().next().zip(rows.keys().next_back()) else { return };
-        let (waiting, mut shared) =
-            (Vec::from_iter(self.losses.range(first..=last).map(|it| *it.0)), BTreeMap::<_, Vec<_>>::new());
-        for (window, facts) in waiting.iter().filter_map(|it| self.windows.get_key_value(it)) {
+        let mut waiting = BTreeMap::<_, Vec<_>>::new();
+        for (&window, facts) in self.losses.range(first..=last).filter_map(|it| self.windows.get_key_value(it.0)) {
             for awaited in facts.replacements.iter().flatten().filter(|it| it.source == *source) {
-                shared.entry(awaited).or_default().extend(rows.get(window).copied());
+                waiting.entry(awaited.clone()).or_default().push(window);
             }
         }
-        let (namesake, own_rows) = (namesake_of(name, rows), total(rows.values()));
-        let as_large = shared
-            .iter()
-            .filter(|&(it, rows)| rows.len() == it.windows && (total(rows) >= it.rows || own_rows == it.rows));
-        let paid =
-            shared.keys().find(|it| it.namesake == namesake).or(as_large.map(|it| it.0).max_by_key(|it| it.rows));
-        let Some(paid) = paid.map(|&it| it.clone()) else { return };
-        for window in waiting {
-            if let Some(facts) = self.windows.get_mut(&window) {
-                facts.replacements.take_if(|it| it.remove(&paid) && it.is_empty());
+        let (namesake, own_rows, mut used) = (namesake_of(name, rows), total(rows.values()), BTreeSet::new());
+        for (old, windows) in waiting.into_iter().sorted_by_key(|(it, _)| (it.namesake == namesake, it.rows)).rev() {
+            let shared = Vec::from_iter(windows.iter().filter_map(|it| rows.get(it)));
+            let is_as_large = shared.len() == old.windows && (total(shared) >= old.rows || own_rows == old.rows);
+            if (old.namesake == namesake || is_as_large) && !windows.iter().any(|it| used.contains(it)) {
+                for window in windows {
+                    self.window_mut(window).replacements.take_if(|it| it.remove(&old) && it.is_empty());
+                    used.insert(window);
+                }
             }
         }
     }

@@ -504,3 +504,35 @@ fn neither_a_new_collector_nor_a_new_table_vouches_in_place_of_a_withdrawn_load(
         assert_eq!(are_void(&state), [false; 3]);
     }
 }
+
+#[test]
+fn each_withdrawn_file_needs_a_replacement_in_its_windows() {
+    let withdraw = |id, window| {
+        let (whom, file) = (Whom::Source(Source::named("@load")), sha256(id).to_string());
+        intake(Intake::Withdraw { whom, window: nth(window), file, by: Stamp::default() })
+    };
+    let day = |id, windows: &[i64]| load(vec![named(loaded(id, windows), "day.csv")]);
+    let twins = after([day(1, &[1]), day(2, &[1]), withdraw(1, 1), withdraw(2, 1), day(3, &[1])]);
+    let apart = after([day(1, &[1]), day(2, &[2]), withdraw(1, 1), withdraw(2, 2), day(3, &[1, 2])]);
+    assert_eq!((whole(&twins), whole(&apart)), (vec![], vec![1, 2]));
+}
+
+#[test]
+fn one_earlier_window_keeps_no_file_from_speaking_for_its_own_steps() {
+    for first in [0, 2, 4] {
+        let state =
+            after([&[first][..], &[0, 4], &[0, 4, 8]].into_iter().zip(1..).map(|(it, id)| load(vec![loaded(id, it)])));
+        assert_eq!(whole(&state), Vec::from_iter(0..=8));
+    }
+}
+
+#[test]
+fn a_copy_is_known_by_the_content_that_it_had_before_its_folder_became_a_column() {
+    for (name, is_whole) in [("m=A/x.gz", false), ("m=B/x.gz", true)] {
+        let mut state = after([load(vec![Delivery { unpacked: Some(sha256(8)), ..named(loaded(1, &[1]), "m=A/x") }])]);
+        alter(&mut state);
+        let (unpacked, former_contents) = (Some(sha256(9)), Some(vec![sha256(8)]));
+        apply(&mut state, [load(vec![Delivery { unpacked, former_contents, ..named(loaded(2, &[1]), name) }])]);
+        assert_eq!(by_hand(&state).is_whole(), is_whole);
+    }
+}
