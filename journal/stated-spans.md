@@ -14,5 +14,8 @@ That count is an inference, and another meter's file can pass (`known_issue_anot
 | A file vouches from its first row to its last, and no further | Two corrections or one misdated row vouch for all between. And daily files of hourly readings leave three quarter hours open at each midnight |
 | Any later load pays for a withdrawn file | So would a correction, or tomorrow's late row |
 
+An independent tester (a model) found four faults in the first version. One earlier row kept a file from speaking for its own steps (`growing-file-never-closes-a-gap`, `correction-leaves-holes-in-mended-file`).
+And debts were not kept by file and window (`one-mended-file-pays-for-two`, `one-export-replaces-only-one-file`). The last tests of `input`'s `loads.rs` have them.
+
 **Cost.** These now need the word: nights between files, one file for each hourly reading, over a day without rows, and a withdrawal with no replacement, or with one that came first, or is smaller and has another name.
 The two limits are conventions: a late row still vouches for up to a day, if its file comes before the one that it is late for (`known_issue_a_late_row_...`).

@@ -15,6 +15,9 @@ use crate::{Delivered, Delivery, Position, Refusal, Route, Rules, Source, check_
 impl TableData {
     pub fn deliver(&mut self, mut delivery: Delivery, rules: Rules, now: Position) -> Result<Delivered, Refusal> {
         self.check_delivery(&delivery, now)?;
+        if rules.has_v2() {
+            delivery.unpacked = self.content_before_alter(&delivery).or(delivery.unpacked);
+        }
         let may_differ = delivery.has_optional_column && !self.replaced_definitions.is_empty();
         let reading = if may_differ { Head::reading_by(&self.table.definition) } else { 0 };
         let mut head = Head { is_by_time: delivery.route != Route::Pushed, reading, added_at: now, ..Head::default() };

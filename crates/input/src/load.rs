@@ -38,8 +38,7 @@ impl TableData {
                 last_file.replace(identity(&delivery)) == last_file && deliveries.peek().map(identity) == last_file;
             let name = delivery.parts.first().map(|(_, file)| Label::bare(&file.name)).unwrap_or_default();
             let file = (delivery.source.clone(), delivery.sha256, name);
-            let unpacked = rules.has_v2().then(|| self.content_before_alter(&delivery)).flatten().or(delivery.unpacked);
-            let delivered = self.deliver(Delivery { route: Route::Loaded, unpacked, ..delivery }, rules, now);
+            let delivered = self.deliver(Delivery { route: Route::Loaded, ..delivery }, rules, now);
             new_files.extend(delivered.inspect_err(|_| self.clone_from(&before))?.is_new.then_some(file));
             // Only then can the next entry find this file, which may be its own or an equal one.
             if !is_inside_a_file {
@@ -56,7 +55,7 @@ impl TableData {
     }
 
     /// That of an equal file under the same folders. A column that was added for one of them must not hide the copy.
-    fn content_before_alter(&self, Delivery { former_contents, parts, .. }: &Delivery) -> Option<Digest> {
+    pub fn content_before_alter(&self, Delivery { former_contents, parts, .. }: &Delivery) -> Option<Digest> {
         let folders = folders_of(&parts.first()?.1.name);
         former_contents.iter().flatten().copied().find(|&content| {
             let mut files = self.files_in(self.shelf.blocks_with(hint_of_bytes(content)).map(|(id, _)| id));
