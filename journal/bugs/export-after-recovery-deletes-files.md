@@ -11,3 +11,5 @@
 **Test.** `a_window_stays_intact_through_withdrawals_and_through_no_other_loss` in `crates/book/tests/state/refills.rs`. It uses the new field, so it was not seen to fail.
 
 **Cost.** One more read of the log for each window, and two if it has changed.
+
+A first export of a window that awaits a load gives a notice, as any query does, and goes on (`export-passes-a-missing-load`). The manual now says so.
