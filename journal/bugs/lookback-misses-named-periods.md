@@ -16,4 +16,6 @@ A reader is not judged again when the schedule that it reads gets other SQL.
 
 **Still open.** That sender's hour, and an event's ID from a lookup that is also joined by meter, which looks like a feeder's: `known_issue_a_period_that_looks_like_a_name_or_a_distance_both_ways_passes`.
 
+**Undone.** Asking at a lookup's time inside an aggregate, beside `now()`, or in any two differing tests refused sound SQL, such as a peak without holidays (`sound-schedules-need-a-lookback-again`). A mean before an event has the same form, and passes again.
+
 **Weighed.** Asking at every join on a lookup's times, or every partition by a result's time, would refuse the manual's own `valid_from` join and a share of each minute's total.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_mean_or_quotient_of_decimals_rounds_as_a_numeric`.
 
-**Cost.** Jobs and `xorcast sql` still round as DuckDB does, so that committed outputs can be reproduced.
+**Cost.** The first version left out `IN` and `EXISTS`, so that a value differed from itself (`rounding-differs-within-one-query`). A `round` without places, and a query that calls `grouping`, round as before. Jobs and `xorcast sql` still round as DuckDB does, so that committed outputs can be reproduced.

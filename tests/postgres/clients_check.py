@@ -1056,11 +1056,14 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
 
     def test_a_mean_or_quotient_of_decimals_rounds_as_a_numeric(self) -> None:
         rows = "(VALUES (1.00, 1.005e0), (1.01, 1.005e0)) v (d, f)"
+        half = "round(d / 2, 1)"
         for sql, expected in [
             (f"SELECT round(avg(d), 2) FROM {rows} -- a cent", 1.01),
             (f"SELECT round(s / 2, 2) FROM (SELECT sum(d) AS s FROM {rows});", 1.01),
             (f"SELECT (SELECT round(round(avg(d), 3), 2) FROM {rows})", 1.01),
             (f"SELECT round(avg(f), 2) FROM {rows}", 1.0),
+            (f"SELECT 1.01 IN (SELECT round(avg(d), 2) FROM {rows})", True),
+            (f"SELECT grouping({half}) FROM {rows} GROUP BY {half}", 0),
         ]:
             self.assertEqual(self.db.execute(sql).fetchone(), (expected,), sql)
 

@@ -35,9 +35,6 @@ pub fn reach(plan: &LogicalPlan, tables: &[&Table], periods: &Periods, window_us
     let distant = walk.lookups.distant_pairs().into_iter();
     let distant = distant.filter(|pair| !walk.unions.iter().any(|sides| are_on_two(sides, *pair)));
     walk.of_pairs.extend(distant.map(|(a, b)| (a | b, Reach::Distance)));
-    if walk.lookups.pick_recent_periods() {
-        walk.of_tests = Reach::Distance;
-    }
     let untied = walk.of_pairs.iter().filter(|(pair, _)| !walk.tied.contains(pair));
     let of_tests = untied.map(|(_, &reach)| reach).fold(walk.of_tests, Reach::max);
     // The sign of a distance is not followed. It may reach ahead if nothing is read for it to reach back to.
@@ -60,8 +57,6 @@ struct Walk<'a> {
     /// To a reader of results, the edges of their window are times like any other: those of this scan.
     edges: Scans,
     lookups: Lookups,
-    /// How often a row's time has been held against a lookup's.
-    lookup_tests: usize,
     /// The sides of each, whose rows do not meet.
     unions: Vec<Vec<Scans>>,
     window_us: i64,
@@ -148,13 +143,7 @@ impl Flow for Walk<'_> {
 
     fn value(&mut self, expr: &Expr) -> Moment {
         use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
-        let (earlier_tests, parts) = (self.lookup_tests, self.parts(expr));
-        // The windows' sums add up. Their means before and after some event do not.
-        if self.lookup_tests > earlier_tests
-            && matches!(expr, Expr::AggregateFunction(call) if !matches!(call.func.name(), "sum" | "count"))
-        {
-            self.of_tests = Reach::Distance;
-        }
+        let parts = self.parts(expr);
         let tests = match (expr, &parts[..]) {
             (Expr::Literal(ScalarValue::TimestampMicrosecond(Some(offset_us), None), _), _) if self.edges != 0 => {
                 return Moment::stored(self.edges, gcd(self.window_us, *offset_us), false);
@@ -237,7 +226,6 @@ impl Walk<'_> {
         let both = left.or(right);
         if both.is_looked_up && both.rows != 0 {
             self.of_tests = self.of_tests.max(Reach::Neighbours);
-            self.lookup_tests += usize::from(both.lookups != 0);
         }
         self.lookups.note_comparison(left, op, right);
         let [a, b] = [left, right].map(|it| if it.rows == 0 { self.lookups.labelled_by(it) } else { 0 });
@@ -284,10 +272,10 @@ impl Walk<'_> {
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) if !parts.iter().any(|it| it.is_time()) => {
                 Moment::of_scalar(expr, parts).aggregated()
             }
-            Expr::AggregateFunction(call) if PICK_A_ROW.contains(&call.func.name()) => parts[0],
+            Expr::AggregateFunction(call) if PICK_A_ROW.contains(&call.func.name()) => parts[0].picked(),
             Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => parts[0],
             Expr::WindowFunction(call) if PICK_A_ROW.contains(&call.fun.name()) && parts[0].rows != 0 => {
-                parts[0].of_rows(self.context.new_scan())
+                parts[0].picked().of_rows(self.context.new_scan())
             }
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) => Moment::UNRELATED,
             _ => Moment::of_scalar(expr, parts),

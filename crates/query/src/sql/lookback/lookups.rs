@@ -21,8 +21,6 @@ struct Use {
     is_named: bool,
     /// Each of its rows is picked in one window.
     is_pinned: bool,
-    /// Only its recent rows are wanted.
-    is_recent: bool,
     /// How each scan's time is held against its times.
     tests: BTreeMap<Scans, HashSet<(Operator, u64)>>,
 }
@@ -39,7 +37,6 @@ impl Lookups {
     pub fn note_comparison(&mut self, left: Moment, op: Operator, right: Moment) {
         for (own, op, other) in [(left, op, right), (right, op.swap().unwrap_or(op), left)] {
             for it in self.behind(own).filter(|_| own.is_looked_up) {
-                it.is_recent |= other.is_from_now && matches!(op, Operator::Gt | Operator::GtEq);
                 if other.rows != 0 {
                     it.tests.entry(other.rows).or_default().insert((op, own.form));
                 }
@@ -68,16 +65,12 @@ impl Lookups {
         periods.fold(value.labelled, |all, it| all | it.timed_by)
     }
 
-    /// Whether rows are picked by a recent period, which may have begun before the window.
-    pub fn pick_recent_periods(&self) -> bool {
-        self.0.values().any(|it| it.is_recent && !it.tests.is_empty())
-    }
-
-    /// Pairs of scans that are held against different times of one table, or against one period.
+    /// Pairs of scans that are held against different instants of one table, or against one period.
     pub fn distant_pairs(&self) -> Vec<(Scans, Scans)> {
         let all = self.0.values().flat_map(|it| it.tests.iter().map(move |(&rows, tests)| (it, rows, tests)));
-        let distant = all.tuple_combinations().filter(|((a, _, of_a), (b, _, of_b))| {
-            a.table == b.table && (of_a != of_b || (std::ptr::eq(*a, *b) && !a.is_pinned))
+        let distant = all.tuple_combinations().filter(|((a, _, of_a), (b, _, of_b))| match std::ptr::eq(*a, *b) {
+            true => of_a != of_b || !a.is_pinned,
+            false => a.table == b.table && of_a != of_b && a.is_pinned && b.is_pinned,
         });
         distant.map(|((_, a, _), (_, b, _))| (a, b)).filter(|(a, b)| a & b == 0).collect()
     }

@@ -347,6 +347,8 @@ mod tests {
             "SELECT 1 FROM sessions a JOIN sessions b ON a.ts = b.ts AND a.began < b.began WHERE a.ts >= $S",
             "SELECT * FROM (SELECT ts, count(*) OVER (PARTITION BY ts ORDER BY began) FROM sessions) WHERE ts >= $S",
             "SELECT * FROM r a JOIN r b USING (day, ts)",
+            "SELECT 1 FROM sessions QUALIFY began = max(began) OVER (PARTITION BY ts)",
+            "SELECT 1 FROM sessions WHERE (ts, began) IN (SELECT ts, max(began) FROM sessions GROUP BY 1)",
             "SELECT kw FROM r JOIN l ON ts::DATE = since::DATE",
             "SELECT CASE WHEN hour(ts) < 7 THEN 'night' END, avg(kw) FILTER (WHERE minute(ts) < 5) FROM r GROUP BY 1",
             "SELECT sum(CASE WHEN hour(ts) < 7 THEN kw END) OVER (PARTITION BY m) FROM r",
@@ -405,15 +407,15 @@ mod tests {
         let meeting = [
             "SELECT b.kw - a.kw FROM e JOIN r a ON a.ts = began JOIN r b ON b.ts = ended AND a.m = b.m",
             "SELECT (SELECT max(kw) FROM r WHERE ts = began), (SELECT max(kw) FROM r WHERE ts = ended) FROM e",
-            "SELECT 1 FROM (SELECT id FROM r JOIN e ON ts < began) a JOIN (SELECT id FROM r JOIN e ON ts >= began) b USING (id)",
             "SELECT 1 FROM e, r a, r b WHERE a.ts BETWEEN began AND ended AND b.ts BETWEEN began AND ended",
             "SELECT sum(kw) OVER (PARTITION BY m, began) FROM valid",
             "SELECT sum(kw) OVER (PARTITION BY id) FROM r JOIN e ON ts >= began AND ts < ended",
             "SELECT sum(kw) OVER (PARTITION BY l.m) FROM r JOIN l ON hour(ts) = hours",
-            "SELECT avg(kw) / avg(kw) FILTER (WHERE ts < began) FROM r JOIN e ON m = meter",
-            "SELECT id, sum(kw) FROM valid WHERE ended > now() - INTERVAL '15 minutes' GROUP BY 1",
         ];
         let picking = [
+            "SELECT sum(kw) FROM r JOIN e ON m = meter AND ts >= began AND ended > now()",
+            "SELECT max(CASE WHEN ts >= since THEN kw * hours ELSE kw END) FROM r JOIN l USING (m)",
+            "SELECT (SELECT count(*) FROM valid), (SELECT count(*) FROM r JOIN e ON m = meter AND ts >= ended)",
             "SELECT id, began, avg(kw) FROM valid GROUP BY 1, 2",
             "SELECT rank() OVER (PARTITION BY id ORDER BY kw), sum(kw) OVER (PARTITION BY began, ts) FROM valid",
             "SELECT kw / total FROM valid JOIN (SELECT id, sum(kw) AS total FROM valid GROUP BY 1) USING (id)",
@@ -431,6 +433,11 @@ mod tests {
     #[test]
     fn known_issue_a_period_that_looks_like_a_name_or_a_distance_both_ways_passes() {
         for (sql, passed_s) in [
+            ("SELECT avg(kw) / avg(kw) FILTER (WHERE ts < began) FROM r JOIN e ON m = meter", 0),
+            (
+                "SELECT id, sum(kw) FROM r JOIN e ON ts >= began WHERE ended > now() - INTERVAL '15 minutes' GROUP BY 1",
+                0,
+            ),
             ("SELECT sum(kw) OVER (PARTITION BY m) FROM r", 0),
             ("SELECT sum(kw) OVER (PARTITION BY id) FROM r JOIN e ON m = meter AND ts BETWEEN began AND ended", 0),
             (

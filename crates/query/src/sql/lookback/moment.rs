@@ -78,6 +78,11 @@ impl Moment {
         Self { labelled: 0, lookups: 0, ..self }
     }
 
+    /// The time of a chosen row, such as the newest, finds that row and no period.
+    pub fn picked(self) -> Self {
+        Self { is_stored_apart: false, ..self }
+    }
+
     pub fn shared_by_windows(self) -> Self {
         Self { peers: Reach::Distance, ..self }
     }
@@ -225,7 +230,7 @@ impl Traced for Moment {
             is_distance: self.is_distance || other.is_distance,
             is_loose: self.is_loose || other.is_loose,
             is_looked_up,
-            is_stored_apart: self.is_stored_apart || other.is_stored_apart,
+            is_stored_apart: self.is_stored_apart && other.is_stored_apart,
             lookups,
             labelled,
             peers: self.peers.max(other.peers),

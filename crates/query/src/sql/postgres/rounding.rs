@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
@@ -16,6 +17,10 @@ use crate::sql::planner::quoted;
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut walk = Walk::default();
     walk.columns(&plan);
+    // That call would no longer find its key.
+    if walk.calls_grouping {
+        return Ok(plan);
+    }
     let mended = plan.transform_down_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
         keeping_names(node, |expr| walk.mend(expr, &schema))
@@ -47,6 +52,7 @@ impl From<&DataType> for MadeOf {
 struct Walk {
     context: Context<MadeOf>,
     exact_roundings: HashSet<Expr>,
+    calls_grouping: bool,
 }
 
 impl Walk {
@@ -71,9 +77,16 @@ impl Flow for Walk {
     }
 
     fn value(&mut self, expr: &Expr) -> MadeOf {
+        self.calls_grouping |= matches!(expr, Expr::AggregateFunction(call) if call.func.name() == "grouping");
         let made_of = match expr {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => self.column(column),
             Expr::ScalarSubquery(query) => self.subquery(query),
+            Expr::Exists(Exists { subquery, .. })
+            | Expr::InSubquery(InSubquery { subquery, .. })
+            | Expr::SetComparison(SetComparison { subquery, .. }) => {
+                _ = (self.parts(expr), self.subquery(subquery));
+                MadeOf::UNRELATED
+            }
             Expr::Literal(value, _) => (&value.data_type()).into(),
             Expr::Cast(cast) if quoted(&cast.expr).is_some() => cast.field.data_type().into(),
             _ => self.parts(expr).into_iter().fold(MadeOf::UNRELATED, MadeOf::or),
