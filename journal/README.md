@@ -27,6 +27,8 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Leaving out files](leaving-out-files.md) | A job leaves out what cannot be read, and not its whole segment |
 | [Receipts for streams](stream-receipts.md) | The boxes report, and the log decides |
 | [Loads, and the collector for MQTT](loads.md) | Files are stored first, and one entry lists them all |
+| [Stated spans](stated-spans.md) | Every guess at the readings' pace called some missing file empty, so a load can state its time |
+| [What the fixes cost](cost-of-the-fixes.md) | The main job takes a few percent more CPU than in 0.6.0, and the same airtime |
 | [Years of results](volumes.md) | Volumes by size and not by month, exact bytes without types, and small queries without the log |
 | [Analysts' tools](sql-tools.md) | A catalog without its empty parts, repeatable reads that hold nothing, and what `postgres_fdw` may hand over |
 
