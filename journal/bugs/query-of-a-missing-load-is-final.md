@@ -6,7 +6,7 @@
 
 **Cause.** Whoever asks vouched for every closed window of a table without receipts.
 
-**Fix.** A gap between loads, or a withdrawn load's window, marks the answer as provisional, with a notice that names it.
+**Fix.** A gap between loads, or a withdrawn load's window, marks the answer as provisional, with a notice that names it. A withdrawn load still ends a gap (`withdrawal-makes-a-gap-final-to-queries`).
 
 **Test.** `test_an_answer_is_provisional_while_a_load_is_missing` in `tests/results/history_check.py`.
 

@@ -732,6 +732,11 @@ class QueriesOfLoads(OwnSchedule):
             f"table withdraw --table {self.name} --source @load --window {window(2)} --file c.csv"
         )
         self.assertEqual(marks(), ["false", "false", "true", "false"])
+        self.load("e.csv", 5, 4)
+        xorcast(
+            f"table withdraw --table {self.name} --source @load --window {window(4)} --file e.csv"
+        )
+        self.assertEqual(marks(), ["false", "false", "true", "true"])
 
 
 class Copies(OwnSchedule):

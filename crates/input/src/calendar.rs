@@ -361,7 +361,7 @@ impl Input {
         within.extend(held.map(|(window, _)| window));
         let unvouched = owing.map(|(window, owing)| (window, owing.iter().filter_map(|(_, it)| it.via).collect()));
         let is_withdrawn = |&it: &Window| data.awaits_replacement(it) && data.is_sourceless(it, self.rules);
-        let unloaded = self.gap_between_loads(table, range.clone());
+        let unloaded = self.gap_in_history(table, range.clone());
         let unloaded = unloaded.or_else(|| self.kept_windows(table, range.clone()).find(is_withdrawn));
         Ok(WindowsNeeded { within, spilling: spilling.map(|(&window, _)| window).collect(), unvouched, unloaded })
     }

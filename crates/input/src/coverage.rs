@@ -151,7 +151,15 @@ impl TableData {
     }
 
     fn starts_of_gaps(&self, range: Range<Window>) -> Option<impl Iterator<Item = Window>> {
-        let loaded = || self.windows.iter().filter(|(_, facts)| facts.has_standing_load()).map(|(&window, _)| window);
+        self.starts_of_gaps_between(range, WindowFacts::has_standing_load)
+    }
+
+    fn starts_of_gaps_between(
+        &self,
+        range: Range<Window>,
+        is_end: fn(&WindowFacts) -> bool,
+    ) -> Option<impl Iterator<Item = Window>> {
+        let loaded = || self.windows.iter().filter(|(_, facts)| is_end(facts)).map(|(&window, _)| window);
         let start = self.first_window_from(range.start.max(self.after_expired(loaded().next()?)));
         let end = range.end.min(loaded().next_back()?);
         // A stretch is vouched for as a whole, or up to where somebody's word ends.
@@ -163,6 +171,12 @@ impl TableData {
 }
 
 impl Input {
+    /// As [`Self::gap_between_loads`], where a withdrawn load still shows how far the history goes.
+    pub(crate) fn gap_in_history(&self, table: &str, range: Range<Window>) -> Option<Window> {
+        let is_end = |facts: &WindowFacts| facts.has_standing_load() || facts.replacements.is_some();
+        self.fed_by_loads(table)?.starts_of_gaps_between(range, is_end)?.next()
+    }
+
     /// The first window in a range that lies between loads, and that nobody vouches for.
     pub fn gap_between_loads(&self, table: &str, range: Range<Window>) -> Option<Window> {
         self.fed_by_loads(table)?.starts_of_gaps(range)?.next()
