@@ -30,6 +30,7 @@ use crate::{Promise, Scenario};
 const SEALING_EVERY: u64 = 3;
 pub const JOB_SERVICES: Range<u8> = 48..64;
 const START_UNIX_MS: i64 = 1_800_000_000_000;
+pub const CLOCK_ERROR_MS_MAX: i64 = 2_000;
 
 pub struct World<'a> {
     pub scenario: &'a Scenario,
@@ -129,7 +130,7 @@ impl<'a> World<'a> {
         let (cpu, memory) = (Cpu::simulated(), MemoryBudget::new(scenario.memory_bytes));
         cpu.set_simulated_cost(scenario.cpu_cost);
         let (began, seed) = (self.began, self.random(|rng| rng.random()));
-        let clock_error_ms = self.random(|rng| rng.random_range(-2_000..2_000));
+        let clock_error_ms = self.random(|rng| rng.random_range(-CLOCK_ERROR_MS_MAX..CLOCK_ERROR_MS_MAX));
         let scratch = Scratch::new(memory.clone(), std::env::temp_dir());
         let mut parts = Parts {
             link: self.network.attach(id),

@@ -80,3 +80,13 @@ fn streams_lose_no_row_and_no_window_is_final_without_one() {
         .par_bridge()
         .for_each(|seed| assert_eq!(check(seed), None, "seed {seed}"));
 }
+
+#[test]
+fn nor_with_very_slow_clocks_alters_that_change_values_drains_and_damaged_pages() {
+    let run = |seed| xorcast_sim::run_streams(&xorcast_sim::streams_scenario(seed));
+    let outcomes: Vec<_> = (500_010..500_022).into_par_iter().map(|seed| (seed, run(seed))).collect();
+    outcomes.iter().for_each(|(seed, it)| assert_eq!(it.violation, None, "seed {seed}"));
+    for event in ["alters that changed values", "drained boxes switched off", "pages damaged"] {
+        assert!(outcomes.iter().any(|(_, it)| it.counts.contains_key(event)), "no {event}");
+    }
+}

@@ -16,6 +16,7 @@ use super::record::{Backfill, CollectorIndex, File, FileId};
 use super::{Service, WHO};
 use crate::clients::JOB_DEADLINE;
 use crate::script::{PROGRESS_LIMIT, until};
+use crate::world::CLOCK_ERROR_MS_MAX;
 use crate::{Promise, Regime};
 
 /// Mostly one keyed stage, as the main job has.
@@ -294,13 +295,24 @@ impl Service<'_> {
         }
     }
 
+    /// No operator is needed for a window that began after the source's newest folder had delivered.
+    fn may_have_lost_files(&self, source: &Source, window: Window) -> bool {
+        let Some(spool) = source.node.map(|node| self.spool(node)).filter(|it| it.was_lost()) else { return false };
+        let collector = self.plot.collectors.iter().find(|it| it.source == *source);
+        let back_at = collector.and_then(|it| spool.back_at(&it.folder()));
+        back_at.is_none_or(|it| self.plot.opening(window) <= it + Duration::from_millis(CLOCK_ERROR_MS_MAX as u64))
+    }
+
     /// Once collectors owe nothing. Says that a window is whole again after expiry or a lost spool, and retires the
     /// sources that no collector stands behind, where a spool cannot have accounted for them.
     pub(super) async fn tidy_up(&self, window: Window) {
         let gaps = self.present_gaps(window);
         for (source, shortfall) in gaps.shortfalls.iter().flat_map(|it| &it.sources) {
-            let has_lost_spool = source.node.is_some_and(|node| self.spool(node).was_lost());
-            if has_lost_spool && shortfall.unvouched == Some(Unvouched::SpoolWasLost) && shortfall.awaited_files == 0 {
+            let is_doubted = shortfall.unvouched == Some(Unvouched::SpoolWasLost);
+            if is_doubted && !self.may_have_lost_files(source, window) {
+                let why = format!("the receipt of {source} for {window} is doubted, though its spool was in order");
+                self.world.history.broke(Promise::Progress, why);
+            } else if is_doubted && shortfall.awaited_files == 0 {
                 self.world.history.count("operators: receipts of a new spool accepted");
                 self.declare_lost(source, false, window).await;
             }

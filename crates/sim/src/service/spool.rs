@@ -61,7 +61,8 @@ struct FileSystem {
     boot: u64,
     has_leases: bool,
     has_notices: bool,
-    was_lost: bool,
+    /// Since it was last lost, when the box first finished with a file or receipt of each folder.
+    back_at: Option<BTreeMap<PathBuf, Instant>>,
     arrivals: watch::Sender<()>,
     removals: Vec<Removal>,
     /// Whatever the box has read, whole or not, by its BLAKE3.
@@ -131,6 +132,10 @@ impl FileSystem {
         let lines = |bytes| <[u8]>::split(bytes, |&byte| byte == b'\n').filter(|line| !line.is_empty());
         let safe: BTreeSet<_> = self.files.values().filter(is_safe).flat_map(|file| lines(&file.bytes)).collect();
         let lines_set_aside = lines(&bytes).filter(|line| safe.contains(line)).count();
+        let folder = path.parent().filter(|it| it.ends_with(".taking")).and_then(Path::parent);
+        if let Some((back_at, folder)) = self.back_at.as_mut().zip(folder) {
+            back_at.entry(folder.to_owned()).or_insert_with(Instant::now);
+        }
         self.removals.push(Removal { path: path.to_owned(), bytes, at: Instant::now(), lines_set_aside });
     }
 
@@ -154,7 +159,7 @@ impl Spool {
             boot: 0,
             has_leases: rng.random_bool(0.9),
             has_notices: rng.random_bool(0.9),
-            was_lost: false,
+            back_at: None,
             arrivals: watch::Sender::new(()),
             removals,
             read,
@@ -252,13 +257,18 @@ impl Spool {
     }
 
     pub fn was_lost(&self) -> bool {
-        self.0.lock().was_lost
+        self.0.lock().back_at.is_some()
+    }
+
+    /// When this folder first delivered something after the spool's last loss.
+    pub fn back_at(&self, folder: &Path) -> Option<Instant> {
+        self.0.lock().back_at.as_ref()?.get(folder).copied()
     }
 
     /// All else is lost, the folders too.
     pub fn restore(&self, backup: &Backup) {
         let mut system = self.0.lock();
-        (system.files, system.names, system.was_lost) = (BTreeMap::new(), BTreeMap::new(), true);
+        (system.files, system.names, system.back_at) = (BTreeMap::new(), BTreeMap::new(), Some(BTreeMap::new()));
         system.folders.retain(|path, _| path == Path::new(ROOT));
         backup.0.iter().for_each(|(path, bytes)| system.create_synced(path, bytes.clone()));
     }

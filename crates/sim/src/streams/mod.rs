@@ -5,7 +5,7 @@ mod sender;
 #[cfg(test)]
 mod stories;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -37,6 +37,11 @@ const FIRST_SEED_WITH_COPIES: u64 = 1_000;
 /// With these, sources also have several wrong clocks or report by intervals, the table is altered, boxes hand their rows on as
 /// for a drain, and pages are damaged.
 const VARIED_SEEDS: std::ops::Range<u64> = 2_000..1_000_000;
+/// With these of them, some clocks are slow by more than the lateness, each `ALTER` changes the values that are stored, and a
+/// drained box is switched off for good.
+const HARSH_SEEDS: std::ops::Range<u64> = 500_000..1_000_000;
+/// Each `ALTER` adds this much more to the values. It is far more than a run's times differ by, so a value shows both.
+const SHIFT_STEP: u64 = 1_000_000;
 
 pub fn scenario(seed: u64) -> Scenario {
     let storm = crate::storm::scenario(seed);
@@ -101,6 +106,30 @@ fn is_varied(world: &World<'_>) -> bool {
     VARIED_SEEDS.contains(&world.scenario.seed)
 }
 
+fn is_harsh(world: &World<'_>) -> bool {
+    HARSH_SEEDS.contains(&world.scenario.seed)
+}
+
+/// It is repeated until it succeeds, so that no earlier one can overtake a later one.
+async fn alter(world: &World<'_>, senders: &[Sender<'_>]) {
+    let alters = senders[0].alters.get() + 1;
+    let statement = format!("{TABLE} shift {}", alters * SHIFT_STEP);
+    insist(world, world.box_for_attempt(2), async |node| node.alter_table(WHO, statement.clone()).await).await;
+    senders.iter().for_each(|it| it.alters.set(alters));
+    world.history.note(format_args!("altered: {statement}"));
+    world.history.count("alters that changed values");
+}
+
+/// All that the box has answered for must still count, and no window may wait for it.
+async fn drain(world: &World<'_>, holder: NodeId) {
+    let command = async |node: &Node| node.hand_over(api::HandOver { node: holder.to_string() }).await.is_ok();
+    let is_done = world.ask(world.box_for_attempt(2), Duration::from_secs(10), command).await == Some(true);
+    if is_done && world.faults.borrow().lost().is_empty() && world.healthy().contains(&holder) {
+        inflict(world, Fault::Crash, &[holder], true, &Images::new());
+        world.history.count("drained boxes switched off");
+    }
+}
+
 /// An operator's command, which may meet a box that is away.
 async fn operate(world: &World<'_>, holder: NodeId) {
     let (alters, request) = (world.chance(0.7), api::HandOver { node: holder.to_string() });
@@ -150,7 +179,9 @@ async fn strike(world: &World<'_>, senders: &[Sender<'_>], end_unix_ms: i64) -> 
         }
         // A box that answers only for listed rows is not missed.
         let stays = fault == Crash && !holds_rows && !has_lost_one && world.chance(0.3);
-        let damages_page = is_varied(world) && !has_lost_one && !stays && world.chance(0.1);
+        let has_page = world.disks[&victim].files().iter().any(|it| it.name.starts_with("streams/"));
+        let damaged_share = if is_harsh(world) && has_page { 0.3 } else { 0.1 };
+        let damages_page = is_varied(world) && !has_lost_one && !stays && world.chance(damaged_share);
         let fault = if damages_page { Damage } else { fault };
         let losers = senders.iter().filter(|it| fault.loses_disk() && it.may_have_rows_on(victim));
         lost_lead_s = lost_lead_s.max(losers.map(Sender::lead_s).max());
@@ -158,8 +189,16 @@ async fn strike(world: &World<'_>, senders: &[Sender<'_>], end_unix_ms: i64) -> 
         inflict(world, fault, &[victim], stays, &images);
         let pages =
             world.disks[&victim].files().into_iter().filter(|it| damages_page && it.name.starts_with("streams/"));
-        pages.take(1).for_each(|page| _ = world.disks[&victim].corrupt(&page.name, None));
-        if is_varied(world) && world.chance(0.3) {
+        if pages.take(1).any(|page| world.disks[&victim].corrupt(&page.name, None)) {
+            world.history.count("pages damaged");
+        }
+        if is_harsh(world) {
+            if world.chance(0.3) {
+                alter(world, senders).await;
+            } else if world.chance(0.3) {
+                drain(world, senders[0].node()).await;
+            }
+        } else if is_varied(world) && world.chance(0.3) {
             operate(world, senders[0].node()).await;
         }
         if !stays {
@@ -183,7 +222,8 @@ async fn await_last_result(world: &World<'_>, senders: &[Sender<'_>], window: Wi
         let Some(Ok(api::ScheduleResult { job, .. })) = result else {
             return !is_whole && promised(senders, window).is_empty();
         };
-        let lacking = promised(senders, window).difference(&rows_of(world, &job).await).count();
+        let read = readings_of(world, &job).await;
+        let lacking = promised(senders, window).iter().filter(|&(row, alters)| read.get(row) < Some(alters)).count();
         let is_settled = lacking == 0 && !(is_whole && job.provisional);
         last.set(Some((lacking, job.job_id, job.missing_sources)));
         is_settled
@@ -196,24 +236,36 @@ async fn await_last_result(world: &World<'_>, senders: &[Sender<'_>], window: Wi
     }
 }
 
-fn promised(senders: &[Sender<'_>], window: Window) -> BTreeSet<Row> {
+fn promised(senders: &[Sender<'_>], window: Window) -> BTreeMap<Row, u64> {
     senders.iter().flat_map(|it| it.safe_rows(window)).collect()
 }
 
-/// Senders keep their rows in order, so all are within their lateness, and even a window's first final result has them.
+/// Senders keep their rows in order, so even a window's first final result has all but those of clocks that are too slow.
 async fn check_finals(world: &World<'_>, senders: &[Sender<'_>]) {
     let jobs = insist(world, world.box_for_attempt(2), async |node| node.jobs(None, 1_000).await).await;
     for job in jobs.iter().filter(|it| it.state == api::JobState::Committed) {
         let window: Window = job.windows[0].parse().expect("the box wrote it");
-        let (rows, made) =
-            (rows_of(world, job).await, BTreeSet::from_iter(senders.iter().flat_map(|it| it.made_rows(window))));
+        let read = readings_of(world, job).await;
+        let rows = BTreeSet::from_iter(read.keys().copied());
+        let made = BTreeSet::from_iter(senders.iter().flat_map(|it| it.made_rows(window)));
+        let timely = BTreeSet::from_iter(senders.iter().flat_map(|it| it.timely_rows(window)));
         world.history.count(format!("results that are final: {}", !job.provisional));
         if !rows.is_subset(&made) {
             world.history.broke(Promise::RightBytes, format!("{} has a row that nobody sent", job.job_id));
-        } else if let Some(row) = made.difference(&rows).next().filter(|_| !job.provisional) {
+        } else if let Some(row) = timely.difference(&rows).next().filter(|_| !job.provisional) {
             world.history.broke(Promise::Final, format!("{} is final without {row:?}", job.job_id));
         }
     }
+}
+
+/// The rows as they were sent, each with the number of the last `ALTER` by which it was read.
+async fn readings_of(world: &World<'_>, job: &api::Job) -> BTreeMap<Row, u64> {
+    let least = world.unix_ms() as u64 / 1000 - SHIFT_STEP / 2;
+    let as_sent = |(meter, value): Row| {
+        let alters = if is_harsh(world) { value.saturating_sub(least) / SHIFT_STEP } else { 0 };
+        ((meter, value - alters * SHIFT_STEP), alters)
+    };
+    rows_of(world, job).await.into_iter().map(as_sent).collect()
 }
 
 async fn rows_of(world: &World<'_>, job: &api::Job) -> BTreeSet<Row> {

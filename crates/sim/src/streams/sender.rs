@@ -11,7 +11,7 @@ use xorcast_model::{NodeId, Window};
 use xorcast_node::stream::{Ack, Request};
 use xorcast_toy::{Row, timed_file};
 
-use super::{TABLE, WINDOW_S, is_varied};
+use super::{TABLE, WINDOW_S, is_harsh, is_varied};
 use crate::engine::SILENCE_S;
 use crate::world::World;
 
@@ -21,6 +21,9 @@ pub struct Sender<'a> {
     world: &'a World<'a>,
     number: u32,
     pub ack: Ack,
+    /// How many `ALTER`s that change values have been answered.
+    pub alters: Cell<u64>,
+    lateness_s: i64,
     node: Cell<NodeId>,
     /// It writes to any box each time, as behind a load balancer.
     roams: bool,
@@ -41,6 +44,10 @@ pub struct Sender<'a> {
 struct Reading {
     row: Row,
     is_heard: bool,
+    /// Its meter is slow by more than the lateness.
+    is_late: bool,
+    /// [`Sender::alters`] when it was first sent.
+    alters: Option<u64>,
     /// The answers that it got: from which box and when, if only that box had it.
     answers: Vec<Option<(NodeId, Instant)>>,
 }
@@ -58,6 +65,8 @@ impl<'a> Sender<'a> {
             world,
             number,
             ack: world.pick(&[Ack::Grid, Ack::Box]),
+            alters: Cell::new(0),
+            lateness_s: lateness_s.into(),
             node: Cell::new(world.any_box()),
             roams: world.chance(0.2),
             leads_s: vec![0, 0, -slow_s, world.pick(&[0, 45, 3_600])],
@@ -69,6 +78,9 @@ impl<'a> Sender<'a> {
         };
         if is_varied(world) && world.chance(0.7) {
             sender.leads_s.extend([0; 45].into_iter().chain([-slow_s, world.pick(&[45, 70]), 70]));
+            if is_harsh(world) {
+                sender.leads_s.extend([-45, -70, world.pick(&[-8, -70, -3_600])]);
+            }
         }
         let Self { ack, roams, leads_s, deaf_unix_s, down_unix_s, .. } = &sender;
         world.history.note(format_args!(
@@ -112,7 +124,8 @@ impl<'a> Sender<'a> {
                 ((meter, (unix_s + lead_s - self.interval_s) as u64), !self.deaf_unix_s.contains(&unix_s));
             // A fast meter's lost rows leave a gap in that meter alone, which no box can see.
             if is_heard || lead_s == 0 {
-                self.readings.borrow_mut().push(Reading { row, is_heard, answers: Vec::new() });
+                let is_late = -lead_s > self.lateness_s;
+                self.readings.borrow_mut().push(Reading { row, is_heard, is_late, alters: None, answers: Vec::new() });
             }
         }
     }
@@ -122,6 +135,9 @@ impl<'a> Sender<'a> {
         let body = timed_file(&Vec::from_iter(self.readings.borrow()[places.clone()].iter().filter_map(timed))).into();
         let (request, node) = (Request { source: self.source(), ack: self.ack, body }, self.node.get());
         let began = Instant::now();
+        for reading in &mut self.readings.borrow_mut()[places.clone()] {
+            reading.alters.get_or_insert(self.alters.get());
+        }
         self.boxes.borrow_mut().insert(node);
         let answer =
             self.world.ask(node, patience, async |it| it.streams().write(TABLE, WriteFormat::File, request).await);
@@ -160,18 +176,24 @@ impl<'a> Sender<'a> {
     }
 
     pub fn made_rows(&self, window: Window) -> Vec<Row> {
-        self.rows(window, |_| true)
+        self.rows(window, |it| Some(it.row))
     }
 
-    /// Those that got a success, but for the ones that only a lost disk had.
-    pub fn safe_rows(&self, window: Window) -> Vec<Row> {
+    pub fn timely_rows(&self, window: Window) -> Vec<Row> {
+        self.rows(window, |it| (!it.is_late).then_some(it.row))
+    }
+
+    /// Those that got a success, but for the ones that only a lost disk had. Each comes with the `ALTER` that it must have been
+    /// read by. A box that answers by itself may be cut off, and then goes by the last definition that it knew.
+    pub fn safe_rows(&self, window: Window) -> Vec<(Row, u64)> {
         let lost = &self.world.faults.borrow().disk_last_lost;
         let is_safe = |answer: &Option<(NodeId, Instant)>| answer.is_none_or(|(node, at)| lost.get(&node) < Some(&at));
-        self.rows(window, |it| it.answers.iter().any(is_safe))
+        let alters = |it: &Reading| it.alters.filter(|_| self.ack == Ack::Grid).unwrap_or(0);
+        self.rows(window, |it| it.answers.iter().any(is_safe).then(|| (it.row, alters(it))))
     }
 
-    fn rows(&self, window: Window, is_meant: impl Fn(&Reading) -> bool) -> Vec<Row> {
+    fn rows<T>(&self, window: Window, select: impl Fn(&Reading) -> Option<T>) -> Vec<T> {
         let is_within = |it: &&Reading| Window::containing(it.row.1 as i64, WINDOW_S) == window;
-        self.readings.borrow().iter().filter(is_within).filter(|it| is_meant(it)).map(|it| it.row).collect()
+        self.readings.borrow().iter().filter(is_within).filter_map(select).collect()
     }
 }
