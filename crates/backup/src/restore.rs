@@ -62,7 +62,8 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
     let mut lost = unseal(store, &point, &mut state).await?;
     state.wind_up(terms.unix_ms);
     if !point.has_input {
-        state.shed_readings();
+        // A backup from the future was dated by a wrong clock, or is restored by one.
+        state.shed_readings(Some(old.unix_ms).filter(|&it| it <= terms.unix_ms));
     }
     let (gone, items): (Vec<_>, Vec<_>) =
         items(&state, true).into_iter().partition(|(_, object)| point.lost.contains(&object.digest));

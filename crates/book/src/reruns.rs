@@ -84,8 +84,17 @@ impl State {
             } else if self.since_pin(result).has_withdrawn_input {
                 !refilled.into_iter().all(|window| self.input.has_met_receipts(table, window))
             } else {
-                let is_whole =
-                    |it| self.input.has_every_receipt(table, it) && !self.input.lacks_retired_source(table, it);
+                // A result that came after the expiry holds no row that the window lacks, so an operator's word will do.
+                let came_after_expiry = |it| {
+                    self.rules().has_v2()
+                        && self.input.window(table, it).was_refilled
+                        && self.input.last_expired_at(table, it).is_some_and(|at| at < pinned.position)
+                        && !self.input.has_lost_pin(table, it, pinned.position)
+                };
+                let is_whole = |it| {
+                    (self.input.has_every_receipt(table, it) || came_after_expiry(it))
+                        && !self.input.lacks_retired_source(table, it)
+                };
                 has_fewer || is_written_off || !refilled.into_iter().all(is_whole)
             }
         })

@@ -31,9 +31,9 @@ impl State {
     }
 
     /// For a backup without readings. Their windows expire, so each keeps its result and runs no more.
-    pub fn shed_readings(&mut self) {
+    pub fn shed_readings(&mut self, taken_unix_ms: Option<i64>) {
         self.position += 1;
-        let touched = self.input.shed_readings(self.position);
+        let touched = self.input.shed_readings(taken_unix_ms, self.position);
         self.note_touched(touched, Review::Current);
     }
 

@@ -71,6 +71,10 @@ impl Input {
         self.data(table).is_some_and(|data| data.may_lack_unowed_files(window))
     }
 
+    pub fn last_expired_at(&self, table: &str, window: Window) -> Option<Position> {
+        self.data(table)?.expiries.get(window)?.at.last().copied()
+    }
+
     /// [`Self::has_met_receipts`], and not for want of any.
     pub fn is_whole_by_receipts(&self, table: &str, window: Window) -> bool {
         let facts = self.data(table).and_then(|data| data.windows.get(&window));

@@ -80,6 +80,20 @@ impl Transplant {
 }
 
 impl TableData {
+    /// Whether it had not begun by this time, and has only rows of streams that a restore keeps from vouching for it.
+    fn has_only_early_rows(&self, window: Window, unix_ms: i64) -> bool {
+        let is_distrusted = |source: Source| {
+            let stream = self.sources.get(&source).filter(|it| it.is_owed()).and_then(|it| it.stream.clone());
+            stream.is_some_and(|mut stream| {
+                stream.after_amnesia(unix_ms, &BTreeSet::new());
+                stream.obstacle(window, self.table.window_s) == Some(Unvouched::Untrusted)
+            })
+        };
+        window.start_unix_s.saturating_mul(1000) >= unix_ms
+            && !self.has_ever_expired(window)
+            && self.files_in(self.blocks_in([window], |_| true)).all(|(_, file)| is_distrusted(file.source))
+    }
+
     fn transplant(&mut self, to: &Transplant, unix_ms: i64) {
         self.shelf.transplant(to);
         let sources = take(&mut self.sources).into_iter();
@@ -144,11 +158,20 @@ impl Input {
     }
 
     /// Expires every window that has had a file. Nothing may be sealed.
-    pub fn shed_readings(&mut self, now: Position) -> Touched {
+    ///
+    /// One that only fast meters had reached when the backup was `taken` just loses its rows. It waits for an operator's word
+    /// on their streams, as it would if those rows had come a moment after the backup.
+    pub fn shed_readings(&mut self, taken_unix_ms: Option<i64>, now: Position) -> Touched {
         for name in self.names_where(|data| !data.table.is_lookup) {
             let data = &mut *self.tables[&name];
             let filled = data.windows.iter().filter(|(_, facts)| facts.changed_at > 0).map(|(&window, _)| window);
-            data.expire(&filled.collect(), FILES_REMEMBERED_MAX, self.rules, now);
+            let filled = BTreeSet::from_iter(filled);
+            let is_early = |&window: &Window| {
+                self.rules.has_v2() && taken_unix_ms.is_some_and(|it| data.has_only_early_rows(window, it))
+            };
+            let early = Vec::from_iter(filled.iter().copied().filter(is_early));
+            data.expire(&filled, FILES_REMEMBERED_MAX, self.rules, now);
+            early.into_iter().for_each(|window| data.expiries.0[&window].had_begun = false);
         }
         self.settle(now)
     }

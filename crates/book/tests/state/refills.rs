@@ -319,3 +319,21 @@ fn a_window_stays_intact_through_withdrawals_and_through_no_other_loss() {
     assert!(!stays_intact(&|it| apply(it, [expire(1 << 40), expire(1 << 41), add(file(0, 2))])));
     assert!(!stays_intact(&|it| it.begin_epoch(1)));
 }
+
+#[test]
+fn a_first_result_that_came_after_the_expiry_is_replaced_on_an_operators_word() {
+    let mut state = after([push(nth(1), file(0, 1)), load(nth(1))]);
+    state.shed_readings(None);
+    apply(&mut state, [push(nth(1), file(0, 2))]);
+    let result = run(&mut state, "load", nth(1));
+    assert!(result.is_provisional() && state.lacks_input_of(&result));
+    let dismiss = intake(Intake::Dismiss { keep_rows: false, window: nth(1), by: Stamp::default() });
+    let refill = [push(nth(1), file(0, 1)), push(nth(1), file(0, 3)), dismiss, declare_lost(None)];
+    apply(&mut state, refill.clone());
+    assert!(!state.lacks_input_of(&result));
+    let result = run(&mut state, "load", nth(1));
+    assert!(!result.is_provisional() && !state.lacks_input_of(&result));
+    state.shed_readings(None);
+    apply(&mut state, refill);
+    assert!(state.lacks_input_of(&result), "its own files have expired now");
+}

@@ -189,3 +189,35 @@ fn a_streams_first_receipt_does_not_vouch_for_rows_that_have_expired() {
     apply(&mut state, [expire(0), expire(2_000_000), rows(BOX, 3, word(Hold::Rows, 1_701, DUE_S)), dismiss()]);
     assert!(!state.wholeness(TABLE, WINDOW, true).is_whole());
 }
+
+/// From a backup without input of 1,700 s, when a meter was 200 s ahead and had a stray row in the far future.
+fn restored_with_a_fast_meter(more: impl IntoIterator<Item = Command>) -> State {
+    let ahead = Some(Word { lead_ms: 200_000, ..word(Hold::Rows, 900, 1_700) });
+    let mut state = after([deliver(Delivery { word: ahead, ..spooled(SOURCE, 1, &[WINDOW, NEXT, nth(9)]) })]);
+    apply(&mut state, more);
+    let now = state.advance();
+    state.input.shed_readings(Some(1_700_000), now);
+    let now = state.advance();
+    state.input.transplant(&Transplant::default(), &[].into(), 1_710_000, now);
+    state
+}
+
+#[test]
+fn a_restore_leaves_a_window_that_only_a_fast_meter_had_reached_to_declare_lost() {
+    let mut state = restored_with_a_fast_meter([]);
+    assert_eq!([WINDOW, NEXT, nth(9)].map(|it| state.window(TABLE, it).is_expired), [true, false, true]);
+    let later = Delivery { word: Some(word(Hold::Rows, 1_710, 2_730)), ..spooled(SOURCE, 2, &[NEXT]) };
+    apply(&mut state, [deliver(later)]);
+    assert_eq!(obstacle(&state, NEXT), Some(Unvouched::Untrusted), "it lacks the fast meter's rows");
+    let whom = Whom::Source(Source::named(SOURCE));
+    apply(&mut state, [intake(Intake::DeclareLost { whom, window: Some(NEXT), before: NEXT, by: Stamp::default() })]);
+    assert_eq!(obstacle(&state, NEXT), None);
+    let pinned = pin(&mut state, NEXT);
+    apply(&mut state, [deliver(spooled(SOURCE, 1, &[WINDOW, NEXT, nth(9)]))]);
+    assert_eq!(pinned.since(&state).later_rows, 5, "the very write that was shed counts again");
+}
+
+#[test]
+fn but_it_expires_one_that_had_any_other_file() {
+    assert!(restored_with_a_fast_meter([push(NEXT, file(0, 7))]).window(TABLE, NEXT).is_expired);
+}
