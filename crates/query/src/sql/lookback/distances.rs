@@ -210,7 +210,7 @@ impl Walk<'_> {
         match value.rows {
             0 if self.lookups.labelled_by(value) != 0 => Reach::Distance,
             0 => Reach::None,
-            _ => value.sharers(),
+            _ => value.peers,
         }
     }
 
@@ -239,8 +239,7 @@ impl Walk<'_> {
             Lt | LtEq if right.rows == 0 => Reach::None,
             Gt | GtEq if left.rows == 0 => Reach::None,
             _ if left.form != right.form || left.is_from_now != right.is_from_now => Reach::Distance,
-            Eq => both.sharers(),
-            NotEq => both.peers,
+            Eq | NotEq => both.peers,
             _ if both.is_loose => Reach::Distance,
             _ => both.neighbours(),
         };
@@ -272,10 +271,10 @@ impl Walk<'_> {
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) if !parts.iter().any(|it| it.is_time()) => {
                 Moment::of_scalar(expr, parts).aggregated()
             }
-            Expr::AggregateFunction(call) if PICK_A_ROW.contains(&call.func.name()) => parts[0].picked(),
+            Expr::AggregateFunction(call) if PICK_A_ROW.contains(&call.func.name()) => parts[0],
             Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => parts[0],
             Expr::WindowFunction(call) if PICK_A_ROW.contains(&call.fun.name()) && parts[0].rows != 0 => {
-                parts[0].picked().of_rows(self.context.new_scan())
+                parts[0].of_rows(self.context.new_scan())
             }
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) => Moment::UNRELATED,
             _ => Moment::of_scalar(expr, parts),

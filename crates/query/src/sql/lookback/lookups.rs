@@ -53,7 +53,7 @@ impl Lookups {
         for (own, other) in [(left, right), (right, left)] {
             for it in self.behind(own) {
                 it.is_named |= !other.is_time() && other.labelled == 0;
-                it.is_pinned |= other.rows != 0 && other.sharers() == Reach::None;
+                it.is_pinned |= other.rows != 0 && other.peers == Reach::None;
             }
         }
     }

@@ -50,8 +50,6 @@ pub struct Moment {
     pub labelled: Scans,
     /// Where the rows are that have the same value.
     pub peers: Reach,
-    /// It is loose, and no SQL shows how it was made.
-    is_stored_apart: bool,
     /// All rows of a window have the same, so its neighbours are in others.
     is_one_per_window: bool,
     /// At each window's edge it is a multiple of this.
@@ -78,28 +76,14 @@ impl Moment {
         Self { labelled: 0, lookups: 0, ..self }
     }
 
-    /// The time of a chosen row, such as the newest, finds that row and no period.
-    pub fn picked(self) -> Self {
-        Self { is_stored_apart: false, ..self }
-    }
-
     pub fn shared_by_windows(self) -> Self {
         Self { peers: Reach::Distance, ..self }
-    }
-
-    /// Where the rows are that meet by it. Nothing says how many windows share a table's other times.
-    pub fn sharers(self) -> Reach {
-        if self.is_stored_apart { Reach::Distance } else { self.peers }
     }
 
     /// Another column of its row. A result's is taken to meet the time that it was made from.
     pub fn beside(self, name: &str, is_result: bool) -> Self {
         let loose = Self { is_loose: true, is_one_per_window: false, ..self };
-        if is_result {
-            loose
-        } else {
-            Self { form: hash(name), peers: Reach::Neighbours, is_stored_apart: true, ..loose }
-        }
+        if is_result { loose } else { Self { form: hash(name), peers: Reach::Neighbours, ..loose } }
     }
 
     pub fn of_rows(self, rows: Scans) -> Self {
@@ -209,7 +193,6 @@ impl Traced for Moment {
         is_distance: false,
         is_loose: false,
         is_looked_up: false,
-        is_stored_apart: false,
         lookups: 0,
         labelled: 0,
         peers: Reach::None,
@@ -230,7 +213,6 @@ impl Traced for Moment {
             is_distance: self.is_distance || other.is_distance,
             is_loose: self.is_loose || other.is_loose,
             is_looked_up,
-            is_stored_apart: self.is_stored_apart && other.is_stored_apart,
             lookups,
             labelled,
             peers: self.peers.max(other.peers),
