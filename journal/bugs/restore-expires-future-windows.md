@@ -1,6 +1,6 @@
 # After a restore, windows that a fast meter had reached never became final
 
-**Found by.** An independent tester (a model), with `operator5/restore-expires-future-windows.py`.
+**Found by.** An independent tester (a model), with `restore-expires-future-windows.py`.
 
 **How it showed.** One meter of 101 was five windows ahead, and a backup without input was restored. Those windows got one short, provisional result. Sending all again, `dismiss` and `declare-lost` did not replace it.
 
