@@ -5,7 +5,7 @@ use xorcast_model::SegmentId;
 
 use super::*;
 
-/// Whether the holder's segment has figures of a row that it took while its uplink lost this share.
+/// Whether the holder's segment has figures of a row that it took just before its uplink began to lose this share.
 fn has_live_figures(loss: f64) -> bool {
     let mut has_figures = false;
     play_on(Grid::uniform(4, 3), "", async |story| {
@@ -14,8 +14,8 @@ fn has_live_figures(loss: f64) -> bool {
         story.ask(async |it| it.set_schedule(WHO, schedule.clone()).await).await;
         story.write(HOLDER, Ack::Box, [3_599]).await;
         wait(20).await;
-        story.0.network.set_uplink_loss(SegmentId(1), loss);
         story.write(HOLDER, Ack::Box, [3_620]).await;
+        story.0.network.set_uplink_loss(SegmentId(1), loss);
         let question = Question { schedule: name, window: Some(Window { start_unix_s: FIRST_UNIX_S + 3_600 }) };
         has_figures = story.node(HOLDER).live.figures(question, None, Duration::from_secs(80)).await.is_ok();
     });
