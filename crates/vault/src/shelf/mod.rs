@@ -3,14 +3,13 @@
 mod bundle;
 mod sharing;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::time::Instant;
 use xorcast_model::{Cpu, Digest, DiskReserve, NodeId, ObjectId};
 use xorcast_store::{Disk, Reader};
@@ -92,8 +91,7 @@ struct State {
     entries: BTreeMap<ObjectId, Entry>,
     bundles: BTreeMap<BundleId, Shared>,
     /// Packs being written or removed. One change at a time keeps `entries` true to the disk.
-    /// Each closes when its change ends.
-    changing: BTreeMap<ObjectId, watch::Sender<()>>,
+    changing: BTreeSet<ObjectId>,
     /// Cached indexes with their weights, the oldest first.
     cached: VecDeque<(ObjectId, usize)>,
     cached_chunks: usize,
@@ -252,8 +250,6 @@ impl Shelf {
             shelf.damaged.set(id, false);
             Ok(shard)
         };
-        // A relay that has not waited for this box leaves its origin to ask again.
-        self.until_unchanging(id).await;
         self.change(id, store).await.unwrap_or(Err(Refusal::Silent))
     }
 
@@ -301,23 +297,13 @@ impl Shelf {
         self.change(id, remove).await.flatten().unwrap_or(0)
     }
 
-    async fn until_unchanging(&self, id: ObjectId) {
-        let ongoing = || self.state.lock().changing.get(&id).map(watch::Sender::subscribe);
-        while let Some(mut change) = ongoing() {
-            _ = change.changed().await;
-        }
-    }
-
     /// Runs `work` to its end even if the caller gives up. `None` if the pack is being changed already.
     async fn change<T: Send + 'static>(
         self: &Arc<Self>,
         id: ObjectId,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
-        match self.state.lock().changing.entry(id) {
-            btree_map::Entry::Vacant(entry) => entry.insert(watch::Sender::default()),
-            btree_map::Entry::Occupied(_) => return None,
-        };
+        self.state.lock().changing.insert(id).then_some(())?;
         let shelf = self.clone();
         let task = tokio::spawn(async move {
             let result = work.await;
