@@ -56,3 +56,5 @@ The naive models know nothing of spools' IDs or of files with equal rows. They c
 The service check on real processes failed with the fix of K15: it had demanded finals without an operator once lost files were sent again. It now runs `declare-lost`
 for one window of a box whose spool it had destroyed, if `table feeds` asks that for this very window. No missing row is excused by it. Each such command is recorded, and `doubts_end_with_the_loss` forbids
 one for a window that began after the new spool was in use. That is weaker only by the cost of that fix.
+
+A second reader found two more changes weaker. `naive/src/waiting.rs` lets every window of a schedule wait once a recovery has lost its table's creation. And a case of late rows in `input/tests/rules/loads.rs` became a known issue.

@@ -1,6 +1,6 @@
 //! The empty stretches that a loaded file speaks for. The windows at the ends of each note how far they reach.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use xorcast_model::{Digest, Window};
@@ -39,27 +39,27 @@ impl TableData {
     pub fn link_windows(&mut self, files: &BTreeMap<Digest, RowsByWindow>) {
         self.loaders.get_or_insert_default();
         let lengths_s = i64::from(self.table.window_s) + 1..=STEP_INSIDE_FILE_S_MAX;
-        let mut earlier = BTreeSet::new();
+        let mut earlier = RowsByWindow::new();
         for (&key, windows) in files.iter().sorted_by_key(|(_, windows)| windows.keys().next_back().copied()) {
             let steps = windows.keys().copied().tuple_windows().filter(|&it| lengths_s.contains(&length_s(it)));
-            let steps = Vec::from_iter(steps.filter(|&it| !self.meets_another_file(it, &earlier)));
+            let steps = Vec::from_iter(steps.filter(|&it| !self.meets_another_file(it, windows, &earlier)));
             let short_s = steps.iter().map(|&it| length_s(it)).filter(|&it| it <= STEP_BETWEEN_FILES_S_MAX).max();
             let ends = [(windows.keys().next(), -1), (windows.keys().next_back(), 1)].into_iter();
             let outward = ends.filter_map(|(end, sign)| Some((*end?, window_after(*end?, sign * short_s?))));
             for (own, other) in steps.into_iter().flat_map(|it| [it, (it.1, it.0)]).chain(outward) {
                 self.window_mut(own).links.get_or_insert_default().insert((other, key));
             }
-            earlier.extend(windows.keys());
+            earlier.extend(windows);
         }
     }
 
-    /// Whether earlier files that skip less have rows at both its ends, or rows there that are closer together.
-    /// The new one may then have only corrections, or late rows.
-    fn meets_another_file(&self, step @ (start, end): Step, earlier: &BTreeSet<Window>) -> bool {
+    /// Whether earlier files that skip less have rows at both its ends, more rows at one, or rows there that are closer
+    /// together. The new one may then have only corrections, or late rows.
+    fn meets_another_file(&self, step @ (start, end): Step, own: &RowsByWindow, earlier: &RowsByWindow) -> bool {
         let with_rows = |first: Window, last: Window| {
             let kept = self.windows.range(first..=last).filter(|(_, it)| it.is_loaded && it.stored().totals.rows > 0);
             let expired = self.expiries.0.range(first..=last).filter(|(_, it)| it.known.totals.rows > 0);
-            kept.map(|it| it.0).chain(expired.map(|it| it.0)).chain(earlier.range(first..=last)).copied()
+            kept.map(|it| it.0).chain(expired.map(|it| it.0)).chain(earlier.range(first..=last).map(|it| it.0)).copied()
         };
         let skips_less = |&window: &Window| {
             let (back, forth) = self.reach_of(window);
@@ -68,8 +68,11 @@ impl TableData {
         let near_s = length_s(step) - 1;
         let is_crowded = |own| with_rows(window_after(own, -near_s), window_after(own, near_s)).any(|it| it != own);
         let has_both_ends = [start, end].into_iter().all(|it| with_rows(it, it).next().is_some());
+        let has_more = |it| {
+            own.get(&it).is_some_and(|rows| earlier.get(&it).max(Some(&self.content(it).totals.rows)) > Some(rows))
+        };
         with_rows(start, end)
             .filter(skips_less)
-            .any(|it| is_crowded(it) || (has_both_ends && (it == start || it == end)))
+            .any(|it| is_crowded(it) || has_more(it) || (has_both_ends && (it == start || it == end)))
     }
 }

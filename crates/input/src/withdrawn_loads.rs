@@ -32,6 +32,8 @@ pub(crate) struct Replacement {
     rows: u64,
     #[n(4)]
     sha256: Digest,
+    #[n(5)]
+    windows_in_all: usize,
 }
 
 /// The same for files with one name, and one first and last window.
@@ -68,6 +70,7 @@ impl TableData {
             sha256: file.sha256,
             windows: waiting.len(),
             rows: total(waiting.values()),
+            windows_in_all: rows.len(),
         };
         for window in waiting.into_keys() {
             self.window_mut(window).replacements.get_or_insert_default().insert(replacement.clone());
@@ -88,7 +91,8 @@ impl TableData {
         let (namesake, own_rows, mut used) = (namesake_of(name, rows), total(rows.values()), BTreeSet::new());
         for (old, windows) in waiting.into_iter().sorted_by_key(|(it, _)| (it.namesake == namesake, it.rows)).rev() {
             let shared = Vec::from_iter(windows.iter().filter_map(|it| rows.get(it)));
-            let is_as_large = shared.len() == old.windows && (total(shared) >= old.rows || own_rows == old.rows);
+            let has_its_windows = shared.len() == old.windows && rows.len() >= old.windows_in_all;
+            let is_as_large = has_its_windows && (total(shared) >= old.rows || own_rows == old.rows);
             if (old.namesake == namesake || is_as_large) && !windows.iter().any(|it| used.contains(it)) {
                 for window in windows {
                     self.window_mut(window).replacements.take_if(|it| it.remove(&old) && it.is_empty());

@@ -536,3 +536,19 @@ fn a_copy_is_known_by_the_content_that_it_had_before_its_folder_became_a_column(
         assert_eq!(by_hand(&state).is_whole(), is_whole);
     }
 }
+
+#[test]
+fn a_late_row_for_a_lone_file_closes_no_gap() {
+    let mut late = loaded(2, &[1, 5]);
+    late.parts[0].1.rows = 1;
+    let files = [loaded(1, &[1]), late];
+    assert_eq!(whole(&after([load(files.to_vec())])), [1, 5]);
+    assert_eq!(whole(&after(files.map(|it| load(vec![it])))), [1, 5]);
+}
+
+#[test]
+fn an_hourly_file_replaces_no_withdrawn_one_of_quarter_hours() {
+    let first = [load(vec![loaded(1, &[0, 4])]), load(vec![loaded(2, &[0, 1, 2, 3, 4])]), withdraw_loaded(2, 0)];
+    let state = after(first.into_iter().chain([load(vec![loaded(3, &[0, 4])])]));
+    assert!(!whole(&state).contains(&0));
+}
