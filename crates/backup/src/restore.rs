@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use xorcast_book::{Owner, RestoreStep, State};
-use xorcast_input::{Command, Rules, Sealing, Source, Stamp, Stored, Transplant};
+use xorcast_input::{Command, Rule, Rules, Sealing, Source, Stamp, Stored, Transplant};
 use xorcast_model::{Digest, Grid, NodeId, SegmentId, Window, cbor};
 
 use crate::contents::{Item, REQUESTS_AT_ONCE_MAX, describe, in_batches, items, read_manifest};
@@ -76,7 +76,8 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
     for_each(&items, segment_of, async |(_, object)| Content::read(store, object).await.map(drop)).await?;
 
     let mut to = Transplant { boxes, objects: BTreeMap::new() };
-    let is_doubted = |table: &String| state.rules().has_v2() && state.input().lookup_version(table, None).is_some();
+    let is_doubted =
+        |table: &String| state.rules().has(Rule::RestoreDoubts) && state.input().lookup_version(table, None).is_some();
     let restored = Restored {
         point: point.name.clone(),
         taken_unix_ms: old.unix_ms,

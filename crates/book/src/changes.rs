@@ -9,7 +9,7 @@ use std::str::FromStr;
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
-use xorcast_input::Touched;
+use xorcast_input::{Rule, Touched};
 use xorcast_model::{Digest, Window, cbor};
 
 use crate::ranges::{ALL_TIME, LATEST};
@@ -147,7 +147,7 @@ impl State {
                 })
             };
             // No commit follows when a load vouches for an empty window again.
-            let may_revive = self.rules().has_v2()
+            let may_revive = self.rules().has(Rule::JudgedResults)
                 && slot.told == Standing::Void
                 && slot.result.as_ref().is_some_and(|it| it.rows == 0);
             let is_due = review == Review::All || slot.told == Standing::Current || may_revive || is_stranded();
@@ -257,7 +257,8 @@ impl State {
         // A void result below may have become good again, with no new revision.
         let could_be_final = || {
             let tables = result.pin.tables.keys().cloned().collect();
-            self.rules().has_v2() && self.gaps_in(&tables, &result.windows, result.pin.range.as_ref(), true).is_empty()
+            self.rules().has(Rule::JudgedResults)
+                && self.gaps_in(&tables, &result.windows, result.pin.range.as_ref(), true).is_empty()
         };
         slot.jobs.last().is_some_and(|&(_, last)| last == result.pin.position)
             && slot.backfilled_at < Some(result.pin.position)

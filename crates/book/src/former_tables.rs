@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use xorcast_input::Table;
+use xorcast_input::{Rule, Table};
 
 use crate::{Job, State};
 
@@ -11,7 +11,10 @@ const DEFINITIONS_BYTES_MAX: usize = 256 << 10;
 
 impl State {
     pub(crate) fn note_dropped(&mut self, table: &Table) {
-        let readers = self.series.iter().filter(|(_, it)| self.rules().has_v2() && it.tables.contains(&table.name));
+        let readers = self
+            .series
+            .iter()
+            .filter(|(_, it)| self.rules().has(Rule::JudgedResults) && it.tables.contains(&table.name));
         for name in Vec::from_iter(readers.map(|(name, _)| name.clone())) {
             let former = self.series_mut(&name).former_tables.get_or_insert_default();
             former.push(table.clone());

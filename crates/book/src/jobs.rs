@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use itertools::Either;
-use xorcast_input::Position;
+use xorcast_input::{Position, Rule};
 
 use crate::command::{Verdict, check_name};
 use crate::requests::Subject;
@@ -198,7 +198,8 @@ impl State {
         let Some((name, window)) = job.slot() else { return };
         self.series_mut(name).list(&job, window);
         if job.output().is_some() {
-            let read_nothing = self.rules().has_v2() && job.pin.reads.values().all(|it| it.read.totals.rows == 0);
+            let read_nothing =
+                self.rules().has(Rule::JudgedResults) && job.pin.reads.values().all(|it| it.read.totals.rows == 0);
             self.roll_up_versions
                 .extend(job.pin.versions.values().filter(|_| read_nothing || !job.pin.results.is_empty()));
             self.note_commit(name, window, &job);

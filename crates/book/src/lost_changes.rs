@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{self as input, POSITION_BITS, Position, TableId};
+use xorcast_input::{self as input, POSITION_BITS, Position, Rule, TableId};
 use xorcast_model::engine::LATEST_PREFIX;
 use xorcast_model::{Digest, Window, cbor};
 
@@ -173,7 +173,7 @@ impl State {
 
     /// An operator has loaded the table, be it with the same files, or has called its version right.
     pub(crate) fn confirm_lookup(&mut self, table: &str, unix_ms: i64) {
-        if self.rules().has_v2() {
+        if self.rules().has(Rule::KeptCautions) {
             self.judge_lookup(table, Said { at: self.position, unix_ms }, None);
         }
     }
@@ -204,7 +204,9 @@ impl State {
     /// Whatever an operator sets or removes now overrules all that may yet be handed in.
     pub(crate) fn change_schedules_for_good(&mut self, change: ScheduleChange) -> Verdict {
         let word = match &change {
-            ScheduleChange::Set { name, by, .. } | ScheduleChange::Remove { name, by } if self.rules().has_v2() => {
+            ScheduleChange::Set { name, by, .. } | ScheduleChange::Remove { name, by }
+                if self.rules().has(Rule::KeptCautions) =>
+            {
                 Some((name.clone(), Said { at: self.position, unix_ms: by.unix_ms }))
             }
             _ => None,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{File, Position, Reading, Totals};
+use xorcast_input::{File, Position, Reading, Rule, Totals};
 use xorcast_model::engine::{Query, QueryTable};
 use xorcast_model::{Object, OwnWindow, Window};
 
@@ -141,7 +141,7 @@ impl State {
                 asker,
                 tables,
                 Extent { windows, range: range.as_ref() },
-                submission.bounds.as_ref().filter(|_| self.rules().has_v2()),
+                submission.bounds.as_ref().filter(|_| self.rules().has(Rule::StatedRanges)),
             )
         };
         let mut pin = Pin {
@@ -159,7 +159,8 @@ impl State {
                 (None, None) => return Err(Refusal::NoTable(name.clone())),
             }
         }
-        let left_out = submission.set_aside_left_out.iter().flatten().filter(|_| self.rules().has_v2());
+        let left_out =
+            submission.set_aside_left_out.iter().flatten().filter(|_| self.rules().has(Rule::SetAsideCounts));
         for (table, counted) in left_out {
             pin.set_aside_rows = pin.set_aside_rows.saturating_sub(self.input.still_set_aside(table, counted));
         }
@@ -214,7 +215,7 @@ impl State {
                 pin.gaps.missing_boxes.extend(self.input.boxes_on(table, window, leave_out));
             }
         }
-        if is_query_id(id) && self.rules().has_v2() {
+        if is_query_id(id) && self.rules().has(Rule::JudgedResults) {
             let lacks_rows = |&it: &Window| self.input.lacks_written_off_rows(table, it);
             pin.written_off = pin.written_off.or(read.iter().copied().find(lacks_rows));
         }

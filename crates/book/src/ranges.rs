@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use xorcast_input::Rule;
 use xorcast_model::Window;
 
 use crate::{Bounds, GAP_WINDOWS_MAX, Gaps, Job, RANGE_WINDOWS_MAX, ResultGaps, State, schedule_behind, window_after};
@@ -65,7 +66,7 @@ impl State {
             windows.extend(steps(range.clone(), window_s));
         }
         let is_another_table = job.pin.reads.get(table).is_some_and(|it| Some(it.table) != self.input.table_id(table));
-        if let Some((name, window)) = job.slot().filter(|_| is_another_table && self.rules().has_v2())
+        if let Some((name, window)) = job.slot().filter(|_| is_another_table && self.rules().has(Rule::JudgedResults))
             && let Some(series) = self.series.get(name)
         {
             windows.extend(steps(window..window_after(window, series.window_s.into()), self.input.window_s(table)));

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{self as input, Reading, Stamp, Touched, WindowState};
+use xorcast_input::{self as input, Reading, Rule, Stamp, Touched, WindowState};
 use xorcast_model::{Digest, JobError, Window};
 
 use crate::changes::Review;
@@ -71,18 +71,20 @@ impl crate::WithFiles<'_> {
         let change = self.last_change_after(command.change()).map(Box::new);
         let keeping = |name: &String, keep_s| {
             let keep = Some((name.clone(), keep_s));
-            self.rules().has_v2().then(|| Caution { keep, change: change.clone(), ..Caution::default() })
+            self.rules().has(Rule::KeptCautions).then(|| Caution { keep, change: change.clone(), ..Caution::default() })
         };
         match command.change() {
             Command::Schedules(ScheduleChange::Set { name, schedule, .. }) => keeping(name, schedule.keep_s),
             Command::Schedules(ScheduleChange::Remove { name, .. }) => keeping(name, None),
-            Command::Schedules(ScheduleChange::Backfill { name, windows, .. }) if self.rules().has_v2() => {
+            Command::Schedules(ScheduleChange::Backfill { name, windows, .. })
+                if self.rules().has(Rule::KeptCautions) =>
+            {
                 Some(Caution {
                     backfill: Some((name.clone(), *windows.first()?, *windows.last()?)),
                     ..Caution::default()
                 })
             }
-            Command::Restore(RestoreStep::Finish { .. }) if self.rules().has_v2() => {
+            Command::Restore(RestoreStep::Finish { .. }) if self.rules().has(Rule::KeptCautions) => {
                 Some(Caution { restore: self.last_unknown_time(), ..Caution::default() })
             }
             Command::Input(input::Command::LoadLookup { .. }) => {
@@ -231,7 +233,7 @@ impl State {
 
     /// Whether a roll-up may have read results that went in a forced recovery.
     pub(crate) fn may_lack_results(&self) -> bool {
-        self.rules().has_v2() && input::was_recovered_between(0, self.position)
+        self.rules().has(Rule::KeptCautions) && input::was_recovered_between(0, self.position)
     }
 
     /// Nobody knows which files a lost result held, so a roll-up that read it may hold any that its window has had withdrawn.
@@ -290,7 +292,7 @@ impl State {
         let (own, slot) = (window..window_after(window, series.window_s.into()), series.slot_mut(window));
         slot.lost_revision = slot.lost_revision.max(revision);
         let mut tables = self.schedules.get(name).map(|it| it.schedule.tables.clone()).unwrap_or_default();
-        if tables.is_empty() && self.rules().has_v2() && self.had_schedule_at_recovery(name) {
+        if tables.is_empty() && self.rules().has(Rule::KeptCautions) && self.had_schedule_at_recovery(name) {
             tables.clone_from(&self.series[name].tables);
         }
         tables.extend(self.result(name, window).iter().flat_map(|result| result.pin.reads.keys().cloned()));

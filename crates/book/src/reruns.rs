@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
-use xorcast_input::{Position, Reading, WindowState};
+use xorcast_input::{Position, Reading, Rule, WindowState};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{Digest, Window};
 
@@ -86,7 +86,7 @@ impl State {
             } else {
                 // A result that came after the expiry holds no row that the window lacks, so an operator's word will do.
                 let came_after_expiry = |it| {
-                    self.rules().has_v2()
+                    self.rules().has(Rule::JudgedResults)
                         && self.input.window(table, it).was_refilled
                         && self.input.last_expired_at(table, it).is_some_and(|at| at < pinned.position)
                         && !self.input.has_lost_pin(table, it, pinned.position)

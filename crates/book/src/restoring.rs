@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use xorcast_input::{POSITION_BITS, Position, Stamp};
+use xorcast_input::{POSITION_BITS, Position, Rule, Stamp};
 use xorcast_model::{Digest, Window, cbor};
 
 use crate::command::{Verdict, changed};
@@ -149,7 +149,7 @@ impl State {
     pub(crate) fn note_unknown_time(&mut self, Range { start, end }: Range<Window>) {
         self.restores.doubt_ids(end);
         self.restores.unknown_times.push(start..end.max(start));
-        if self.rules().has_v2() {
+        if self.rules().has(Rule::RestoreDoubts) {
             self.restores.finished_at = Some(self.position);
         }
     }
@@ -218,7 +218,7 @@ impl State {
                 let [start, end] = [taken_unix_ms, by.unix_ms].map(|it| Window { start_unix_s: it.div_euclid(1000) });
                 self.note_unknown_time(start..end);
                 self.restores.point = Some(point.clone());
-                if self.rules().has_v2() {
+                if self.rules().has(Rule::RestoreDoubts) {
                     self.doubt_lookups_from(start);
                 }
                 self.record(by, format!("restored backup {point:?}"));
@@ -264,8 +264,8 @@ impl State {
         (self.restores.under_way, self.restores.epochs) = (None, epochs);
         (self.condemned, self.recalled) = (own.condemned, own.recalled);
         let old = std::mem::replace(&mut self.settings, own.settings);
-        let has_v2 = self.rules().has_v2();
-        let is_kept = |name: &String| settings.contains(name) || (has_v2 && name == WRITTEN_OFF_RESULTS);
+        let has_doubts = self.rules().has(Rule::RestoreDoubts);
+        let is_kept = |name: &String| settings.contains(name) || (has_doubts && name == WRITTEN_OFF_RESULTS);
         self.settings.extend(old.0.into_iter().filter(|(name, _)| is_kept(name)));
         for entry in own.audit.0 {
             self.position += 1;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use itertools::Either;
-use xorcast_input::Totals;
+use xorcast_input::{Rule, Totals};
 use xorcast_model::Window;
 pub use xorcast_model::engine::schedule_behind;
 use xorcast_model::engine::{LATEST_PREFIX, RESULTS_PREFIX};
@@ -103,12 +103,12 @@ impl State {
             } else if result.is_provisional || !is_settled {
                 let job = self.jobs.at(result.position);
                 let is_in_lookback = matches!(asker, Asker::Schedule) && Some(&window) < extent.windows.first();
-                let is_whole = match is_in_lookback && self.rules().has_v2() {
+                let is_whole = match is_in_lookback && self.rules().has(Rule::JudgedResults) {
                     true => self.lacks_only_time_before_schedules(&job) && !comparison.of(&job).is_void,
                     false => comparison.is_final(&job),
                 };
                 // A roll-up is outdated with it, and runs again. Nothing would correct any other reader.
-                let must_be_current = self.rules().has_v2() && !matches!(asker, Asker::Schedule);
+                let must_be_current = self.rules().has(Rule::JudgedResults) && !matches!(asker, Asker::Schedule);
                 let is_behind = must_be_current && comparison.of(&job).is_outdated;
                 lacking.provisional.extend((is_behind || !is_whole).then_some(window));
                 gaps.missing_boxes.extend(&job.pin.gaps.missing_boxes);

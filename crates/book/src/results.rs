@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use xorcast_input::Rule;
 use xorcast_model::Window;
 
 use crate::ranges::LATEST;
@@ -72,7 +73,7 @@ impl State {
             slot.jobs.iter().filter(|&&(revision, _)| revision >= first).map(|&(_, position)| self.jobs.at(position))
         {
             let rights_a_wrong = |earlier: &Job| {
-                self.rules().has_v2()
+                self.rules().has(Rule::JudgedResults)
                     && job.pin.window_rows() > 0
                     && job.pin.gaps.expired.is_empty()
                     && self.since_pin(earlier).has_withdrawn_input

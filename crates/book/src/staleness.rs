@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use xorcast_input::{Position, Reading, WindowState};
+use xorcast_input::{Position, Reading, Rule, WindowState};
 
 use crate::ranges::{ALL_TIME, Extent};
 use crate::{Job, PinnedResults, SincePin, State};
@@ -60,7 +60,8 @@ impl State {
 
     /// The results that a table has outdated, each with that noted in its pin. Its drop would take the evidence away.
     pub(crate) fn results_outdated_by(&self, table: &str) -> Vec<Job> {
-        let readers = self.series.values().filter(|it| it.tables.contains(table) && self.rules().has_v2());
+        let readers =
+            self.series.values().filter(|it| it.tables.contains(table) && self.rules().has(Rule::JudgedResults));
         let results = readers.flat_map(|it| it.unsettled_in(ALL_TIME)).filter_map(|(_, slot)| {
             let mut job = self.jobs.at(slot.result.as_ref()?.position).into_owned();
             let since = self.since_reading(&job, table, job.pin.reads.get(table)?);
@@ -77,15 +78,15 @@ impl State {
         let since = self.input.since_pin(table, pinned, &windows, job.pin.gaps.left_out_of(table));
         let is_outdated = match self.input.table_id(table) == Some(pinned.table) {
             true if since.is_current => false,
-            true if since.has_withdrawn_input || job.is_provisional() || !self.rules().has_v2() => true,
+            true if since.has_withdrawn_input || job.is_provisional() || !self.rules().has(Rule::JudgedResults) => true,
             true => !self.input.has_only_lost_files(table, pinned, &windows),
             // A result outlives its table. Another of that name says something of it only by having other files.
             false => {
                 let left_out = job.pin.gaps.left_out_of(table);
                 // Of an expired window, the log knows no segments. One that a recovery has marked still has its files.
                 let lacks_files = |it: WindowState| it.content.totals != it.stored;
-                let has_expired =
-                    self.rules().has_v2() && windows.iter().any(|&it| lacks_files(self.input.window(table, it)));
+                let has_expired = self.rules().has(Rule::JudgedResults)
+                    && windows.iter().any(|&it| lacks_files(self.input.window(table, it)));
                 let now = match has_expired {
                     true => self.input.content_of(table, &windows),
                     false => {

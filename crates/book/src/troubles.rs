@@ -5,7 +5,7 @@ use std::mem::discriminant;
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
-use xorcast_input::{Feed, Source};
+use xorcast_input::{Feed, Rule, Source};
 use xorcast_model::{JobError, Window};
 
 use crate::ranges::ALL_TIME;
@@ -178,7 +178,7 @@ impl State {
 
     /// As in [`Self::can_be_mended`], only a void result matters once the readings have gone too.
     fn expired_result_below(&self, roll_up: &Job, is_void: bool) -> Option<TroubleKind> {
-        roll_up.pin.results.iter().filter(|_| self.rules().has_v2()).find_map(|(table, pinned)| {
+        roll_up.pin.results.iter().filter(|_| self.rules().has(Rule::JudgedResults)).find_map(|(table, pinned)| {
             let below = schedule_behind(table)?;
             let &(window, _) = pinned.read.iter().find(|(window, _)| self.has_expired(below, *window))?;
             let has_readings = || roll_up.pin.range.as_ref().is_some_and(|it| self.has_readings_behind(below, it));

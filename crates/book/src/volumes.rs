@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
-use xorcast_input::Position;
+use xorcast_input::{Position, Rule};
 use xorcast_model::{Object, Window};
 
 use crate::command::{Verdict, changed};
@@ -176,8 +176,11 @@ impl State {
         let (series, from) = (self.series[&of.name].clone(), self.kept_from(name));
         let (mut has_changed, mut left, mut expired) =
             (false, BTreeSet::new(), series.lingering.clone().unwrap_or_default());
-        let spares_earlier = self.rules().has_v2();
-        let before = self.first_in_use(name).filter(|_| self.rules().has_v2()).map_or(before, |it| it.min(before));
+        let spares_earlier = self.rules().has(Rule::JudgedResults);
+        let before = self
+            .first_in_use(name)
+            .filter(|_| self.rules().has(Rule::JudgedResults))
+            .map_or(before, |it| it.min(before));
         self.series_mut(name).kept_from = Some(from);
         for (window, slot) in series.kept_slots_in(Window::EARLIEST..before).take(EXPIRING_WINDOWS_MAX) {
             if slot.jobs.iter().any(|&(_, it)| self.jobs.is_running_at(it)) {

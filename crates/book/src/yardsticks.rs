@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
+use xorcast_input::Rule;
 use xorcast_model::Window;
 
 use crate::{
@@ -66,7 +67,7 @@ impl State {
             return Some(Yardstick::Overall(baselines.share_of_rows(&job)));
         };
         let Peers { evidence, alike, others, span_lookups } =
-            if self.rules().has_v2() { baselines.peers(&job) } else { baselines.peers_by(&job, false) };
+            if self.rules().has(Rule::JudgedResults) { baselines.peers(&job) } else { baselines.peers_by(&job, false) };
         let relative = |all: &[&Baseline]| {
             all.iter()
                 .filter_map(|(it, _)| Some((window.start_unix_s - it.slot()?.1.start_unix_s, it.revision)))
@@ -78,7 +79,8 @@ impl State {
 
     /// After a scheduled job has committed.
     pub(crate) fn note_yardstick(&mut self, name: &str, window: Window, job: &Job) {
-        let yardstick = job.committed().and_then(|it| it.yardstick.as_deref()).filter(|_| self.rules().has_v2());
+        let yardstick =
+            job.committed().and_then(|it| it.yardstick.as_deref()).filter(|_| self.rules().has(Rule::JudgedResults));
         let Some(Yardstick::ByKey { alike, others, .. }) = yardstick else { return };
         for (earlier, _) in alike.iter().chain(others).map(|&it| Yardstick::edition(window, it)) {
             if self.slot(name, earlier).is_some_and(|it| it.last_judged < Some(window)) {
@@ -89,7 +91,7 @@ impl State {
 
     /// Those of the `expired` windows by which kept results are judged, or may yet be.
     pub(crate) fn judges_among(&self, name: &str, expired: &BTreeSet<Window>) -> BTreeSet<Window> {
-        if !self.rules().has_v2() {
+        if !self.rules().has(Rule::JudgedResults) {
             return BTreeSet::new();
         }
         let slots = || expired.iter().rev().filter_map(|&window| Some((window, self.slot(name, window)?)));

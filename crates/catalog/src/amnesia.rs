@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use xorcast_log::Leadership;
 use xorcast_model::{Digest, NodeId, cbor, wire};
 
-use crate::{Command, RecoveryChange, Rules};
+use crate::{Command, RecoveryChange, Rule, Rules};
 
 /// Gives the grid's time in Unix milliseconds.
 pub type GridClock = dyn Fn() -> BoxFuture<'static, i64> + Send + Sync;
@@ -27,7 +27,8 @@ impl Amnesia {
 
     /// `None` until the cluster version has it. `key` stands for the history that was lost.
     pub async fn distrust(&self, leadership: &Leadership, key: Digest, may_lack_ids: bool) -> Option<RecoveryChange> {
-        let clock = self.clock.get()?.upgrade().filter(|_| Rules::of(leadership.cluster_version()).has_v2())?;
+        let clock =
+            self.clock.get()?.upgrade().filter(|_| Rules::of(leadership.cluster_version()).has(Rule::KeptCautions))?;
         let (key, grid) = (Digest::of(&key.0), leadership.context.boxes().into_iter().collect());
         Some(RecoveryChange::Distrust { key, grid, unix_ms: clock().await, may_lack_ids })
     }

@@ -7,13 +7,13 @@ use tokio::time::sleep;
 
 use crate::held_cautions::HeldCaution;
 use crate::message::Request;
-use crate::{Leadership, Rules, State};
+use crate::{Leadership, Rule, Rules, State};
 
 /// Late files may come all the time, and each word costs every box a sync.
 const PAUSE: Duration = Duration::from_secs(1);
 
 pub async fn have_noted(mut leadership: Leadership) -> ! {
-    while !Rules::of(leadership.cluster_version()).has_v2() {
+    while !Rules::of(leadership.cluster_version()).has(Rule::KeptCautions) {
         leadership.changed().await;
     }
     // The last leader may not have got to it.

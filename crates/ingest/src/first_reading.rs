@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 
-use xorcast_catalog::{FirstReading, Position, Refusal, Source, input};
+use xorcast_catalog::{FirstReading, Position, Refusal, Rule, Source, input};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, Gain, Rereading, TableInfo};
 
@@ -83,7 +83,7 @@ impl Ingester {
         Digests { sha256, blake3, .. }: Digests,
         pushed_as: Option<(Window, String)>,
     ) -> Result<()> {
-        if self.repeat.is_some() || !self.catalog.rules().has_v2() {
+        if self.repeat.is_some() || !self.catalog.rules().has(Rule::KnownResends) {
             return Ok(());
         }
         let (table, source, deadline) = (table.name.clone(), source.clone(), self.catalog.deadline());

@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 
 use xorcast_catalog::input::Command;
-use xorcast_catalog::{Applied, Delivered, Delivery, File, Intake, Position, Stamp};
+use xorcast_catalog::{Applied, Delivered, Delivery, File, Intake, Position, Rule, Stamp};
 use xorcast_model::Digest;
 use xorcast_model::engine::TableInfo;
 use xorcast_vault::Protection;
@@ -43,7 +43,7 @@ impl Ingester {
             Intake::Load { files, .. } => files,
             _ => &mut [],
         };
-        if !self.catalog.rules().has_v2() {
+        if !self.catalog.rules().has(Rule::KnownResends) {
             deliveries.iter_mut().for_each(|it| (it.row_digest, it.former_contents) = (None, None));
         }
         self.propose(Command::Intake { table: table.to_owned(), intake }.into()).await
@@ -97,7 +97,7 @@ impl Ingester {
         by: Stamp,
     ) -> Result<bool> {
         self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect()).await?;
-        let set_aside_rows = (bad_rows > 0 && self.catalog.rules().has_v2()).then_some(bad_rows);
+        let set_aside_rows = (bad_rows > 0 && self.catalog.rules().has(Rule::SetAsideCounts)).then_some(bad_rows);
         let load = Command::LoadLookup { table: table.to_owned(), files: files.to_vec(), seen, by, set_aside_rows };
         let applied = self.propose(xorcast_catalog::Command::from(load).as_of(seen)).await?;
         self.check_is_stored(files.iter().collect()).await?;

@@ -12,7 +12,9 @@ use xorcast_model::{NodeId, Window};
 use crate::source::SourceFacts;
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{DEFAULT_RETENTION_S, Input, PAGE_ITEMS_MAX, Position, Refusal, Shortfall, Source, Totals, Wholeness};
+use crate::{
+    DEFAULT_RETENTION_S, Input, PAGE_ITEMS_MAX, Position, Refusal, Rule, Shortfall, Source, Totals, Wholeness,
+};
 
 /// A range may have this many windows of one table. That is ten years of quarter hours.
 pub const RANGE_WINDOWS_MAX: usize = 360_000;
@@ -236,8 +238,11 @@ impl Input {
             let newest = starts(first, last, &(range.start..before.min(range.end)), data.table.window_s).next();
             newest.filter(|&window| !data.is_expired(window))
         });
-        let ends =
-            data.windows.get_min().zip(data.windows.get_max()).filter(|_| self.rules.has_v2() && data.has_had_loads());
+        let ends = data
+            .windows
+            .get_min()
+            .zip(data.windows.get_max())
+            .filter(|_| self.rules.has(Rule::LoadSpans) && data.has_had_loads());
         let loaded = ends.and_then(|(&(first, _), &(last, _))| {
             let stated = data.stated_spans().filter(|_| data.loaded_before(first).next().is_none());
             let first = stated.map(|it| it.start).fold(data.after_expired(first), Window::min);

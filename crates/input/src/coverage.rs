@@ -14,7 +14,7 @@ use crate::links::STEP_INSIDE_FILE_S_MAX;
 use crate::source::SourceFacts;
 use crate::table::TableData;
 use crate::window::WindowFacts;
-use crate::{Input, PAGE_ITEMS_MAX, Rules, Source, window_after};
+use crate::{Input, PAGE_ITEMS_MAX, Rule, Rules, Source, window_after};
 
 /// Of the windows that have been begun inside a stretch since its load. Past them it needs an operator.
 const WINDOWS_SEARCHED_MAX: usize = 64;
@@ -135,7 +135,7 @@ impl TableData {
     }
 
     pub fn is_sourceless(&self, window: Window, rules: Rules) -> bool {
-        match (rules.has_v2(), self.is_owed_receipts()) {
+        match (rules.has(Rule::LoadSpans), self.is_owed_receipts()) {
             (true, true) => self.lacks_load(window) && !self.is_expired(window),
             (true, false) => !self.is_covered(window),
             (false, true) => false,
@@ -198,7 +198,7 @@ impl Input {
     }
 
     fn fed_by_loads(&self, table: &str) -> Option<&TableData> {
-        self.data(table).filter(|it| self.rules.has_v2() && it.has_had_loads())
+        self.data(table).filter(|it| self.rules.has(Rule::LoadSpans) && it.has_had_loads())
     }
 }
 

@@ -10,18 +10,18 @@ use crate::listing::{Head, Part};
 use crate::recovery::check_seen;
 use crate::shelf::{Place, hint_of_bytes};
 use crate::table::TableData;
-use crate::{Delivered, Delivery, Position, Refusal, Route, Rules, Source, check_name};
+use crate::{Delivered, Delivery, Position, Refusal, Route, Rule, Rules, Source, check_name};
 
 impl TableData {
     pub fn deliver(&mut self, mut delivery: Delivery, rules: Rules, now: Position) -> Result<Delivered, Refusal> {
         self.check_delivery(&delivery, now)?;
-        if rules.has_v2() {
+        if rules.has(Rule::KnownResends) {
             delivery.unpacked = self.content_before_alter(&delivery).or(delivery.unpacked);
         }
         let may_differ = delivery.has_optional_column && !self.replaced_definitions.is_empty();
         let reading = if may_differ { Head::reading_by(&self.table.definition) } else { 0 };
         let mut head = Head { is_by_time: delivery.route != Route::Pushed, reading, added_at: now, ..Head::default() };
-        let novelty = if rules.has_v2() {
+        let novelty = if rules.has(Rule::KnownResends) {
             self.check_undoing(&delivery)?;
             self.check_reading(&delivery, &mut head)?
         } else {
@@ -49,7 +49,7 @@ impl TableData {
 
         let suspicion = self.earlier_withdrawal(&delivery, &self.shelf.blocks[&place.0].holder);
         let suspicion = suspicion.or_else(|| self.earlier_dismissal(&delivery));
-        if rules.has_v2() && suspicion.is_some() && self.is_withdrawn(source, sha256) {
+        if rules.has(Rule::KnownResends) && suspicion.is_some() && self.is_withdrawn(source, sha256) {
             // It loses its tombstone now, though nobody has undone the withdrawal.
             self.dismissed.get_or_insert_default().insert(delivery.unpacked.unwrap_or(sha256));
         }
@@ -58,8 +58,9 @@ impl TableData {
         let suspicion = suspicion.or_else(|| is_new.then(|| self.copy_read_otherwise(&delivery)).flatten());
         let suspicion =
             suspicion.map(|why| (why, None)).or_else(|| is_new.then(|| self.mended_copy(&delivery)).flatten());
-        let (defined_at, row_digest) = (self.defined_at(), delivery.row_digest.filter(|_| rules.has_v2()));
-        let is_unwatched = rules.has_v2() && !is_loaded && !self.expects_receipts();
+        let (defined_at, row_digest) =
+            (self.defined_at(), delivery.row_digest.filter(|_| rules.has(Rule::KnownResends)));
+        let is_unwatched = rules.has(Rule::OwedReceipts) && !is_loaded && !self.expects_receipts();
         let (mut delivered, grown) = self.edit(place, |file, expiries| {
             if let Some((why, menders)) = suspicion
                 && file.progress != Progress::Acknowledged
@@ -83,7 +84,7 @@ impl TableData {
                 file.pushed_in_part_at.or(is_unwatched.then_some(now)).filter(|_| file.progress == Progress::Awaited);
             outcome
         });
-        if rules.has_v2() {
+        if rules.has(Rule::KnownResends) {
             self.note_returns(place, now);
             self.take_back_moved_pushes(place, now);
         }
@@ -219,7 +220,10 @@ impl TableData {
                 for other in equals.into_iter().filter(|&it| it != place) {
                     self.edit(place, |file, _| file.is_shared = true);
                     let was_shared = self.edit(other, |file, expiries| {
-                        if rules.has_v2() && !file.is_shared && file.live_parts(expiries).next().is_some() {
+                        if rules.has(Rule::KnownResends)
+                            && !file.is_shared
+                            && file.live_parts(expiries).next().is_some()
+                        {
                             file.copied_at = Some(now);
                         }
                         std::mem::replace(&mut file.is_shared, true)

@@ -9,7 +9,7 @@ use crate::shelf::Place;
 use crate::table::TableData;
 use crate::window::Voucher;
 use crate::withdrawal::answers_to;
-use crate::{Cause, Files, MeantFile, PAGE_ITEMS_MAX, Position, Refusal, Route, Rules, Verdict, Whom, changed};
+use crate::{Cause, Files, MeantFile, PAGE_ITEMS_MAX, Position, Refusal, Route, Rule, Rules, Verdict, Whom, changed};
 
 const FILES_NAMED_MAX: usize = 20;
 
@@ -167,7 +167,7 @@ impl TableData {
             file.struck_off.insert(window, now);
             [file.sha256, file.content()]
         });
-        if rules.has_v2() {
+        if rules.has(Rule::KnownResends) {
             self.dismissed.get_or_insert_default().extend(digests);
             self.await_mended_file(window);
         }
@@ -176,12 +176,14 @@ impl TableData {
     fn call_refilled(&mut self, window: Window, rules: Rules, now: Position) -> bool {
         if !self.windows.contains_key(&window) {
             // Queries of other times no longer miss the rows of theirs that expired with it.
-            return rules.has_v2() && self.has_ever_expired(window) && self.spills.remove(&window).is_some();
+            return rules.has(Rule::KnownResends)
+                && self.has_ever_expired(window)
+                && self.spills.remove(&window).is_some();
         }
         self.touched.insert(window);
         let is_news =
             self.has_ever_expired(window) && !std::mem::replace(&mut self.window_mut(window).is_called_refilled, true);
-        if is_news && rules.has_v2() {
+        if is_news && rules.has(Rule::KnownResends) {
             self.window_mut(window).replacements = None;
             let files = self.files_in(self.blocks_in([window], |_| true));
             let places = Vec::from_iter(files.filter(|(_, file)| file.has_come_both_ways()).map(|(place, _)| place));

@@ -9,7 +9,7 @@ use crate::listing::Listing;
 use crate::shelf::{BlockId, Place};
 use crate::table::{TableData, count};
 use crate::window::{Expiry, Voucher, WindowFacts};
-use crate::{Input, Position, Rules};
+use crate::{Input, Position, Rule, Rules};
 
 pub const DEFAULT_RETENTION_S: u64 = 24 * 3600;
 /// Of one table's files that have expired. Each takes about 100 bytes.
@@ -70,7 +70,7 @@ impl TableData {
     /// A window's sums go with it, so its files need a visit only to let go of their objects.
     pub fn expire(&mut self, windows: &BTreeSet<Window>, files_remembered: usize, rules: Rules, now: Position) {
         let mut visited = BTreeSet::new();
-        if rules.has_v2() {
+        if rules.has(Rule::KnownResends) {
             self.pass_on_set_aside_rows(windows);
         }
         for &window in windows {
@@ -84,7 +84,7 @@ impl TableData {
             }
             expiry.rows = expiry.rows.max(Some(facts.stored().totals.rows).filter(|_| was_whole));
             expiry.had_begun |= facts.has_begun();
-            if rules.has_v2() {
+            if rules.has(Rule::KnownResends) {
                 let was_so_before = expiry.was_all_named.unwrap_or(expiry.at.is_empty());
                 expiry.was_all_named = Some(was_so_before && facts.is_all_named());
                 expiry.was_refilled_short = expiry.was_refilled_short.or(is_short_refill.then_some(true));

@@ -12,7 +12,8 @@ use crate::source::Standing;
 use crate::table::TableData;
 use crate::window::{Expiries, Expiry};
 use crate::{
-    Applied, Command, LookupVersion, Position, Refusal, Rules, Table, TableId, Traits, Verdict, changed, check_name,
+    Applied, Command, LookupVersion, Position, Refusal, Rule, Rules, Table, TableId, Traits, Verdict, changed,
+    check_name,
 };
 
 const DROPPED_TABLES_MAX: usize = 256;
@@ -61,8 +62,11 @@ impl Input {
                 changed(std::mem::replace(&mut self.data_mut(&table)?.table.retention_s, retention_s) != retention_s)
             }
             Command::LoadLookup { table, files, seen, by, set_aside_rows } => {
-                let new =
-                    LookupVersion { loaded: by, files, set_aside_rows: set_aside_rows.filter(|_| rules.has_v2()) };
+                let new = LookupVersion {
+                    loaded: by,
+                    files,
+                    set_aside_rows: set_aside_rows.filter(|_| rules.has(Rule::SetAsideCounts)),
+                };
                 self.data_mut(&table)?.load_lookup(new, seen, rules, now)
             }
             Command::RestoreLookup { table, version, files } => self.data_mut(&table)?.restore_lookup(version, files),
@@ -195,7 +199,7 @@ impl TableData {
 
     /// Its sources still owe receipts, its results still hold its files, and what was withdrawn may come again.
     fn become_legacy(&mut self, rules: Rules, now: Position) {
-        if rules.has_v2() && self.has_had_loads() {
+        if rules.has(Rule::LoadSpans) && self.has_had_loads() {
             self.note_lost_covers();
         }
         self.expire(&self.windows.keys().copied().collect(), FILES_OF_DROPPED_TABLE_MAX, rules, now);

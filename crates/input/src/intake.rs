@@ -9,7 +9,7 @@ use xorcast_model::{Digest, NodeId, Object, ObjectId, SegmentId, Window};
 use crate::dismissal::list;
 use crate::table::TableData;
 use crate::{
-    Applied, File, FolderIds, Hindrance, MeantFile, Position, Rules, Source, Stamp, Verdict, Whom, Word, changed,
+    Applied, File, FolderIds, Hindrance, MeantFile, Position, Rule, Rules, Source, Stamp, Verdict, Whom, Word, changed,
 };
 
 /// Every `sha256` is the first half of one. `via` is the box that a source's word came through.
@@ -400,12 +400,14 @@ impl TableData {
         match intake {
             Intake::OpenSpool { node, folders, holds_files, grid, has_stood_alone, ids } => {
                 let sources = self.open_spool(node, &folders, holds_files, has_stood_alone)?;
-                ids.filter(|_| rules.has_v2()).into_iter().for_each(|ids| self.note_folders(node, ids, now));
+                ids.filter(|_| rules.has(Rule::OwedReceipts))
+                    .into_iter()
+                    .for_each(|ids| self.note_folders(node, ids, now));
                 grid.iter().flat_map(|ids| ids.start().0..=ids.end().0).for_each(|id| self.presume(NodeId(id)));
                 Ok(Applied::Sources(sources))
             }
             Intake::RollCall { presumed, without } => {
-                presumed.iter().filter(|_| rules.has_v2()).for_each(|&node| self.presume_again(node));
+                presumed.iter().filter(|_| rules.has(Rule::OwedReceipts)).for_each(|&node| self.presume_again(node));
                 presumed.into_iter().for_each(|node| self.presume(node));
                 without.into_iter().for_each(|node| self.deny(node));
                 changed(true)

@@ -85,7 +85,7 @@ pub use marks::{Mark, Marks};
 pub use objects::Owner;
 pub use reading::{Reading, SincePin, WindowState};
 pub use recovery::{Caution, POSITION_BITS, WithdrawnFile, was_recovered_between};
-pub use rules::Rules;
+pub use rules::{Rule, Rules};
 pub use sealing::{Draft, Sealing};
 pub use short_receipt::Line;
 pub use shortfall::{Cause, Doubt, RefusedFile, Shortfall, Wholeness};

@@ -10,7 +10,7 @@ use crate::links::windows_by_file;
 use crate::shelf::hint_of_bytes;
 use crate::source::Standing;
 use crate::table::TableData;
-use crate::{Delivered, Delivery, Label, Position, Refusal, Route, Rules};
+use crate::{Delivered, Delivery, Label, Position, Refusal, Route, Rule, Rules};
 
 /// Counting a window once for each file that has rows of it. One entry of the log lists them all.
 pub const LOAD_PARTS_MAX: usize = 40_000;
@@ -23,11 +23,11 @@ impl TableData {
             return Err(too_large());
         }
         let before = self.clone();
-        if let Some((first, last)) = windows().min().zip(windows().max()).filter(|_| !rules.has_v2()) {
+        if let Some((first, last)) = windows().min().zip(windows().max()).filter(|_| !rules.has(Rule::LoadSpans)) {
             self.loaded.add((first.start_unix_s * 1000, last.close_unix_ms(self.table.window_s) - 1), 1);
         }
         let files = windows_by_file(&deliveries);
-        if rules.has_v2() {
+        if rules.has(Rule::LoadSpans) {
             self.link_windows(&files);
         }
         let (mut new_files, mut last_file) = (BTreeSet::new(), None);
@@ -48,7 +48,7 @@ impl TableData {
         for (source, sha256, name) in &new_files {
             self.note_replacement(source, name, &files[&key_of(source, *sha256)]);
         }
-        if rules.has_v2() {
+        if rules.has(Rule::LoadSpans) {
             self.revive_results(files.into_values().flat_map(|it| it.into_keys()).collect());
         }
         Ok(Delivered { is_new: !new_files.is_empty(), ..Delivered::default() })

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::recovery::check_seen;
 use crate::table::TableData;
-use crate::{File, Input, Position, Refusal, Rules, Stamp, Verdict, changed};
+use crate::{File, Input, Position, Refusal, Rule, Rules, Stamp, Verdict, changed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct LookupVersion {
@@ -49,7 +49,8 @@ impl TableData {
         let stored = |files: &[File]| Vec::from_iter(files.iter().flat_map(|it| &it.objects).map(|it| it.digest));
         let is_current = self.versions.get_max().is_some_and(|(version, current)| {
             // The same files may have a column that the table has gained since, or other values in their folders' names.
-            let is_moved = rules.has_v2() && current.loaded.files.iter().map(folders).ne(files.iter().map(folders));
+            let is_moved =
+                rules.has(Rule::KnownResends) && current.loaded.files.iter().map(folders).ne(files.iter().map(folders));
             let has_more = (*version < self.defined_at() || is_moved) && stored(&current.loaded.files) != stored(files);
             current.loaded.has_contents_of(files) && !has_more
         });

@@ -11,7 +11,7 @@ use crate::shelf::Place;
 use crate::source::{SourceFacts, Standing};
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{Input, Position, Refusal, Rules, Source, Verdict, Whom, changed, window_after};
+use crate::{Input, Position, Refusal, Rule, Rules, Source, Verdict, Whom, changed, window_after};
 
 /// Each window is given up in its turn, so older ones are left only after the grid was down.
 const OVERDUE_WINDOWS_MAX: usize = 8;
@@ -75,7 +75,7 @@ impl TableData {
             let source = self.shelf.files(place.0)[place.1].source.clone();
             windows.retain(|&it| self.voucher(&source, it) != Some(Voucher::Receipt));
             if let Some(&last) = windows.last() {
-                self.edit(place, |file, _| match rules.has_v2() {
+                self.edit(place, |file, _| match rules.has(Rule::WholeWithdrawals) {
                     true => file.excuse(windows, now),
                     false => file.excused_through = Some(last),
                 });
@@ -93,7 +93,7 @@ impl TableData {
         rules: Rules,
         now: Position,
     ) -> Verdict {
-        let expired = only.filter(|&window| rules.has_v2() && self.is_expired(window));
+        let expired = only.filter(|&window| rules.has(Rule::WholeWithdrawals) && self.is_expired(window));
         if let Some(window) = expired.filter(|it| !self.windows.contains_key(it) && self.content(*it).totals.rows > 0) {
             return Err(Refusal::Invalid(format!(
                 "the input of window {window} has expired, so nothing is owed for it and its result stays as it is. For a new \
@@ -121,7 +121,7 @@ impl TableData {
                 return changed(true);
             }
             if let Whom::Source(source) = whom
-                && rules.has_v2()
+                && rules.has(Rule::WholeWithdrawals)
                 && self.give_up_loads(source, only, before, now)
             {
                 return changed(true);
@@ -178,11 +178,11 @@ impl TableData {
         let owed_before = if self.expects_receipts() { begun } else { Window::EARLIEST };
         for (source, _) in &chosen {
             let facts = self.source_mut(source);
-            facts.paused_at = Some(now).filter(|_| rules.has_v2() && !facts.is_undecided());
+            facts.paused_at = Some(now).filter(|_| rules.has(Rule::OwedReceipts) && !facts.is_undecided());
             facts.standing = if facts.is_undecided() { Standing::Archive } else { Standing::Stopped { owed_before } };
             (facts.is_collector, facts.has_held_files, facts.resumed_with) = (false, false, None);
             facts.folder.iter_mut().for_each(|it| it.is_retired = true);
-            facts.stream = facts.stream.take().filter(|_| rules.has_v2()).map(|it| it.stopped(unix_ms));
+            facts.stream = facts.stream.take().filter(|_| rules.has(Rule::StreamFronts)).map(|it| it.stopped(unix_ms));
         }
         let mut was_holder = false;
         if let Whom::Box(node) = whom {

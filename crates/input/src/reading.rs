@@ -11,8 +11,8 @@ use crate::shelf::{BlockId, hint_of_push};
 use crate::table::TableData;
 use crate::window::SegmentPart;
 use crate::{
-    Content, File, Files, Input, LeftOut, ListedFile, Manifest, PAGE_ITEMS_MAX, Position, Refusal, Source, TableId,
-    Totals,
+    Content, File, Files, Input, LeftOut, ListedFile, Manifest, PAGE_ITEMS_MAX, Position, Refusal, Rule, Source,
+    TableId, Totals,
 };
 
 /// Some windows of a table, less what is left out, as they were at a position.
@@ -112,7 +112,7 @@ impl Input {
             was_refilled: !is_expired && data.has_ever_expired(window),
             has_files: changed_at > 0,
             is_vouched_for: facts.is_some_and(|facts| !facts.vouchers.is_empty())
-                || (changed_at == 0 && !is_expired && self.rules.has_v2() && data.is_covered(window))
+                || (changed_at == 0 && !is_expired && self.rules.has(Rule::LoadSpans) && data.is_covered(window))
                 || (owed.peek().is_some() && owed.all(|it| Some(window) < it.excused_before)),
             changed_at,
             withdrawn_at: data.withdrawn_at(window),
@@ -147,7 +147,7 @@ impl Input {
         let set_aside = set_aside.filter(|(previous, _)| previous.is_none_or(|it| !windows.contains(&it)));
         let set_aside = set_aside.map(|(_, &rows)| rows);
         // Once a file's earlier window has expired and been filled again, one of its terms is negative.
-        let set_aside_rows = match self.rules().has_v2() {
+        let set_aside_rows = match self.rules().has(Rule::SetAsideCounts) {
             true => set_aside.fold(0, u64::wrapping_add).cast_signed().max(0).cast_unsigned(),
             false => set_aside.fold(0, u64::saturating_add),
         };

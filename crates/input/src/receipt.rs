@@ -10,7 +10,7 @@ use crate::file::{Claim, Progress, shortened};
 use crate::shelf::hint_of_bytes;
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{Files, Position, Rejection, Rules, Source, Verdict, changed};
+use crate::{Files, Position, Rejection, Rule, Rules, Source, Verdict, changed};
 
 /// Every source may have sent the same unreadable bytes, such as none.
 pub(crate) const HOLDERS_SEARCHED_MAX: usize = 16;
@@ -77,13 +77,13 @@ impl TableData {
             self.edit(place, |file, expiries| {
                 if file.live_parts(expiries).any(|part| part.head.is_by_time) {
                     // These bytes were read before, here or by another source. Their rows count, and a mended copy may follow.
-                    let was_sound = rules.has_v2() && file.is_sound();
+                    let was_sound = rules.has(Rule::KnownResends) && file.is_sound();
                     file.set_flaw(Some(&reason));
                     file.refused_since = was_sound.then_some(now);
                 } else if Some(place) == own && file.progress != Progress::Withdrawn {
                     file.rejection = Some((name.clone(), shortened(&reason)));
                     file.rejected_in.extend(windows.iter().map(|&window| (window, now)));
-                    if rules.has_v2() {
+                    if rules.has(Rule::KnownResends) {
                         file.unpacked = file.unpacked.or(unpacked);
                         file.first_refused_at.get_or_insert(now);
                     }

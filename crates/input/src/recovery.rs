@@ -17,8 +17,8 @@ use crate::source::Standing;
 use crate::table::TableData;
 use crate::window::Removal;
 use crate::{
-    Command, DEFAULT_RETENTION_S, Delivery, Hindrance, Hold, Input, Intake, MeantFile, Position, Refusal, Route, Rules,
-    Source, Table, TableId, Touched, Traits, Whom, window_after,
+    Command, DEFAULT_RETENTION_S, Delivery, Hindrance, Hold, Input, Intake, MeantFile, Position, Refusal, Route, Rule,
+    Rules, Source, Table, TableId, Touched, Traits, Whom, window_after,
 };
 
 /// Those above count forced recoveries, so that a position of a history that was given up is before all of this one's.
@@ -193,7 +193,9 @@ impl TableData {
             if (file.progress == Progress::Withdrawn && file.struck_off.contains_key(&window)) || has_lost_twin {
                 let twins =
                     file.live_parts(&self.expiries).filter(|it| it.window == window).map(|it| it.head.name.clone());
-                let is_owed = rules.has_v2().then(|| self.sources.get(&file.source).is_some_and(|it| it.is_owed()));
+                let is_owed = rules
+                    .has(Rule::KeptCautions)
+                    .then(|| self.sources.get(&file.source).is_some_and(|it| it.is_owed()));
                 files.push(WithdrawnFile {
                     source: file.source.clone(),
                     sha256: file.sha256,
@@ -223,8 +225,9 @@ impl TableData {
         let known = self.find(&source, sha256).map(|place| self.file_at(place)).unwrap_or_default();
         let FileFacts { progress, route, .. } = known;
         // Results hold an expired part too.
-        let mut held =
-            known.parts().filter(|it| self.expiries.is_live(it) || (rules.has_v2() && it.head.withdrawn_at.is_none()));
+        let mut held = known.parts().filter(|it| {
+            self.expiries.is_live(it) || (rules.has(Rule::KeptCautions) && it.head.withdrawn_at.is_none())
+        });
         let is_listed = held.any(|it| it.window == window && is_meant(&it.head.name));
         let counts =
             if progress == Progress::Acknowledged && route == Route::Pushed { is_listed } else { twins.is_empty() };
@@ -236,7 +239,7 @@ impl TableData {
             let windows = self.take_out(place, window, is_meant, at, rules, now);
             self.lose(windows.into_iter().collect());
         }
-        if rules.has_v2() {
+        if rules.has(Rule::KeptCautions) {
             self.go_by_last_word(&source, sha256, (at, BTreeSet::new()));
         }
     }
@@ -342,12 +345,14 @@ impl crate::Files<'_> {
         if let Command::AlterTable { name, .. } = command {
             let data = self
                 .data(name)
-                .filter(|data| data.table.has_key || (self.rules().has_v2() && !data.table.is_lookup))?;
+                .filter(|data| data.table.has_key || (self.rules().has(Rule::KeptCautions) && !data.table.is_lookup))?;
             return Some(Caution::Altered { table: data.table.clone(), at: data.defined_at() });
         }
         let rules = self.rules();
         if let Command::SetRetention { table, retention_s, .. } = command {
-            return rules.has_v2().then(|| Caution::Retains { table: table.clone(), retention_s: *retention_s });
+            return rules
+                .has(Rule::KeptCautions)
+                .then(|| Caution::Retains { table: table.clone(), retention_s: *retention_s });
         }
         let Command::Intake { table, intake } = command else { return None };
         let data = self.data(table)?;
@@ -359,7 +364,7 @@ impl crate::Files<'_> {
             Intake::Stream { source, via, word, .. } if !matches!(word.hold, Hold::Nothing { .. }) => {
                 let is_new = data.sources.get(source)?.resumed_with.is_none() && word.through_unix_ms == i64::MIN;
                 let (table, source, via) = (table.clone(), source.clone(), *via);
-                is_new.then(|| match rules.has_v2() {
+                is_new.then(|| match rules.has(Rule::KeptCautions) {
                     true => Caution::Streams { table, source, via },
                     false => Caution::Pushes { table, source, via },
                 })
@@ -373,8 +378,8 @@ impl crate::Files<'_> {
                 let files = BTreeSet::from_iter(refused);
                 (!files.is_empty()).then(|| Caution::Dismissed { table: table.clone(), files })
             }
-            Intake::Deliver(delivery) if rules.has_v2() => data.undoings(std::slice::from_ref(delivery)),
-            Intake::Load { files, .. } if rules.has_v2() => data.undoings(files),
+            Intake::Deliver(delivery) if rules.has(Rule::KeptCautions) => data.undoings(std::slice::from_ref(delivery)),
+            Intake::Load { files, .. } if rules.has(Rule::KeptCautions) => data.undoings(files),
             Intake::Receipt { source, via, window, is_pushed, .. } if *is_pushed || source.node.is_none() => {
                 let is_first = data.sources.get(source)?.resumed_with == Some(*window);
                 is_first.then(|| Caution::Pushes { table: table.clone(), source: source.clone(), via: *via })

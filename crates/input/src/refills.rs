@@ -11,7 +11,7 @@ use crate::listing::Part;
 use crate::shelf::Place;
 use crate::table::TableData;
 use crate::window::{Voucher, WindowFacts};
-use crate::{Input, Position, Rules};
+use crate::{Input, Position, Rule, Rules};
 
 impl FileFacts {
     pub fn has_come_both_ways(&self) -> bool {
@@ -56,7 +56,7 @@ impl TableData {
     /// Marks the windows in which this file counts by another window's receipt.
     pub fn note_strays(&mut self, Place(id, index): Place, rules: Rules) {
         let file = &self.shelf.files_mut(id)[index];
-        if rules.has_v2() && file.named_through.is_some() {
+        if rules.has(Rule::KnownResends) && file.named_through.is_some() {
             let named = file.live_parts(&self.expiries).filter(|it| it.rows > 0 && file.is_named_in(it.window));
             let claimed = BTreeSet::from_iter(file.claims.iter().map(|it| it.window));
             for window in Vec::from_iter(named.map(|it| it.window).filter(|it| !claimed.contains(it))) {

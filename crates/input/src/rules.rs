@@ -1,24 +1,93 @@
-//! Which rules the log's commands are applied by. Voters of two releases must come to the same state.
+//! The one place that knows which cluster version brought which rule. Voters of two releases must come to the same
+//! state, so until an upgrade is finalized they decide as the older release does, down to the texts of refusals.
+//!
+//! Other code asks for a [`Rule`] by its name. What only an older version runs lies in modules that are named `older`.
 
 use crate::Input;
 
 /// Named after the cluster version that brings them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rules {
-    /// Exactly those of 0.6.0, down to the texts of refusals and audit lines.
+    /// Those of 0.6.0.
     V1,
-    #[default]
+    /// Those of 0.7.0.
     V2,
+    #[default]
+    V3,
+}
+
+/// What a cluster version changed. It covers the commands, messages and stored fields that the rule needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A file that comes again is known in any packing, is read as it first was, and refills only what had expired.
+    KnownResends,
+    /// A withdrawal takes a file's copies, and can be repeated.
+    WholeWithdrawals,
+    /// A load says which time it covers.
+    LoadSpans,
+    /// Receipts are owed by folders and silent boxes, and not for a pause.
+    OwedReceipts,
+    /// A stream's word carries its meters' front and its marks, and outlives its source's stop.
+    StreamFronts,
+    /// Rows that were set aside are counted for lookups, first readings and left-out files too.
+    SetAsideCounts,
+    /// Boxes keep cautions about what a forced recovery may lose.
+    KeptCautions,
+    /// A restored grid doubts its lookups, its open windows and unknown job IDs.
+    RestoreDoubts,
+    /// A result is judged by the table, the input and the other results that it read.
+    JudgedResults,
+    /// A job or a schedule records the ranges that it reads.
+    StatedRanges,
+
+    /// A withdrawn load leaves a debt that only a later word pays.
+    LoadDebts,
+    /// A schedule's SQL is proved to stay in its window, or states its reach both ways.
+    StatedReach,
+    /// Two values under one key and version make a result provisional.
+    Conflicts,
+    /// Refused rows, and those without a time, count against a table's tolerance by every route.
+    SkippedRows,
+    /// A missing share is known, or null.
+    KnownShares,
+    /// After a restore or a forced recovery, a table's results are provisional until it is confirmed.
+    ConfirmedTables,
+    /// A table says who feeds its spools.
+    DeclaredSources,
+    /// A stream vouches only for what was witnessed, and for no break in a broker's connection.
+    ProvedStreams,
+    /// Expired late rows keep their position, and a copy is known by its rows, also across an upgrade.
+    RememberedInput,
+    /// A lookup's version can take effect from an earlier time.
+    BackdatedLookups,
+    /// Definitions may have the options that these rules bring.
+    ThirdTableOptions,
+}
+
+impl Rule {
+    fn since(self) -> Rules {
+        use Rule::*;
+        match self {
+            KnownResends | WholeWithdrawals | LoadSpans | OwedReceipts | StreamFronts | SetAsideCounts
+            | KeptCautions | RestoreDoubts | JudgedResults | StatedRanges => Rules::V2,
+            LoadDebts | StatedReach | Conflicts | SkippedRows | KnownShares | ConfirmedTables | DeclaredSources
+            | ProvedStreams | RememberedInput | BackdatedLookups | ThirdTableOptions => Rules::V3,
+        }
+    }
 }
 
 impl Rules {
     /// A box that has yet to learn the version gives 0.
     pub fn of(cluster_version: u32) -> Self {
-        if cluster_version < 2 { Self::V1 } else { Self::V2 }
+        match cluster_version {
+            0 | 1 => Self::V1,
+            2 => Self::V2,
+            _ => Self::V3,
+        }
     }
 
-    pub fn has_v2(self) -> bool {
-        self >= Self::V2
+    pub fn has(self, rule: Rule) -> bool {
+        self >= rule.since()
     }
 }
 

@@ -13,7 +13,7 @@ use crate::manifest::{Sealed, SealedBlock, Summary};
 use crate::shelf::BlockId;
 use crate::table::TableData;
 use crate::{
-    Content, Input, Manifest, Mended, Position, Refusal, Removal, Rules, Stored, Verdict, changed,
+    Content, Input, Manifest, Mended, Position, Refusal, Removal, Rule, Rules, Stored, Verdict, changed,
     was_recovered_between,
 };
 
@@ -101,7 +101,7 @@ impl TableData {
                 }
             }
             for (window, effect) in file.effects(&self.expiries) {
-                if rules.has_v2() {
+                if rules.has(Rule::KnownResends) {
                     summary
                         .holders_by_window
                         .get_or_insert_default()
@@ -173,7 +173,7 @@ impl TableData {
             for (&(_, segment, previous), &rows) in set_aside_rows.iter().filter(|it| it.0.0 == window) {
                 self.tally(window, manifest.block, Effect::SetAside { segment, previous, rows }, false);
             }
-            if let Some(&from) = listed_at.get(&window).filter(|_| rules.has_v2()) {
+            if let Some(&from) = listed_at.get(&window).filter(|_| rules.has(Rule::KnownResends)) {
                 // What their receipts named is gone, so they owe them again, or an operator's word that names them.
                 let holders = holders_by_window.as_ref().and_then(|it| it.get(&window)).unwrap_or(&holders);
                 holders.iter().for_each(|holder| self.window_mut(window).vouchers.remove_of(holder));

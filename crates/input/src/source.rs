@@ -11,7 +11,7 @@ use xorcast_model::{NodeId, Window};
 
 use crate::lost_spool::KnownFolder;
 use crate::table::TableData;
-use crate::{Folder, Input, Position, Refusal, Rules, Stream, check_name};
+use crate::{Folder, Input, Position, Refusal, Rule, Rules, Stream, check_name};
 
 const FOLDERS_PER_BOX_MAX: usize = 256;
 const NAMED_SOURCES_MAX: usize = 16_384;
@@ -206,7 +206,7 @@ impl SourceFacts {
             pause: None,
             folder: None,
             paused_at: None,
-            stream: self.stream.as_ref().filter(|_| rules.has_v2()).and_then(|it| it.successor()),
+            stream: self.stream.as_ref().filter(|_| rules.has(Rule::StreamFronts)).and_then(|it| it.successor()),
             ..self.clone()
         })
     }

@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xorcast_model::Window;
 
-use crate::Rules;
+use crate::{Rule, Rules};
 
 /// Past this, the two nearest are taken for one. Version 1 takes them all for one.
 const RUNS_MAX: usize = 64;
@@ -31,7 +31,7 @@ impl Spills {
         if self.0.iter().all(|run| first < run.0 || run.1 < last) {
             self.0.insert((first, last));
         }
-        if self.0.len() > RUNS_MAX && rules.has_v2() {
+        if self.0.len() > RUNS_MAX && rules.has(Rule::KnownResends) {
             let pairs = self.0.iter().copied().tuple_windows();
             let (a, b) =
                 pairs.min_by_key(|(a, b)| b.0.start_unix_s.saturating_sub(a.1.start_unix_s)).expect("there are many");

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Patience, Window};
 
 use crate::table::TableData;
-use crate::{Input, Mark, Marks, Position, Rules, Source, Spans, window_after};
+use crate::{Input, Mark, Marks, Position, Rule, Rules, Source, Spans, window_after};
 
 /// A box that is written to lists what it has every minute.
 const LAG_MS_MAX: i64 = 120_000;
@@ -198,8 +198,9 @@ impl Stream {
         };
         self.holders.extend(stays.map(|holder| (via, holder)));
         self.patience = patience;
-        self.lead_ms = Some(lead_ms).filter(|_| rules.has_v2() && spans != Spans::default()).or(self.lead_ms);
-        self.meters = census.filter(|_| rules.has_v2()).map(|it| it.after(self.meters)).or(self.meters);
+        self.lead_ms =
+            Some(lead_ms).filter(|_| rules.has(Rule::StreamFronts) && spans != Spans::default()).or(self.lead_ms);
+        self.meters = census.filter(|_| rules.has(Rule::StreamFronts)).map(|it| it.after(self.meters)).or(self.meters);
         self.passed_unix_ms = self.passed_unix_ms.max(Some(through_unix_ms));
         self.began_unix_ms = self.began_unix_ms.into_iter().chain(spans.iter().next().map(|it| it.0)).min();
         self.spans.join(&spans, patience.silence_ms());
@@ -207,7 +208,7 @@ impl Stream {
 
     fn note_loss(&mut self, unix_ms: i64, lead_ms: i64, rules: Rules) {
         self.distrust_before(unix_ms.saturating_add(self.lead_ms.map_or(lead_ms, |it| it.max(lead_ms))));
-        if rules.has_v2() && self.stopped_unix_ms.is_none() {
+        if rules.has(Rule::StreamFronts) && self.stopped_unix_ms.is_none() {
             (self.lost_rows_unix_ms, self.loss_accepted_before) = (self.lost_rows_unix_ms.max(Some(unix_ms)), None);
         }
     }
@@ -378,7 +379,7 @@ impl TableData {
         stream.hear(via, word, rules, now);
         let (mut due, lagging) = (stream.vouch(window_s), stream.lagging(window_s));
         // The rows that cover such a window may be those that have expired.
-        due.retain(|&window| !(rules.has_v2() && self.has_ever_expired(window)));
+        due.retain(|&window| !(rules.has(Rule::StreamFronts) && self.has_ever_expired(window)));
         due.into_iter().for_each(|window| self.add_receipt(source, window, Vec::new(), false, rules, now));
         lagging
     }

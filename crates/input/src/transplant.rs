@@ -12,7 +12,7 @@ use crate::expiry::FILES_REMEMBERED_MAX;
 use crate::file::FileFacts;
 use crate::source::{SourceFacts, Standing};
 use crate::table::TableData;
-use crate::{Cause, Input, Position, Shortfall, Source, Touched, Unvouched};
+use crate::{Cause, Input, Position, Rule, Shortfall, Source, Touched, Unvouched};
 
 #[derive(Default)]
 pub struct Transplant {
@@ -167,7 +167,8 @@ impl Input {
             let filled = data.windows.iter().filter(|(_, facts)| facts.changed_at > 0).map(|(&window, _)| window);
             let filled = BTreeSet::from_iter(filled);
             let is_early = |&window: &Window| {
-                self.rules.has_v2() && taken_unix_ms.is_some_and(|it| data.has_only_early_rows(window, it))
+                self.rules.has(Rule::RestoreDoubts)
+                    && taken_unix_ms.is_some_and(|it| data.has_only_early_rows(window, it))
             };
             let early = Vec::from_iter(filled.iter().copied().filter(is_early));
             data.expire(&filled, FILES_REMEMBERED_MAX, self.rules, now);
@@ -180,7 +181,7 @@ impl Input {
     pub fn transplant(&mut self, to: &Transplant, grid: &BTreeSet<NodeId>, unix_ms: i64, now: Position) {
         for tables in [&mut self.tables, &mut self.legacies] {
             for name in Vec::from_iter(tables.keys().cloned()) {
-                if self.rules.has_v2() {
+                if self.rules.has(Rule::RestoreDoubts) {
                     tables[&name].note_restore();
                 }
                 tables[&name].transplant(to, unix_ms);
@@ -188,7 +189,7 @@ impl Input {
             }
         }
         self.call_the_roll(grid);
-        if self.rules.has_v2() {
+        if self.rules.has(Rule::RestoreDoubts) {
             self.distrust_streams(unix_ms, &BTreeSet::new());
         }
         // It is for tables that a forced recovery has lost.

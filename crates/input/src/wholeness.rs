@@ -9,7 +9,7 @@ use crate::effect::Note;
 use crate::source::{SourceFacts, Standing};
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{Cause, Doubt, Input, Label, NO_BOX, RefusedFile, Shortfall, Source, Unvouched, Wholeness};
+use crate::{Cause, Doubt, Input, Label, NO_BOX, RefusedFile, Rule, Shortfall, Source, Unvouched, Wholeness};
 
 const AWAITED_NAMES_MAX: usize = 3;
 const DOUBTS_PER_SOURCE_MAX: usize = 16;
@@ -178,7 +178,7 @@ impl Input {
 
     /// The boxes of which the window may lack rows by an operator's word, though they owe nothing.
     pub fn given_up(&self, table: &str, window: Window) -> BTreeSet<NodeId> {
-        let no_box = self.rules.has_v2().then_some(NO_BOX);
+        let no_box = self.rules.has(Rule::OwedReceipts).then_some(NO_BOX);
         self.given_up_sources(table, window).into_values().filter_map(|node| node.or(no_box)).collect()
     }
 

@@ -11,7 +11,9 @@ use crate::namesakes::NAMED_AS_UNSEEN;
 use crate::shelf::Place;
 use crate::shelf::hint_of_bytes;
 use crate::table::TableData;
-use crate::{Files, Label, MeantFile, Position, Refusal, Route, Rules, Source, Verdict, Whom, changed, check_name};
+use crate::{
+    Files, Label, MeantFile, Position, Refusal, Route, Rule, Rules, Source, Verdict, Whom, changed, check_name,
+};
 
 /// How a file answers to an operator's word in one window.
 #[derive(Default, PartialEq)]
@@ -66,20 +68,20 @@ impl TableData {
     pub fn withdraw(&mut self, whom: &Whom, window: Window, text: &str, rules: Rules, now: Position) -> Verdict {
         let known = self.resolve(whom, window, text, rules);
         if known.is_err()
-            && rules.has_v2()
+            && rules.has(Rule::WholeWithdrawals)
             && let Some(file) = self.forgotten_file(whom, text)
         {
             return changed(self.withdraw_forgotten(&file, window, now));
         }
         let Some((place, file)) = known? else { return changed(false) };
-        if rules.has_v2() {
+        if rules.has(Rule::WholeWithdrawals) {
             file.parts()
                 .filter(|it| it.head.is_by_time || it.window == window)
                 .for_each(|it| self.note_thinning(it.window, now));
         }
         for window in self.take_out(place, window, |name| answers_to(text, name, &file), now, rules, now) {
             self.losses.entry(window).or_default().withdrawn_at = now;
-            if rules.has_v2() {
+            if rules.has(Rule::WholeWithdrawals) {
                 self.await_mended_file(window);
                 if self.content(window).totals.rows == 0 && !self.has_ever_expired(window) {
                     self.spills.remove(&window);
@@ -109,7 +111,7 @@ impl TableData {
         let why = match &meant[..] {
             [] if has_withdrawn_namesake => return Ok(None),
             [] if !is_known => return Err(self.not_feeding(whom)),
-            [] if self.amnesia.is_some() && rules.has_v2() => format!(
+            [] if self.amnesia.is_some() && rules.has(Rule::WholeWithdrawals) => format!(
                 "in window {window}, {whom} has no file {text:?}. If a restore or a recovery has lost it, give its whole SHA-256"
             ),
             [] => format!("in window {window}, {whom} has no file {text:?}"),
@@ -119,7 +121,7 @@ impl TableData {
                  source and 8 or more digits of its SHA-256",
                 file.source
             ),
-            [(_, file)] if rules.has_v2() && means_only_strays(text, file) => format!(
+            [(_, file)] if rules.has(Rule::WholeWithdrawals) && means_only_strays(text, file) => format!(
                 "{text:?} has only the rows that were set aside from {:?}, and they count nowhere. To let its other rows count, \
                  run `table dismiss --keep-rows`. To take those out, withdraw it by that name",
                 file.name()
@@ -145,7 +147,9 @@ impl TableData {
     ) -> Vec<Window> {
         let windows = self.edit(place, |file, expiries| {
             // Earlier jobs may hold it as it was pushed, before it was split.
-            let goes_whole = rules.has_v2() && file.route != Route::Pushed && file.parts().any(|it| file.belongs(&it));
+            let goes_whole = rules.has(Rule::WholeWithdrawals)
+                && file.route != Route::Pushed
+                && file.parts().any(|it| file.belongs(&it));
             let goes = |part: &Part| {
                 goes_whole || part.head.is_by_time || (part.window == window && is_meant(&part.head.name))
             };
@@ -160,7 +164,7 @@ impl TableData {
             windows
         });
         self.touched.extend(&windows);
-        if rules.has_v2() {
+        if rules.has(Rule::WholeWithdrawals) {
             self.follow_withdrawal(place, now)
         } else {
             self.suspect_equals(place, now)

@@ -11,7 +11,7 @@ use crate::coverage::key_of;
 use crate::file::FileFacts;
 use crate::links::RowsByWindow;
 use crate::table::TableData;
-use crate::{Input, Position, Reading, Source, TableId, window_after};
+use crate::{Input, Position, Reading, Rule, Source, TableId, window_after};
 
 /// Whose results one withdrawal has judged anew: four years of quarter hours.
 const EMPTY_WINDOWS_MAX: usize = 140_000;
@@ -186,7 +186,7 @@ impl Input {
     /// Whether a job read an empty window for which only a load vouched that has been withdrawn since.
     pub fn has_lost_cover(&self, table: &str, reading: &Reading, windows: &BTreeSet<Window>) -> bool {
         let data = self.legacies.get(table).or(self.tables.get(table));
-        data.filter(|it| self.rules.has_v2() && !it.losses.is_empty()).is_some_and(|data| {
+        data.filter(|it| self.rules.has(Rule::LoadSpans) && !it.losses.is_empty()).is_some_and(|data| {
             let lost_at = |&window: &Window| match data.table.created_at == reading.table {
                 true => data.has_had_loads().then(|| data.cover_lost_at(window))?,
                 false => data.former_cover_lost_at(reading.table, window),

@@ -32,4 +32,4 @@ pub use outcome::{JobError, JobStats, Output, OutputPart, Shuffle, TimelineEvent
 pub use own_window::OwnWindow;
 pub use scratch::{Blob, Scratch};
 pub use window::{Moment, Window};
-pub use writes::{IntakeRules, Patience};
+pub use writes::{IntakeRules, Patience, SpoolSources};

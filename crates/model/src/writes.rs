@@ -37,6 +37,15 @@ impl Patience {
     }
 }
 
+/// Who feeds a table's spools.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpoolSources {
+    /// Any box may, so a window waits for each silent one.
+    EveryBox,
+    /// Only those that an operator has named.
+    Announced,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct IntakeRules {
     pub patience: Patience,
@@ -46,6 +55,10 @@ pub struct IntakeRules {
     pub bad_rows_ppm: u32,
     /// Its input also outlasts the loss of its segment's disks.
     pub survives_segment: bool,
+    /// As declared.
+    pub sources: Option<SpoolSources>,
+    /// A box answers for a write that no other has witnessed.
+    pub accepts_lone_writes: bool,
     /// How far a [`Sighting`] is after the time by which its row has a window.
     pub sighting_lag_ms: i64,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::timeout;
 use xorcast_backup::{Content, Kind, Placing, Snapshot, Terms, seal};
-use xorcast_catalog::{Applied, Command, Leadership, RestoreStep, Stamp, State};
+use xorcast_catalog::{Applied, Command, Leadership, RestoreStep, Rule, Stamp, State};
 use xorcast_model::{Object, cbor};
 use xorcast_net::Class;
 use xorcast_vault::Purpose;
@@ -79,7 +79,7 @@ impl Node {
             (*by, is_last) = (self.stamp(who), true);
         }
         if let RestoreStep::Confirm(_, by) = &mut step {
-            if !self.catalog.rules().has_v2() {
+            if !self.catalog.rules().has(Rule::RestoreDoubts) {
                 return Err(Error::invalid("there is nothing to confirm until the upgrade is finalized"));
             }
             *by = Stamp { unix_ms: self.grid_unix_ms().await?, ..self.stamp(who) };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use xorcast_catalog::{
-    Choice, Command, Doubt, Feed, Hindrance, Intake, MeantFile, NO_BOX, Shortfall, Source, Whom, input,
+    Choice, Command, Doubt, Feed, Hindrance, Intake, MeantFile, NO_BOX, Rule, Shortfall, Source, Whom, input,
 };
 use xorcast_model::{NodeId, Window};
 
@@ -99,7 +99,7 @@ impl Node {
         let (seen, table) = (self.catalog.position(self.deadline()).await?, self.table(&request.table).await?.name);
         let (whom, window) = (self.whom(&table, request.node, request.source).await?, parse_window(&request.window)?);
         let (mut file, mut files) = (request.file, Vec::new());
-        if self.catalog.rules().has_v2()
+        if self.catalog.rules().has(Rule::WholeWithdrawals)
             && let Some(it) = self
                 .catalog
                 .withdrawal(table.clone(), whom.clone(), window, file.clone(), self.deadline())
@@ -124,7 +124,7 @@ impl Node {
         let (seen, table) = (self.catalog.position(self.deadline()).await?, self.table(&table).await?.name);
         let whom = if node.is_some() || source.is_some() { Some(self.whom(&table, node, source).await?) } else { None };
         let (window, calls_refilled, by) = (parse_window(&window)?, whom.is_none() && file.is_none(), self.stamp(who));
-        let (intake, files) = if self.catalog.rules().has_v2() {
+        let (intake, files) = if self.catalog.rules().has(Rule::WholeWithdrawals) {
             let choice = Choice { keep_rows, whom, file, is_for_all: all_nodes };
             let files = self
                 .catalog

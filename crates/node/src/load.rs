@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{self as catalog, Applied, Intake, Refusal, Route, Source, input};
+use xorcast_catalog::{self as catalog, Applied, Intake, Refusal, Route, Rule, Source, input};
 use xorcast_ingest::{Delivery, Digests, TimedFile};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{Digest, NodeId, cbor};
@@ -233,7 +233,7 @@ impl Node {
     /// Says that no rows are missing in this time.
     pub async fn vouch_for_span(&self, who: &str, api::LoadSpan { table, from, to }: api::LoadSpan) -> Result<()> {
         let (seen, table) = (self.catalog.position(self.deadline()).await?, self.table(&table).await?.name);
-        if !self.catalog.rules().has_v2() {
+        if !self.catalog.rules().has(Rule::LoadSpans) {
             return Err(Error::new(ErrorKind::NotNow, "to vouch for a time, run `cluster upgrade --finalize` first"));
         }
         let intake = Intake::VouchForSpan { span: parse_window(&from)?..parse_window(&to)?, by: self.stamp(who) };
@@ -243,7 +243,7 @@ impl Node {
     /// The times that no load vouches for, newest first.
     pub async fn gaps_of_loads(&self, table: &str) -> Result<Vec<api::LoadSpan>> {
         let table = self.table(table).await?.name;
-        if !self.catalog.rules().has_v2() {
+        if !self.catalog.rules().has(Rule::LoadSpans) {
             return Ok(Vec::new());
         }
         let gaps = self.catalog.gaps_of_loads(table.clone(), self.deadline()).await?.into_iter();

@@ -4,6 +4,7 @@ use std::io::Write as _;
 
 use ring::digest::{Context, SHA256};
 use tempfile::{NamedTempFile, TempPath};
+use xorcast_catalog::Rule;
 use xorcast_ingest::Delivery;
 use xorcast_model::engine::TableInfo;
 use xorcast_model::writes::{Cells, Refusals};
@@ -115,14 +116,14 @@ impl Node {
 
     /// A request that counted under cluster version 1 keeps the name that it got then.
     async fn naming_of(&self, table: &TableInfo, source: &str, id: Option<&str>, rows: &[Batch]) -> Result<Naming> {
-        let has_v2 = self.catalog.rules().has_v2();
+        let knows_resends = self.catalog.rules().has(Rule::KnownResends);
         // A leader of 0.6.0 does not know the questions.
-        let may_ask = has_v2
+        let may_ask = knows_resends
             || (statements(rows).any(|it| it.bytes >= PIECE_BYTES)
                 && self.catalog.leader().borrow().is_some_and(|it| !self.link.is_stranger(it)));
         let Some(id) = id.filter(|_| may_ask) else { return Ok(Naming::ByParquet) };
         let sent = Digest::of(&cbor::encode(&Vec::from_iter(statements(rows).map(|it| it.digest))));
-        let if_new = if has_v2 { Naming::Whole(sent) } else { Naming::ByParquet };
+        let if_new = if knows_resends { Naming::Whole(sent) } else { Naming::ByParquet };
         if !self.catalog.has_loads_of_version_1(table.name.clone(), self.deadline()).await? {
             return Ok(if_new);
         }

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use xorcast_catalog::{Refusal, Submission};
+use xorcast_catalog::{Refusal, Rule, Submission};
 use xorcast_ingest::Delivery;
 use xorcast_net::Class;
 
@@ -59,7 +59,7 @@ impl Node {
     /// A load ends the doubt of a version, so it must not be made from that version.
     async fn check_is_not_doubted(&self, table: &str) -> Result<()> {
         let reading = Submission { tables: [table.to_owned()].into(), ..Submission::default() };
-        if self.catalog.rules().has_v2()
+        if self.catalog.rules().has(Rule::RestoreDoubts)
             && let Err(refusal @ Refusal::Incomplete(_)) =
                 self.catalog.pin_digest(reading.into(), self.deadline()).await?
         {

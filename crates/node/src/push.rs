@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use xorcast_catalog::{Delivered, File, FirstReading, NAME_BYTES_MAX, Position, Refusal, Route, Source, input};
+use xorcast_catalog::{Delivered, File, FirstReading, NAME_BYTES_MAX, Position, Refusal, Route, Rule, Source, input};
 use xorcast_ingest::{Delivery, Digests, FILES_AT_ONCE_MAX, Ingester, Lane, TimedFile, check_start};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, TableInfo};
@@ -207,7 +207,7 @@ impl Node {
         digests: Digests,
         notes: &FileNotes,
     ) -> xorcast_ingest::Result<()> {
-        if notes.folder_keys.is_empty() || !self.catalog.rules().has_v2() {
+        if notes.folder_keys.is_empty() || !self.catalog.rules().has(Rule::KnownResends) {
             return Ok(());
         }
         let (table, digests) = (file.table.name.clone(), [digests.sha256, digests.blake3]);

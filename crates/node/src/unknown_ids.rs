@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use xorcast_catalog::GridClock;
+use xorcast_catalog::{GridClock, Rule};
 use xorcast_model::Window;
 
 use crate::{Error, ErrorKind, Node, Result};
@@ -30,7 +30,7 @@ impl Node {
         range: Option<&Range<Window>>,
     ) -> Result<()> {
         // A leader of 0.6.0 does not know the question.
-        if !self.catalog.rules().has_v2() {
+        if !self.catalog.rules().has(Rule::KeptCautions) {
             return Ok(());
         }
         let latest = windows.last().copied().max(range.map(|it| it.start));

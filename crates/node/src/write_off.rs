@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
-use xorcast_catalog::{File, Intake, Leadership, Position, Refusal, Whom, input};
+use xorcast_catalog::{File, Intake, Leadership, Position, Refusal, Rule, Whom, input};
 use xorcast_model::{Grid, NodeId, Object, ObjectId, SegmentId, Window, wire};
 use xorcast_net::{CallError, Class};
 use xorcast_vault::Unread;
@@ -59,7 +59,7 @@ impl Node {
         let answer = self.link.call(leader, WRITE_OFF, Class::Control, wire::encode(&(who, request))).await;
         let answer = answer.map_err(|error| match error {
             // Its boxes cannot be asked to read a file, so nothing would show that one is lost.
-            CallError::NotServed if !self.catalog.rules().has_v2() => Error::new(
+            CallError::NotServed if !self.catalog.rules().has(Rule::WholeWithdrawals) => Error::new(
                 ErrorKind::NotNow,
                 "nothing was written off, since the leader runs 0.6.0. Upgrade the boxes that are up. You need not finalize",
             ),

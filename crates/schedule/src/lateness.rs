@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use xorcast_catalog::input::SetAsideByFile;
-use xorcast_catalog::{Gaps, Job, Manifests, Position, RankedSchedule, State, schedule_behind};
+use xorcast_catalog::{Gaps, Job, Manifests, Position, RankedSchedule, Rule, State, schedule_behind};
 use xorcast_model::{Moment, Window};
 
 use crate::deadline::Deadline;
@@ -164,7 +164,7 @@ impl Outlook<'_> {
             return true;
         }
         let since = self.state.since_pin(result);
-        let is_wrong = since.has_withdrawn_input && self.state.rules().has_v2();
+        let is_wrong = since.has_withdrawn_input && self.state.rules().has(Rule::WholeWithdrawals);
         (loses_nothing || result.is_provisional() || since.is_void)
             && self.rows_without(result, &leave_out) > if is_wrong { 0 } else { result.pin.window_rows() }
     }
@@ -184,7 +184,7 @@ impl Outlook<'_> {
         };
         let tables = leave_out.left_out_files.keys().map(|table| (table.clone(), of_table(table)));
         let rows = BTreeMap::from_iter(tables.filter(|(_, files)| !files.is_empty()));
-        (!rows.is_empty() && self.state.rules().has_v2()).then_some(rows)
+        (!rows.is_empty() && self.state.rules().has(Rule::SetAsideCounts)).then_some(rows)
     }
 
     /// Those that a job with the same query would read now.

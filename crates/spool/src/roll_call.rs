@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::time::{sleep, timeout};
-use xorcast_catalog::{Catalog, Intake, Leadership, input};
+use xorcast_catalog::{Catalog, Intake, Leadership, Rule, input};
 use xorcast_ingest::Result;
 use xorcast_model::wire;
 use xorcast_net::{Class, Link, Service};
@@ -70,8 +70,8 @@ async fn keep_calling(link: &Link, lead: Leadership) {
 async fn call(link: &Link, lead: &Leadership, table: String, patience: Duration) -> Result<bool> {
     let unheard = lead.state(|state| state.input().unheard(&table, link.grid().nodes()));
     let mut presumed: BTreeSet<_> = unheard.iter().filter(|(_, is_counted)| !is_counted).map(|&(id, _)| id).collect();
-    let (grid, has_v2) = (link.grid(), lead.state(|state| state.input().rules().has_v2()));
-    let silent = BTreeSet::from_iter(grid.nodes().filter(|&id| has_v2 && !link.is_up(id)));
+    let (grid, owes_by_silence) = (link.grid(), lead.state(|state| state.input().rules().has(Rule::OwedReceipts)));
+    let silent = BTreeSet::from_iter(grid.nodes().filter(|&id| owes_by_silence && !link.is_up(id)));
     if !silent.is_empty() {
         presumed.extend(lead.state(|state| state.input().may_feed_by_now(&table, &silent, grid.members.len())));
     }

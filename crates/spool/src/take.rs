@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use xorcast_catalog::{Intake, Label, Position, Refusal, Rejection, Source, input};
+use xorcast_catalog::{Intake, Label, Position, Refusal, Rejection, Rule, Source, input};
 use xorcast_ingest::{Digests, Error, Ingester, Lane, Pass, Result, Tally, TimedFile};
 use xorcast_model::engine::{EngineError, FileNotes, TableInfo};
 use xorcast_model::{Digest, Window};
@@ -219,7 +219,7 @@ impl Taker {
             name: label.to_string(),
             reason,
             windows,
-            unpacked: unpacked.filter(|_| self.ingester.catalog.rules().has_v2()),
+            unpacked: unpacked.filter(|_| self.ingester.catalog.rules().has(Rule::KnownResends)),
         };
         self.ingester
             .take_in(

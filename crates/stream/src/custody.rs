@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xorcast_catalog::Table;
 use xorcast_catalog::input::{Mark, Marks};
+use xorcast_catalog::{Rule, Table};
 
 use crate::Shared;
 use crate::front::Past;
@@ -58,7 +58,7 @@ impl Shared {
                 }
                 xorcast_ingest::Result::Ok(())
             };
-            if catalog.rules().has_v2() && report.await.is_ok() {
+            if catalog.rules().has(Rule::StreamFronts) && report.await.is_ok() {
                 return;
             }
         }

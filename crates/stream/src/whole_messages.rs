@@ -7,6 +7,7 @@
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
+use xorcast_catalog::Rule;
 
 use crate::Streams;
 
@@ -28,7 +29,7 @@ pub fn twin_with_whole_messages(file: &Path) -> PathBuf {
 impl Streams {
     pub(crate) async fn offer_to_take_whole_messages(&self, spool: &Path) {
         let (ingester, spool) = (&self.0.ingester, spool.to_owned());
-        if ingester.catalog.rules().has_v2() {
+        if ingester.catalog.rules().has(Rule::StreamFronts) {
             _ = ingester.cpu.brief(move || offer(&spool)).await;
         }
     }

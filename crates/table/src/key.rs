@@ -14,6 +14,8 @@ pub struct Key {
     pub columns: Vec<usize>,
     /// Of the rows of one key, that with the highest value here counts, and then the greatest in the other columns.
     pub version: Option<usize>,
+    /// The table says that two values under one key and version need no operator.
+    pub takes_greatest: bool,
 }
 
 impl Key {
@@ -44,7 +46,7 @@ impl Key {
             _ if version.is_some_and(|it| columns.contains(&it)) => {
                 "version_column cannot be in the PRIMARY KEY".into()
             }
-            _ => return Ok(Some(Self { columns, version })),
+            _ => return Ok(Some(Self { columns, version, takes_greatest: options.conflicts.is_some() })),
         };
         Err(problem)
     }

@@ -8,7 +8,7 @@ use chrono::format::{Fixed, Item, StrftimeItems};
 use encoding_rs::Encoding;
 use itertools::Itertools;
 use sqlparser::ast::{Expr, SqlOption, Value};
-use xorcast_model::{IntakeRules, Patience};
+use xorcast_model::{IntakeRules, Patience, SpoolSources};
 
 use crate::definition::match_key;
 use crate::{excerpt, literal};
@@ -18,7 +18,7 @@ const PPM_PER_PERCENT: f64 = 10_000.0;
 /// Longer than Telegraf's default interval.
 const DEFAULT_SILENCE_S_MIN: u32 = 15;
 /// The options that take several values.
-const LISTS: [&str; 6] = ["null", "optional", "comment", "footer", "series", "timestamp_columns"];
+const LISTS: [&str; 7] = ["null", "optional", "comment", "footer", "series", "timestamp_columns", "ignored_columns"];
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Options {
@@ -69,7 +69,12 @@ pub(crate) struct Options {
     /// The match keys of the columns of the `PRIMARY KEY`.
     pub key: Vec<String>,
     pub version_column: Option<String>,
+    pub conflicts: Option<Conflicts>,
+    /// The match keys of fields that senders give, and that are no misspelt columns.
+    pub ignored_columns: Vec<String>,
     pub equal_files: Option<EqualFiles>,
+    pub sources: Option<SpoolSources>,
+    pub lone_writes: Option<LoneWrites>,
     /// Of a million rows.
     pub bad_rows_ppm: u32,
     pub lateness_s: Option<u32>,
@@ -135,6 +140,30 @@ pub(crate) enum EqualFiles {
 
 impl Choice for EqualFiles {
     const WORDS: &[(&str, Self)] = &[("count", Self::Count)];
+}
+
+/// Which of two values counts, if rows with one key and version differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Conflicts {
+    Greatest,
+}
+
+impl Choice for Conflicts {
+    const WORDS: &[(&str, Self)] = &[("greatest", Self::Greatest)];
+}
+
+/// What becomes of a write to a box that hears no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LoneWrites {
+    Accept,
+}
+
+impl Choice for LoneWrites {
+    const WORDS: &[(&str, Self)] = &[("accept", Self::Accept)];
+}
+
+impl Choice for SpoolSources {
+    const WORDS: &[(&str, Self)] = &[("every_box", Self::EveryBox), ("announced", Self::Announced)];
 }
 
 /// Why a CSV file's columns are taken by position.
@@ -235,6 +264,8 @@ impl Options {
             give_up_after_s: self.give_up_after_s,
             bad_rows_ppm: self.bad_rows_ppm,
             survives_segment: self.survives_segment,
+            sources: self.sources,
+            accepts_lone_writes: self.lone_writes.is_some(),
             sighting_lag_ms: self.interval_end_s.map_or(0, |seconds| i64::from(seconds) * 1000 - 1),
         }
     }
@@ -290,6 +321,12 @@ impl Options {
             "time_column" => self.time_column = Some(match_key(value)),
             "version_column" => self.version_column = Some(match_key(value)),
             "equal_files" => self.equal_files = Choice::parse(value)?,
+            "conflicts" => self.conflicts = Choice::parse(value)?,
+            "ignored_columns" => {
+                self.ignored_columns.extend(Some(match_key(&words()?)).filter(|it| !self.ignored_columns.contains(it)))
+            }
+            "sources" => self.sources = Choice::parse(value)?,
+            "lone_writes" => self.lone_writes = Choice::parse(value)?,
             "bad_rows_percent" => {
                 let percent = value.parse::<f64>().ok().filter(|it| (0.0..=100.0).contains(it));
                 self.bad_rows_ppm =
@@ -308,7 +345,8 @@ impl Options {
                             repeated_hour, single_pass, only_file, skipped_hour, series, sub_microsecond, \
                             timestamp_columns, interval_end_seconds, decimal_mark, thousands_mark, delimiter, encoding, \
                             header, comment, footer, trailing_delimiter, require_line_end, trust_last_line, optional, \
-                            lookup, time_column, window_seconds, version_column, equal_files, bad_rows_percent, \
+                            lookup, time_column, window_seconds, version_column, conflicts, ignored_columns, \
+                            equal_files, sources, lone_writes, bad_rows_percent, \
                             lateness_seconds, silence_seconds, give_up_after_seconds and survive"
                     .into());
             }
@@ -351,6 +389,9 @@ impl Options {
             ("silence_seconds", self.silence_s.map(|seconds| seconds.to_string())),
             ("give_up_after_seconds", self.give_up_after_s.map(|seconds| seconds.to_string())),
             ("survive", self.survives_segment.then(|| "segment".into())),
+            ("conflicts", Choice::word(self.conflicts)),
+            ("sources", Choice::word(self.sources)),
+            ("lone_writes", Choice::word(self.lone_writes)),
         ];
         let lists = [
             ("series", &self.series),
@@ -358,6 +399,7 @@ impl Options {
             ("comment", &self.comments),
             ("footer", &self.footers),
             ("optional", &self.optional),
+            ("ignored_columns", &self.ignored_columns),
         ];
         let lists = (lists.into_iter().filter(|(_, values)| !values.is_empty()))
             .map(|(name, values)| format!("{name} = ({})", values.iter().map(|value| literal(value)).format(", ")));

@@ -41,7 +41,10 @@ fn an_added_key_means_what_a_declared_one_does_and_cannot_change() {
     let keyed = alter(&Table::parse(&format!("CREATE TABLE t ({columns})")).unwrap(), &statement).unwrap();
     assert_eq!(keyed.info(), declared.info());
     assert_eq!(alter(&keyed, &statement).unwrap().info(), declared.info());
-    assert_eq!(widened(&keyed).unwrap().key(), Some(&xorcast_table::Key { columns: vec![1, 0], version: Some(2) }));
+    assert_eq!(
+        widened(&keyed).unwrap().key(),
+        Some(&xorcast_table::Key { columns: vec![1, 0], version: Some(2), takes_greatest: false })
+    );
     for other in ["ADD PRIMARY KEY (ts)", &format!("ADD {key}"), "SET (version_column = 'rev')", "SET (lookup = true)"]
     {
         assert!(alter(&keyed, other).is_err(), "{other}");

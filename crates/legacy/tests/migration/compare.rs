@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use xorcast_input::Rule;
 use xorcast_legacy::Replica;
 use xorcast_legacy::state as old;
 use xorcast_model::{Digest, Window, cbor, engine};
@@ -225,7 +226,9 @@ impl Pair {
             new.set_rules(rules);
             let answer = take_in(&mut new, table, input::Intake::Deliver(todays(again)));
             // Version 2 has the box split a push of a spooled file. Until it has, the rows must stay as they were.
-            if rules.has_v2() && matches!(answer, Err(book::Refusal::Input(input::Refusal::NeedsSplit { .. }))) {
+            if rules.has(Rule::KnownResends)
+                && matches!(answer, Err(book::Refusal::Input(input::Refusal::NeedsSplit { .. })))
+            {
                 old = self.old.clone();
             }
             for &(window, _) in first.parts.iter().filter(|(it, _)| new.input().wholeness(table, *it, true).is_whole())

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use xorcast_input::{
-    self as input, Applied, Command, FirstReading, Input, Intake, Position, Refusal, Route, Rules, Stamp,
+    self as input, Applied, Command, FirstReading, Input, Intake, Position, Refusal, Route, Rule, Rules, Stamp,
 };
 use xorcast_model::{Digest, NodeId, ObjectId, Patience, SegmentId};
 
@@ -180,8 +180,9 @@ impl Grid {
         let unpacked = (file.packing > 0).then(|| File { packing: 0, ..file }.sha256());
         if rows.is_empty() {
             let (source, files) = (file.source.real(), self.input.unsealed().expect("nothing is sealed"));
-            if let Some(first) =
-                files.first_reading(TABLE, &source, [sha256, blake3], None).filter(|_| files.rules().has_v2())
+            if let Some(first) = files
+                .first_reading(TABLE, &source, [sha256, blake3], None)
+                .filter(|_| files.rules().has(Rule::KnownResends))
             {
                 return Err(Refusal::ReadBefore(first));
             }

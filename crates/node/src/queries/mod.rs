@@ -9,7 +9,7 @@ use ring::rand::{SystemRandom, generate};
 use tokio::sync::oneshot;
 use xorcast_catalog::Error::Refused;
 use xorcast_catalog::{
-    Bundle, Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RankedSchedule, Refusal, Stamp, Submission,
+    Bundle, Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RankedSchedule, Refusal, Rule, Stamp, Submission,
 };
 use xorcast_model::engine::{
     Column, LATEST_PREFIX, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX, STAGE_SEMANTICS,
@@ -161,7 +161,7 @@ impl Node {
     }
 
     pub fn may_have_old_boxes(&self) -> bool {
-        !self.catalog.rules().has_v2()
+        !self.catalog.rules().has(Rule::StatedRanges)
     }
 
     /// The columns that a statement would give.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use xorcast_catalog::{Bounds, Gaps, Job, RANGE_WINDOWS_MAX, Refusal, Submission, has_no_start, window_after};
+use xorcast_catalog::{Bounds, Gaps, Job, RANGE_WINDOWS_MAX, Refusal, Rule, Submission, has_no_start, window_after};
 use xorcast_ingest::check_start;
 use xorcast_model::engine::{LATEST_PREFIX, Scan};
 use xorcast_model::{NodeId, Window};
@@ -98,7 +98,7 @@ impl Node {
         } = self.choose_windows(&prepared.who, &prepared.request, &prepared.study).await?;
         (prepared.submission.windows, prepared.submission.range) = (windows, of_results);
         prepared.submission.bounds =
-            Some(bounds).filter(|it| it.values().flatten().count() > 1 && self.catalog.rules().has_v2());
+            Some(bounds).filter(|it| it.values().flatten().count() > 1 && self.catalog.rules().has(Rule::StatedRanges));
         (prepared.is_sample, prepared.is_in_doubt) = (is_sample, !in_doubt.is_empty() || !unloaded.is_empty());
         if !short_sample.is_empty()
             && !prepared.request.provisional

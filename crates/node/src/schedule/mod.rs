@@ -18,7 +18,7 @@ mod watch;
 use std::collections::BTreeSet;
 
 use xorcast_catalog::{
-    Command, Coverage, DEFAULT_RETENTION_S, JobOptions, Rank, RankedSchedule, Reach, Schedule, ScheduleChange,
+    Command, Coverage, DEFAULT_RETENTION_S, JobOptions, Rank, RankedSchedule, Reach, Rule, Schedule, ScheduleChange,
     schedule_behind, window_after,
 };
 use xorcast_model::Window;
@@ -91,7 +91,7 @@ impl Node {
         let tables: BTreeSet<_> = plan.tables.into_iter().collect();
         let (window_s, _) = self.window_lengths(&tables, every_s, lookback_s.unwrap_or(0)).await?;
         let (lookback_s, given) = self.lookback_s(&sql, window_s, lookback_s, earlier.as_ref()).await?;
-        let given_lookback = given.filter(|_| self.catalog.rules().has_v2());
+        let given_lookback = given.filter(|_| self.catalog.rules().has(Rule::StatedRanges));
         let (window_s, step_s) = self.window_lengths(&tables, every_s, lookback_s).await?;
         let reach = Reach { lookback_s, step_s: Some(step_s).filter(|&it| it != window_s), results, given_lookback };
         let header = match format {
