@@ -97,6 +97,7 @@ def main() -> None:
     with grid("new"):
         with measured("new", "restore"):
             print(run("new", "restore --from copy"))
+        run("new", "confirm --all")
         run("new", f"submit --job-id j --new-id --sql sum.sql --window {WINDOW} --output j.csv")
     assert (ROOT / "j.csv").read_text() == f"w\n{total}\n", "the answer is wrong"
 

@@ -293,6 +293,8 @@ class Drill(unittest.TestCase):
         new.ok(restore)
         self.assertIn("already", new.ok(restore))
         self.assertIn("empty one", new.ends(2, "restore --from s3://copies/grid"))
+        self.assertIn("confirm --table r", new.ends(4, "doctor"))
+        new.ok("confirm --table r")
         self.check_past(new)
         audit = [it.replace("n005", "n002") for it in self.audit]
         self.assertEqual(new.audit()[-len(audit) :], audit)
@@ -329,6 +331,7 @@ class Drill(unittest.TestCase):
         self.assertIn("--node n10005", new.ok("restore --from s3://copies/grid"))
         new.ok("cluster down")
         new.ok("cluster up")
+        new.ok("confirm --all")
         self.check_past(new)
         self.assertIn(
             "expired",

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use xorcast_book::{Owner, RestoreStep, State};
-use xorcast_input::{Command, Rule, Rules, Sealing, Source, Stamp, Stored, Transplant};
+use xorcast_input::{Command, Rules, Sealing, Source, Stamp, Stored, Transplant};
 use xorcast_model::{Digest, Grid, NodeId, SegmentId, Window, cbor};
 
 use crate::contents::{Item, REQUESTS_AT_ONCE_MAX, describe, in_batches, items, read_manifest};
@@ -41,8 +41,6 @@ pub struct Restored {
     pub lost: Vec<String>,
     /// The old boxes that have sources and no successor: each one's table, old name, and name in the new grid.
     pub orphans: Vec<(String, String, String)>,
-    /// The lookup tables that later windows cannot be final with, until they are loaded or confirmed.
-    pub doubted_lookups: Vec<String>,
     /// They run as they were at the backup.
     pub schedules: Vec<String>,
 }
@@ -76,8 +74,6 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
     for_each(&items, segment_of, async |(_, object)| Content::read(store, object).await.map(drop)).await?;
 
     let mut to = Transplant { boxes, objects: BTreeMap::new() };
-    let is_doubted =
-        |table: &String| state.rules().has(Rule::RestoreDoubts) && state.input().lookup_version(table, None).is_some();
     let restored = Restored {
         point: point.name.clone(),
         taken_unix_ms: old.unix_ms,
@@ -87,7 +83,6 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
         bytes: items.iter().map(|(_, object)| object.bytes).sum(),
         lost,
         orphans: orphans(&state, &to, &old.grid, &terms.grid),
-        doubted_lookups: Vec::from_iter(state.input().tables().into_iter().map(|it| it.name).filter(is_doubted)),
         schedules: state.schedules().into_keys().collect(),
     };
     if restored.was_done {

@@ -37,9 +37,9 @@ pub struct Gaps {
     /// By table, of segments that are not left out whole.
     #[n(7)]
     pub left_out_files: BTreeMap<String, BTreeSet<ListedFile>>,
-    /// Lookup tables that may have had a later version before a restore or a forced recovery.
+    /// Tables that no operator has confirmed since a restore or a forced recovery.
     #[n(8)]
-    pub doubted_lookups: Option<BTreeSet<String>>,
+    pub doubted_tables: Option<BTreeSet<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -120,9 +120,10 @@ impl fmt::Display for Gaps {
             .iter()
             .map(|window| format!("input of window {window} has expired, or went in a forced recovery"));
         let sourceless = self.sourceless.iter().map(|table| format!("table {table:?} has no source"));
-        let doubted = self.doubted_lookups.iter().flatten().map(|table| {
+        let doubted = self.doubted_tables.iter().flatten().map(|table| {
             format!(
-                "lookup table {table:?} may have lost a version: load it, or run `xorcast confirm --lookup {table}`"
+                "a restore or a forced recovery may have lost changes of table {table:?}: repeat them, and run `xorcast \
+                 confirm --table {table}`"
             )
         });
         let sourceless = sourceless.chain(doubted);

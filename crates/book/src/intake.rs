@@ -47,6 +47,7 @@ impl State {
         let sets_retention = matches!(command, Command::SetRetention { .. });
         match &mut command {
             Command::AlterTable { name, .. } => altered = Some(name.clone()),
+            Command::Intake { table, intake } => self.check_is_not_held(table, intake)?,
             Command::DropTable { name, id, .. } if self.input.table_id(name) == Some(*id) => {
                 self.check_can_be_dropped(name)?;
                 (dropped, outdated) = (self.input.table(name), self.results_outdated_by(name));
@@ -68,7 +69,10 @@ impl State {
             if is_redefined {
                 self.plans_changed_at = self.position;
             }
-            altered.into_iter().for_each(|table| self.note_alteration(table));
+            if let Some(table) = altered {
+                self.hold_spools_if_unconfirmed(&table);
+                self.note_alteration(table);
+            }
             if let Some(table) = dropped {
                 self.alterations.remove(&table.name);
                 self.note_dropped(&table);

@@ -45,7 +45,7 @@ impl State {
 
     pub(crate) fn read_job(&self, position: Position) -> Job {
         let job = self.jobs.with_stats(position);
-        self.with_place(Job { since_pin: self.since_pin(&job), ..job })
+        self.with_place(Job { since_pin: self.told_since_pin(&job), ..job })
     }
 
     pub fn has_job(&self, id: &str) -> bool {

@@ -10,7 +10,7 @@
 //! | `ranges`, `staleness`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
 //! | `results`, `baselines`, `shares`, `yardsticks`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
 //! | `changes` | Follows a change of input to the results that it reaches |
-//! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `lost_changes`, `lost_input`, `recovery`, `restoring`, `state` | The commands |
+//! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `lost_changes`, `lost_input`, `unconfirmed`, `recovery`, `restoring`, `state` | The commands |
 //! | `transplant` | Fits a backup's state to a new grid |
 
 mod applier;
@@ -51,6 +51,7 @@ mod state;
 mod stored;
 mod transplant;
 mod troubles;
+mod unconfirmed;
 mod volumes;
 mod with_files;
 mod yardsticks;
@@ -80,6 +81,7 @@ pub use series::Standing;
 pub use shares::{Baseline, COUNTED_BYTES_MAX, Evidence, Peers, Usual};
 pub use state::{AuditEntry, Setting, State};
 pub use troubles::{Trouble, TroubleKind};
+pub use unconfirmed::Unconfirmed;
 pub use volumes::Volume;
 pub use with_files::WithFiles;
 use xorcast_input::{PAGE_ITEMS_MAX, RANGE_WINDOWS_MAX, window_after};

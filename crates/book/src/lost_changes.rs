@@ -11,7 +11,7 @@ use xorcast_model::{Digest, Window, cbor};
 use crate::changes::Review;
 use crate::command::Verdict;
 use crate::lost_input::OutdatedResults;
-use crate::ranges::{ALL_TIME, Extent, LATEST};
+use crate::ranges::{Extent, LATEST};
 use crate::{Command, Job, Rank, ScheduleChange, State, window_after};
 
 /// An operator's last word on a lookup table or a schedule, as boxes keep it.
@@ -123,12 +123,23 @@ impl State {
     /// Whether a lookup table that was in doubt for this job still is.
     pub fn has_doubted_lookup(&self, job: &Job) -> bool {
         let is_doubted = |table| self.last_changes.as_ref().and_then(|it| it.lookups.get(table)?.1).is_some();
-        job.pin.gaps.doubted_lookups.iter().flatten().any(is_doubted)
+        job.pin.gaps.doubted_tables.iter().flatten().any(is_doubted)
+    }
+
+    pub(crate) fn doubted_lookup_names(&self) -> impl Iterator<Item = &String> {
+        let doubted = self.last_changes.iter().flat_map(|it| &it.lookups).filter(|(_, it)| it.1.is_some());
+        doubted.map(|(name, _)| name).filter(|name| self.input.lookup_version(name, None).is_some())
+    }
+
+    /// Whether a schedule was last set on another table of this name.
+    pub(crate) fn was_replaced_in_lost_history(&self, table: &str) -> bool {
+        let words = self.last_changes.iter().flat_map(|it| it.outdated.values().flatten());
+        words.filter_map(|word| word.tables.get(table)).any(|&id| self.input.table_id(table) < Some(id))
     }
 
     /// Those among the tables that a job over these windows cannot be final with.
-    pub(crate) fn doubted_lookups(&self, tables: &BTreeSet<String>, extent: Extent) -> Option<BTreeSet<String>> {
-        let lookups = &self.last_changes.as_ref()?.lookups;
+    pub(crate) fn doubted_lookups(&self, tables: &BTreeSet<String>, extent: Extent) -> BTreeSet<String> {
+        let Some(LastChanges { lookups, .. }) = &self.last_changes else { return BTreeSet::new() };
         let end = || {
             let window_s = tables.iter().map(|it| self.input.window_s(it)).fold(1, u32::max);
             let last = extent.windows.last().map(|&it| window_after(it, window_s.into()));
@@ -140,7 +151,7 @@ impl State {
             lookups.get(*table).and_then(|it| it.1).is_some_and(|from| end() > from)
                 && self.input.lookup_version(table, None).is_some()
         };
-        Some(BTreeSet::from_iter(tables.iter().filter(is_doubted).cloned())).filter(|it| !it.is_empty())
+        tables.iter().filter(is_doubted).cloned().collect()
     }
 
     /// For a command that has been applied.
@@ -178,7 +189,7 @@ impl State {
         }
     }
 
-    /// A former grid may have loaded other versions after this time.
+    /// A former grid may have loaded other versions after this time. Cluster version 2 doubts no more than that.
     pub(crate) fn doubt_lookups_from(&mut self, time: Window) {
         for table in self.input.tables().into_iter().filter(|it| it.is_lookup) {
             let from = &mut self.last_changes.get_or_insert_default().lookups.entry(table.name).or_default().1;
@@ -188,16 +199,8 @@ impl State {
 
     fn judge_lookup(&mut self, table: &str, said: Said, doubted_from: Option<Window>) {
         let before = self.last_changes.get_or_insert_default().lookups.insert(table.to_owned(), (said, doubted_from));
-        if before.and_then(|it| it.1) == doubted_from {
-            return;
-        }
-        self.plans_changed_at = self.position;
-        for (name, series) in self.series.clone().iter().filter(|(_, series)| series.tables.contains(table)) {
-            let slots = series.slots_in(ALL_TIME);
-            for (window, _) in slots.filter(|(_, slot)| slot.result.as_ref().is_some_and(|it| it.is_provisional)) {
-                // The scheduler then looks at it again.
-                self.series_mut(name).slot_mut(window);
-            }
+        if before.and_then(|it| it.1) != doubted_from {
+            self.reconsider_provisional_results(|tables| tables.contains(table));
         }
     }
 

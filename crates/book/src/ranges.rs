@@ -123,7 +123,7 @@ impl State {
                 }
             }
         }
-        Gaps { doubted_lookups: self.doubted_lookups(tables, extent), ..gaps }
+        Gaps { doubted_tables: self.doubted_tables(tables, extent), ..gaps }
     }
 
     /// Whoever submits a job by hand vouches for a table without receipts. Nobody can do that for a window that is still open.

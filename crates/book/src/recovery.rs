@@ -107,6 +107,7 @@ impl State {
     pub fn begin_epoch(&mut self, epoch: u64) {
         let epoch = epoch.saturating_add(self.restores.epochs);
         self.position = self.position.max(epoch.min(u16::MAX.into()) << input::POSITION_BITS);
+        self.doubt_all_tables();
     }
 
     /// Each is taken back once, so that a box that returns late does not overrule what an operator has done since.
@@ -190,6 +191,12 @@ impl State {
                 );
             }
             return;
+        }
+        for (table, reading) in &job.pin.reads {
+            // It went with the lost history, or was made again there.
+            if self.input.table_id(table) < Some(reading.table) {
+                self.doubt_table(table);
+            }
         }
         let touched = self.compare_with_input(&mut job, known.as_ref());
         job.pin.position = known.as_ref().map_or(self.position, |known| known.pin.position);
@@ -320,7 +327,15 @@ impl State {
         {
             of.schedule.keep_s = of.schedule.keep_s.zip(keep_s).map(|(own, lost)| own.max(lost));
         }
+        let altered = match &input {
+            Some(input::Caution::Altered { table, .. }) => self.input.table(&table.name),
+            _ => None,
+        };
         let mut touched = input.map(|caution| self.input.recall(caution, self.position)).unwrap_or_default();
+        if let Some(table) = altered.filter(|before| self.input.table(&before.name).as_ref() != Some(before)) {
+            self.doubt_table(&table.name);
+            self.hold_spools_if_unconfirmed(&table.name);
+        }
         // It may have given a table its key back.
         self.plans_changed_at = self.position;
         for id in void_jobs {

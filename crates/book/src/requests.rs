@@ -5,7 +5,7 @@
 //! position it saw. Only a client that still waits can tell that its request is no stale copy, so it is told to ask again.
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{self as input, Intake, Position};
+use xorcast_input::{self as input, Intake, Position, Rule};
 use xorcast_model::Digest;
 
 use crate::stored::{List, Map};
@@ -76,6 +76,12 @@ impl State {
                 table,
                 intake: Intake::Dismiss { window, keep_rows: true, .. },
             }) if self.input.window(table, *window).changed_at > seen => return Err(Refusal::Overtaken),
+            // It was said of an earlier loss.
+            Command::Restore(_)
+                if self.rules().has(Rule::ConfirmedTables) && input::was_recovered_between(seen, self.position) =>
+            {
+                return Err(Refusal::Overtaken);
+            }
             Command::Input(input::Command::Age { .. }) => Some(Subject::Retention),
             Command::Input(command) => command.subject().map(Subject::Input),
             Command::Schedules(ScheduleChange::Backfill { name, .. }) => Some(Subject::Backfills(name.clone())),

@@ -52,7 +52,7 @@ pub enum RestoreStep {
         #[n(5)]
         by: Stamp,
     },
-    /// Also after a forced recovery. Only under cluster version 2.
+    /// Also after a forced recovery. From cluster version 2 on.
     #[n(3)]
     Confirm(#[n(0)] Confirmation, #[n(1)] Stamp),
 }
@@ -60,15 +60,18 @@ pub enum RestoreStep {
 /// What an operator knows of a lost history, and the grid cannot.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub enum Confirmation {
-    /// This table's present version is the right one.
+    /// This table is as it should be, and so are the schedules that read it. Cluster version 2 takes only lookup tables.
     #[n(0)]
-    Lookup(#[n(0)] String),
+    Table(#[n(0)] String),
     /// No lost job read a window that began more than so many seconds after the loss.
     #[n(1)]
     JobsAhead(#[n(0)] u32),
     /// The clock is right now, so nothing was lost at a later time, whatever it said then.
     #[n(2)]
     Clock,
+    /// Every table. From cluster version 3 on.
+    #[n(3)]
+    All,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -218,7 +221,9 @@ impl State {
                 let [start, end] = [taken_unix_ms, by.unix_ms].map(|it| Window { start_unix_s: it.div_euclid(1000) });
                 self.note_unknown_time(start..end);
                 self.restores.point = Some(point.clone());
-                if self.rules().has(Rule::RestoreDoubts) {
+                if self.rules().has(Rule::ConfirmedTables) {
+                    self.doubt_all_tables();
+                } else if self.rules().has(Rule::RestoreDoubts) {
                     self.doubt_lookups_from(start);
                 }
                 self.record(by, format!("restored backup {point:?}"));
@@ -229,7 +234,15 @@ impl State {
 
     fn confirm(&mut self, confirmation: Confirmation, by: Stamp) -> Result<(), Refusal> {
         let what = match confirmation {
-            Confirmation::Lookup(table) => {
+            Confirmation::All => {
+                self.confirm_all_tables(by.unix_ms)?;
+                "every table".into()
+            }
+            Confirmation::Table(table) if self.rules().has(Rule::ConfirmedTables) => {
+                self.confirm_table(&table, by.unix_ms)?;
+                format!("table {table:?}")
+            }
+            Confirmation::Table(table) => {
                 self.input.lookup_version(&table, None).ok_or_else(|| Refusal::NotLoaded(table.clone()))?;
                 self.confirm_lookup(&table, by.unix_ms);
                 format!("the present version of table {table:?}")

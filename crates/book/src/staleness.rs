@@ -25,6 +25,13 @@ impl State {
         Comparison::new(self).of(job)
     }
 
+    /// What readers are told. Nothing is known to have changed in an unconfirmed table, so no window runs again for that.
+    pub fn told_since_pin(&self, job: &Job) -> SincePin {
+        let since = self.since_pin(job);
+        let is_from_before = job.pin.gaps.doubted_tables.is_none();
+        SincePin { is_outdated: since.is_outdated || (is_from_before && self.reads_unconfirmed(job)), ..since }
+    }
+
     /// Whether a job with the same query, that left the same out, would now read something else. A roll-up would not until
     /// the schedule below it has run again.
     pub fn has_other_input(&self, job: &Job) -> bool {

@@ -83,6 +83,8 @@ pub struct State {
     /// Version 1 does not keep them.
     #[n(35)]
     pub(crate) last_changes: Option<crate::lost_changes::LastChanges>,
+    #[n(36)]
+    pub(crate) unconfirmed: Option<crate::unconfirmed::UnconfirmedTables>,
 }
 
 impl State {

@@ -164,8 +164,9 @@ impl State {
             (is_void || is_lost || is_refilled_in_part || lacks_kept_rows).then_some(TroubleKind::Expired(expired))
         } else if let Some(table) = gaps.sourceless.first() {
             Some(TroubleKind::Sourceless(table.clone()))
-        } else if let Some(table) = gaps.doubted_lookups.iter().flatten().next() {
-            Some(TroubleKind::DoubtedLookup(table.clone()))
+        } else if let Some(table) = gaps.doubted_tables.iter().flatten().next() {
+            // From then on, the table is named once for all its schedules.
+            (!self.rules().has(Rule::ConfirmedTables)).then(|| TroubleKind::DoubtedLookup(table.clone()))
         } else if gaps.is_empty() {
             let was_given_up = matches!(&last.state, JobState::Cancelled(it) if it.by.who != SCHEDULER);
             was_given_up.then(|| TroubleKind::Cancelled(last.id.clone()))

@@ -110,6 +110,8 @@ reads! {
     91 fn manifests_listing(0 ids: Vec<ObjectId>) -> Vec<Option<Position>> =
         |state| ids.into_iter().map(|id| state.input().manifest_listing(id)).collect();
     93 fn ids_unknown_until() -> Option<Window> = |state| state.ids_unknown_until();
+    94 fn unconfirmed_tables() -> BTreeMap<String, Unconfirmed> = |state| state.unconfirmed_tables();
+    95 fn holds_spools(0 table: String) -> bool = |state| state.holds_spools(&table);
     92 fn listing_manifests(0 among: Vec<Position>) -> Option<Vec<Position>> = |state| {
         let is_listing = |&id: &Position| state.input().manifest(id).is_some_and(|it| it.objects > 0);
         state.input().manifests().next().map(|_| among.into_iter().filter(is_listing).collect())
@@ -127,6 +129,7 @@ impl Read {
                 | Self::definitions {}
                 | Self::setting { .. }
                 | Self::ids_unknown_until {}
+                | Self::holds_spools { .. }
                 | Self::file { .. }
                 | Self::is_named { .. }
                 | Self::first_reading { .. }

@@ -252,9 +252,9 @@ impl Play {
         for change in self.handed_in(&lost.state, shuffle) {
             self.apply(Command::Recovery(change)).map_err(|refusal| (Kind::Answer, refusal.to_string()))?;
         }
-        // The model knows no lookup versions. A doubt of one that no lost load explains stays, and shows.
-        if self.told[self.log.told..].iter().any(|it| it.action == Action::LoadLookup) {
-            let word = book::RestoreStep::Confirm(book::Confirmation::Lookup(real::LOOKUP.into()), Stamp::default());
+        // What boxes have handed in must hold though the operator confirms at once.
+        for table in self.log.state.unconfirmed_tables().into_keys() {
+            let word = book::RestoreStep::Confirm(book::Confirmation::Table(table), Stamp::default());
             self.apply(Command::Restore(word)).map_err(|refusal| (Kind::Answer, refusal.to_string()))?;
         }
         let Log { state, model, jobs, told, cautions, .. } = &mut self.log;

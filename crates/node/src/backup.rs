@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::timeout;
 use xorcast_backup::{Content, Kind, Placing, Snapshot, Terms, seal};
-use xorcast_catalog::{Applied, Command, Leadership, RestoreStep, Rule, Stamp, State};
+use xorcast_catalog::{Applied, Command, Leadership, RestoreStep, State};
 use xorcast_model::{Object, cbor};
 use xorcast_net::Class;
 use xorcast_vault::Purpose;
@@ -78,11 +78,9 @@ impl Node {
             *settings = [Of::Program, Of::ZoneRules].map(Of::setting).into();
             (*by, is_last) = (self.stamp(who), true);
         }
-        if let RestoreStep::Confirm(_, by) = &mut step {
-            if !self.catalog.rules().has(Rule::RestoreDoubts) {
-                return Err(Error::invalid("there is nothing to confirm until the upgrade is finalized"));
-            }
-            *by = Stamp { unix_ms: self.grid_unix_ms().await?, ..self.stamp(who) };
+        // The program of 0.7.0 sends these here, until the upgrade is finalized.
+        if let RestoreStep::Confirm(confirmation, _) = step {
+            return self.confirm(who, confirmation.into()).await.map(|_| true);
         }
         let applied = self.propose(Command::Restore(step)).await?;
         if is_last {

@@ -7,6 +7,7 @@ mod audit;
 mod backfill;
 mod backup;
 mod commit;
+pub mod confirming;
 mod error;
 mod explain;
 mod feeds;

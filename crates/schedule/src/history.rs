@@ -103,9 +103,9 @@ impl<'a> History<'a> {
         })
     }
 
-    /// Whether the window took the lookup versions of this result while they were in doubt. It does not keep those.
+    /// Whether the window took the query of this result while a table was unconfirmed. It does not keep that.
     fn has_doubted_query(&self, result: &Job) -> bool {
-        let is_doubted = |job: &Job| job.pin.gaps.doubted_lookups.is_some();
+        let is_doubted = |job: &Job| job.pin.gaps.doubted_tables.is_some();
         let mut alike = self.jobs.iter().filter(|job| job.output().is_some() && job.has_query_of(result));
         is_doubted(result) && alike.all(|job| is_doubted(job))
     }
@@ -119,7 +119,11 @@ impl<'a> History<'a> {
 
     /// Whether it needs a word that went in a restore or a forced recovery, and that an operator must say again.
     pub fn awaits_lost_change(&self) -> bool {
-        self.awaits_lost_sql() || self.result().is_some_and(|it| self.state.has_doubted_lookup(it))
+        let tables =
+            self.of.schedule.tables.iter().chain(self.result().into_iter().flat_map(|it| it.pin.tables.keys()));
+        self.awaits_lost_sql()
+            || !self.state.unconfirmed_behind(tables).is_empty()
+            || self.result().is_some_and(|it| self.state.has_doubted_lookup(it))
     }
 
     fn awaits_lost_sql(&self) -> bool {
@@ -130,11 +134,24 @@ impl<'a> History<'a> {
         self.result().is_none_or(|it| self.has_doubted_query(it)) || self.is_backfilling()
     }
 
+    /// The versions that a result with a doubted query keeps all the same.
+    fn undoubted_lookups(&self) -> BTreeMap<String, Position> {
+        let Some(Job { pin, .. }) = self.result().filter(|_| !self.is_backfilling()) else { return BTreeMap::new() };
+        let is_kept = |table: &String, version: &mut Position| {
+            self.of.schedule.tables.contains(table)
+                && pin.gaps.doubted_tables.iter().flatten().all(|it| it != table)
+                && self.state.has_lookup_version(table, *version)
+        };
+        let mut versions = pin.versions.clone();
+        versions.retain(is_kept);
+        versions
+    }
+
     /// [`Self::query`], as far as this log knows it.
     pub fn presumed_query(&self) -> Option<Query<'_>> {
         let schedule = &self.of.schedule;
         if self.takes_the_schedules_query() {
-            let (tables, lookups) = (schedule.tables.clone(), BTreeMap::new());
+            let (tables, lookups) = (schedule.tables.clone(), self.undoubted_lookups());
             let (range, results) = (self.of.range(self.window), self.of.reach.results.clone());
             return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups, range, results });
         }

@@ -192,6 +192,7 @@ async fn force_recovery(world: &World<'_>) {
     {
         world.history.broke(Promise::Progress, "an operator could not recover the log".into());
     }
+    script::confirm_tables(world).await;
 }
 
 /// Sends each job again, on a window that has changed. It may be refused, unless a box that remembers holds its output.

@@ -226,6 +226,21 @@ pub async fn recover_from_outage(world: &World<'_>) {
     };
     if !until(PROGRESS_LIMIT, recovers).await {
         world.history.broke(Promise::Progress, "the log did not recover".into());
+    } else if may_need_operator {
+        confirm_tables(world).await;
+    }
+}
+
+/// The operator's word after a forced recovery, without which nothing is final.
+pub async fn confirm_tables(world: &World<'_>) {
+    let confirm = async |node: &xorcast_node::Node| {
+        let tables = Vec::from_iter(node.unconfirmed_tables().await.ok()?.into_iter().map(|it| it.table));
+        let request = xorcast_node::confirming::Confirm { tables, ..Default::default() };
+        (request.tables.is_empty() || node.confirm("simulator", request).await.is_ok()).then_some(())
+    };
+    let confirms = async || world.ask(world.box_for_attempt(2), PROGRESS_LIMIT, confirm).await.flatten().is_some();
+    if !until(PROGRESS_LIMIT, confirms).await {
+        world.history.broke(Promise::Progress, "an operator could not confirm the tables".into());
     }
 }
 

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Position, Refusal, was_recovered_between};
+use xorcast_catalog::{Position, Refusal, Rule, was_recovered_between};
 use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{Moment, Window};
@@ -40,6 +40,17 @@ pub(crate) async fn run(spool: Spool, folder: Folder, name: String) {
         spool.status.note(&name, Some(&error));
         sleep(retry_delay(&spool.ingester)).await;
     }
+}
+
+async fn check_need_not_wait(ingester: &Ingester, table: &str) -> Result<()> {
+    let catalog = &ingester.catalog;
+    if catalog.rules().has(Rule::ConfirmedTables) && catalog.holds_spools(table.to_owned(), catalog.deadline()).await? {
+        return Err(Error::unavailable(format!(
+            "its files wait, since the table has changed around a restore or a forced recovery. Run `xorcast confirm \
+             --table {table}` once all of them are meant for its present definition"
+        )));
+    }
+    Ok(())
 }
 
 struct Feed {
@@ -76,6 +87,7 @@ impl Feed {
         let Spool { ingester, status, .. } = spool.clone();
         let epoch = ingester.catalog.epoch();
         let (position, table) = ingester.position_and_table(name).await?;
+        check_need_not_wait(&ingester, name).await?;
         let table = ingester.table_info(table.definition).await?;
         let sources = Sources::new(ingester.clone(), table.name.clone());
         let (link, readiness, unnamed, queue, takes, failed) = Default::default();
@@ -277,6 +289,7 @@ impl Feed {
         } else if table.created_at > std::mem::replace(&mut self.position, position) {
             return Err(Error::unavailable("the table has been made anew"));
         }
+        check_need_not_wait(&self.ingester, &self.name).await?;
         if table.definition != self.table.definition {
             self.status.unread_columns.lock().remove(&self.name);
         }

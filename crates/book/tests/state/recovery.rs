@@ -7,6 +7,10 @@ use crate::commands::*;
 use crate::results::{receipt, run, scheduled, set, withdraw};
 use crate::roll_ups;
 
+fn confirm_all() -> Command {
+    Command::Restore(RestoreStep::Confirm(Confirmation::All, Stamp::default()))
+}
+
 #[test]
 fn the_last_revision_is_the_result_in_whatever_order_a_forced_recovery_takes_them_back() {
     let (ids, mut lost) = (["s@w", "s@w.2", "s@w.10"], after([]));
@@ -190,6 +194,7 @@ fn a_restored_result_is_void_once_its_file_has_come_again_and_been_withdrawn() {
         apply(&mut state, files[..early].to_vec());
         restore(&mut state, lost.jobs(&JobFilter::default(), None, 9));
         apply(&mut state, files[early..].to_vec());
+        apply(&mut state, [confirm_all()]);
         let since = |state: &State| ["s@w", "bill"].map(|id| state.job(id).unwrap().since_pin);
         assert_eq!(since(&state), [SincePin::default(); 2], "they have these rows");
         apply(&mut state, [withdraw(2)]);
@@ -224,6 +229,7 @@ fn roll_ups_stand_as_they_did_in_whatever_order_they_come_back() {
         let mut state = early.clone();
         restore(&mut state, order);
         apply(&mut state, vouched(nth(1), 3));
+        apply(&mut state, [confirm_all()]);
         assert!(jobs.iter().all(|job| state.job(&job.id).unwrap().since_pin == job.since_pin));
         assert!(state.results("sum", None, false, 1)[0].since_pin.has_revised_input);
     }

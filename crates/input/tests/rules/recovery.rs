@@ -384,8 +384,9 @@ fn once_a_history_is_lost_a_file_can_be_withdrawn_by_its_whole_digest_before_it_
     assert!(lacks_after(&mut state, deliver(spooled_on(OTHER, ".", 1, &[WINDOW]))).contains("was withdrawn"));
 }
 
+/// So the book has the table's spools wait for an operator.
 #[test]
-fn known_issue_a_recovery_takes_back_an_alteration_and_not_how_earlier_files_were_read() {
+fn a_recovery_takes_back_an_alteration_and_not_how_earlier_files_were_read() {
     let (mut state, mut lost) = (recovered(&after([])), after([spool(1, &[WINDOW])]));
     let Table { name, created_at: id, definition: from, .. } = lost.table(TABLE).unwrap();
     let alter = Command::AlterTable {

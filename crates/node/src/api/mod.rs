@@ -251,6 +251,9 @@ pub struct Job {
     pub tables_without_sources: Vec<String>,
     /// Some of their input had expired.
     pub expired_windows: Vec<String>,
+    /// No operator had confirmed these since a restore or a forced recovery.
+    #[serde(default)]
+    pub unconfirmed_tables: Vec<String>,
     /// If it has these, it read every window that starts in `[input_from, input_to)`.
     pub input_from: Option<String>,
     pub input_to: Option<String>,
@@ -263,7 +266,7 @@ pub struct Job {
     /// It is a roll-up, and a result that it read has been revised since.
     #[serde(default)]
     pub revised_input: bool,
-    /// What it read is not what its windows have now.
+    /// What it read is not what its windows have now, or a table of it has been unconfirmed since.
     pub outdated: bool,
     /// An operator has given up readings of these boxes, so even a final result may lack some.
     pub given_up_boxes: Vec<String>,

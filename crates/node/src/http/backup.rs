@@ -1,4 +1,4 @@
-//! The routes of `xorcast backup` and `xorcast restore`. Their bodies are in the backup's own format.
+//! The routes of `xorcast backup`, `restore` and `confirm`. The bodies of the first two are in the backup's own format.
 
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::State;
@@ -10,7 +10,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use xorcast_backup::{open, seal};
 use xorcast_model::cbor::Cbor;
 
-use super::{Api, Caller, Params, Role, Routes};
+use super::{Api, Caller, Params, Payload, Role, Routes};
+use crate::confirming::{Confirm, UnconfirmedTable};
 use crate::{Error, Result};
 
 /// The largest object, with its framing.
@@ -28,6 +29,8 @@ pub(super) fn add_to(routes: &mut Routes) {
     routes.put("/v1/restore/object", Role::Admin, place, "Stores an object of a backup, and says where");
     routes.post("/v1/restore/check", Role::Admin, check, "Whether the objects that a restore has stored can be read");
     routes.put("/v1/restore/step", Role::Admin, step, "Begins, goes on with or ends a restore. Ask the leader");
+    routes.get("/v1/confirm", Role::Read, unconfirmed, "The tables that wait for a word after a restore or a recovery");
+    routes.post("/v1/confirm", Role::Admin, confirm, "Gives that word, and lists the tables that still wait");
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -50,6 +53,18 @@ async fn read<T: Cbor>(body: Body, bytes_max: usize) -> Result<T> {
 
 async fn take_turn() -> SemaphorePermit<'static> {
     TURNS.acquire().await.expect("it is never closed")
+}
+
+async fn unconfirmed(State(api): State<Api>) -> Result<Json<Vec<UnconfirmedTable>>> {
+    api.node.unconfirmed_tables().await.map(Json)
+}
+
+async fn confirm(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<Confirm>,
+) -> Result<Json<Vec<UnconfirmedTable>>> {
+    api.node.confirm(&caller.0, request).await.map(Json)
 }
 
 async fn terms(State(api): State<Api>) -> Result<Response> {

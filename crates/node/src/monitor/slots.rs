@@ -81,7 +81,7 @@ fn slot(state: &State, of: &RankedSchedule, window: Window, now_unix_ms: i64) ->
     let RankedSchedule { name, schedule, rank, .. } = of;
     let since_close_s = |unix_ms: i64| unix_ms.saturating_sub(window.close_unix_ms(schedule.window_s)) as f64 / 1e3;
     let run = |job: &Job| {
-        let since_pin = state.since_pin(job);
+        let since_pin = state.told_since_pin(job);
         let (state, ended_unix_ms) = match &job.state {
             JobState::Running(_) => (SlotState::Running, None),
             JobState::Committed(it) if job.is_provisional() || since_pin.is_void => {

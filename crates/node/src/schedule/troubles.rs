@@ -59,7 +59,7 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
         ),
         TroubleKind::DoubtedLookup(table) => format!(
             "window {window} is not final, since a restore or a forced recovery may have lost a version of lookup table \
-             {table}. Load its newest files, or run `xorcast confirm --lookup {table}`"
+             {table}. Load its newest files, or run `xorcast confirm --table {table}`"
         ),
         TroubleKind::Outdated => {
             "no new window runs, since a forced recovery has lost a change of this schedule. Set it again, or remove it"

@@ -16,6 +16,7 @@ use xorcast_catalog::{Intake, Stamp, State, Whom, input};
 use xorcast_model::{Digest, Grid, NodeId, Object};
 use xorcast_net::sim::Network;
 use xorcast_node::api::Submit;
+use xorcast_node::confirming::Confirm;
 use xorcast_node::{LogConfig, Node, Parts};
 
 use crate::site::{CLOSE_UNIX_MS, LEAD_MS, Site, rows, window};
@@ -141,8 +142,14 @@ impl Site {
         Operator(self, Mutex::new(stall), Mutex::default())
     }
 
-    /// Stops this grid. Box 0 of the new one stands for box 3.
     async fn replaced(self, files: &Files, stall: Duration) -> (Self, Restored) {
+        let (new, restored) = self.replaced_unconfirmed(files, stall).await;
+        new.nodes[0].confirm("ops", Confirm { all: true, ..Confirm::default() }).await.unwrap();
+        (new, restored)
+    }
+
+    /// Stops this grid. Box 0 of the new one stands for box 3.
+    async fn replaced_unconfirmed(self, files: &Files, stall: Duration) -> (Self, Restored) {
         self.nodes.iter().for_each(Node::shut_down);
         let new = Self::empty(Grid::uniform(1, 3), self.started).await;
         let options = RestoreOptions { renames: vec![("n003".into(), "n000".into())], ..Default::default() };
@@ -368,10 +375,11 @@ async fn a_restored_lookup_table_is_neither_read_as_final_nor_merged_into() {
     old.nodes[0].create_table("test", "names lookup".into()).await.unwrap();
     old.nodes[0].ingest("test", "names", None, vec![delivery.clone()]).await.unwrap();
     take(&files, &old.operator(Duration::ZERO), WITH_INPUT).await.unwrap();
-    let (new, restored) = old.replaced(&files, Duration::ZERO).await;
-    assert_eq!(restored.doubted_lookups, ["names"]);
+    let (new, _) = old.replaced_unconfirmed(&files, Duration::ZERO).await;
+    let unconfirmed = new.nodes[0].unconfirmed_tables().await.unwrap();
+    assert_eq!(Vec::from_iter(unconfirmed.into_iter().map(|it| it.table)), ["names", "t"]);
     let refusal = new.nodes[0].merge("test", "names", "key".into(), vec![delivery.into()]).await.unwrap_err();
-    assert!(refusal.message.contains("confirm --lookup names"), "{refusal}");
+    assert!(refusal.message.contains("confirm --table names"), "{refusal}");
     let gaps = new.state().await.gaps(&["names".into(), "latest.s".into()].into(), &[window(-1)].into());
-    assert!(gaps.doubted_lookups.is_some());
+    assert!(gaps.doubted_tables.is_some());
 }

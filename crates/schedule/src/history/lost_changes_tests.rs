@@ -6,6 +6,8 @@ use xorcast_model::*;
 
 use crate::test_log::*;
 
+mod unconfirmed;
+
 fn load(version: u8) -> Command {
     let digest = Digest::of(&[version]);
     let cell = Cell { members: vec![NodeId(0)], design: Design::Subsets { r: 1 } };
@@ -37,8 +39,24 @@ fn joining() -> Log {
 }
 
 impl Log {
-    /// Forces a recovery that loses these commands, and gives what boxes would hand in.
+    fn confirm(&mut self, what: Confirmation) {
+        self.apply(Command::Restore(RestoreStep::Confirm(what, Stamp::default())));
+    }
+
+    /// What boxes hand in holds though an operator has confirmed blindly.
+    fn recover_and_confirm(&mut self, epoch: u64) {
+        self.0.begin_epoch(epoch);
+        self.confirm(Confirmation::All);
+    }
+
     fn lose(&mut self, commands: impl IntoIterator<Item = Command>) -> Vec<Command> {
+        let handed_in = self.lose_unconfirmed(commands);
+        self.confirm(Confirmation::All);
+        handed_in
+    }
+
+    /// Forces a recovery that loses these commands, and gives what boxes would hand in.
+    fn lose_unconfirmed(&mut self, commands: impl IntoIterator<Item = Command>) -> Vec<Command> {
         let mut lost = self.0.clone();
         self.0.begin_epoch(1);
         let recall = |command: Command| {
@@ -49,8 +67,9 @@ impl Log {
     }
 
     /// From a backup at the close of window 1.
-    fn restored(self) -> Self {
+    fn restored(self, rules: Rules) -> Self {
         let mut new = Self(State::default());
+        new.0.set_rules(rules);
         self.restore_steps().into_iter().for_each(|it| new.apply(it));
         new
     }
@@ -82,9 +101,11 @@ impl Log {
 fn no_result_is_final_with_a_lookup_version_that_a_lost_history_replaced() {
     let mut recovered = joining();
     recovered.lose([load(2)]).into_iter().for_each(|it| recovered.apply(it));
-    for mut log in [recovered, joining().restored()] {
+    for mut log in [recovered, joining().restored(Rules::V2)] {
         log.deliver(2);
-        assert!(log.is_final("s", 1) && log.result("s").is_provisional() && log.trouble_count() == 1);
+        assert!(log.is_final("s", 1) && log.result("s").is_provisional());
+        assert_eq!(Vec::from_iter(log.0.unconfirmed_tables().into_keys()), ["names"]);
+        assert_eq!(log.trouble_count(), usize::from(log.0.rules() == Rules::V2));
         log.apply(load(2));
         log.catch_up(NOW_UNIX_MS);
         assert!(log.is_final("s", 2) && log.0.revisions("s", nth(1)).count() == 1);
@@ -93,12 +114,12 @@ fn no_result_is_final_with_a_lookup_version_that_a_lost_history_replaced() {
 }
 
 #[test]
-fn a_restored_lookup_version_is_not_doubted_for_earlier_windows_nor_once_it_is_confirmed() {
-    let mut log = joining().restored();
+fn under_version_2_a_restored_lookup_version_is_not_doubted_for_earlier_windows_nor_once_it_is_confirmed() {
+    let mut log = joining().restored(Rules::V2);
     log.backfill("s", 1);
     assert!(log.result("s").revision > 1 && !log.result("s").is_provisional());
     log.deliver(2);
-    log.apply(Command::Restore(RestoreStep::Confirm(Confirmation::Lookup("names".into()), Stamp::default())));
+    log.confirm(Confirmation::Table("names".into()));
     log.catch_up(NOW_UNIX_MS);
     assert!(log.is_final("s", 2));
 }
@@ -232,10 +253,11 @@ fn a_roll_up_whose_successor_was_lost_with_the_results_below_is_void_until_those
                 (vec![], vec![format!("{}.2", roll_up.id)]),
                 (vec![roll_up], vec![]),
             ];
-            log.0.begin_epoch(1);
+            log.recover_and_confirm(1);
             for (committed, started) in order.map(|it| handed_in[it].clone()) {
                 log.apply(Command::Recovery(RecoveryChange::Restore { committed, started }));
             }
+            log.confirm(Confirmation::All);
             assert!(!log.is_final("up", 1), "{order:?} {has_schedules}");
             let feed = log.0.changes("up", Default::default(), 9).unwrap().unwrap().changes;
             assert_eq!(feed.last().unwrap().standing, Some(Standing::Void), "{order:?} {has_schedules}");
@@ -262,7 +284,7 @@ fn without_a_late_file() -> (Log, [Command; 2], Log) {
     let mut lost = Log(log.0.clone());
     lost.push_from(0, LOAD, 1, 7);
     assert_eq!(lost.0.schedules_judged_since(log.0.position()), ["s", "up"]);
-    log.0.begin_epoch(1);
+    log.recover_and_confirm(1);
     (log, lost.outdated_results(), lost)
 }
 
@@ -318,18 +340,6 @@ fn a_lost_late_file_that_had_been_withdrawn_outdates_nothing() {
 }
 
 #[test]
-fn known_issue_a_job_by_hand_is_current_again_if_a_recovery_loses_a_late_file() {
-    let mut log = joining();
-    let (id, tables, windows) = ("j".into(), [LOAD.to_owned()].into(), [nth(1)].into());
-    log.apply(Command::Submit(Submission { id, tables, windows, ..Submission::default() }));
-    let mut lost = Log(log.0.clone());
-    lost.push_from(0, LOAD, 1, 7);
-    let handed_in = log.lose([pushing(0, LOAD, 1, 7)]);
-    handed_in.into_iter().chain(lost.outdated_results()).for_each(|it| log.apply(it));
-    assert_eq!([lost, log].map(|it| it.0.job("j").unwrap().since_pin.is_outdated), [true, false]);
-}
-
-#[test]
 fn a_schedule_waits_if_its_lost_sql_reads_a_lost_table() {
     let mut log = joining();
     log.lose([creating("new"), setting("s", &["new"], 1, 900, 0)]).into_iter().for_each(|it| log.apply(it));
@@ -341,23 +351,13 @@ fn a_schedule_waits_if_its_lost_sql_reads_a_lost_table() {
 }
 
 #[test]
-fn known_issue_a_restored_schedule_gives_final_results_by_the_sql_of_its_backup() {
-    let mut old = joining();
-    let mut log = Log(old.0.clone()).restored();
-    old.set("s", &[LOAD], 1, 900, 0);
-    old.deliver(2);
-    log.apply(load(1));
-    log.deliver(2);
-    assert!(log.is_final("s", 2) && log.result("s").sql != old.result("s").sql);
-}
-
-#[test]
 fn after_a_restore_a_join_runs_once_one_table_is_sent_again_and_the_other_given_up() {
     let mut old = Log::new(1, &[]);
     old.set("s", &[LOAD, OTHER], 1, 900, 0);
     old.push(LOAD, 3);
     old.vouch(LOAD, 3);
-    let mut log = old.restored();
+    let mut log = old.restored(Rules::V3);
+    log.confirm(Confirmation::All);
     log.deliver(2);
     let (whom, by) = (Whom::Box(NodeId(0)), Stamp::default());
     let intake = Intake::DeclareLost { whom, window: None, before: nth(4), by };
@@ -400,14 +400,6 @@ fn a_schedule_does_not_run_on_a_table_that_a_lost_history_had_replaced() {
 }
 
 #[test]
-fn known_issue_a_job_by_hand_reads_a_table_that_a_lost_history_had_replaced() {
-    let mut log = with_a_replaced_table();
-    let (id, tables, windows) = ("j".into(), [LOAD.to_owned()].into(), [nth(2)].into());
-    log.apply(Command::Submit(Submission { id, tables, windows, ..Submission::default() }));
-    assert!(!log.0.job("j").unwrap().is_provisional());
-}
-
-#[test]
 fn the_lost_first_job_of_a_lost_schedule_runs_again_and_puts_no_input_in_doubt() {
     let mut log = joining();
     log.lose([setting("new", &[LOAD], 1, 900, 0)]).into_iter().for_each(|it| log.apply(it));
@@ -419,7 +411,7 @@ fn the_lost_first_job_of_a_lost_schedule_runs_again_and_puts_no_input_in_doubt()
 
     // The next recovery's log has the schedule, so only new input can have started a job.
     let removal = log.lose([removing("new")]).remove(0);
-    log.0.begin_epoch(2);
+    log.recover_and_confirm(2);
     log.apply(removal);
     let started = vec![format!("new@{}", nth(2))];
     log.apply(Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started }));

@@ -325,9 +325,10 @@ impl Service<'_> {
                 self.stop_feeding(source).await;
             }
         }
-        let is_lookup_doubted = !self.oracle.borrow().state.gaps(&[LOOKUP.into()].into(), &[window].into()).is_empty();
-        if is_lookup_doubted && self.world.may_have_forgotten() {
+        let is_unconfirmed = !self.oracle.borrow().state.unconfirmed_tables().is_empty();
+        if is_unconfirmed && self.world.may_have_forgotten() {
             self.load_lookup().await;
+            crate::script::confirm_tables(self.world).await;
         }
         if !gaps.expired.is_empty() {
             self.record.borrow_mut().refilled.push(window);

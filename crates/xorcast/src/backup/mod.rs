@@ -1,12 +1,13 @@
-//! `xorcast backup` and `xorcast restore`.
+//! `xorcast backup`, `restore` and `confirm`.
 
 mod store;
 
 use anyhow::Result;
 use chrono::DateTime;
 use clap::Args;
-use xorcast_backup::{Confirmation, Remote, RestoreOptions, RestoreStep, Restored, TakeOptions, Taken};
+use xorcast_backup::{RestoreOptions, Restored, TakeOptions, Taken};
 use xorcast_node::Error;
+use xorcast_node::confirming::{Confirm, UnconfirmedTable};
 
 pub use self::store::Place;
 use crate::client::BackupClient;
@@ -55,9 +56,12 @@ pub struct RestoreArgs {
 pub struct ConfirmArgs {
     #[command(flatten)]
     cluster: ClusterArg,
-    /// The version that this lookup table has now is the right one
-    #[arg(long, value_name = "TABLE", group = "what")]
-    lookup: Vec<String>,
+    /// This table's definition, files and withdrawals, and the schedules that read it, are as they should be
+    #[arg(long, alias = "lookup", group = "what")]
+    table: Vec<String>,
+    /// The same for every table
+    #[arg(long, group = "what")]
+    all: bool,
     /// No lost job read a window that began more than this after the loss. Give 0 if none read a forecast
     #[arg(long, value_name = "SECONDS", group = "what")]
     jobs_ahead: Option<u32>,
@@ -100,13 +104,16 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
 }
 
 pub async fn confirm(args: ConfirmArgs) -> Result<()> {
-    let remote = BackupClient::new(args.cluster.client()?, None);
-    let others = [args.jobs_ahead.map(Confirmation::JobsAhead), args.clock.then_some(Confirmation::Clock)];
-    for confirmation in args.lookup.into_iter().map(Confirmation::Lookup).chain(others.into_iter().flatten()) {
-        // The leader fills in the stamp.
-        remote.step(RestoreStep::Confirm(confirmation, Default::default())).await.map_err(with_exit_code)?;
-    }
+    let request = Confirm { tables: args.table, all: args.all, jobs_ahead_s: args.jobs_ahead, clock: args.clock };
+    warn_of_unconfirmed(args.cluster.client()?.post("/v1/confirm", &request).await?);
     print(format_args!("confirmed"))
+}
+
+pub fn warn_of_unconfirmed(tables: Vec<UnconfirmedTable>) {
+    tables.iter().for_each(|it| eprintln!("xorcast: {}", it.advice));
+    if tables.len() > 1 {
+        eprintln!("xorcast: `xorcast confirm --all` confirms all of them");
+    }
 }
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
@@ -114,18 +121,8 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let (remote, place) =
         (BackupClient::new(args.cluster.client()?, Some(Place::Folder(progress.clone()))), Place::open(&args.from)?);
     let options = RestoreOptions { point: args.point, renames: args.rename, key: rand::random() };
-    let Restored {
-        point,
-        taken_unix_ms,
-        has_input,
-        was_done,
-        objects,
-        bytes,
-        lost,
-        orphans,
-        doubted_lookups,
-        schedules,
-    } = xorcast_backup::restore(&place, &remote, options).await.map_err(with_exit_code)?;
+    let Restored { point, taken_unix_ms, has_input, was_done, objects, bytes, lost, orphans, schedules } =
+        xorcast_backup::restore(&place, &remote, options).await.map_err(with_exit_code)?;
     _ = std::fs::remove_dir_all(progress);
     if was_done {
         return print(format_args!("{point} has been restored into this grid already, so nothing was changed"));
@@ -137,17 +134,12 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
              `table stop-feeding --table {table} --node {new}`"
         );
     }
-    for table in doubted_lookups {
-        eprintln!(
-            "xorcast: lookup table {table:?} may have changed since the backup. Later results stay provisional until \
-             you load its newest files, or run `xorcast confirm --lookup {table}`"
-        );
-    }
     for name in schedules {
         eprintln!(
-            "xorcast: schedule {name:?} runs as it did at the backup. If it has changed since, set it before collectors resume"
+            "xorcast: schedule {name:?} runs as it did at the backup. If it has changed since, set it before you confirm"
         );
     }
+    warn_of_unconfirmed(args.cluster.client()?.get("/v1/confirm", &()).await.unwrap_or_default());
     let time = DateTime::from_timestamp_millis(taken_unix_ms).unwrap_or_default().format("%Y-%m-%dT%H:%M:%SZ");
     let readings = if has_input { "with" } else { "without" };
     print(format_args!(

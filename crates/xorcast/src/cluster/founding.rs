@@ -48,7 +48,9 @@ pub async fn recover(client: &Client) -> Result<()> {
     loop {
         let status: Status = client.get("/v1/status", &()).await?;
         let Some(obstacle) = status.log_obstacle.filter(|_| status.log_is_recovering) else {
-            return Ok(client.get::<serde_json::Value>("/v1/tables", &()).await.map(drop)?);
+            client.get::<serde_json::Value>("/v1/tables", &()).await?;
+            crate::backup::warn_of_unconfirmed(client.get("/v1/confirm", &()).await.unwrap_or_default());
+            return Ok(());
         };
         if Instant::now() >= next_report {
             print(format_args!("Waiting: {obstacle}."))?;

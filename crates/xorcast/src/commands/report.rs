@@ -56,6 +56,11 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
     for file in job.left_out_files.iter().take(KEYS_NAMED_MAX) {
         print(format_args!("  {:?} of {} could not be read in time", file.name, file.node))?;
     }
+    for table in &job.unconfirmed_tables {
+        print(format_args!(
+            "  Table {table} was unconfirmed after a restore or a recovery: run `xorcast confirm --table {table}`"
+        ))?;
+    }
     for table in &job.tables_without_sources {
         print(format_args!("  Table {table} has no source, so no receipt vouches for it"))?;
     }
@@ -73,6 +78,8 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
         print(format_args!("It is WRONG: it holds rows of a file that has been withdrawn since"))?;
     } else if job.revised_input {
         print(format_args!("It is out of date: a result that it read has been revised since"))?;
+    } else if job.outdated && job.later_rows == 0 {
+        print(format_args!("It is out of date: its input has changed, or awaits `xorcast confirm`"))?;
     }
     if job.later_rows > 0 {
         print(format_args!("It lacks {} rows that were acknowledged after it was pinned", job.later_rows))?;

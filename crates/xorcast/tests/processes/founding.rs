@@ -6,6 +6,7 @@ use crate::harness::{SUBMIT, Site, WINDOW, entries, eventually};
 
 const FIRST: &str = "k,v\nx,4\ny,2\n";
 const RECOVER: &str = "cluster recover --cluster c --accept-loss";
+const CONFIRM: &str = "confirm --cluster c --all";
 
 struct Grid {
     site: Site,
@@ -133,6 +134,7 @@ fn no_empty_log_forms_while_the_boxes_that_remember_are_off() {
     grid.assert_same_output(&id);
     // Most boxes were wiped, so they may have taken every trace of a job with them.
     grid.site.fails(&format!("{SUBMIT} --job-id new --sql sum.sql --output new.csv"), 4, "--new-id");
+    grid.site.ok(CONFIRM);
     grid.assert_new_job_runs(" --new-id");
 }
 
@@ -253,6 +255,38 @@ fn a_spool_that_runs_through_a_forced_recovery_goes_by_what_the_log_then_has() {
 }
 
 #[test]
+fn after_a_forced_recovery_nothing_is_final_or_current_and_an_altered_tables_spool_waits_until_it_is_confirmed() {
+    let mut grid = Grid::start(1);
+    let id = grid.commit();
+    let (site, node) = (&grid.site, &grid.others[0]);
+    let is_outdated = || site.ok_json(&format!("job show --cluster c --job-id {id}"))["outdated"] == true;
+    site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, kw BIGINT)");
+    site.ok("table create --cluster c --schema r.sql");
+    grid.take_images_of_voters();
+    site.write("alter.sql", "ALTER TABLE r SET (time_zone = 'Asia/Tokyo')");
+    site.ok("table alter --cluster c --schema alter.sql");
+    grid.recover_from_images();
+
+    let (folder, submit) =
+        (format!("c/spool/{node}/r"), format!("{SUBMIT} --job-id new --sql sum.sql --output new.csv"));
+    site.write("new.csv", &format!("ts,kw\n{},900\n", chrono::Utc::now().format("%FT%TZ")));
+    std::fs::create_dir_all(site.path(&folder)).unwrap();
+    std::fs::rename(site.path("new.csv"), site.path(&format!("{folder}/new.csv"))).unwrap();
+    let doctor = || String::from_utf8(site.command("doctor --cluster c").output().unwrap().stdout).unwrap();
+    eventually("the spool says why it waits", || doctor().contains("its files wait"));
+    assert!(doctor().contains("`xorcast confirm --table t`") && is_outdated());
+    site.fails(&submit, 4, "`xorcast confirm --table t`");
+    site.fails("confirm --cluster c --table typo", 2, "no table");
+
+    site.ok("confirm --cluster c --table t");
+    assert!(!is_outdated() && site.path(&format!("{folder}/new.csv")).exists());
+    site.ok(&submit);
+    site.ok(CONFIRM);
+    let rows = || site.sql("--provisional", "SELECT kw FROM r WHERE ts > now() - INTERVAL 1 HOUR");
+    eventually("the file is taken", || rows() == "kw\n900\n");
+}
+
+#[test]
 fn what_held_results_back_outlives_the_entries_that_a_forced_recovery_loses() {
     let grid = Grid::start(1);
     let (site, [feeder, absent, announced, pusher, ..]) = (&grid.site, &grid.others[..]) else {
@@ -282,6 +316,7 @@ fn what_held_results_back_outlives_the_entries_that_a_forced_recovery_loses() {
     site.write("a.csv", "k,v\nmended,1\n");
     site.ok(&format!("ingest --cluster c --node {feeder} --table t --window {WINDOW} a.csv"));
     let submit = format!("{SUBMIT} --job-id new --sql sum.sql --output new.csv");
+    site.ok(CONFIRM);
     site.fails(&submit, 4, "forced recovery");
     site.fails(&withdraw, 2, "withdrawn before");
     site.ok(&format!("table dismiss --cluster c --table t --window {WINDOW}"));

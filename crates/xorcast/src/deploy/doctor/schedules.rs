@@ -3,6 +3,7 @@
 
 use anyhow::Result;
 use xorcast_node::api::{Schedule, Trouble, WindowTotals};
+use xorcast_node::confirming::UnconfirmedTable;
 use xorcast_node::monitor::{Slot, SlotState};
 
 use crate::client::Client;
@@ -24,6 +25,8 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
     }
     let troubles: Vec<Trouble> = client.get("/v1/schedule/troubles", &()).await?;
     findings.extend(troubles.into_iter().map(|it| format!("{}: {}", it.schedule, it.reason)));
+    let unconfirmed: Vec<UnconfirmedTable> = client.get("/v1/confirm", &()).await?;
+    findings.extend(unconfirmed.into_iter().map(|it| it.advice));
     Ok(findings)
 }
 

@@ -1,0 +1,145 @@
+//! After a restore or a forced recovery, the log cannot know what it has lost of a table: files, withdrawals, a definition,
+//! or the SQL of a schedule over it. So nothing that reads the table is final or current until an operator confirms it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use minicbor::{Decode, Encode};
+use xorcast_input::{Intake, Position, Route, Rule};
+use xorcast_model::Window;
+
+use crate::ranges::{ALL_TIME, Extent};
+use crate::{Job, Refusal, State, schedule_behind};
+
+/// By name, so that a table which is made again stays among them.
+pub(crate) type UnconfirmedTables = BTreeMap<String, Unconfirmed>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Unconfirmed {
+    #[n(0)]
+    since: Position,
+    /// Its files may be meant for two definitions, and nothing in them says for which.
+    #[n(1)]
+    pub holds_spools: bool,
+    /// The first and the last window that got files between the loss and an alteration.
+    #[n(2)]
+    pub read_before_alteration: Option<(Window, Window)>,
+}
+
+impl State {
+    /// With the lookup tables of which boxes know a later version.
+    pub fn unconfirmed_tables(&self) -> BTreeMap<String, Unconfirmed> {
+        let lookups = self.doubted_lookup_names().map(|name| (name.clone(), Unconfirmed::default()));
+        let own = self.unconfirmed.iter().flatten();
+        let own = own.map(|(name, it)| (name.clone(), Unconfirmed { holds_spools: self.holds_spools(name), ..*it }));
+        lookups.chain(own).collect()
+    }
+
+    /// Those among these tables, or behind them if they are results.
+    pub fn unconfirmed_behind<'a>(&self, tables: impl IntoIterator<Item = &'a String>) -> BTreeSet<String> {
+        let Some(unconfirmed) = &self.unconfirmed else { return BTreeSet::new() };
+        let (mut ahead, mut seen) = (Vec::from_iter(tables.into_iter().cloned()), BTreeSet::new());
+        while let Some(table) = ahead.pop() {
+            let series = schedule_behind(&table).and_then(|name| self.series.get(name));
+            if seen.insert(table) {
+                ahead.extend(series.into_iter().flat_map(|it| it.tables.iter().cloned()));
+            }
+        }
+        seen.retain(|table| unconfirmed.contains_key(table));
+        seen
+    }
+
+    /// Those that a job over these windows cannot be final with.
+    pub(crate) fn doubted_tables(&self, tables: &BTreeSet<String>, extent: Extent) -> Option<BTreeSet<String>> {
+        Some(&self.unconfirmed_behind(tables) | &self.doubted_lookups(tables, extent)).filter(|it| !it.is_empty())
+    }
+
+    /// Whether what the job read may not be what its windows had last.
+    pub fn reads_unconfirmed(&self, job: &Job) -> bool {
+        !self.unconfirmed_behind(job.pin.tables.keys()).is_empty()
+    }
+
+    pub fn holds_spools(&self, table: &str) -> bool {
+        let own = self.unconfirmed.as_ref().and_then(|it| it.get(table));
+        own.is_some_and(|it| it.holds_spools || self.was_replaced_in_lost_history(table))
+    }
+
+    /// A spool that is refused so asks how the table stands, and learns that it must wait.
+    pub(crate) fn check_is_not_held(&self, table: &str, intake: &Intake) -> Result<(), Refusal> {
+        let is_spooled = match intake {
+            Intake::Deliver(delivery) => delivery.route == Route::Spooled && delivery.word.is_none(),
+            Intake::Receipt { is_pushed, .. } => !is_pushed,
+            Intake::ShortReceipt { receipt, .. } => return self.check_is_not_held(table, receipt),
+            _ => false,
+        };
+        if is_spooled && self.holds_spools(table) { Err(Refusal::Swept) } else { Ok(()) }
+    }
+
+    pub(crate) fn doubt_all_tables(&mut self) {
+        self.input.tables().into_iter().for_each(|table| self.doubt_table(&table.name));
+    }
+
+    pub(crate) fn doubt_table(&mut self, table: &str) {
+        if self.rules().has(Rule::ConfirmedTables) {
+            let new = Unconfirmed { since: self.position, ..Unconfirmed::default() };
+            self.unconfirmed.get_or_insert_default().entry(table.to_owned()).or_insert(new);
+            self.plans_changed_at = self.position;
+        }
+    }
+
+    /// An operator has altered the table, or a box has handed in that a lost history did.
+    pub(crate) fn hold_spools_if_unconfirmed(&mut self, table: &str) {
+        let Some(own) = self.unconfirmed.as_mut().and_then(|it| it.get_mut(table)) else { return };
+        let kept = self.input.kept_windows(table, ALL_TIME);
+        let fed = BTreeSet::from_iter(kept.filter(|&window| self.input.window(table, window).changed_at > own.since));
+        own.holds_spools = true;
+        own.read_before_alteration = fed.first().copied().zip(fed.last().copied());
+    }
+
+    pub(crate) fn confirm_all_tables(&mut self, unix_ms: i64) -> Result<(), Refusal> {
+        let tables = self.unconfirmed_tables();
+        if let Some((table, (first, last))) =
+            tables.iter().find_map(|(name, it)| Some((name, it.read_before_alteration?)))
+        {
+            return Err(Refusal::Invalid(format!(
+                "table {table:?} was altered after windows {first} to {last} had got files again, which keep the way in \
+                 which they were read. Withdraw any that were made for the new definition. Then run `xorcast confirm \
+                 --table {table}` first"
+            )));
+        }
+        self.confirm_tables(tables.keys(), unix_ms);
+        Ok(())
+    }
+
+    pub(crate) fn confirm_table(&mut self, table: &String, unix_ms: i64) -> Result<(), Refusal> {
+        if self.input.table(table).is_none() && !self.unconfirmed_tables().contains_key(table) {
+            return Err(Refusal::NoTable(table.clone()));
+        }
+        self.confirm_tables([table], unix_ms);
+        Ok(())
+    }
+
+    fn confirm_tables<'a>(&mut self, tables: impl IntoIterator<Item = &'a String>, unix_ms: i64) {
+        let mut was_any_unconfirmed = false;
+        for table in tables {
+            was_any_unconfirmed |= self.unconfirmed.as_mut().and_then(|it| it.remove(table)).is_some();
+            if self.doubted_lookup_names().any(|it| it == table) {
+                self.confirm_lookup(table, unix_ms);
+            }
+        }
+        self.unconfirmed.take_if(|it| it.is_empty());
+        if was_any_unconfirmed {
+            self.reconsider_provisional_results(|_| true);
+        }
+    }
+
+    /// The scheduler then looks at them again.
+    pub(crate) fn reconsider_provisional_results(&mut self, is_meant: impl Fn(&BTreeSet<String>) -> bool) {
+        self.plans_changed_at = self.position;
+        for (name, series) in self.series.clone().iter().filter(|(_, series)| is_meant(&series.tables)) {
+            let slots = series.slots_in(ALL_TIME);
+            for (window, _) in slots.filter(|(_, slot)| slot.result.as_ref().is_some_and(|it| it.is_provisional)) {
+                self.series_mut(name).slot_mut(window);
+            }
+        }
+    }
+}
