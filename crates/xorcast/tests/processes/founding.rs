@@ -90,6 +90,7 @@ impl Grid {
     /// The client sets its table up again, delivers the next file, and repeats its submission.
     fn assert_first_output_stands(&self, id: &str) {
         self.assert_same_output(id);
+        self.site.ok(CONFIRM);
         self.assert_new_job_runs("");
     }
 
@@ -263,8 +264,8 @@ fn after_a_forced_recovery_nothing_is_final_or_current_and_an_altered_tables_spo
     site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, kw BIGINT)");
     site.ok("table create --cluster c --schema r.sql");
     grid.take_images_of_voters();
-    site.write("alter.sql", "ALTER TABLE r SET (time_zone = 'Asia/Tokyo')");
-    site.ok("table alter --cluster c --schema alter.sql");
+    let mut alter = site.command("table alter --cluster c --sql");
+    assert!(alter.arg("ALTER TABLE r SET (time_zone = 'UTC')").status().unwrap().success());
     grid.recover_from_images();
 
     let (folder, submit) =
