@@ -226,7 +226,7 @@ pub async fn recover_from_outage(world: &World<'_>) {
     };
     if !until(PROGRESS_LIMIT, recovers).await {
         world.history.broke(Promise::Progress, "the log did not recover".into());
-    } else if may_need_operator {
+    } else if world.may_have_forgotten() {
         confirm_tables(world).await;
     }
 }
