@@ -265,7 +265,7 @@ fn after_a_forced_recovery_nothing_is_final_or_current_and_an_altered_tables_spo
     site.ok("table create --cluster c --schema r.sql");
     grid.take_images_of_voters();
     let mut alter = site.command("table alter --cluster c --sql");
-    assert!(alter.arg("ALTER TABLE r SET (time_zone = 'UTC')").status().unwrap().success());
+    assert!(alter.arg("ALTER TABLE r SET (time_zone = 'Asia/Tokyo')").status().unwrap().success());
     grid.recover_from_images();
 
     let (folder, submit) =
@@ -352,6 +352,7 @@ fn a_result_stays_outdated_until_the_late_file_that_a_recovery_lost_is_back() {
     assert_eq!(result(), (FIRST.into(), true));
     eventually("a box has noted it", || cautions() > before);
     grid.recover_from_images();
+    site.ok(CONFIRM);
     assert_eq!(result(), (FIRST.into(), true));
     site.ok(&set);
     assert!(site.doctor().contains("late input that a forced recovery has lost"));

@@ -25,7 +25,11 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
     }
     let troubles: Vec<Trouble> = client.get("/v1/schedule/troubles", &()).await?;
     findings.extend(troubles.into_iter().map(|it| format!("{}: {}", it.schedule, it.reason)));
-    let unconfirmed: Vec<UnconfirmedTable> = client.get("/v1/confirm", &()).await?;
+    let unconfirmed: Vec<UnconfirmedTable> = match client.get("/v1/confirm", &()).await {
+        // A box of an earlier release.
+        Err(error) if error.kind == xorcast_node::ErrorKind::NotFound => Vec::new(),
+        listed => listed?,
+    };
     findings.extend(unconfirmed.into_iter().map(|it| it.advice));
     Ok(findings)
 }
