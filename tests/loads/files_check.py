@@ -54,6 +54,7 @@ class Folders(unittest.TestCase):
             self.assertIn("loaded before", xorcast(f"load {target} {again}"))
         self.assertEqual(meters(table), ["A", "B"])
         xorcast(f"table withdraw {target} {WINDOW} --source @load --file m=A/x")
+        xorcast(f"table declare-lost {target} --source @load")
         self.assertEqual(meters(table), ["B"])
 
     def test_equal_files_of_two_folders(self) -> None:
@@ -81,6 +82,31 @@ class Folders(unittest.TestCase):
             meters("added")
         xorcast(f"table withdraw {target} {WINDOW} --source @load --file m=A/x")
         self.assertEqual(meters("added"), ["A", "B"])
+
+    def test_a_withdrawn_file_is_owed_until_a_load_replaces_it(self) -> None:
+        write("t.sql", f"CREATE TABLE owed ({COLUMNS})".encode())
+        xorcast("table create --cluster c --schema t.sql")
+        target = "--cluster c --table owed"
+        for meter in "AB":
+            write(f"owed/m={meter}/x", ROW)
+        xorcast(f"load {target} owed")
+        xorcast(f"table withdraw {target} {WINDOW} --source @load --file m=A/x")
+        write("owed/m=A/x", ROW.replace(b",1", b",2"))
+        xorcast(f"load {target} owed")
+        write("q.sql", b"SELECT m FROM owed")
+        for reader in [
+            f"submit --cluster c {WINDOW} --job-id owed --sql q.sql --output m.csv",
+            f"export {target} --from 2026-03-01T00:00Z --to 2026-03-01T00:15Z --output out",
+            f"sql --cluster c {WINDOW} SELECT(m)FROM(owed)",
+        ]:
+            with self.assertRaisesRegex(AssertionError, "--source @load --replaces"):
+                xorcast(reader)
+            xorcast(f"{reader} --provisional")
+        with self.assertRaisesRegex(AssertionError, 'These are owed: "m=A/x"'):
+            xorcast(f"load {target} --replaces y owed")
+        for _ in range(2):
+            xorcast(f"load {target} --replaces m=A/x owed")
+            self.assertEqual(meters("owed"), ["A", "B"])
 
     def test_the_command_that_a_load_prints_makes_its_gap_final(self) -> None:
         write("t.sql", f"CREATE TABLE gaps ({COLUMNS})".encode())

@@ -716,12 +716,19 @@ class Loads(OwnSchedule):
 
 
 class QueriesOfLoads(OwnSchedule):
-    def test_an_answer_is_provisional_while_a_load_is_missing(self) -> None:
-        def marks() -> list[str]:
+    def test_an_answer_is_provisional_for_a_gap_and_refused_for_a_debt(self) -> None:
+        def mark(index: int, provisional: bool) -> str:
             sql = f"SELECT count(*) FROM {self.name}"
-            asked = ({"sql": sql, "windows": [window(it)]} for it in range(4))
-            answers = (call("POST", "/v1/sql", json=it) for it in asked)
-            return [it.headers["xorcast-provisional"] for it in answers]
+            asked = {"sql": sql, "windows": [window(index)], "provisional": provisional}
+            try:
+                answer = call("POST", "/v1/sql", json=asked)
+            except AssertionError as refusal:
+                self.assertIn("--replaces", str(refusal))
+                return "refused"
+            return answer.headers["xorcast-provisional"]
+
+        def marks(provisional: bool = False) -> list[str]:
+            return [mark(it, provisional) for it in range(4)]
 
         self.load("a.csv", 1, 0)
         self.load("c.csv", 3, 2)
@@ -731,12 +738,12 @@ class QueriesOfLoads(OwnSchedule):
         xorcast(
             f"table withdraw --table {self.name} --source @load --window {window(2)} --file c.csv"
         )
-        self.assertEqual(marks(), ["false", "false", "true", "false"])
+        self.assertEqual(marks(), ["false", "false", "refused", "false"])
         self.load("e.csv", 5, 4)
         xorcast(
             f"table withdraw --table {self.name} --source @load --window {window(4)} --file e.csv"
         )
-        self.assertEqual(marks(), ["false", "false", "true", "true"])
+        self.assertEqual(marks(provisional=True), ["false", "false", "true", "true"])
 
 
 class Copies(OwnSchedule):
@@ -868,13 +875,16 @@ class Copies(OwnSchedule):
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.shutdown)
         sink = f"--webhook http://127.0.0.1:{server.server_port}/"
-        withdraw = f"table withdraw --table {self.name} --source @load --window {window(0)} --file"
+        withdraw = f"table withdraw --table {self.name} --source @late --window {window(0)} --file"
         self.load("a.csv", 1, 0)
         self.schedule("sum(kw) AS kw")
         self.await_changes(1)
         self.follow(sink)
         xorcast(f"schedule remove --name {self.name}")
-        self.load("late.csv", 2, 0)
+        (ROOT / "late.csv").write_text(f"ts,kw\n{window(0)},2\n")
+        xorcast(
+            f"ingest --table {self.name} --node n000 --source @late --window {window(0)} late.csv"
+        )
         self.await_changes(1, "outdated")
         xorcast(f"{withdraw} late.csv")
         self.await_changes(1, "current")

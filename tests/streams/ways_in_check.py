@@ -476,6 +476,8 @@ class Exports(unittest.TestCase):
         xorcast(
             f"table withdraw --table lake --source @load --window {iso(START)} --file wrong.csv"
         )
+        self.assertIn("--replaces", senders_check.run(export).stderr)
+        xorcast(f"load --table lake --from {iso(START)} --to {iso(START + 60)}")
         xorcast(export)
         self.assertEqual(len(pd.read_parquet(ROOT / "lake")), 4)
 

@@ -12,9 +12,7 @@ use xorcast_model::{NodeId, Window};
 use crate::source::SourceFacts;
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{
-    DEFAULT_RETENTION_S, Input, PAGE_ITEMS_MAX, Position, Refusal, Rule, Shortfall, Source, Totals, Wholeness,
-};
+use crate::{DEFAULT_RETENTION_S, Input, PAGE_ITEMS_MAX, Position, Refusal, Shortfall, Source, Totals, Wholeness};
 
 /// A range may have this many windows of one table. That is ten years of quarter hours.
 pub const RANGE_WINDOWS_MAX: usize = 360_000;
@@ -90,7 +88,7 @@ pub struct WindowSummary {
 /// The windows that a query over a range needs of one table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct WindowsNeeded {
-    /// Those of the range that have input, are owed some, or have expired.
+    /// Those of the range that have input, are owed some or a load, or have expired.
     #[n(0)]
     pub within: BTreeSet<Window>,
     /// Those outside it that have rows of its time, or had before they expired.
@@ -99,7 +97,7 @@ pub struct WindowsNeeded {
     /// The newest of the range that precedes the table's first receipt, with the boxes that have not vouched for it.
     #[n(2)]
     pub unvouched: Option<(Window, BTreeSet<NodeId>)>,
-    /// One of the range that lies between loads, or whose load was withdrawn, and that nobody vouches for.
+    /// One of the range that lies between loads, and that nobody vouches for.
     #[n(3)]
     pub unloaded: Option<Window>,
 }
@@ -133,7 +131,7 @@ impl TableData {
         self.sources.values().filter(|facts| facts.is_owed())
     }
 
-    fn first_receipt(&self) -> Option<Window> {
+    pub fn first_receipt(&self) -> Option<Window> {
         self.sources.values().filter_map(|facts| Some(facts.receipts?.0)).min().filter(|_| self.owed().next().is_some())
     }
 
@@ -141,9 +139,12 @@ impl TableData {
     fn debts(&self, window: Window, is_scheduled: bool) -> Wholeness {
         let mut lacks = self.wholeness(window, is_scheduled);
         if self.is_expired(window) && self.windows.get(&window).is_some_and(|facts| !facts.is_called_refilled) {
-            lacks
-                .shortfalls
-                .retain(|(_, it)| it.is_undecided || it.awaited_files + it.unnamed_files > 0 || !it.doubts.is_empty());
+            lacks.shortfalls.retain(|(_, it)| {
+                it.is_undecided
+                    || it.withdrawn_load.is_some()
+                    || it.awaited_files + it.unnamed_files > 0
+                    || !it.doubts.is_empty()
+            });
         }
         lacks
     }
@@ -238,23 +239,7 @@ impl Input {
             let newest = starts(first, last, &(range.start..before.min(range.end)), data.table.window_s).next();
             newest.filter(|&window| !data.is_expired(window))
         });
-        let ends = data
-            .windows
-            .get_min()
-            .zip(data.windows.get_max())
-            .filter(|_| self.rules.has(Rule::LoadSpans) && data.has_had_loads());
-        let loaded = ends.and_then(|(&(first, _), &(last, _))| {
-            let stated = data.stated_spans().filter(|_| data.loaded_before(first).next().is_none());
-            let first = stated.map(|it| it.start).fold(data.after_expired(first), Window::min);
-            let last = data.stated_spans().map(|it| window_after(it.end, -1)).fold(last, Window::max);
-            let befores = data.ends_of_words().chain([range.end]);
-            befores
-                .filter_map(|before| {
-                    starts(first, last, &(range.start..before.min(range.end)), data.table.window_s).next()
-                })
-                .filter(|&window| data.is_covered(window) && !data.is_expired(window))
-                .max()
-        });
+        let loaded = self.fed_by_loads(table).and_then(|data| data.last_covered(range));
         kept.max(given_up).max(loaded)
     }
 
@@ -365,9 +350,8 @@ impl Input {
         let held = owing.take_if(|(window, _)| holds_rows && is_asked_for(*window));
         within.extend(held.map(|(window, _)| window));
         let unvouched = owing.map(|(window, owing)| (window, owing.iter().filter_map(|(_, it)| it.via).collect()));
-        let is_withdrawn = |&it: &Window| data.awaits_replacement(it) && data.is_sourceless(it, self.rules);
-        let unloaded = self.gap_in_history(table, range.clone());
-        let unloaded = unloaded.or_else(|| self.kept_windows(table, range.clone()).find(is_withdrawn));
+        within.extend(data.windows_in_debt(range.clone()));
+        let unloaded = self.fed_by_loads(table).and_then(|data| data.first_gap(range.clone()));
         Ok(WindowsNeeded { within, spilling: spilling.map(|(&window, _)| window).collect(), unvouched, unloaded })
     }
 }

@@ -174,8 +174,11 @@ impl Command {
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         let (files, deliveries): (&[_], &[_]) = match self {
             Self::LoadLookup { files, .. } | Self::RestoreLookup { files, .. } => (files, &[]),
-            Self::Intake { intake: Intake::Deliver(delivery), .. } => (&[], std::slice::from_ref(delivery)),
-            Self::Intake { intake: Intake::Load { files, .. }, .. } => (&[], files),
+            Self::Intake { intake, .. } => match intake.unwrapped() {
+                Intake::Deliver(delivery) => (&[], std::slice::from_ref(delivery)),
+                Intake::Load { files, .. } => (&[], files),
+                _ => (&[], &[]),
+            },
             _ => (&[], &[]),
         };
         let manifest = if let Self::Sealing(change) = self { change.object() } else { None };

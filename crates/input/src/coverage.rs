@@ -1,110 +1,112 @@
-//! Which windows loads vouch for.
-//!
-//! A load vouches for the windows that it has rows of. An empty stretch is whole if the files at its ends reach each other
-//! (`links`), or if a loader has said so (`stated_spans`). Any other may be that of a file that never came.
+//! Which windows loads vouch for: those with their rows, and those of a time that a loader has stated. Any other may be
+//! that of a file which never came.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use itertools::Itertools;
-use xorcast_model::{Digest, Window};
+use minicbor::{Decode, Encode};
+use xorcast_model::Window;
 
-use crate::effect::Note;
-use crate::links::STEP_INSIDE_FILE_S_MAX;
+use crate::debts::Debt;
 use crate::source::SourceFacts;
 use crate::table::TableData;
-use crate::window::WindowFacts;
-use crate::{Input, PAGE_ITEMS_MAX, Rule, Rules, Source, window_after};
+use crate::times::{ALL_TIME, Times, common, time_of};
+use crate::window::Voucher;
+use crate::{Input, PAGE_ITEMS_MAX, Refusal, Rule, Rules, Source, Verdict, changed, starts, window_after};
 
-/// Of the windows that have been begun inside a stretch since its load. Past them it needs an operator.
-const WINDOWS_SEARCHED_MAX: usize = 64;
+/// Past the present and the last loaded window. The word cannot be taken back, and would make the future final and empty.
+const AHEAD_S_MAX: i64 = 86_400;
+/// Whose results one command has judged anew: four years of quarter hours.
+pub(crate) const TOUCHED_WINDOWS_MAX: usize = 140_000;
 
-/// Each is a window that a file reaches, with the key of the file whose withdrawal takes that word back.
-pub(crate) type Links = BTreeSet<(Window, Digest)>;
+/// It outlives the windows' expiry.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub(crate) struct Coverage {
+    /// The windows with loaded rows. Rows that were written off were right, unlike those that were withdrawn.
+    #[n(0)]
+    pub loaded: Times,
+    /// A loader has said that nothing is missing in them.
+    #[n(1)]
+    pub stated: Times,
+    /// The gaps that an operator has given up, by the source that they named.
+    #[n(2)]
+    pub lost: BTreeMap<Source, Times>,
+    #[n(3)]
+    pub debts: Vec<Debt>,
+    /// The last that a load has paid, by which to know that load again.
+    #[n(4)]
+    pub replaced: Vec<Debt>,
+}
 
-impl WindowFacts {
-    /// Rows that were written off were right, unlike those that were withdrawn.
-    pub fn has_standing_load(&self) -> bool {
-        self.is_loaded
-            && self.replacements.is_none()
-            && (self.stored().totals.rows > 0 || self.notes.keys().any(|(_, note)| *note == Note::GivenUp))
+impl Coverage {
+    fn vouches_for(&self, window: Window) -> bool {
+        (self.loaded.contains(&window) || self.stated.contains(&window)) && self.owed_for(window).next().is_none()
     }
 
-    /// The first and the last window that its files reach.
-    pub fn linked(&self) -> impl Iterator<Item = Window> {
-        self.links.iter().flat_map(|links| [links.first(), links.last()]).flatten().map(|it| it.0)
+    /// The sources whose loads the window does without.
+    fn given_up(&self, window: Window) -> impl Iterator<Item = &Source> {
+        let gaps = self.lost.iter().filter(move |(_, times)| times.contains(&window) && !self.vouches_for(window));
+        let debts = self.debts.iter().filter(move |it| it.lost.contains(&window));
+        gaps.map(|(source, _)| source).chain(debts.map(|it| &it.source))
+    }
+
+    fn has_word_on(&self, window: Window) -> bool {
+        self.vouches_for(window) || (self.given_up(window).next().is_some() && self.owed_for(window).next().is_none())
+    }
+
+    /// What has a word although it may have no rows.
+    fn words(&self) -> impl Iterator<Item = &Times> {
+        [&self.stated].into_iter().chain(self.lost.values()).chain(self.debts.iter().map(|it| &it.lost))
+    }
+
+    fn hull(&self) -> Option<Range<Window>> {
+        let debts = self.debts.iter().flat_map(|it| [&it.owed, &it.lost]);
+        let hulls = [&self.loaded, &self.stated].into_iter().chain(debts).filter_map(Times::hull);
+        hulls.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+    }
+
+    /// The part of a range that has neither loaded rows nor a word.
+    pub fn gaps(&self, range: Range<Window>) -> Times {
+        let mut gaps = Times::from_iter([range.clone()]);
+        self.words().chain([&self.loaded]).for_each(|it| gaps.take_out(it.within(range.clone())));
+        gaps
     }
 }
 
 impl TableData {
     pub fn has_had_loads(&self) -> bool {
-        self.loaded != Default::default() || self.loaders.is_some()
+        self.coverage.is_some() || self.has_had_older_loads()
+    }
+
+    pub fn coverage_mut(&mut self) -> &mut Coverage {
+        self.coverage.get_or_insert_default()
     }
 
     pub fn is_owed_receipts(&self) -> bool {
         self.sources.values().any(SourceFacts::is_owed)
     }
 
+    /// The time that needs a word on loads. Where sources owe receipts, it ends with their first: to excuse them for the
+    /// time before says nothing of the loads.
+    pub fn history(&self) -> Range<Window> {
+        let Some(hull) = self.coverage.as_ref().and_then(|it| it.hull()) else { return ALL_TIME.start..ALL_TIME.start };
+        hull.start..self.first_receipt().unwrap_or(hull.end)
+    }
+
     pub fn is_loaded(&self, window: Window) -> bool {
-        self.windows.get(&window).is_some_and(|facts| facts.has_standing_load())
-            || (self.windows.get(&window).is_none_or(|facts| facts.replacements.is_none())
-                && (self.is_between_links(window) || self.is_inside_old_load(window) || self.is_stated(window)))
+        self.coverage.as_ref().map_or_else(|| self.seems_loaded(window), |it| it.vouches_for(window))
     }
 
-    /// The windows before this one that have had loads, nearest first.
-    pub fn loaded_before(&self, window: Window) -> impl Iterator<Item = Window> {
-        let kept = self.windows.range(..window).rev().take(WINDOWS_SEARCHED_MAX).filter(|it| it.1.is_loaded);
-        let expired = self.expiries.0.range(..window).rev().take(WINDOWS_SEARCHED_MAX).filter(|it| it.1.had_begun);
-        kept.map(|it| *it.0).merge_by(expired.map(|it| *it.0), |a, b| a > b).dedup()
+    pub fn has_word_on_loads(&self, window: Window) -> bool {
+        match &self.coverage {
+            Some(coverage) => coverage.has_word_on(window),
+            None => self.seems_loaded(window) || self.older_given_up_loaders(window).next().is_some(),
+        }
     }
 
-    /// The same from this one on.
-    pub fn loaded_from(&self, window: Window) -> impl Iterator<Item = Window> {
-        let kept = self.windows.range(window..).take(WINDOWS_SEARCHED_MAX).filter(|it| it.1.is_loaded);
-        let expired = self.expiries.0.range(window..).take(WINDOWS_SEARCHED_MAX).filter(|it| it.1.had_begun);
-        kept.map(|it| *it.0).merge(expired.map(|it| *it.0)).dedup()
-    }
-
-    /// It has loaded rows, or had them when it expired.
-    pub fn load_stands(&self, window: Window) -> bool {
-        self.windows.get(&window).is_some_and(|facts| facts.has_standing_load())
-            || self.expiries.get(window).is_some_and(|expiry| expiry.linked.is_some())
-    }
-
-    /// How far back and forth its files speak for empty windows, or did when it expired.
-    pub fn reach_of(&self, window: Window) -> (Window, Window) {
-        let expired = self.expiries.get(window).into_iter().flat_map(|expiry| &expiry.linked).flatten().copied();
-        let linked = self.windows.get(&window).into_iter().flat_map(|facts| facts.linked()).chain(expired);
-        linked.fold((window, window), |(back, forth), it| (back.min(it), forth.max(it)))
-    }
-
-    pub fn is_between_links(&self, window: Window) -> bool {
-        let starts = self.loaded_before(window).take_while(|&it| window < window_after(it, STEP_INSIDE_FILE_S_MAX));
-        starts.filter(|&start| self.load_stands(start)).any(|start| {
-            let (_, forth) = self.reach_of(start);
-            let ends = || self.loaded_from(window_after(window, 1)).take_while(|&end| end <= forth);
-            window < forth && ends().any(|end| self.load_stands(end) && self.reach_of(end).0 <= start)
-        })
-    }
-
-    /// The start of the empty stretch that ends at this kept window, if an expired one lies before it.
-    pub fn after_expired(&self, window: Window) -> Window {
-        let expired = self.expiries.0.range(..window).rfind(|(_, expiry)| expiry.had_begun);
-        expired.map_or(window, |(&it, _)| window_after(it, self.table.window_s.into()))
-    }
-
-    fn old_span(&self, window: Window) -> Option<(i64, i64)> {
-        self.loaded.containing(window.start_unix_s.saturating_mul(1000))
-    }
-
-    /// Version 1 noted only a load's span, and left it there after a withdrawal.
-    fn is_inside_old_load(&self, window: Window) -> bool {
-        let Some(span) = self.old_span(window) else { return false };
-        let earlier = self.windows.range(..=window).rev().take(WINDOWS_SEARCHED_MAX).find(|it| it.1.is_loaded);
-        let later = self.windows.range(window..).take(WINDOWS_SEARCHED_MAX).find(|it| it.1.is_loaded);
-        [earlier, later]
-            .iter()
-            .all(|end| end.is_some_and(|(&end, facts)| facts.has_standing_load() && self.old_span(end) == Some(span)))
+    pub fn given_up_loaders(&self, window: Window) -> impl Iterator<Item = &Source> {
+        self.coverage.iter().flat_map(move |it| it.given_up(window)).chain(self.older_given_up_loaders(window))
     }
 
     /// Whether loads, or an operator in their place, vouch for a window that no source owes.
@@ -112,97 +114,143 @@ impl TableData {
         self.has_had_loads() && !self.is_owed_receipts() && self.has_word_on_loads(window)
     }
 
-    pub fn has_word_on_loads(&self, window: Window) -> bool {
-        self.is_loaded(window) || self.given_up_loaders(window).next().is_some()
-    }
-
-    /// Whether it may lack a load. Where sources owe receipts, that is so only in the history that was loaded for the time
-    /// before their first. To excuse them for that time says nothing of the loads.
-    pub fn is_left_to_loads(&self, window: Window) -> bool {
-        if !self.is_owed_receipts() {
-            return true;
-        }
-        let end = match self.windows.get(&window) {
-            Some(facts) if facts.replacements.is_some() => Some(window),
-            Some(facts) if facts.changed_at > 0 => None,
-            _ => self.loaded_before(window).next().and_then(|_| self.loaded_from(window).next()),
-        };
-        end.is_some_and(|end| self.sources.values().filter_map(|it| it.receipts).all(|(first, _)| end < first))
-    }
-
     pub fn lacks_load(&self, window: Window) -> bool {
-        self.has_had_loads() && self.is_left_to_loads(window) && !self.has_word_on_loads(window)
+        let is_left_to_loads = || match self.coverage {
+            Some(_) => !self.is_owed_receipts() || self.history().contains(&window),
+            None => self.seems_left_to_loads(window),
+        };
+        self.has_had_loads() && is_left_to_loads() && !self.has_word_on_loads(window)
     }
 
     pub fn is_sourceless(&self, window: Window, rules: Rules) -> bool {
         match (rules.has(Rule::LoadSpans), self.is_owed_receipts()) {
             (true, true) => self.lacks_load(window) && !self.is_expired(window),
             (true, false) => !self.is_covered(window),
-            (false, true) => false,
-            (false, false) => {
-                !self.windows.get(&window).is_some_and(|it| it.is_loaded) && self.old_span(window).is_none()
-            }
+            (false, is_owed) => !is_owed && !self.is_in_load_of_version_1(window),
         }
     }
 
-    /// Of the times that somebody has stated, or given up.
-    pub fn ends_of_words(&self) -> impl Iterator<Item = Window> {
-        self.loads_given_up_before().chain(self.stated_spans().map(|it| it.end))
+    /// A loader's word that nothing is missing in the windows that lie wholly inside a span.
+    pub fn vouch_for_span(&mut self, span: Range<Window>, unix_ms: i64, rules: Rules) -> Verdict {
+        let window_s = self.table.window_s;
+        let span = self.first_window_from(span.start)..Window::containing(span.end.start_unix_s, window_s);
+        let last = self.windows.iter().rfind(|(_, it)| it.is_loaded).map_or(Window::EARLIEST, |it| *it.0);
+        let present = window_after(last, window_s.into()).max(Window { start_unix_s: unix_ms / 1000 });
+        if span.is_empty() {
+            return Err(Refusal::Invalid("no whole window lies between these times".into()));
+        } else if span.end > window_after(present, AHEAD_S_MAX) {
+            return Err(Refusal::Invalid(format!("{} is over a day after both now and the last loaded row", span.end)));
+        }
+        if rules.has(Rule::LoadDebts) {
+            self.coverage_mut().stated.add([span.clone()]);
+            self.coverage_mut().pay_for(&span);
+            self.touch([span]);
+        } else {
+            self.note_older_span(span);
+        }
+        changed(true)
     }
 
-    fn starts_of_gaps(&self, range: Range<Window>) -> Option<impl Iterator<Item = Window>> {
-        self.starts_of_gaps_between(range, WindowFacts::has_standing_load)
+    /// An operator's word that a source's loads will not come: for one window, or for what is missing now `before` a time.
+    pub fn give_up_loads(&mut self, source: &Source, only: Option<Window>, before: Window) -> bool {
+        let window_s = self.table.window_s;
+        let is_on_calendar = only.is_none_or(|it| it == Window::containing(it.start_unix_s, window_s));
+        let Some(coverage) = self.coverage.as_ref().filter(|_| is_on_calendar) else { return false };
+        let range = only.map_or(ALL_TIME.start..before, |it| time_of(it, window_s));
+        let mut gaps = Times::default();
+        if self.only_loads_come_from(source) {
+            gaps = coverage.gaps(if only.is_some() { range.clone() } else { common(&range, &self.history()) });
+            coverage.debts.iter().for_each(|it| gaps.take_out(it.owed.runs()));
+        }
+        let mut given_up = self.coverage_mut().give_up_debts(source, &range);
+        if !gaps.is_empty() {
+            self.coverage_mut().lost.entry(source.clone()).or_default().add(gaps.runs());
+            given_up.add(gaps.runs());
+        }
+        // A window that was named gets its result at once.
+        if let Some(window) = only.filter(|it| !given_up.is_empty() && !self.windows.contains_key(it)) {
+            self.renew(window, true);
+            self.window_mut(window).vouchers.insert(source.clone(), Voucher::Operator);
+        }
+        self.touch(given_up.runs());
+        !given_up.is_empty()
     }
 
-    fn starts_of_gaps_between(
-        &self,
-        range: Range<Window>,
-        is_end: fn(&WindowFacts) -> bool,
-    ) -> Option<impl Iterator<Item = Window>> {
-        let loaded = || self.windows.iter().filter(|(_, facts)| is_end(facts)).map(|(&window, _)| window);
-        let start = self.first_window_from(range.start.max(self.after_expired(loaded().next()?)));
-        let end = range.end.min(loaded().next_back()?);
-        // A stretch is vouched for as a whole, or up to where somebody's word ends.
-        let kept = self.windows.range(start..).flat_map(|(&it, _)| [it, window_after(it, self.table.window_s.into())]);
-        let words = self.ends_of_words().map(|it| self.first_window_from(it)).filter(|&it| it > start).sorted();
-        let firsts = [start].into_iter().chain(kept).merge(words).dedup().take_while(move |&it| it < end);
-        Some(firsts.filter(|&it| self.lacks_load(it) && !self.has_ever_expired(it)))
+    /// To excuse any other source gives up no gap between loads.
+    pub fn only_loads_come_from(&self, source: &Source) -> bool {
+        let facts = self.sources.get(source).filter(|_| source.node.is_none());
+        facts.is_some_and(|it| it.own_files > 0 && !it.has_held_files && !it.is_owed())
+    }
+
+    pub fn first_window_from(&self, time: Window) -> Window {
+        Window::containing(window_after(time, i64::from(self.table.window_s) - 1).start_unix_s, self.table.window_s)
+    }
+
+    /// Has the results of these times judged anew.
+    pub fn touch(&mut self, times: impl IntoIterator<Item = Range<Window>>) {
+        let window_s = self.table.window_s;
+        let windows = times.into_iter().flat_map(|it| starts(it.start, it.end, &it, window_s));
+        self.touched.extend(windows.take(TOUCHED_WINDOWS_MAX));
+    }
+
+    /// The newest window in a range that has a word on loads, though it may have no record. None precedes one that has expired.
+    pub fn last_covered(&self, range: Range<Window>) -> Option<Window> {
+        let Some(coverage) = self.coverage.as_ref() else { return self.last_seemingly_covered(range) };
+        let first_kept = *self.windows.keys().next().filter(|_| !self.is_owed_receipts())?;
+        let start = self.after_expired(first_kept).unwrap_or(coverage.hull()?.start);
+        let newest = |times: &Times| {
+            let runs = times.within(range.start.max(start)..range.end).rev();
+            let mut windows = runs.flat_map(|it| starts(it.start, it.end, &it, self.table.window_s));
+            windows.find(|&it| coverage.has_word_on(it) && !self.is_expired(it))
+        };
+        coverage.words().filter_map(newest).max()
+    }
+
+    /// The start of the empty stretch that ends at this kept window, if an expired one lies before it.
+    pub fn after_expired(&self, window: Window) -> Option<Window> {
+        let expired = self.expiries.0.range(..window).rfind(|(_, expiry)| expiry.had_begun);
+        expired.map(|(&it, _)| window_after(it, self.table.window_s.into()))
+    }
+
+    /// The times in a range that lack a load, or are in debt. What precedes expired windows is past mending.
+    fn unloaded(&self, coverage: &Coverage, range: Range<Window>) -> Times {
+        let range = self.first_window_from(range.start)..range.end;
+        let start =
+            self.windows.keys().next().map_or(ALL_TIME.end, |&it| self.after_expired(it).unwrap_or(range.start));
+        let range = range.start.max(start)..range.end;
+        let mut times = coverage.gaps(common(&range, &self.history()));
+        coverage.debts.iter().for_each(|it| times.add(it.owed.within(range.clone())));
+        times
+    }
+
+    /// The first window in a range that may be that of a file which never came, if a query need only say so.
+    pub fn first_gap(&self, range: Range<Window>) -> Option<Window> {
+        let Some(coverage) = &self.coverage else { return self.first_seeming_gap(range) };
+        self.unloaded(coverage, range).runs().map(|it| it.start).find(|&it| !self.is_in_debt(it))
     }
 }
 
 impl Input {
-    /// As [`Self::gap_between_loads`], where a withdrawn load still shows how far the history goes.
-    pub(crate) fn gap_in_history(&self, table: &str, range: Range<Window>) -> Option<Window> {
-        let is_end = |facts: &WindowFacts| facts.has_standing_load() || facts.replacements.is_some();
-        self.fed_by_loads(table)?.starts_of_gaps_between(range, is_end)?.next()
-    }
-
-    /// The first window in a range that lies between loads, and that nobody vouches for.
+    /// The first window in a range that lies between loads and that nobody vouches for, or that is in debt.
     pub fn gap_between_loads(&self, table: &str, range: Range<Window>) -> Option<Window> {
-        self.fed_by_loads(table)?.starts_of_gaps(range)?.next()
+        let data = self.fed_by_loads(table)?;
+        match &data.coverage {
+            Some(coverage) => data.unloaded(coverage, range).first().map(|it| it.start),
+            None => data.first_seeming_gap_between_loads(range),
+        }
     }
 
-    /// All such stretches, and the windows that wait for the replacement of a withdrawn file. The newest come first.
+    /// All such stretches. The newest come first.
     pub fn gaps_of_loads(&self, table: &str) -> Vec<Range<Window>> {
         let Some(data) = self.fed_by_loads(table) else { return Vec::new() };
-        let between = data.starts_of_gaps(Window::EARLIEST..Window { start_unix_s: i64::MAX }).into_iter().flatten();
-        let awaiting = data.windows.keys().copied().filter(|&it| data.awaits_replacement(it) && data.lacks_load(it));
-        let gaps = between.merge(awaiting).dedup().map(|start| {
-            let next = window_after(start, data.table.window_s.into());
-            let kept = data.windows.range(next..).next().map(|it| *it.0).filter(|_| data.lacks_load(next));
-            let others = data.loaded_from(next).take(1).chain(data.stated_spans().map(|it| it.start));
-            start..kept.map_or(next, |kept| others.filter(|&it| it >= next).fold(kept, Window::min))
-        });
-        let gaps = gaps.coalesce(|a, b| if b.start <= a.end { Ok(a.start..a.end.max(b.end)) } else { Err((a, b)) });
-        Vec::from_iter(gaps).into_iter().rev().take(PAGE_ITEMS_MAX).collect()
+        let gaps = match &data.coverage {
+            Some(coverage) => data.unloaded(coverage, ALL_TIME).runs().collect_vec(),
+            None => data.seeming_gaps(),
+        };
+        gaps.into_iter().rev().take(PAGE_ITEMS_MAX).collect()
     }
 
-    fn fed_by_loads(&self, table: &str) -> Option<&TableData> {
+    pub(crate) fn fed_by_loads(&self, table: &str) -> Option<&TableData> {
         self.data(table).filter(|it| self.rules.has(Rule::LoadSpans) && it.has_had_loads())
     }
-}
-
-/// A load's source belongs to no box, so its name will do.
-pub(crate) fn key_of(source: &Source, sha256: Digest) -> Digest {
-    Digest::of(&[&sha256.0, source.name.as_bytes()].concat())
 }

@@ -77,6 +77,7 @@ impl TableData {
                 file.suspected_at = Some(now);
                 file.set_suspicion(why);
             }
+            file.is_loaded = file.is_loaded.or((is_loaded && rules.has(Rule::LoadDebts)).then_some(true));
             file.row_digest = row_digest.or(file.row_digest.filter(|_| !is_new));
             let head = Head { suspected_at: file.suspected_at, ..head };
             let outcome = Arrival { delivery: &delivery, head, novelty, defined_at, expiries }.enter(file);
@@ -96,6 +97,9 @@ impl TableData {
                 rules,
                 now,
             );
+        }
+        if self.coverage.is_some() && self.shelf.files_mut(place.0)[place.1].suspicion.is_some() {
+            self.coverage_mut().note_return(delivery.unpacked.unwrap_or(sha256), true);
         }
         if is_loaded || delivery.word.is_some() {
             self.edit(place, |file, _| file.named_through = file.named_through.max(Some(home)));

@@ -153,13 +153,15 @@ impl TableData {
     }
 
     fn keep(&mut self, place: Place, window: Window, now: Position) {
-        self.edit(place, |file, expiries| {
+        let content = self.edit(place, |file, expiries| {
             let all = file.live_parts(expiries).map(|part| part.window).chain(file.claims.iter().map(|it| it.window));
             let kept = Vec::from_iter(all.filter(|&it| it == window || file.route != Route::Pushed));
             file.kept.extend(kept.into_iter().map(|window| (window, now)));
             // A flawed file may never be listed in full.
             file.struck_off.extend(file.flaw.as_ref().map(|_| (window, now)));
+            file.content()
         });
+        self.undo_withdrawal(content);
     }
 
     fn strike_off(&mut self, place: Place, window: Window, rules: Rules, now: Position) {

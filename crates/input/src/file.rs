@@ -97,6 +97,9 @@ pub struct FileFacts {
     /// When some of its windows were pushed, if the others have yet to follow and no receipt would show that.
     #[n(28)]
     pub pushed_in_part_at: Option<Position>,
+    /// A load has brought it. Versions 1 and 2 do not say.
+    #[n(29)]
+    pub is_loaded: Option<bool>,
 }
 
 /// A file that an operator's command is about.

@@ -168,6 +168,14 @@ pub enum Intake {
         #[n(1)]
         by: Stamp,
     },
+    /// A load that takes the place of its source's withdrawn files, each given by name or digest. From version 3 on.
+    #[n(45)]
+    Replacement {
+        #[n(0)]
+        load: Box<Intake>,
+        #[n(1)]
+        replaced: Vec<String>,
+    },
     /// A loader says that no rows are missing in this time. From version 2 on.
     #[n(44)]
     VouchForSpan {
@@ -378,6 +386,9 @@ impl Intake {
                 let rows: u64 = files.iter().flat_map(|it| &it.parts).map(|(_, file)| file.rows).sum();
                 (by, format!("loaded {rows} rows into table {table:?}, as {:?}", files.first()?.source.name))
             }
+            Self::Replacement { load, replaced } => {
+                load.describe(table).map(|(by, what)| (by, format!("{what}, in place of {replaced:?}")))?
+            }
             Self::VouchForSpan { span, by } => {
                 (by, format!("said that table {table:?} has all its loads from {} to {}", span.start, span.end))
             }
@@ -432,7 +443,9 @@ impl TableData {
             Intake::DismissFiles { window, files, calls_refilled, .. } => {
                 self.dismiss_files(window, &files, calls_refilled, now)
             }
-            Intake::DeclareLost { whom, window, before, .. } => self.declare_lost(&whom, window, before, rules, now),
+            Intake::DeclareLost { whom, window, before, .. } => {
+                self.declare_all_lost(&whom, window, before, rules, now)
+            }
             Intake::StartFeeding { source, .. } => {
                 self.check_sources([&source])?;
                 self.hear_from(&source, None, true);
@@ -444,8 +457,12 @@ impl TableData {
                 let lagging = self.hear_word(&source, via, word, rules, now);
                 Ok(Applied::Delivered(Delivered { lagging, ..Delivered::default() }))
             }
-            Intake::Load { files, .. } => self.load(files, rules, now).map(Applied::Delivered),
-            Intake::VouchForSpan { span, by } => self.vouch_for_span(span, by.unix_ms),
+            Intake::Load { files, .. } => self.load(files, &[], rules, now).map(Applied::Delivered),
+            Intake::Replacement { load, replaced } => match *load {
+                Intake::Load { files, .. } => self.load(files, &replaced, rules, now).map(Applied::Delivered),
+                _ => Err(crate::Refusal::Invalid("only a load can replace a file".into())),
+            },
+            Intake::VouchForSpan { span, by } => self.vouch_for_span(span, by.unix_ms, rules),
             Intake::GiveUp { before, .. } => self.give_up(before, rules, now),
             Intake::StopFeeding { whom, by } => self.stop_feeding(&whom, by.unix_ms, rules, now),
             Intake::WriteOff { segment, windows, lost, .. } => self.write_off(segment, &windows, &lost, now),

@@ -2,34 +2,67 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use xorcast_model::Digest;
 
-use crate::coverage::key_of;
 use crate::first_reading::folders_of;
-use crate::links::windows_by_file;
 use crate::shelf::hint_of_bytes;
 use crate::source::Standing;
 use crate::table::TableData;
-use crate::{Delivered, Delivery, Label, Position, Refusal, Route, Rule, Rules};
+use crate::times::time_of;
+use crate::{Delivered, Delivery, Label, Position, Refusal, Route, Rule, Rules, Source, check_name};
 
 /// Counting a window once for each file that has rows of it. One entry of the log lists them all.
 pub const LOAD_PARTS_MAX: usize = 40_000;
 
 impl TableData {
-    /// All of them count, or none.
-    pub fn load(&mut self, deliveries: Vec<Delivery>, rules: Rules, now: Position) -> Result<Delivered, Refusal> {
-        let windows = || deliveries.iter().flat_map(|it| &it.parts).map(|&(window, _)| window);
-        if windows().count() > LOAD_PARTS_MAX {
+    /// All of them count, or none. They take the place of the withdrawn files that are `replaced`.
+    pub fn load(
+        &mut self,
+        deliveries: Vec<Delivery>,
+        replaced: &[String],
+        rules: Rules,
+        now: Position,
+    ) -> Result<Delivered, Refusal> {
+        if deliveries.iter().map(|it| it.parts.len()).sum::<usize>() > LOAD_PARTS_MAX {
             return Err(too_large());
         }
         let before = self.clone();
-        if let Some((first, last)) = windows().min().zip(windows().max()).filter(|_| !rules.has(Rule::LoadSpans)) {
-            self.loaded.add((first.start_unix_s * 1000, last.close_unix_ms(self.table.window_s) - 1), 1);
+        let is_new = match rules.has(Rule::LoadDebts) {
+            true => self.load_in_place_of(deliveries, replaced, rules, now),
+            false => self.load_by_guesses(deliveries, rules, now),
+        };
+        Ok(Delivered { is_new: is_new.inspect_err(|_| *self = before)?, ..Delivered::default() })
+    }
+
+    fn load_in_place_of(
+        &mut self,
+        deliveries: Vec<Delivery>,
+        replaced: &[String],
+        rules: Rules,
+        now: Position,
+    ) -> Result<bool, Refusal> {
+        let source = deliveries.iter().map(|it| it.source.clone()).all_equal_value().ok();
+        let with_rows = deliveries.iter().flat_map(|it| &it.parts).filter(|(_, file)| file.rows > 0);
+        let window_s = self.table.window_s;
+        self.coverage_mut().loaded.add(with_rows.map(|&(window, _)| time_of(window, window_s)));
+        let is_new = !self.list_loaded(deliveries, rules, now)?.is_empty();
+        for text in replaced.iter().unique() {
+            check_name("a file's name", text)?;
+            let source =
+                source.as_ref().ok_or(Refusal::Invalid("only files of one source can replace another".into()))?;
+            self.pay_for_file(source, text, !is_new)?;
         }
-        let files = windows_by_file(&deliveries);
-        if rules.has(Rule::LoadSpans) {
-            self.link_windows(&files);
-        }
+        Ok(is_new)
+    }
+
+    /// Gives the source, the SHA-256 and the name of each file that is new.
+    pub fn list_loaded(
+        &mut self,
+        deliveries: Vec<Delivery>,
+        rules: Rules,
+        now: Position,
+    ) -> Result<BTreeSet<(Source, Digest, String)>, Refusal> {
         let (mut new_files, mut last_file) = (BTreeSet::new(), None);
         let mut deliveries = deliveries.into_iter().peekable();
         while let Some(delivery) = deliveries.next() {
@@ -38,20 +71,14 @@ impl TableData {
                 last_file.replace(identity(&delivery)) == last_file && deliveries.peek().map(identity) == last_file;
             let name = delivery.parts.first().map(|(_, file)| Label::bare(&file.name)).unwrap_or_default();
             let file = (delivery.source.clone(), delivery.sha256, name);
-            let delivered = self.deliver(Delivery { route: Route::Loaded, ..delivery }, rules, now);
-            new_files.extend(delivered.inspect_err(|_| self.clone_from(&before))?.is_new.then_some(file));
+            let delivered = self.deliver(Delivery { route: Route::Loaded, ..delivery }, rules, now)?;
+            new_files.extend(delivered.is_new.then_some(file));
             // Only then can the next entry find this file, which may be its own or an equal one.
             if !is_inside_a_file {
                 self.shelf.settle(now);
             }
         }
-        for (source, sha256, name) in &new_files {
-            self.note_replacement(source, name, &files[&key_of(source, *sha256)]);
-        }
-        if rules.has(Rule::LoadSpans) {
-            self.revive_results(files.into_values().flat_map(|it| it.into_keys()).collect());
-        }
-        Ok(Delivered { is_new: !new_files.is_empty(), ..Delivered::default() })
+        Ok(new_files)
     }
 
     /// That of an equal file under the same folders. A column that was added for one of them must not hide the copy.

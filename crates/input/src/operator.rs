@@ -85,7 +85,23 @@ impl TableData {
         did_excuse
     }
 
-    pub fn declare_lost(
+    /// Unlike a table's own giving up, an operator's also covers the loads of a source that it names.
+    pub fn declare_all_lost(
+        &mut self,
+        whom: &Whom,
+        only: Option<Window>,
+        before: Window,
+        rules: Rules,
+        now: Position,
+    ) -> Verdict {
+        let verdict = self.declare_lost(whom, only, before, rules, now)?;
+        match whom {
+            Whom::Source(source) if self.give_up_loads(source, only, before) => changed(true),
+            _ => Ok(verdict),
+        }
+    }
+
+    fn declare_lost(
         &mut self,
         whom: &Whom,
         only: Option<Window>,
@@ -122,7 +138,8 @@ impl TableData {
             }
             if let Whom::Source(source) = whom
                 && rules.has(Rule::WholeWithdrawals)
-                && self.give_up_loads(source, only, before, now)
+                && self.coverage.is_none()
+                && self.give_up_older_loads(source, only, before, now)
             {
                 return changed(true);
             }

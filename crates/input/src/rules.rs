@@ -98,5 +98,6 @@ impl Input {
 
     pub fn set_rules(&mut self, rules: Rules) {
         self.rules = rules;
+        self.adopt_rules();
     }
 }

@@ -10,9 +10,12 @@ use crate::{Intake, Label, Source};
 pub type Line = (Digest, String);
 
 impl Intake {
-    /// For what does not look at a receipt's lines.
+    /// For what does not look at a receipt's lines, or at what a load replaces.
     pub(crate) fn unwrapped(&self) -> &Self {
-        if let Self::ShortReceipt { receipt, .. } = self { receipt } else { self }
+        match self {
+            Self::ShortReceipt { receipt: inner, .. } | Self::Replacement { load: inner, .. } => inner,
+            _ => self,
+        }
     }
 
     /// The same receipt without the lines that the log is thought to know, if they are all in it.

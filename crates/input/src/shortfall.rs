@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Window};
 
-use crate::{Source, Unvouched};
+use crate::{Source, Unvouched, WithdrawnLoad};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Wholeness {
@@ -54,6 +54,9 @@ pub struct Shortfall {
     /// Why no box has written the receipt, if the source is a stream. Otherwise why its receipt does not count.
     #[n(7)]
     pub unvouched: Option<Unvouched>,
+    /// The first of its debts.
+    #[n(8)]
+    pub withdrawn_load: Option<Box<WithdrawnLoad>>,
 }
 
 /// A file whose rows count only in provisional results, until it is withdrawn or kept.
@@ -137,6 +140,7 @@ impl fmt::Display for Shortfall {
             let files = self.doubts.iter().join(", and ");
             said.push(format!("has delivered {files}: run `table withdraw`, or `table dismiss --keep-rows`"));
         }
+        said.extend(self.withdrawn_load.as_ref().map(|it| it.to_string()));
         f.write_str(&said.join(", and "))
     }
 }

@@ -90,21 +90,24 @@ pub(crate) struct TableData {
     /// From the first to the last window of each load of version 1.
     #[n(20)]
     pub loaded: crate::Spans,
-    /// From the first later load on. The sources of which an operator has given up loads.
+    /// Under version 2, from the first load on. The sources of which an operator has given up loads.
     #[n(21)]
-    pub loaders: Option<BTreeMap<Source, Option<crate::lost_loads::LostLoads>>>,
+    pub loaders: Option<BTreeMap<Source, Option<crate::older::lost_loads::LostLoads>>>,
     /// By SHA-256: refused files that an operator has given up, and withdrawn content that has come back in doubt.
     #[n(22)]
     pub dismissed: Option<Shared<BTreeSet<Digest>>>,
     /// [`Self::fed_since`] on the grid whose backup was restored. A restore dates all input anew.
     #[n(23)]
     pub fed_before_restore: Option<Window>,
-    /// The times of which a loader has said that nothing is missing, each with its end left out.
+    /// Under version 2, the times of which a loader has said that nothing is missing, each with its end left out.
     #[n(24)]
     pub stated: Option<crate::Spans>,
-    /// For dropped tables of this name, by the start of each empty stretch that a withdrawal left unvouched: its end, and when.
+    /// Of dropped tables of this name, and of this one under version 2.
     #[n(25)]
-    pub lost_covers: Option<Shared<crate::withdrawn_loads::LostCovers>>,
+    pub lost_covers: Option<Shared<crate::lost_covers::LostCovers>>,
+    /// From the first load or stated time on.
+    #[n(26)]
+    pub coverage: Option<Shared<crate::coverage::Coverage>>,
     #[n(30)]
     pub amnesia: Option<crate::recovery::Amnesia>,
     /// Only from an import until the next `Command::Age`.

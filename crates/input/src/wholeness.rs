@@ -68,6 +68,10 @@ impl TableData {
                 _ => self.box_of(source),
             };
         }
+        // No box is missing for a debt.
+        for load in self.withdrawn_loads(window) {
+            shortfalls.entry(load.source.clone()).or_default().withdrawn_load.get_or_insert(Box::new(load));
+        }
         Wholeness {
             is_expired: self.is_expired(window) || self.is_lost(window),
             // That depends on the rules, which `Input::wholeness` knows.

@@ -43,11 +43,12 @@ pub(crate) struct WindowFacts {
     /// A load has rows of it.
     #[n(9)]
     pub is_loaded: bool,
+    /// Only version 2 has these two.
     #[n(10)]
-    pub links: Option<crate::coverage::Links>,
+    pub links: Option<crate::older::coverage::Links>,
     /// It waits for these, in place of loaded files that were withdrawn. Never empty.
     #[n(12)]
-    pub replacements: Option<BTreeSet<crate::withdrawn_loads::Replacement>>,
+    pub replacements: Option<BTreeSet<crate::older::withdrawn_loads::Replacement>>,
     /// It has had a file that only another window's receipt named. Version 1 does not say.
     #[n(20)]
     pub has_had_strays: Option<bool>,
@@ -124,7 +125,7 @@ pub struct Expiry {
     /// When a file was withdrawn from `known`, which had all of `rows` until then. Version 1 does not say.
     #[n(6)]
     pub thinned_at: Option<Position>,
-    /// If it had loads, the windows that they had before and after it. The next load may come later than the retention.
+    /// Under version 2, if it had loads, the windows that they had before and after it. The next load may come later than the retention.
     #[n(7)]
     pub linked: Option<Vec<Window>>,
     /// Whether its own receipts named all its files, so that they can prove a refill. Version 1 does not say.

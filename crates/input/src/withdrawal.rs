@@ -208,7 +208,7 @@ impl TableData {
             }
             return;
         }
-        if self.has_had_loads() {
+        if self.coverage.is_none() && self.has_had_loads() {
             let copies = self.equals_of(place, &file, file.row_digest);
             let copies = copies.iter().filter(|_| !self.table.counts_equal_files);
             let with_copy = copies.flat_map(|(_, it)| it.live_parts(&self.expiries)).map(|it| it.window).collect();
@@ -222,6 +222,10 @@ impl TableData {
             if if is_live { is_alike } else { equal.progress == Progress::Acknowledged } {
                 self.suspect(other, format!("was withdrawn from {}", file.source), now);
             }
+        }
+        if self.coverage.is_some() {
+            let equals = Vec::from_iter(self.equals_of(place, &file, file.row_digest).into_iter().map(|(_, it)| it));
+            self.take_back_rows(&file, &equals, now);
         }
     }
 

@@ -49,6 +49,7 @@ impl Node {
                     false => shortfall.to_string(),
                 }),
                 files_in_doubt: shortfall.doubts.iter().map(doubt).collect(),
+                withdrawn_load: shortfall.withdrawn_load.as_ref().map(|it| it.name.clone()),
             };
             api::Feed {
                 node: feed.via.map(|it| grid.name(it)).unwrap_or_default(),

@@ -202,6 +202,10 @@ impl Node {
     /// Makes all these files count at once. Gives whether any of them is new.
     pub async fn load_input(&self, who: &str, request: api::Load) -> std::result::Result<bool, LoadError> {
         let (table, grid) = (self.table(&request.table).await?.name, self.link.grid());
+        if !request.replaces.is_empty() && !self.catalog.rules().has(Rule::LoadDebts) {
+            let why = "to say which file a load replaces, run `cluster upgrade --finalize` first";
+            return Err(Error::new(ErrorKind::NotNow, why).into());
+        }
         let mut keys = BTreeMap::<NodeId, BTreeSet<String>>::new();
         for api::StagedFile { node, key } in request.files {
             let id = grid.find(&node).ok_or_else(|| Error::invalid(format!("there is no box {node:?}")))?;
@@ -215,6 +219,10 @@ impl Node {
             try_join_all(Vec::from_iter(keys.iter().map(|it| ask(it, is_committed, is_refused))))
         };
         let load = Intake::Load { files: ask_all(false, None).await?.concat(), by: self.stamp(who) };
+        let load = match request.replaces {
+            replaced if replaced.is_empty() => load,
+            replaced => Intake::Replacement { load: Box::new(load), replaced },
+        };
         let applied =
             match self.ingester().take_in(&table, load).await.map_err(|it| Error::from(it.without_rereading())) {
                 Err(error) if error.kind == ErrorKind::Unavailable => {

@@ -111,7 +111,7 @@ impl Node {
             self.stage_without(Some(refused_rows), who, &table.name, Some(source), &key, pushed).await?;
             files.push(api::StagedFile { node: node.clone(), key });
         }
-        self.load_input(who, api::Load { table: table.name, files }).await.map(drop)
+        self.load_input(who, api::Load { table: table.name, files, replaces: Vec::new() }).await.map(drop)
     }
 
     /// A request that counted under cluster version 1 keeps the name that it got then.

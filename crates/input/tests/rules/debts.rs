@@ -120,5 +120,5 @@ fn a_load_goes_on_vouching_when_its_copy_is_withdrawn() {
         intake(Intake::Load { files: vec![spooled_on(via, source, 1, &[nth(1), nth(3)])], by: Stamp::default() })
     };
     let state = after([load(OTHER, "@load"), load(BOX, "@copy"), withdraw("1.csv")]);
-    assert!(state.wholeness(TABLE, NEXT, true).is_whole());
+    assert!([nth(1), nth(3)].into_iter().all(|it| state.wholeness(TABLE, it, true).is_whole()));
 }

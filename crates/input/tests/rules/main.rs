@@ -11,6 +11,7 @@ mod late_rows;
 mod loads;
 mod lookups;
 mod lost_spools;
+mod older_loads;
 mod readings;
 mod receipts;
 mod recovery;

@@ -75,6 +75,9 @@ pub struct Gap {
     pub reason: String,
     /// The first of its files that are flawed, or may be copies. Each must be withdrawn or kept.
     pub files_in_doubt: Vec<FileInDoubt>,
+    /// The name of a loaded file that was withdrawn, and whose place no other has taken.
+    #[serde(default)]
+    pub withdrawn_load: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

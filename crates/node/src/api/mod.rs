@@ -142,6 +142,9 @@ pub struct Stage {
 pub struct Load {
     pub table: String,
     pub files: Vec<StagedFile>,
+    /// The withdrawn files of their source whose place they take, each by its name or 8 or more digits of its SHA-256.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaces: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -31,6 +31,7 @@ impl Client {
         table: &str,
         source: Option<&str>,
         files: &[InputFile],
+        replaces: &[String],
         progress: impl Fn(u64),
     ) -> Result<(Vec<Acknowledged>, bool)> {
         // One box of each segment, then another of each.
@@ -51,7 +52,9 @@ impl Client {
             let staged = stream::iter(files.iter().enumerate()).map(stage).buffered(FILES_AT_ONCE_MAX);
             let (files, acknowledged): (Vec<StagedFile>, Vec<_>) = staged.try_collect().await?;
             let node = self.named(&files[0].node)?;
-            let is_new = self.tell(&node, "/v1/load", &Load { table: table.to_owned(), files }).await?;
+            let is_new = self
+                .tell(&node, "/v1/load", &Load { table: table.to_owned(), files, replaces: replaces.into() })
+                .await?;
             anyhow::Ok((acknowledged, is_new))
         };
         for _ in 1..ATTEMPTS_MAX {

@@ -1,9 +1,11 @@
 //! `xorcast load`.
 
 use std::cell::Cell;
+use std::cmp::Reverse;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use itertools::Itertools;
 use xorcast_model::Window;
 use xorcast_node::api::LoadSpan;
 
@@ -31,6 +33,9 @@ pub struct Args {
     /// The first window that --from leaves out
     #[arg(long, value_name = "W", requires = "from")]
     to: Option<Window>,
+    /// A withdrawn file of this source whose place these take: its name, or 8 or more digits of its SHA-256. May be repeated
+    #[arg(long, value_name = "FILE", requires = "files")]
+    replaces: Vec<String>,
     /// Files, or folders of them. Each file goes to one segment, so several spread the load
     #[arg(required_unless_present = "from", value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -53,17 +58,22 @@ pub async fn load(args: Args) -> Result<()> {
 /// The command has done its work by now, so a grid that cannot tell does not fail it.
 pub async fn warn_of_gaps(client: &Client, cluster: &ClusterArg, table: &str) {
     let gaps: Vec<LoadSpan> = client.get("/v1/load/gaps", &[("table", table)]).await.unwrap_or_default();
-    if !gaps.is_empty() {
-        eprintln!(
-            "warning: a file may be missing in these times, so schedules give no final results there. Load it, or if nothing \
-             is missing, run:"
-        );
-    }
-    for LoadSpan { table, from, to } in gaps.iter().take(GAPS_NAMED_MAX) {
-        eprintln!("  xorcast load --cluster {} --table {table} --from {from} --to {to}", cluster.dir.display());
-    }
-    if let Some(first) = gaps.last().filter(|_| gaps.len() > GAPS_NAMED_MAX) {
-        eprintln!("  There are more, as far back as {} at least. One command may span them all", first.from);
+    let Some((newest, oldest)) = gaps.first().zip(gaps.last()) else { return };
+    let command = |from: &str, to: &str| {
+        eprintln!("  xorcast load --cluster {} --table {table} --from {from} --to {to}", cluster.dir.display())
+    };
+    eprintln!(
+        "warning: a file may be missing in these times, so no result is final there. Load it, with --replaces FILE if it \
+         takes a withdrawn one's place. If nothing is missing, run:"
+    );
+    let length_s = |gap: &LoadSpan| {
+        Some(gap.to.parse::<Window>().ok()?.start_unix_s - gap.from.parse::<Window>().ok()?.start_unix_s)
+    };
+    let longest = gaps.iter().sorted_by_key(|it| Reverse(length_s(it))).take(GAPS_NAMED_MAX);
+    longest.for_each(|gap| command(&gap.from, &gap.to));
+    if gaps.len() > GAPS_NAMED_MAX {
+        eprintln!("  Those are the longest of the newest {}. This spans them all:", gaps.len());
+        command(&oldest.from, &newest.to);
     }
 }
 
@@ -75,7 +85,7 @@ async fn load_files(args: &Args) -> Result<()> {
     }
     let (client, total, done) = (args.cluster.client()?, files.iter().map(|it| it.bytes).sum(), Cell::new(0));
     let step = Step::begin(format_args!("Loading {}", bytes(total)));
-    let load = client.load(&args.table, args.source.as_deref(), &files, |bytes| done.set(bytes));
+    let load = client.load(&args.table, args.source.as_deref(), &files, &args.replaces, |bytes| done.set(bytes));
     let (acknowledged, is_new) = step.during_share(|| (done.get(), total), load).await?;
     step.end();
     acknowledged.iter().for_each(warn_about);

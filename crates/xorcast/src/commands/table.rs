@@ -259,6 +259,8 @@ pub async fn execute(command: Command) -> Result<()> {
                 feeds.retain(|it| {
                     !it.gaps.is_empty() && !it.is_undecided && source.as_ref().is_none_or(|name| *name == it.source)
                 });
+                // To excuse the collectors excuses no load.
+                feeds.retain(|it| source.is_some() || it.gaps.iter().all(|gap| gap.withdrawn_load.is_none()));
                 let debtor = |feed: Feed| match feed.source.starts_with('@') {
                     true => (None, Some(feed.source)),
                     false => (Some(feed.node), source.clone()),

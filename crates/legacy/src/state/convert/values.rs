@@ -92,7 +92,7 @@ fn shortfall((Source { node, name }, old): (Source, Shortfall)) -> (input::Sourc
         awaited_names,
         unnamed_files,
         doubts,
-        unvouched: None,
+        ..Default::default()
     };
     (source_of(node, &name), new)
 }

@@ -34,8 +34,8 @@ fn troubles(table: &str, feed: &Feed) -> Vec<String> {
     }
     let newest =
         |has_doubts| feed.gaps.iter().rfind(|gap| !gap.is_initial && gap.files_in_doubt.is_empty() != has_doubts);
-    let describe = |Gap { from, reason, files_in_doubt, .. }: &Gap| {
-        let advice = if files_in_doubt.is_empty() { ADVICE } else { "" };
+    let describe = |Gap { from, reason, files_in_doubt, withdrawn_load, .. }: &Gap| {
+        let advice = if files_in_doubt.is_empty() && withdrawn_load.is_none() { ADVICE } else { "" };
         format!("{reason} for window {from} of table {table}. `xorcast table feeds` lists them all.{advice}")
     };
     [false, true].into_iter().filter_map(newest).map(describe).collect()

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use xorcast_model::{Digest, Window};
 
-use crate::coverage::key_of;
+use super::coverage::key_of;
 use crate::table::TableData;
-use crate::{Delivery, window_after};
+use crate::{Delivery, Position, Refusal, Rule, Rules, window_after};
 
 /// Rows that are further apart may be late or misdated, with a daily file missing between them.
-pub(crate) const STEP_INSIDE_FILE_S_MAX: i64 = 86_400;
+pub(super) const STEP_INSIDE_FILE_S_MAX: i64 = 86_400;
 const STEP_BETWEEN_FILES_S_MAX: i64 = 3_600;
 
 pub(crate) type RowsByWindow = BTreeMap<Window, u64>;
@@ -23,7 +23,7 @@ fn length_s((start, end): Step) -> i64 {
 }
 
 /// The windows of each file, by its key.
-pub(crate) fn windows_by_file(load: &[Delivery]) -> BTreeMap<Digest, RowsByWindow> {
+fn windows_by_file(load: &[Delivery]) -> BTreeMap<Digest, RowsByWindow> {
     let mut files = BTreeMap::<_, RowsByWindow>::new();
     for Delivery { source, sha256, parts, .. } in load {
         files
@@ -35,8 +35,26 @@ pub(crate) fn windows_by_file(load: &[Delivery]) -> BTreeMap<Digest, RowsByWindo
 }
 
 impl TableData {
+    /// Gives whether any file is new.
+    pub fn load_by_guesses(&mut self, deliveries: Vec<Delivery>, rules: Rules, now: Position) -> Result<bool, Refusal> {
+        let files = windows_by_file(&deliveries);
+        if rules.has(Rule::LoadSpans) {
+            self.link_windows(&files);
+        } else if let Some((first, last)) = files.values().flat_map(|it| it.keys()).minmax().into_option() {
+            self.loaded.add((first.start_unix_s * 1000, last.close_unix_ms(self.table.window_s) - 1), 1);
+        }
+        let new_files = self.list_loaded(deliveries, rules, now)?;
+        for (source, sha256, name) in &new_files {
+            self.note_replacement(source, name, &files[&key_of(source, *sha256)]);
+        }
+        if rules.has(Rule::LoadSpans) {
+            self.revive_results(files.into_values().flat_map(|it| it.into_keys()).collect());
+        }
+        Ok(!new_files.is_empty())
+    }
+
     /// Call it before the load's files are listed.
-    pub fn link_windows(&mut self, files: &BTreeMap<Digest, RowsByWindow>) {
+    fn link_windows(&mut self, files: &BTreeMap<Digest, RowsByWindow>) {
         self.loaders.get_or_insert_default();
         let lengths_s = i64::from(self.table.window_s) + 1..=STEP_INSIDE_FILE_S_MAX;
         let mut earlier = RowsByWindow::new();

@@ -7,22 +7,18 @@ use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use xorcast_model::{Digest, Window, cbor};
 
-use crate::coverage::key_of;
+use super::coverage::key_of;
+use super::links::RowsByWindow;
+use crate::coverage::TOUCHED_WINDOWS_MAX;
 use crate::file::FileFacts;
-use crate::links::RowsByWindow;
 use crate::table::TableData;
-use crate::{Input, Position, Reading, Rule, Source, TableId, window_after};
-
-/// Whose results one withdrawal has judged anew: four years of quarter hours.
-const EMPTY_WINDOWS_MAX: usize = 140_000;
-
-pub(crate) type LostCovers = BTreeMap<(TableId, Window), (Window, Position)>;
+use crate::{Position, Source, window_after};
 
 /// A withdrawn file that some windows wait to have replaced.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub(crate) struct Replacement {
     #[n(0)]
-    source: Source,
+    pub source: Source,
     #[n(1)]
     namesake: Digest,
     /// How many wait, and the rows that it had of them.
@@ -31,7 +27,7 @@ pub(crate) struct Replacement {
     #[n(3)]
     rows: u64,
     #[n(4)]
-    sha256: Digest,
+    pub sha256: Digest,
     #[n(5)]
     windows_in_all: usize,
 }
@@ -131,7 +127,7 @@ impl TableData {
         let empty = stretches
             .into_iter()
             .flat_map(|(start, end)| successors(next(&start), next).take_while(move |&it| it < end));
-        self.touched.extend(empty.take(EMPTY_WINDOWS_MAX));
+        self.touched.extend(empty.take(TOUCHED_WINDOWS_MAX));
     }
 
     /// The window itself if it has had a load, and otherwise the nearest on each side that have.
@@ -145,7 +141,7 @@ impl TableData {
     }
 
     /// If it is empty and nobody vouches for it, when a load beside it was last withdrawn.
-    fn cover_lost_at(&self, window: Window) -> Option<Position> {
+    pub fn cover_seems_lost_at(&self, window: Window) -> Option<Position> {
         let is_bare = self.content(window).totals.rows == 0
             && !self.has_ever_expired(window)
             && self.windows.get(&window).is_none_or(|it| it.vouchers.is_empty());
@@ -154,17 +150,12 @@ impl TableData {
         at.filter(|&at| at > 0 && !self.has_any_word(window))
     }
 
-    fn has_any_word(&self, window: Window) -> bool {
-        let is_excused = || self.sources.keys().any(|source| self.voucher(source, window).is_some());
-        self.has_word_on_loads(window) || (!self.lacks_load(window) && is_excused())
-    }
-
     /// Call it before the table is dropped. Its void results outlive it.
-    pub fn note_lost_covers(&mut self) {
+    pub fn note_older_lost_covers(&mut self) {
         self.touch_around(self.losses.keys().copied().collect());
         let window_s = self.table.window_s.into();
         let lost =
-            self.touched.iter().filter_map(|&it| Some((it..window_after(it, window_s), self.cover_lost_at(it)?)));
+            self.touched.iter().filter_map(|&it| Some((it..window_after(it, window_s), self.cover_seems_lost_at(it)?)));
         let runs =
             lost.coalesce(
                 |a, b| if (a.0.end, a.1) == (b.0.start, b.1) { Ok((a.0.start..b.0.end, a.1)) } else { Err((a, b)) },
@@ -172,26 +163,5 @@ impl TableData {
         for (run, at) in Vec::from_iter(runs) {
             self.lost_covers.get_or_insert_default().insert((self.table.created_at, run.start), (run.end, at));
         }
-    }
-
-    /// [`Self::cover_lost_at`] in a table of this name that was dropped, unless this one vouches for the window.
-    fn former_cover_lost_at(&self, table: TableId, window: Window) -> Option<Position> {
-        let (_, &(end, at)) =
-            self.lost_covers.as_ref()?.range((table, Window::EARLIEST)..=(table, window)).next_back()?;
-        (window < end && !self.has_any_word(window)).then_some(at)
-    }
-}
-
-impl Input {
-    /// Whether a job read an empty window for which only a load vouched that has been withdrawn since.
-    pub fn has_lost_cover(&self, table: &str, reading: &Reading, windows: &BTreeSet<Window>) -> bool {
-        let data = self.legacies.get(table).or(self.tables.get(table));
-        data.filter(|it| self.rules.has(Rule::LoadSpans) && !it.losses.is_empty()).is_some_and(|data| {
-            let lost_at = |&window: &Window| match data.table.created_at == reading.table {
-                true => data.has_had_loads().then(|| data.cover_lost_at(window))?,
-                false => data.former_cover_lost_at(reading.table, window),
-            };
-            windows.iter().filter_map(lost_at).any(|at| at > reading.position)
-        })
     }
 }

@@ -22,12 +22,18 @@ pub(crate) struct LostLoads {
 
 impl TableData {
     /// For one window, or for any that starts `before` a time.
-    pub fn give_up_loads(&mut self, source: &Source, only: Option<Window>, before: Window, now: Position) -> bool {
+    pub fn give_up_older_loads(
+        &mut self,
+        source: &Source,
+        only: Option<Window>,
+        before: Window,
+        now: Position,
+    ) -> bool {
         let has_loaded = source.node.is_none() && self.sources.get(source).is_some_and(|it| it.own_files > 0);
         let is_missing = |window: Window| {
-            window == Window::containing(window.start_unix_s, self.table.window_s) && !self.is_loaded(window)
+            window == Window::containing(window.start_unix_s, self.table.window_s) && !self.seems_loaded(window)
         };
-        if !has_loaded || !self.has_had_loads() || !only.is_none_or(is_missing) {
+        if !has_loaded || !self.has_had_older_loads() || !only.is_none_or(is_missing) {
             return false;
         }
         let kept = self.windows.iter().filter(|it| it.1.is_loaded).map(|it| *it.0);
@@ -51,12 +57,12 @@ impl TableData {
     }
 
     /// The sources whose loads the window does without.
-    pub fn given_up_loaders(&self, window: Window) -> impl Iterator<Item = &Source> {
+    pub fn older_given_up_loaders(&self, window: Window) -> impl Iterator<Item = &Source> {
         let loaders = self.loaders.iter().flatten().filter(move |&(source, word)| {
-            self.is_left_to_loads(window)
+            self.seems_left_to_loads(window)
                 && (self.voucher(source, window) == Some(Voucher::Operator)
                     || word.is_some_and(|it| self.was_meant(window, it)))
-                && !self.is_loaded(window)
+                && !self.seems_loaded(window)
         });
         loaders.map(|(source, _)| source)
     }
