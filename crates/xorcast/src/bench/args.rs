@@ -18,6 +18,7 @@ use crate::generate::{Recipe, Workload, count};
 const ROWS_PER_BOX: u64 = 5_050_000;
 const FULL_GRID: &str = "--segments 16 --nodes-per-segment 25";
 const QUARTER_GRID: &str = "--segments 4 --nodes-per-segment 25";
+const LARGE_GRID: &str = "--segments 80 --nodes-per-segment 25 --rows 5.2e8";
 const STANDING: &str = "--clock standing --faults 12 --repeats 20";
 const THIN_AND_SPARSE: &str = "--mbps 20 --period 60 --file-gap 5 --last-gap 15 --repeats 10";
 const TWELVE_FAULTS: &str = "--faults 12 --repeats 10";
@@ -25,9 +26,9 @@ const TWELVE_FAULTS: &str = "--faults 12 --repeats 10";
 #[derive(Clone, Debug, Parser)]
 #[command(name = "xorcast bench", args_override_self = true)]
 pub struct Args {
-    /// Stands for other options, which those on the command line override
-    #[arg(long)]
-    pub preset: Option<Preset>,
+    /// Each stands for other options, which later presets and the command line override
+    #[arg(long, value_delimiter = ',')]
+    pub preset: Vec<Preset>,
     /// A folder with input/, schema.sql, job.sql and, if it is known, expected.csv [default: make the input]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
@@ -93,9 +94,12 @@ pub struct Args {
     /// On the standing clock: strike only boxes with these names
     #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with = "busiest")]
     pub among: Vec<String>,
-    /// On the standing clock: make the leader one of the faulty boxes
+    /// On the standing and paced clocks: make the leader one of the faulty boxes
     #[arg(long)]
     pub strike_leader: bool,
+    /// The same only in these windows, of which the first is 1
+    #[arg(long, value_name = "WINDOWS", value_delimiter = ',')]
+    pub strike_leader_in: Vec<usize>,
     /// On the standing clock: strike before each box's last two files. Times the provisional result, then the final one
     #[arg(long)]
     pub early_faults: bool,
@@ -110,8 +114,9 @@ pub struct Args {
     pub further_queries: u8,
     #[arg(long, value_enum, default_value_t)]
     pub further_kind: FurtherKind,
-    /// On the storm and streams clocks: the length of a window. --rows stays that of 15 minutes
-    #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = clap::value_parser!(u16).range(60..=900))]
+    /// On the paced, storm and streams clocks: the length of a window, which is 900 on the first. --rows stays that of 15 minutes
+    #[arg(long, value_name = "SECONDS", default_value_t = 120, default_value_if("clock", "paced", "900"))]
+    #[arg(value_parser = clap::value_parser!(u16).range(10..=900))]
     pub window_seconds: u16,
     /// On the storm clock: half of these segments are cut off, the leader's too, and the others dark. One more loses 80% on its uplink
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..))]
@@ -156,6 +161,8 @@ pub enum Clock {
     Placed,
     /// From a window's close to its result, through spools and a schedule. Each repeat is a window
     Standing,
+    /// The same at the true pace: consecutive windows of one table by the wall clock, with a file every --file-seconds
+    Paced,
     /// Only the cost of taking files in, through spools and into windows of 15 minutes. Each repeat has a new cluster
     Ingest,
     /// Consecutive windows of one table by the wall clock: a calm one, one with a storm for each repeat, and the return
@@ -236,6 +243,10 @@ pub enum Preset {
     Large,
     /// The fleet's load on 12 x 25 boxes by the wall clock, with three segments struck for three windows
     Storm,
+    /// The storm on 80 x 25 boxes, with 13 segments struck
+    LargeStorm,
+    /// Only the links and disks of the field, for use after another preset: 60 ms between segments, 0.5% loss, fsyncs of 10 to 100 ms
+    FieldLinks,
     /// The main job's rows on 4 x 25 boxes, written each second with ack=box, against a file a minute
     Streams,
     /// The fleet's rows, written every 5 s with ack=grid, against a file a minute
@@ -270,9 +281,9 @@ impl Preset {
             }
             Self::TenSchedules => &[QUARTER_GRID, "--clock standing --repeats 3 --further-schedules 9"],
             Self::Fleet => &[QUARTER_GRID, STANDING, THIN_AND_SPARSE, "--rows 2.6e7"],
-            Self::Large => {
-                &["--segments 80 --nodes-per-segment 25", STANDING, THIN_AND_SPARSE, "--rows 5.2e8 --faults 60"]
-            }
+            Self::Large => &[LARGE_GRID, STANDING, THIN_AND_SPARSE, "--faults 60"],
+            Self::LargeStorm => &[LARGE_GRID, "--clock storm --mbps 20 --period 60 --storm-segments 13"],
+            Self::FieldLinks => &["--delay-ms 60 --loss 0.005 --fsync-ms 10-100"],
             Self::Storm => &["--segments 12 --nodes-per-segment 25 --clock storm --mbps 20 --period 60 --rows 7.8e7"],
             Self::Streams => &[QUARTER_GRID, "--clock streams --ack box --repeats 2"],
             Self::FleetStreams => {
@@ -284,10 +295,12 @@ impl Preset {
 }
 
 impl Args {
-    /// Reads the command line again, after the preset's options.
+    /// Reads the command line again, after the presets' options.
     pub fn with_preset(self) -> Self {
-        let Some(preset) = self.preset else { return self };
-        let preset = preset.options().iter().flat_map(|options| options.split(' '));
+        if self.preset.is_empty() {
+            return self;
+        }
+        let preset = self.preset.iter().flat_map(|it| it.options()).flat_map(|options| options.split(' '));
         let before = ["xorcast bench"].into_iter().chain(preset).map(OsString::from);
         Self::parse_from(before.chain(std::env::args_os().skip(2)))
     }

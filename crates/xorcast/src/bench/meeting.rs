@@ -1,84 +1,107 @@
-//! Keeps several machines in step through the cluster itself.
+//! Keeps several machines in step, beside the grid under test, so that its troubles cost no figures.
 //!
-//! Each segment leaves a note as a row of a table, and every machine reads them all with a job. The notes are only
-//! figures: what a machine does is fixed by its own command line.
+//! The machine with the first segment is the host, on the TCP port of that segment's emulator. Each segment leaves a note, and
+//! every machine gets them all. The notes are only figures: what a machine does is fixed by its own command line.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
+use bytes::{Bytes, BytesMut};
+use futures::future::try_join_all;
+use futures::{SinkExt, StreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
-use xorcast_model::{SegmentId, Window};
-use xorcast_node::api::{CreateTable, Ingest, Submit, Table, WindowTotals};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::codec::{Framed, LengthDelimitedCodec};
+use xorcast_model::{Digest, SegmentId};
+use xorcast_net::Medium;
 
-use crate::client::Client;
 use crate::cluster::{Cluster, TemporaryCluster};
-use crate::files::temporary_folder;
 use crate::host::now_unix_ms;
-use crate::input::InputFile;
 
-const TABLE: &str = "bench_notes";
-const POLL: Duration = Duration::from_millis(15);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const GREETING_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Another machine may be making, ingesting or checking a great deal of data.
-const OTHERS_WAIT_MAX: Duration = Duration::from_secs(1800);
-/// Time for every machine to read the last notes before the cluster stops, and then before another takes its ports.
-const STOP_DELAYS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(7)];
+pub const OTHERS_WAIT_MAX: Duration = Duration::from_secs(1800);
 
 pub struct Meeting {
-    segments: usize,
-    /// This machine's segments, each with a box to leave its notes through.
-    here: Vec<(SegmentId, String)>,
-    step: i64,
-    /// When the last notes were complete, by a clock that all machines have read.
+    /// This machine's segments.
+    here: Vec<SegmentId>,
+    is_host: bool,
+    /// The host has all other machines, and they have the host.
+    peers: Vec<Peer>,
+    /// When the last notes were complete, by the host's clock.
     met_unix_ms: i64,
 }
 
+struct Peer {
+    stream: Framed<TcpStream, LengthDelimitedCodec>,
+    /// It came before it was asked for. No second one can, as the first awaits an answer.
+    early: Option<BytesMut>,
+}
+
+/// The grid's fingerprint, and the machine's segments.
+type Greeting = (Digest, Vec<SegmentId>);
+
 impl Meeting {
-    pub async fn open(cluster: &Cluster, client: &Client) -> Result<Self> {
-        let mut here: Vec<_> = cluster.state.nodes.iter().map(|node| (node.segment, node.name.clone())).collect();
-        here.sort();
-        here.dedup_by_key(|(segment, _)| *segment);
-        let meeting = Self { segments: cluster.config.network.segments.len(), here, step: 0, met_unix_ms: 0 };
-        if !meeting.is_alone() {
-            let statement = format!("CREATE TABLE {TABLE} (segment INTEGER NOT NULL, note VARCHAR NOT NULL)");
-            client.post::<Table>("/v1/tables", &CreateTable { statement }).await?;
-        }
-        Ok(meeting)
+    pub async fn open(cluster: &Cluster) -> Result<Self> {
+        let (segments, grid) = (&cluster.config.network.segments, cluster.client()?.fingerprint());
+        let here = Vec::from_iter(cluster.state.emulators.iter().map(|it| it.segment));
+        let awaited = BTreeSet::from_iter(segments.iter().map(|it| it.id).filter(|it| !here.contains(it)));
+        let Medium::Emulated { address, .. } = segments[0].medium else { bail!("the segments must be emulated") };
+        let is_host = here.contains(&segments[0].id);
+        let peers = match is_host {
+            _ if awaited.is_empty() => Vec::new(),
+            true => patiently(welcome(address, grid, awaited)).await?,
+            false => vec![patiently(visit(address, (grid, here.clone()))).await?],
+        };
+        Ok(Self { here, is_host, peers, met_unix_ms: 0 })
     }
 
     pub fn is_alone(&self) -> bool {
-        self.here.len() == self.segments
+        self.peers.is_empty()
+    }
+
+    /// Whether this machine has the first segment.
+    pub fn is_host(&self) -> bool {
+        self.is_host
     }
 
     /// Takes a note for each of this machine's segments, and returns those of all segments, in order.
-    pub async fn share<T: Serialize + DeserializeOwned>(&mut self, client: &Client, notes: Vec<T>) -> Result<Vec<T>> {
+    pub async fn share<T: Serialize + DeserializeOwned>(&mut self, notes: Vec<T>) -> Result<Vec<T>> {
         if self.is_alone() {
             return Ok(notes);
         }
-        self.step += 1;
-        let (window, folder) = (Window { start_unix_s: self.step * 900 }, temporary_folder()?);
-        let path = folder.path().join("note.csv");
-        for ((segment, node), note) in self.here.iter().zip(notes) {
-            let mut file = csv::Writer::from_path(&path)?;
-            file.write_record(["segment", "note"])?;
-            file.write_record([segment.0.to_string(), serde_json::to_string(&note)?])?;
-            file.flush()?;
-            let request = Ingest { table: TABLE.into(), window: Some(window.to_string()), ..Default::default() };
-            client.ingest(node, request, &[InputFile::new(None, &path, "note".into())?]).await?;
+        let mut notes = Vec::from_iter(self.here.iter().copied().zip(notes));
+        if self.is_host {
+            let others = patiently(try_join_all(self.peers.iter_mut().map(Peer::hear::<Vec<_>>))).await?;
+            notes.extend(others.into_iter().flatten());
+            notes.sort_by_key(|(segment, _)| *segment);
+            let all = encode(&(now_unix_ms(), &notes))?;
+            patiently(try_join_all(self.peers.iter_mut().map(|peer| peer.say(all.clone())))).await?;
+            // As the others read them, to the last digit.
+            (self.met_unix_ms, notes) = serde_json::from_slice(&all)?;
+        } else {
+            patiently(self.peers[0].say(encode(&notes)?)).await?;
+            (self.met_unix_ms, notes) = patiently(self.peers[0].hear()).await?;
         }
-        wait_for_files(client, TABLE, window, self.segments as u64).await?;
-        let sql = format!("SELECT segment, note FROM {TABLE} ORDER BY segment");
-        let request = Submit {
-            job_id: format!("notes {}", self.step),
-            sql,
-            windows: vec![window.to_string()],
-            ..Submit::default()
-        };
-        let job = client.run_job(&request).await?;
-        self.met_unix_ms = job.ended_unix_ms.context("a committed job has an end")?;
-        client.fetch(job, &path).await?;
-        csv::Reader::from_path(&path)?.records().map(|row| Ok(serde_json::from_str(&row?[1])?)).collect()
+        Ok(notes.into_iter().map(|(_, note)| note).collect())
+    }
+
+    /// Runs `work`, unless another machine stops first. Its boxes have then gone too.
+    pub async fn unless_left<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! { biased;
+            outcome = work => outcome,
+            Err(error) = try_join_all(self.peers.iter_mut().map(Peer::watch)) => Err(error),
+        }
+    }
+
+    /// Returns once every machine has come this far.
+    pub async fn wait_for_all(&mut self) -> Result<()> {
+        self.share(vec![(); self.here.len()]).await.map(drop)
     }
 
     /// When the last notes were shared, which is the same time on every machine.
@@ -86,10 +109,11 @@ impl Meeting {
         if self.is_alone() { now_unix_ms() } else { self.met_unix_ms }
     }
 
-    pub async fn part(self, cluster: TemporaryCluster) {
-        self.moment(STOP_DELAYS[0]).await;
+    /// No box stops while a machine still needs the grid, and no new grid meets the old one's boxes.
+    pub async fn part(mut self, cluster: TemporaryCluster) -> Result<()> {
+        self.wait_for_all().await?;
         drop(cluster);
-        self.moment(STOP_DELAYS[1]).await;
+        self.wait_for_all().await
     }
 
     /// Waits until `delay` after the last notes were shared, which is the same moment on every machine.
@@ -104,14 +128,68 @@ impl Meeting {
     }
 }
 
-pub async fn wait_for_files(client: &Client, table: &str, window: Window, files: u64) -> Result<()> {
-    let (deadline, window) = (Instant::now() + OTHERS_WAIT_MAX, window.to_string());
-    loop {
-        let newest: Vec<WindowTotals> = client.get("/v1/windows", &[("table", table), ("limit", "2")]).await?;
-        if newest.iter().any(|it| it.window == window && it.input.files >= files) {
-            return Ok(());
+async fn welcome(address: SocketAddr, grid: Digest, mut awaited: BTreeSet<SegmentId>) -> Result<Vec<Peer>> {
+    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let mut peers = Vec::new();
+    while !awaited.is_empty() {
+        let mut peer = Peer::new(listener.accept().await?.0)?;
+        if let Ok(Ok((fingerprint, segments))) = timeout(GREETING_WAIT_MAX, peer.hear::<Greeting>()).await
+            && fingerprint == grid
+        {
+            if let Some(twice) = segments.iter().find(|segment| !awaited.remove(segment)) {
+                bail!("two machines run segment {}", twice.0);
+            }
+            peers.push(peer);
         }
-        ensure!(Instant::now() < deadline, "the other machines have not delivered within {OTHERS_WAIT_MAX:?}");
-        sleep(POLL).await;
+    }
+    Ok(peers)
+}
+
+async fn visit(address: SocketAddr, greeting: Greeting) -> Result<Peer> {
+    let mut host = loop {
+        match TcpStream::connect(address).await {
+            Ok(stream) => break Peer::new(stream)?,
+            Err(_) => sleep(RETRY_DELAY).await,
+        }
+    };
+    host.say(encode(&greeting)?).await.map(|()| host)
+}
+
+async fn patiently<T>(exchange: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(OTHERS_WAIT_MAX, exchange).await.context("the other machines have not come")?
+}
+
+fn encode(message: &impl Serialize) -> Result<Bytes> {
+    Ok(serde_json::to_vec(message)?.into())
+}
+
+impl Peer {
+    const GONE: &str = "another machine has stopped: see what it printed";
+
+    fn new(stream: TcpStream) -> Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self { stream: Framed::new(stream, LengthDelimitedCodec::new()), early: None })
+    }
+
+    async fn say(&mut self, message: Bytes) -> Result<()> {
+        self.stream.send(message).await.context(Self::GONE)
+    }
+
+    async fn next(&mut self) -> Result<BytesMut> {
+        self.stream.next().await.context(Self::GONE)?.context(Self::GONE)
+    }
+
+    async fn watch(&mut self) -> Result<()> {
+        loop {
+            self.early = Some(self.next().await?);
+        }
+    }
+
+    async fn hear<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let message = match self.early.take() {
+            Some(message) => message,
+            None => self.next().await?,
+        };
+        serde_json::from_slice(&message).context("the machines run different commands")
     }
 }

@@ -1,6 +1,7 @@
 //! `xorcast bench`: times jobs on a cluster of its own, and checks every answer.
 
 mod args;
+mod churn;
 mod faults;
 mod figures;
 mod ingest;
@@ -33,8 +34,12 @@ use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs};
 pub async fn bench(args: Args) -> Result<()> {
     let mut args = args.with_preset();
     args.json.iter().try_for_each(|path| WholeFile::check(path))?;
-    if (args.early_faults || args.strike_leader) && args.clock != Clock::Standing {
-        return Err(bad_input("--early-faults and --strike-leader need --clock standing"));
+    if args.early_faults && args.clock != Clock::Standing {
+        return Err(bad_input("--early-faults needs --clock standing"));
+    }
+    let strikes_leader = args.strike_leader || !args.strike_leader_in.is_empty();
+    if strikes_leader && !matches!(args.clock, Clock::Standing | Clock::Paced) {
+        return Err(bad_input("--strike-leader and --strike-leader-in need --clock standing or paced"));
     }
     let has_further = args.further_schedules > 0 || args.further_queries > 0;
     if has_further && (args.clock != Clock::Standing || args.workload != Workload::Meters) {
@@ -57,6 +62,16 @@ pub async fn bench(args: Args) -> Result<()> {
     let folder = temporary_folder()?;
     if args.clock == Clock::Streams && args.cluster.is_some() {
         return Err(bad_input("--clock streams runs on one machine"));
+    }
+    if args.clock == Clock::Storm && args.window_seconds < 60 {
+        return Err(bad_input("a storm needs windows of 60 s or more"));
+    }
+    if args.clock == Clock::Paced {
+        if args.data.is_some() || args.workload == Workload::Terasort {
+            return Err(bad_input("--clock paced makes its own readings"));
+        }
+        (args.file_gap, args.last_gap) = (args.file_seconds as f64, args.file_seconds as f64);
+        return standing::paced::run(&args, folder.path()).await;
     }
     if matches!(args.clock, Clock::Storm | Clock::Streams) {
         if args.data.is_some() || args.faults > 0 || args.workload != Workload::Meters {
@@ -81,7 +96,7 @@ pub async fn bench(args: Args) -> Result<()> {
     let (mut fault_span_s, mut without_faults, mut runs) = (args.fault_span, None, Vec::<Run>::new());
     while runs.len() < shuffles.len() * usize::from(args.repeats) {
         if args.clock == Clock::Cold && (without_faults.is_some() || !runs.is_empty()) {
-            session.stop().await;
+            session.stop().await?;
             session = Session::start(&args, &task).await?;
         }
         let (repeat, shuffle) = (runs.len() / shuffles.len(), shuffles[runs.len() % shuffles.len()]);
@@ -116,8 +131,7 @@ pub async fn bench(args: Args) -> Result<()> {
     figures["without_faults"] = json!(without_faults);
     figures["runs"] = json!(runs);
     args.json.iter().try_for_each(|path| write_json(path, &figures))?;
-    session.stop().await;
-    Ok(())
+    session.stop().await
 }
 
 /// Settles the grid's size, makes the input if there is none, and finds the right answer's digest.

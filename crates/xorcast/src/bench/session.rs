@@ -3,17 +3,17 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_model::{SegmentId, Shuffle, Window};
 use xorcast_net::Airtime;
-use xorcast_node::api::{Explain, Explanation, Job, Submit};
+use xorcast_node::api::{Explain, Explanation, Job, Submit, WindowTotals};
 
 use super::args::{Args, Clock};
 use super::faults::{self, Strike};
 use super::figures::{Run, SegmentFigures};
-use super::meeting::{Meeting, wait_for_files};
+use super::meeting::{Meeting, OTHERS_WAIT_MAX};
 use crate::client::Client;
 use crate::cluster::process::Usage;
 use crate::cluster::{Cluster, TemporaryCluster};
@@ -25,6 +25,7 @@ use crate::task::Task;
 const WINDOW: Window = Window { start_unix_s: 900 << 20 };
 /// Time for every machine to read the notes before the clock starts.
 const START_DELAY: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(15);
 
 pub struct Session<'a> {
     args: &'a Args,
@@ -69,7 +70,7 @@ impl<'a> Session<'a> {
         if cluster.state.emulators[0].segment == cluster.config.network.segments[0].id {
             task.load_lookups(&client).await?;
         }
-        let mut meeting = Meeting::open(&cluster, &client).await?;
+        let mut meeting = Meeting::open(&cluster).await?;
         step.end();
 
         let (table, files) = &task.tables[0];
@@ -81,7 +82,7 @@ impl<'a> Session<'a> {
                 files.clear();
             }
             timed_files.push(files.split_off(match args.clock {
-                Clock::Cold | Clock::Standing | Clock::Ingest => 0,
+                Clock::Cold | Clock::Standing | Clock::Paced | Clock::Ingest => 0,
                 Clock::Warm => files.len().saturating_sub(1),
                 Clock::Placed | Clock::Storm | Clock::Streams => files.len(),
             }));
@@ -89,7 +90,7 @@ impl<'a> Session<'a> {
         let step = Step::begin("Ingesting before the clock starts");
         client.ingest_dealt(&table.name, WINDOW, &untimed_files, |done, total| step.show_share(done, total)).await?;
         let untimed_s = step.end();
-        meeting.share(&client, vec![(); cluster.state.emulators.len()]).await?;
+        meeting.wait_for_all().await?;
 
         let reading = Reading::of(&cluster).await?;
         let input = |(segment, &untimed_airtime): (SegmentId, &Airtime)| {
@@ -102,13 +103,13 @@ impl<'a> Session<'a> {
             SegmentInput { segment, bytes, timed_files, untimed_files, untimed_s, untimed_airtime }
         };
         let inputs = cluster.state.emulators.iter().map(|it| it.segment).zip(&reading.airtime).map(input).collect();
-        let inputs = meeting.share(&client, inputs).await?;
+        let inputs = meeting.share(inputs).await?;
         let untimed_written_bytes = reading.boxes.iter().map(|it| it.unwrap_or_default().disk_written_bytes).collect();
         if args.power_cut {
             let step = Step::begin("Restarting after a power cut");
             step.during(faults::cut_power(&mut cluster, &client)).await?;
             step.end();
-            meeting.share(&client, vec![(); cluster.state.emulators.len()]).await?;
+            meeting.wait_for_all().await?;
         }
         Ok(Self { args, task, cluster, client, meeting, timed_files, inputs, untimed_written_bytes, runs: 0 })
     }
@@ -174,7 +175,7 @@ impl<'a> Session<'a> {
         }
         faults::end(&mut self.cluster, struck.iter().map(|(strike, _)| strike)).await?;
         faults::wait_until_all_are_up(&self.cluster, &self.client).await?;
-        Ok(Run::new(job, self.meeting.share(&self.client, figures).await?))
+        Ok(Run::new(job, self.meeting.share(figures).await?))
     }
 
     /// Returns the strikes that came before the commit, each with what its box had used by then.
@@ -226,8 +227,20 @@ impl<'a> Session<'a> {
         self.cluster.state.emulators.iter().map(|it| it.segment).enumerate().map(figures_of).collect()
     }
 
-    pub async fn stop(self) {
-        self.meeting.part(self.cluster).await;
+    pub async fn stop(self) -> Result<()> {
+        self.meeting.part(self.cluster).await
+    }
+}
+
+async fn wait_for_files(client: &Client, table: &str, window: Window, files: u64) -> Result<()> {
+    let (deadline, window) = (Instant::now() + OTHERS_WAIT_MAX, window.to_string());
+    loop {
+        let newest: Vec<WindowTotals> = client.get("/v1/windows", &[("table", table), ("limit", "2")]).await?;
+        if newest.iter().any(|it| it.window == window && it.input.files >= files) {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "the other machines have not delivered within {OTHERS_WAIT_MAX:?}");
+        sleep(POLL).await;
     }
 }
 

@@ -190,7 +190,8 @@ impl Client {
         Err(Error::unavailable(format!("no box could answer within {} s{reason}", patience.as_secs())))
     }
 
-    fn prefer(&self, name: &str) {
+    /// Asks this box first from now on.
+    pub fn prefer(&self, name: &str) {
         let mut nodes = self.nodes.lock();
         let position = nodes.iter().position(|node| node.name == name).unwrap_or(0);
         nodes.rotate_left(position);

@@ -244,7 +244,7 @@ impl Cluster {
         waits.buffer_unordered(PROBES_AT_ONCE).try_collect().await
     }
 
-    fn log_path(&self, name: &str) -> PathBuf {
+    pub fn log_path(&self, name: &str) -> PathBuf {
         self.dir.join(LOGS_FOLDER).join(format!("{name}.log"))
     }
 }

@@ -42,6 +42,26 @@ fn the_leader_is_struck_on_request() {
     site.ok(&format!("bench --preset standing-leader {ONE_SEGMENT} {QUICK} {options}"));
     let window = windows(&site).pop().unwrap();
     assert_eq!(faults(&window)[0]["node"], window["segments"][0]["leader"]);
+    assert!(window["figures"]["window.terms"].as_f64() >= Some(2.0));
+}
+
+#[test]
+fn the_paced_clock_runs_consecutive_windows_of_one_table_and_strikes_the_leader_in_those_chosen() {
+    let site = Site::new();
+    let pace = "--clock paced --window-seconds 20 --file-seconds 10 --period 1 --rows 1e6 --repeats 2";
+    let strikes = "--faults 1 --fault-kinds kill --fault-span 0 --strike-leader-in 2";
+    site.ok(&format!("bench --preset fleet,field-links {ONE_SEGMENT} {pace} {strikes} --json bench.json"));
+    let windows = windows(&site);
+    let closes = Vec::from_iter(windows.iter().map(|it| it["close_unix_s"].as_i64().unwrap()));
+    assert!(closes[0] % 20 == 0 && closes.windows(2).all(|pair| pair[1] - pair[0] == 20), "{closes:?}");
+    let strikes_leader = |it: &Value| faults(it)[0]["node"] == it["segments"][0]["leader"];
+    assert!(windows.iter().filter(|it| it["counts"] == true).map(strikes_leader).eq([false, true]));
+    for window in &windows {
+        assert_eq!(window["job"]["input"]["readings"]["files"], 10);
+        assert!(window["figures"]["close_to.every_byte_s"].as_f64() > window["result_s"].as_f64());
+        let pinned = window["segments"][0]["churn"]["jobs"].as_array().unwrap();
+        assert!(pinned.contains(&window["job"]["job_id"]), "{window}");
+    }
 }
 
 #[test]
@@ -94,8 +114,8 @@ fn an_ordinary_day_gives_a_provisional_result_and_then_a_final_one() {
     assert!(site.processes().is_empty());
 }
 
-#[test]
-fn two_machines_share_an_ordinary_day() {
+/// The grid is in `c`, with a copy in `d` as a second machine would have.
+fn two_machines() -> Site {
     let site = Site::with_readings(2, 4, 100_000);
     let host = |last: u8| format!("127.{}.{}.{last}", rand::random_range(1..255), rand::random_range(1..255));
     site.ok(&format!("cluster init --cluster c --hosts {},{} --nodes-per-segment 4", host(1), host(2)));
@@ -103,6 +123,25 @@ fn two_machines_share_an_ordinary_day() {
     for file in entries(&site.path("c")) {
         fs::copy(&file, site.path("d").join(file.file_name().unwrap())).unwrap();
     }
+    site
+}
+
+#[test]
+fn a_machine_tells_its_own_figures_though_the_other_has_failed() {
+    let site = two_machines();
+    site.write("input/n006/03.csv", "not,the,columns\n1,2,3\n");
+    let bench = |machine: &str| site.spawn(&format!("bench --clock standing --repeats 1 {QUICK} {machine}"));
+    let machines = ["--cluster c --only-segment 0 --logs c-logs", "--cluster d --only-segment 1 --logs d-logs"];
+    machines.map(bench).into_iter().for_each(|bench| drop(expect(bench, 4)));
+    for logs in ["c-logs", "d-logs"] {
+        let own = site.json(&format!("{logs}/window-1-own.json"));
+        assert!(own["result_s"].is_null() && own["whole_window"][0]["cpu_s"].as_f64() > Some(0.0), "{own}");
+    }
+}
+
+#[test]
+fn two_machines_share_an_ordinary_day() {
+    let site = two_machines();
     let bench = |machine: &str| {
         site.spawn(&format!(
             "bench --clock standing --early-faults --faults 1 --fault-kinds kill --repeats 1 {QUICK} {machine}"

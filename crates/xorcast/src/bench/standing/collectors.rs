@@ -1,6 +1,6 @@
 //! Hands the workload's files to the spools, unchanged, and sees when they have left.
 //!
-//! Their rows have fixed times, and that is what lets a large workload be used again without copying, and keep its
+//! On the standing clock their rows have fixed times, which lets a large workload be used again without copying, and keep its
 //! answer. So each window gets a table and a schedule of its own, whose first window runs from 1970 to the close.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,12 +64,18 @@ pub fn landing_s(args: &Args, files_after: usize) -> f64 {
 
 impl Drafts {
     /// The boxes see nothing of them yet, so it does not matter how long this takes.
-    pub fn write(args: &Args, collectors: &[Collector], cluster: &Cluster, table: &str) -> Result<Self> {
+    pub fn write(
+        args: &Args,
+        collectors: &[Collector],
+        cluster: &Cluster,
+        table: &str,
+        window: Window,
+    ) -> Result<Self> {
         let changes = inotify::init(CreateFlags::CLOEXEC).context("cannot watch the spools")?;
         let (mut folders, mut box_by_watch) = (Vec::new(), BTreeMap::new());
         for Collector { node, files, receipt } in collectors {
             let path = cluster.config.spool_dir(node).join(table);
-            let (hidden, mut landings) = (draft_of(&path), Vec::new());
+            let (hidden, mut landings) = (if path.exists() { path.clone() } else { draft_of(&path) }, Vec::new());
             fs::create_dir_all(&hidden)?;
             for (index, file) in files.iter().enumerate() {
                 let name = name_of(&file.path);
@@ -79,7 +85,7 @@ impl Drafts {
                 made.with_context(|| format!("cannot write {}", draft.display()))?;
                 landings.push((name, landing_s(args, files.len() - 1 - index)));
             }
-            let name = format!("{WINDOW}.receipt");
+            let name = format!("{window}.receipt");
             fs::write(draft_of(&hidden.join(&name)), receipt)?;
             landings.push((name, 0.0));
             for (name, _) in &landings {

@@ -7,7 +7,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 use xorcast_node::api::Job;
 
-use super::clock::Close;
+use super::trial::Plan;
 use crate::client::Client;
 use crate::cluster::NodeState;
 
@@ -57,8 +57,10 @@ impl Events {
     }
 
     /// Waits on one box for the schedule's final result and, if `provisional`, for each one before it.
-    pub fn listen(&self, client: Client, node: NodeState, schedule: &str, provisional: bool, close: Close) {
-        let path = format!("/v1/result?schedule={schedule}&provisional={provisional}&wait_ms={RESULT_WAIT_MS}");
+    pub fn listen(&self, client: Client, node: NodeState, plan: &Plan, provisional: bool) {
+        let &Plan { ref name, window, close, .. } = plan;
+        let path =
+            format!("/v1/result?schedule={name}&window={window}&provisional={provisional}&wait_ms={RESULT_WAIT_MS}");
         let sender = self.sender.clone();
         self.spawn(move |report| {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

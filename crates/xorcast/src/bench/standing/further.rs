@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use xorcast_model::Shuffle;
+use xorcast_model::{Shuffle, Window};
 use xorcast_node::api::{Job, RemoveSchedule, Schedule, SetSchedule, Submit};
 use xorcast_workload::further_sql;
 
@@ -19,9 +19,9 @@ const RESULTS_WAIT_MAX_S: f64 = 900.0;
 /// The right answers' digests, by query. Every window has the same rows.
 pub type Answers = Vec<String>;
 
-/// Its first window has all the rows, so no SQL needs a lookback.
-pub async fn set_schedule(client: &Client, name: String, sql: String) -> Result<Schedule> {
-    let request = SetSchedule { name, sql, from: Some(WINDOW.to_string()), lookback_s: Some(0), ..Default::default() };
+/// No window is to read the rows of another.
+pub async fn set_schedule(client: &Client, name: String, sql: String, from: Window) -> Result<Schedule> {
+    let request = SetSchedule { name, sql, from: Some(from.to_string()), lookback_s: Some(0), ..Default::default() };
     Ok(client.post("/v1/schedules", &request).await?)
 }
 
@@ -54,7 +54,7 @@ impl Further<'_> {
 
     pub async fn set_schedules(&self) -> Result<()> {
         for number in self.schedules() {
-            set_schedule(self.client, self.name(number), self.sql(number)).await?;
+            set_schedule(self.client, self.name(number), self.sql(number), WINDOW).await?;
         }
         Ok(())
     }

@@ -13,11 +13,11 @@ use xorcast_node::api::{CreateTable, Feed, Job, RemoveSchedule, Table};
 
 use super::check::Checker;
 use super::clock::Close;
-use super::collectors::{Collector, Drafts, files_under, landing_s};
+use super::collectors::{Collector, Drafts, WINDOW, files_under, landing_s};
 use super::further::{Answers, Further, set_schedule};
 use super::meter::Meter;
 use super::outcome::Outcome;
-use super::trial::{Plan, Trial};
+use super::trial::{Plan, Trial, Turn};
 use crate::bench::meeting::Meeting;
 use crate::bench::{Args, faults};
 use crate::client::Client;
@@ -26,7 +26,7 @@ use crate::progress::Step;
 use crate::task::Task;
 
 /// Time for every box to find the new table and its schedule before the first file lands.
-const SET_UP_S: f64 = 3.0;
+pub const SET_UP_S: f64 = 3.0;
 const FEEDS_POLL: Duration = Duration::from_millis(200);
 /// A segment has settled once it carries less than this in that time, control frames aside.
 const QUIET: (u64, Duration) = (100_000, Duration::from_secs(1));
@@ -34,10 +34,9 @@ const SETTLE_TRIES_MAX: usize = 120;
 
 pub struct Grid<'a> {
     args: &'a Args,
-    task: &'a Task,
     pub cluster: TemporaryCluster,
     client: Client,
-    meeting: Meeting,
+    pub meeting: Meeting,
     meter: Meter,
     windows: u32,
 }
@@ -50,61 +49,77 @@ struct SegmentInput {
 }
 
 impl<'a> Grid<'a> {
-    pub async fn start(args: &'a Args, task: &'a Task) -> Result<Self> {
+    pub async fn start(args: &'a Args) -> Result<Self> {
         let up =
             TemporaryCluster::up_like(args.cluster.as_deref(), &args.grid, &args.only_segment, args.logs.as_deref());
         let cluster = Step::begin("Starting the cluster").during(up).await?;
-        let client = cluster.client()?;
-        let (meeting, meter) = (Meeting::open(&cluster, &client).await?, Meter::new(&cluster));
-        let grid = Self { args, task, cluster, client, meeting, meter, windows: 0 };
-        if grid.is_first_machine() {
-            task.load_lookups(&grid.client).await?;
-        }
-        Ok(grid)
+        let (client, meeting, meter) = (cluster.client()?, Meeting::open(&cluster).await?, Meter::new(&cluster));
+        Ok(Self { args, cluster, client, meeting, meter, windows: 0 })
     }
 
-    pub async fn stop(self) {
-        self.meeting.part(self.cluster).await;
+    pub async fn load_lookups(&self, task: &Task) -> Result<()> {
+        if self.meeting.is_host() { task.load_lookups(&self.client).await } else { Ok(()) }
     }
 
+    pub async fn stop(self) -> Result<()> {
+        self.meeting.part(self.cluster).await
+    }
+
+    /// In a table of its own, whose one window closes as soon as the files can have landed.
     pub async fn run_window(
         &mut self,
-        window: usize,
+        task: &Task,
+        turn: Turn,
         collectors: &[Collector],
         expected_sha256: &str,
         further_answers: &mut Answers,
         output: &Path,
     ) -> Result<Outcome> {
-        let name = format!("{}_{window}", self.task.tables[0].0.name);
-        let drafts = Drafts::write(self.args, collectors, &self.cluster, &name)?;
+        let name = format!("{}_{}", task.tables[0].0.name, turn.number);
+        let drafts = Drafts::write(self.args, collectors, &self.cluster, &name, WINDOW)?;
         self.settle().await?;
-        let plan = self.plan(name, window, collectors).await?;
-        self.open(&plan, &drafts).await?;
-        let trial = Trial::new(self.args, &plan, &mut self.cluster, &self.client, &mut self.meter);
-        let (segments, further_jobs) = trial.run(drafts).await?;
-        let segments = self.meeting.share(&self.client, segments).await?;
-        self.windows += 1;
+        let (targets, files) = self.survey_input(collectors).await?;
+        // Early faults fall before the last file but one, even where there is none.
+        let open_s = SET_UP_S - landing_s(self.args, files.max(3) - 1);
+        let close = Close { unix_s: (self.meeting.met_unix_ms() as f64 / 1e3 + open_s).ceil() as i64 };
+        let plan = Plan { name, window: WINDOW, close, targets, turn };
+        self.open(task, &plan, &drafts).await?;
+        let outcome = self.time(&plan, drafts, output).await?;
 
-        let (Plan { name, close, .. }, client) = (plan, &self.client);
-        let mut jobs = Vec::<Job>::new();
-        let listed: Vec<Job> = client.get("/v1/jobs", &[("limit", 1000)]).await?;
-        for job in listed.iter().rev().filter(|job| job.schedule.as_ref() == Some(&name)) {
-            jobs.push(client.get("/v1/job", &[("id", &job.job_id)]).await?);
-        }
-        if self.is_first_machine() {
+        // Every machine must have read the jobs before the schedule goes.
+        self.meeting.wait_for_all().await?;
+        let (name, client) = (plan.name, &self.client);
+        if self.meeting.is_host() {
             client.post::<()>("/v1/schedule/remove", &RemoveSchedule { name: name.clone() }).await?;
             let further = Further { args: self.args, table: &name, client };
             further.remove_schedules().await?;
             self.settle().await?;
-            further.check(&further_jobs, further_answers, output).await?;
+            further.check(&outcome.further_jobs, further_answers, output).await?;
             let collectors = self.meeting.is_alone().then_some(collectors);
-            Checker { task: self.task, expected_sha256, output, collectors, client }.check(&name, &jobs).await?;
+            Checker { task, expected_sha256, output, collectors, client }.check(&name, &outcome.jobs).await?;
+            if !outcome.job.provisional {
+                outcome.check_fetched(expected_sha256)?;
+            }
         }
         self.cluster.state.nodes.iter().try_for_each(|node| fs::remove_dir_all(node.spool_dir.join(&name)))?;
-        // No machine reports a window before it has been checked.
-        self.meeting.share(client, vec![(); self.cluster.state.emulators.len()]).await?;
-        let outcome =
-            Outcome::new(window, close, self.args.faults, segments, jobs).context("a result's job is not listed")?;
+        // No machine counts a window before it has been checked.
+        self.meeting.wait_for_all().await.map(|()| outcome)
+    }
+
+    /// Runs an open window to its final result, and gathers all machines' figures.
+    pub async fn time(&mut self, plan: &Plan, drafts: Drafts, output: &Path) -> Result<Outcome> {
+        let trial = Trial::begin(self.args, plan, &mut self.cluster, &self.client, &mut self.meter).await?;
+        let (segments, further_jobs) = trial.run(drafts, output, &mut self.meeting).await?;
+        let segments = self.meeting.share(segments).await?;
+        self.windows += 1;
+
+        let mut jobs = Vec::<Job>::new();
+        let listed: Vec<Job> = self.client.get("/v1/jobs", &[("limit", 1000)]).await?;
+        let is_own = |job: &&Job| job.schedule.as_ref() == Some(&plan.name) && job.windows == [plan.window.to_string()];
+        for job in listed.iter().rev().filter(is_own) {
+            jobs.push(self.client.get("/v1/job", &[("id", &job.job_id)]).await?);
+        }
+        let outcome = Outcome::new(plan, self.args.faults, segments, jobs).context("a result's job is not listed")?;
         Ok(Outcome { is_first_of_its_cluster: self.windows == 1, further_jobs, ..outcome })
     }
 
@@ -114,11 +129,7 @@ impl<'a> Grid<'a> {
         let bytes: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
         let has_room = bytes as f64 * f64::from(self.windows + 1) / f64::from(self.windows) <= self.args.disk_gb * 1e9;
         let notes = vec![has_room; self.cluster.state.emulators.len()];
-        Ok(self.meeting.share(&self.client, notes).await?.into_iter().all(|has_room| has_room))
-    }
-
-    fn is_first_machine(&self) -> bool {
-        self.cluster.state.emulators[0].segment == self.cluster.config.network.segments[0].id
+        Ok(self.meeting.share(notes).await?.into_iter().all(|has_room| has_room))
     }
 
     /// Lets the repairs after the last window's faults end.
@@ -134,8 +145,8 @@ impl<'a> Grid<'a> {
         anyhow::bail!("the network is still busy {:?} after the last window", QUIET.1 * SETTLE_TRIES_MAX as u32)
     }
 
-    /// Every machine comes to the same.
-    async fn plan(&mut self, name: String, window: usize, collectors: &[Collector]) -> Result<Plan> {
+    /// The boxes that may be struck, and the most files that a box has. Every machine comes to the same.
+    pub async fn survey_input(&mut self, collectors: &[Collector]) -> Result<(Vec<String>, usize)> {
         let (args, boxes) = (self.args, &self.cluster.config.network.boxes);
         let input = |segment| {
             let is_here = |it: &&Collector| boxes.iter().any(|node| node.name == it.node && node.segment == segment);
@@ -144,29 +155,29 @@ impl<'a> Grid<'a> {
             SegmentInput { segment, bytes, box_files_max: files().map(Vec::len).max().unwrap_or(0) }
         };
         let inputs = self.cluster.state.emulators.iter().map(|it| input(it.segment)).collect();
-        let inputs = self.meeting.share(&self.client, inputs).await?;
+        let inputs = self.meeting.share(inputs).await?;
         let files = inputs.iter().map(|input| input.box_files_max).max().unwrap_or(0);
-        // Early faults fall before the last file but one, even where there is none.
-        let open_s = SET_UP_S - landing_s(args, files.max(3) - 1);
-        let close = Close { unix_s: (self.meeting.met_unix_ms() as f64 / 1e3 + open_s).ceil() as i64 };
         let busiest = inputs.iter().max_by_key(|input| input.bytes).map(|input| input.segment);
         let mut targets = faults::targets(&self.cluster, busiest.filter(|_| args.busiest));
         targets.retain(|node| args.among.is_empty() || args.among.contains(node));
         ensure!(args.faults < targets.len(), "{} faults need more than {} boxes", args.faults, targets.len());
-        Ok(Plan { name, close, targets, seed: args.seed_of_run(window) })
+        Ok((targets, files))
     }
 
     /// Returns once every box is a source of the table.
-    async fn open(&self, Plan { name, close, .. }: &Plan, drafts: &Drafts) -> Result<()> {
-        let (client, table) = (&self.client, &self.task.tables[0].0);
+    pub async fn open(&self, task: &Task, Plan { name, window, close, .. }: &Plan, drafts: &Drafts) -> Result<()> {
+        let (client, table) = (&self.client, &task.tables[0].0);
         let definition = table.definition.replacen(&table.name, name, 1);
-        let statement = format!("{definition} WITH (window_seconds = {})", close.unix_s);
+        let statement = format!("{definition} WITH (window_seconds = {})", close.unix_s - window.start_unix_s);
         client.post::<Table>("/v1/tables", &CreateTable { statement }).await?;
         drafts.show_folders()?;
-        if self.is_first_machine() {
-            let own_sql = self.task.sql.trim_end().trim_end_matches(';');
-            let sql = format!("WITH {} AS (SELECT * FROM {name}) ({own_sql}\n)", table.name);
-            set_schedule(client, name.clone(), sql).await?;
+        if self.meeting.is_host() {
+            let own_sql = task.sql.trim_end().trim_end_matches(';');
+            let sql = match table.name == *name {
+                true => own_sql.to_owned(),
+                false => format!("WITH {} AS (SELECT * FROM {name}) ({own_sql}\n)", table.name),
+            };
+            set_schedule(client, name.clone(), sql, *window).await?;
             Further { args: self.args, table: name, client }.set_schedules().await?;
         }
         while client.get::<Vec<Feed>>("/v1/feeds", &[("table", name)]).await?.len()

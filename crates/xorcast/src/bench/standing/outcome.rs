@@ -1,5 +1,6 @@
 //! What was measured in one window. Times count from its close.
 
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use xorcast_model::SegmentId;
 use xorcast_net::{Airtime, Class};
@@ -7,6 +8,8 @@ use xorcast_node::api::Job;
 
 use super::clock::Close;
 use super::meter::Used;
+use super::trial::Plan;
+use crate::bench::churn::Churn;
 use crate::bench::faults::Strike;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,6 +17,13 @@ pub struct Fall {
     #[serde(flatten)]
     pub strike: Strike,
     pub fell_s: f64,
+}
+
+/// The output of the result that stopped the clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetched {
+    pub at_s: f64,
+    pub sha256: String,
 }
 
 /// One segment, as the machine that has it saw it.
@@ -31,7 +41,11 @@ pub struct SegmentOutcome {
     /// The last of the boxes that were healthy at the close.
     pub acknowledged_s: f64,
     pub result_s: f64,
+    /// Only the machine whose turn it is fetches.
+    pub fetched: Option<Fetched>,
     pub return_to_final_s: Option<f64>,
+    /// From the window's opening until its final result.
+    pub churn: Churn,
     pub faults: Vec<Fall>,
     /// Until the clock stopped.
     pub from_close: Used,
@@ -47,6 +61,7 @@ pub struct Outcome {
     pub is_first_of_its_cluster: bool,
     pub close_unix_s: i64,
     pub result_s: f64,
+    pub fetched: Fetched,
     pub return_to_final_s: Option<f64>,
     pub pin_s: f64,
     pub commit_s: f64,
@@ -61,15 +76,10 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    /// The machines' clients take turns at stopping the clock.
-    pub fn new(
-        window: usize,
-        close: Close,
-        faults: usize,
-        segments: Vec<SegmentOutcome>,
-        jobs: Vec<Job>,
-    ) -> Option<Self> {
-        let SegmentOutcome { job_id, result_s, return_to_final_s, .. } = segments[window % segments.len()].clone();
+    pub fn new(plan: &Plan, faults: usize, segments: Vec<SegmentOutcome>, jobs: Vec<Job>) -> Option<Self> {
+        let (window, close) = (plan.turn.number, plan.close);
+        let SegmentOutcome { job_id, result_s, fetched, return_to_final_s, .. } =
+            segments[plan.turn.timing_segment(segments.len())].clone();
         let job = jobs.iter().find(|job| job.job_id == job_id)?.clone();
         let (pin_s, commit_s) = (close.seconds_to(job.submitted_unix_ms), close.seconds_to(job.ended_unix_ms?));
         let faults_before_commit = segments.iter().flat_map(|it| &it.faults).filter(|it| it.fell_s < commit_s).count();
@@ -79,6 +89,7 @@ impl Outcome {
             is_first_of_its_cluster: false,
             close_unix_s: close.unix_s,
             result_s,
+            fetched: fetched?,
             return_to_final_s,
             pin_s,
             commit_s,
@@ -88,6 +99,19 @@ impl Outcome {
             jobs,
             further_jobs: Vec::new(),
         })
+    }
+
+    pub fn check_fetched(&self, expected_sha256: &str) -> Result<()> {
+        let (id, sha256) = (&self.job.job_id, &self.fetched.sha256);
+        ensure!(
+            sha256.eq_ignore_ascii_case(expected_sha256),
+            "WRONG ANSWER from {id}: SHA-256 {sha256}, not {expected_sha256}"
+        );
+        Ok(())
+    }
+
+    fn churn(&self) -> Churn {
+        self.segments.iter().map(|it| it.churn.clone()).sum()
     }
 
     fn max(&self, figure: impl Fn(&SegmentOutcome) -> f64) -> f64 {
@@ -105,6 +129,7 @@ impl Outcome {
         let mut figures = Vec::new();
         let mut add = |name: &str, value| figures.push((name.to_owned(), value));
         add("close_to.result_s", self.result_s);
+        add("close_to.every_byte_s", self.fetched.at_s);
         add("close_to.result_at_slowest_client_s", self.max(|it| it.result_s));
         add("close_to.last_move_s", self.max(|it| it.landed_s));
         add("close_to.last_acknowledgement_s", self.max(|it| it.acknowledged_s));
@@ -117,6 +142,7 @@ impl Outcome {
         self.return_to_final_s.into_iter().for_each(|seconds| add("return_to.final_result_s", seconds));
         add("window.backlog_at_close_files", self.total(|it| it.backlog_files as f64));
         add("window.jobs", self.jobs.len() as f64);
+        self.churn().figures().into_iter().for_each(|(name, count)| add(&format!("window.{name}"), count));
         let delays = self.segments.iter().flat_map(|it| &it.faults).map(|fall| fall.strike.at_s);
         add("window.acknowledgement_to_fault_max_s", delays.fold(0.0, f64::max));
         self.job.seconds.iter().for_each(|(phase, &seconds)| add(&format!("phase.{phase}_s"), seconds));
@@ -155,6 +181,7 @@ impl Outcome {
             line += &format!(" without {} boxes", job.missing_boxes.len());
         }
         line.extend(self.return_to_final_s.map(|seconds| format!(", final {seconds:.2} s after their return")));
+        line += &format!("; every byte at {:.2} s; {}", self.fetched.at_s, self.churn());
         line + if self.counts { "" } else { ". Not counted: the commit came before some faults" }
     }
 }

@@ -1,11 +1,13 @@
 //! One window on this machine, from its first file to its final result: strikes boxes on time, and notes what happens.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::IteratorRandom;
 use rustix::process::Signal;
 use tokio::time::sleep;
+use xorcast_model::{SegmentId, Window};
 use xorcast_node::api::{Job, Status};
 
 use super::clock::Close;
@@ -13,14 +15,19 @@ use super::collectors::{Drafts, backlog, landing_s};
 use super::events::{Event, Events};
 use super::further::Further;
 use super::meter::{Meter, Reading};
-use super::outcome::{Fall, SegmentOutcome};
+use super::outcome::{Fall, Fetched, SegmentOutcome};
+use super::own::Own;
 use crate::bench::Args;
+use crate::bench::churn::Churn;
 use crate::bench::faults::{self, Strike};
+use crate::bench::meeting::Meeting;
 use crate::client::Client;
 use crate::cluster::{Cluster, Fault};
+use crate::exit::print;
+use crate::files::write_json;
 
 /// Before the close: when the leader is looked up and the faults are drawn, and when the meters are read.
-const DRAW_S: f64 = -2.0;
+pub const DRAW_S: f64 = -2.0;
 const READING_S: f64 = -0.2;
 const FAULT_SPAN_S: f64 = 0.5;
 /// From a provisional result's commit to the next return. Every machine has heard of it by then.
@@ -28,14 +35,32 @@ const RETURN_DELAY_S: f64 = 2.0;
 /// The next boxes return after this long even if those before them are in no result yet.
 const RERUN_WAIT_MAX_S: f64 = 15.0;
 const RESULT_WAIT_MAX_S: f64 = 600.0;
+/// While there is no result, a machine tells its own figures this often.
+const TELLING_INTERVAL_S: f64 = 60.0;
 
 pub struct Plan {
     /// Of the table and of the schedule.
     pub name: String,
+    pub window: Window,
     pub close: Close,
     /// The boxes that may be struck, on any machine.
     pub targets: Vec<String>,
-    pub seed: u64,
+    pub turn: Turn,
+}
+
+/// A window's place in the run.
+#[derive(Clone, Copy)]
+pub struct Turn {
+    /// From 1.
+    pub number: usize,
+    pub strikes_leader: bool,
+}
+
+impl Turn {
+    /// The machines' clients take turns at stopping the clock. This is the place of a segment of the one whose turn it is.
+    pub fn timing_segment(self, segments: usize) -> usize {
+        self.number % segments
+    }
 }
 
 pub struct Trial<'a> {
@@ -51,32 +76,64 @@ pub struct Trial<'a> {
     landed_s: f64,
     acknowledged_s: BTreeMap<String, f64>,
     heard: Vec<(Job, f64)>,
+    opened_s: f64,
+    at_opening: Reading,
+    at_close: Option<Reading>,
 }
 
 impl<'a> Trial<'a> {
-    pub fn new(
+    pub async fn begin(
         args: &'a Args,
         plan: &'a Plan,
         cluster: &'a mut Cluster,
         client: &'a Client,
         meter: &'a mut Meter,
-    ) -> Self {
+    ) -> Result<Self> {
         let events = Events::new(cluster.state.nodes.len());
         let (armed, falls, acknowledged_s, heard) = Default::default();
-        Self { args, plan, cluster, client, meter, events, armed, falls, landed_s: 0.0, acknowledged_s, heard }
+        let (opened_s, at_opening) = (plan.close.now_s(), meter.read(cluster).await?);
+        Ok(Self {
+            args,
+            plan,
+            cluster,
+            client,
+            meter,
+            events,
+            armed,
+            falls,
+            landed_s: 0.0,
+            acknowledged_s,
+            heard,
+            opened_s,
+            at_opening,
+            at_close: None,
+        })
     }
 
     /// Returns with every box mended, and with the outcome for each of this machine's segments. And with the further jobs.
-    pub async fn run(mut self, drafts: Drafts) -> Result<(Vec<SegmentOutcome>, Vec<Job>)> {
+    pub async fn run(
+        mut self,
+        drafts: Drafts,
+        output: &Path,
+        meeting: &mut Meeting,
+    ) -> Result<(Vec<SegmentOutcome>, Vec<Job>)> {
+        let outcome = meeting.unless_left(self.time(drafts, output)).await;
+        if outcome.is_err() {
+            // The first error says more than one of this would.
+            _ = self.tell_so_far().await;
+        }
+        outcome
+    }
+
+    async fn time(&mut self, drafts: Drafts, output: &Path) -> Result<(Vec<SegmentOutcome>, Vec<Job>)> {
         let (args, Plan { name, close, .. }) = (self.args, self.plan);
-        let at_opening = self.meter.read(self.cluster).await?;
         drafts.deliver(*close, &self.events);
 
         let is_early = args.early_faults;
         self.until(if is_early { landing_s(args, 1) - args.file_gap / 3.0 } else { DRAW_S }, |_| false).await?;
         let leader = self.client.get::<Status>("/v1/status", &()).await?.leader;
         let strikes = self.draw(leader.clone());
-        self.listen(&strikes, leader.as_ref())?;
+        let listener = self.listen(&strikes, leader.as_ref())?;
         self.armed = strikes.iter().filter(|it| self.cluster.state.position(&it.node).is_ok()).cloned().collect();
         while let Some(strike) = self.armed.pop_if(|_| is_early) {
             self.strike(strike).await?;
@@ -84,11 +141,23 @@ impl<'a> Trial<'a> {
 
         self.until(READING_S, |_| false).await?;
         let at_close = self.meter.read(self.cluster).await?;
+        self.at_close = Some(at_close.clone());
         let is_healthy = |node: &str| !is_early || strikes.iter().all(|it| it.node != node);
         let healthy: Vec<_> = self.cluster.state.nodes.iter().filter(|it| is_healthy(&it.name)).cloned().collect();
         let backlogs: Vec<_> = healthy.iter().map(|node| backlog(&node.spool_dir.join(name))).collect();
         let (job, result_s) = self.result_lacking(if is_early { &strikes } else { &[] }, RESULT_WAIT_MAX_S).await?;
-        let at_result = self.meter.read(self.cluster).await?;
+        let segments = &self.cluster.config.network.segments;
+        let is_turn = self.own_segments().contains(&segments[self.plan.turn.timing_segment(segments.len())].id);
+        let fetch = async {
+            self.client.prefer(&listener);
+            let sha256 = self.client.fetch(job.clone(), output).await?.output_sha256;
+            Ok(Some(Fetched { at_s: close.now_s(), sha256 }))
+        };
+        let (fetched, at_result) =
+            tokio::try_join!(async { if is_turn { fetch.await } else { Ok(None) } }, self.meter.read(self.cluster))?;
+        if args.cluster.is_some() {
+            self.tell(&at_result, Some(result_s), fetched.as_ref().map(|it| it.at_s))?;
+        }
 
         let (mut at_end, mut return_to_final_s) = (at_result.clone(), None);
         if is_early {
@@ -99,6 +168,7 @@ impl<'a> Trial<'a> {
             at_end = self.meter.read(self.cluster).await?;
         }
         self.armed.clear();
+        let churns = self.churns()?;
         let in_force = self.falls.iter().filter(|_| !is_early).map(|fall| &fall.strike);
         faults::end(self.cluster, in_force).await?;
         faults::wait_until_all_are_up(self.cluster, self.client).await?;
@@ -120,37 +190,75 @@ impl<'a> Trial<'a> {
                 landed_s: self.landed_s,
                 acknowledged_s: healthy().map(|(node, _)| self.acknowledged_s[&node.name]).fold(0.0, f64::max),
                 result_s,
+                fetched: fetched.clone(),
                 return_to_final_s,
+                churn: Churn::clone(&churns[index]),
                 faults: self.falls.iter().filter(is_here).cloned().collect(),
                 from_close: used(&at_close, &at_result),
-                whole_window: used(&at_opening, &at_end),
+                whole_window: used(&self.at_opening, &at_end),
             }
         };
-        Ok((self.cluster.state.emulators.iter().map(|it| it.segment).enumerate().map(outcome).collect(), further_jobs))
+        Ok((self.own_segments().into_iter().enumerate().map(outcome).collect(), further_jobs))
+    }
+
+    fn own_segments(&self) -> Vec<SegmentId> {
+        self.cluster.state.emulators.iter().map(|it| it.segment).collect()
+    }
+
+    /// Until now, for each of this machine's segments.
+    fn churns(&self) -> Result<Vec<Churn>> {
+        let unix_s = |at_s: f64| self.plan.close.unix_s as f64 + at_s;
+        let struck = |node: &str| self.falls.iter().find(|it| it.strike.node == node).map(|it| unix_s(it.fell_s));
+        let of = |segment| Churn::of(self.cluster, segment, unix_s(self.opened_s)..f64::INFINITY, struck);
+        self.own_segments().into_iter().map(of).collect()
+    }
+
+    async fn tell_so_far(&mut self) -> Result<()> {
+        let now = self.meter.read(self.cluster).await?;
+        self.tell(&now, self.heard.last().map(|(_, at_s)| *at_s), None)
+    }
+
+    fn tell(&self, now: &Reading, result_s: Option<f64>, fetched_s: Option<f64>) -> Result<()> {
+        let Self { args, plan, cluster, .. } = self;
+        let used = |from| Vec::from_iter((0..cluster.state.emulators.len()).map(|it| now.since(from, cluster, it)));
+        let own = Own {
+            window: plan.turn.number,
+            at_s: plan.close.now_s(),
+            result_s,
+            fetched_s,
+            unacknowledged_boxes: cluster.state.nodes.len() - self.acknowledged_s.len(),
+            churn: self.churns()?.into_iter().sum(),
+            from_close: self.at_close.as_ref().map(used).unwrap_or_default(),
+            whole_window: used(&self.at_opening),
+        };
+        print(own.line(cluster.config.network.segments[0].share_bits_per_second))?;
+        args.logs.iter().try_for_each(|logs| write_json(&logs.join(format!("window-{}-own.json", own.window)), &own))
     }
 
     /// Every machine draws the same.
     fn draw(&self, leader: Option<String>) -> Vec<Strike> {
-        let (args, Plan { targets, seed, .. }) = (self.args, self.plan);
-        let is_left_to_chance = args.early_faults && !args.strike_leader;
+        let (args, Plan { targets, turn, .. }) = (self.args, self.plan);
+        let seed = args.seed_of_run(turn.number);
+        let is_left_to_chance = args.early_faults && !turn.strikes_leader;
         let targets = targets.iter().filter(|&node| is_left_to_chance || Some(node) != leader.as_ref()).cloned();
         let span_s = args.fault_span.unwrap_or(FAULT_SPAN_S);
-        let mut strikes = faults::draw(targets.collect(), &args.fault_kinds, args.faults, span_s, *seed);
-        if let Some((leader, index)) = leader.filter(|_| args.strike_leader).zip(seed.checked_rem(strikes.len() as u64))
+        let mut strikes = faults::draw(targets.collect(), &args.fault_kinds, args.faults, span_s, seed);
+        if let Some((leader, index)) =
+            leader.filter(|_| turn.strikes_leader).zip(seed.checked_rem(strikes.len() as u64))
         {
             strikes[index as usize].node = leader;
         }
         strikes
     }
 
-    /// Not on the leader, which would hear first, unless there is no other box.
-    fn listen(&self, strikes: &[Strike], leader: Option<&String>) -> Result<()> {
+    /// Not on the leader, which would hear first, unless there is no other box. Returns the box.
+    fn listen(&self, strikes: &[Strike], leader: Option<&String>) -> Result<String> {
         let spared = self.cluster.state.nodes.iter().filter(|node| strikes.iter().all(|it| it.node != node.name));
         let (leaders, others): (Vec<_>, Vec<_>) = spared.partition(|node| Some(&node.name) == leader);
         let node = others.into_iter().choose(&mut rand::rng()).or(leaders.first().copied());
         let node = node.context("the faults leave this machine no box to wait on")?.clone();
-        self.events.listen(self.cluster.client()?, node, &self.plan.name, self.args.early_faults, self.plan.close);
-        Ok(())
+        self.events.listen(self.cluster.client()?, node.clone(), self.plan, self.args.early_faults);
+        Ok(node.name)
     }
 
     /// Ends the faults, group by group. Returns the time from the last return to the final result, if that waited for it.
@@ -177,8 +285,14 @@ impl<'a> Trial<'a> {
     }
 
     async fn result_lacking(&mut self, away: &[Strike], deadline_s: f64) -> Result<(Job, f64)> {
-        if self.until(deadline_s, |it| it.heard_lacking(away).is_some()).await? {
-            return Ok(self.heard_lacking(away).expect("it was waited for").clone());
+        loop {
+            let telling_s = self.plan.close.now_s() + TELLING_INTERVAL_S;
+            if self.until(deadline_s.min(telling_s), |it| it.heard_lacking(away).is_some()).await? {
+                return Ok(self.heard_lacking(away).expect("it was waited for").clone());
+            } else if telling_s >= deadline_s {
+                break;
+            }
+            self.tell_so_far().await?;
         }
         let jobs: Vec<Job> = self.client.get("/v1/jobs", &()).await?;
         let reason = jobs.iter().find_map(|job| job.reason.as_deref()).unwrap_or("see the boxes' logs");

@@ -20,10 +20,11 @@ use self::collectors::Collectors;
 use self::watch::Watcher;
 use self::weather::Weather;
 use super::Args;
+use super::churn::Churn;
 use super::figures::{Summary, header};
 use super::meeting::Meeting;
 use super::standing::meter::Meter;
-use crate::cluster::TemporaryCluster;
+use crate::cluster::{Cluster, TemporaryCluster};
 use crate::exit::print;
 use crate::files::write_json;
 use crate::host::now_unix_ms;
@@ -73,13 +74,39 @@ pub fn time_until(unix_s: f64) -> Duration {
     Duration::from_secs_f64((unix_s - now_unix_s()).max(0.0))
 }
 
+/// By segment of this machine, and then by window. A term counts for the nearest close. `struck` has the storm and its start.
+fn tell_churns(
+    cluster: &Cluster,
+    calendar: Calendar,
+    windows: usize,
+    struck: Option<(Weather, f64)>,
+) -> Result<Vec<Vec<Churn>>> {
+    let of = |segment, number| {
+        let struck = |_: &str| struck.as_ref().filter(|(it, _)| !it.spares(segment)).map(|(_, unix_s)| *unix_s);
+        let (close_unix_s, side_s) = (calendar.close_unix_s(number), calendar.window_s as f64 / 2.0);
+        let near = Churn::of(cluster, segment, close_unix_s - side_s..close_unix_s + side_s, struck)?;
+        let mut jobs = Churn::of(cluster, segment, close_unix_s..f64::INFINITY, struck)?.jobs;
+        let first_id = format!("{SCHEDULE}@{}", calendar.window(number));
+        jobs.retain(|id| id.starts_with(&first_id));
+        Ok(Churn { jobs, ..near })
+    };
+    let of_segment = |segment| (0..windows).map(|number| of(segment, number)).collect();
+    let churns: Vec<Vec<Churn>> =
+        cluster.state.emulators.iter().map(|it| of_segment(it.segment)).collect::<Result<_>>()?;
+    for number in 0..windows {
+        let own: Churn = churns.iter().map(|of_segment| of_segment[number].clone()).sum();
+        print(format_args!("Window {number} on this machine: {own}"))?;
+    }
+    Ok(churns)
+}
+
 pub async fn run(args: &Args, folder: &Path) -> Result<()> {
     let up = TemporaryCluster::up_like(args.cluster.as_deref(), &args.grid, &args.only_segment, args.logs.as_deref());
     let mut cluster = Step::begin("Starting the cluster").during(up).await?;
     let (client, nodes) = (cluster.client()?, cluster.state.nodes.clone());
     let (boxes, own_segments) = (cluster.config.network.boxes.clone(), cluster.state.emulators.len());
-    let mut meeting = Meeting::open(&cluster, &client).await?;
-    meeting.share(&client, vec![(); own_segments]).await?;
+    let mut meeting = Meeting::open(&cluster).await?;
+    meeting.wait_for_all().await?;
     let (window_s, file_s) = (i64::from(args.window_seconds), args.file_seconds as i64);
     let first_unix_s = ((meeting.met_unix_ms() / 1000 + SET_UP_S - file_s) / window_s + 1) * window_s;
     let (calendar, stormy) = (Calendar { first_unix_s, window_s, file_s }, usize::from(args.repeats));
@@ -104,16 +131,18 @@ pub async fn run(args: &Args, folder: &Path) -> Result<()> {
     let mut meter = Meter::new(&cluster);
     let before = meter.read(&cluster).await?;
 
+    let mut struck = None;
     let trial = async {
         let mut windows = vec![watcher.window(0, &Weather::default()).await?];
         sleep(time_until(calendar.close_unix_s(0) + LULL_S / 2.0)).await;
         let leader = client.get::<Status>("/v1/status", &()).await?.leader;
-        let leaders = meeting.share(&client, vec![leader; own_segments]).await?;
+        let leaders = meeting.share(vec![leader; own_segments]).await?;
         let weather = Weather::draw(args, &boxes, leaders[0].as_deref())?;
         print(format_args!("The storm strikes {}", json!(weather)))?;
         meeting.moment(NOTICE).await;
         sleep(time_until(calendar.close_unix_s(0) + LULL_S)).await;
         (0..nodes.len()).for_each(|position| meter.update(&cluster, position));
+        struck = Some((weather.clone(), now_unix_s()));
         weather.begin(&mut cluster).await?;
         windows.extend(try_join_all((1..=stormy).map(|number| watcher.window(number, &weather))).await?);
 
@@ -127,18 +156,24 @@ pub async fn run(args: &Args, folder: &Path) -> Result<()> {
         windows.push(next);
         let to_final_s = final_unix_s.map(|it| it - returned_unix_s);
         to_final_s.iter().try_for_each(|it| print(format_args!("All was final {it:.2} s after the storm")))?;
-        meeting.share(&client, vec![(); own_segments]).await?;
+        meeting.wait_for_all().await?;
         anyhow::Ok((weather, windows, to_final_s))
     };
-    let (weather, windows, to_final_s) = tokio::select! {
-        outcome = trial => outcome?,
-        Err(error) = collectors.deliver_for_ever() => return Err(error),
+    let outcome = tokio::select! {
+        outcome = trial => outcome,
+        Err(error) = collectors.deliver_for_ever() => Err(error),
     };
+    let churns = tell_churns(&cluster, calendar, stormy + 2, struck)?;
+    let (weather, mut windows, to_final_s) = outcome?;
+    let churns = meeting.share(churns).await?;
+    for (number, window) in windows.iter_mut().enumerate() {
+        window.churn = churns.iter().map(|of_segment| of_segment[number].clone()).sum();
+    }
     let after = meter.read(&cluster).await?;
     let used = Vec::from_iter((0..own_segments).map(|index| after.since(&before, &cluster, index)));
     let resident_bytes = used.iter().map(|it| it.box_resident_bytes_max).max().unwrap_or(0);
     let mut report = header(args, &cluster.config, "");
-    meeting.part(cluster).await;
+    meeting.part(cluster).await?;
     answers.check(&collectors, &folder.join("output.csv")).await?;
 
     let mut runs = Vec::from_iter(windows.iter().map(|window| window.figures(stormy)));

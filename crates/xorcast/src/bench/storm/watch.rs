@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::try_join_all;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 use xorcast_model::SegmentId;
@@ -14,9 +14,11 @@ use xorcast_node::api::{Job, JobInput, LiveInput, LiveQuery, ResultQuery};
 use super::answers::{Answer, Answers};
 use super::weather::Weather;
 use super::{Calendar, SCHEDULE, now_unix_s, time_until};
+use crate::bench::churn::Churn;
 use crate::client::Client;
 use crate::cluster::NodeState;
 use crate::exit::print;
+use crate::files::temporary_folder;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Less than the client gives one box to answer.
@@ -43,6 +45,10 @@ pub struct Seen {
     window: usize,
     /// From the close, to a result with every spared segment's files.
     result_s: Vec<Option<f64>>,
+    /// The same, until the client has all of that result.
+    every_byte_s: Vec<f64>,
+    /// On all machines.
+    pub churn: Churn,
     /// From each landing before the close.
     live_s: Vec<Option<f64>>,
     island_live_s: Vec<Option<f64>>,
@@ -62,7 +68,11 @@ impl Seen {
         let named = |name: &'static str| move |seconds: &f64| (format!("{weather}.{name}_s"), *seconds);
         let live = self.live_s.iter().flatten().map(named("files_to_live"));
         let island = self.island_live_s.iter().flatten().map(named("files_to_live_on_island"));
-        self.result_s.iter().flatten().map(named("close_to_result")).chain(live).chain(island).collect()
+        let result = self.result_s.iter().flatten().map(named("close_to_result"));
+        let fetched = self.every_byte_s.iter().map(named("close_to_every_byte"));
+        let counts = self.churn.figures().into_iter().chain([("jobs", self.churn.jobs.len() as f64)]);
+        let counts = counts.map(|(name, count)| (format!("{weather}.{name}"), count));
+        result.chain(fetched).chain(live).chain(island).chain(counts).collect()
     }
 }
 
@@ -76,15 +86,17 @@ impl Watcher<'_> {
                 .await
         };
         // An island has no result at the close, so its last files count too.
-        let (result_s, live_s, island_live_s) = tokio::try_join!(
+        let (results, live_s, island_live_s) = tokio::try_join!(
             try_join_all(spared.iter().map(|spared| self.result(number, spared))),
             live(&spared, files - 1),
             live(&island, files),
         )?;
+        let result_s = Vec::from_iter(results.iter().map(|it| it.map(|(heard_s, _)| heard_s)));
+        let every_byte_s = Vec::from_iter(results.iter().flatten().map(|(_, fetched_s)| *fetched_s));
         print(format_args!(
-            "Window {number}: result {result_s:.2?}, live {live_s:.2?}, on the island {island_live_s:.2?}"
+            "Window {number}: result {result_s:.2?}, every byte {every_byte_s:.2?}, live {live_s:.2?}, on the island {island_live_s:.2?}"
         ))?;
-        Ok(Seen { window: number, result_s, live_s, island_live_s })
+        Ok(Seen { window: number, result_s, every_byte_s, churn: Churn::default(), live_s, island_live_s })
     }
 
     /// `None` if another machine does the asking.
@@ -107,10 +119,11 @@ impl Watcher<'_> {
         let job =
             self.client.await_result(query, wait).await.with_context(|| format!("window {number} is not final"))?;
         let heard_unix_s = now_unix_s();
-        self.keep(number, &job).await.map(|()| heard_unix_s)
+        self.keep(number, &job).await.map(|_| heard_unix_s)
     }
 
-    async fn result(&self, number: usize, spared: &Reach<'_>) -> Result<Option<f64>> {
+    /// When the client heard of it, and when it had it all.
+    async fn result(&self, number: usize, spared: &Reach<'_>) -> Result<Option<(f64, f64)>> {
         let (close_unix_s, window) = (self.calendar.close_unix_s(number), self.calendar.window(number));
         sleep(time_until(close_unix_s)).await;
         let path =
@@ -128,16 +141,21 @@ impl Watcher<'_> {
                 }
             }
         };
-        let heard = timeout(time_until(self.calendar.close_unix_s(number + 1)), wait).await.ok();
-        OptionFuture::from(heard.as_ref().map(|(job, _)| self.keep(number, job))).await.transpose()?;
-        Ok(heard.map(|(_, at_unix_s)| at_unix_s - close_unix_s))
+        let Ok((job, heard_unix_s)) = timeout(time_until(self.calendar.close_unix_s(number + 1)), wait).await else {
+            return Ok(None);
+        };
+        self.client.prefer(&spared.asked.name);
+        Ok(Some((heard_unix_s - close_unix_s, self.keep(number, &job).await? - close_unix_s)))
     }
 
-    async fn keep(&self, window: usize, job: &Job) -> Result<()> {
-        let id = job.job_id.clone();
+    /// Returns when the output had come.
+    async fn keep(&self, window: usize, job: &Job) -> Result<f64> {
+        let (id, folder) = (job.job_id.clone(), temporary_folder()?);
+        let path = folder.path().join("output.csv");
+        self.client.fetch(job.clone(), &path).await?;
+        let (fetched_unix_s, output) = (now_unix_s(), std::fs::read(path)?.into());
         let input: JobInput = self.client.get("/v1/job/input", &[("id", &id)]).await?;
         let files = input.tables.into_iter().flat_map(|it| it.files).map(|it| (it.node, bare(&it.name)));
-        let output = self.client.download("/v1/job/output", &[("id", id.as_str()), ("provisional", "true")]).await?;
         self.answers.add(Answer {
             id,
             window,
@@ -145,7 +163,7 @@ impl Watcher<'_> {
             output,
             is_live: false,
         });
-        Ok(())
+        Ok(fetched_unix_s)
     }
 
     /// Until one of `reach` has figures with this file of each of them.

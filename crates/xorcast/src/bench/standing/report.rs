@@ -1,0 +1,74 @@
+//! The windows of a run so far, and when there are enough.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use xorcast_model::Shuffle;
+
+use super::grid::Grid;
+use super::outcome::Outcome;
+use super::trial::Turn;
+use crate::bench::Args;
+use crate::bench::figures::{Summary, header};
+use crate::exit::print;
+use crate::files::write_json;
+
+/// For each window that is to count.
+const TRIES_MAX: usize = 3;
+
+pub struct Report<'a> {
+    args: &'a Args,
+    bits_per_second: u64,
+    json: Value,
+    windows: Vec<Value>,
+    /// The figures of the windows that count.
+    counted: Vec<Vec<(String, f64)>>,
+}
+
+impl<'a> Report<'a> {
+    pub fn new(args: &'a Args, grid: &Grid, expected_sha256: &str) -> Self {
+        let config = &grid.cluster.config;
+        let (bits_per_second, json) =
+            (config.network.segments[0].share_bits_per_second, header(args, config, expected_sha256));
+        Self { args, bits_per_second, json, windows: Vec::new(), counted: Vec::new() }
+    }
+
+    pub fn wants_more(&self) -> bool {
+        let wanted = usize::from(self.args.repeats);
+        self.counted.len() < wanted && self.windows.len() < TRIES_MAX * wanted
+    }
+
+    /// A window that replaces one which did not count strikes the leader if that did.
+    pub fn next_turn(&self) -> Turn {
+        let strikes_leader = self.args.strike_leader || self.args.strike_leader_in.contains(&(self.counted.len() + 1));
+        Turn { number: self.windows.len() + 1, strikes_leader }
+    }
+
+    pub fn add(&mut self, outcome: &Outcome) -> Result<()> {
+        print(outcome.line())?;
+        if let Some(logs) = &self.args.logs {
+            let jobs = Vec::from_iter(outcome.jobs.iter().chain(&outcome.further_jobs));
+            write_json(&logs.join(format!("window-{}-jobs.json", outcome.window)), &jobs)?;
+        }
+        let figures = outcome.figures(self.bits_per_second);
+        let mut window = json!(outcome);
+        window["figures"] = json!(BTreeMap::from_iter(figures.clone()));
+        self.windows.push(window);
+        self.counted.extend(outcome.counts.then_some(figures));
+        // After every window, so that a long run that is cut short leaves its figures.
+        self.json["summary"] = json!(Summary::new(Shuffle::Coded, self.counted.clone()));
+        self.json["windows"] = json!(self.windows);
+        self.args.json.iter().try_for_each(|path| write_json(path, &self.json))
+    }
+
+    pub fn end(self) -> Result<()> {
+        let (counted, all) = (self.counted.len(), self.windows.len());
+        print(Summary::new(Shuffle::Coded, self.counted).table())?;
+        ensure!(
+            counted == usize::from(self.args.repeats),
+            "only {counted} of {all} windows had every fault before the commit: shorten --fault-span"
+        );
+        Ok(())
+    }
+}
