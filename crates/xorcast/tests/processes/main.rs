@@ -33,4 +33,5 @@ mod standing;
 mod standing_bench;
 mod stored_formats;
 mod stored_formats_0_6;
+mod stored_formats_0_7;
 mod upgrade;

@@ -8,8 +8,11 @@ use serde_json::Value;
 use crate::harness::{SUBMIT, Site, WINDOW, eventually};
 
 const JOBS: [&str; 3] = ["job", "lookup", "sum"];
-/// After the last of them was stored, and before any input expires or its rows are too old.
-const WAKES_AT: &str = "2027-01-08T09:00:00Z";
+
+/// After it was stored, and before any input expires or its rows are too old.
+fn wakes_at(name: &str) -> DateTime<Utc> {
+    if name == "cluster-0.7.0" { "2027-01-09T20:13:30Z" } else { "2027-01-08T09:00:00Z" }.parse().unwrap()
+}
 
 pub fn unpack(name: &str) -> Site {
     let site = Site::new();
@@ -18,7 +21,7 @@ pub fn unpack(name: &str) -> Site {
     // Another copy may be running on this machine.
     let address = format!("127.77.{}.{}:", rand::random_range(2..255), rand::random_range(1..255));
     let mut config: toml::Table = site.read("c/grid.toml").replace("127.77.1.1:", &address).parse().unwrap();
-    let offset_s = (WAKES_AT.parse::<DateTime<Utc>>().unwrap() - Utc::now()).num_seconds();
+    let offset_s = (wakes_at(name) - Utc::now()).num_seconds();
     config["node"].as_table_mut().unwrap().insert("clock_offset_s".into(), offset_s.into());
     site.write("c/grid.toml", &config.to_string());
     site
