@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 
+use crate::processor::{Priority, Processor};
+
 /// Heavy work yields to the link and the log, or load would look like failure.
 const HEAVY_NICENESS: i32 = 10;
 /// Beside heavy work, background work gets an eighth of a core.
@@ -21,8 +23,8 @@ pub struct Cpu {
 }
 
 /// Whose threads run heavy work.
-#[derive(Clone, Copy, PartialEq)]
-enum Lane {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
     First,
     Background,
     Intake,
@@ -41,8 +43,10 @@ enum Kind {
     Simulated { threads: usize, costs_us: [AtomicU64; 2] },
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Work {
+pub(crate) type Pool = (Work, Lane);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Work {
     Brief,
     Planning,
     Decoding,
@@ -127,7 +131,14 @@ impl Cpu {
                 if cost_us > 0 {
                     tokio::time::sleep(Duration::from_micros(cost_us)).await;
                 }
-                work()
+                let Some(processor) = Processor::current() else { return work() };
+                let (lane, priority) = match (kind, self.lane) {
+                    (Work::Brief, _) => (Lane::First, Priority::Brief),
+                    (Work::Planning, lane) => (lane, Priority::Brief),
+                    (Work::Heavy, Lane::Background) => (Lane::Background, Priority::Background),
+                    (_, lane) => (lane, Priority::Heavy),
+                };
+                processor.run((kind, lane), priority, work).await
             }
             Kind::Threads { brief, heavy, others, planning } => {
                 let [background, intake, decoding] = &**others;

@@ -57,6 +57,7 @@ impl Naps {
     async fn take(self) {
         loop {
             sleep(NAP).await;
+            xorcast_model::processor::turn().await;
             let mut state = self.0.lock();
             state.stalls_in_a_row = if state.is_stalling() { state.stalls_in_a_row + 1 } else { 0 };
             state.stalled_at = state.is_stalling().then(Instant::now).or(state.stalled_at);

@@ -45,6 +45,7 @@ impl Link {
     pub async fn nap(&self, time: Duration) {
         let due = Instant::now() + time;
         tokio::time::sleep_until(due).await;
+        xorcast_model::processor::turn().await;
         self.shared().own_stalls.lock().note(due, Instant::now());
     }
 }

@@ -2,6 +2,7 @@
 //! of a segment, and one seed gives one history.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -9,19 +10,31 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
+use xorcast_model::processor::{Priority, Processor};
 use xorcast_model::{Grid, NodeId, SegmentId};
 
 use crate::channel::Channel;
 use crate::driver::{Addresses, Driver};
-use crate::protocol::{Audience, DATAGRAM_BYTES_MAX, Datagram, Header, IP_AND_UDP_BYTES, Identity, Time, Topology};
+use crate::protocol::{
+    Audience, DATAGRAM_BYTES_MAX, Datagram, FRAMING_BYTES, Header, IP_AND_UDP_BYTES, Identity, Time, Topology,
+};
 pub use crate::pump::Handler;
 use crate::pump::Shared;
-use crate::{ClusterKey, Incarnation, KeyRing, Link, SegmentTraffic, Service};
+use crate::{Class, ClusterKey, Incarnation, KeyRing, Link, SegmentTraffic, Service};
 
 /// What waits for a paused box, like its socket's buffer.
 const INBOX_FRAMES_MAX: usize = 1400;
+
+// What frames cost a box that has a `Processor`. journal/charging-for-processors.md says where these come from.
+const FRAME_NS: u64 = 3_000;
+const LINK_NS_PER_BYTE: u64 = 2;
+/// Hashing, working out a shard and writing it.
+const STORING_NS_PER_BYTE: u64 = 5;
+/// Decoding a message and acting on it.
+const CONTROL_NS_PER_BYTE: u64 = 30;
 
 /// What the network does to frames. The shares are for each receiver, independently.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -111,7 +124,7 @@ struct State {
     route_losses: BTreeMap<(SegmentId, SegmentId), f64>,
     uplinks: BTreeMap<SegmentId, Uplink>,
     channels: BTreeMap<SegmentId, Channel>,
-    ports: BTreeMap<NodeId, Port>,
+    ports: FxHashMap<NodeId, Port>,
     /// By the millisecond in which they are due, since tokio's timers are no finer.
     hops: BTreeMap<u64, Vec<Hop>>,
     wake: Arc<Notify>,
@@ -127,6 +140,8 @@ struct State {
     /// Stands in for the wall clock in incarnations.
     boots: u64,
     recording: Option<Vec<(NodeId, Bytes)>>,
+    digest: u64,
+    unicast_bytes: FxHashMap<NodeId, u64>,
 }
 
 #[derive(Clone)]
@@ -157,7 +172,7 @@ impl Network {
             route_losses: BTreeMap::new(),
             uplinks: BTreeMap::new(),
             channels,
-            ports: BTreeMap::new(),
+            ports: FxHashMap::default(),
             hops: BTreeMap::new(),
             wake: wake.clone(),
             deafened: BTreeSet::new(),
@@ -170,6 +185,8 @@ impl Network {
             multicast_buffer_frames: None,
             boots: 1 << 30,
             recording: None,
+            digest: 0,
+            unicast_bytes: FxHashMap::default(),
         }));
         tokio::spawn(carry(Arc::downgrade(&state), wake));
         Self(state)
@@ -197,7 +214,8 @@ impl Network {
         let shared = Shared::new(identity, state.topology.clone(), &Self::keys()).expect("the box is in the grid");
         let (link, wake) = (Arc::downgrade(&shared), Arc::new(Notify::new()));
         state.ports.insert(node, Port { incarnation, link, inbox: Vec::new(), paused: false, wake: wake.clone() });
-        tokio::spawn(shared.clone().pump(Memory { network: self.clone(), node, incarnation, wake }));
+        let processor = Processor::current();
+        tokio::spawn(shared.clone().pump(Memory { network: self.clone(), node, incarnation, wake, processor }));
         Link::new(shared, Addresses::default())
     }
 
@@ -314,6 +332,16 @@ impl Network {
         self.0.lock().channels.get(&segment).map_or_else(SegmentTraffic::default, |channel| channel.traffic)
     }
 
+    /// Of every frame that has been sent, with its time.
+    pub fn digest(&self) -> u64 {
+        self.0.lock().digest
+    }
+
+    /// Those that the box has sent, and those that were sent to it.
+    pub fn unicast_bytes(&self, node: NodeId) -> u64 {
+        self.0.lock().unicast_bytes.get(&node).copied().unwrap_or(0)
+    }
+
     /// Returns the datagrams that have arrived anywhere since the last such call, and goes on recording.
     pub fn record(&self) -> Vec<(NodeId, Bytes)> {
         self.0.lock().recording.replace(Vec::new()).unwrap_or_default()
@@ -401,6 +429,12 @@ impl State {
     }
 
     fn send(&mut self, from: NodeId, Datagram { to, bytes, .. }: Datagram) {
+        // A frame ends with its tag, which depends on all of it.
+        let tag = bytes.last_chunk().copied().map_or(0, u64::from_le_bytes);
+        self.digest = FxBuildHasher.hash_one((self.digest, tag, self.started.elapsed()));
+        for end in to.into_iter().flat_map(|to| [from, to]) {
+            *self.unicast_bytes.entry(end).or_default() += (bytes.len() + FRAMING_BYTES) as u64;
+        }
         if self.muted.contains(&from) || self.cable_drops(from, &bytes) {
             return;
         }
@@ -472,6 +506,23 @@ struct Memory {
     node: NodeId,
     incarnation: Incarnation,
     wake: Arc<Notify>,
+    processor: Option<Arc<Processor>>,
+}
+
+fn link_ns(datagram: &[u8]) -> u64 {
+    FRAME_NS + LINK_NS_PER_BYTE * datagram.len() as u64
+}
+
+fn charge_for_arrival(processor: &Processor, datagram: &[u8]) {
+    processor.charge(Priority::Link, link_ns(datagram));
+    let bytes = datagram.len() as u64;
+    match Header::read(datagram).map(|(header, _)| (header.class, header.audience)) {
+        Some((Class::Control, None)) => processor.charge(Priority::Tasks, CONTROL_NS_PER_BYTE * bytes),
+        Some((Class::Ingest | Class::Output | Class::Repair, _)) => {
+            processor.charge(Priority::Brief, STORING_NS_PER_BYTE * bytes)
+        }
+        _ => {}
+    }
 }
 
 impl Memory {
@@ -486,8 +537,14 @@ impl Driver for Memory {
     }
 
     async fn receive(&mut self, datagrams: &mut Vec<Bytes>) {
+        if let Some(processor) = &self.processor {
+            processor.catch_up(Priority::Link).await;
+        }
         loop {
             if let Some(port) = self.port(&mut self.network.0.lock()).filter(|port| !port.paused) {
+                if let Some(processor) = &self.processor {
+                    port.inbox.iter().for_each(|datagram| charge_for_arrival(processor, datagram));
+                }
                 return datagrams.append(&mut port.inbox);
             }
             self.wake.notified().await;
@@ -495,8 +552,14 @@ impl Driver for Memory {
     }
 
     async fn send(&mut self, datagrams: Vec<Datagram>) {
+        if datagrams.is_empty() {
+            return;
+        }
         let mut state = self.network.0.lock();
         if self.port(&mut state).is_some() {
+            if let Some(processor) = &self.processor {
+                processor.charge(Priority::Link, datagrams.iter().map(|it| link_ns(&it.bytes)).sum());
+            }
             datagrams.into_iter().for_each(|datagram| state.send(self.node, datagram));
         }
     }

@@ -30,6 +30,8 @@ pub struct Parts {
     pub clock: Clock,
     /// Its `s` is the policy's. Its seed, which must differ from one start of a box to the next, serves the whole box.
     pub log: xorcast_catalog::Config,
+    /// Drawn at each start, and never sent. Nobody can guess the IDs of queries without it.
+    pub secret: [u8; 32],
 }
 
 /// Runs until [`Node::shut_down`].
@@ -48,6 +50,7 @@ pub struct Node {
     pub(crate) policy: Policy,
     pub(crate) clock: Clock,
     pub(crate) copies: Arc<crate::upkeep::Reports>,
+    pub(crate) query_ids: Arc<crate::queries::Ids>,
     pub(crate) query_lines: Arc<crate::query_gate::Lines>,
     pub(crate) recent_parts: Arc<crate::recent_parts::RecentParts>,
     pub(crate) query_room: Arc<crate::small_queries::Room>,
@@ -85,7 +88,7 @@ impl Node {
 
     /// Does not wait for other boxes.
     pub async fn start_with(parts: Parts, sandbox: Option<Arc<dyn Sandbox>>) -> Result<Self> {
-        let Parts { link, disk, cpu, engine, resources, policy, clock, mut log } = parts;
+        let Parts { link, disk, cpu, engine, resources, policy, clock, mut log, secret } = parts;
         assert_eq!(log.s, u16::from(policy.faults_max));
         check_data_folder(&*disk, &log).await?;
         log.release.zone_rules = engine.zone_rules().map(str::to_owned);
@@ -135,6 +138,7 @@ impl Node {
             policy,
             clock,
             copies: Arc::default(),
+            query_ids: Arc::new(crate::queries::Ids::new(secret)),
             query_lines: Arc::default(),
             recent_parts: Arc::default(),
             query_room,

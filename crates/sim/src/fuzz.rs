@@ -171,6 +171,7 @@ fn scenario(seed: u8) -> Scenario {
         replace_voters_after: Duration::from_secs(1),
         windows: 1,
         is_service: false,
+        main_job: None,
     }
 }
 

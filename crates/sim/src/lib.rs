@@ -5,10 +5,12 @@
 
 mod amnesia;
 mod clients;
+mod costs;
 mod engine;
 pub mod fuzz;
 mod heavy_loss;
 mod history;
+mod main_job;
 mod nemesis;
 mod scenario;
 mod script;
@@ -25,6 +27,7 @@ use std::time::Duration;
 
 pub use crate::storm::backlog::scenario as backlog_scenario;
 pub use history::{Promise, Violation};
+pub use main_job::{Figures, MainJob};
 pub use scenario::{Regime, Scenario};
 pub use storm::islands::scenario as island_scenario;
 pub use storm::overload::scenario as overload_scenario;
@@ -137,11 +140,21 @@ pub fn run_with_short_terms(seed: u64, term: Duration, is_lossy: bool) -> Outcom
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 
+/// One window of the main job. The figures are those so far, if a promise is broken.
+pub fn run_main_job(job: &MainJob, seed: u64) -> (Outcome, Figures) {
+    let figures = RefCell::default();
+    let (outcome, panic) = simulate(&job.scenario(seed), async |world| main_job::run(world, job, &figures).await);
+    (Outcome { violation: panic.or(outcome.violation), ..outcome }, figures.take())
+}
+
 /// Starts the scenario's cluster, and plays `story` on it. Also gives the first panic.
 fn simulate(scenario: &Scenario, story: impl AsyncFnOnce(&World<'_>)) -> (Outcome, Option<Violation>) {
     collect_panics();
     let mut builder = Builder::new_current_thread();
     builder.enable_time().start_paused(true).rng_seed(RngSeed::from_bytes(&scenario.seed.to_le_bytes()));
+    if scenario.main_job.is_some() {
+        costs::charge_for_tasks(&mut builder);
+    }
     let runtime = builder.build().expect("a runtime without threads or sockets needs nothing from the system");
     let outcome = catch_unwind(AssertUnwindSafe(|| runtime.block_on(script::play(scenario, story))));
     drop(runtime);

@@ -5,17 +5,19 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use clap::Parser;
+use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 use tracing_subscriber::fmt::format::Writer;
 use xorcast_sim::{
-    Outcome, Scenario, island_scenario, run, run_in_storm, run_on_islands, run_streams, storm_scenario,
+    MainJob, Outcome, Scenario, island_scenario, run, run_in_storm, run_on_islands, run_streams, storm_scenario,
     streams_scenario,
 };
 
 /// Simulates clusters under faults, and checks every promise. RAYON_NUM_THREADS limits the cores.
 #[derive(Parser)]
 struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// How many seeds to run
     #[arg(long, default_value_t = 1_000)]
     seeds: u64,
@@ -51,10 +53,24 @@ struct Arguments {
     delay_ms: u64,
 }
 
+#[derive(Subcommand)]
+enum Command {
+    /// Time one window of the main job, with processor time charged and files of their real sizes
+    MainJob {
+        #[command(flatten)]
+        job: MainJob,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+}
+
 type Run = fn(&Scenario) -> Outcome;
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    if let Some(Command::MainJob { job, seed }) = &arguments.command {
+        return time_main_job(job, *seed);
+    }
     let (draw, run): (fn(u64) -> Scenario, Run) = match arguments {
         Arguments { storms: true, .. } => (storm_scenario, run_in_storm),
         Arguments { islands: true, .. } => (island_scenario, run_on_islands),
@@ -85,7 +101,7 @@ fn simulated_time(line: &mut Writer) -> std::fmt::Result {
     write!(line, "{:9.3}", FIRST_LINE_AT.get_or_init(tokio::time::Instant::now).elapsed().as_secs_f64())
 }
 
-fn replay(scenario: &Scenario, run: Run) -> bool {
+fn print_events() {
     let filter = tracing_subscriber::EnvFilter::builder()
         .parse_lossy(format!("xorcast_sim=info,{}", std::env::var("RUST_LOG").unwrap_or_default()));
     tracing_subscriber::fmt()
@@ -95,6 +111,19 @@ fn replay(scenario: &Scenario, run: Run) -> bool {
         .with_level(false)
         .with_target(false)
         .init();
+}
+
+fn time_main_job(job: &MainJob, seed: u64) -> ExitCode {
+    print_events();
+    let began = Instant::now();
+    let (outcome, figures) = xorcast_sim::run_main_job(job, seed);
+    println!("{figures}{} s simulated in {} s", outcome.simulated.as_secs(), began.elapsed().as_secs());
+    println!("{}", outcome.violation.as_ref().map_or("every result is right".into(), ToString::to_string));
+    if outcome.violation.is_none() && figures.final_result.is_some() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(scenario: &Scenario, run: Run) -> bool {
+    print_events();
     let outcome = run(scenario);
     println!("{scenario}\n{}", outcome.violation.as_ref().map_or("passed".into(), ToString::to_string));
     outcome.violation.is_none()

@@ -11,6 +11,8 @@ use xorcast_model::{Grid, Member, NodeId, SegmentId};
 use xorcast_net::sim::Conditions;
 use xorcast_node::{DesignKind, Policy};
 
+use crate::MainJob;
+
 /// One seed in this many has the full grid.
 const FULL_GRID_EVERY: u64 = 250;
 /// It shares no factor with the above, so that the full grid meets every regime.
@@ -51,6 +53,8 @@ pub struct Scenario {
     pub windows: u32,
     /// Collectors and a schedule take the place of clients that ingest and submit.
     pub is_service: bool,
+    /// With it, processor time is charged, and files have their real sizes.
+    pub main_job: Option<MainJob>,
 }
 
 impl Scenario {
@@ -88,6 +92,7 @@ impl Scenario {
             replace_voters_after: Duration::from_secs(pick(rng, &[1, 3, 20])),
             windows: if is_full { 1 } else { rng.random_range(1..=3) },
             is_service: false,
+            main_job: None,
         }
     }
 

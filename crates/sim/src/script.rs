@@ -28,7 +28,7 @@ pub async fn play(scenario: &Scenario, story: impl AsyncFnOnce(&World<'_>)) -> O
         () = acts(&world, story) => {}
     }
     let airtime: Vec<_> = scenario.grid.segments().into_iter().map(|it| world.network.traffic(it).bytes).collect();
-    history.note(format_args!("airtime {airtime:?}"));
+    history.note(format_args!("airtime {airtime:?}, digest of all frames {:016x}", world.network.digest()));
     scenario.grid.nodes().for_each(|node| world.crash(node));
     let mut outcome = history.outcome();
     drop(world);
@@ -52,7 +52,7 @@ async fn acts(world: &World<'_>, story: impl AsyncFnOnce(&World<'_>)) {
     }
     await_recovery(world).await;
     tokio::select! { biased;
-        never = clients::count_for_ever(world), if world.scenario.regime != Regime::Amnesia => never,
+        never = clients::count_for_ever(world), if world.scenario.regime != Regime::Amnesia && world.readings.is_none() => never,
         () = story(world) => {}
     }
 }

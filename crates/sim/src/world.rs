@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use xorcast_catalog::{Catalog, Config, Role};
 use xorcast_model::engine::Resources;
+use xorcast_model::processor::Processor;
 use xorcast_model::{Cpu, Digest, MemoryBudget, NodeId, Scratch};
 use xorcast_net::sim::Network;
 use xorcast_node::{Node, Parts};
@@ -22,6 +23,7 @@ use xorcast_toy::Toy;
 
 use crate::engine::NamedFiles;
 use crate::history::History;
+use crate::main_job::Readings;
 use crate::scenario::pick;
 use crate::service::Premises;
 use crate::{Promise, Scenario};
@@ -30,6 +32,8 @@ use crate::{Promise, Scenario};
 const SEALING_EVERY: u64 = 3;
 pub const JOB_SERVICES: Range<u8> = 48..64;
 const START_UNIX_MS: i64 = 1_800_000_000_000;
+/// The main job sets its own share once the grid has started.
+const CORES_AT_START: f64 = 4.0;
 pub const CLOCK_ERROR_MS_MAX: i64 = 2_000;
 
 pub struct World<'a> {
@@ -38,6 +42,9 @@ pub struct World<'a> {
     pub disks: BTreeMap<NodeId, MemoryDisk>,
     /// Only in service.
     pub premises: BTreeMap<NodeId, Premises>,
+    /// Only with the main job.
+    pub readings: Option<Readings>,
+    pub processors: BTreeMap<NodeId, Arc<Processor>>,
     pub history: History,
     pub faults: RefCell<Faults>,
     /// Rings whenever a box in service is called about a job or a round.
@@ -86,12 +93,16 @@ impl<'a> World<'a> {
         disks.values().for_each(|disk| disk.set_sync_latencies(scenario.sync_latency.clone()));
         let in_service = disks.keys().filter(|_| scenario.is_service);
         let premises = in_service.map(|&node| (node, Premises::new(rng.random()))).collect();
+        let charged = scenario.grid.nodes().filter(|_| scenario.main_job.is_some());
+        let processors = charged.map(|node| (node, Processor::new(CORES_AT_START))).collect();
         let (faults, job_calls, running, catalogs) = Default::default();
         Self {
             scenario,
             network,
             disks,
             premises,
+            readings: scenario.main_job.as_ref().map(|job| Readings::new(job, scenario.seed)),
+            processors,
             history: History::new(),
             faults,
             job_calls,
@@ -126,11 +137,17 @@ impl<'a> World<'a> {
     }
 
     pub async fn start(&self, id: NodeId) {
+        Processor::scope(self.processors.get(&id).cloned(), self.boot(id)).await;
+    }
+
+    async fn boot(&self, id: NodeId) {
         let scenario = self.scenario;
         let (cpu, memory) = (Cpu::simulated(), MemoryBudget::new(scenario.memory_bytes));
         cpu.set_simulated_cost(scenario.cpu_cost);
         let (began, seed) = (self.began, self.random(|rng| rng.random()));
         let clock_error_ms = self.random(|rng| rng.random_range(-CLOCK_ERROR_MS_MAX..CLOCK_ERROR_MS_MAX));
+        // The main job is timed from its close.
+        let clock_error_ms = if self.readings.is_some() { 0 } else { clock_error_ms };
         let scratch = Scratch::new(memory.clone(), std::env::temp_dir());
         let mut parts = Parts {
             link: self.network.attach(id),
@@ -145,8 +162,10 @@ impl<'a> World<'a> {
                 compaction_entries: scenario.compaction_entries,
                 ..Config::new(scenario.policy.faults_max.into(), seed)
             },
+            secret: SmallRng::seed_from_u64(seed).random(),
         };
-        if scenario.seed % SEALING_EVERY == 1 {
+        self.readings.as_ref().inspect(|&readings| parts.engine = Arc::new(readings.clone()));
+        if scenario.seed % SEALING_EVERY == 1 && self.readings.is_none() {
             (parts.log.unsealed_files_max, parts.log.seal_after) = (0, Duration::from_secs(30));
         }
         self.premises.get(&id).inspect(|premises| premises.equip(&mut parts));
@@ -156,6 +175,9 @@ impl<'a> World<'a> {
                 if let Some(premises) = self.premises.get(&id) {
                     premises.watch(&node);
                     self.ring_for_job_calls(id);
+                }
+                if self.processors.contains_key(&id) {
+                    self.network.intercept(id, |_, handler| crate::costs::in_turn(handler));
                 }
                 _ = self.running.borrow_mut().insert(id, Process { node, cpu, memory, killed: Default::default() })
             }
@@ -220,9 +242,10 @@ impl<'a> World<'a> {
     /// One request to one box. There is no answer if the box is down, dies meanwhile, or outlasts the client's patience.
     pub async fn ask<T>(&self, id: NodeId, patience: Duration, request: impl AsyncFnOnce(&Node) -> T) -> Option<T> {
         let process = self.process(id)?;
+        let request = Processor::scope(self.processors.get(&id).cloned(), async { request(&process.node).await });
         tokio::select! { biased;
             () = process.killed.cancelled() => None,
-            answer = timeout(patience, request(&process.node)) => answer.ok(),
+            answer = timeout(patience, request) => answer.ok(),
         }
     }
 }

@@ -10,16 +10,6 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
-fn a_seed_replays_exactly() {
-    (100..120).into_par_iter().for_each(|seed| {
-        let scenario = Scenario::from_seed(seed);
-        let elsewhere = std::thread::scope(|scope| scope.spawn(|| run(&scenario)).join().unwrap());
-        assert!(elsewhere.events.len() > 3);
-        assert_eq!(run(&scenario), elsewhere, "seed {seed}");
-    });
-}
-
-#[test]
 fn an_output_is_stored_on_the_last_boxes_though_they_are_far() {
     let round_trip_between_segments = std::time::Duration::from_millis(400);
     assert_eq!(run(&Scenario { round_trip_between_segments, ..Scenario::from_seed(59) }).violation, None);

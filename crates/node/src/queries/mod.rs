@@ -3,9 +3,9 @@
 mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use ring::rand::{SystemRandom, generate};
 use tokio::sync::oneshot;
 use xorcast_catalog::Error::Refused;
 use xorcast_catalog::{
@@ -301,7 +301,7 @@ impl Node {
         let by = Stamp { who: who.to_owned(), unix_ms: study.now_unix_ms };
         let (s, deadline_ms) = (self.policy.faults_max.into(), DEFAULT_DEADLINE.as_millis() as u64);
         let submission = Submission {
-            id: query_id(who, &request, following)?,
+            id: self.query_ids.next(who, &request, following),
             sql: study.outline.sql.clone(),
             results: study.results.clone(),
             tables: study.outline.tables.iter().cloned().collect(),
@@ -338,10 +338,21 @@ fn id_after(id: &str) -> String {
     id[..=QUERY_ID_PREFIX.len()].to_owned() + &hex::encode(Digest::of(id.as_bytes()).0)[1..]
 }
 
-fn query_id(who: &str, request: &api::Sql, following: Following) -> Result<String> {
-    let drawn = request.key.is_none().then(|| generate::<[u8; 16]>(&SystemRandom::new()).map(|it| it.expose()));
-    let drawn = drawn.transpose().map_err(|_| Error::unavailable("this box has no source of random numbers"))?;
-    Ok(following.prefix() + &hex::encode(Digest::of(&wire::encode(&(who, request, drawn))).0)[1..])
+pub(crate) struct Ids {
+    secret: [u8; 32],
+    drawn: AtomicU64,
+}
+
+impl Ids {
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self { secret, drawn: AtomicU64::new(0) }
+    }
+
+    /// Only requests with a key get the same one again.
+    fn next(&self, who: &str, request: &api::Sql, following: Following) -> String {
+        let drawn = request.key.is_none().then(|| (self.secret, self.drawn.fetch_add(1, Ordering::Relaxed)));
+        following.prefix() + &hex::encode(Digest::of(&wire::encode(&(who, request, drawn))).0)[1..]
+    }
 }
 
 #[cfg(test)]

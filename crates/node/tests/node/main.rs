@@ -51,6 +51,7 @@ fn parts(network: &Network, id: NodeId, s: u8) -> Parts {
         policy: Policy { faults_max: s, r: Some(2), ..Policy::default() },
         clock: Arc::new(|| 0),
         log: LogConfig::new(s.into(), id.0.into()),
+        secret: rand::random(),
     }
 }
 

@@ -124,8 +124,17 @@ async fn collect(world: &World<'_>, oracle: &Oracle<'_>, node: NodeId, window: W
 }
 
 pub async fn insist<T>(world: &World<'_>, node: NodeId, request: impl AsyncFn(&Node) -> xorcast_node::Result<T>) -> T {
+    insist_for(world, node, REQUEST_WAIT, request).await
+}
+
+pub async fn insist_for<T>(
+    world: &World<'_>,
+    node: NodeId,
+    patience: Duration,
+    request: impl AsyncFn(&Node) -> xorcast_node::Result<T>,
+) -> T {
     loop {
-        match world.ask(node, REQUEST_WAIT, &request).await {
+        match world.ask(node, patience, &request).await {
             Some(Ok(answer)) => return answer,
             Some(Err(error)) if error.kind == ErrorKind::Invalid => {
                 world.history.broke(Promise::Progress, format!("{node} refused: {error}"))

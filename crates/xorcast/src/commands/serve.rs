@@ -141,6 +141,7 @@ async fn run_node(args: NodeArgs) -> Result<()> {
         policy: config.policy,
         clock: Arc::new(move || now_unix_ms() + clock_offset_ms),
         log: LogConfig { identity, ..LogConfig::new(config.policy.faults_max.into(), rand::random()) },
+        secret: rand::random(),
     };
     let node = Node::start_with(parts, Some(Arc::new(Children::new(config.node.memory_mib << 20)))).await?;
     node.watch_spool(spool_dir.clone()).map_err(unusable(&spool_dir))?;

@@ -1,0 +1,88 @@
+//! The grid, its load and its faults.
+
+use std::time::Duration;
+
+use clap::Parser;
+use xorcast_model::Grid;
+use xorcast_net::sim::Conditions;
+use xorcast_node::Policy;
+
+use crate::scenario::exactly;
+use crate::{Regime, Scenario};
+
+/// By default each box has the mean load of the large grid, and a third of a core.
+#[derive(Clone, Debug, Parser)]
+pub struct MainJob {
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=1_000))]
+    pub segments: u16,
+    /// On each segment
+    #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u16).range(2..=64))]
+    pub boxes: u16,
+    /// That a box hears on average. A file has about a row for each
+    #[arg(long, default_value_t = 17_333)]
+    pub meters: u32,
+    /// From each box. Each has a minute's readings
+    #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u32).range(1..=15))]
+    pub files: u32,
+    /// Seconds between files. With fewer than 60, the window starts in 1970, as in `xorcast bench`
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=60))]
+    pub file_gap: u32,
+    /// Each box's share of a core
+    #[arg(long, default_value_t = 0.33, value_parser = share)]
+    pub cores: f64,
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..=10_000))]
+    pub mbit: u64,
+    /// 60 ms between segments and back, 0.5% loss, and fsyncs of 10 to 100 ms
+    #[arg(long)]
+    pub field_links: bool,
+    /// Boxes that are killed, paused, slowed or cut off for good, within 0.5 s of their last acknowledgement
+    #[arg(long, default_value_t = 0)]
+    pub faults: usize,
+    /// Kill the leader likewise
+    #[arg(long)]
+    pub strike_leader: bool,
+    /// So many seconds before the close, the leader has a twentieth of its share for 2 s. That counts as no fault
+    #[arg(long, value_name = "SECONDS", value_delimiter = ',')]
+    pub stall_leader: Vec<u32>,
+    /// Seconds after the close to wait for the final result
+    #[arg(long, default_value_t = 120)]
+    pub patience: u32,
+}
+
+fn share(text: &str) -> Result<f64, String> {
+    text.parse().ok().filter(|it| (0.001..=64.0).contains(it)).ok_or_else(|| "give a number from 0.001 to 64".into())
+}
+
+impl MainJob {
+    /// # Panics
+    /// If the command line would refuse them.
+    pub fn from_options(options: &str) -> Self {
+        Self::try_parse_from(["main-job"].into_iter().chain(options.split_whitespace())).expect("they are valid")
+    }
+
+    pub(crate) fn scenario(&self, seed: u64) -> Scenario {
+        let (grid, ms) = (Grid::uniform(self.segments, self.boxes), Duration::from_millis);
+        let (round_trip_between_segments, loss, sync_latency) = match self.field_links {
+            true => (ms(60), 0.005, ms(10)..=ms(100)),
+            false => (ms(0), 0.0, exactly(ms(0))),
+        };
+        Scenario {
+            seed,
+            regime: Regime::Storm,
+            policy: Policy { faults_max: Policy::default_faults_max(&grid), ..Policy::default() },
+            grid,
+            bits_per_second: self.mbit * 1_000_000,
+            conditions: Conditions { loss, ..Conditions::default() },
+            sync_latency,
+            round_trip_between_segments,
+            cpu_cost: Duration::ZERO,
+            // What holds rows on a box of 512 MiB.
+            memory_bytes: 192 << 20,
+            other_release_share: 0.0,
+            compaction_entries: xorcast_catalog::Config::new(0, 0).compaction_entries,
+            replace_voters_after: xorcast_catalog::Config::new(0, 0).replace_after,
+            main_job: Some(self.clone()),
+            ..Scenario::from_seed(seed)
+        }
+    }
+}
