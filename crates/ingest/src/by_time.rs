@@ -19,8 +19,6 @@ use xorcast_model::{Blob, Digest, IntakeRules, Moment, Object, Window};
 use crate::history::{self, Lane};
 use crate::{Digests, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, late_rows, plausible_windows};
 
-/// One meter with a wild clock must not keep every window from being final. A collector with one must.
-const STRAY_SHARE_MAX: f64 = 0.01;
 /// A year's history goes into the log in several entries.
 const PARTS_PER_ENTRY_MAX: usize = 256;
 /// A load is one entry anyway, and lists a file in pieces of this many excerpts.
@@ -43,6 +41,8 @@ pub struct Tally {
     pub refused_rows: u64,
     /// The reading was broken off, to leave the live lane.
     is_history: bool,
+    /// Its rows count already, perhaps since a release that tolerated more strays.
+    is_repeat: bool,
     pub unpacked: Option<Digest>,
     pub row_digest: Option<Digest>,
     pub former_contents: Option<Vec<Digest>>,
@@ -85,13 +85,10 @@ impl Tally {
 
     /// Why its good rows must reach no final result.
     pub fn flaw(&self, name: &str) -> Option<String> {
-        self.bad_values()
-            .or_else(|| self.about_times(name).filter(|_| !allows_strays(self.stray_rows, self.all_rows())))
+        let is_tolerated = self.is_repeat || self.rules.allows(self.stray_rows + self.bad_rows, self.all_rows());
+        let too_many = || Some(format!("{}. That is over bad_rows_percent", self.about_strays(name)?));
+        self.bad_values().or_else(|| too_many().filter(|_| !is_tolerated))
     }
-}
-
-pub fn allows_strays(stray_rows: u64, all_rows: u64) -> bool {
-    stray_rows as f64 <= all_rows as f64 * STRAY_SHARE_MAX
 }
 
 /// One reading of a file.
@@ -291,12 +288,13 @@ impl TimedFile<'_> {
         let (engine, definition) = (self.ingester.engine.clone(), self.ingester.definition_for(self.table));
         let (scratch, path, name) = (self.ingester.scratch.for_job(), self.path.clone(), self.name.clone());
         let (plausible, rules) = (self.plausible(), self.table.intake);
+        let is_repeat = self.ingester.first_reading().is_some_and(|first| first.windows.is_some());
         let first_live = Moment::new(self.now_unix_s * 1000, self.table.window_s).closed;
         let mut gauge = history::Gauge::new(first_live);
         // No round is waiting for a forecast's windows.
         let first_live = if self.route == Route::Loaded { *Window::ALL.end() } else { first_live };
         let read = move || {
-            let (mut tally, mut packers) = (Tally { rules, ..Tally::default() }, BTreeMap::new());
+            let (mut tally, mut packers) = (Tally { rules, is_repeat, ..Tally::default() }, BTreeMap::new());
             let outcome = engine.read_by_window(&definition, &path, &name, plausible, wanted.clone(), &mut |piece| {
                 match piece {
                     Timed::Rows(window, rows) => {

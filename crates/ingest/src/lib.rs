@@ -26,7 +26,7 @@ use xorcast_model::{Cpu, Design, Digest, Scratch, Window, wire};
 use xorcast_net::Link;
 use xorcast_vault::Vault;
 
-pub use by_time::{Pass, Tally, TimedFile, allows_strays};
+pub use by_time::{Pass, Tally, TimedFile};
 pub use error::{Error, Result};
 pub use history::Lane;
 pub use listing::Digests;

@@ -2,14 +2,21 @@
 
 use std::path::PathBuf;
 
+use xorcast_catalog::Rule;
 use xorcast_model::engine::{FileNotes, TableInfo};
 
-use crate::{Ingester, Result};
+use crate::{Error, Ingester, Result};
 
 impl Ingester {
     pub async fn examine(&self, table: &TableInfo, path: PathBuf, name: String) -> Result<FileNotes> {
         let (engine, definition) = (self.engine.clone(), self.definition_for(table));
-        self.check_gain(self.cpu.brief(move || engine.examine_file(&definition, &path, &name)).await?)
+        let notes = self.cpu.brief(move || engine.examine_file(&definition, &path, &name)).await?;
+        let is_new = self.first_reading().is_none() && self.catalog.rules().has(Rule::ThirdTableOptions);
+        notes
+            .misspelling
+            .clone()
+            .filter(|_| is_new)
+            .map_or_else(|| self.check_gain(notes), |why| Err(Error::invalid(why)))
     }
 }
 

@@ -106,6 +106,7 @@ impl TableData {
         } else {
             self.note_strays(place, rules);
         }
+        self.weigh_skipped(source, parts.iter().map(|&(window, _)| window));
         if let Some(word) = delivery.word.clone().filter(|_| delivery.is_complete) {
             delivered.lagging = self.hear_word(source, delivery.via, word, rules, now);
         }

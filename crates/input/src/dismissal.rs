@@ -24,6 +24,9 @@ pub enum Hindrance {
     InDoubt,
     #[n(2)]
     Unnamed,
+    /// It is no file, but so many rows that were refused of a stream.
+    #[n(3)]
+    Skipped,
 }
 
 /// The files that an operator means. Without `whom` or `is_for_all`, they must be of one source.
@@ -95,6 +98,17 @@ impl Files<'_> {
                 }
             }
         }
+        for (source, doubt) in doubts.iter().filter(|it| choice.whom.as_ref().is_none_or(|whom| whom.covers(&it.0))) {
+            let is_meant = |it: &MeantFile| choice.file.as_ref().is_none_or(|text| it.sha256.to_string() == *text);
+            match doubt.as_skipped(source).filter(is_meant) {
+                Some(rows) if choice.keep_rows => {
+                    meant.push((rows, Hindrance::Skipped));
+                    sources.push(source.clone());
+                }
+                Some(_) => undecided.push((source.clone(), doubt.clone())),
+                None => {}
+            }
+        }
         let all = list(meant.iter().map(|it| &it.0).dedup());
         let why = if !undecided.is_empty() {
             undecided.truncate(PAGE_ITEMS_MAX);
@@ -143,6 +157,7 @@ impl TableData {
             let place =
                 self.find(source, *sha256).filter(|&it| self.file_at(it).as_meant(&self.expiries).rows == *rows);
             match (place, hindrance) {
+                (_, Hindrance::Skipped) => self.dismiss_skipped(source, window, *rows),
                 (None, _) => {}
                 (Some(place), Hindrance::Refused) => self.strike_off(place, window, Rules::V2, now),
                 (Some(place), Hindrance::InDoubt) => self.keep(place, window, now),

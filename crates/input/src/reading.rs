@@ -156,7 +156,7 @@ impl Input {
             position: now,
             read,
             rows_known: windows.iter().map(|&window| data.content(window)).sum::<Content>().totals.rows,
-            set_aside_rows,
+            set_aside_rows: set_aside_rows.saturating_add(data.skipped_rows(windows)),
         })
     }
 

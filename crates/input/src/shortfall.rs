@@ -83,6 +83,14 @@ pub enum Cause {
     /// It is equal to a file that came later.
     #[n(3)]
     CopiedBy(#[n(0)] Source),
+    /// It is no file, but what was [refused](crate::skipped) of a stream.
+    #[n(4)]
+    Skipped {
+        #[n(0)]
+        rows: u64,
+        #[n(1)]
+        all_rows: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
@@ -99,8 +107,13 @@ pub struct RefusedFile {
 
 impl fmt::Display for Doubt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?} ({:.16}), which ", self.name, self.sha256.to_string())?;
+        if !matches!(self.cause, Cause::Skipped { .. }) {
+            write!(f, "{:?} ({:.16}), which ", self.name, self.sha256.to_string())?;
+        }
         match &self.cause {
+            Cause::Skipped { rows, all_rows } => {
+                write!(f, "{all_rows} rows, of which {rows} were refused, and that is over bad_rows_percent")
+            }
             Cause::Flawed(_) => f.write_str("is flawed"),
             Cause::EqualTo(source) => write!(f, "may be a copy, as {source} has the same content"),
             Cause::CopiedBy(source) => {
@@ -136,8 +149,13 @@ impl fmt::Display for Shortfall {
             }
             said.extend(self.unvouched.map(|why| why.to_string()));
         }
-        if !self.doubts.is_empty() {
-            let files = self.doubts.iter().join(", and ");
+        let (skipped, files): (Vec<_>, Vec<_>) =
+            self.doubts.iter().partition(|it| matches!(it.cause, Cause::Skipped { .. }));
+        said.extend(skipped.iter().map(|rows| {
+            format!("has delivered {rows}: send them again, mended, if you can, and run `table dismiss --keep-rows`")
+        }));
+        if !files.is_empty() {
+            let files = files.iter().join(", and ");
             said.push(format!("has delivered {files}: run `table withdraw`, or `table dismiss --keep-rows`"));
         }
         said.extend(self.withdrawn_load.as_ref().map(|it| it.to_string()));

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Patience, Window};
 
 use crate::table::TableData;
-use crate::{Input, Mark, Marks, Position, Rule, Rules, Source, Spans, window_after};
+use crate::{Input, Mark, Marks, Position, Rule, Rules, Skips, Source, Spans, window_after};
 
 /// A box that is written to lists what it has every minute.
 const LAG_MS_MAX: i64 = 120_000;
@@ -49,6 +49,9 @@ pub struct Word {
     /// Version 1 takes no notice of it.
     #[n(9)]
     pub census: Option<Census>,
+    /// Versions before 3 take no notice of it.
+    #[n(10)]
+    pub skips: Option<Box<Skips>>,
 }
 
 /// How many of a source's meters a box has heard.
@@ -179,8 +182,19 @@ impl Stream {
     pub const WRITES_WAIT_MS: i64 = 10_000;
 
     fn hear(&mut self, via: NodeId, word: Word, rules: Rules, now: Position) {
-        let Word { patience, hold, run, marks, spans, through_unix_ms, has_lost_rows, now_unix_ms, lead_ms, census } =
-            word;
+        let Word {
+            patience,
+            hold,
+            run,
+            marks,
+            spans,
+            through_unix_ms,
+            has_lost_rows,
+            now_unix_ms,
+            lead_ms,
+            census,
+            ..
+        } = word;
         let known = self.holders.remove(&via);
         let mark = known.as_ref().and_then(|it| it.mark);
         if has_lost_rows || mark.is_some_and(|it| marks.lack(it, run)) {
@@ -371,6 +385,9 @@ impl TableData {
                 let lead_ms = if stream.passed_unix_ms <= Some(unix_ms) { word.lead_ms } else { 0 };
                 stream.distrust_before(unix_ms.saturating_add(lead_ms));
             }
+        }
+        if let Some(skips) = word.skips.as_ref().filter(|_| rules.has(Rule::SkippedRows)) {
+            self.hear_skips(source, skips);
         }
         let window_s = self.table.window_s;
         let Some(stream) = self.sources.get_mut(source).and_then(|facts| facts.stream.as_mut()) else {

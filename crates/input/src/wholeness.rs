@@ -125,7 +125,9 @@ impl TableData {
         });
         // A file may equal another both by its bytes and by its rows.
         let is_equal = |it: &Doubt| matches!(it.cause, Cause::EqualTo(_) | Cause::CopiedBy(_));
-        doubts.dedup_by(|a, b| (&a.0, a.1.sha256) == (&b.0, b.1.sha256) && is_equal(&a.1) && is_equal(&b.1)).collect()
+        let doubts =
+            doubts.dedup_by(|a, b| (&a.0, a.1.sha256) == (&b.0, b.1.sha256) && is_equal(&a.1) && is_equal(&b.1));
+        self.doubts_of_skipped(window).chain(doubts).collect()
     }
 
     fn notes(&self, window: Window) -> impl Iterator<Item = (&Source, &Note, u32)> {

@@ -52,6 +52,9 @@ pub(crate) struct WindowFacts {
     /// It has had a file that only another window's receipt named. Version 1 does not say.
     #[n(20)]
     pub has_had_strays: Option<bool>,
+    /// The rows that were refused of each stream. Versions before 3 count them with its files.
+    #[n(21)]
+    pub skipped: Option<BTreeMap<Source, crate::skipped::Skipped>>,
 }
 
 /// Who has said that a source's files of a window are all.

@@ -193,6 +193,8 @@ pub struct FileNotes {
     pub open_last_line: Option<String>,
     /// A warning, if lines above its header were skipped that have the cells of a row.
     pub doubtful_titles: Option<String>,
+    /// A refusal, if one of its unread columns may be a misspelling of a reading that it lacks.
+    pub misspelling: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

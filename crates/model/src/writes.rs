@@ -1,5 +1,6 @@
 //! Rows that a sender writes straight to a box, and what a table declares about rows that are late or bad.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
@@ -51,7 +52,7 @@ pub struct IntakeRules {
     pub patience: Patience,
     /// Sources that still owe a window so long after its close are given up.
     pub give_up_after_s: Option<u32>,
-    /// Of a million rows in a file, so many may have a value that cannot be read.
+    /// Of a million rows in a file, so many may have a value that cannot be read, or no usable time.
     pub bad_rows_ppm: u32,
     /// Its input also outlasts the loss of its segment's disks.
     pub survives_segment: bool,
@@ -59,14 +60,24 @@ pub struct IntakeRules {
     pub sources: Option<SpoolSources>,
     /// A box answers for a write that no other has witnessed.
     pub accepts_lone_writes: bool,
+    /// One of its options that 0.7.0 could not read.
+    pub third_version_option: Option<&'static str>,
     /// How far a [`Sighting`] is after the time by which its row has a window.
     pub sighting_lag_ms: i64,
 }
 
 impl IntakeRules {
     pub fn allows(self, bad_rows: u64, all_rows: u64) -> bool {
-        u128::from(bad_rows) * 1_000_000 <= u128::from(all_rows) * u128::from(self.bad_rows_ppm)
+        tolerates(self.bad_rows_ppm, bad_rows, all_rows)
     }
+
+    pub fn window_of(self, sighting: &Sighting, window_s: u32) -> Window {
+        Window::containing((sighting.unix_ms - self.sighting_lag_ms).div_euclid(1000), window_s)
+    }
+}
+
+pub fn tolerates(bad_rows_ppm: u32, bad_rows: u64, all_rows: u64) -> bool {
+    u128::from(bad_rows) * 1_000_000 <= u128::from(all_rows) * u128::from(bad_rows_ppm)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,6 +97,8 @@ pub struct Write {
     pub plausible: RangeInclusive<Window>,
     /// Where a file may be made for a moment.
     pub folder: PathBuf,
+    /// No table can declare `ignored_columns` yet, so a row that would need it is taken.
+    pub ignores_unknown_fields: bool,
 }
 
 /// One statement's rows, which another protocol has cut into cells.
@@ -109,7 +122,15 @@ pub struct Written {
     pub bad: Refusals,
     /// Rows whose time is in no plausible window.
     pub strays: Refusals,
+    /// How many of both kinds have a time in each plausible window.
+    pub refused_by_window: BTreeMap<Window, u64>,
     pub unread_columns: Vec<String>,
+}
+
+impl Written {
+    pub fn refused_rows(&self) -> u64 {
+        self.bad.rows + self.strays.rows
+    }
 }
 
 /// A meter was heard at some time.

@@ -1,7 +1,7 @@
 //! Creating, altering, dropping and listing tables.
 
 use futures::future::try_join_all;
-use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Table, Totals, Traits, input, schedule_behind};
+use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Rule, Table, Totals, Traits, input, schedule_behind};
 use xorcast_model::engine::{Query, TableInfo};
 
 use crate::trial::TableStatement;
@@ -12,7 +12,7 @@ impl Node {
     pub async fn create_table(&self, who: &str, statement: String) -> Result<api::Table> {
         let seen = self.catalog.position(self.deadline()).await?;
         self.try_out(TableStatement::Create(statement.clone())).await?;
-        let info = self.table_info(statement).await?;
+        let info = self.readable_by_all(statement).await?;
         let (traits, TableInfo { name, definition, .. }) = (traits_of(&info), info);
         if let Some(schedule) = schedule_behind(&name) {
             return Err(Error::invalid(format!("the name {name:?} is kept for the results of schedule {schedule:?}")));
@@ -40,12 +40,24 @@ impl Node {
         let table = self.table(&self.try_out(TableStatement::Alter(statement.clone())).await?).await?;
         let (engine, from, text) = (self.engine.clone(), table.definition.clone(), statement.clone());
         let to = self.cpu.brief(move || engine.alter_table(&from, &text)).await?;
-        let (traits, by) = (traits_of(&self.table_info(to.clone()).await?), self.stamp(who));
+        let (traits, by) = (traits_of(&self.readable_by_all(to.clone()).await?), self.stamp(who));
         self.check_schedules_under(&table.name, &to, traits.has_key && !table.has_key).await?;
         let (name, id, from) = (table.name.clone(), table.created_at, table.definition);
         self.change_table(table.name.clone(), input::Command::AlterTable { name, id, from, to, traits, statement, by })
             .await?;
         self.view_table(self.table(&table.name).await?).await
+    }
+
+    /// Until an upgrade is finalized, a box may go back to the release before.
+    async fn readable_by_all(&self, definition: String) -> Result<TableInfo> {
+        let info = self.table_info(definition).await?;
+        match info.intake.third_version_option.filter(|_| !self.catalog.rules().has(Rule::ThirdTableOptions)) {
+            None => Ok(info),
+            Some(option) => Err(Error::new(
+                ErrorKind::NotNow,
+                format!("0.7.0 cannot read this value of option {option}: run `cluster upgrade --finalize` first"),
+            )),
+        }
     }
 
     pub async fn drop_table(&self, who: &str, request: api::DropTable) -> Result<()> {

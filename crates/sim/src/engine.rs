@@ -15,6 +15,7 @@ use crate::scenario::pick;
 
 /// Between a definition and its seconds of lateness, this makes a table for streams. Their files are real. Options may follow:
 /// `interval SECONDS` for rows that are sent at their interval's end, and `shift N`, which is added to each value as it is read.
+/// With `lone 1`, a box takes writes though it hears no other.
 pub const STREAM: &str = " with lateness ";
 pub const SILENCE_S: u32 = 5;
 
@@ -42,6 +43,7 @@ impl Engine for NamedFiles {
             let interval_s = option(create_table, "interval").unwrap_or(0);
             info.intake.patience =
                 Patience { lateness_s: option(create_table, "lateness"), silence_s: SILENCE_S + interval_s };
+            info.intake.accepts_lone_writes = option(create_table, "lone").is_some();
             info.intake.sighting_lag_ms = (i64::from(interval_s) * 1000 - 1).max(0);
         }
         Ok(info)

@@ -9,8 +9,10 @@ use xorcast_ingest::{self as ingest, Error::Unavailable};
 use xorcast_model::writes::{Sighting, Written};
 
 use crate::outbox::Waiter;
+use crate::request::Sender;
 use crate::stream::{Arrival, Event};
 use crate::tables::Known;
+use crate::witness::no_witness;
 use crate::{Ack, Error, MEMORY_BYTES, Request, Shared};
 
 /// What a write takes besides its rows.
@@ -23,8 +25,14 @@ impl Shared {
         known: Arc<Known>,
         written: Written,
         &Request { ack, ref source, .. }: &Request,
+        sender: Sender,
     ) -> Result<oneshot::Receiver<ingest::Result<()>>, Error> {
-        check_windows(&known, &written.sightings)?;
+        check_windows(&known, &written)?;
+        // A collector's rows are on this disk alone either way, and live results can use them only once they are taken.
+        let needs_witness = ack == Ack::Box && sender != Sender::Collector && !known.info.intake.accepts_lone_writes;
+        if needs_witness && self.is_alone() {
+            return Err(no_witness(&known.table.name).into());
+        }
         if ack == Ack::Box {
             self.journal.check_room(written.rows.len() as u64).await.map_err(ingest::Error::from)?;
         } else if let Some(error) = self.trouble(&known.table.name, source) {
@@ -34,17 +42,18 @@ impl Shared {
         let charge = self.memory.clone().try_acquire_many_owned(bytes.min(MEMORY_BYTES) as u32);
         let _charge = charge.map_err(|_| Unavailable("this box has too many writes under way".into()))?;
         let (reply, answer) = oneshot::channel();
-        let arrival = Arrival { known: known.clone(), written, ack, waiter: Waiter { reply, _charge } };
+        let arrival = Arrival { known: known.clone(), written, ack, needs_witness, waiter: Waiter { reply, _charge } };
         self.send(known, source, Event::Write(arrival))?;
         Ok(answer)
     }
 }
 
 /// Each takes room in every voter.
-fn check_windows(known: &Known, sightings: &[Sighting]) -> Result<(), Error> {
-    let mut windows = BTreeSet::new();
-    for sighting in sightings {
-        windows.insert(sighting.unix_ms.div_euclid(i64::from(known.info.window_s) * 1000));
+fn check_windows(known: &Known, written: &Written) -> Result<(), Error> {
+    let (mut windows, info) = (BTreeSet::new(), &known.info);
+    let good = written.sightings.iter().map(|it| info.intake.window_of(it, info.window_s));
+    for window in good.chain(written.refused_by_window.keys().copied()) {
+        windows.insert(window);
         if windows.len() > LOAD_PARTS_MAX {
             return Err(Error::TooLarge(format!("a write may have rows of {LOAD_PARTS_MAX} windows")));
         }

@@ -49,7 +49,11 @@ impl Stream {
         } else if !ingester.live.briefing().tables.contains_key(&self.table) {
             return Err(Error::unavailable("no schedule is known to read this table, but a neighbour may know of one"));
         }
-        let writes = self.shared.journal.read(page).await?.records.into_iter().map(|it| it.rows).collect();
+        let records = self.shared.journal.read(page).await?.records;
+        let writes = Vec::from_iter(records.into_iter().filter(|it| it.row_count > 0).map(|it| it.rows));
+        if writes.is_empty() {
+            return Ok(None);
+        }
         let (_path, delivery) = self.join(&known, writes, page.serial() as i64).await?;
         let (file, digests) = (self.timed_file(&known, &delivery), ingester.digests_of(&delivery).await?);
         let file = xorcast_ingest::TimedFile { position: ingester.live.briefed_position(), ..file };

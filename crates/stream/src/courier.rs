@@ -9,13 +9,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use tempfile::TempPath;
 use tokio::time::{sleep, timeout_at};
-use xorcast_catalog::input::{self, Hold, Mark, Spans, Word};
-use xorcast_catalog::{Applied, Intake, Label, Refusal, Route};
+use xorcast_catalog::input::{self, Hold, Mark, Skips, Spans, Word};
+use xorcast_catalog::{Applied, Intake, Label, Refusal, Route, Rule};
 use xorcast_ingest::{Delivery, Digests, Error, Result, TimedFile};
 use xorcast_model::engine::FileNotes;
 use xorcast_model::{Digest, NodeId, Window, cbor};
 
 use crate::custody::DiskCheck;
+use crate::journal::Record;
 use crate::outbox::Parcel;
 use crate::stream::{Event, Stream};
 use crate::tables::Known;
@@ -86,8 +87,10 @@ impl Stream {
             records.extend(contents.records);
         }
         records.iter().for_each(|record| word.spans.join(&record.spans, word.patience.silence_ms()));
-        let refused_rows = records.iter().map(|record| record.refused_rows).sum();
-        let writes = Vec::from_iter(records.into_iter().map(|record| record.rows));
+        let (skips, refused_rows) = self.skips(known, parcel, &records);
+        word.skips = skips.map(Box::new);
+        let writes = Vec::from_iter(records.into_iter().filter(|it| it.row_count > 0).map(|it| it.rows));
+        let uncounted_rows = if writes.is_empty() { refused_rows } else { 0 };
         let listed = match writes.is_empty() {
             true => Ok(self.say(known, word.clone()).await?),
             false => self.list(known, writes, refused_rows, word.clone(), salt).await,
@@ -110,8 +113,23 @@ impl Stream {
         if has_lost_rows {
             self.note_loss_is_heard().await;
         }
+        self.uncounted_rows.store(uncounted_rows, Ordering::Relaxed);
         self.lagging.send_replace((lagging, parcel.through_unix_ms));
         Ok(outcome)
+    }
+
+    /// Also gives the refused rows that no word can tell of, and that count with a file.
+    fn skips(&self, known: &Known, parcel: &Parcel, records: &[Record]) -> (Option<Skips>, u64) {
+        let is_heard = self.shared.ingester.catalog.rules().has(Rule::SkippedRows);
+        let (mut counts, mut other_rows) = (parcel.skips.clone(), self.uncounted_rows.load(Ordering::Relaxed));
+        for record in records {
+            match record.skips.as_ref().filter(|_| is_heard) {
+                Some(own) => counts.join(own),
+                None => other_rows += record.refused_rows,
+            }
+        }
+        let skips = Skips { counts, bad_rows_ppm: known.info.intake.bad_rows_ppm };
+        (Some(skips).filter(|it| is_heard && !it.counts.0.is_empty()), other_rows)
     }
 
     /// Whether it has only pages that a crash has brought back.
@@ -207,6 +225,7 @@ impl Stream {
             has_lost_rows: false,
             lead_ms: self.lead_ms.load(Ordering::Relaxed),
             census: *self.census.lock(),
+            skips: None,
             now_unix_ms: self.shared.ingester.host.unix_ms(),
         }
     }

@@ -13,6 +13,7 @@ use crate::Shared;
 use crate::front::Past;
 use crate::journal::{Head, Page};
 use crate::stream::{Event, Stream};
+use crate::witness::possible_witnesses;
 
 const ASK_INTERVAL: Duration = Duration::from_secs(3);
 /// A quarter of an hour. After that the disk is taken to lack rows, so that later windows need not wait.
@@ -96,6 +97,24 @@ impl Stream {
 
     /// Asks whether another box knows of a sync that the disk lacks. `head` is as the box found it.
     pub async fn check_disk(&self, head: Head) {
+        self.await_usual_witness(&head).await;
+        // The only box that heard of a sync may be down now.
+        let (link, own) = (&self.shared.ingester.link, self.marks.lock().clone());
+        let is_settled = || *self.disk.borrow() == DiskCheck::Settled;
+        while is_settled() && self.head.lock().await.as_ref().is_some_and(|it| it.began == head.began) {
+            let testimony = self.shared.testimony().await;
+            if testimony.shows_loss(head.began, &own, self.shared.run) {
+                self.disk.send_replace(DiskCheck::Lacking);
+                _ = self.events.send(Event::Speak);
+            } else if possible_witnesses(link).iter().all(|it| testimony.by_box.contains_key(it)) {
+                return;
+            }
+            drop(testimony);
+            sleep(ASK_INTERVAL).await;
+        }
+    }
+
+    async fn await_usual_witness(&self, head: &Head) {
         let (catalog, link) = (&self.shared.ingester.catalog, &self.shared.ingester.link);
         let is_open = |it: &DiskCheck| matches!(it, DiskCheck::Unasked | DiskCheck::Waiting(_));
         for asks in 1.. {
@@ -104,13 +123,11 @@ impl Stream {
                 sleep(ASK_INTERVAL / 10).await;
             }
             let (testimony, grid) = (self.shared.testimony().await, link.grid());
-            let known =
-                Vec::from_iter(testimony.by_box.values().filter_map(|it| it.get(&head.began)).flat_map(Marks::iter));
+            let shows_loss = testimony.shows_loss(head.began, &self.marks.lock(), self.shared.run);
             let named = Vec::from_iter(head.witnesses.iter().flatten().filter(|it| grid.members.contains_key(it)));
             let has_word = named.is_empty() || named.iter().any(|it| testimony.by_box.contains_key(it));
             drop(testimony);
-            let own = self.marks.lock().clone();
-            let verdict = match known.into_iter().any(|it| own.lack(it, self.shared.run) && !own.have_outlived(it)) {
+            let verdict = match shows_loss {
                 false if has_word => DiskCheck::Settled,
                 false if asks < ASKS_MAX => {
                     DiskCheck::Waiting(Vec::from_iter(named.iter().map(|&&it| grid.name(it))).join(" or "))

@@ -9,9 +9,10 @@ use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use xorcast_catalog::Refusal;
-use xorcast_catalog::input::{Hold, Word};
+use xorcast_catalog::input::{Hold, SkipCounts, Spans, Word};
 use xorcast_ingest::{Error, Result};
 use xorcast_model::Window;
+use xorcast_model::writes::Written;
 
 use crate::Ack;
 use crate::custody::DiskCheck;
@@ -19,8 +20,10 @@ use crate::cutter::{Cut, Cutter, FILE_ROWS_MAX};
 use crate::front::Past;
 use crate::journal::{Chain, Head, Page, Record};
 use crate::outbox::{Parcel, Waiter};
+use crate::skips::Skipper;
 use crate::stream::{Arrival, Event, Stream};
 use crate::tables::Known;
+use crate::witness::no_witness;
 
 /// A box lets go of a source that has moved to another, so that its own death holds back no window.
 const MOVED_AFTER: Duration = Duration::from_secs(10);
@@ -53,6 +56,9 @@ pub(crate) struct Desk<'a> {
     last_serial: u64,
     /// For the page, and not yet synced.
     unsynced: Vec<(Record, Waiter)>,
+    /// Some of those may not be answered on this box's word alone.
+    needs_witness: bool,
+    skipper: Skipper,
     last_write: Option<Instant>,
     release_at: Instant,
     /// They are dropped once it has let go, or the source writes again.
@@ -76,6 +82,8 @@ impl<'a> Desk<'a> {
             page,
             last_serial,
             unsynced,
+            needs_witness: false,
+            skipper: Skipper::default(),
             last_write,
             release_at,
             release_watchers,
@@ -196,7 +204,7 @@ impl<'a> Desk<'a> {
 
     async fn take(&mut self, arrivals: VecDeque<Arrival>) {
         let mut refusal = None;
-        for Arrival { known, written, ack, mut waiter } in arrivals {
+        for Arrival { known, written, ack, needs_witness, mut waiter } in arrivals {
             // After a loss, the log distrusts windows only as far ahead as it has heard that rows may be.
             let lead_ms = written.sightings.iter().map(|it| it.unix_ms).max().map_or(0, |it| it - self.now_unix_ms());
             let is_further_ahead = self.stream.lead_ms.fetch_max(lead_ms, Ordering::Relaxed)
@@ -217,19 +225,24 @@ impl<'a> Desk<'a> {
             self.release_watchers.clear();
             let (bytes, row_count, now_unix_ms) =
                 (written.rows.len() as u64, written.sightings.len() as u64, self.now_unix_ms());
+            let skips = self.count_skips(&written, now_unix_ms);
+            let first_window =
+                skips.0.keys().map(|it| it.0).fold(self.cutter.first_window(&written.sightings), Window::min);
             // No window would wait for such rows, if they were lost with this disk.
             let is_unguarded = ack == Ack::Box
-                && (is_further_ahead || self.may_be_final(self.cutter.first_window(&written.sightings), now_unix_ms))
+                && (is_further_ahead || self.may_be_final(first_window, now_unix_ms))
                 && !self.stream.shared.ingester.live.is_adrift();
-            let (cut, spans) =
-                self.cutter.add(&written.sightings, bytes, ack == Ack::Grid || is_unguarded, now_unix_ms);
+            let (cut, spans) = match row_count {
+                0 => (Cut::After { through_unix_ms: self.cutter.cut(now_unix_ms) }, Spans::default()),
+                _ => self.cutter.add(&written.sightings, bytes, ack == Ack::Grid || is_unguarded, now_unix_ms),
+            };
             self.stream.lead_ms.store(self.cutter.front.lead_ms, Ordering::Relaxed);
             *self.stream.census.lock() = self.cutter.front.census();
             if let Cut::Before { through_unix_ms } = cut {
-                self.parcel.spans = spans.clone();
+                (self.parcel.spans, self.parcel.skips) = (spans.clone(), skips.clone());
                 self.cut(through_unix_ms).await;
             }
-            let (refused_rows, front_unix_ms) = (written.bad.rows + written.strays.rows, self.cutter.front_unix_ms());
+            let (refused_rows, front_unix_ms) = (written.refused_rows(), self.cutter.front_unix_ms());
             let record = Record {
                 rows: written.rows,
                 row_count,
@@ -237,14 +250,16 @@ impl<'a> Desk<'a> {
                 spans,
                 front_unix_ms,
                 was_confirmed,
+                skips: Some(skips),
                 ..Record::default()
             };
             self.parcel.rows += row_count;
             if is_unguarded {
-                waiter = self.once_listed(waiter);
+                waiter = self.once_listed(waiter, None);
             }
             if ack == Ack::Box {
                 self.unsynced.push((record, waiter));
+                self.needs_witness |= needs_witness;
             } else {
                 self.parcel.records.push(record);
                 self.parcel.waiters.push(waiter);
@@ -257,6 +272,13 @@ impl<'a> Desk<'a> {
         if self.announced.is_none() && self.last_write.is_none() {
             self.release_at = self.release_at.min(Instant::now() + MOVED_AFTER);
         }
+    }
+
+    fn count_skips(&mut self, written: &Written, now_unix_ms: i64) -> SkipCounts {
+        let Cutter { rules, window_s, ref front, .. } = self.cutter;
+        let presumed = Window::containing(front.past.passed_unix_ms.unwrap_or(now_unix_ms).div_euclid(1000), window_s);
+        let windows = written.sightings.iter().map(|it| rules.window_of(it, window_s));
+        self.skipper.add(written, windows, presumed, || self.stream.shared.next_mark())
     }
 
     /// A box that has restarted on an island goes by its head.
@@ -280,14 +302,18 @@ impl<'a> Desk<'a> {
             || rules.patience.due_unix_ms(window, *window_s).is_some_and(|due| due <= logged.min(now_unix_ms).max(said))
     }
 
-    /// Holds an answer back until the next file is listed, or the box has lost the log.
-    fn once_listed(&mut self, Waiter { reply: mut sender, _charge }: Waiter) -> Waiter {
+    /// Holds an answer back until the next file is listed. If the box loses the log first, it `refuses`, or else answers.
+    fn once_listed(&mut self, Waiter { reply: mut sender, _charge }: Waiter, refuses: Option<Error>) -> Waiter {
         let ((reply, synced), (watcher, listed)) = (oneshot::channel(), oneshot::channel());
         let live = self.stream.shared.ingester.live.clone();
         self.parcel.watchers.push(watcher);
         self.stream.shared.spawn(async move {
             let Ok(outcome) = synced.await else { return };
-            tokio::select! { biased; _ = listed => {}, () = live.until_adrift() => {}, () = sender.closed() => {} }
+            let outcome = tokio::select! { biased;
+                _ = listed => outcome,
+                () = live.until_adrift() => refuses.map_or(outcome, Err),
+                () = sender.closed() => return,
+            };
             _ = sender.send(outcome);
         });
         Waiter { reply, _charge }
@@ -351,7 +377,7 @@ impl<'a> Desk<'a> {
         Ok(self.stream.save_head(&self.known.table, is_held).await?)
     }
 
-    /// Rows that cannot be synced are answered once the grid has them.
+    /// Rows that cannot be synced, or that find no witness, are answered once the grid has them.
     async fn sync(&mut self) {
         let (mut records, waiters): (Vec<_>, Vec<_>) = std::mem::take(&mut self.unsynced).into_iter().unzip();
         if records.is_empty() {
@@ -363,17 +389,24 @@ impl<'a> Desk<'a> {
             self.last_serial = (self.last_serial + 1).max(self.now_unix_ms().unsigned_abs());
             Page::new(table, &source.name, self.last_serial)
         });
-        let (began, head) = self.stream.head.lock().await.as_ref().map(|it| (it.began, it.id)).unzip();
+        let (head, needs_witness) = (self.stream.head.lock().await.clone(), std::mem::take(&mut self.needs_witness));
         let (mark, before) = (shared.next_mark(), self.stream.marks.lock().clone());
-        let chain = Chain { head: head.flatten(), previous: before.last(), records: records.len() };
+        let chain = Chain { head: head.as_ref().and_then(|it| it.id), previous: before.last(), records: records.len() };
         records.iter_mut().for_each(|record| record.chain = Some(chain));
         let marks = before.with(mark);
         match shared.journal.append(&mut page, records.clone(), marks.clone()).await {
             Ok(()) => {
                 *self.stream.marks.lock() = marks;
-                OptionFuture::from(began.map(|began| shared.tell_witnesses(began, mark))).await;
+                let told = OptionFuture::from(head.as_ref().map(|head| shared.tell_witnesses(head, mark))).await;
+                let is_safe = told == Some(true) || !needs_witness;
                 self.page = Some(page);
-                waiters.into_iter().for_each(|waiter| _ = waiter.reply.send(Ok(())));
+                for waiter in waiters {
+                    let waiter = if is_safe { waiter } else { self.once_listed(waiter, Some(no_witness(table))) };
+                    _ = waiter.reply.send(Ok(()));
+                }
+                if !is_safe {
+                    _ = self.stream.events.send(Event::Speak);
+                }
             }
             Err(error) => {
                 tracing::warn!(table, source = source.name, %error, "a stream's rows could not be synced");
@@ -458,7 +491,7 @@ impl<'a> Desk<'a> {
         self.stream.passed_elsewhere.send_replace(i64::MIN);
         self.stream.said_unix_ms.store(i64::MIN, Ordering::Relaxed);
         *self.stream.census.lock() = None;
-        (self.announced, self.parcel, self.release_watchers, self.last_write) = Default::default();
+        (self.announced, self.parcel, self.release_watchers, self.last_write, self.skipper) = Default::default();
         self.cutter = Cutter::new(self.cutter.window_s, self.cutter.rules);
         if let Some(Event::Write(arrival)) = self.deferred.first() {
             self.go_by(arrival.known.clone());

@@ -27,6 +27,7 @@ use xorcast_catalog::{Intake, Source};
 use xorcast_ingest as ingest;
 use xorcast_model::writes::WriteFormat;
 
+use crate::request::Sender;
 use crate::tables::Known;
 use crate::{Ack, Error, Request, Streams, Taken, check_takes_writes, twin_with_whole_messages};
 
@@ -38,8 +39,6 @@ pub const INBOX_FILE_BYTES_MAX: usize = 16 << 20;
 pub const INBOX_LOSS: &str = "lost";
 /// The ending of the file with which a collector begins.
 pub const INBOX_BEGINNING: &str = "began";
-/// How many rows were set aside since the last good one. A count reaches the log only with rows.
-const UNCOUNTED_FILE: &str = ".uncounted";
 const PRECISIONS: [&str; 4] = ["ns", "us", "ms", "s"];
 const IDLE_POLL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -115,14 +114,6 @@ fn set_aside(first: &Path, body: Option<&[u8]>, reason: &str) -> io::Result<()> 
     fs::File::open(folder)?.sync_all()
 }
 
-/// It also fails if the box could not remove files here, which it would then write again and again.
-fn uncounted_rows(folder: &Path) -> io::Result<u64> {
-    tempfile::tempfile_in(folder)?;
-    let path = folder.join(UNCOUNTED_FILE);
-    let is_count = fs::symlink_metadata(&path).is_ok_and(|it| it.is_file() && it.len() < 16);
-    Ok(if is_count { fs::read_to_string(path)?.parse().unwrap_or(0) } else { 0 })
-}
-
 impl Streams {
     /// Never returns.
     pub async fn watch_inbox(self, spool: PathBuf) {
@@ -172,20 +163,22 @@ impl Streams {
         let source = format!("@{source}");
         // A listing may miss a file that is made meanwhile, and have a later one. A second listing has both.
         let list = move || {
-            let Some(last) = entries(&own, fs::FileType::is_file)?.pop() else { return Ok((Vec::new(), 0)) };
+            let Some(last) = entries(&own, fs::FileType::is_file)?.pop() else { return Ok(Vec::new()) };
+            // A box that could not remove the files would write them again and again.
+            tempfile::tempfile_in(&own)?;
             let files = entries(&own, fs::FileType::is_file)?.into_iter().filter(|it| *it <= last);
-            io::Result::Ok((files.collect(), uncounted_rows(&own)?))
+            io::Result::Ok(files.collect())
         };
         let listed = ingester.cpu.brief(list).await;
         if listed.is_err() {
             self.owe(table, &source).await;
         }
-        let (mut files, mut uncounted) = listed.map_err(ingest::Error::from)?;
+        let mut files: Vec<_> = listed.map_err(ingest::Error::from)?;
         while !files.is_empty() {
             let known = self.0.tables.get(table).await?;
             check_takes_writes(&known.info)?;
             let (read, all) = ingester.cpu.decoding(move || (next_write(&files), files)).await;
-            let ((taken, body), first, noted) = (read.map_err(ingest::Error::from)?, all[0].clone(), uncounted);
+            let ((taken, body), first) = (read.map_err(ingest::Error::from)?, all[0].clone());
             files = all[taken.len().max(1)..].to_vec();
             let outcome = match taken.is_empty() {
                 true if first.extension().is_some_and(|it| it == INBOX_BEGINNING) => {
@@ -197,7 +190,7 @@ impl Streams {
                     self.begin(table, &source, heard_unix_ms).await
                 }
                 true => Err(Error::TooLarge("the broker has dropped messages, or this one is too large".into())),
-                false => self.take_in_halves(&known, &source, &first, body.clone(), &mut uncounted).await,
+                false => self.take_in_halves(&known, &source, &first, body.clone()).await,
             };
             let reason = match outcome {
                 Ok(taken) => (taken.refused.rows > 0).then(|| taken.refused.describe(taken.rows + taken.refused.rows)),
@@ -212,9 +205,6 @@ impl Streams {
                     Some(reason) => set_aside(&first, (!taken.is_empty()).then_some(&body), &reason)?,
                     None if taken.is_empty() => fs::remove_file(&first)?,
                     None => {}
-                }
-                if uncounted != noted {
-                    write_whole(&first.with_file_name(UNCOUNTED_FILE), uncounted.to_string().as_bytes())?;
                 }
                 taken.iter().try_for_each(fs::remove_file)?;
                 // Most have none.
@@ -250,23 +240,20 @@ impl Streams {
         source: &str,
         first: &Path,
         body: Bytes,
-        uncounted: &mut u64,
     ) -> Result<Taken, Error> {
         let precision = PRECISIONS.iter().position(|it| first.extension().is_some_and(|own| own == *it));
         let (mut bodies, mut all) = (vec![body], Taken::default());
         while let Some(body) = bodies.pop() {
             let request = &Request { source: source.into(), ack: Ack::Box, body: body.clone() };
             let outcome = match precision.map(|place| 1000_i64.pow(place as u32)) {
-                Some(tick_ns) => self.take_lines(Some(&known.table.name), tick_ns, request, Some(*uncounted)).await,
+                Some(tick_ns) => self.take_lines(Some(&known.table.name), tick_ns, request, Sender::Collector).await,
                 None => {
                     let parts = vec![(known.clone(), WriteFormat::Json)];
-                    self.take(parts, Taken::default(), request, Some(*uncounted), |_, _| Ok(())).await
+                    self.take(parts, Taken::default(), request, Sender::Collector).await
                 }
             };
             match outcome {
                 Ok(taken) => {
-                    let own_bad_rows = taken.refused.rows - taken.forbidden_rows - taken.rows_without_table;
-                    *uncounted = if taken.rows > 0 { 0 } else { *uncounted + own_bad_rows };
                     all.rows += taken.rows;
                     all.refused.join(taken.refused);
                 }
@@ -294,6 +281,7 @@ impl Streams {
             now_unix_ms: ingester.host.grid_unix_ms().await?,
             lead_ms: 0,
             census: None,
+            skips: None,
             marks: Default::default(),
         };
         let report =

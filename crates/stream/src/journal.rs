@@ -14,7 +14,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use xorcast_catalog::Table;
-use xorcast_catalog::input::{Mark, Marks, Spans};
+use xorcast_catalog::input::{Mark, Marks, SkipCounts, Spans};
 use xorcast_model::{Digest, DiskReserve, NodeId, cbor};
 use xorcast_store::{Disk, is_damage};
 
@@ -104,6 +104,9 @@ pub(crate) struct Record {
     /// The log had just confirmed its table, so the rows were not meant for a later one of that name.
     #[n(8)]
     pub was_confirmed: Option<bool>,
+    /// Against which windows its refused rows count. 0.7.0 does not say.
+    #[n(9)]
+    pub skips: Option<SkipCounts>,
 }
 
 /// Ties the records of one sync to those before, so that none can be missing unnoticed.
@@ -196,7 +199,7 @@ impl Journal {
         self.outdate_copies().await
     }
 
-    /// Before an answer that no other box has heard of.
+    /// Before an answer that no usual witness has heard of.
     pub async fn outdate_copies(&self) -> io::Result<()> {
         if self.is_renewed.swap(true, Ordering::Relaxed) {
             return Ok(());

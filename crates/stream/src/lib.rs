@@ -25,9 +25,9 @@ mod original;
 mod outbox;
 mod peers;
 mod request;
+mod skips;
 mod stream;
 mod tables;
-mod uncounted;
 mod whole_messages;
 mod witness;
 
@@ -81,7 +81,6 @@ struct Shared {
     memory: Arc<Semaphore>,
     turns: [tokio::sync::Mutex<()>; WRITES_READ_AT_ONCE_MAX],
     unread_columns: Mutex<BTreeMap<String, BTreeSet<String>>>,
-    uncounted: uncounted::Uncounted,
     /// By folder, its table and why its files cannot be taken now.
     inbox_errors: Mutex<BTreeMap<std::path::PathBuf, (String, String)>>,
     stop: CancellationToken,
@@ -96,7 +95,6 @@ impl Streams {
         stop: CancellationToken,
     ) -> ingest::Result<Self> {
         witness::serve(&ingester.link, disk.clone()).await?;
-        let uncounted = uncounted::Uncounted::open(disk.clone()).await;
         let (journal, kept) = Journal::open(disk, ingester.scratch.disk_reserve().clone()).await?;
         let (tables, memory) = (Tables::new(ingester.clone()), Arc::new(Semaphore::new(MEMORY_BYTES)));
         let (streams, turns, unread_columns, inbox_errors, last_serial, testimony, closed_until, inbox) =
@@ -114,7 +112,6 @@ impl Streams {
             memory,
             turns,
             unread_columns,
-            uncounted,
             inbox_errors,
             stop,
         });

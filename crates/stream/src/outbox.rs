@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
-use xorcast_catalog::input::Spans;
+use xorcast_catalog::input::{SkipCounts, Spans};
 use xorcast_ingest::{Error, Result};
 
 use crate::cutter::{FILE_BYTES_MAX, FILE_ROWS_MAX};
@@ -26,14 +26,15 @@ pub(crate) struct Parcel {
     pub watchers: Vec<oneshot::Sender<()>>,
     /// Those of a write whose rows go into the next file.
     pub spans: Spans,
+    pub skips: SkipCounts,
     pub through_unix_ms: i64,
     pub rows: u64,
 }
 
 impl Default for Parcel {
     fn default() -> Self {
-        let (pages, records, waiters, watchers, spans, rows) = Default::default();
-        Self { pages, records, waiters, watchers, spans, through_unix_ms: i64::MIN, rows }
+        let (pages, records, waiters, watchers, spans, skips, rows) = Default::default();
+        Self { pages, records, waiters, watchers, spans, skips, through_unix_ms: i64::MIN, rows }
     }
 }
 
@@ -74,6 +75,7 @@ impl Outbox {
                 last.watchers.retain(|it| !it.is_closed());
                 last.watchers.append(&mut new.watchers);
                 last.spans.join(&new.spans, 0);
+                last.skips.join(&new.skips);
                 (last.through_unix_ms, last.rows) =
                     (last.through_unix_ms.max(new.through_unix_ms), last.rows + new.rows);
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::time::timeout_at;
-use xorcast_catalog::Refusal;
+use xorcast_catalog::{Refusal, Rule};
 use xorcast_ingest::{self as ingest, plausible_windows};
 use xorcast_model::Digest;
 use xorcast_model::engine::EngineError;
@@ -68,6 +68,17 @@ impl From<EngineError> for Error {
     }
 }
 
+/// What becomes of a body with refused rows depends on what its sender does about them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sender {
+    /// It is told that nothing was stored, if there are too many.
+    OfWholeBodies,
+    /// It is told so only if no row is good.
+    OfLines,
+    /// It has acknowledged the rows already, and can tell nobody.
+    Collector,
+}
+
 type Result<T> = std::result::Result<T, Error>;
 
 impl Streams {
@@ -75,22 +86,13 @@ impl Streams {
     pub async fn write(&self, table: &str, format: WriteFormat, request: Request) -> Result<Taken> {
         let known = self.0.tables.get(table).await?;
         check_takes_writes(&known.info)?;
-        let judge = |known: &Known, Written { sightings, bad, strays, .. }: &Written| {
-            let rows = sightings.len() as u64 + bad.rows + strays.rows;
-            let refused = match known.info.intake.allows(bad.rows, rows) {
-                true if ingest::allows_strays(strays.rows, rows) => return Ok(()),
-                true => strays,
-                false => bad,
-            };
-            Err(ingest::Error::invalid(format!("nothing was stored. {}", refused.describe(rows))))
-        };
-        self.take(vec![(known, format)], Taken::default(), &request, None, judge).await
+        self.take(vec![(known, format)], Taken::default(), &request, Sender::OfWholeBodies).await
     }
 
     /// Takes every good line, as InfluxDB does, since its senders drop a batch that is refused. With `only_table`, the
     /// lines of other tables are refused.
     pub async fn write_lines(&self, only_table: Option<&str>, tick_ns: i64, request: Request) -> Result<Taken> {
-        self.take_lines(only_table, tick_ns, &request, None).await
+        self.take_lines(only_table, tick_ns, &request, Sender::OfLines).await
     }
 
     pub(crate) async fn take_lines(
@@ -98,7 +100,7 @@ impl Streams {
         only_table: Option<&str>,
         tick_ns: i64,
         request: &Request,
-        uncounted_rows: Option<u64>,
+        sender: Sender,
     ) -> Result<Taken> {
         let (engine, body) = (self.0.ingester.engine.clone(), request.body.clone());
         let (mut parts, mut taken) = (Vec::new(), Taken::default());
@@ -126,18 +128,16 @@ impl Streams {
             let reasons = lines.reasons.first().map(|place| format!("{place}: {problem}"));
             taken.refused.join(Refusals { rows: lines.rows, reasons: Vec::from_iter(reasons) });
         }
-        self.take(parts, taken, request, uncounted_rows, |_, _| Ok(())).await
+        self.take(parts, taken, request, sender).await
     }
 
-    /// `uncounted_rows` were left out of earlier writes. They count with this one, if it has a good row. With `None`
-    /// the box keeps that count.
+    /// A request that is refused whole leaves no trace.
     pub(crate) async fn take(
         &self,
         parts: Vec<(Arc<Known>, WriteFormat)>,
         mut taken: Taken,
         request: &Request,
-        mut uncounted_rows: Option<u64>,
-        judge: impl Fn(&Known, &Written) -> ingest::Result<()>,
+        sender: Sender,
     ) -> Result<Taken> {
         let (shared, mut read, mut answers) = (&self.0, Vec::new(), Vec::new());
         let agreed = shared.ingester.host.grid_unix_ms().await;
@@ -151,46 +151,45 @@ impl Streams {
             if written.strays.rows > 0 {
                 agreed.clone()?;
             }
-            judge(&known, &written)?;
+            if sender == Sender::OfWholeBodies {
+                check_tolerance(&known, &written)?;
+            }
             read.push((known, written));
         }
-        let (deadline, mut has_other_counts) = (shared.ingester.catalog.deadline(), false);
-        for (known, mut written) in read {
+        let is_taken = sender != Sender::OfLines || read.iter().any(|(_, it)| !it.sightings.is_empty());
+        let deadline = shared.ingester.catalog.deadline();
+        for (known, written) in read {
             taken.rows += written.sightings.len() as u64;
             [&written.bad, &written.strays].into_iter().for_each(|rows| taken.refused.join(rows.clone()));
             shared.note_unread(&known.table.name, &written.unread_columns);
             taken.unread_columns.extend(written.unread_columns.iter().cloned());
-            if !written.sightings.is_empty() {
-                let kept_rows = shared.uncounted.take(&known.table);
-                has_other_counts |= kept_rows > 0;
-                written.bad.rows += kept_rows + uncounted_rows.as_mut().map_or(0, std::mem::take);
-                let answer = shared.admit(known.clone(), written, request).await;
-                let count_later = move || shared.uncounted.add(&known.table, kept_rows);
-                answers.push((answer.inspect_err(|_| count_later())?, count_later));
-            } else if uncounted_rows.is_none() && written.bad.rows + written.strays.rows > 0 {
-                shared.uncounted.add(&known.table, written.bad.rows + written.strays.rows);
-                has_other_counts = true;
+            if is_taken && (!written.sightings.is_empty() || written.refused_rows() > 0) {
+                answers.push(shared.admit(known, written, request, sender).await?);
             }
         }
         drop(turn);
         let unsure =
             || ingest::Error::unavailable("the rows are not safe yet: send them again, here or to another box");
-        let answers = answers.into_iter().map(|(answer, count_later)| async move {
-            answer.await.unwrap_or_else(|_| Err(unsure())).inspect_err(|_| count_later())
-        });
-        let outcome = timeout_at(deadline, try_join_all(answers)).await;
-        if has_other_counts {
-            shared.uncounted.save().await;
-        }
-        outcome.map_err(|_| unsure())??;
+        let answers = answers.into_iter().map(|answer| async move { answer.await.unwrap_or_else(|_| Err(unsure())) });
+        timeout_at(deadline, try_join_all(answers)).await.map_err(|_| unsure())??;
         Ok(taken)
     }
 
     async fn read(&self, known: &Known, format: WriteFormat, request: &Request, now_unix_ms: i64) -> Result<Written> {
         let (engine, definition) = (self.0.ingester.engine.clone(), known.info.definition.clone());
         let plausible = plausible_windows(now_unix_ms / 1000, known.info.window_s);
-        let write =
-            Write { format, body: request.body.clone(), plausible, folder: self.0.ingester.scratch.folder().into() };
+        let (body, folder) = (request.body.clone(), self.0.ingester.scratch.folder().into());
+        let ignores_unknown_fields = !self.0.ingester.catalog.rules().has(Rule::ThirdTableOptions);
+        let write = Write { format, body, plausible, folder, ignores_unknown_fields };
         Ok(self.0.ingester.cpu.decoding(move || engine.read_write(&definition, &write)).await?)
+    }
+}
+
+fn check_tolerance(known: &Known, written: &Written) -> ingest::Result<()> {
+    let (mut refused, rows) = (written.bad.clone(), written.sightings.len() as u64 + written.refused_rows());
+    refused.join(written.strays.clone());
+    match known.info.intake.allows(refused.rows, rows) {
+        true => Ok(()),
+        false => Err(ingest::Error::invalid(format!("nothing was stored. {}", refused.describe(rows)))),
     }
 }

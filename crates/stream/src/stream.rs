@@ -1,6 +1,6 @@
 //! One source's writes to one table through this box.
 
-use std::sync::atomic::AtomicI64;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use futures::future::OptionFuture;
@@ -25,6 +25,8 @@ pub(crate) struct Stream {
     pub outbox: Outbox,
     /// For its words.
     pub lead_ms: AtomicI64,
+    /// Refused rows that wait for a file, under a cluster version whose words cannot tell of them.
+    pub uncounted_rows: AtomicU64,
     pub census: parking_lot::Mutex<Option<Census>>,
     /// `None` until the log has been asked.
     pub past: parking_lot::Mutex<Option<Past>>,
@@ -82,6 +84,8 @@ pub(crate) struct Arrival {
     pub known: Arc<Known>,
     pub written: Written,
     pub ack: Ack,
+    /// This box's disk is not enough for an answer.
+    pub needs_witness: bool,
     pub waiter: Waiter,
 }
 
@@ -95,6 +99,7 @@ impl Stream {
             source: Source::named(source),
             outbox: Outbox::default(),
             lead_ms: AtomicI64::new(0),
+            uncounted_rows: AtomicU64::new(0),
             census: Default::default(),
             past: Default::default(),
             marks: Default::default(),

@@ -39,6 +39,17 @@ impl Table {
         Self { schema: Schema::new(Vec::from_iter(fields)).into(), ..self.clone() }
     }
 
+    /// It takes any row of this table that has a time.
+    pub(crate) fn minding_only_times(&self) -> Self {
+        let fields =
+            self.schema.fields().iter().enumerate().map(|(column, field)| match Some(column) == self.time_column {
+                true => field.clone(),
+                false => Field::new(field.name(), DataType::Utf8, true).into(),
+            });
+        let options = Options { key: Vec::new(), minds_only_times: true, ..self.options.clone() };
+        Self { schema: Schema::new(Vec::from_iter(fields)).into(), key: None, options, ..self.clone() }
+    }
+
     pub fn name(&self) -> &str {
         &self.name
     }

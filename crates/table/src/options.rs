@@ -62,6 +62,10 @@ pub(crate) struct Options {
     pub is_any_batch: bool,
     /// The rows are of several messages, so one in a repeated hour refuses them all. No table declares it.
     pub has_many_messages: bool,
+    /// The rows are read only to find their times. No table declares it.
+    pub minds_only_times: bool,
+    /// See [`xorcast_model::writes::Write::ignores_unknown_fields`]. No table declares it.
+    pub ignores_unknown_fields: bool,
     pub is_lookup: bool,
     pub time_column: Option<String>,
     /// `None` is [`DEFAULT_WINDOW_S`].
@@ -266,8 +270,19 @@ impl Options {
             survives_segment: self.survives_segment,
             sources: self.sources,
             accepts_lone_writes: self.lone_writes.is_some(),
+            third_version_option: self.third_version_option(),
             sighting_lag_ms: self.interval_end_s.map_or(0, |seconds| i64::from(seconds) * 1000 - 1),
         }
+    }
+
+    fn third_version_option(&self) -> Option<&'static str> {
+        let options = [
+            ("conflicts", self.conflicts.is_some()),
+            ("ignored_columns", !self.ignored_columns.is_empty()),
+            ("sources", self.sources.is_some()),
+            ("lone_writes", self.lone_writes.is_some()),
+        ];
+        options.into_iter().find_map(|(name, is_declared)| is_declared.then_some(name))
     }
 
     pub fn maps_one_way(&self) -> bool {

@@ -72,7 +72,13 @@ impl Taken {
     }
 
     fn write(&mut self, format: WriteFormat, body: impl Into<Bytes>) {
-        let write = Write { format, body: body.into(), plausible: Window::ALL, folder: std::env::temp_dir() };
+        let write = Write {
+            format,
+            body: body.into(),
+            plausible: Window::ALL,
+            folder: std::env::temp_dir(),
+            ignores_unknown_fields: false,
+        };
         let written = self.table.read_write(&write).unwrap();
         self.good_rows += written.sightings.len();
         self.bad_rows += written.bad.rows + written.strays.rows;

@@ -20,7 +20,13 @@ fn lines(tick_ns: i64) -> WriteFormat {
 
 fn written(table: &str, format: WriteFormat, body: impl AsRef<[u8]>) -> Result<Written, EngineError> {
     let plausible = Window { start_unix_s: 1_700_000_000 }..=Window { start_unix_s: 1_900_000_000 };
-    let write = Write { format, body: body.as_ref().to_vec().into(), plausible, folder: std::env::temp_dir() };
+    let write = Write {
+        format,
+        body: body.as_ref().to_vec().into(),
+        plausible,
+        folder: std::env::temp_dir(),
+        ignores_unknown_fields: false,
+    };
     Table::parse(&format!("CREATE TABLE t {table}")).unwrap().read_write(&write)
 }
 
@@ -322,9 +328,9 @@ fn a_correction_whose_field_is_misspelt_is_not_stored() {
 }
 
 #[test]
-fn known_issue_a_correction_that_names_one_value_rightly_is_stored_without_a_misspelt_one() {
+fn a_correction_that_names_one_value_rightly_is_not_stored_without_a_misspelt_one() {
     let columns = "(meter VARCHAR, ts TIMESTAMP, kw INT, kvar INT, rev BIGINT, PRIMARY KEY (meter, ts))";
-    let table = format!("{columns} WITH (version_column = 'rev', optional = 'kvar')");
+    let table = format!("{columns} WITH (version_column = 'rev', optional = 'kvar', ignored_columns = 'Signal')");
     let stored = |name: &str, rev: i64| {
         [
             (lines(1_000_000_000), format!("t,meter=a kw=5,{name}=1,rev={rev}i 1800000000")),
@@ -333,7 +339,34 @@ fn known_issue_a_correction_that_names_one_value_rightly_is_stored_without_a_mis
         ]
         .map(|(format, body)| written(&table, format, body).map_or(0, |it| it.sightings.len()))
     };
-    assert_eq!(stored("kvra", 2), [1; 3]);
+    assert_eq!(["kvra", "kvar", "signal"].map(|name| stored(name, 2)), [[0; 3], [1; 3], [1; 3]]);
+    for (format, body) in [
+        (lines(1_000_000_000), "t,meter=a,host=h kw=5,rev=2i 1800000000"),
+        (lines(1_000_000_000), "t,meter=a kw=5,kvar=1,other=1,rev=2i 1800000000"),
+        (WriteFormat::Json, r#"{"meter": "a", "ts": "2027-01-15", "kw": 5, "kvar": null, "other": 1, "rev": 2}"#),
+    ] {
+        assert_eq!(written(&table, format, body).unwrap().sightings.len(), 1, "{body}");
+    }
+    let reasons = write(&table, lines(1_000_000_000), "t,meter=a kw=5,kvra=1,rev=2i 1800000000").1;
+    assert!(reasons[0].contains("ALTER TABLE t SET (ignored_columns = 'kvra')"), "{reasons:?}");
+}
+
+#[test]
+fn a_refused_row_has_the_window_of_its_time_if_that_can_be_read() {
+    let rows = [("1", "2027-01-15T08:00"), ("x", "2027-01-15T08:01"), ("x", "2027-01-15T07:59"), ("x", "soon")];
+    let body = |row: fn(&str, &str) -> String| String::from_iter(rows.map(|(kw, ts)| row(kw, ts) + "\n"));
+    for (format, body) in [
+        (WriteFormat::File, "meter,ts,kw,note\n".to_owned() + &body(|kw, ts| format!("a,{ts},{kw},"))),
+        (WriteFormat::Json, body(|kw, ts| format!(r#"{{"meter": "a", "ts": "{ts}", "kw": "{kw}"}}"#))),
+        (
+            lines(1_000_000_000),
+            "t,meter=a kw=1 1800000000\nt kw=1 1800000060\nt,meter=a kww=1 1799999999\nt,meter=a kw=1".into(),
+        ),
+    ] {
+        let written = written(COLUMNS, format, &body).unwrap();
+        let windows = Vec::from_iter(written.refused_by_window.iter().map(|(it, &rows)| (it.start_unix_s, rows)));
+        assert_eq!((written.refused_rows(), windows), (3, vec![(1_799_999_100, 1), (1_800_000_000, 1)]), "{body}");
+    }
 }
 
 #[test]

@@ -98,6 +98,7 @@ fn stream_that_a_box_holds() -> Command {
         now_unix_ms: 0,
         lead_ms: 0,
         census: None,
+        skips: None,
     };
     deliver(Delivery { word: Some(word), ..spooled("@x", 1, &[nth(1), nth(3)]) })
 }

@@ -262,7 +262,19 @@ fn streamed(via: xorcast_model::NodeId, hold: Hold, through_unix_ms: i64) -> Com
     spans.add((0, through_unix_ms.max(0)), 0);
     let patience = xorcast_model::Patience { lateness_s: Some(30), silence_s: 60 };
     let (run, marks, has_lost_rows, now_unix_ms, lead_ms, census) = Default::default();
-    let word = Word { patience, hold, run, marks, spans, through_unix_ms, has_lost_rows, now_unix_ms, lead_ms, census };
+    let word = Word {
+        patience,
+        hold,
+        run,
+        marks,
+        spans,
+        through_unix_ms,
+        has_lost_rows,
+        now_unix_ms,
+        lead_ms,
+        census,
+        skips: None,
+    };
     intake(Intake::Stream { source: Source::named("@north"), via, word, seen: Position::MAX })
 }
 

@@ -28,6 +28,7 @@ fn word(hold: Hold, first_s: i64, last_s: i64) -> Word {
         now_unix_ms: unix_ms,
         lead_ms: 0,
         census: None,
+        skips: None,
     }
 }
 
@@ -220,4 +221,53 @@ fn a_restore_leaves_a_window_that_only_a_fast_meter_had_reached_to_declare_lost(
 #[test]
 fn but_it_expires_one_that_had_any_other_file() {
     assert!(restored_with_a_fast_meter([push(NEXT, file(0, 7))]).window(TABLE, NEXT).is_expired);
+}
+
+/// So many rows have been refused since the count `began`. With `previous`, they may be of that window.
+fn refused(began: u64, window: Window, previous: Option<Window>, rows: u64) -> Command {
+    let count = SkipCount { began: Mark { run: 1, serial: began }, previous };
+    let skips = Some(Box::new(Skips { counts: SkipCounts([((window, count), rows)].into()), bad_rows_ppm: 100_000 }));
+    say(BOX, Word { skips, ..word(Hold::Rows, DUE_S, DUE_S) })
+}
+
+fn keep_rows(state: &State) -> Command {
+    let choice = Choice { keep_rows: true, ..Choice::default() };
+    let files = state.unsealed().unwrap().dismissal(TABLE, WINDOW, &choice).unwrap();
+    intake(Intake::DismissFiles { window: WINDOW, files, calls_refilled: false, by: Default::default() })
+}
+
+#[test]
+fn refused_rows_hold_their_window_back_while_they_are_over_the_tolerance() {
+    let is_whole = |state: &State| state.wholeness(TABLE, WINDOW, true).is_whole();
+    let five_rows = |id| rows(BOX, id, word(Hold::Rows, 900, DUE_S));
+    let mut state = after([five_rows(1), five_rows(2), refused(1, WINDOW, None, 1), refused(1, WINDOW, None, 1)]);
+    assert!(is_whole(&state));
+    apply(&mut state, [refused(2, WINDOW, None, 1)]);
+    let said = state.wholeness(TABLE, WINDOW, true).shortfalls[0].1.to_string();
+    assert!(said.contains("over bad_rows_percent") && said.contains("dismiss --keep-rows"), "{said}");
+    apply(&mut state, [3, 4].map(five_rows));
+    assert!(is_whole(&state));
+}
+
+#[test]
+fn an_operator_gives_up_only_the_refused_rows_that_were_shown() {
+    let is_whole = |state: &State| state.wholeness(TABLE, WINDOW, true).is_whole();
+    let mut state = after([rows(BOX, 1, word(Hold::Rows, 900, DUE_S)), refused(1, WINDOW, None, 1_000)]);
+    let early = keep_rows(&state);
+    apply(&mut state, [refused(1, WINDOW, None, 1_001), early]);
+    assert!(!is_whole(&state));
+    let late = keep_rows(&state);
+    apply(&mut state, [late]);
+    assert!(is_whole(&state));
+}
+
+#[test]
+fn a_refused_row_without_a_time_counts_once_in_a_job_of_both_its_windows() {
+    let first = rows(BOX, 1, word(Hold::Rows, 900, DUE_S));
+    let state = after([first, refused(1, WINDOW, None, 3), refused(1, NEXT, Some(WINDOW), 3)]);
+    let count = |windows: &[Window]| {
+        let windows = windows.iter().copied().collect();
+        state.read(TABLE, &windows, &std::collections::BTreeSet::new(), Position::MAX).unwrap().set_aside_rows
+    };
+    assert_eq!([&[WINDOW][..], &[NEXT], &[WINDOW, NEXT]].map(count), [3; 3]);
 }

@@ -259,5 +259,6 @@ fn word(through: Window) -> input::Word {
         now_unix_ms: unix_ms,
         lead_ms: 0,
         census: None,
+        skips: None,
     }
 }

@@ -36,6 +36,11 @@ fn play(story: impl AsyncFnOnce(&Story<'_>)) {
     play_on(Grid::uniform(1, 7), "", story);
 }
 
+/// A box takes writes though it hears no other.
+fn play_alone(story: impl AsyncFnOnce(&Story<'_>)) {
+    play_on(Grid::uniform(1, 7), " lone 1", story);
+}
+
 fn play_on(grid: Grid, options: &str, story: impl AsyncFnOnce(&Story<'_>)) {
     let (outcome, panic) = simulate(&Scenario { grid, ..super::scenario(0) }, async |world| {
         Story(world).create(options).await;

@@ -179,10 +179,18 @@ impl Table {
                     (file.header.keys, file.header.origins, file.open_last_line, file.doubtful_titles)
                 }
             };
-            let unread_columns = origin::unread(&keys, &origins);
+            let unread_columns = self.without_ignored(origin::unread(&keys, &origins));
+            let misspelling = self.misspelling_in_file(&unread_columns, &origins).map(|it| format!("{name}: {it}"));
             let has_optional_column = origin::has_optional(self, &origins);
             let folder_keys = origin::folder_keys(self, &origins, name);
-            Ok(FileNotes { unread_columns, has_optional_column, folder_keys, open_last_line, doubtful_titles })
+            Ok(FileNotes {
+                unread_columns,
+                has_optional_column,
+                folder_keys,
+                open_last_line,
+                doubtful_titles,
+                misspelling,
+            })
         };
         examine().map_err(|fault: Fault| fault.in_file(name))
     }

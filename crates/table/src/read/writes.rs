@@ -7,6 +7,7 @@ mod line_syntax;
 mod lines;
 mod message;
 mod records;
+mod refused_times;
 mod whole_csv;
 
 use std::hash::BuildHasher;
@@ -31,9 +32,10 @@ pub use self::lines::measurements;
 pub use self::message::{CsvAs, MessageRow, message_rows};
 use self::records::{Doubts, Format, LeftOut};
 use super::origin::{self, Origin};
+use crate::definition::match_key;
 use crate::limits::{ROW_BYTES_MAX, WRITE_PAGES_BYTES_MAX, WRITE_READING_MAX, WRITE_ROWS_MAX, WRITE_VALUE_BYTES_MAX};
 use crate::options::SubMicrosecond;
-use crate::{Key, ParquetWriter, SECOND_US, Table, excerpt, value_bytes};
+use crate::{Key, ParquetWriter, SECOND_US, Table, excerpt, literal, value_bytes};
 
 /// What errors call a write's body.
 const BODY: &str = "the body";
@@ -43,12 +45,21 @@ const ZSTD_LEVEL: i32 = 1;
 
 impl Table {
     pub fn read_write(&self, write: &Write) -> Result<Written> {
+        let mut written = self.read_rows(write)?;
+        if written.bad.rows > 0 {
+            written.refused_by_window = refused_times::by_window(self, write, &written);
+        }
+        Ok(written)
+    }
+
+    fn read_rows(&self, write: &Write) -> Result<Written> {
         // Most programs stamp in nanoseconds, and a sender cannot mend what it has sent.
         let mut table = self.clone();
         table.options.sub_microsecond.get_or_insert(SubMicrosecond::Truncate);
         // HTTP shows where a body ends.
         table.options.trusts_last_line = true;
         table.options.is_any_batch = true;
+        table.options.ignores_unknown_fields = write.ignores_unknown_fields;
         let body = write.body.clone();
         let Intake { encoder, written, .. } = match write.format.clone() {
             WriteFormat::File => read_file(Intake::new(&table, write)?)?,
@@ -57,7 +68,8 @@ impl Table {
                 read_records(&table, write, &lines::Lines { body, measurement, tick_ns })?
             }
         };
-        Ok(Written { rows: encoded(encoder)?, ..written })
+        let unread_columns = self.without_ignored(written.unread_columns);
+        Ok(Written { rows: encoded(encoder)?, unread_columns, ..written })
     }
 
     /// Reads a statement's rows as one file. `rows` is given pieces like [`Written::rows`], and the bad ones are left out.
@@ -82,8 +94,14 @@ impl Table {
         Ok(bad)
     }
 
+    /// Nobody need be warned of the others.
+    pub(super) fn without_ignored(&self, mut unread: Vec<String>) -> Vec<String> {
+        unread.retain(|name| !self.options.ignored_columns.contains(&match_key(name)));
+        unread
+    }
+
     /// Any column but those that say which row it is.
-    fn is_reading(&self, column: usize) -> bool {
+    pub(super) fn is_reading(&self, column: usize) -> bool {
         let is_identity = |key: &Key| key.columns.contains(&column) || key.version == Some(column);
         column < self.schema().fields().len() && !self.key().is_some_and(is_identity)
     }
@@ -92,6 +110,30 @@ impl Table {
     fn lack_of_readings(&self) -> String {
         let version = if self.key().is_some_and(|it| it.version.is_some()) { " and the version" } else { "" };
         format!("it has no value for any column of table {}, beyond the key{version}", excerpt(self.name().as_bytes()))
+    }
+
+    /// Whether a name that the table lacks may be a reading's, misspelt. A higher version would then empty that reading.
+    pub(super) fn suspects(&self, unknown: &str) -> bool {
+        self.key().is_some_and(|it| it.version.is_some())
+            && !self.options.ignores_unknown_fields
+            && !self.options.ignored_columns.contains(&match_key(unknown))
+    }
+
+    pub(super) fn misspelling(&self, unknown: &str, omitted: usize) -> String {
+        let (schema, shown) = (self.schema(), excerpt(unknown.as_bytes()));
+        format!(
+            "it lacks {}, and has {shown}, which is no column. If that is no misspelling, run ALTER TABLE {} SET (ignored_columns = {})",
+            excerpt(schema.field(omitted).name().as_bytes()),
+            self.name(),
+            literal(shown.trim_matches('"'))
+        )
+    }
+
+    /// The same for a file with these `unread` columns.
+    pub(super) fn misspelling_in_file(&self, unread: &[String], origins: &[Origin]) -> Option<String> {
+        let is_omitted = |&column: &usize| matches!(&origins[column], Origin::Folder(value) if value.is_empty());
+        let omitted = (0..origins.len()).filter(is_omitted).find(|&it| self.is_reading(it))?;
+        Some(self.misspelling(unread.iter().find(|it| self.suspects(it))?, omitted))
     }
 
     fn needed_time_column(&self) -> Result<usize> {
@@ -203,6 +245,7 @@ impl<'a> Intake<'a> {
             let time_us = time_us.filter(|&it| self.write.plausible.contains(&window_of(it)));
             match time_us {
                 Some(time_us) => sightings.push(Sighting { meter, unix_ms: time_us.div_euclid(1000) + lag_ms }),
+                None if times.is_null(row) => strays.add(|| format!("{}: it has no time", place(row))),
                 None => strays.add(|| {
                     let time = times.value_as_datetime(row).map(|it| format!(", {it},")).unwrap_or_default();
                     format!("{}: its time{time} is over a year ago or over a day ahead", place(row))
@@ -273,10 +316,14 @@ fn read_file(mut intake: Intake) -> Result<Intake> {
     let readings = Vec::from_iter(origins.iter().enumerate().filter(|it| intake.table.is_reading(it.0)));
     if let Some(unread) = intake.written.unread_columns.first()
         && !readings.is_empty()
+        && !intake.table.options.minds_only_times
         && readings.iter().all(|it| matches!(it.1, Origin::Folder(_)))
     {
         let problem = intake.table.lack_of_readings();
         return Err(EngineError::Invalid(format!("{BODY}: {problem}, and the table has no column {unread:?}")));
+    }
+    if let Some(problem) = intake.table.misspelling_in_file(&intake.written.unread_columns, origins) {
+        return Err(EngineError::Invalid(format!("{BODY}: {problem}")));
     }
     let mut rows_before = 0;
     loop {

@@ -224,7 +224,13 @@ mod tests {
         let body = fs::read(twin_with_whole_messages(&file)).or_else(|_| fs::read(file)).unwrap().into();
         let options = format!("time_zone = 'Europe/Paris', repeated_hour = {rule}");
         let table = Table::parse(&format!("CREATE TABLE t (m VARCHAR, ts TIMESTAMP, kw DOUBLE) WITH ({options})"));
-        let write = Write { format: WriteFormat::Json, body, plausible: Window::ALL, folder: spool.path().into() };
+        let write = Write {
+            format: WriteFormat::Json,
+            body,
+            plausible: Window::ALL,
+            folder: spool.path().into(),
+            ignores_unknown_fields: false,
+        };
         table.unwrap().read_write(&write).map(|it| (it.sightings.len(), it.bad.rows)).unwrap()
     }
 

@@ -2,6 +2,7 @@
 
 mod folder;
 mod heard;
+mod pulse;
 mod session;
 
 use std::fs;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::ValueEnum;
 use rumqttc::{
-    AsyncClient, ConnectReturnCode, ConnectionError, Event, EventLoop, MqttOptions, Packet, QoS, SubscribeFilter,
+    AsyncClient, ConnectReturnCode, ConnectionError, Event, MqttOptions, Packet, QoS, SubscribeFilter,
     SubscribeReasonCode, Transport,
 };
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
@@ -20,6 +21,7 @@ use xorcast_node::stream::OWN_SOURCE;
 
 use self::folder::{Folder, SESSION_FILE};
 use self::heard::{HEARD_FILE, Heard};
+use self::pulse::Connection;
 use self::session::{Plan, Session};
 use crate::exit::{bad_file, bad_input};
 
@@ -34,8 +36,9 @@ const MESSAGES_BYTES_MAX: usize = 16 << 20;
 /// wait for `listen` while that waits for it.
 const REQUESTS_MAX: usize = 1 << 17;
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
-const LOST_SESSION: &str = "the broker had forgotten this collector, and so dropped its messages. The windows that may \
-    lack some wait for an operator. Have the broker keep its sessions, as Mosquitto does with `persistence true`";
+const MISSED_MESSAGES: &str = "the broker may have dropped messages while this collector was away. The windows that may \
+    lack some wait for `xorcast table declare-lost`. To ride out breaks, set the broker up as examples/mosquitto does, and \
+    give --broker-keeps-all. It then happens only if the broker has forgotten this collector, or sends with QoS 0";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,6 +62,10 @@ pub struct Args {
     /// The broker's certificate authority [default: the system's]
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
+    /// Your word that the broker drops no message of a session that it still has. Without it, the source's windows wait for an
+    /// operator after every break in the connection
+    #[arg(long)]
+    broker_keeps_all: bool,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -99,7 +106,8 @@ pub async fn collect(args: Args) -> Result<()> {
         // On a new connection a message's number may be another's, so nothing of the last one is kept.
         let ((client, events), (sender, packets)) =
             (AsyncClient::new(options.clone(), REQUESTS_MAX), mpsc::channel(MESSAGES_MAX));
-        let (error, ()) = tokio::try_join!(listen(events, sender), collector.keep(&client, packets))?;
+        let listening = tokio::spawn(listen(Connection::new(events), sender));
+        let (error, ()) = tokio::try_join!(async { listening.await? }, collector.keep(&client, packets))?;
         if std::mem::replace(&mut collector.trouble, error.to_string()) != collector.trouble {
             eprintln!("warning: the broker will be tried again: {error}");
         }
@@ -147,10 +155,10 @@ fn options(args: &Args, folder: &Folder) -> Result<MqttOptions> {
 }
 
 /// Until the connection ends. Gives why.
-async fn listen(mut events: EventLoop, packets: mpsc::Sender<Queued>) -> Result<ConnectionError> {
+async fn listen(mut events: Connection, packets: mpsc::Sender<Queued>) -> Result<ConnectionError> {
     let room = Arc::new(Semaphore::new(MESSAGES_BYTES_MAX));
     loop {
-        match events.poll().await {
+        match events.next().await {
             Ok(Event::Incoming(packet)) => {
                 let bytes = if let Packet::Publish(message) = &packet { message.payload.len() } else { 0 };
                 let share = room.clone().acquire_many_owned(bytes.min(MESSAGES_BYTES_MAX) as u32).await?;
@@ -171,19 +179,24 @@ impl Collector {
     /// Serves one connection. A request fails only if that has ended, and the next one then makes up for it.
     async fn keep(&mut self, client: &AsyncClient, mut packets: mpsc::Receiver<Queued>) -> Result<()> {
         let Some((Packet::ConnAck(answer), _)) = packets.recv().await else { return Ok(()) };
-        let (plan, mut batch) = (self.begin(client, answer.session_present).await?, Vec::new());
+        let (mut plan, mut batch) = (self.begin(client, answer.session_present).await?, Vec::new());
         while packets.recv_many(&mut batch, MESSAGES_MAX).await > 0 {
             let mut messages = Vec::new();
             for (packet, _) in &batch {
                 let is_granted = |code| code == &SubscribeReasonCode::Success(QoS::AtLeastOnce);
                 match packet {
-                    Packet::SubAck(answer) if answer.return_codes.iter().all(is_granted) => self.settle(&plan).await?,
+                    Packet::SubAck(answer) if answer.return_codes.iter().all(is_granted) => {
+                        self.settle(&mut plan).await?
+                    }
                     Packet::SubAck(_) => {
                         return Err(bad_input("the broker refuses a topic, or would not send its messages again"));
                     }
                     Packet::Publish(message) => messages.push(message),
                     _ => {}
                 }
+            }
+            if messages.iter().any(|it| it.qos == QoS::AtMostOnce) && plan.doubt_broker() {
+                self.note(&plan.noted, false).await?;
             }
             let mut heard = self.heard.clone().lock_owned().await;
             let wanted = messages.iter().filter(|it| plan.wants(&it.topic, it.retain && heard.may_have(&it.topic)));
@@ -206,12 +219,12 @@ impl Collector {
         let session = noted.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_else(Session::unknown);
         let report = if session == Session::default() { Folder::report_beginning } else { Folder::report_return };
         self.on_disk(report).await?;
-        let plan = session.plan(&self.args.topic, is_session_present);
+        let plan = session.plan(&self.args.topic, is_session_present, self.args.broker_keeps_all);
         if plan.has_lost_messages {
-            eprintln!("warning: {LOST_SESSION}");
+            eprintln!("warning: {MISSED_MESSAGES}");
         }
         // This connection may end at any step. And messages may come before the subscription is granted.
-        self.note(&plan.meanwhile, plan.has_lost_messages).await?;
+        self.note(&plan.noted, plan.has_lost_messages).await?;
         // A broker that has crashed may have the session as it was before a topic was added.
         let topics = self.args.topic.iter().map(|it| SubscribeFilter::new(it.clone(), QoS::AtLeastOnce));
         _ = client.subscribe_many(topics).await;
@@ -223,8 +236,9 @@ impl Collector {
     }
 
     /// The broker keeps every topic's messages from now on.
-    async fn settle(&mut self, plan: &Plan) -> Result<()> {
-        self.note(&plan.session, plan.has_lost_messages).await?;
+    async fn settle(&mut self, plan: &mut Plan) -> Result<()> {
+        plan.noted.clone_from(&plan.session);
+        self.note(&plan.noted, plan.has_lost_messages).await?;
         self.trouble.clear();
         eprintln!("collecting {} for table {}", self.args.topic.join(" and "), self.args.table);
         Ok(())
@@ -234,7 +248,7 @@ impl Collector {
         let text = serde_json::to_vec(session)?;
         self.on_disk(move |folder| {
             if has_lost_messages {
-                folder.report_loss(format!("{LOST_SESSION}\n").as_bytes())?;
+                folder.report_loss(format!("{MISSED_MESSAGES}\n").as_bytes())?;
             }
             folder.write(SESSION_FILE, &text)
         })

@@ -8,7 +8,7 @@ pub struct Session {
     topics: Vec<String>,
     /// Those that it may still send messages of.
     former_topics: Vec<String>,
-    /// The broker has forgotten the topics, and has not granted them again.
+    /// Messages may be missing by the time that the topics are granted again, whatever the broker is said to keep.
     is_lost: bool,
 }
 
@@ -16,10 +16,10 @@ pub struct Session {
 #[derive(Debug)]
 pub struct Plan {
     pub unsubscribe: Vec<String>,
-    /// The broker has dropped what was published meanwhile.
+    /// The broker may have dropped some of what was published meanwhile.
     pub has_lost_messages: bool,
-    /// Until the subscription is granted.
-    pub meanwhile: Session,
+    /// What the folder should have now.
+    pub noted: Session,
     /// Once the subscription is granted.
     pub session: Session,
     earlier: Session,
@@ -31,16 +31,17 @@ impl Session {
         Self { former_topics: vec!["#".into()], ..Self::default() }
     }
 
-    pub fn plan(self, topics: &[String], is_present: bool) -> Plan {
+    /// Nothing that a broker says shows that it `keeps_all` messages of a session.
+    pub fn plan(self, topics: &[String], is_present: bool, keeps_all: bool) -> Plan {
         let kept = Vec::from_iter(topics.iter().filter(|it| is_present && self.topics.contains(it)).cloned());
         let others =
             Vec::from_iter(self.topics.iter().chain(&self.former_topics).filter(|it| !kept.contains(it)).cloned());
         let former_topics = Vec::from_iter(others.iter().filter(|it| is_present && !topics.contains(it)).cloned());
-        let is_lost = self.is_lost || (!is_present && self != Self::default());
+        let is_lost = self.is_lost || if is_present { !keeps_all } else { self != Self::default() };
         Plan {
             unsubscribe: former_topics.clone(),
             has_lost_messages: is_lost,
-            meanwhile: Self { topics: kept, former_topics: others, is_lost },
+            noted: Self { topics: kept, former_topics: others, is_lost },
             session: Self { topics: topics.to_vec(), former_topics, is_lost: false },
             earlier: self,
         }
@@ -48,6 +49,13 @@ impl Session {
 }
 
 impl Plan {
+    /// A message has come that the broker would not have sent again, so the next may be lost with the connection. Gives
+    /// whether that is news.
+    pub fn doubt_broker(&mut self) -> bool {
+        self.session.is_lost = true;
+        !std::mem::replace(&mut self.noted.is_lost, true)
+    }
+
     /// A retained message of a topic that was collected before has had its turn, and may have been withdrawn since.
     pub fn wants(&self, topic: &str, is_retained: bool) -> bool {
         let has = |filters: &[String]| filters.iter().any(|filter| matches(topic, filter));
@@ -68,14 +76,20 @@ mod tests {
     use super::*;
 
     fn plan(session: Session, topic: &str, is_present: bool) -> Plan {
-        session.plan(&[topic.into()], is_present)
+        session.plan(&[topic.into()], is_present, true)
     }
 
     /// As when it was killed between its saves, or its queue filled while the collector was away.
     #[test]
-    fn known_issue_a_broker_that_has_the_session_is_taken_to_have_all_its_messages() {
-        let earlier = plan(Session::default(), "meters/+", false).session;
-        assert!(!plan(earlier, "meters/+", true).has_lost_messages);
+    fn a_broker_that_has_the_session_may_lack_some_of_its_messages() {
+        let has_lost = |session: &Session, is_present, keeps_all| {
+            session.clone().plan(&["meters/+".into()], is_present, keeps_all).has_lost_messages
+        };
+        let mut first = plan(Session::default(), "meters/+", false);
+        let earlier = &first.session.clone();
+        assert!(has_lost(earlier, true, false) && has_lost(earlier, false, true) && !has_lost(earlier, true, true));
+        assert!(first.doubt_broker() && has_lost(&first.session, true, true));
+        assert!(!has_lost(&Session::default(), false, false));
     }
 
     #[test]

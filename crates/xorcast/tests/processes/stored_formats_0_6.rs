@@ -153,3 +153,16 @@ fn a_backup_is_restored_into_a_new_grid() {
     site.ok("restore --cluster c --from backup");
     assert_is_whole(&site, &["output_copies"]);
 }
+
+#[test]
+fn options_that_an_older_box_cannot_read_wait_for_the_upgrade() {
+    let site = start_stored_cluster("cluster-0.6.0");
+    site.write("w.sql", "CREATE TABLE w (ts TIMESTAMP, kw INTEGER) WITH (sources = 'announced')");
+    site.fails("table create --cluster c --schema w.sql", 2, "--finalize");
+    let mut alter = site.command("table alter --cluster c --sql");
+    alter.arg("ALTER TABLE s SET (lone_writes = 'accept')");
+    assert!(String::from_utf8_lossy(&alter.output().unwrap().stderr).contains("--finalize"));
+    let mut finalize = site.command("cluster upgrade --cluster c --finalize");
+    eventually("the upgrade is finalized", || finalize.output().unwrap().status.success());
+    eventually("the box has heard of it", || alter.output().unwrap().status.success());
+}

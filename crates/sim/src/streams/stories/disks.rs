@@ -22,7 +22,7 @@ impl Story<'_> {
 #[test]
 fn a_page_that_is_gone_or_damaged_at_its_end_is_noticed_though_a_later_one_is_sound() {
     for is_gone in [true, false] {
-        play(async |story| {
+        play_alone(async |story| {
             story.hold_rows().await;
             story.strike(Fault::Partition, &[HOLDER]);
             wait(70).await;
@@ -139,7 +139,7 @@ fn late_rows_are_listed_before_their_answer_after_the_lateness_was_raised() {
 #[test]
 fn late_rows_that_a_cut_off_box_answered_are_missed_with_its_disk() {
     for (cut_off, returns) in [(&[HOLDER][..], true), (&[HOLDER, NodeId(4)], true), (&[HOLDER], false)] {
-        play(async |story| {
+        play_alone(async |story| {
             story.write(HOLDER, Ack::Box, (0..=900).step_by(2)).await;
             wait(5).await;
             story.strike(Fault::Partition, cut_off);
@@ -161,17 +161,49 @@ fn late_rows_that_a_cut_off_box_answered_are_missed_with_its_disk() {
     }
 }
 
-/// Every box has then seen just what it would have if the holder had lost power when the image was taken.
+/// If it were put back on an image, every box would have seen just what it would have after a power cut.
 #[test]
-fn known_issue_an_image_of_a_disk_hides_rows_that_no_other_box_heard_of() {
-    play(async |story| {
+fn a_box_that_hears_no_other_answers_for_no_rows() {
+    for silence_s in [0, 30] {
+        play(async |story| {
+            story.hold_rows().await;
+            story.strike(Fault::Partition, &[HOLDER]);
+            wait(silence_s).await;
+            let refusal = story.try_write(HOLDER, Ack::Box, [13]).await.unwrap_err();
+            assert!(refusal.to_string().contains("lone_writes = 'accept'"), "{refusal}");
+            story.relieve(Fault::Partition, &[HOLDER]).await;
+            story.write(HOLDER, Ack::Box, 13..=900).await;
+            wait(10).await;
+            assert_eq!(story.first_window().await, (900, true));
+        });
+    }
+}
+
+#[test]
+fn a_box_without_witnesses_answers_once_the_log_has_its_rows() {
+    play_on(Grid::uniform(15, 1), "", async |story| {
         story.hold_rows().await;
-        story.strike(Fault::Partition, &[HOLDER]);
+        let witnesses = [4, 5, 6, 7].map(NodeId);
+        story.strike(Fault::Cut, &witnesses);
+        wait(30).await;
+        story.write(HOLDER, Ack::Box, [13]).await;
+        story.strike(Fault::Cut, &[HOLDER]);
+        story.relieve(Fault::Cut, &witnesses).await;
+        assert_eq!(story.first_window().await.0, 14);
+    });
+}
+
+#[test]
+fn an_old_disk_is_noticed_once_its_only_witness_is_back() {
+    play(async |story| {
+        let island = [HOLDER, NodeId(6)];
+        story.hold_rows().await;
+        story.strike(Fault::Partition, &island);
         story.lose_a_row().await;
-        story.relieve(Fault::Partition, &[HOLDER]).await;
+        story.strike(Fault::Crash, &island[1..]);
+        story.relieve(Fault::Partition, &island).await;
         story.relieve(Fault::Crash, &[HOLDER]).await;
-        story.write(HOLDER, Ack::Box, 14..=900).await;
-        wait(10).await;
-        assert_eq!(story.first_window().await, (899, true));
+        story.relieve(Fault::Crash, &island[1..]).await;
+        story.assert_loss_is_noticed().await;
     });
 }

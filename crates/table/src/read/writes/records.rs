@@ -107,6 +107,10 @@ struct Draft {
     has_unread_value: bool,
     names_reading: bool,
     readings_in_tags: usize,
+    /// A name that may be a misspelling.
+    suspect: Option<String>,
+    /// In a table with a version: the columns that it names, though perhaps with a NULL.
+    named: Vec<usize>,
     column_with_two_values: Option<usize>,
     /// A bare number says nothing of how texts are spelled.
     has_fraction_as_text: bool,
@@ -153,6 +157,9 @@ impl<'a> Records<'a> {
     pub fn column(&mut self, name: &str) -> Option<usize> {
         let column = self.place(name);
         self.draft.has_unread_value |= column.is_none();
+        if column.is_none() && self.draft.suspect.is_none() && self.table.suspects(name) {
+            self.draft.suspect = Some(name.to_owned());
+        }
         self.draft.names_reading |= column.is_some_and(|it| self.table.is_reading(it));
         column
     }
@@ -165,13 +172,15 @@ impl<'a> Records<'a> {
     }
 
     fn place(&mut self, name: &str) -> Option<usize> {
-        self.columns.get(name).copied().unwrap_or_else(|| {
+        let column = self.columns.get(name).copied().unwrap_or_else(|| {
             let column = self.places.get(&match_key(name)).copied();
             if self.columns.len() < NAMES_KEPT_MAX {
                 self.columns.insert(name.to_owned(), column);
             }
             column
-        })
+        });
+        self.draft.named.extend(column.filter(|_| self.table.key().is_some_and(|it| it.version.is_some())));
+        column
     }
 
     /// A bare number always has a point. It is given the table's decimal mark, by which text is read too.
@@ -276,7 +285,9 @@ impl<'a> Records<'a> {
         let is_reading = |column: &usize| self.table.is_reading(*column);
         let readings = columns.clone().filter(is_reading).filter(|&it| cells[it].end > cells[it].start);
         let filled = readings.fold(0_u64, |bits, column| bits | 1 << (column % 64));
-        if let Some(column) = self.draft.column_with_two_values {
+        if self.table.options.minds_only_times {
+            return None;
+        } else if let Some(column) = self.draft.column_with_two_values {
             let name = self.places.iter().find(|it| *it.1 == column).map_or("", |it| it.0);
             return Some(format!("it has two values for {}; give one another name", excerpt(name.as_bytes())));
         } else if (self.text.len() - self.draft.text_start) as u64 > PARQUET_ROW_BYTES_MAX {
@@ -286,6 +297,10 @@ impl<'a> Records<'a> {
             && columns.clone().filter(is_reading).count() > self.draft.readings_in_tags
         {
             return Some(self.table.lack_of_readings());
+        } else if let Some(unknown) = &self.draft.suspect
+            && let Some(omitted) = columns.clone().filter(is_reading).find(|it| !self.draft.named.contains(it))
+        {
+            return Some(self.table.misspelling(unknown, omitted));
         }
         let (key, earlier, mut hasher) = (key?, self.filled.as_mut()?, DefaultHasher::new());
         let identity = key.columns.iter().copied().chain(key.version).chain(columns.end..self.width);
