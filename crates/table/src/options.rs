@@ -56,6 +56,7 @@ pub(crate) struct Options {
     pub footers: Vec<String>,
     /// Rows that have one cell more than the header end in a delimiter, and do not begin with a name.
     pub has_trailing_delimiter: bool,
+    pub short_rows: Option<ShortRows>,
     pub requires_line_end: bool,
     pub trusts_last_line: bool,
     /// The rows may come again with any others, so none may get its time by its neighbours. No table declares it.
@@ -156,6 +157,16 @@ impl Choice for Conflicts {
     const WORDS: &[(&str, Self)] = &[("greatest", Self::Greatest)];
 }
 
+/// What becomes of a row that ends before its last columns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ShortRows {
+    Pad,
+}
+
+impl Choice for ShortRows {
+    const WORDS: &[(&str, Self)] = &[("pad", Self::Pad)];
+}
+
 /// What becomes of a write to a box that hears no other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LoneWrites {
@@ -196,7 +207,8 @@ impl TimeFormat {
 
     pub fn parse(text: &str) -> Result<Self, String> {
         // chrono's own %f would read ".5" as five nanoseconds.
-        let items = StrftimeItems::new(&text.replace(".%f", "%.f").replace("%f", "%6f")).parse_to_owned();
+        let pattern = text.replace(".%f", "%.f").replace(",%f", "%.f").replace("%f", "%6f");
+        let items = StrftimeItems::new(&pattern).parse_to_owned();
         let items =
             items.ok().filter(|_| text.contains('%') || [Self::UNIX_MS, Self::UNIX_US, Self::UNIX_NS].contains(&text));
         let items = items.ok_or("expected a pattern such as '%d/%m/%Y %H:%M'")?;
@@ -281,6 +293,7 @@ impl Options {
             ("ignored_columns", !self.ignored_columns.is_empty()),
             ("sources", self.sources.is_some()),
             ("lone_writes", self.lone_writes.is_some()),
+            ("short_rows", self.short_rows.is_some()),
         ];
         options.into_iter().find_map(|(name, is_declared)| is_declared.then_some(name))
     }
@@ -321,6 +334,7 @@ impl Options {
             "comment" => self.comments.extend(Some(words()?).filter(|it| !self.comments.contains(it))),
             "footer" => self.footers.extend(Some(words()?).filter(|it| !self.footers.contains(it))),
             "trailing_delimiter" => self.has_trailing_delimiter = flag()?,
+            "short_rows" => self.short_rows = Choice::parse(value)?,
             "trust_last_line" => self.trusts_last_line = flag()?,
             "decimal_mark" => self.decimal_mark = Some(one_of(".,")?),
             "thousands_mark" => self.thousands_mark = Some(one_of(",. '")?),
@@ -361,7 +375,7 @@ impl Options {
                             timestamp_columns, interval_end_seconds, decimal_mark, thousands_mark, delimiter, encoding, \
                             header, comment, footer, trailing_delimiter, require_line_end, trust_last_line, optional, \
                             lookup, time_column, window_seconds, version_column, conflicts, ignored_columns, \
-                            equal_files, sources, lone_writes, bad_rows_percent, \
+                            equal_files, sources, lone_writes, short_rows, bad_rows_percent, \
                             lateness_seconds, silence_seconds, give_up_after_seconds and survive"
                     .into());
             }
@@ -407,6 +421,7 @@ impl Options {
             ("conflicts", Choice::word(self.conflicts)),
             ("sources", Choice::word(self.sources)),
             ("lone_writes", Choice::word(self.lone_writes)),
+            ("short_rows", Choice::word(self.short_rows)),
         ];
         let lists = [
             ("series", &self.series),

@@ -110,8 +110,8 @@ fn a_footer_is_skipped_once_it_is_declared() {
         assert_eq!(read(&declared, format!("{CLEAN}{footer}")).as_deref(), Ok(ROWS));
     }
     assert_eq!(read(&declared, CLEAN).as_deref(), Ok(ROWS));
-    assert_eq!(read(&declared, format!("{CLEAN}Total,1.5\n").repeat(2)), Ok(ROWS.repeat(2)));
-    assert_refused(&declared, format!("{CLEAN}Total,1.5\nB,2\n"), "line 5: a row of data stands below the footer");
+    assert_eq!(read(&declared, format!("{CLEAN}Total,1.5 kW\n").repeat(2)), Ok(ROWS.repeat(2)));
+    assert_refused(&declared, format!("{CLEAN}Total,1.5 kW\nB,2\n"), "line 5: a row of data stands below the footer");
     assert_refused(&declared, format!("{CLEAN}Total\n{}", "more\n".repeat(100)), "limit of 100 lines");
     assert!(!read(TABLE, "meter_id,kw\nM1,1\nM2\n").unwrap_err().contains("footer"));
 }
@@ -119,7 +119,7 @@ fn a_footer_is_skipped_once_it_is_declared() {
 #[test]
 fn comments_are_skipped_once_they_are_declared() {
     let (text, declared) = ("meter_id,kw\nA,1.5\n# restart, 7\n#\nCafé,\n", format!("{TABLE} WITH (comment = '#')"));
-    assert_refused(TABLE, text, "declare comment = '#'");
+    assert_refused(TABLE, text.replace(", 7", ", at 7"), "declare comment = '#'");
     assert_eq!(read(&declared, format!("#B,2\n{text}")).as_deref(), Ok(ROWS));
     assert_refused(&declared, "meter_id,kw\nA,1\n# a,\"b\nB,2\nC\",3\n", "line 3");
     assert_eq!(read(TABLE, "#7\nmeter_id,kw\n#7,1\n").as_deref(), Ok("#7,1.000\n"));

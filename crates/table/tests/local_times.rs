@@ -54,7 +54,7 @@ fn an_order_that_does_not_tell_the_passes_apart_is_refused() {
         ("01:00 01:30 02:00", "only one pass"),
         ("01:00,A 01:00,A 01:00,B", "only one pass"),
         ("01:00 01:00 01:30 01:30", "line 5, column \"ts\": \"2026-11-01 01:30:00\" happened twice"),
-        ("02:00 01:00 01:00 00:00", "not in order"),
+        ("02:00,B 01:00 01:00 00:00", "not in order"),
     ] {
         assert_refused(&new_york(IN_ORDER), file(AUTUMN, rows), words);
     }
@@ -292,5 +292,29 @@ fn readings_by_both_clocks_of_the_spring_night_do_not_merge() {
         }
         let two_meters = read(&table(more), format!("m,ts,kwh\n{old}{}", new.replace('A', "B")));
         assert_eq!(two_meters.as_deref(), Ok("A,2027-03-28T00:00:00Z,5\nB,2027-03-28T00:00:00Z,6\n"));
+    }
+}
+
+#[test]
+fn a_series_may_have_its_newest_rows_first() {
+    for (interval, times) in [
+        ("", "00:30 01:00 01:30 01:00 01:30 02:00"),
+        ("", "00:00 01:00 01:00 02:00"),
+        (", interval_end_seconds = 1800", "00:30 01:00 01:30 01:00 01:30 02:00 02:30"),
+        (", interval_end_seconds = 3600", "00:00 01:00 02:00 02:00 03:00"),
+    ] {
+        let table =
+            format!("(ts TIMESTAMP, kw INT) WITH (time_zone = 'Europe/Dublin', repeated_hour = 'in_order'{interval})");
+        let rows = Vec::from_iter(times.split(' ').enumerate().map(|(kw, it)| format!("2026-10-25 {it},{kw}\n")));
+        let rising = read(&table, format!("ts,kw\n{}", rows.concat())).unwrap();
+        let falling = read(&table, format!("ts,kw\n{}", String::from_iter(rows.into_iter().rev()))).unwrap();
+        assert!(falling.lines().eq(rising.lines().rev()), "{falling}");
+    }
+    let table = "(ts TIMESTAMP) WITH (time_zone = 'Europe/Dublin', repeated_hour = 'in_order')";
+    for times in
+        ["02:00 01:00 01:30 01:00 01:30 00:30", "02:00 01:30 01:00 01:30 01:00 02:30", "02:00 01:30 01:00 00:30"]
+    {
+        let rows = String::from_iter(times.split(' ').map(|it| format!("2026-10-25 {it}\n")));
+        assert_refused(table, format!("ts\n{rows}"), "order");
     }
 }

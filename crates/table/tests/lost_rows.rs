@@ -241,18 +241,48 @@ fn a_total_is_seen_whatever_summaries_follow_it() {
 }
 
 #[test]
-fn a_full_row_of_a_longer_name_begins_no_footer() {
+fn a_whole_row_begins_no_footer() {
     let (table, rows) = ("(name VARCHAR, day DATE, kw INT) WITH (footer = 'Total')", "Acme,2027-01-05,1\n");
-    for name in ["TotalEnergies", "Total Gas", "Total,,1\nTotalEnergies"] {
+    for name in ["TotalEnergies", "Total Gas", "Total,,1\nTotalEnergies", "Total", "Total:", "Totals"] {
         assert_refused(table, format!("name,day,kw\n{rows}{name},2027-01-05,500\n"), "begins as the footer does");
     }
     assert_refused(table, format!("name,day,kw\n{rows}TotalEnergies,2027-01-05,\n"), "begins as the footer does");
-    for footer in ["Total,2027-01-05,1", "Total:,2027-01-05,1", "Totals,2027-01-05,1", "Total kWh,,1", "Totalled,by,us"]
-    {
+    assert_refused(table, "name,day,kw,note\nTotal,2027-01-05,1\n", "begins as the footer does");
+    for footer in ["Total kWh,,1", "Totalled,by,us", "Total as of,2027-01-05"] {
         assert_eq!(read(table, format!("name,day,kw\n{rows}{footer}\n")).as_deref(), Ok(rows));
     }
-    assert_eq!(
-        read("(name VARCHAR, kw INT) WITH (footer = 'Total')", "name,kw\nA,1\nTotal kW,1\n").as_deref(),
-        Ok("A,1\n")
-    );
+    let totalled = "name,kw\nA,1\nTotal,1\n";
+    assert_refused("(name VARCHAR, kw INT) WITH (footer = 'Total')", totalled, "declare comment = 'Total,'");
+    assert_eq!(read("(name VARCHAR, kw INT) WITH (comment = 'Total,')", totalled).as_deref(), Ok("A,1\n"));
+}
+
+#[test]
+fn no_refusal_advises_an_option_that_would_skip_rows() {
+    for rows in [
+        "Electric usage,2027-01-05,1\nElectric usage,2027-01-06,2\n",
+        "Electric usage,2027-01-05,1,\nElectric usage,2027-01-06\n",
+        "Electric usage,2027-01-05,1,\nElectric meter,2027-01-06,1,a,b\nGas,2027-01-06,1,\n",
+        "#7,2027-01-05,1,\n#8,2027-01-05\n",
+    ] {
+        let refusal = read("(kind VARCHAR, day DATE, kwh INT)", format!("kind,day,kwh,notes\n{rows}")).unwrap_err();
+        assert!(!refusal.contains("footer") && !refusal.contains("comment"), "{refusal}");
+    }
+}
+
+#[test]
+fn rows_may_leave_out_their_last_cells_once_that_is_declared() {
+    let (table, text) =
+        ("(day DATE, kwh INT, note VARCHAR)", "day,kwh,note\n2027-01-05,1\n2027-01-06,2,x\n2027-01-07,3");
+    assert_refused(table, format!("{text}\n"), "declare short_rows = 'pad'");
+    let padding = format!("{table} WITH (short_rows = 'pad')");
+    assert_eq!(read(&padding, format!("{text}\n")).as_deref(), Ok("2027-01-05,1,\n2027-01-06,2,x\n2027-01-07,3,\n"));
+    assert_refused(&padding, text.replace(",x", ""), "cut short");
+    assert_refused(&padding, format!("{text},x,y\n"), "needs quotes");
+}
+
+#[test]
+fn rows_that_all_end_in_a_delimiter_may_differ_in_how_many() {
+    let table = "(day DATE, kwh INT)";
+    assert_eq!(read(table, "day;kwh;;\n2027-01-05;;\n2027-01-06;2;;\n").as_deref(), Ok("2027-01-05,\n2027-01-06,2\n"));
+    assert_refused(table, "day;kwh;;\n2027-01-05;1;\n2027-01-06;2;5;\n", "line 3");
 }

@@ -227,7 +227,7 @@ proptest! {
 #[test]
 fn a_message_of_csv_is_read_by_the_options_of_its_table() {
     for (option, message, bad) in [
-        ("footer = 'Total'", &b"meter,ts,kw,note\n\xc3\xa9,2027-01-15,3,\nTotal,2027-01-15,3,\n"[..], 0),
+        ("footer = 'Total'", &b"meter,ts,kw,note\n\xc3\xa9,2027-01-15,3,\nTotal,,3,\n"[..], 0),
         ("comment = '#'", b"# kW\nmeter,ts,kw,note\n\xc3\xa9,2027-01-15,3,\n#b,2027-01-15,999,\n", 0),
         ("header = 'ignored'", b"meter,ts,Power,note\n\xc3\xa9,2027-01-15,3,\n", 0),
         ("header = 'none'", b"\xc3\xa9,2027-01-15,3,", 0),

@@ -401,3 +401,20 @@ fn labels_that_could_be_offsets_are_refused_until_the_file_or_the_table_says_whi
     let long = format!("ts\n{}2027-01-05 04:01-05:00\n", "2027-01-05 04:00-05:00\n".repeat(99_999));
     assert!(read(whole, long).unwrap().ends_with("2027-01-05T09:01:00Z\n"));
 }
+
+#[test]
+fn a_pattern_takes_midnight_as_its_date_and_a_fraction_after_a_comma() {
+    let time = |pattern: &str, cell: &str| {
+        read(&format!("(ts TIMESTAMP) WITH (timestamp_format = '{pattern}', delimiter = ';')"), format!("ts\n{cell}\n"))
+            .ok()
+    };
+    assert_eq!(time("%m/%d/%Y %I:%M:%S %p", "1/5/2027").unwrap(), "2027-01-05T00:00:00Z\n");
+    for (pattern, cell) in [("%m/%d/%Y %H:%M %z", "1/5/2027"), ("%m/%d/%Y %H:%M", "1/5/202"), ("%Y%m%d%H", "20270105")]
+    {
+        assert_eq!(time(pattern, cell), None, "{pattern}");
+    }
+    for fraction in ["25", "250", "250000"] {
+        let read = time("%d.%m.%Y, %H:%M:%S,%f", &format!("05.01.2027, 10:00:00,{fraction}"));
+        assert_eq!(read.unwrap(), "2027-01-05T10:00:00.250000Z\n");
+    }
+}

@@ -353,7 +353,7 @@ fn a_correction_that_names_one_value_rightly_is_not_stored_without_a_misspelt_on
 
 #[test]
 fn a_refused_row_has_the_window_of_its_time_if_that_can_be_read() {
-    let rows = [("1", "2027-01-15T08:00"), ("x", "2027-01-15T08:01"), ("x", "2027-01-15T07:59"), ("x", "soon")];
+    let rows = [("1", "2027-01-15T08:00"), ("x", "2027-01-15T08:01"), ("x", "2027-01-15T07:59"), ("1", "soon")];
     let body = |row: fn(&str, &str) -> String| String::from_iter(rows.map(|(kw, ts)| row(kw, ts) + "\n"));
     for (format, body) in [
         (WriteFormat::File, "meter,ts,kw,note\n".to_owned() + &body(|kw, ts| format!("a,{ts},{kw},"))),

@@ -69,21 +69,19 @@ fn cure(cell: &str, data_type: &DataType, options: &Options) -> String {
     }
 }
 
-/// How to skip a line that begins with this cell, if it may be no row at all.
-pub fn skipping(first_cell: &[u8]) -> String {
+/// Those by which a line that begins with this cell could be skipped in every file.
+pub fn first_words(first_cell: &[u8]) -> Option<String> {
     const WORDS_MAX: usize = 2;
     let text = String::from_utf8_lossy(rows::content(first_cell));
     // What follows the first words, such as a date, would differ from file to file.
     let stable = text.split(|it: char| it.is_ascii_digit() || it == '"' || visible(it) != it).next().unwrap_or("");
     let start: String = stable.split_inclusive(' ').take(WORDS_MAX).flat_map(str::chars).take(30).collect();
     match start.trim_end() {
-        _ if start.starts_with('#') => "; if this line is a comment, declare comment = '#'".into(),
+        _ if start.starts_with('#') => Some("#".into()),
         // That is more likely the start of an ID, which would match rows.
-        _ if stable.len() < text.len() && stable.ends_with(|it: char| it.is_alphabetic() || "-_".contains(it)) => {
-            String::new()
-        }
-        "" => String::new(),
-        start => format!("; if this line begins a footer, declare footer = {}", literal(start)),
+        _ if stable.len() < text.len() && stable.ends_with(|it: char| it.is_alphabetic() || "-_".contains(it)) => None,
+        "" => None,
+        start => Some(start.into()),
     }
 }
 

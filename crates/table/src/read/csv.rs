@@ -203,9 +203,14 @@ impl CsvFile {
         });
         let fault = stop.map(|(misfit, first_cell, count)| {
             let width = header.keys.len();
+            let line = header::row_at(&self.text.bytes, first_cell.start as usize, header.delimiter);
+            let cure = match line.is_some_and(|it| self.reads_as_row(&it)) {
+                true => "; if the file leaves out empty cells at the ends of its rows, declare short_rows = 'pad'",
+                false => "",
+            };
             let cause = match header.keys.get(count) {
-                None if count == width => "the rows above have another number".into(),
-                Some(key) => format!("it ends before column {}, so it may be cut short", excerpt(key.as_bytes())),
+                None if count == width => format!("the rows above have another number{cure}"),
+                Some(key) => format!("it ends before column {}, so it may be cut short{cure}", excerpt(key.as_bytes())),
                 None => format!("a value with {} in it needs quotes", advice::delimiter_name(header.delimiter)),
             };
             let model = if header.headless == Some(Headless::Absent) { "table" } else { "header" };
@@ -283,13 +288,6 @@ impl CsvFile {
         let first_cell = rows::content(row[0].of(&self.text.bytes));
         let stands_out = first_cell.starts_with(b"#") || self.follows_blank_line(row[0]);
         if stands_out { self.skipping_advice(row[0]) } else { String::new() }
-    }
-
-    fn skipping_advice(&self, first_cell: Span) -> String {
-        let text = &self.text.bytes;
-        let lines_below = header::line_starts(&text[first_cell.start as usize..]).take(FOOTER_LINES_MAX + 1).count();
-        let is_skippable = first_cell.of(text).starts_with(b"#") || lines_below <= FOOTER_LINES_MAX;
-        if is_skippable { advice::skipping(first_cell.of(text)) } else { String::new() }
     }
 
     fn follows_blank_line(&self, first_cell: Span) -> bool {

@@ -64,6 +64,10 @@ pub fn total_above_summaries(text: &[u8], cells: &[Span], width: usize) -> Optio
     })
 }
 
+pub fn is_total(cell: &[u8]) -> bool {
+    TOTALS.iter().chain(&MEANS).any(|it| begins_with_word(label(cell), it))
+}
+
 fn begins_with_word(text: &[u8], word: &str) -> bool {
     let Some((start, rest)) = text.split_at_checked(word.len()) else { return false };
     start.eq_ignore_ascii_case(word.as_bytes()) && matches!(rest, [] | [b' ' | b'(' | b':', ..])

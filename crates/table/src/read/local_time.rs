@@ -47,8 +47,8 @@ pub struct LocalTimes {
     one_pass: Option<OnePass>,
     /// By column, night and series, where a repeated hour is read in order.
     passes: BTreeMap<(usize, i64, Series), Pass>,
-    /// By series, its last instant shortly before a repeated hour that is read in order.
-    last_before: BTreeMap<Series, i64>,
+    /// By series, its last instant shortly before or after a repeated hour that is read in order.
+    last_beside: BTreeMap<Series, i64>,
     /// Where times mark ends, and the skipped hour is not shifted.
     pub spring_ends: Option<SpringEnds>,
     /// The integers that are taken for IDs, though neither the key nor `series` says so.
@@ -58,6 +58,8 @@ pub struct LocalTimes {
 
 /// How far a series has come through a repeated hour.
 struct Pass {
+    /// It is -1 if its newest rows come first. Its instants are multiplied by that, so they rise either way.
+    direction: i64,
     clock_us: i64,
     instant_us: i64,
     change: Option<Change>,
@@ -137,7 +139,7 @@ impl LocalTimes {
                 false => OnePass::new(is_earlier, Evidence::Needed),
             }),
             passes: BTreeMap::new(),
-            last_before: BTreeMap::new(),
+            last_beside: BTreeMap::new(),
             spring_ends: (!shifts && options.interval_end_s.is_some()).then(SpringEnds::default),
         })
     }
@@ -211,6 +213,11 @@ impl LocalTimes {
             };
             return Some((self.main_column, format!("\"{}\" {}", clock(clock_us), self.happened_twice(&problem))));
         }
+        // Only the main column shows which way the rows go.
+        let has_newest_first = self.passes.values().any(|pass| pass.direction < 0);
+        if let Some(&(column, ..)) = self.passes.keys().find(|it| has_newest_first && it.0 != self.main_column) {
+            return Some((column, self.happened_twice(&disorder())));
+        }
         let (&(column, ..), pass) = self.passes.iter().find(|(_, pass)| !pass.shows_both())?;
         let problem = format!(
             "\"{}\" happened twice in {}, but its series has only one pass of that hour, or a long gap between the two, \
@@ -244,7 +251,7 @@ impl LocalTimes {
                     self.previous_us = Some(instant_us);
                     self.check_not_back_before(cell, instant_us)?;
                     self.note_if_anchor(cell, instant_us);
-                    self.note_if_last_before(cell, instant_us);
+                    self.note_if_beside(cell, instant_us);
                 }
                 Ok(Some(instant_us))
             }
@@ -313,15 +320,17 @@ impl LocalTimes {
         }
     }
 
-    /// A series that returns to the hour before has its newest rows first.
+    /// A series leaves the hour on the other side than it has entered.
     fn check_not_back_before(&mut self, cell: &Cell, instant_us: i64) -> Result<(), String> {
         if self.passes.is_empty() {
             return Ok(());
         }
         match self.passes.get_mut(&(cell.column, night(cell.clock_us), cell.series(&self.series_columns))) {
-            Some(pass) if instant_us < pass.instant_us => Err(format!("follows the repeated hour, so {}", disorder())),
+            Some(pass) if instant_us * pass.direction < pass.instant_us => {
+                Err(format!("follows the repeated hour, so {}", disorder()))
+            }
             Some(pass) if !pass.has_left => {
-                pass.long_steps_ahead += vote(instant_us - pass.instant_us);
+                pass.long_steps_ahead += vote(instant_us * pass.direction - pass.instant_us);
                 pass.has_left = true;
                 Ok(())
             }
@@ -329,13 +338,15 @@ impl LocalTimes {
         }
     }
 
-    fn note_if_last_before(&mut self, cell: &Cell, instant_us: i64) {
+    fn note_if_beside(&mut self, cell: &Cell, instant_us: i64) {
         const SOON_US: i64 = 3_600 * SECOND_US;
         if self.repeated_hour == Some(RepeatedHour::InOrder)
-            && self.last_before.len() < REPEATED_HOUR_ENTRIES_MAX
-            && matches!(self.instants(cell.clock_us + SOON_US), LocalResult::Ambiguous(..))
+            && self.last_beside.len() < REPEATED_HOUR_ENTRIES_MAX
+            && [SOON_US, -SOON_US, -SOON_US - 1]
+                .iter()
+                .any(|it| matches!(self.instants(cell.clock_us + it), LocalResult::Ambiguous(..)))
         {
-            self.last_before.insert(cell.series(&self.series_columns), instant_us);
+            self.last_beside.insert(cell.series(&self.series_columns), instant_us);
         }
     }
 
@@ -386,23 +397,25 @@ impl LocalTimes {
         format!("happened twice in {}, as the clocks went back; {problem}", self.zone)
     }
 
-    /// Within each pass a series' clock only goes forward, so the one place where it does not is the change.
+    /// Within each pass a series' clock only goes one way, so the one place where it does not is the change.
     fn in_order(&mut self, cell: &Cell, earlier_us: i64, later_us: i64) -> Result<i64, String> {
         let clock_us = cell.clock_us;
         let key = (cell.column, night(clock_us), cell.series(&self.series_columns));
         let Some(pass) = self.passes.get_mut(&key) else {
-            if cell.column == self.main_column && self.previous_us.is_some_and(|previous_us| previous_us > later_us) {
+            let is_main = cell.column == self.main_column;
+            let beside = self.last_beside.get(&key.2).filter(|&it| is_main && (it - earlier_us).abs() < DAY_US);
+            let (direction, first_us) = if beside > Some(&later_us) { (-1, later_us) } else { (1, earlier_us) };
+            if is_main && direction > 0 && self.previous_us > Some(later_us) {
                 return Err(disorder());
             }
-            let before = self.last_before.get(&key.2).filter(|_| cell.column == self.main_column);
-            let step_us = before.map(|before_us| earlier_us - before_us).filter(|&step_us| step_us > 0);
-            let long_steps_ahead = step_us.map_or(0, vote);
-            self.passes.insert(
-                key,
-                Pass { clock_us, instant_us: earlier_us, change: None, step_us, long_steps_ahead, has_left: false },
-            );
-            return Ok(earlier_us);
+            let step_us = beside.map(|it| (first_us - it) * direction).filter(|&step_us| step_us > 0);
+            let (instant_us, long_steps_ahead) = (first_us * direction, step_us.map_or(0, vote));
+            let pass =
+                Pass { direction, clock_us, instant_us, change: None, step_us, long_steps_ahead, has_left: false };
+            self.passes.insert(key, pass);
+            return Ok(first_us);
         };
+        let (earlier_us, later_us) = if pass.direction > 0 { (earlier_us, later_us) } else { (-later_us, -earlier_us) };
         let instant_us = [earlier_us, later_us].into_iter().find(|&it| it > pass.instant_us).ok_or_else(disorder)?;
         let (has_gone_back, gap_us) = (instant_us == later_us, instant_us - pass.instant_us);
         if has_gone_back && pass.change.is_none() {
@@ -412,7 +425,7 @@ impl LocalTimes {
             pass.long_steps_ahead += vote(gap_us);
         }
         *pass = Pass { clock_us, instant_us, ..*pass };
-        Ok(instant_us)
+        Ok(instant_us * pass.direction)
     }
 }
 

@@ -14,6 +14,7 @@ pub struct Sieve {
     plain_width: usize,
     /// The cells in the first row. It differs from the header's if just one of them ends in a delimiter.
     row_width: Option<usize>,
+    pads_short_rows: bool,
     /// Lines above the header that cannot be rows. Joined files have them again.
     titles: Vec<Vec<u8>>,
     /// Titles that could also be rows without a reading, as when a spreadsheet has padded them.
@@ -25,8 +26,8 @@ pub struct Sieve {
     footers: Vec<String>,
     /// The lines of the footer so far. A repeated header ends it.
     footer_lines: usize,
-    /// The cells of the footer's lines that are as wide as rows, for the caller to check and clear.
-    pub footer_cells: Vec<Span>,
+    /// The cells of the footer's lines, for the caller to check and clear.
+    pub footer_rows: Vec<Vec<Span>>,
     /// For each footer, where its lines begin that the table does not declare. The caller checks and clears them.
     pub below_footers: Vec<Vec<usize>>,
     /// For each repeated header, the number of cells before it. The caller checks and clears them.
@@ -52,6 +53,7 @@ impl Sieve {
             is_suspect,
             plain_width: 0,
             row_width: None,
+            pads_short_rows: options.short_rows.is_some(),
             titles: Vec::new(),
             padded_titles: Vec::new(),
             header_line: header_line.to_vec(),
@@ -59,7 +61,7 @@ impl Sieve {
             comments: options.comments.clone(),
             footers: options.footers.clone(),
             footer_lines: 0,
-            footer_cells: Vec::new(),
+            footer_rows: Vec::new(),
             below_footers: Vec::new(),
             part_ends: Vec::new(),
             has_skipped_text: false,
@@ -120,7 +122,12 @@ impl Sieve {
         let named = header.keys.iter().rposition(|key| !key.is_empty()).map_or(0, |last| last + 1);
         // A row that is longer than the header has no cell to spare for the header's last delimiter.
         let filled_max = if row.len() > width { named } else { width };
-        let has_row_width = |usual| row.len() == usual && row.len() >= named && filled <= filled_max;
+        // Rows that all end in a delimiter may differ in how many they have.
+        let has_padding = |cells: usize| (named + 1..=width).contains(&cells) && filled <= named;
+        let has_row_width = |usual| {
+            let is_like_others = row.len() == usual || (has_padding(row.len()) && has_padding(usual));
+            is_like_others && row.len() >= named && filled <= filled_max
+        };
         let padding = Span { start: end, end };
         if filled == named && row.iter().zip(&header.keys).all(|(cell, key)| is_name(cell.of(text), key)) {
             self.footer_lines = 0;
@@ -147,12 +154,11 @@ impl Sieve {
             if row.iter().map(|cell| cell.of(text)).any(|cell| spans_lines(cell) && rows::has_stray_quote(cell)) {
                 return Err(Misfit::StrayQuote);
             }
-            if has_row_width(self.row_width.unwrap_or(width)) {
-                self.footer_cells.extend(row.iter().copied().chain(std::iter::repeat(padding)).take(width));
-            }
+            self.footer_rows.push(row.to_vec());
         } else {
             // One row with an empty cell too many may have had its values pushed along by an unquoted delimiter.
-            if !has_row_width(*self.row_width.get_or_insert(row.len())) {
+            let is_padded = self.pads_short_rows && row.len() < width;
+            if !is_padded && !has_row_width(*self.row_width.get_or_insert(row.len())) {
                 return Err(Misfit::Width);
             }
             cells.resize(first + width, padding);

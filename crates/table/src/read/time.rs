@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use chrono::format::{Item, Numeric, Pad, Parsed, parse, parse_and_remainder};
+use chrono::format::{Fixed, Item, Numeric, Pad, Parsed, parse, parse_and_remainder};
 use chrono::{Datelike, NaiveDate, NaiveTime, Timelike};
 
 use super::column::Misfit;
@@ -169,11 +169,31 @@ struct Fields {
 impl Fields {
     fn parse(cell: &str, format: &TimeFormat) -> Result<Self, Misfit> {
         let cell = &*with_leading_zeros(cell, &format.items).ok_or(Misfit::Malformed)?;
+        let cell = &*with_point(cell, &format.items).map_or(Cow::Borrowed(cell), Cow::Owned);
         let mut parsed = Parsed::new();
         match parse(&mut parsed, cell, format.items.iter()) {
             Ok(()) => Ok(Self { parsed, is_end_of_day: false }),
             Err(_) => Self::with_hour_24(cell, &format.items).ok_or(Misfit::Malformed),
         }
+    }
+
+    /// Some exporters write midnight as the date alone. It would lack the offset that the other times have.
+    fn of_date_alone(cell: &str, items: &[Item]) -> Option<Self> {
+        let hour = items.iter().position(|it| matches!(it, Item::Numeric(Numeric::Hour | Numeric::Hour12, _)))?;
+        let is_filler = |it: &Item| !matches!(it, Item::Numeric(..) | Item::Fixed(_));
+        let date = &items[..=items[..hour].iter().rposition(|it| !is_filler(it))?];
+        let is_clock = |it: &Item| {
+            use {Fixed::*, Numeric::*};
+            matches!(
+                it,
+                Item::Numeric(Hour | Hour12 | Minute | Second, _)
+                    | Item::Fixed(LowerAmPm | UpperAmPm | Fixed::Nanosecond | Nanosecond3 | Nanosecond6 | Nanosecond9)
+            )
+        };
+        let mut parsed = Parsed::new();
+        parse(&mut parsed, &with_leading_zeros(cell, date)?, date.iter()).ok()?;
+        let lacks_only_clock = date.len() < hour && items[hour..].iter().all(|it| is_filler(it) || is_clock(it));
+        lacks_only_clock.then_some(Self { parsed, is_end_of_day: false })
     }
 
     fn with_hour_24(cell: &str, items: &[Item]) -> Option<Self> {
@@ -198,6 +218,15 @@ impl Fields {
                 + whole_microseconds(nanoseconds.into(), 1000, finer)?),
         }
     }
+}
+
+/// For a cell with a comma before its fraction of a second, which chrono does not take.
+fn with_point(cell: &str, items: &[Item]) -> Option<String> {
+    let fraction = items.iter().position(|it| *it == Item::Fixed(Fixed::Nanosecond))?;
+    let (before, after) = cell.rsplit_once(',')?;
+    let is_in_place = parse(&mut Parsed::new(), before, items[..fraction].iter()).is_ok()
+        || Fields::with_hour_24(before, &items[..fraction]).is_some();
+    (is_in_place && after.starts_with(|it: char| it.is_ascii_digit())).then(|| format!("{before}.{after}"))
 }
 
 /// Where a pattern's numbers touch, only their widths tell them apart, and chrono would take one digit for the last.
@@ -268,7 +297,8 @@ fn patterned_timestamp(cell: &str, format: &TimeFormat, finer: Option<SubMicrose
         TimeFormat::UNIX_NS => return unix_nanoseconds(cell, finer),
         _ => {}
     }
-    let mut fields = Fields::parse(cell, format)?;
+    let mut fields =
+        Fields::parse(cell, format).or_else(|misfit| Fields::of_date_alone(cell, &format.items).ok_or(misfit))?;
     let parsed = &fields.parsed;
     if let Some(unix_s) = parsed.timestamp() {
         // MySQL writes `%s` for the seconds of a minute.

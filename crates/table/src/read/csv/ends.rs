@@ -4,7 +4,7 @@ use itertools::Itertools;
 
 use super::CsvFile;
 use crate::read::rows::Span;
-use crate::read::{Fault, advice, ending};
+use crate::read::{Fault, ending};
 
 pub struct OddEnding {
     fault: Fault,
@@ -50,8 +50,11 @@ impl CsvFile {
         if self.options.trusts_last_line || self.is_compressed {
             return Ok(());
         }
+        let is_padded = last > 0 && last_row[last - 1].end == last_cell.start;
         let is_read = self.header.origins.iter().any(|origin| origin.positions().contains(&last));
-        if ending::looks_cut(&self.column(&self.cells, last).iter().collect_vec(), is_read) {
+        if (is_padded && self.options.short_rows.is_some())
+            || ending::looks_cut(&self.column(&self.cells, last).iter().collect_vec(), is_read)
+        {
             let cures = format!(", or declare trust_last_line = true{}", self.footer_advice(last_row));
             return Err(Fault::at(last_line, format!("{CUT}{cures}")));
         }
@@ -71,7 +74,7 @@ impl CsvFile {
     fn odd_ending(&self, end: usize, part_ends: &[usize]) -> Option<OddEnding> {
         let (text, width, cells) = (&self.text.bytes, self.header.keys.len(), &self.cells[..end]);
         let odd = |first_cell: Span, problem: &str, may_be_title| {
-            let cure = advice::skipping(first_cell.of(text));
+            let cure = self.skipping_advice(first_cell);
             Some(OddEnding {
                 fault: Fault::at(self.text.line_at(first_cell.start), format!("{problem}{cure}")),
                 may_be_title,

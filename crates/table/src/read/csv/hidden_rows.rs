@@ -5,12 +5,13 @@ use arrow::datatypes::DataType;
 use itertools::Itertools;
 
 use super::CsvFile;
-use crate::excerpt;
+use crate::limits::FOOTER_LINES_MAX;
 use crate::read::number::Numbers;
 use crate::read::origin::Origin;
 use crate::read::rows::{self, Span};
 use crate::read::titles::{Line, Neighbours};
 use crate::read::{Fault, advice, ending, header, sieve};
+use crate::{excerpt, literal};
 
 /// The lines by which a title, a footer or a file's layout is judged.
 pub const NEIGHBOURS_MAX: usize = 100;
@@ -110,34 +111,59 @@ impl CsvFile {
     }
 
     pub(super) fn check_footer(&mut self) -> Result<(), Fault> {
-        let cells = std::mem::take(&mut self.sieve.footer_cells);
-        for row in cells.chunks_exact(self.header.keys.len()) {
-            let problem = match sieve::begins_with_any(&self.text.bytes[row[0].start as usize..], &self.options.footers)
-            {
-                true if self.only_begins_like_footer(row) => "a row of data begins as the footer does",
-                false if self.may_be_row(row) => "a row of data stands below the footer",
+        let footers = std::mem::take(&mut self.sieve.below_footers);
+        footers.iter().try_for_each(|starts| self.check_skipped_lines(starts, "below the footer"))?;
+        for row in std::mem::take(&mut self.sieve.footer_rows) {
+            let is_declared = sieve::begins_with_any(&self.text.bytes[row[0].start as usize..], &self.options.footers);
+            let problem = match is_declared {
+                true if self.reads_as_row(&row) => {
+                    format!("a row of data begins as the footer does{}", self.skipping_advice(row[0]))
+                }
+                false if self.reads_as_row(&row) || self.may_be_row(&row) => {
+                    "a row of data stands below the footer".into()
+                }
                 _ => continue,
             };
             return Err(Fault::at(self.text.line_at(row[0].start), problem));
         }
-        let footers = std::mem::take(&mut self.sieve.below_footers);
-        footers.iter().try_for_each(|starts| self.check_skipped_lines(starts, "below the footer"))
+        Ok(())
     }
 
-    /// Whether it is a row of a longer name, as `TotalEnergies` is beside `Total`, and is full or has a time.
-    fn only_begins_like_footer(&self, row: &[Span]) -> bool {
-        let cells = row[..self.named_width()].iter().map(|cell| rows::content(cell.of(&self.text.bytes))).collect_vec();
-        let is_longer_name = |footer: &String| match ending::label(cells[0]).strip_prefix(footer.as_bytes()) {
-            None | Some(b"" | b"s") => false,
-            Some(rest) => {
-                self.has_time(row) || (rest[0].is_ascii_alphabetic() && footer.ends_with(char::is_alphabetic))
+    /// Whether a line has its values in their places, and has a time or else every cell that is read. One that ends early needs
+    /// a time and a number.
+    pub(super) fn reads_as_row(&self, line: &[Span]) -> bool {
+        let row = line.iter().copied().pad_using(self.header.keys.len(), |_| Span::default()).collect_vec();
+        let is_filled = |position: usize| !rows::content(row[position].of(&self.text.bytes)).is_empty();
+        let has_number = || self.typed_positions().any(|(position, kind)| kind.is_numeric() && is_filled(position));
+        self.fit(&row) == Fit::Typed
+            && match self.has_time(&row) {
+                true => self.has_row_width(line) || has_number(),
+                false => self.read_positions().into_iter().all(is_filled),
             }
+    }
+
+    /// How to skip the line that begins with this cell, if that would take no row of the block with it.
+    pub(super) fn skipping_advice(&self, first_cell: Span) -> String {
+        let (text, at) = (&self.text.bytes, first_cell.start as usize);
+        let is_row =
+            |start: usize| header::row_at(text, start, self.header.delimiter).is_some_and(|it| self.reads_as_row(&it));
+        let rows_that_begin = |words: &String| {
+            let is_alike = |start: &usize| sieve::begins_with_any(&text[*start..], std::slice::from_ref(words));
+            header::line_starts(text).filter(is_alike).take(NEIGHBOURS_MAX).filter(|&it| is_row(it)).take(2).count()
         };
-        let mut footers = self.options.footers.iter().filter(|it| cells[0].starts_with(it.as_bytes())).peekable();
-        footers.peek().is_some()
-            && footers.all(is_longer_name)
-            && (self.has_time(row) || !cells.contains(&&[][..]))
-            && self.fit(row) == Fit::Typed
+        let Some(words) = advice::first_words(first_cell.of(text)) else { return String::new() };
+        let below = header::line_starts(&text[at..]).skip(1).take(FOOTER_LINES_MAX).collect_vec();
+        let is_at_end = below.len() < FOOTER_LINES_MAX && !below.iter().any(|it| is_row(at + it));
+        // With its delimiter, it is the start of no longer name.
+        let whole_cell = String::from_utf8_lossy(&text[at..=first_cell.end as usize]).into_owned();
+        match rows_that_begin(&words) {
+            0 if words == "#" => "; if this line is a comment, declare comment = '#'".into(),
+            0 if is_at_end => format!("; if this line begins a footer, declare footer = {}", literal(&words)),
+            1 if is_row(at) && ending::is_total(first_cell.of(text)) && self.header.delimiter.is_ascii_graphic() => {
+                format!("; if no line that begins so is ever a row, declare comment = {}", literal(&whole_cell))
+            }
+            _ => String::new(),
+        }
     }
 
     /// Whether a line fits the table, and does not read as a title.

@@ -121,11 +121,11 @@ impl CsvFile {
         Ok(())
     }
 
-    fn read_positions(&self) -> Vec<usize> {
+    pub(super) fn read_positions(&self) -> Vec<usize> {
         self.header.origins.iter().flat_map(Origin::positions).collect()
     }
 
-    fn typed_positions(&self) -> impl Iterator<Item = (usize, &DataType)> {
+    pub(super) fn typed_positions(&self) -> impl Iterator<Item = (usize, &DataType)> {
         let columns = self.assembler.columns().map(|it| it.0.data_type()).zip(&self.header.origins);
         let typed = columns.filter(|(kind, _)| **kind != DataType::Utf8);
         typed.flat_map(|(kind, origin)| origin.positions().into_iter().map(move |position| (position, kind)))
