@@ -6,7 +6,9 @@ import gzip
 import io
 import json
 import os
+import shlex
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -30,6 +32,7 @@ from influxdb_client.rest import ApiException
 PROGRAM = str(Path(sys.argv.pop(1)).resolve())
 FOLDER = tempfile.TemporaryDirectory()
 ROOT = Path(FOLDER.name)
+MOSQUITTO = Path(__file__).resolve().parents[2] / "examples/mosquitto"
 COLUMNS = "meter VARCHAR, ts TIMESTAMP, kw DECIMAL(9, 3), PRIMARY KEY (meter, ts)"
 WINDOW_S = 60
 # Windows that have closed, so that nothing waits for the clock.
@@ -558,55 +561,91 @@ class Switching(unittest.TestCase):
 
 
 class Mqtt(unittest.TestCase):
-    def test_no_message_is_lost_when_the_collector_or_the_broker_is_killed(
-        self,
-    ) -> None:
-        create("broker", "lateness_seconds = 0, silence_seconds = 60")
+    """With the real Mosquitto, set up as the example says."""
+
+    def set_up(self, table: str) -> None:
+        create(
+            table, "lateness_seconds = 0, silence_seconds = 60, bad_rows_percent = 1"
+        )
         with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
-        (ROOT / "broker.conf").write_text(
-            f"listener {port} 127.0.0.1\nallow_anonymous true\nuser {getpass.getuser()}\n"
-            "persistence true\nautosave_on_changes true\nautosave_interval 1\n"
-            "max_inflight_messages 0\nmax_queued_messages 0\nlog_dest none\n"
+            self.port = probe.getsockname()[1]
+        self.table, self.folder = table, ROOT / f"{table}.mosquitto"
+        self.folder.mkdir()
+        (self.folder / "broker.conf").write_text(
+            f"listener {self.port} 127.0.0.1\nallow_anonymous true\nuser {getpass.getuser()}\n"
+            f"log_dest none\npersistence_location {self.folder}/\n"
+            + (MOSQUITTO / "xorcast.conf").read_text()
+        )
+        self.start_broker()
+
+    def start(self, *command: str) -> subprocess.Popen[str]:
+        process = subprocess.Popen(
+            command, cwd=self.folder, stderr=subprocess.PIPE, text=True
+        )
+        self.addCleanup(process.communicate)
+        self.addCleanup(process.kill)
+        return process
+
+    def run_guard(self, step: str, result: str = "") -> None:
+        """As systemd would."""
+        lines = (MOSQUITTO / "crash-guard.conf").read_text().splitlines()
+        [line] = (it.split("=", 1)[1] for it in lines if it.startswith(step))
+        line = line.replace("$$", "$").replace("/var/lib/mosquitto", str(self.folder))
+        environment = os.environ | {"SERVICE_RESULT": result}
+        subprocess.run(shlex.split(line), env=environment, check=True)
+
+    def start_broker(self) -> None:
+        self.run_guard("ExecStartPre")
+        program = shutil.which("mosquitto") or "/usr/sbin/mosquitto"
+        self.broker = self.start(program, "-c", "broker.conf")
+
+    def restart_broker(self, how: signal.Signals) -> None:
+        self.broker.send_signal(how)
+        self.run_guard("ExecStopPost", "signal" if self.broker.wait() else "success")
+        self.start_broker()
+
+    def start_collector(self) -> subprocess.Popen[str]:
+        words = f"collect --mqtt mqtt://127.0.0.1:{self.port} --topic meters/# --table {self.table} --precision s"
+        spool = node(2)["spool_dir"]
+        process = self.start(
+            PROGRAM, *words.split(), "--broker-keeps-all", "--spool", spool
+        )
+        assert process.stderr and any("collecting" in it for it in process.stderr)
+        return process
+
+    def publish(self, messages: list[str], flags: str = "-q 1 -l") -> None:
+        command = f"mosquitto_pub -h 127.0.0.1 -p {self.port} -t meters/1 {flags}"
+        eventually(
+            lambda: (
+                subprocess.run(
+                    command.split(),
+                    input="\n".join(messages),
+                    text=True,
+                    capture_output=True,
+                    check=False,
+                ).returncode
+                == 0
+            )
         )
 
-        def start(*command: str) -> subprocess.Popen[str]:
-            process = subprocess.Popen(
-                command, cwd=ROOT, stderr=subprocess.PIPE, text=True
-            )
-            self.addCleanup(process.communicate)
-            self.addCleanup(process.kill)
-            return process
+    def test_a_crash_of_the_broker_leaves_its_window_to_an_operator(self) -> None:
+        self.set_up("crashed")
+        collector = self.start_collector()
+        self.publish([csv(range(30))], "-q 1 -s")
+        eventually(lambda: totals("crashed", "--provisional") == "60,60.000")
+        collector.kill()
+        self.publish([csv(range(30, 33))], "-q 1 -s")
+        self.restart_broker(signal.SIGKILL)
+        self.start_collector()
+        self.publish([csv(range(33, 61))], "-q 1 -s")
+        eventually(lambda: totals("crashed", "--provisional") == "114,114.000")
+        self.assertIsNone(totals("crashed"))
 
-        def start_collector() -> subprocess.Popen[str]:
-            words = f"collect --mqtt mqtt://127.0.0.1:{port} --topic meters/# --table broker --precision s --spool"
-            process = start(PROGRAM, *words.split(), node(2)["spool_dir"])
-            assert process.stderr and any(
-                "collecting" in line for line in process.stderr
-            )
-            return process
-
-        def publish(messages: list[str], whole: bool = False) -> None:
-            command = f"mosquitto_pub -h 127.0.0.1 -p {port} -q 1 -t meters/1 {'-s' if whole else '-l'}".split()
-            eventually(
-                lambda: (
-                    subprocess.run(
-                        command,
-                        input="\n".join(messages),
-                        text=True,
-                        capture_output=True,
-                        check=False,
-                    ).returncode
-                    == 0
-                )
-            )
-
-        mosquitto = [
-            shutil.which("mosquitto") or "/usr/sbin/mosquitto",
-            "-c",
-            "broker.conf",
-        ]
-        broker, collector = start(*mosquitto), start_collector()
+    def test_no_message_is_lost_when_the_collector_is_killed_or_the_broker_restarts(
+        self,
+    ) -> None:
+        self.set_up("broker")
+        collector, publish = self.start_collector(), self.publish
         publish(
             [
                 json.dumps({"meter": meter, "ts": iso(START + it), "kw": 1})
@@ -628,11 +667,11 @@ class Mqtt(unittest.TestCase):
                 ),
             ]
         )
-        broker.terminate()
-        broker.wait()
-        start(*mosquitto)
-        start_collector()
-        publish([csv(range(40, 61))], whole=True)
+        publish([csv(range(40, 50))], "-q 0 -s")
+        publish([csv(range(50, 55))], "-q 1 -s")
+        self.restart_broker(signal.SIGTERM)
+        self.start_collector()
+        publish([csv(range(55, 61))], "-q 1 -s")
         eventually(lambda: totals("broker") is not None)
         self.assertEqual(totals("broker"), "120,120.000")
         refused = Path(node(2)["spool_dir"], ".streams/broker/box/refused")

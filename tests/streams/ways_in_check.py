@@ -46,6 +46,7 @@ class Broker:
         self.server = test.enterContext(socket.create_server(("127.0.0.1", 0)))
         self.server.settimeout(120)
         self.collector: subprocess.Popen[bytes] | None = None
+        self.flags, self.query = ["--broker-keeps-all"], ""
 
     def stop_collector(self) -> None:
         if self.collector:
@@ -55,10 +56,10 @@ class Broker:
     def start_collector(self, topic: str = "m/#", user: str = "") -> None:
         self.stop_collector()
         source = ["--source", self.source] if self.source else []
-        url = f"mqtt://{user}127.0.0.1:{self.server.getsockname()[1]}"
+        url = f"mqtt://{user}127.0.0.1:{self.server.getsockname()[1]}{self.query}"
         words = f"collect --mqtt {url} --topic {topic} --table {self.table} --precision s --spool"
         self.collector = subprocess.Popen(
-            [PROGRAM, *words.split(), self.spool, *source],
+            [PROGRAM, *words.split(), self.spool, *source, *self.flags],
             env=os.environ | {"XORCAST_MQTT_PASSWORD": "secret"},
             stderr=subprocess.DEVNULL,
             umask=0o077,
@@ -126,12 +127,15 @@ class Collector(unittest.TestCase):
         broker = Broker(self, "footed")
         broker.start_collector()
         broker.accept(has_session=False)
-        broker.publish(f"meter,ts,kw\na,{iso(START)},1\nTotal,{iso(START)},1\n")
+        broker.publish(f"meter,ts,kw\na,{iso(START)},1\nTotal,,1\n")
         eventually(lambda: totals("footed", "--provisional") not in (None, "0,"))
         self.assertEqual(totals("footed", "--provisional"), "1,1.000")
 
     def test_a_bad_row_costs_only_itself_and_is_counted(self) -> None:
-        create("mixed", "lateness_seconds = 0, time_zone = 'Europe/Paris'")
+        create(
+            "mixed",
+            "lateness_seconds = 0, time_zone = 'Europe/Paris', bad_rows_percent = 5",
+        )
         broker = Broker(self, "mixed")
         broker.start_collector()
         broker.accept(has_session=False)
@@ -160,6 +164,49 @@ class Collector(unittest.TestCase):
         eventually(lambda: totals("forgotten", "--provisional") == "114,114.000")
         self.assertIsNone(totals("forgotten"))
         self.assertIn("may have lost rows", xorcast("table feeds --table forgotten"))
+
+    def assert_break_is_a_loss(self, broker: Broker, first: bytes = b"") -> None:
+        create(broker.table)
+        broker.start_collector()
+        for seconds in [range(30), range(33, 61)]:
+            broker.accept(has_session=seconds[0] > 0)
+            broker.peer.sendall(first)
+            broker.publish(csv(seconds))
+            broker.hang_up()
+        eventually(lambda: totals(broker.table, "--provisional") == "114,114.000")
+        self.assertIsNone(totals(broker.table))
+
+    def test_any_break_may_have_lost_rows_unless_the_broker_keeps_all(self) -> None:
+        broker = Broker(self, "broken")
+        broker.flags = []
+        self.assert_break_is_a_loss(broker)
+
+    def test_a_broker_that_sends_with_qos_0_does_not_keep_all(self) -> None:
+        self.assert_break_is_a_loss(Broker(self, "unkept"), b"\x30\x05\0\3m/1")
+
+    def test_a_last_message_without_a_good_row_counts_at_once(self) -> None:
+        create("garbled")
+        broker = Broker(self, "garbled")
+        broker.start_collector()
+        broker.accept(has_session=False)
+        broker.publish(csv(range(30)))
+        eventually(lambda: not list(broker.folder.glob("0*")))
+        broker.publish("23.5")
+        eventually(lambda: "1 were refused" in xorcast("table feeds --table garbled"))
+        self.assertEqual(set_aside_rows("garbled", "--provisional"), 1)
+
+    def test_a_long_message_is_waited_for_and_a_silent_broker_is_not(self) -> None:
+        create("slow")
+        broker = Broker(self, "slow")
+        broker.query = "?keep_alive_secs=1"
+        broker.start_collector()
+        broker.accept(has_session=False)
+        body = b"\0\3m/1\0\1" + reading("c").encode()
+        for byte in bytes([0x32, len(body)]) + body:
+            broker.peer.sendall(bytes([byte]))
+            time.sleep(0.1)
+        self.assertEqual(broker.receive(4), b"\0\1")
+        broker.accept(has_session=True)
 
     def test_a_known_source_that_starts_in_a_new_folder_may_have_lost_rows(
         self,
@@ -243,7 +290,7 @@ class Collector(unittest.TestCase):
         broker.spool.mkdir()
         broker.start_collector()
         broker.accept(has_session=False)
-        broker.publish(f"meter,ts,kw\na,{iso(START)},1\nTotal,{iso(START)},1\n")
+        broker.publish(f"meter,ts,kw\na,{iso(START)},1\nTotal,,1\n")
         broker.stop_collector()
         folder = broker.spool / ".streams/unfinalized"
         [for_0_6_0] = folder.glob("box/*.json")
@@ -501,34 +548,66 @@ class Lines(unittest.TestCase):
         answer = xorcast(f"sql --provisional --window {iso(START)}", counts)
         self.assertEqual(answer.split()[-1], "1,0")
 
-    def test_a_write_that_is_refused_whole_counts_with_the_next(self) -> None:
+    def test_a_write_that_is_refused_whole_counts_nothing(self) -> None:
         create("alone")
         self.assertEqual(self.write('alone,meter=a kw="high"'), 400)
-        for meter in "bc":
-            self.assertEqual(self.write(f"alone,meter={meter} kw=1"), 204)
-        self.assertEqual(set_aside_rows("alone", "--provisional"), 1)
+        self.assertEqual(self.write("alone,meter=b kw=1"), 204)
+        self.assertEqual(set_aside_rows("alone", "--provisional"), 0)
 
-    def test_that_count_outlasts_a_restart_and_any_number_of_sources(self) -> None:
-        create("restarted")
-        for source in range(1_030):
-            self.assertEqual(
-                self.write('restarted,meter=a kw="x"', f"s{source}", 7), 400
-            )
-        for _ in range(2):
-            for fault in ["kill", "restart"]:
-                xorcast(f"cluster fault {fault} {node(7)['name']}")
-            eventually(
-                lambda: self.write(f"restarted,meter={time.time()} kw=1", box=7) == 204
-            )
-        self.assertEqual(set_aside_rows("restarted", "--provisional"), 1_030)
+    def write_window(self, table: str, bad_lines: int, box: int = 0) -> None:
+        """With 120 good rows, and the bad ones beside the first rows of the next."""
+        good = [f"{table},meter={m} kw=1 {START + s}" for s in range(61) for m in "ab"]
+        bad = [f'{table},meter=c{it} kw="x" {START}' for it in range(bad_lines)]
+        path = "/api/v2/write?precision=s&bucket=lines&ack=box"
+        for lines, status in [(good[:120], 202), (good[120:] + bad, 422)]:
+            answer = senders_check.post(path, "\n".join(lines), box)
+            self.assertEqual(answer.status_code, status)
 
-    def test_known_issue_a_last_write_that_is_refused_whole_is_not_counted(
+    def test_refused_lines_hold_their_window_back_until_they_are_dismissed(
         self,
     ) -> None:
-        create("ended")
-        self.assertEqual(self.write("ended,meter=b kw=1"), 204)
-        self.assertEqual(self.write('ended,meter=a kw="high"'), 400)
-        self.assertEqual(set_aside_rows("ended", "--provisional"), 0)
+        create("refusing", "lateness_seconds = 0, bad_rows_percent = 1")
+        self.write_window("refusing", 2, box=7)
+        for fault in ["kill", "restart"]:
+            xorcast(f"cluster fault {fault} {node(7)['name']}")
+        feeds = "table feeds --table refusing"
+        eventually(lambda: "122 rows, of which 2 were refused" in xorcast(feeds))
+        self.assertIsNone(totals("refusing"))
+        xorcast(f"table dismiss --table refusing --window {iso(START)} --keep-rows")
+        eventually(lambda: totals("refusing") == "120,120.000")
+        self.assertEqual(set_aside_rows("refusing"), 2)
+
+    def test_one_bad_line_needs_no_operator_if_the_table_tolerates_it(self) -> None:
+        create("tolerant", "lateness_seconds = 0, bad_rows_percent = 1")
+        self.write_window("tolerant", 1)
+        eventually(lambda: totals("tolerant") == "120,120.000")
+        self.assertEqual(set_aside_rows("tolerant"), 1)
+
+    def test_a_row_without_a_usable_time_counts_against_the_tolerance(self) -> None:
+        create("wild")
+        body = csv(range(100)) + "c,1970-01-01,1\n"
+        self.assertEqual(
+            senders_check.post("/v1/write?table=wild", body).status_code, 400
+        )
+        xorcast("table alter --sql", "ALTER TABLE wild SET (bad_rows_percent = 1)")
+        self.assertEqual(
+            senders_check.post("/v1/write?table=wild", body).status_code, 204
+        )
+
+    def test_a_file_that_may_misspell_a_reading_is_refused_until_that_is_denied(
+        self,
+    ) -> None:
+        columns = "meter VARCHAR, ts TIMESTAMP, rev INT, kw INT, pf INT"
+        options = "version_column = 'rev', optional = 'pf'"
+        (ROOT / "revised.sql").write_text(
+            f"CREATE TABLE revised ({columns}, PRIMARY KEY (meter, ts)) WITH ({options})"
+        )
+        xorcast("table create --schema revised.sql")
+        (ROOT / "revised.csv").write_text(f"meter,ts,rev,kw,fp\na,{iso(START)},2,1,1\n")
+        load, cure = "load --table revised revised.csv", "SET (ignored_columns = 'fp')"
+        self.assertIn(cure, senders_check.run(load).stderr)
+        xorcast("table alter --sql", f"ALTER TABLE revised {cure}")
+        xorcast(load)
 
 
 class Limits(unittest.TestCase):

@@ -151,7 +151,12 @@ impl Engine for Toy {
             window_s,
             has_key: false,
             counts_equal_files: false,
-            intake: xorcast_model::IntakeRules { survives_segment: definition.ends_with(" far"), ..Default::default() },
+            intake: xorcast_model::IntakeRules {
+                survives_segment: definition.ends_with(" far"),
+                // One row in a hundred may be a stray.
+                bad_rows_ppm: 10_000,
+                ..Default::default()
+            },
         })
     }
 

@@ -38,7 +38,7 @@ fn held_rows_of_a_dropped_table_stay_out_of_its_successor() {
 #[test]
 fn a_table_that_is_made_again_waits_only_for_a_holder_that_missed_the_drop() {
     for is_cut_off in [false, true] {
-        play(async |story| {
+        play_alone(async |story| {
             story.hold_rows().await;
             if is_cut_off {
                 story.strike(Fault::Partition, &[HOLDER]);
@@ -89,7 +89,7 @@ fn a_row_for_a_new_table_does_not_go_with_the_old_one() {
 
 #[test]
 fn a_box_that_restarts_while_it_is_cut_off_goes_on_taking_writes() {
-    play(async |story| {
+    play_alone(async |story| {
         story.hold_rows().await;
         story.strike(Fault::Partition, &[HOLDER]);
         story.strike(Fault::Crash, &[HOLDER]);
@@ -102,7 +102,7 @@ fn a_box_that_restarts_while_it_is_cut_off_goes_on_taking_writes() {
 
 #[test]
 fn a_name_in_other_letters_still_means_its_table_after_a_restart_on_an_island() {
-    play(async |story| {
+    play_alone(async |story| {
         let write = async |table: &str, second: i64| {
             let body = timed_file(&[((0, second as u64), Some(FIRST_UNIX_S + second))]).into();
             let request = Request { source: SOURCE.into(), ack: Ack::Box, body };

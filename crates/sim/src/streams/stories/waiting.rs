@@ -60,13 +60,15 @@ fn a_box_does_not_speak_for_messages_that_still_lie_in_its_spool() {
 #[test]
 fn a_collectors_folder_that_cannot_be_read_holds_windows_back() {
     play(async |story| {
-        let spool = tempfile::tempdir().unwrap();
-        let folder = spool.path().join(format!(".streams/{TABLE}/south"));
-        std::fs::create_dir_all(&folder).unwrap();
-        // No mode keeps root out, but a count that is no text fails the look too.
-        [".uncounted", "1.json"].iter().for_each(|name| std::fs::write(folder.join(name), [0xff]).unwrap());
-        let watch = tokio::spawn(story.node(HOLDER).streams().clone().watch_inbox(spool.path().into()));
-        story.node(HOLDER).streams().set_spool(spool.path());
+        // No mode keeps root out, but a path of over 4,096 bytes fails the look too.
+        let root = tempfile::tempdir().unwrap();
+        let depth = (4_000 - root.path().as_os_str().len()) / 100;
+        let spool = root.path().join(format!("{}/", "d".repeat(99)).repeat(depth));
+        std::fs::create_dir_all(root.path().join(format!("{TABLE}/{}", "s".repeat(200)))).unwrap();
+        std::fs::create_dir_all(spool.join(".streams")).unwrap();
+        std::fs::rename(root.path().join(TABLE), spool.join(".streams").join(TABLE)).unwrap();
+        let watch = tokio::spawn(story.node(HOLDER).streams().clone().watch_inbox(spool.clone()));
+        story.node(HOLDER).streams().set_spool(&spool);
         wait(30).await;
         story.write(OTHER, Ack::Grid, 0..=900).await;
         assert_eq!(story.first_window().await, (900, false));
