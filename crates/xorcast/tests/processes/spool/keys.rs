@@ -47,6 +47,8 @@ fn a_push_is_told_of_a_few_wild_times_and_refused_for_many() {
     let bad = spools.file("bad.csv", "b", 0..9).followed_by(wild);
     spools.site.fails(&spools.ingest("n000", 0, &[&bad], None), 2, "1 of 10 rows");
     let good = spools.file("good.csv", "a", (0..100).map(|row| row % 10)).followed_by(wild);
+    spools.site.fails(&spools.ingest("n000", 0, &[&good], None), 2, "1 of 101 rows");
+    spools.alter("SET (bad_rows_percent = 1)");
     spools.site.fails(&spools.ingest("n000", 0, &[&good], Some(&[&good])), 0, "1 rows were not stored");
     assert_eq!(spools.ends_final(0, "a,10,10\n")["set_aside_rows"], 1);
 }

@@ -55,8 +55,9 @@ fn dismissing_a_refused_file_does_not_stand_in_for_a_receipt() {
 }
 
 #[test]
-fn a_few_rows_with_a_wild_time_leave_a_result_final_and_it_counts_them() {
+fn rows_with_a_wild_time_leave_a_result_final_only_within_the_tolerance() {
     let spools = Spools::new(&["n000"]);
+    spools.alter("SET (bad_rows_percent = 1)");
     let wild = "1970-01-01T00:00:07Z,b,9\n".repeat(8) + ",b,8\n";
     spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", (0..900).map(|row| row % 10)).followed_by(&wild));
     let report = spools.ends_final(0, "a,900,900\n");
@@ -65,6 +66,11 @@ fn a_few_rows_with_a_wild_time_leave_a_result_final_and_it_counts_them() {
     let [(path, reason)] = &spools.refused("n000")[..] else { panic!() };
     assert_eq!(fs::read_to_string(path).unwrap(), format!("ts,k,v\n{wild}"));
     assert!(reason.contains("9 of 909 rows"), "{reason}");
+
+    spools.alter("SET (bad_rows_percent = 0)");
+    let next = spools.file("b.csv", "a", (0..900).map(|row| 10 + row % 10));
+    spools.deliver_whole("n000", 1, &next.followed_by(",b,8\n"));
+    spools.waits(1, "over bad_rows_percent");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::harness::{eventually, expect};
 const YEAR_S: i64 = 366 * 86_400;
 
 impl Spools {
-    fn alter(&self, change: &str) {
+    pub(super) fn alter(&self, change: &str) {
         let mut alter = self.site.command("table alter --cluster c --sql");
         expect(alter.arg(format!("ALTER TABLE t {change}")).spawn().unwrap(), 0);
     }
