@@ -114,7 +114,7 @@ impl State {
         let provisional = windows.iter().rev().copied().take(PAGE_ITEMS_MAX).filter(lacks).collect();
         let before = |window: &Window| Some(Window::containing(window.start_unix_s.checked_sub(1)?, window_s));
         let range = successors(before(&to), before).take_while(|&window| window >= from);
-        let windows_read = (window_s.saturating_add(of.reach.lookback_s) / of.reach.step_s.unwrap_or(window_s)).max(1);
+        let windows_read = (window_s.saturating_add(of.reach.beyond_s()) / of.reach.step_s.unwrap_or(window_s)).max(1);
         let searched = range.take(EXPIRED_WINDOWS_SEARCHED_MAX / windows_read as usize);
         let expired = BTreeSet::from_iter(searched.filter(has_expired).take(PAGE_ITEMS_MAX));
         let short = expired.iter().copied().filter(|&it| !self.has_lost_input_or_output(of, it)).collect();

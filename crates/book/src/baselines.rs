@@ -27,8 +27,8 @@ pub struct Baselines {
 }
 
 impl Job {
-    pub(crate) fn looks_back(&self) -> bool {
-        self.slot().is_some_and(|(_, window)| self.span().start < window)
+    pub(crate) fn reads_other_windows(&self) -> bool {
+        self.slot().is_some_and(|(_, window)| self.span().start < window || self.own_end() < self.span().end)
     }
 }
 
@@ -60,30 +60,30 @@ impl State {
     /// A pin has only the sum over all that it reads, in which a loss in the newest window would hardly show.
     fn own_rows(&self, job: &Job) -> Option<u64> {
         let (_, own) = job.slot()?;
-        if !job.looks_back() && job.pin.results.is_empty() {
+        if !job.reads_other_windows() && job.pin.results.is_empty() {
             return Some(job.pin.window_rows());
         }
         let of_readings = job.pin.reads.iter().map(|(table, pinned)| {
-            if !job.looks_back() {
+            if !job.reads_other_windows() {
                 return Some(pinned.read.totals.rows);
             }
             let read = |windows: &BTreeSet<_>| {
                 self.input.read(table, windows, job.pin.gaps.left_out_of(table), self.position).ok()
             };
             let all = self.windows_of(job, table);
-            let newest = all.range(own..).copied().collect();
+            let newest = all.range(own..job.own_end()).copied().collect();
             (read(&all)?.read == pinned.read).then_some(read(&newest)?.read.totals.rows)
         });
         let of_results = job.pin.results.iter().map(|(table, pinned)| {
             let name = schedule_behind(table)?;
-            if !job.looks_back() && self.schedules.get(name).is_none_or(|it| it.reach.lookback_s == 0) {
+            if !job.reads_other_windows() && self.schedules.get(name).is_none_or(|it| it.reach.beyond_s() == 0) {
                 return Some(job.pin.tables.get(table)?.rows);
             }
             let rows_of = |&(window, revision): &(_, u32)| {
                 let position = self.slot(name, window)?.position_of(revision).filter(|&it| it < job.pin.position)?;
                 self.own_rows(&self.jobs.at(position))
             };
-            pinned.read.iter().filter(|(window, _)| *window >= own).map(rows_of).sum()
+            pinned.read.iter().filter(|(window, _)| (own..job.own_end()).contains(window)).map(rows_of).sum()
         });
         of_readings.chain(of_results).sum()
     }

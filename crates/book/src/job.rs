@@ -298,6 +298,12 @@ impl Job {
         self.pin.range.clone().or(named).unwrap_or(Window::EARLIEST..Window::EARLIEST)
     }
 
+    /// Where the time ends that it is for. A scheduled job may read further.
+    pub fn own_end(&self) -> Window {
+        let end = self.span().end;
+        self.pin.own.as_ref().filter(|_| self.schedule.is_some()).map_or(end, |own| own.end.min(end))
+    }
+
     /// A query names each window of readings that it needs, so that its range may start before the table did.
     pub(crate) fn readings_range(&self) -> Option<&Range<Window>> {
         self.pin.range.as_ref().filter(|_| !is_query_id(&self.id))

@@ -60,8 +60,9 @@ impl WithFiles<'_> {
             };
             tables.push(QueryTable { name: name.clone(), definition, bytes: totals.bytes });
         }
-        let window = OwnWindow::of_job(&job.windows, job.pin.range.as_ref(), job.schedule.is_some())
-            .filter(|_| !is_query_id(&job.id));
+        let range = job.pin.range.as_ref().map(|it| it.start..job.own_end());
+        let window =
+            OwnWindow::of_job(&job.windows, range.as_ref(), job.schedule.is_some()).filter(|_| !is_query_id(&job.id));
         let query = Query { sql: job.sql.clone(), window, tables, now_unix_ms: self.now_of(job), format: job.format };
         Some(PinnedInput { query, files, results })
     }

@@ -39,10 +39,11 @@ pub(crate) fn all_steps(range: Range<Window>, window_s: u32) -> impl Iterator<It
     windows.take_while(move |window| *window < range.end)
 }
 
-/// The windows of a schedule whose jobs read some of these of a table: those in which they lie, and those that look back.
-pub(crate) fn readers(windows: Range<Window>, window_s: u32, lookback_s: u32) -> Range<Window> {
+/// The windows of a schedule whose jobs read some of these of a table: those in which they lie, and those that reach them.
+pub(crate) fn readers(windows: Range<Window>, window_s: u32, lookback_s: u32, lookahead_s: u32) -> Range<Window> {
     let job_of = |window: Window| Window::containing(window.start_unix_s, window_s);
-    job_of(windows.start)..window_after(job_of(window_after(windows.end, i64::from(lookback_s) - 1)), window_s.into())
+    let first = job_of(window_after(windows.start, -i64::from(lookahead_s)));
+    first..window_after(job_of(window_after(windows.end, i64::from(lookback_s) - 1)), window_s.into())
 }
 
 impl State {

@@ -257,7 +257,8 @@ impl State {
                 };
                 pinned.read.iter().filter(is_lost).any(|&(window, _)| {
                     let read = series.map_or(job.span(), |it| {
-                        window_after(window, -i64::from(it.lookback_s))..window_after(window, it.window_s.into())
+                        let on_s = i64::from(it.window_s) + i64::from(it.lookahead_s.unwrap_or(0));
+                        window_after(window, -i64::from(it.lookback_s))..window_after(window, on_s)
                     });
                     self.input.has_had_withdrawals(|table| tables.is_none_or(|it| it.contains(table)), read)
                 })

@@ -91,15 +91,27 @@ pub struct Reach {
     /// Cluster version 1 does not record it.
     #[n(3)]
     pub given_lookback: Option<GivenLookback>,
+    /// How far beyond its window's close, if the operator said. From cluster version 3 on.
+    #[n(4)]
+    pub lookahead_s: Option<u32>,
 }
 
-/// The seconds that the operator gave, if any, whatever the SQL needs.
+/// The seconds that the operator gave. Without any, an earlier release may have worked them out from the SQL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct GivenLookback(#[n(0)] pub Option<u32>);
 
 impl Reach {
     pub fn is_one_window(&self) -> bool {
-        self.lookback_s == 0 && self.step_s.is_none() && self.results.is_empty()
+        self.beyond_s() == 0 && self.step_s.is_none() && self.results.is_empty()
+    }
+
+    pub fn ahead_s(&self) -> u32 {
+        self.lookahead_s.unwrap_or(0)
+    }
+
+    /// All that a job reads beside its own window.
+    pub fn beyond_s(&self) -> u32 {
+        self.lookback_s.saturating_add(self.ahead_s())
     }
 }
 
@@ -107,12 +119,13 @@ impl RankedSchedule {
     /// The range that the job of a window reads, unless it reads just that window.
     pub fn range(&self, window: Window) -> Option<Range<Window>> {
         let (back_s, on_s) = (i64::from(self.reach.lookback_s), i64::from(self.schedule.window_s));
-        (!self.reach.is_one_window()).then(|| window_after(window, -back_s)..window_after(window, on_s))
+        let end = window_after(window, on_s + i64::from(self.reach.ahead_s()));
+        (!self.reach.is_one_window()).then(|| window_after(window, -back_s)..end)
     }
 
-    /// The windows whose jobs read this one of a table: its own, and those that look back over it.
+    /// The windows whose jobs read this one of a table: its own, and those that look back or ahead over it.
     pub fn jobs_that_read(&self, window: Window) -> Range<Window> {
-        readers(window..window_after(window, 1), self.schedule.window_s, self.reach.lookback_s)
+        readers(window..window_after(window, 1), self.schedule.window_s, self.reach.lookback_s, self.reach.ahead_s())
     }
 
     /// Those that start in a range, up to one more than a job may read.

@@ -48,6 +48,9 @@ pub(crate) struct Series {
     /// From cluster version 2 on, only windows that have run expire. Until then, it is all before `kept_from`.
     #[n(10)]
     pub expired: Option<Runs>,
+    /// The furthest that any of its queries looked ahead, if one did. From cluster version 3 on.
+    #[n(13)]
+    pub lookahead_s: Option<u32>,
 }
 
 /// One window of a schedule.
@@ -243,7 +246,11 @@ impl Series {
 
     /// Its windows whose jobs may read these of a table.
     pub fn readers(&self, windows: Range<Window>) -> Range<Window> {
-        readers(windows, self.window_s.max(1), self.lookback_s)
+        readers(windows, self.window_s.max(1), self.lookback_s, self.lookahead_s.unwrap_or(0))
+    }
+
+    pub fn note_lookahead(&mut self, seconds: u32) {
+        self.lookahead_s = self.lookahead_s.max((seconds > 0).then_some(seconds));
     }
 
     /// A forced recovery takes jobs back in any order.
@@ -254,6 +261,7 @@ impl Series {
             self.window_s = seconds(window, own.end);
         }
         self.lookback_s = self.lookback_s.max(seconds(job.span().start, window));
+        self.note_lookahead(seconds(job.own_end(), job.span().end));
         self.tables.extend(job.pin.tables.keys().cloned());
         let (jobs, own) = (&mut self.slot_mut(window).jobs, (job.revision, job.pin.position));
         if let Err(index) = jobs.binary_search(&own) {

@@ -15,8 +15,9 @@ impl Baselines {
     pub fn share_of_rows(&self, job: &Job) -> Option<f64> {
         let Self { given_up, earlier, own_rows } = self;
         // A leader with an earlier release does not count them.
-        let rows_of =
-            |it: &Job| own_rows.get(&it.id).copied().unwrap_or((!it.looks_back()).then(|| it.pin.window_rows()));
+        let rows_of = |it: &Job| {
+            own_rows.get(&it.id).copied().unwrap_or((!it.reads_other_windows()).then(|| it.pin.window_rows()))
+        };
         let (alike, others): (Vec<_>, Vec<_>) =
             earlier.iter().partition(|(it, _)| windowed_tables(it).eq(windowed_tables(job)));
         let most = alike.iter().filter_map(|(it, _)| rows_of(it)).max();

@@ -227,14 +227,22 @@ pub struct Outline {
     pub any_rows: Option<u64>,
 }
 
-/// How far before its window a query asks for rows, wherever on the calendar a window of that length lies.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lookback {
-    pub seconds: u32,
-    /// It also compares times with its window in a way that may ask for more.
-    pub is_unclear: bool,
-    /// Some use of a table has no start, and takes whatever the job reads.
-    pub has_unbounded_scan: bool,
+/// The query behind a table of results.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Feeder {
+    pub query: Query,
+    pub reads_other_windows: bool,
+}
+
+/// Why a query is not proved to stay in its window, wherever on the calendar a window of that length lies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unproved {
+    /// What it does with time, such as "groups by something else than its window's own times".
+    pub reason: String,
+    /// Why it may also need later rows.
+    pub reason_ahead: Option<String>,
+    /// It plainly tests for rows from this far before its window.
+    pub least_lookback_s: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -437,9 +445,9 @@ pub trait Engine: Send + Sync {
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>>;
 
-    /// Of a query that has a window. `feeders` has the query behind each table of results that it, or one of those, reads.
-    fn lookback(&self, _query: &Query, _feeders: &BTreeMap<String, Query>) -> Result<Lookback> {
-        Ok(Lookback::default())
+    /// `None` if a query needs no row from outside its window. `feeders` has the query behind each table of results that it, or one of those, reads.
+    fn prove_local(&self, _query: &Query, _feeders: &BTreeMap<String, Feeder>) -> Result<Option<Unproved>> {
+        Ok(None)
     }
 
     /// Refuses whatever `plan` would. `SHOW TABLES` lists `all_tables`.

@@ -232,6 +232,7 @@ impl Sender<'_> {
             step_s: matches!(of, Schedule::Pairs | Schedule::RollUp).then_some(WINDOW_S),
             results: BTreeMap::from_iter(below.map(|table| (table, columns.clone()))),
             given_lookback: None,
+            lookahead_s: None,
         };
         let (sql, from, window_s) = (format!("query {}", self.nonce), window(0), of.length() as u32 * WINDOW_S);
         let (format, options, grace_ms, coverage, deadline_ms) = Default::default();

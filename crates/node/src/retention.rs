@@ -156,7 +156,7 @@ impl Node {
             return Err(Error::invalid(format!("input must be kept for at least two windows, which is {least_s} s")));
         }
         for of in self.catalog.ranked_schedules(self.deadline()).await? {
-            let read_s = u64::from(of.schedule.window_s) + u64::from(of.reach.lookback_s);
+            let read_s = u64::from(of.schedule.window_s) + u64::from(of.reach.beyond_s());
             if !table.is_lookup && of.schedule.tables.contains(&table.name) && read_s > request.retention_s {
                 return Err(Error::invalid(format!(
                     "each job of schedule {:?} reads {read_s} s of this table",

@@ -45,7 +45,7 @@ pub const KINDS: [Kind; 7] = [
     answer::<Numbering>,
     answer::<Typing>,
     answer::<Outlining>,
-    answer::<LookingBack>,
+    answer::<Proving>,
     answer::<Sketching>,
     answer::<TableStatement>,
 ];
@@ -126,17 +126,17 @@ impl Trial for Outlining {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct LookingBack {
+pub(crate) struct Proving {
     pub query: Query,
-    pub feeders: BTreeMap<String, Query>,
+    pub feeders: BTreeMap<String, xorcast_model::engine::Feeder>,
 }
 
-impl Trial for LookingBack {
-    const NAME: &str = "looking back";
-    type Finding = xorcast_model::engine::Lookback;
+impl Trial for Proving {
+    const NAME: &str = "proving";
+    type Finding = Option<xorcast_model::engine::Unproved>;
 
     fn run(self, engine: &dyn Engine) -> Result<Self::Finding> {
-        Ok(engine.lookback(&self.query, &self.feeders)?)
+        Ok(engine.prove_local(&self.query, &self.feeders)?)
     }
 }
 

@@ -32,7 +32,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use xorcast_model::Window;
 use xorcast_model::engine::{
-    Engine, EngineError, FileNotes, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo, Timed, TimedSink,
+    Engine, EngineError, Feeder, FileNotes, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo, Timed,
+    TimedSink, Unproved,
 };
 use xorcast_model::writes::{Cells, Refusals, Write, Written};
 use xorcast_table::{Alteration, Table};
@@ -184,8 +185,8 @@ impl Engine for SqlEngine {
         error::without_panic(EngineError::Invalid, || outline::of(query, all_tables))
     }
 
-    fn lookback(&self, query: &Query, feeders: &BTreeMap<String, Query>) -> Result<xorcast_model::engine::Lookback> {
-        error::without_panic(EngineError::Invalid, || sql::lookback(query, feeders))
+    fn prove_local(&self, query: &Query, feeders: &BTreeMap<String, Feeder>) -> Result<Option<Unproved>> {
+        error::without_panic(EngineError::Invalid, || sql::prove_local(query, feeders))
     }
 
     fn numeric_parameters(&self, query: &Query) -> Result<BTreeSet<String>> {

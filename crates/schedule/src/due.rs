@@ -208,8 +208,8 @@ impl Outlook<'_> {
         let ClosedWindow { of: RankedSchedule { name, schedule, .. }, window, ref history, .. } = *closed;
         let (query, windows) = (history.query()?, BTreeSet::from([window]));
         let range = query.range.as_ref();
-        // Input in the lookback alone is no reason to run a window.
-        let own = window..span(window, range).end;
+        // Input in other windows alone is no reason to run this one.
+        let own = window..span(window, range).end.min(window_after(window, schedule.window_s.into()));
         let input =
             Vec::from_iter(query.tables.iter().filter_map(|it| Some((it, self.state.rows_in(it, own.clone())?))));
 

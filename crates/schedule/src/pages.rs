@@ -61,6 +61,6 @@ impl Pages {
 /// What it takes to check one of a schedule's windows, in windows of readings.
 fn checking_cost(RankedSchedule { schedule, reach, .. }: &RankedSchedule) -> usize {
     let windows =
-        (schedule.window_s.saturating_add(reach.lookback_s) / reach.step_s.unwrap_or(schedule.window_s)) as usize;
+        (schedule.window_s.saturating_add(reach.beyond_s()) / reach.step_s.unwrap_or(schedule.window_s)) as usize;
     if schedule.tables.len() == reach.results.len() { windows.div_ceil(RESULTS_PER_WINDOW) } else { windows }
 }

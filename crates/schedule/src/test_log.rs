@@ -161,6 +161,7 @@ pub fn setting(name: &str, tables: &[&str], from: i64, window_s: u32, lookback_s
         step_s: (window_s != 900).then_some(900),
         results: results.collect(),
         given_lookback: None,
+        lookahead_s: None,
     };
     let (sql, (format, options, by)) = (tables.clone().collect(), Default::default());
     let (tables, from) = (tables.collect(), nth(from));

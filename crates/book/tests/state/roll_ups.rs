@@ -12,7 +12,7 @@ const RESULTS: &str = "results.load";
 pub fn set(name: &str, tables: &[&str], from: Window, window_s: u32, lookback_s: u32) -> Command {
     let (columns, tables) = (vec!["n".to_owned()], tables.iter().map(|&it| it.to_owned()));
     let results = tables.clone().filter(|it| it.starts_with("results.")).map(|it| (it, columns.clone())).collect();
-    let reach = Reach { lookback_s, step_s: (window_s != 900).then_some(900), results, given_lookback: None };
+    let reach = Reach { lookback_s, step_s: (window_s != 900).then_some(900), results, ..Reach::default() };
     let (sql, format, options) = ("q".into(), Default::default(), Default::default());
     let schedule = Schedule {
         sql,

@@ -44,8 +44,10 @@ pub struct SetSchedule {
     pub priority: Option<i32>,
     /// The length of its windows. By default that of its tables' windows.
     pub every_s: Option<u32>,
-    /// How much further back each job reads.
+    /// How much further back each job reads. SQL that is not proved to stay in its window needs it, if only as 0.
     pub lookback_s: Option<u32>,
+    /// How far beyond its window's close each job reads. SQL that may meet later rows needs it, if only as 0.
+    pub lookahead_s: Option<u32>,
     /// How long after its window's close a result is kept. 0 is for ever, as by default.
     pub keep_s: Option<u64>,
 }
@@ -176,11 +178,21 @@ pub struct Schedule {
     pub count_column: Option<String>,
     pub priority: i32,
     pub lookback_s: u32,
+    #[serde(default)]
+    pub lookahead_s: u32,
     /// Null if its results are kept for ever.
     #[serde(default)]
     pub keep_s: Option<u64>,
     /// In a listing, the first window whose input has changed, and which only a backfill can run again.
     pub stuck_window: Option<String>,
+}
+
+/// A schedule whose SQL may need rows that its jobs do not read, and whose author has not said how far it reaches.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct UnprovedSchedule {
+    pub schedule: String,
+    /// It ends with the options that `schedule set` needs.
+    pub reason: String,
 }
 
 /// A window that needs an operator before it has a right and final result.

@@ -11,6 +11,12 @@ use crate::{Error, Result, api};
 pub(super) fn add_to(routes: &mut Routes) {
     routes.get("/v1/schedules", Role::Read, schedules, "Lists schedules, in the order in which they go");
     routes.get("/v1/schedule/troubles", Role::Read, troubles, "Lists the windows of schedules that need an operator");
+    routes.get(
+        "/v1/schedule/unproved",
+        Role::Read,
+        unproved,
+        "Lists the schedules that are not proved to stay in their windows, and state no reach",
+    );
     routes.get("/v1/result", Role::Read, result, "The job that has a schedule's newest result, or a window's");
     routes.get(
         "/v1/result/output",
@@ -48,6 +54,10 @@ async fn schedules(State(api): State<Api>) -> Result<Json<Vec<api::Schedule>>> {
 
 async fn troubles(State(api): State<Api>) -> Result<Json<Vec<api::Trouble>>> {
     api.node.troubles().await.map(Json)
+}
+
+async fn unproved(State(api): State<Api>) -> Result<Json<Vec<api::UnprovedSchedule>>> {
+    api.node.unproved_schedules().await.map(Json)
 }
 
 async fn set_schedule(

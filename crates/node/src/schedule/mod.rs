@@ -3,9 +3,9 @@
 mod changes;
 mod empty_cells;
 mod history;
-mod lookback;
 mod missing;
 mod one_result;
+mod reach;
 mod result_columns;
 mod result_fetches;
 pub(crate) mod result_rows;
@@ -18,7 +18,7 @@ mod watch;
 use std::collections::BTreeSet;
 
 use xorcast_catalog::{
-    Command, Coverage, DEFAULT_RETENTION_S, JobOptions, Rank, RankedSchedule, Reach, Rule, Schedule, ScheduleChange,
+    Command, Coverage, DEFAULT_RETENTION_S, JobOptions, Rank, RankedSchedule, Reach, Schedule, ScheduleChange,
     schedule_behind, window_after,
 };
 use xorcast_model::Window;
@@ -58,6 +58,7 @@ impl Node {
             priority,
             every_s,
             lookback_s,
+            lookahead_s,
             keep_s,
         } = request;
         let is_plain = |c: char| c.is_alphanumeric() || "-_".contains(c);
@@ -89,11 +90,12 @@ impl Node {
             (grace_s.ok_or_else(|| Error::invalid("the grace must be from 0 to 86,400 s"))? * 1e3).round() as u32;
         let (plan, results) = self.plan_sql(&sql, format).await?;
         let tables: BTreeSet<_> = plan.tables.into_iter().collect();
-        let (window_s, _) = self.window_lengths(&tables, every_s, lookback_s.unwrap_or(0)).await?;
-        let (lookback_s, given) = self.lookback_s(&sql, window_s, lookback_s, earlier.as_ref()).await?;
-        let given_lookback = given.filter(|_| self.catalog.rules().has(Rule::StatedRanges));
-        let (window_s, step_s) = self.window_lengths(&tables, every_s, lookback_s).await?;
-        let reach = Reach { lookback_s, step_s: Some(step_s).filter(|&it| it != window_s), results, given_lookback };
+        let asked = reach::Stated { lookback_s, lookahead_s };
+        let (window_s, _) =
+            self.window_lengths(&tables, every_s, [lookback_s, lookahead_s].map(|it| it.unwrap_or(0))).await?;
+        let reach = self.reach(&sql, window_s, asked, earlier.as_ref()).await?;
+        let (window_s, step_s) = self.window_lengths(&tables, every_s, [reach.lookback_s, reach.ahead_s()]).await?;
+        let reach = Reach { step_s: Some(step_s).filter(|&it| it != window_s), results, ..reach };
         let header = match format {
             OutputFormat::Csv => plan.output_header,
             OutputFormat::Parquet => self.plan_sql(&sql, OutputFormat::Csv).await?.0.output_header,
@@ -191,7 +193,7 @@ impl Node {
         &self,
         tables: &BTreeSet<String>,
         every_s: Option<u32>,
-        lookback_s: u32,
+        beyond_s: [u32; 2],
     ) -> Result<(u32, u32)> {
         let (mut lengths, mut retention_s) = (BTreeSet::new(), u64::MAX);
         for name in tables {
@@ -211,14 +213,15 @@ impl Node {
         let window_s = every_s.or((lengths.len() == 1).then_some(step_s)).ok_or_else(|| {
             Error::invalid("the tables of a scheduled query must have the same window_seconds, or it needs --every")
         })?;
-        if let Some(length) =
-            lengths.iter().find(|&&it| window_s == 0 || !window_s.is_multiple_of(it) || !lookback_s.is_multiple_of(it))
-        {
-            let reason =
-                format!("--every and --lookback must be whole windows, and a table here has windows of {length} s");
+        if let Some(length) = lengths.iter().find(|&&it| {
+            window_s == 0 || !window_s.is_multiple_of(it) || beyond_s.iter().any(|seconds| !seconds.is_multiple_of(it))
+        }) {
+            let reason = format!(
+                "--every, --lookback and --lookahead must be whole windows, and a table here has windows of {length} s"
+            );
             return Err(Error::invalid(reason));
         }
-        let read_s = u64::from(window_s) + u64::from(lookback_s);
+        let read_s = u64::from(window_s) + beyond_s.into_iter().map(u64::from).sum::<u64>();
         if read_s / u64::from(step_s) > READ_WINDOWS_MAX {
             return Err(Error::invalid(format!(
                 "a scheduled job may read {READ_WINDOWS_MAX} windows of a table at most"
@@ -252,6 +255,7 @@ fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule, stuck: O
         count_column,
         priority: rank.priority,
         lookback_s: reach.lookback_s,
+        lookahead_s: reach.ahead_s(),
         keep_s: schedule.keep_s,
         stuck_window: stuck.map(Window::to_string),
     }

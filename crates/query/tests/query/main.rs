@@ -7,6 +7,7 @@ mod exactness;
 mod generator;
 mod keys;
 mod large;
+mod local;
 mod long_sql;
 mod lookups;
 mod random;

@@ -8,7 +8,7 @@ use clap::{Args, Subcommand};
 use reqwest::header::HeaderMap;
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
-use xorcast_node::api::{Backfill, Backfilled, LiveQuery, RemoveSchedule, ResultQuery, Schedule, SetSchedule};
+use xorcast_node::api::{Backfill, Backfilled, LiveQuery, RemoveSchedule, ResultQuery, Schedule, SetSchedule, Table};
 
 use super::{ClusterArg, FormatArg, ReportArg};
 use crate::exit::{bad_input, print};
@@ -46,9 +46,12 @@ pub enum Command {
         /// Run less often than once a window, each time over all the windows since [default: the tables' window]
         #[arg(long, value_name = "SECONDS")]
         every: Option<u32>,
-        /// Have each job read this much further back
+        /// Have each job read this much further back. SQL that is not proved to stay in its window needs it, if only as 0
         #[arg(long, value_name = "SECONDS")]
         lookback: Option<u32>,
+        /// Have each job read this far beyond its window's close. Its result is final once those windows are whole too
+        #[arg(long, value_name = "SECONDS")]
+        lookahead: Option<u32>,
         /// Delete each result this long after its window's close, for good. 0 keeps them for ever [default: 0]
         #[arg(long, value_name = "SECONDS")]
         keep: Option<u64>,
@@ -137,6 +140,7 @@ pub async fn execute(command: Command) -> Result<()> {
             priority,
             every,
             lookback,
+            lookahead,
             keep,
         } => {
             let request = SetSchedule {
@@ -151,13 +155,16 @@ pub async fn execute(command: Command) -> Result<()> {
                 priority,
                 every_s: every,
                 lookback_s: lookback,
+                lookahead_s: lookahead,
                 keep_s: keep,
             };
             let client = cluster.client()?;
             let earlier: Vec<Schedule> = client.get("/v1/schedules", &()).await?;
-            let Schedule { name, window_s, from, key_column, .. } = client.post("/v1/schedules", &request).await?;
+            let set: Schedule = client.post("/v1/schedules", &request).await?;
+            let Schedule { name, window_s, from, key_column, .. } = &set;
             print(format_args!("schedule {name} runs every {window_s} s, from window {from} on"))?;
-            if key_column.is_none() && earlier.iter().any(|it| it.name == name && it.key_column.is_some()) {
+            announce_ranges(&set, &client.get::<Vec<_>>("/v1/tables", &()).await?)?;
+            if key_column.is_none() && earlier.iter().any(|it| it.name == *name && it.key_column.is_some()) {
                 print(
                     "It no longer gives missing shares by key: that needs output with the --key and --count columns",
                 )?;
@@ -212,6 +219,18 @@ pub async fn execute(command: Command) -> Result<()> {
             report.give(&fetched)
         }
     }
+}
+
+fn announce_ranges(Schedule { tables, lookback_s, lookahead_s, .. }: &Schedule, all: &[Table]) -> Result<()> {
+    let edge = |name: &str, sign: char, seconds: u32| match seconds {
+        0 => format!("{name}()"),
+        _ => format!("{name}() {sign} {seconds} s"),
+    };
+    let (from, to) = (edge("window_start", '-', *lookback_s), edge("window_end", '+', *lookahead_s));
+    tables.iter().try_for_each(|name| match all.iter().any(|it| it.name == *name && it.is_lookup) {
+        true => print(format_args!("Each job reads all of {name}")),
+        false => print(format_args!("Each job reads {name} from {from} until {to}")),
+    })
 }
 
 fn announce_live(headers: &HeaderMap) -> Result<()> {

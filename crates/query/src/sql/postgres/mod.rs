@@ -1,6 +1,7 @@
 //! PostgreSQL's meanings, for the SQL that asks for them: see [`xorcast_model::postgres`].
 
 mod digits;
+mod flow;
 pub mod numeric;
 pub mod rounding;
 

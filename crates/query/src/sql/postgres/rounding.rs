@@ -9,9 +9,9 @@ use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
+use super::flow::{Context, Flow, Traced};
 use super::numeric::{by_sure_digits, is_rounding};
 use crate::rewrite::keeping_names;
-use crate::sql::lookback::flow::{Context, Flow, Scans, Traced};
 use crate::sql::planner::quoted;
 
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -100,6 +100,4 @@ impl Flow for Walk {
     fn recursive(&mut self, inputs: &[MadeOf]) -> MadeOf {
         inputs.iter().copied().fold(MadeOf::UNRELATED, MadeOf::or)
     }
-
-    fn visit(&mut self, _: &LogicalPlan, _: &[Scans]) {}
 }

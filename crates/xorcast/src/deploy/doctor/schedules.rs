@@ -2,7 +2,8 @@
 //! windows need an operator.
 
 use anyhow::Result;
-use xorcast_node::api::{Schedule, Trouble, WindowTotals};
+use xorcast_node::ErrorKind;
+use xorcast_node::api::{Schedule, Trouble, UnprovedSchedule, WindowTotals};
 use xorcast_node::confirming::UnconfirmedTable;
 use xorcast_node::monitor::{Slot, SlotState};
 
@@ -27,10 +28,16 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
     findings.extend(troubles.into_iter().map(|it| format!("{}: {}", it.schedule, it.reason)));
     let unconfirmed: Vec<UnconfirmedTable> = match client.get("/v1/confirm", &()).await {
         // A box of an earlier release.
-        Err(error) if error.kind == xorcast_node::ErrorKind::NotFound => Vec::new(),
+        Err(error) if error.kind == ErrorKind::NotFound => Vec::new(),
         listed => listed?,
     };
     findings.extend(unconfirmed.into_iter().map(|it| it.advice));
+    // A box of an earlier release has no such list.
+    let unproved: Vec<UnprovedSchedule> = match client.get("/v1/schedule/unproved", &()).await {
+        Err(error) if error.kind == ErrorKind::NotFound => Vec::new(),
+        listed => listed?,
+    };
+    findings.extend(unproved.into_iter().map(|it| format!("{}: {}", it.schedule, it.reason)));
     Ok(findings)
 }
 

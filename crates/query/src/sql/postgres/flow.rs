@@ -2,25 +2,10 @@
 
 use std::collections::HashMap;
 
-use arrow::datatypes::IntervalMonthDayNano;
+use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, ScalarValue};
-use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Subquery};
-use xorcast_model::engine::Source;
-use xorcast_table::Table;
-
-use crate::leaf::{self, Leaf, Origin};
-use crate::sql::planner::{self, quoted};
-use crate::sql::time::{Step, read_interval, rounding};
-
-/// Each gives its first argument, of some row.
-pub const PICK_A_ROW: [&str; 10] =
-    ["min", "max", "any_value", "arg_min", "arg_max", "first_value", "last_value", "nth_value", "lag", "lead"];
-
-/// A bit for each.
-pub type Scans = u128;
 
 pub trait Traced: Copy {
     const UNRELATED: Self;
@@ -32,23 +17,11 @@ pub trait Traced: Copy {
 pub struct Context<V> {
     /// The columns that each node around this one reads, innermost last.
     scopes: Vec<HashMap<Column, V>>,
-    scans: u32,
 }
 
 impl<V> Default for Context<V> {
     fn default() -> Self {
-        Self { scopes: Vec::new(), scans: 0 }
-    }
-}
-
-impl<V> Context<V> {
-    pub fn new_scan(&mut self) -> Scans {
-        self.scans += 1;
-        self.scans_since(self.scans - 1)
-    }
-
-    fn scans_since(&self, first: u32) -> Scans {
-        (first..self.scans).take(Scans::BITS as usize).fold(0, |all, it| all | Scans::rotate_left(1, it))
+        Self { scopes: Vec::new() }
     }
 }
 
@@ -64,17 +37,13 @@ pub trait Flow {
     /// Each column of a recursive query.
     fn recursive(&mut self, inputs: &[Self::Value]) -> Self::Value;
 
-    /// `sides` has the scans below each input.
-    fn visit(&mut self, plan: &LogicalPlan, sides: &[Scans]);
-
     fn columns(&mut self, plan: &LogicalPlan) -> Vec<Self::Value> {
         let depth = self.context().scopes.len();
         self.context().scopes.push(HashMap::new());
-        let (mut inputs, mut sides) = (Vec::new(), Vec::new());
+        let mut inputs = Vec::new();
         // The right side of a lateral join sees the left.
         for input in plan.inputs() {
-            let (first, values) = (self.context().scans, self.columns(input));
-            sides.push(self.context().scans_since(first));
+            let values = self.columns(input);
             self.context().scopes[depth].extend(input.schema().columns().into_iter().zip(values.iter().copied()));
             inputs.push(values);
         }
@@ -96,7 +65,6 @@ pub trait Flow {
             LogicalPlan::RecursiveQuery(_) => vec![self.recursive(&inputs.concat()); plan.schema().fields().len()],
             _ => plan.schema().columns().iter().map(|column| self.column(column)).collect(),
         };
-        self.visit(plan, &sides);
         self.context().scopes.pop();
         values.resize(plan.schema().fields().len(), Traced::UNRELATED);
         values
@@ -121,35 +89,6 @@ pub trait Flow {
             Ok(TreeNodeRecursion::Continue)
         });
         parts
-    }
-}
-
-/// A table that has windows, and the places of the columns that are read.
-pub fn scanned<'a>(plan: &LogicalPlan, tables: &[&'a Table]) -> Option<(&'a Table, Vec<usize>)> {
-    let (leaf @ Leaf { origin: Origin::Stored(Source::Table(name)), .. }, scan) = Leaf::of(plan)? else {
-        return None;
-    };
-    Some((tables.iter().find(|it| it.name() == name && !it.is_lookup())?, leaf::projection(leaf, scan)))
-}
-
-/// Of a call that rounds a time down.
-pub fn step_of(call: &ScalarFunction) -> Option<Step> {
-    let [width, time] = &call.args[..] else { return None };
-    let width = if call.name().ends_with("trunc") {
-        width.clone()
-    } else {
-        Expr::Literal(ScalarValue::IntervalMonthDayNano(interval(width)), None)
-    };
-    Some(rounding(&call.func.call(vec![width, time.clone()]))?.1)
-}
-
-pub fn interval(constant: &Expr) -> Option<IntervalMonthDayNano> {
-    if let Some(text) = quoted(if let Expr::Cast(cast) = constant { &cast.expr } else { constant }) {
-        return read_interval(text).ok();
-    }
-    match planner::constant(constant)? {
-        ScalarValue::IntervalMonthDayNano(span) => span,
-        _ => None,
     }
 }
 
