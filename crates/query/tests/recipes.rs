@@ -270,17 +270,17 @@ fn a_window_of_one_reading_takes_back_the_blip_before_it() {
     assert_eq!(lines[1..], ["M,-49.000,0"]);
 }
 
-/// The register counted 3 kWh from its reading at 08:55, which no job of a later window reads. `resets` shows it, unless all meters were silent.
+/// The register counted 3 kWh from its reading at 08:55, which no job of a later window reads.
 #[test]
-fn known_issue_the_energy_of_a_silence_from_before_the_lookback_is_in_no_window() {
+fn the_energy_of_a_meter_without_an_earlier_reading_in_reach_is_unknown() {
     let (table, sql) = (example!("recipes/registers_schema"), example!("recipes/register_energy"));
     let kwh = |start: &str, rows: &[&str]| {
         let start: Window = format!("{DAY}{start}Z").parse().unwrap();
         run_for(Some(OwnWindow::OfTables(start..=start)), table, "ts,meter_id,feeder_id,rev,kwh", rows, sql).remove(1)
     };
     let rows = ["08:55,M,F1,0,10", "10:31,M,F1,0,12", "10:36,M,F1,0,13", "10:29,N,F1,0,1"];
-    assert_eq!([kwh("10:30", &rows), kwh("10:30", &rows[1..])], ["M,3.000,0", "M,1.000,1"]);
-    assert_eq!(kwh("10:30", &rows[1..3]), "M,1.000,0");
+    assert_eq!([kwh("10:30", &rows), kwh("10:30", &rows[1..])], ["M,3.000,0", "M,,0"]);
+    assert_eq!(kwh("10:30", &rows[1..3]), "M,,0");
 }
 
 #[test]

@@ -55,7 +55,7 @@ def boxes_fail_while_spooling(trial: Trial) -> Json:
     healthy = [spool for box, spool in spools.items() if box not in victims]
     eventually(lambda: not any(map(has_files, healthy)), STEP_S_MAX, "files are not taken")
     (trial.folder / "load.sql").write_text(trial.workload.sql)
-    trial.run("schedule", "set", "--name", "load", "--sql", trial.folder / "load.sql", "--from", window)
+    trial.run("schedule", "set", "--name", "load", "--sql", trial.folder / "load.sql", "--from", window, "--lookback", "0")
 
     def result(*options: str) -> Json | None:
         """Checks every final result that it meets."""

@@ -69,7 +69,7 @@ class Collectors:
         (cluster.folder / "schema.sql").write_text(f"{schema} WITH (window_seconds = {self.window_s})")
         cluster.run("table", "create", "--schema", cluster.folder / "schema.sql")
         first_start = (int(not_before) // self.window_s + 1) * self.window_s
-        options = ["--key", "feeder_id", "--count", "readings", "--from", stamp(first_start)]
+        options = ["--key", "feeder_id", "--count", "readings", "--lookback", "0", "--from", stamp(first_start)]
         cluster.run("schedule", "set", "--name", "load", "--sql", self.data / "job.sql", *options)
 
     def open(self, cluster: Cluster, first_start: int, count: int) -> list[Window]:

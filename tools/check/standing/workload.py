@@ -61,9 +61,10 @@ def time_column(window_s: int) -> str:
 
 def schedules(window_s: int) -> list[Json]:
     time = time_column(window_s)
+    # Nothing tells the grid that a stretched minute lies within one window.
     return [
-        {"name": "load", "sql": load_by(time), "key_column": "feeder_id", "count_column": "readings"},
-        {"name": "raw", "sql": raw_by(time)},
+        {"name": "load", "sql": load_by(time), "key_column": "feeder_id", "count_column": "readings", "lookback_s": 0},
+        {"name": "raw", "sql": raw_by(time), "lookback_s": 0},
         {"name": "tariffs", "sql": TARIFF_SQL},
         {"name": "totals", "sql": TOTALS_SQL},
         {"name": "roll_up", "sql": ROLL_UP_SQL, "every_s": ROLL_UP_WINDOWS * window_s},

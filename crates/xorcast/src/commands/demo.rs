@@ -174,7 +174,7 @@ impl Stage<'_> {
         let statement = format!("{} WITH (window_seconds = {close_unix_s})", table.definition);
         client.post::<Table>("/v1/tables", &CreateTable { statement }).await?;
         let (sql, from) = (self.task.sql.clone(), Some(WINDOW.to_string()));
-        let schedule = SetSchedule { name: SCHEDULE.into(), sql, from, ..Default::default() };
+        let schedule = SetSchedule { name: SCHEDULE.into(), sql, from, lookback_s: Some(0), ..Default::default() };
         client.post::<Schedule>("/v1/schedules", &schedule).await?;
         client.ingest_dealt(&table.name, WINDOW, &early, |done, total| step.show_share(done, total)).await?;
         step.end();

@@ -1,6 +1,6 @@
 //! `window_start()` and `window_end()`, wherever SQL runs.
 
-use crate::harness::{Site, WINDOW};
+use crate::harness::{Site, WINDOW, eventually};
 
 const EDGES: &str =
     "SELECT strftime(window_start(), '%H:%M') AS a, strftime(window_end(), '%H:%M') AS b, sum(kw) AS kw FROM t";
@@ -52,22 +52,29 @@ fn a_scheduled_job_has_its_own_window_whatever_it_reads() {
 }
 
 #[test]
-fn a_schedule_looks_back_as_far_as_its_sql_asks_and_no_longer_than_that() {
+fn a_schedule_that_is_not_proved_local_reads_as_far_as_it_is_told() {
     let site = site();
-    let lookback_s = |test: &str, options: &str| {
+    let set = |test: &str, options: &str| {
         site.write("s.sql", &format!("{EDGES} WHERE {test}"));
-        site.ok(&format!("{SET} --name s {options}"));
+        format!("{SET} --name s {options}")
+    };
+    let lookback_s = |test: &str, options: &str| {
+        site.ok(&set(test, options));
         site.ok_json("schedule list --cluster c")[0]["lookback_s"].take()
     };
     let from_just_before = "ts >= window_start() - INTERVAL '15 minutes'";
-    assert_eq!(lookback_s(from_just_before, ""), 900);
+    site.fails(&set(from_just_before, ""), 2, "give --lookback 900 or more");
+    site.fails(&set("ts > window_end() - INTERVAL '31 minutes'", "--lookback 900"), 2, "give --lookback 1800 or more");
+    site.fails(&set("ts >= date_trunc('hour', window_start())", "--lookback 0"), 2, "give --lookback 2700 or more");
+    let printed = site.ok(&set(from_just_before, "--lookback 900"));
+    assert!(printed.contains("reads t from window_start() - 900 s until window_end()\n"), "{printed}");
     assert_eq!(result(&site, "s", "10:15"), "10:15,10:30,6");
-    assert_eq!(lookback_s("ts >= '2020-01-01'", ""), 0);
-    assert_eq!(lookback_s("ts > window_end() - INTERVAL '31 minutes'", "--lookback 0"), 1800);
-    assert_eq!(lookback_s(from_just_before, "--lookback 3600"), 3600);
-    assert_eq!(lookback_s("true", ""), 3600);
-    assert_eq!(lookback_s(from_just_before, "--lookback 900"), 900);
+    assert_eq!(lookback_s(from_just_before, "--priority 1"), 900);
     assert_eq!(lookback_s("true", ""), 900);
+    assert_eq!(lookback_s("ts >= '2020-01-01'", "--lookback 0"), 0);
+    assert_eq!(lookback_s("ts >= '2020-01-01'", ""), 0);
+    site.fails(&set("epoch(window_start()) - epoch(ts) <= 900", ""), 2, "or --lookback 0");
+    assert_eq!(lookback_s("ts >= window_start()", ""), 0);
 }
 
 #[test]
@@ -85,17 +92,53 @@ fn other_jobs_have_the_window_that_they_name_or_are_refused() {
 }
 
 #[test]
-fn a_schedule_looks_back_to_a_rounded_edge_and_asks_where_it_cannot_tell() {
+fn a_lookahead_reads_later_windows_and_is_final_only_with_them() {
     let site = site();
-    site.write("s.sql", &format!("{EDGES} WHERE ts >= date_trunc('hour', window_start()) AND ts >= '2020-01-01'"));
-    site.ok(&format!("{SET} --name hour"));
-    assert_eq!(result(&site, "hour", "10:00"), "10:00,10:15,2");
-    assert_eq!(result(&site, "hour", "10:15"), "10:15,10:30,6");
-    site.write("s.sql", &format!("{EDGES} WHERE epoch(window_start()) - epoch(ts) <= 900"));
-    site.fails(&format!("{SET} --name unclear"), 2, "--lookback");
-    site.ok(&format!("{SET} --name unclear --lookback 900"));
-    site.ok(&format!("{SET} --name unclear --priority 1"));
-    assert_eq!(result(&site, "unclear", "10:15"), "10:15,10:30,6");
+    site.write("w.sql", "CREATE TABLE w (ts TIMESTAMP, temp BIGINT)");
+    site.ok("table create --cluster c --schema w.sql");
+    let load = |time: &str, temp: i32| {
+        site.write("w.csv", &format!("ts,temp\n2027-01-05T{time}:01Z,{temp}\n"));
+        site.ok("load --cluster c --table w w.csv");
+    };
+    load("10:00", 1);
+    load("10:15", 10);
+    site.write(
+        "s.sql",
+        "SELECT strftime(window_end(), '%H:%M') AS b, sum(temp) AS temp FROM w WHERE ts >= window_end()",
+    );
+    site.fails(&format!("{SET} --name s --lookback 0"), 2, "give --lookahead");
+    let printed = site.ok(&format!("{SET} --name s --lookback 0 --lookahead 1800"));
+    assert!(printed.contains("reads w from window_start() until window_end() + 1800 s"), "{printed}");
+    assert_eq!(result(&site, "s", "10:00"), "10:15,10");
+    let ask = "schedule result --cluster c --name s --window 2027-01-05T10:00Z";
+    assert!(!site.command(&format!("{ask} --output out.csv")).output().unwrap().status.success());
+    load("10:30", 100);
+    assert_eq!(row(&site, &format!("{ask} --wait 120")), "10:15,110");
+    // A change in a later window alone outdates a final result.
+    load("10:31", 1000);
+    eventually("the window has run again", || row(&site, ask) == "10:15,1110");
+}
+
+#[test]
+fn doctor_names_a_schedule_whose_proof_no_longer_holds() {
+    let site = site();
+    let set = |sql: &str, options: &str| {
+        site.write("s.sql", sql);
+        site.ok(&format!("{SET} --name {options}"));
+    };
+    let is_named = || {
+        let output = site.command("doctor --cluster c").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("`xorcast schedule set --name top`")
+    };
+    let top = "SELECT at, sum(kw) AS kw FROM results.s GROUP BY 1";
+    set("SELECT date_trunc('minute', ts) AS at, kw FROM t", "s");
+    set(top, "top");
+    assert!(!is_named());
+    set("SELECT date_trunc('hour', ts) AS at, kw FROM t", "s");
+    set(top, "top --priority 1");
+    assert!(is_named());
+    set(top, "top --lookback 0");
+    assert!(!is_named());
 }
 
 #[test]

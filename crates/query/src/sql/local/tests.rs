@@ -188,5 +188,5 @@ fn the_main_job_and_its_roll_up_need_no_word() {
         assert_eq!(unproved_after(&[], sql, window_s), None, "{sql}");
     }
     assert_eq!(unproved_after(&[(load, false)], example!("recipes/hourly"), 3600), None);
-    assert_eq!(unproved(example!("recipes/register_energy")).map(|it| it.least_lookback_s), Some(3600));
+    assert!(unproved(example!("recipes/register_energy")).is_some());
 }

@@ -119,6 +119,8 @@ pub async fn run(args: &Args, folder: &Path) -> Result<()> {
         sql: xorcast_workload::FEEDER_LOAD_SQL.into(),
         from: Some(calendar.window(0).to_string()),
         deadline_s: Some(args.deadline),
+        // A window need not be whole minutes.
+        lookback_s: Some(0),
         key_column: Some("feeder_id".into()),
         count_column: Some("readings".into()),
         ..Default::default()

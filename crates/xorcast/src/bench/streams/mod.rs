@@ -67,7 +67,12 @@ impl Route {
         client.post::<Table>("/v1/tables", &CreateTable { statement }).await?;
         let (name, from) = (self.name.into(), Some(self.first.to_string()));
         let sql = FEEDER_LOAD_SQL.replace("FROM readings", &format!("FROM {}", self.name));
-        client.post::<Schedule>("/v1/schedules", &SetSchedule { name, sql, from, ..Default::default() }).await?;
+        client
+            .post::<Schedule>(
+                "/v1/schedules",
+                &SetSchedule { name, sql, from, lookback_s: Some(0), ..Default::default() },
+            )
+            .await?;
         Ok(())
     }
 }
