@@ -138,7 +138,8 @@ class Drill:
         self.found()
         self.wait_until_well()
         self.xorcast("table create --cluster grid --schema schema.sql")
-        self.xorcast("schedule set --cluster grid --name load --sql feeder_load.sql --key feeder_id --count readings")
+        options = "--lookback 0 --key feeder_id --count readings"
+        self.xorcast(f"schedule set --cluster grid --name load --sql feeder_load.sql {options}")
         threading.Thread(target=self.collect, args=[(int(time.time()) // WINDOW_S + 1) * WINDOW_S], daemon=True).start()
 
     def found(self) -> None:
