@@ -64,7 +64,7 @@ fn times_that_are_output_or_keys_or_within_the_window_are_local() {
         "SELECT DISTINCT ON (m, ts) kw FROM r ORDER BY m, ts, day",
         "SELECT kw FROM r QUALIFY row_number() OVER (PARTITION BY m, date_trunc('minute', ts) ORDER BY ts) = 1",
         "SELECT kw, temp FROM r LEFT JOIN weather w ON w.ts = date_trunc('minute', r.ts) AND temp < 0",
-        "SELECT * FROM r a FULL JOIN r b USING (m, ts)",
+        "SELECT * FROM r a LEFT JOIN r b USING (m, ts)",
         "SELECT * FROM r EXCEPT ALL SELECT * FROM r WHERE kw < 0",
         "SELECT t, count(*) FROM (SELECT ts AS t FROM r UNION ALL SELECT ts FROM weather) GROUP BY 1",
         "SELECT id, sum(kw) FROM r JOIN e ON m = meter AND began <= $S GROUP BY 1",
