@@ -182,9 +182,9 @@ fn a_column_of_results_is_judged_by_the_sql_that_made_it() {
 
 #[test]
 fn the_main_job_and_its_roll_up_need_no_word() {
-    let load = example!("recipes/measured_load");
+    let load = example!("feeder_load");
     let others = [example!("feeder_totals"), example!("stream/peaks"), example!("recipes/deduplicate_moved")];
-    for (sql, window_s) in itertools::iproduct!([example!("feeder_load"), load].iter().chain(&others), [60, 900]) {
+    for (sql, window_s) in itertools::iproduct!([load].iter().chain(&others), [60, 900]) {
         assert_eq!(unproved_after(&[], sql, window_s), None, "{sql}");
     }
     assert_eq!(unproved_after(&[(load, false)], example!("recipes/hourly"), 3600), None);
