@@ -12,13 +12,15 @@ use crate::Class;
 use crate::protocol::{Header, Time};
 
 const BULK_WAIT_MAX: Duration = Duration::from_millis(50);
-/// For each of the two queues: 4 MB, or 175 ms at 200 Mbit/s.
+/// For each queue: 4 MB, or 175 ms at 200 Mbit/s.
 const FRAMES_MAX: usize = 2900;
 /// The room that a longer backlog took is given back once it has been worked off.
 pub const IDLE_ROOM_FRAMES: usize = 128;
 
 #[derive(Default)]
 pub struct Inbox {
+    /// It goes first, and a flood of the others leaves it room.
+    consensus: VecDeque<Bytes>,
     /// Each with its place among all arrivals.
     control: VecDeque<(u64, Bytes)>,
     bulk: VecDeque<(u64, Time, Bytes)>,
@@ -28,18 +30,25 @@ pub struct Inbox {
 impl Inbox {
     pub fn push(&mut self, now: Time, datagram: Bytes) {
         self.arrivals += 1;
-        let is_control = Header::read(&datagram).is_some_and(|(header, _)| header.class == Class::Control);
-        if is_control && self.control.len() < FRAMES_MAX {
-            self.control.push_back((self.arrivals, datagram));
-        } else if !is_control && self.bulk.len() < FRAMES_MAX {
-            self.bulk.push_back((self.arrivals, now, datagram));
+        match Header::read(&datagram).map(|(header, _)| header.class) {
+            Some(Class::Consensus) if self.consensus.len() < FRAMES_MAX => self.consensus.push_back(datagram),
+            Some(Class::Control) if self.control.len() < FRAMES_MAX => {
+                self.control.push_back((self.arrivals, datagram))
+            }
+            Some(Class::Consensus | Class::Control) => {}
+            _ if self.bulk.len() < FRAMES_MAX => self.bulk.push_back((self.arrivals, now, datagram)),
+            _ => {}
         }
     }
 
     pub fn pop(&mut self, now: Time) -> Option<Bytes> {
         if self.is_empty() {
+            self.consensus.shrink_to(IDLE_ROOM_FRAMES);
             self.control.shrink_to(IDLE_ROOM_FRAMES);
             self.bulk.shrink_to(IDLE_ROOM_FRAMES);
+        }
+        if let Some(datagram) = self.consensus.pop_front() {
+            return Some(datagram);
         }
         let bulk_is_next = match (self.control.front(), self.bulk.front()) {
             (Some((control, _)), Some((bulk, read_at, _))) => bulk < control && now < *read_at + BULK_WAIT_MAX,
@@ -52,7 +61,7 @@ impl Inbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.control.is_empty() && self.bulk.is_empty()
+        self.consensus.is_empty() && self.control.is_empty() && self.bulk.is_empty()
     }
 }
 

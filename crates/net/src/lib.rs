@@ -14,6 +14,7 @@ mod lateness;
 mod link;
 mod naps;
 mod own_stalls;
+mod own_thread;
 mod protocol;
 mod pump;
 mod relay;

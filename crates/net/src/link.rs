@@ -57,6 +57,7 @@ impl Link {
 
         let (config, (opened, outcome)) = (config.clone(), oneshot::channel());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        _ = shared.own_runtime.set(runtime.handle().clone());
         let run = move || {
             let _vital = xorcast_model::vital::Guard;
             _ = rustix::process::nice(NICENESS);

@@ -6,8 +6,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::Link;
-
 const NAP: Duration = Duration::from_millis(15);
 /// A nap that takes longer is a stall.
 const NAP_MAX: Duration = Duration::from_millis(60);
@@ -25,13 +23,6 @@ struct State {
     /// Of the nap that is under way.
     began: Option<Instant>,
     stalled_at: Option<Instant>,
-    stalls_in_a_row: u32,
-}
-
-pub(crate) struct Look {
-    /// In the last few tenths of a second.
-    pub has_stalled: bool,
-    stalls_in_a_row: u32,
 }
 
 impl State {
@@ -41,17 +32,15 @@ impl State {
 }
 
 impl Naps {
-    pub fn look(&self) -> Look {
+    /// In the last few tenths of a second.
+    pub fn has_stalled(&self) -> bool {
         let mut state = self.0.lock();
         state.left = NAPS;
         if state.began.is_none() {
-            (state.began, state.stalls_in_a_row) = (Some(Instant::now()), 0);
+            state.began = Some(Instant::now());
             tokio::spawn(self.clone().take());
         }
-        Look {
-            has_stalled: state.is_stalling() || state.stalled_at.is_some_and(|at| at.elapsed() < STALL_MEMORY),
-            stalls_in_a_row: state.stalls_in_a_row + u32::from(state.is_stalling()),
-        }
+        state.is_stalling() || state.stalled_at.is_some_and(|at| at.elapsed() < STALL_MEMORY)
     }
 
     async fn take(self) {
@@ -59,23 +48,12 @@ impl Naps {
             sleep(NAP).await;
             xorcast_model::processor::turn().await;
             let mut state = self.0.lock();
-            state.stalls_in_a_row = if state.is_stalling() { state.stalls_in_a_row + 1 } else { 0 };
             state.stalled_at = state.is_stalling().then(Instant::now).or(state.stalled_at);
             state.left -= 1;
             state.began = (state.left > 0).then(Instant::now);
             if state.left == 0 {
                 return;
             }
-        }
-    }
-}
-
-impl Link {
-    /// Resolves once this box has stalled so many times in a row, each for 60 ms or more.
-    pub async fn stalls(&self, times: u32) {
-        let naps = self.paces().lock().naps.clone();
-        while naps.look().stalls_in_a_row < times {
-            sleep(NAP_MAX).await;
         }
     }
 }

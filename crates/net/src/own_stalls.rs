@@ -41,6 +41,11 @@ impl Link {
         self.shared().own_stalls.lock().usual(Instant::now())
     }
 
+    /// Whether even the link's own thread keeps having such stalls, which this box's own work does not cause.
+    pub fn is_starved(&self) -> bool {
+        !self.shared().link_stalls.lock().usual(Instant::now()).is_zero()
+    }
+
     /// Sleeps, and notes if it wakes late. The link's own thread may be served well while others are not.
     pub async fn nap(&self, time: Duration) {
         let due = Instant::now() + time;

@@ -1,7 +1,7 @@
 //! The task that joins the protocol to a driver, a clock and the handlers.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -29,6 +29,7 @@ pub type SprayHandler = Arc<dyn Fn(NodeId, Bytes) + Send + Sync>;
 #[derive(Default)]
 pub struct Handlers {
     pub calls: BTreeMap<Service, Handler>,
+    pub on_own_thread: BTreeSet<Service>,
     pub sprays: BTreeMap<Service, SprayHandler>,
 }
 
@@ -47,10 +48,14 @@ pub struct Shared {
     pub health: watch::Sender<Arc<Health>>,
     pub stop: CancellationToken,
     pub endpoint: Mutex<Endpoint>,
+    /// Of any thread, and of the link's alone.
     pub own_stalls: Mutex<OwnStalls>,
+    pub link_stalls: Mutex<OwnStalls>,
     running: Mutex<BTreeMap<RequestId, AbortHandle>>,
     /// Where handlers run.
     runtime: Handle,
+    /// That of the link's thread. A simulated link has none.
+    pub own_runtime: OnceLock<Handle>,
     started: Instant,
     wake: Notify,
 }
@@ -66,11 +71,17 @@ impl Shared {
             health: watch::Sender::default(),
             stop: CancellationToken::new(),
             own_stalls: Mutex::default(),
+            link_stalls: Mutex::default(),
             running: Mutex::default(),
             runtime: Handle::current(),
+            own_runtime: OnceLock::new(),
             started: Instant::now(),
             wake: Notify::new(),
         }))
+    }
+
+    pub fn own_runtime(&self) -> &Handle {
+        self.own_runtime.get().unwrap_or(&self.runtime)
     }
 
     /// Gives the protocol an input. The pump then does what follows from it.
@@ -108,7 +119,9 @@ impl Shared {
                 }
                 driver.receive(&mut arrived).await;
                 let now = self.started.elapsed();
-                self.own_stalls.lock().note(alarm.deadline(), self.started + now);
+                for stalls in [&self.own_stalls, &self.link_stalls] {
+                    stalls.lock().note(alarm.deadline(), self.started + now);
+                }
                 // It holds until the frames that came with the flood have been opened.
                 is_swamped = is_swamped && !inbox.is_empty() || may_have_filled_multicast_socket(&arrived);
                 arrived.drain(..).for_each(|datagram| inbox.push(now, datagram));
@@ -185,7 +198,8 @@ impl Shared {
                 }
             }
         };
-        self.runtime.spawn(task).abort_handle()
+        let is_own = self.handlers.read().on_own_thread.contains(&service);
+        if is_own { self.own_runtime() } else { &self.runtime }.spawn(task).abort_handle()
     }
 }
 

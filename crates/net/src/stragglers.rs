@@ -37,7 +37,7 @@ pub(crate) fn serve(link: &Link) {
     let naps = link.paces().lock().naps.clone();
     link.serve(PING, move |_, _| {
         let naps = naps.clone();
-        async move { wire::encode(&naps.look().has_stalled) }
+        async move { wire::encode(&naps.has_stalled()) }
     });
 }
 
@@ -69,7 +69,7 @@ pub(crate) struct Paces {
     straggled_at: BTreeMap<NodeId, Instant>,
     watches: BTreeMap<NodeId, WeakShared<BoxFuture<'static, ()>>>,
     pub records: Records,
-    pub naps: Naps,
+    naps: Naps,
 }
 
 #[derive(Default)]

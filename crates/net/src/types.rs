@@ -19,7 +19,7 @@ pub const SPRAY_BYTES_MAX: usize = 1442;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Service(pub u8);
 
-/// What airtime is spent on. `Control` goes ahead of the others, which are bulk.
+/// What airtime is spent on. `Consensus` and `Control` go ahead of the others, which are bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Class {
@@ -29,13 +29,24 @@ pub enum Class {
     Plain,
     Repair,
     Output,
+    /// Control traffic with queues and a tenth of the air of its own, for the log alone. Release 0.7.0 drops its frames.
+    Consensus,
 }
 
 impl Class {
+    /// As airtime is counted. `Consensus` counts as `Control`.
     pub const ALL: [Self; 6] = [Self::Control, Self::Ingest, Self::Coded, Self::Plain, Self::Repair, Self::Output];
 
     pub fn name(self) -> &'static str {
-        ["control", "ingest", "coded", "plain", "repair", "output"][self as usize]
+        ["control", "ingest", "coded", "plain", "repair", "output", "consensus"][self as usize]
+    }
+
+    pub(crate) fn from_number(number: u8) -> Option<Self> {
+        Self::ALL.into_iter().chain([Self::Consensus]).find(|&class| class as u8 == number)
+    }
+
+    pub(crate) fn is_bulk(self) -> bool {
+        !matches!(self, Self::Control | Self::Consensus)
     }
 }
 
@@ -117,14 +128,21 @@ impl Index<Class> for Airtime {
     type Output = u64;
 
     fn index(&self, class: Class) -> &u64 {
-        [&self.control, &self.ingest, &self.coded, &self.plain, &self.repair, &self.output][class as usize]
+        match class {
+            Class::Control | Class::Consensus => &self.control,
+            Class::Ingest => &self.ingest,
+            Class::Coded => &self.coded,
+            Class::Plain => &self.plain,
+            Class::Repair => &self.repair,
+            Class::Output => &self.output,
+        }
     }
 }
 
 impl IndexMut<Class> for Airtime {
     fn index_mut(&mut self, class: Class) -> &mut u64 {
         match class {
-            Class::Control => &mut self.control,
+            Class::Control | Class::Consensus => &mut self.control,
             Class::Ingest => &mut self.ingest,
             Class::Coded => &mut self.coded,
             Class::Plain => &mut self.plain,

@@ -16,8 +16,8 @@ use tokio::time::Instant;
 use xorcast_model::NodeId;
 
 use super::{Addresses, Driver};
+use crate::BoxConfig;
 use crate::protocol::{AUDIENCE_OFFSET, Audience, DATAGRAM_BYTES_MAX, Datagram};
-use crate::{BoxConfig, Class};
 
 /// The kernel grants less if its limit is lower, and the link works with that too.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
@@ -84,7 +84,7 @@ impl Udp {
     /// against their socket all that time. A dozen such boxes would keep one socket full, and silence this box too.
     fn send_batch(&mut self, batch: &[Datagram], to: SocketAddrV4) -> io::Result<usize> {
         let parts: Vec<_> = batch.iter().map(|datagram| IoSlice::new(&datagram.bytes)).collect();
-        let (tos, size) = (if batch[0].class == Class::Control { 0 } else { BULK_TOS }, batch[0].bytes.len() as u16);
+        let (tos, size) = (if batch[0].class.is_bulk() { BULK_TOS } else { 0 }, batch[0].bytes.len() as u16);
         let options = [ControlMessage::Ipv4Tos(&tos), ControlMessage::UdpGsoSegments(&size)];
         let options = &options[..if batch.len() > 1 { 2 } else { 1 }];
         let send = |socket| sendmsg(socket, &parts, options, MsgFlags::empty(), Some(&SockaddrIn::from(to)));

@@ -140,7 +140,7 @@ impl Caller {
         call.callees.remove(&node);
         let started = context.sending.remove(MessageId::request(id), node);
         context.receiving.remove((node, MessageId::reply(id)));
-        if started && call.class != Class::Control && !context.courier.is_local(node) {
+        if started && call.class.is_bulk() && !context.courier.is_local(node) {
             context.courier.cost_bytes -= FULL_FRAME_BYTES as i64;
         }
         if call.callees.is_empty() {

@@ -237,7 +237,7 @@ impl Courier {
     /// For a frame whose loss only a timer would mend.
     pub fn send_surely(&mut self, to: NodeId, class: Class, frame: &Frame) {
         self.send(to, class, frame);
-        self.copy_last(class == Class::Control);
+        self.copy_last(!class.is_bulk());
     }
 
     /// Only for a frame that was lost, not late: copies would add to the load that delayed it.

@@ -23,6 +23,7 @@ use super::incoming::opening_limit;
 use super::limit::Limit;
 use super::paths::Paths;
 use super::pieces::{PIECE_BYTES_MAX, Pieces};
+use super::reserve::Reserve;
 use super::schedule::{Lane, Work};
 use super::sprays::{Spray, Sprays};
 use super::topology::Topology;
@@ -49,6 +50,7 @@ pub struct Output {
 pub struct Endpoint {
     context: Context,
     calendar: Calendar,
+    reserve: Reserve,
     caller: Caller,
     callee: Callee,
     sprays: Sprays,
@@ -65,8 +67,9 @@ impl Endpoint {
         let calendar = Calendar::new(courier.me);
         let (sending, receiving, schedule, events) = Default::default();
         let context = Context { health: Watch::new(&courier), courier, sending, receiving, schedule, events };
-        let (caller, callee, sprays, pieces, limit, witness, sweep_at, plain) = Default::default();
-        let mut endpoint = Self { context, calendar, caller, callee, sprays, pieces, limit, witness, sweep_at, plain };
+        let (reserve, caller, callee, sprays, pieces, limit, witness, sweep_at, plain) = Default::default();
+        let mut endpoint =
+            Self { context, calendar, reserve, caller, callee, sprays, pieces, limit, witness, sweep_at, plain };
         endpoint.configure_calendar();
         Ok(endpoint)
     }
@@ -260,13 +263,14 @@ impl Endpoint {
     pub fn poll(&mut self) -> Output {
         self.handle_timers();
         self.transmit();
-        let Context { courier, health, sending, events, .. } = &mut self.context;
+        let Context { courier, health, sending, schedule, events, .. } = &mut self.context;
         courier.send_due_copies();
         let ask_at = self.limit.trial.as_ref().and_then(Trial::next_timer);
         let timers =
             [sending.next_timer(), self.caller.next_timer(), courier.next_probe_at(), courier.next_copy_at(), ask_at];
         let alarm = courier.clock.set_alarm(timers.into_iter().flatten().fold(health.next_timer(), Time::min));
-        let deadline = self.calendar.next_timer().map_or(alarm, |slot_at| slot_at.min(alarm));
+        let reserve_at = schedule.has_consensus().then(|| self.reserve.free_at());
+        let deadline = self.calendar.next_timer().into_iter().chain(reserve_at).fold(alarm, Time::min);
         Output {
             datagrams: std::mem::take(&mut courier.outbox),
             events: std::mem::take(events),
@@ -313,6 +317,7 @@ impl Endpoint {
     /// Sends what the calendar allows, and claims a slot for the rest.
     fn transmit(&mut self) {
         let now = self.context.courier.clock.real;
+        self.use_reserve(now);
         let mut is_bulk_due = self.calendar.opens_at().is_some_and(|at| at <= now);
         loop {
             self.context.sending.enter_ready(&mut self.context.schedule);
@@ -324,14 +329,16 @@ impl Endpoint {
             }
             is_bulk_due &= self.context.schedule.has_control();
             let Some(work) = self.context.schedule.pop() else { break };
-            self.take_turn(work, if is_booked { booked } else { spare }.min(TURN_BYTES_MAX));
+            let spent = self.take_turn(work, if is_booked { booked } else { spare }.min(TURN_BYTES_MAX));
+            self.context.schedule.charge(spent);
             if !is_booked {
-                self.calendar.spend_spare(self.context.courier.cost_bytes - cost_bytes);
+                self.calendar.spend_spare(spent);
             }
         }
         // What came up since the claim goes first. On a busy leader that could take every slot from a message's last frames.
         if is_bulk_due && let Some(work) = self.context.schedule.pop_bulk() {
-            self.take_turn(work, FULL_FRAME_BYTES as i64);
+            let spent = self.take_turn(work, FULL_FRAME_BYTES as i64);
+            self.context.schedule.charge(spent);
             self.context.sending.enter_ready(&mut self.context.schedule);
         }
         let demand = self.demand(self.calendar.demand_bytes_max(), !self.calendar.has_slot());
@@ -346,7 +353,17 @@ impl Endpoint {
         courier.outbox.rotate_left(burst);
     }
 
-    fn take_turn(&mut self, work: Work, bytes: i64) {
+    fn use_reserve(&mut self, now: Time) {
+        while self.reserve.free_at() <= now {
+            self.context.sending.enter_ready(&mut self.context.schedule);
+            let Some(work) = self.context.schedule.pop_consensus() else { break };
+            let spent = self.take_turn(work, FULL_FRAME_BYTES as i64);
+            self.reserve.spend(now, spent.max(0) as u64, self.context.courier.own_segment());
+        }
+    }
+
+    /// Returns what it has cost.
+    fn take_turn(&mut self, work: Work, bytes: i64) -> i64 {
         let Context { courier, sending, receiving, schedule, .. } = &mut self.context;
         let (cost_bytes, cost_bytes_max) = (courier.cost_bytes, courier.cost_bytes + bytes);
         match work {
@@ -362,7 +379,7 @@ impl Endpoint {
                 }
             }
         }
-        self.context.schedule.charge(self.context.courier.cost_bytes - cost_bytes);
+        self.context.courier.cost_bytes - cost_bytes
     }
 
     /// Control traffic may. So may a little bulk, if it leaves as much for control. A spray waits for its greetings.

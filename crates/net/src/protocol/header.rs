@@ -115,7 +115,7 @@ impl Header {
         if kind != WHOLE && !is_piece || bytes.len() < len || long && bytes[len - 1] >> 1 != VERSION {
             return None;
         }
-        let class = *Class::ALL.get(usize::from(bytes.get_u8() >> 2 & 7))?;
+        let class = Class::from_number(bytes.get_u8() >> 2 & 7)?;
         let sender = NodeId(bytes.get_u16());
         let audience = multicast.then(|| Audience { places: bytes.get_u32(), blocks: bytes.get_u16() });
         let counter = if long { bytes.get_u64() } else { bytes.get_uint(3) };

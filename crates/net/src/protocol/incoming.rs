@@ -17,7 +17,7 @@ const WANTED_BYTES_MAX: usize = 600;
 pub fn opening_limit(class: Class, remote: bool) -> usize {
     match (remote, class) {
         (false, _) => WINDOW_FRAGMENTS / 2,
-        (true, Class::Control) => 4,
+        (true, Class::Control | Class::Consensus) => 4,
         (true, _) => 1,
     }
 }
@@ -28,6 +28,8 @@ pub struct Incoming {
     pub heard_at: Time,
     /// It waits in the schedule for airtime to give as credit.
     pub scheduled: bool,
+    /// Its lost fragments are asked for only in its turn, like credit.
+    pub awaits_repair: bool,
     /// For a sender on another segment, the fragments that it may send.
     credit: Option<usize>,
     buffer: Vec<u8>,
@@ -48,6 +50,7 @@ impl Incoming {
             len,
             heard_at: Time::ZERO,
             scheduled: false,
+            awaits_repair: false,
             credit: remote.then(|| opening_limit(class, true).min(fragments)),
             buffer: vec![0; fragments * FRAGMENT_BYTES],
             have: vec![false; fragments],
@@ -150,13 +153,19 @@ impl Incoming {
         self.credit = self.credit.map(|credit| credit + fragments);
     }
 
+    /// Of those that it may have sent.
+    pub fn fragments_lacking(&self) -> usize {
+        self.have[self.first_gap..self.credit.unwrap_or(0).max(self.first_gap)].iter().filter(|&&have| !have).count()
+    }
+
     /// For each useful parity fragment that we hold, one gap in its block goes unmentioned.
     pub fn status(&self, message: MessageId) -> Status {
         let limit = self.credit.unwrap_or(self.window_end());
         let is_covered = |index| {
             self.solvers.get(&(index / BLOCK_FRAGMENTS)).is_some_and(|solver| solver.covers(index % BLOCK_FRAGMENTS))
         };
-        let wanted = (self.first_gap..limit).filter(|&index| !self.have[index] && !is_covered(index));
+        let wanted =
+            (self.first_gap..limit).filter(|&index| !self.awaits_repair && !self.have[index] && !is_covered(index));
         let wanted = Runs::new(wanted.map(|index| index as u16), WANTED_BYTES_MAX);
         Status { message, seen: self.seen as u32, limit: limit as u16, wanted }
     }

@@ -3,7 +3,7 @@
 //! - `header`, `session`, `courier`: sealed datagrams between incarnations of boxes
 //! - `paths`, `pieces`: paths that drop long datagrams
 //! - `frame`: what a datagram says
-//! - `calendar`, `urgent`, `stretch`, `schedule`: when this box may send, and what it sends first
+//! - `calendar`, `urgent`, `reserve`, `stretch`, `schedule`: when this box may send, and what it sends first
 //! - `outgoing`, `incoming`, `parity`, `stall`, `sending`, `receiving`: reliable messages to one box or many
 //! - `caller`, `callee`, `sprays`: calls and sprays
 //! - `health`, `monitor`, `summaries`, `findings`, `gossip`, `loss`: who is up, and who loses packets
@@ -34,6 +34,7 @@ mod pieces;
 mod ration;
 mod receiving;
 mod replay;
+mod reserve;
 mod schedule;
 mod sending;
 mod session;

@@ -25,7 +25,12 @@ impl Ration {
     }
 
     pub fn spend(&mut self, clock: &Clock, bytes: u64, segment: &Segment) {
-        let parts = SHARE_ONE_IN * segment.members.len().min(BUSY_BOXES_MAX) as u64;
+        self.spend_among(segment.members.len().min(BUSY_BOXES_MAX), clock, bytes, segment);
+    }
+
+    /// As one of so many boxes that may use theirs at once.
+    pub fn spend_among(&mut self, boxes: usize, clock: &Clock, bytes: u64, segment: &Segment) {
+        let parts = SHARE_ONE_IN * boxes as u64;
         let lasts = Duration::from_secs_f64((bytes * 8 * parts) as f64 / segment.share_bits_per_second as f64);
         self.used_until = self.used_until.max(clock.awake) + lasts.div_f64(clock.slowness);
     }

@@ -130,7 +130,12 @@ impl Receiving {
         schedule: &mut Schedule,
     ) {
         let status = match self.admit(message, len as usize, arrival, courier) {
-            Some(incoming) => incoming.status(message),
+            Some(incoming) => {
+                // Control from many segments at once overflows our queue, and its repairs would keep it so.
+                let is_crowded = incoming.class == Class::Control && incoming.is_remote() && courier.segment_is_busy;
+                incoming.awaits_repair |= is_crowded && incoming.fragments_lacking() > 0;
+                incoming.status(message)
+            }
             None => Status { message, seen: arrival.counter as u32, limit: 0, wanted: Runs::default() },
         };
         courier.send_surely(arrival.from, arrival.class, &Frame::Status(status));
@@ -144,9 +149,10 @@ impl Receiving {
     fn ask_for_credit(&mut self, key: IncomingKey, schedule: &mut Schedule) {
         let window = self.credit_window();
         let Some(incoming) = self.messages.get_mut(&key) else { return };
-        if !incoming.scheduled && incoming.credit_wanted(window) > 0 {
+        if !incoming.scheduled && (incoming.awaits_repair || incoming.credit_wanted(window) > 0) {
             incoming.scheduled = true;
             match incoming.class {
+                Class::Consensus => schedule.push(Lane::Heartbeat, Work::Credit(key)),
                 Class::Control => schedule.push(Lane::Control, Work::Credit(key)),
                 _ if incoming.is_nearly_granted(REST_FRAGMENTS_MAX) => {
                     schedule.push_first(Lane::Credit, Work::Credit(key))
@@ -159,7 +165,7 @@ impl Receiving {
     pub fn backlog_bytes(&self, key: IncomingKey) -> usize {
         self.messages.get(&key).map_or(0, |incoming| {
             let fragments = incoming.credit_wanted(self.credit_window());
-            incoming.bytes_of_credit(fragments) + (fragments + 1) * FRAGMENT_OVERHEAD_BYTES
+            incoming.bytes_of_credit(fragments) + (fragments + 1) * FRAGMENT_OVERHEAD_BYTES + repair_bytes(incoming)
         })
     }
 
@@ -169,11 +175,17 @@ impl Receiving {
         let Some(incoming) = self.messages.get_mut(&key) else { return };
         incoming.scheduled = false;
         let fragments = incoming.credit_wanted(window).min(bytes.div_ceil(FULL_FRAME_BYTES).max(GRANT_FRAGMENTS_MIN));
-        if fragments > 0 {
+        if fragments > 0 || incoming.awaits_repair {
+            courier.cost_bytes += repair_bytes(incoming) as i64;
+            incoming.awaits_repair = false;
             courier.cost_bytes += (incoming.bytes_of_credit(fragments) + fragments * FRAGMENT_OVERHEAD_BYTES) as i64;
             incoming.add_credit(fragments);
             courier.send_surely(key.0, incoming.class, &Frame::Status(incoming.status(key.1)));
             self.ask_for_credit(key, schedule);
         }
     }
+}
+
+fn repair_bytes(incoming: &Incoming) -> usize {
+    if incoming.awaits_repair { (incoming.fragments_lacking() * FULL_FRAME_BYTES).min(incoming.len) } else { 0 }
 }

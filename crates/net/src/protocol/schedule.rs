@@ -27,6 +27,10 @@ pub enum Lane {
     Spray,
     /// Control calls to much of the grid at once. They share the control lane, behind all else in it.
     Survey,
+    /// Consensus that fits one frame.
+    Heartbeat,
+    /// The rest of it, which must not hold that up.
+    Entries,
 }
 
 /// The two lanes of a pair take turns. The pairs get equal bytes, or a spray would take a whole slot for each short call.
@@ -38,6 +42,10 @@ pub struct Schedule {
     lanes: [VecDeque<Work>; 6],
     /// How many at the front of the control lane are no surveys.
     before_surveys: usize,
+    consensus: [VecDeque<Work>; 2],
+    /// What consensus has had beyond its reserve, less what control has had, since both have had work.
+    consensus_ahead_bytes: i64,
+    is_serving_consensus: bool,
     /// For each pair, which lane went last.
     turns: [usize; 2],
     /// What each pair has had since both have had work.
@@ -54,6 +62,8 @@ impl Schedule {
                 self.before_surveys += 1;
             }
             Lane::Survey => self.lanes[Lane::Control as usize].push_back(work),
+            Lane::Heartbeat => self.consensus[0].push_back(work),
+            Lane::Entries => self.consensus[1].push_back(work),
             _ => self.lanes[lane as usize].push_back(work),
         }
     }
@@ -63,14 +73,25 @@ impl Schedule {
         self.lanes[lane as usize].push_front(work);
     }
 
+    pub fn pop_consensus(&mut self) -> Option<Work> {
+        self.consensus.iter_mut().find_map(VecDeque::pop_front)
+    }
+
     pub fn pop(&mut self) -> Option<Work> {
         self.serving = None;
+        if !self.has_consensus() || self.lanes[Lane::Control as usize].is_empty() {
+            self.consensus_ahead_bytes = 0;
+        }
+        self.is_serving_consensus = self.has_consensus() && self.consensus_ahead_bytes <= 0;
+        if self.is_serving_consensus {
+            return self.pop_consensus();
+        }
         self.before_surveys = self.before_surveys.saturating_sub(1);
         self.lanes[Lane::Control as usize].pop_front().or_else(|| self.pop_bulk())
     }
 
     pub fn pop_bulk(&mut self) -> Option<Work> {
-        self.serving = None;
+        (self.serving, self.is_serving_consensus) = (None, false);
         if let Some(work) = self.lanes[Lane::Awaited as usize].pop_front() {
             return Some(work);
         }
@@ -89,14 +110,24 @@ impl Schedule {
     /// Says what the latest work has cost.
     pub fn charge(&mut self, bytes: i64) {
         self.serving.inspect(|&pair| self.spent_bytes[pair] += bytes);
+        if self.serving.is_none() {
+            self.consensus_ahead_bytes += if self.is_serving_consensus { bytes } else { -bytes };
+        }
     }
 
+    pub fn has_consensus(&self) -> bool {
+        self.consensus.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Consensus is control too.
     pub fn has_control(&self) -> bool {
-        !self.lanes[Lane::Control as usize].is_empty()
+        self.has_consensus() || !self.lanes[Lane::Control as usize].is_empty()
     }
 
     /// All work, by rank, with whether it is control traffic.
     pub fn iter(&self) -> impl Iterator<Item = (bool, Work)> + '_ {
-        self.lanes.iter().enumerate().flat_map(|(lane, queue)| queue.iter().map(move |&work| (lane == 0, work)))
+        let lanes = self.lanes.iter().enumerate().map(|(lane, queue)| (lane == 0, queue));
+        let queues = self.consensus.iter().map(|queue| (true, queue)).chain(lanes);
+        queues.flat_map(|(is_control, queue)| queue.iter().map(move |&work| (is_control, work)))
     }
 }

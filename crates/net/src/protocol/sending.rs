@@ -39,6 +39,8 @@ const UNANSWERED_POLLS_MAX: u32 = 11;
 /// For a peer that the health service reports as down.
 const PROBES_MAX: u32 = 6;
 const PROBE_INTERVAL: Duration = Duration::from_millis(35);
+/// On one segment at once: a leader, or a few candidates.
+const CONSENSUS_CALLERS: usize = 3;
 /// A reply this short is a receipt. Behind its sender's own bulk it would make a busy box look like a slow one.
 const RECEIPT_BYTES_MAX: usize = 16;
 
@@ -80,11 +82,15 @@ struct Transfer {
 
 impl Transfer {
     fn polling(&self) -> usize {
-        usize::from(self.outgoing.class == Class::Control)
+        match self.outgoing.class {
+            Class::Consensus => 2,
+            Class::Control => 1,
+            _ => 0,
+        }
     }
 
     fn is_far_bulk(&self) -> bool {
-        self.remote && self.outgoing.class != Class::Control
+        self.remote && self.outgoing.class.is_bulk()
     }
 
     /// Where frames get lost and the air is free, silence more likely means a loss than a wait for a slot.
@@ -105,7 +111,7 @@ impl Transfer {
 
     /// It goes ahead of bulk.
     fn is_urgent(&self) -> bool {
-        self.outgoing.class == Class::Control || self.outgoing.id.is_reply() && self.outgoing.len <= RECEIPT_BYTES_MAX
+        !self.outgoing.class.is_bulk() || self.outgoing.id.is_reply() && self.outgoing.len <= RECEIPT_BYTES_MAX
     }
 
     /// How long after its last frame it is first polled. The receiver of a whole reply answers without a slot.
@@ -155,8 +161,8 @@ impl Polling {
 #[derive(Default)]
 pub struct Sending {
     transfers: BTreeMap<OutgoingKey, Transfer>,
-    /// For bulk and for control apart, so that a crowd of the first cannot delay the second.
-    polling: [Polling; 2],
+    /// For bulk, control and consensus apart, so that a crowd of one cannot delay the next.
+    polling: [Polling; 3],
     /// Transfers that have come to have something to send.
     ready: Vec<(Lane, OutgoingKey)>,
     /// The usual time from a bulk request for another segment to the first sign of its reply.
@@ -225,7 +231,10 @@ impl Sending {
             self.transfers.remove(&key);
         } else if !transfer.scheduled && transfer.outgoing.backlog_bytes() > 0 {
             transfer.scheduled = true;
+            let is_consensus = transfer.outgoing.class == Class::Consensus;
             let lane = match key.1 {
+                _ if is_consensus && transfer.outgoing.len <= FRAGMENT_BYTES => Lane::Heartbeat,
+                _ if is_consensus => Lane::Entries,
                 _ if transfer.is_urgent() && transfer.is_survey => Lane::Survey,
                 _ if transfer.is_urgent() => Lane::Control,
                 Some(_) if transfer.remote && (key.0.is_reply() || transfer.outgoing.has_started()) => Lane::Awaited,
@@ -427,7 +436,7 @@ impl Sending {
                     leg.stall.note_poll(now);
                     courier.send(node, class, &loud);
                     // A box that is swamped with bulk still answers this.
-                    if unanswered >= 2 && class != Class::Control {
+                    if unanswered >= 2 && class.is_bulk() {
                         courier.greet(node);
                     }
                 }
@@ -436,7 +445,11 @@ impl Sending {
                 transfer.poll_quietly(key, courier);
             }
             let bytes = (courier.cost_bytes - cost_before) as u64;
-            self.polling[transfer.polling()].ration.spend(&courier.clock, bytes, courier.own_segment());
+            let ration = &mut self.polling[transfer.polling()].ration;
+            match class {
+                Class::Consensus => ration.spend_among(CONSENSUS_CALLERS, &courier.clock, bytes, courier.own_segment()),
+                _ => ration.spend(&courier.clock, bytes, courier.own_segment()),
+            }
             self.settle(key);
         }
         given_up
