@@ -42,5 +42,6 @@ pub use xorcast_book::*;
 pub use xorcast_book::{Applied, Caution, Command, Owner, Refusal, SincePin};
 pub use xorcast_input::{self as input, *};
 pub use xorcast_log::{
-    ClusterVersion, Config, LogIdentity, Obstacle, Release, Role, Status, check_data_folder, check_version_of_folder,
+    ClusterVersion, Config, LogIdentity, Obstacle, Release, Role, Status, Wish, check_data_folder,
+    check_version_of_folder,
 };

@@ -1,6 +1,6 @@
 //! Starts the log without a running majority, as after a power cut, or finds out why it must wait.
 //!
-//! The voters' own disks prove nothing then, since all may be old. So a candidate first hears three quarters of all
+//! The voters' own disks prove nothing then, since all may be old. So a candidate first hears a [`quorum`] of all
 //! boxes, and stands only if its log contains every entry that they have witnessed. It writes nothing before that, so a
 //! voter that returns later with the whole log still has the newest.
 
@@ -18,7 +18,7 @@ use crate::raft::LogId;
 use crate::raft::election::{Mandate, three_quarters};
 use crate::raft::standing::Clearance;
 use crate::voter::Order;
-use crate::{Obstacle, campaign, succession, term};
+use crate::{Obstacle, campaign, quorum, succession, term};
 
 /// Longer than an election takes while a majority runs.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -42,7 +42,7 @@ pub async fn run(parts: &Parts) -> ! {
         let vote = voter.as_ref().and_then(|voter| voter.log.vote());
         let reports = survey_all(context).await;
         let contains = |entry| voter.as_ref().is_some_and(|voter| voter.contains(entry));
-        let found = obstacle(&reports, context.boxes().len(), &voters, contains);
+        let found = obstacle(&reports, &context.link.grid(), context.config.s, &voters, contains);
         let best = reports.iter().max_by_key(|(node, report)| (report.last, **node == me));
         *context.obstacle_found.lock() = match (reports.iter().find_map(|(&node, it)| it.own_leadership(node)), best) {
             (Some(leader), _) => leader.obstacle(),
@@ -91,7 +91,8 @@ fn explain(
 /// What keeps a log from being started, given which entries it `contains`.
 fn obstacle(
     reports: &Reports,
-    boxes: usize,
+    grid: &Grid,
+    s: u16,
     voters: &BTreeSet<NodeId>,
     contains: impl Fn(LogId) -> bool,
 ) -> Option<Obstacle> {
@@ -103,8 +104,8 @@ fn obstacle(
     let witnesses: BTreeSet<_> = entries().filter(|&(_, entry)| is_lacking(entry)).map(|(node, _)| node).collect();
     let answers = || voters.iter().filter_map(|voter| reports.get(voter));
     let logs = answers().filter(|report| !report.is_blank).count();
-    if reports.len() < three_quarters(boxes) {
-        Some(Obstacle::TooFewBoxes { heard: reports.len(), needed: three_quarters(boxes) })
+    if let Some(needed) = quorum::needed_for_a_start(|it| reports.contains_key(it), grid, s) {
+        Some(Obstacle::TooFewBoxes { heard: reports.len(), needed })
     } else if !reports.values().any(Report::knows_of_a_log) {
         Some(Obstacle::NotFounded)
     } else if !witnesses.is_empty() {

@@ -26,7 +26,7 @@ use crate::raft::silence::Silence;
 use crate::raft::standing::Standing;
 use crate::{Application, ClusterVersion, Config, Obstacle, voters};
 
-/// Longer than the most patient voter waits for a leader.
+/// Long enough for the others to elect a leader.
 const ABSTENTION: Duration = Duration::from_secs(6);
 /// The leader's stall and a voter's may follow each other, and the longest is yet to come.
 const STALLS_PER_SILENCE: u32 = 3;
@@ -45,8 +45,8 @@ pub struct Context {
     pub(crate) standing: Mutex<Standing>,
     /// Tells `cold_start` that this box would win an election, if it were cleared to stand.
     pub(crate) clearance_wanted: Notify,
-    /// See [`crate::Leadership::resign`].
-    pub(crate) resigned_at: Mutex<Option<Instant>>,
+    /// When a leader last told this box not to stand, since their uplink may be failing.
+    pub(crate) abstained_at: Mutex<Option<Instant>>,
     /// It has stepped down for that, and not yet made way for another.
     pub(crate) has_lost_quorum: Mutex<bool>,
     /// Who is believed to lead now.
@@ -84,7 +84,7 @@ impl Context {
             standing: Mutex::new(Standing::new(rng.random())),
             rng: Mutex::new(rng),
             clearance_wanted: Notify::new(),
-            resigned_at: Mutex::new(None),
+            abstained_at: Mutex::new(None),
             has_lost_quorum: Mutex::new(false),
             leader: watch::Sender::new(None),
             last_leader: watch::Sender::new(None),
@@ -124,8 +124,25 @@ impl Context {
         })
     }
 
-    pub(crate) fn has_just_resigned(&self) -> bool {
-        self.resigned_at.lock().is_some_and(|at| at.elapsed() < self.pace.stretch(ABSTENTION))
+    pub(crate) fn abstains(&self) -> bool {
+        self.abstained_at.lock().is_some_and(|at| at.elapsed() < self.pace.stretch(ABSTENTION))
+    }
+
+    /// Returns whether this box follows the sender.
+    pub(crate) fn hear_pulse(&self, from: NodeId) -> bool {
+        self.link.is_up(from) && self.silence.lock().hear_pulse(from, Instant::now())
+    }
+
+    pub(crate) fn awaited(&self) -> Option<NodeId> {
+        self.silence.lock().awaited()
+    }
+
+    pub(crate) fn class_of_consensus(&self) -> Class {
+        crate::version::class_of_consensus(self.cluster_version())
+    }
+
+    fn class_of(&self, request: &impl Message, usual: Class) -> Class {
+        if request.is_consensus() { self.class_of_consensus() } else { usual }
     }
 
     pub(crate) fn note_canvass(&self, from: NodeId) {
@@ -173,7 +190,7 @@ impl Context {
     }
 
     pub async fn call<T: Cbor>(&self, node: NodeId, class: Class, request: &impl Message) -> Result<T, NoAnswer> {
-        let (service, request) = self.address(request);
+        let (class, (service, request)) = (self.class_of(request, class), self.address(request));
         let call = self.link.call(node, service, class, request);
         decode_reply(self.stop.run_until_cancelled(call).await.unwrap_or(Err(CallError::Closed)))
     }
@@ -232,8 +249,8 @@ impl Context {
     }
 
     fn multicall(&self, nodes: &[NodeId], request: &impl Message) -> BoxStream<'static, Reply> {
-        let (service, request) = self.address(request);
-        self.link.multicall(nodes, service, Class::Control, request)
+        let (class, (service, request)) = (self.class_of(request, Class::Control), self.address(request));
+        self.link.multicall(nodes, service, class, request)
     }
 
     fn address<M: Message>(&self, request: &M) -> (Service, Bytes) {

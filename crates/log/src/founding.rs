@@ -8,14 +8,14 @@ use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_net::Class;
 
-use crate::campaign::CAMPAIGN_MAX;
 use crate::cold_start::survey_all;
 use crate::context::Context;
 use crate::message::{NoAnswer, Nomination, Request};
 use crate::parts::Parts;
-use crate::raft::election::{Mandate, three_quarters};
+use crate::raft::election::Mandate;
 use crate::raft::standing::Clearance;
 use crate::succession::{self, Succession};
+use crate::tenure::CAMPAIGN_MAX;
 use crate::voter::Order;
 use crate::{Error, Obstacle, Result, term};
 
@@ -35,8 +35,8 @@ pub async fn found(context: &Context, key: u64, deadline: Instant) -> Result<()>
                 let name = context.link.grid().name(node);
                 return Err(Error::Refused(format!("this cluster has been founded already: {name} knows its log")));
             }
-            (None, _) if reports.len() < three_quarters(boxes) => {
-                format!("founding needs {} of the {boxes} boxes, and {} answer", three_quarters(boxes), reports.len())
+            (None, Err(Obstacle::TooFewBoxes { heard, needed })) => {
+                format!("founding needs {needed} of the {boxes} boxes, and {heard} answer")
             }
             // Two foundings with other voters could both succeed.
             (None, Err(Obstacle::MostVotersAway { away })) => {

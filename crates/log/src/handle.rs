@@ -20,11 +20,11 @@ use crate::gather::{self, Errand, Haste};
 use crate::leadership::proposal_of;
 use crate::message::{Message, NoAnswer, Request};
 use crate::parts::Parts;
-use crate::raft::GatheredCommand;
 use crate::raft::election::three_quarters;
 use crate::raft::foreign::Coded;
+use crate::raft::{GatheredCommand, pulse};
 use crate::{Application, ClusterVersion, Config, Error, LeaderId, Leadership, LogId, Obstacle, Release, Result};
-use crate::{cold_start, finder, founding, releases, service, supervisor, witness};
+use crate::{cold_start, finder, founding, quorum, reach, releases, service, supervisor, witness};
 
 const RETRY: Duration = Duration::from_millis(20);
 const RELEASES_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -68,6 +68,8 @@ impl ReplicatedLog {
         let parts = Arc::new(Parts::new(context.clone()));
         let (served, watched) = (parts.clone(), parts.clone());
         service::serve(&context, move |from, request| service::answer(served.clone(), from, request));
+        pulse::serve(&context);
+        reach::serve(&context.link);
         tokio::spawn(vital::task(supervisor::run(parts.clone())));
         tokio::spawn(context.stop.clone().run_until_cancelled_owned(vital::task(async move {
             let Parts { context, witness, .. } = &*watched;
@@ -223,9 +225,10 @@ impl ReplicatedLog {
     pub fn outlasts_a_restart(&self) -> bool {
         let Status { role, voters, .. } = self.status();
         let is_up = |&&node: &&NodeId| self.context.link.is_up(node);
-        let suffice = |nodes: Vec<NodeId>| nodes.iter().filter(is_up).count() >= three_quarters(nodes.len());
+        let (grid, s) = (self.context.link.grid(), self.context.config.s);
         matches!(role, Role::Client | Role::Recovering)
-            || suffice(Vec::from_iter(voters)) && suffice(self.context.boxes())
+            || voters.iter().filter(is_up).count() >= three_quarters(voters.len())
+                && quorum::needed_for_a_start(|it| is_up(&it), &grid, s).is_none()
     }
 
     /// Of the last leader that this box has heard of. Each forced recovery raises it.

@@ -18,7 +18,7 @@ use crate::parts::Parts;
 use crate::raft::election::three_quarters;
 use crate::raft::{LeaderId, LogId, Replica, Vote};
 use crate::voter::Voter;
-use crate::{ClusterVersion, Error, Leadership, finder, fitness, membership, term, version};
+use crate::{ClusterVersion, Error, Leadership, finder, membership, term, version};
 
 /// One box at a time is told of the latest entry. So the whole grid writes four notes a second at most.
 const WITNESS_EVERY: Duration = Duration::from_millis(250);
@@ -92,7 +92,6 @@ async fn lead(parts: &Parts, voter: &Arc<Voter>, vote: Option<Vote>) -> ! {
     tokio::select! { biased;
         never = serve_until_halted => never,
         never = membership::tend(context, voter) => never,
-        never = fitness::watch(context, voter, &leadership) => never,
     }
 }
 

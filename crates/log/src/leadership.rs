@@ -20,11 +20,10 @@ use xorcast_model::{NodeId, cbor};
 use crate::context::Context;
 use crate::lineage::{Opening, Turn};
 use crate::message::{LeaderInfo, Message, NoAnswer, Request};
-use crate::raft::election::three_quarters;
 use crate::raft::{Kind, LogId, Proposal, Replica, Vote};
 use crate::version::Engines;
 use crate::voter::Voter;
-use crate::{ClusterVersion, Error, Result, StateMachine};
+use crate::{ClusterVersion, Error, Result, StateMachine, Wish, quorum};
 
 /// A log begins with its voters, a leader's blank entry, its version and its identity.
 const OPENING_ENTRIES: u64 = 4;
@@ -182,7 +181,7 @@ impl Leadership {
         }
     }
 
-    /// True once most of the boxes that are up and not known to be late have synced, and enough for any three quarters to include one.
+    /// True once most of the boxes that are up and not known to be late have synced, and enough for any start to hear one.
     pub async fn have_most_boxes_note(&self, request: impl Message) -> bool {
         let (context, (enough, is_enough)) = (self.context.clone(), oneshot::channel());
         let ask = async move {
@@ -190,17 +189,22 @@ impl Leadership {
             // Half of all boxes may be behind one thin uplink.
             let is_prompt = |node: &NodeId| !context.link.has_been_late(*node, xorcast_net::Lateness::Costly);
             let prompt = || context.boxes_up().into_iter().filter(is_prompt).count();
-            let needed = || 1 + (prompt() / 2).max(boxes.len() - three_quarters(boxes.len()));
+            let (grid, counts_segments) =
+                (context.link.grid(), context.cluster_version() >= quorum::SEGMENTS_COUNT_FROM);
+            let suffice = |noted: &BTreeSet<NodeId>| {
+                let spans = || counts_segments && quorum::span_most_segments(noted, &grid, context.config.s);
+                noted.len() > prompt() / 2 && (quorum::exceed_a_quarter(noted, &grid) || spans())
+            };
             let mut replies =
                 pin!(context.survey_by_segment::<()>(context.pace.stretch(WITNESS_WAIT_MAX), &boxes, &request));
-            let mut noted = 0;
-            while noted < needed() {
+            let mut noted = BTreeSet::new();
+            while !suffice(&noted) {
                 match tokio::time::timeout(context.pace.heartbeat, replies.next()).await {
                     Ok(None) => break,
-                    reply => noted += usize::from(reply.is_ok()),
+                    reply => noted.extend(reply.ok().flatten().map(|(node, ())| node)),
                 }
             }
-            _ = enough.send(noted >= needed());
+            _ = enough.send(suffice(&noted));
             replies.count().await;
         };
         // The slower boxes should note it too, after the caller has gone on.
@@ -208,34 +212,27 @@ impl Leadership {
         is_enough.await == Ok(true)
     }
 
-    /// Hands over to the up-to-date voter that answered last, if there is one. For a box that finds itself slow.
+    /// It stands until the next, and [`crate::tenure`] decides when it is granted.
+    pub fn wish(&self, wish: Option<Wish>) {
+        if !self.lost.is_cancelled() {
+            *self.voter.wish.lock() = wish;
+        }
+    }
+
+    /// For tests: to the voter that is furthest on.
+    #[doc(hidden)]
     pub async fn step_down(&self) {
-        let successor = self.voter.metrics(|metrics| {
-            let (matched, heard) = (metrics.replication.as_ref()?, metrics.heartbeat.as_ref()?);
-            let others = metrics.membership_config.voter_ids().filter(|&node| node != metrics.id);
-            let others = others.filter(|&node| self.context.link.is_up(node));
-            others.max_by_key(|node| {
-                (matched.get(node).copied().flatten(), heard.get(node).copied().flatten().map(|at| *at))
-            })
-        });
-        if let Some(successor) = successor {
+        if let Some(&successor) = self.voter.successors(&self.context.link).first() {
             self.hand_over(successor).await;
         }
     }
 
-    /// If that voter does not take over, there is an election.
+    /// For tests.
+    #[doc(hidden)]
     pub async fn hand_over(&self, successor: NodeId) {
         if !self.lost.is_cancelled() {
-            _ = self.voter.raft.trigger().transfer_leader(successor).await;
+            self.voter.hand_over(successor).await;
         }
-    }
-
-    /// For a box that the others can hardly hear. They may miss a hand-over, so it also falls silent, and no voter
-    /// that `is_badly_joined` stands for a while. They have the longest logs, and would win.
-    pub async fn resign(&self, successor: NodeId, is_badly_joined: impl Fn(NodeId) -> bool) {
-        self.hand_over(successor).await;
-        let voters = Vec::from_iter(self.voters().into_iter().filter(|&it| is_badly_joined(it)));
-        self.context.survey::<()>(&voters, &Request::Abstain).count().await;
     }
 
     pub fn applied(&self) -> LogId {

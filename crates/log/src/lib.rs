@@ -8,11 +8,12 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `config`, `error`, `voters`, `term`, `obstacle`, `pace`, `version`, `lineage`, `lane` | Values and pure rules |
+//! | `config`, `error`, `voters`, `term`, `obstacle`, `pace`, `version`, `lineage`, `lane`, `quorum` | Values and pure rules |
 //! | `application`, `message`, `context`, `raft` | What a box says and knows, and what openraft needs |
+//! | `reach`, `tenure` | The rule by which the lead moves |
 //! | `releases`, `finder`, `gather`, `voter`, `old_job_ids`, `witness`, `compaction` | A box's parts |
-//! | `leadership`, `membership`, `fitness` | The leader's handle and its chores |
-//! | `parts`, `campaign`, `leader`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
+//! | `leadership`, `membership` | The leader's handle and its chores |
+//! | `parts`, `campaign`, `relief`, `incumbent`, `leader`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
 //! | `handle` | What the rest of a box uses |
 
 mod application;
@@ -23,10 +24,10 @@ mod config;
 mod context;
 mod error;
 mod finder;
-mod fitness;
 mod founding;
 mod gather;
 mod handle;
+mod incumbent;
 mod lane;
 mod leader;
 mod leadership;
@@ -37,11 +38,15 @@ mod obstacle;
 pub mod old_job_ids;
 mod pace;
 mod parts;
+mod quorum;
 mod raft;
+mod reach;
 mod releases;
+mod relief;
 mod service;
 mod succession;
 mod supervisor;
+mod tenure;
 mod term;
 #[cfg(test)]
 mod tests;
@@ -64,6 +69,7 @@ pub use obstacle::Obstacle;
 pub use raft::fuzz;
 pub use raft::{LeaderId, LogId, SnapshotMeta, foreign, record};
 pub use releases::check_version_of_folder;
+pub use tenure::Wish;
 pub use term::epoch_of;
 pub use version::{CLUSTER_VERSIONS, ClusterVersion, Release};
 pub use witness::{Witnessed, check_data_folder};

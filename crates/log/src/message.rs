@@ -1,6 +1,7 @@
 //! What the log's boxes say to each other. Each reply is a `Result<_, NoAnswer>` of the type that its request names.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
@@ -25,6 +26,11 @@ pub trait Message: Cbor + Send + Sync + 'static {
 
     /// Whether it is among the few by which a box finds out that it is too old or too new.
     fn is_for_any_release(&self) -> bool {
+        false
+    }
+
+    /// Whether heartbeats, votes or commits wait for it, so that it may use the airtime of consensus.
+    fn is_consensus(&self) -> bool {
         false
     }
 }
@@ -148,16 +154,8 @@ pub enum Request {
         #[n(2)]
         bytes: usize,
     },
-    /// `bool`: whether the receiver finds the sender's port much slower than that of this neighbour.
-    #[n(17)]
-    ComparePorts {
-        #[n(0)]
-        neighbour: NodeId,
-    },
-    /// The same `Bytes`.
-    #[n(18)]
-    Echo(#[cbor(n(0), with = "foreign")] Bytes),
-    /// `()`. The receiver does not lead or stand for a while.
+    // 17 and 18 compared ports, until 0.7.0.
+    /// `()`. The receiver does not stand for a while.
     #[n(19)]
     Abstain,
     /// [`crate::Release`]
@@ -169,6 +167,14 @@ pub enum Request {
     /// `()`, once the log has this cluster version.
     #[n(22)]
     Upgrade(#[n(0)] ClusterVersion),
+    /// `bool`: whether the receiver takes the lead. The sender takes this long to reach most voters.
+    #[n(23)]
+    Offer {
+        #[cbor(n(0), with = "foreign")]
+        leader: Vote,
+        #[n(1)]
+        to_beat: Duration,
+    },
     /// What the errand says. The receiver takes it to the leader, with others.
     #[n(30)]
     Gather {
@@ -215,6 +221,15 @@ impl Message for Request {
 
     fn is_for_any_release(&self) -> bool {
         matches!(self, Self::Report | Self::Announce(_) | Self::Release)
+    }
+
+    fn is_consensus(&self) -> bool {
+        use Request::*;
+        matches!(self, Append(_) | ShortAppend(_) | AppendParcel { .. } | Admit { .. } | Testify { .. })
+            || matches!(
+                self,
+                Canvass { .. } | Vote { .. } | Support | Campaigning(_) | Offer { .. } | TransferLeader(_)
+            )
     }
 }
 

@@ -21,7 +21,7 @@ use crate::raft::standing::Admission;
 use crate::raft::{GatheredCommand, Kind, LeaderId, LogId, Proposal, Snapshot, SnapshotMeta, Types, Vote};
 use crate::voter::{Order, Voter};
 use crate::witness::Way;
-use crate::{ClusterVersion, campaign, finder, fitness, founding, leader, witness};
+use crate::{ClusterVersion, campaign, finder, founding, leader, relief, witness};
 
 type Answer<T> = Result<T, NoAnswer>;
 
@@ -49,7 +49,7 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
     match request {
         Request::Append(request) => reply(append(parts, from, request).await),
         Request::Vote { request, wakes_blank } => reply(vote(parts, request, wakes_blank).await),
-        Request::Canvass { last } => reply(campaign::answer_canvass(parts, from, last)),
+        Request::Canvass { last } => reply(campaign::answer_canvass(parts, from, last).await),
         Request::Campaigning(candidate) => {
             drop(heed(parts, candidate));
             reply(Ok(()))
@@ -58,8 +58,7 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
         Request::Part(part) => reply(receive_part(parts, from, part).await),
         Request::AppendParcel { request, bytes } => reply(append_parcel(parts, from, request, bytes).await),
         Request::InstallSnapshot { vote, meta, bytes } => reply(install_snapshot(parts, from, vote, meta, bytes).await),
-        Request::ComparePorts { neighbour } => reply(fitness::compare_ports(&parts.context, from, neighbour).await),
-        Request::Echo(bytes) => reply(Ok(Coded(bytes))),
+        Request::Offer { leader, to_beat } => reply(relief::consider(parts, leader, to_beat).await),
         Request::TransferLeader(request) => {
             let transfer = async { parts.log.voter()?.raft.handle_transfer_leader(request).await.ok()?.ok() };
             reply(transfer.await.ok_or(NoAnswer::NotVoting))
@@ -67,7 +66,7 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
         Request::Admit { run } => reply(admit(parts, from, run).await),
         Request::Report => reply(parts.report()),
         Request::Abstain => {
-            *parts.context.resigned_at.lock() = Some(tokio::time::Instant::now());
+            *parts.context.abstained_at.lock() = Some(tokio::time::Instant::now());
             reply(Ok(()))
         }
         Request::Release => reply(Ok(parts.context.config.release.clone())),
@@ -160,7 +159,8 @@ async fn answer_gathered(parts: &Parts, questions: &[u8], haste: Haste) -> Answe
 
 /// Before this box takes anything from a leader, that leader must have all that the box knows to be committed, and must
 /// have admitted it if it has restarted.
-async fn follow(parts: &Parts, from: NodeId, leader: &Vote) -> Answer<Arc<Voter>> {
+/// If the leader is known to have `shared`, it need not be asked about what comes before that in this box's own log.
+async fn follow(parts: &Parts, from: NodeId, leader: &Vote, shared: Option<LogId>) -> Answer<Arc<Voter>> {
     let context = &parts.context;
     if !context.standing.lock().may_follow(leader) {
         let run = context.standing.lock().run;
@@ -172,7 +172,10 @@ async fn follow(parts: &Parts, from: NodeId, leader: &Vote) -> Answer<Arc<Voter>
     }
     let voter = parts.log.join().await?;
     if context.standing.lock().checked_leader != Some(leader.leader_id) {
-        let ask = |entry| witness::ask_about(context, leader.leader_id, entry, Way::Direct);
+        let shared = shared.filter(|&it| voter.contains(it));
+        let is_in_doubt = |entry: &LogId| !(shared.is_some_and(|it| entry.index <= it.index) && voter.contains(*entry));
+        let ask =
+            |entry: Option<_>| witness::ask_about(context, leader.leader_id, entry.filter(is_in_doubt), Way::Direct);
         match tokio::try_join!(biased; ask(voter.committed()), ask(parts.witness.entry()))? {
             (Finding::Lacking, _) | (_, Finding::Lacking) => return Err(NoAnswer::Disputed),
             (Finding::GivenUp, _) => {
@@ -210,7 +213,7 @@ async fn append(parts: &Parts, from: NodeId, mut request: AppendEntriesRequest<T
     if !indexes.eq((request.prev_log_id.map_or(0, |prev| prev.index.saturating_add(1))..).take(request.entries.len())) {
         return Err(NoAnswer::Malformed);
     }
-    let voter = follow(parts, from, &request.vote).await?;
+    let voter = follow(parts, from, &request.vote, request.prev_log_id).await?;
     let _heeding = heed(parts, request.vote.leader_id);
     // Openraft would remember a commit whose entries never arrive. If a forced recovery then gave those up, voters would
     // count their successors as applied. So it hears only of commits that this request puts in the log.
@@ -232,7 +235,7 @@ async fn append_short(parts: &Parts, from: NodeId, short: ShortAppend) -> Answer
 }
 
 async fn receive_part(parts: &Parts, from: NodeId, part: Part) -> Answer<usize> {
-    let voter = follow(parts, from, &part.leader).await?;
+    let voter = follow(parts, from, &part.leader, None).await?;
     // A leader that has been replaced must not displace its successor's parcel.
     if voter.log.vote().is_some_and(|vote| vote.leader_id > part.leader.leader_id) {
         return Err(NoAnswer::NotVoting);
@@ -264,7 +267,7 @@ async fn install_snapshot(
     meta: SnapshotMeta,
     bytes: usize,
 ) -> Answer<Coded<Vote>> {
-    let voter = follow(parts, from, &vote).await?;
+    let voter = follow(parts, from, &vote, None).await?;
     let _heeding = heed(parts, vote.leader_id);
     let snapshot = take_parcel(parts, &Parcel::Snapshot(vote, meta.clone()), bytes)?;
     let installed = voter.raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await;

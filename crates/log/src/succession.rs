@@ -6,7 +6,7 @@ use xorcast_model::{Grid, NodeId};
 
 use crate::message::{Nomination, Report, Reports};
 use crate::raft::election::three_quarters;
-use crate::{Obstacle, voters};
+use crate::{Obstacle, quorum, voters};
 
 #[derive(Debug, PartialEq)]
 pub struct Succession {
@@ -25,11 +25,12 @@ fn votes(node: NodeId, report: &Report) -> bool {
 }
 
 /// A voter that is merely away may have the whole log, or be serving it. So most voters must answer, or have left the
-/// grid. Three quarters of all boxes must answer before anything that was witnessed is given up, or voters are named: a log
+/// grid. A [`quorum`] of all boxes must answer before anything that was witnessed is given up, or voters are named: a log
 /// that still runs among the rest can then commit no job.
 pub fn plan(reports: &Reports, grid: &Grid, s: u16) -> Result<Succession, Obstacle> {
     let (founders, boxes, heard) = (voters::founders(grid, s), grid.members.len(), reports.len());
-    let too_few = Obstacle::TooFewBoxes { heard, needed: three_quarters(boxes) };
+    let needed = quorum::needed_for_a_start(|it| reports.contains_key(it), grid, s);
+    let too_few = Obstacle::TooFewBoxes { heard, needed: needed.unwrap_or(three_quarters(boxes)) };
     let Some((leader, report)) = best(reports, &founders).filter(|_| 2 * heard > boxes) else { return Err(too_few) };
     let is_present = |node: NodeId| reports.get(&node).is_some_and(|report| !report.disk_is_failing);
     let own = if report.last.is_some() { report.voters.clone() } else { vec![founders] };
@@ -40,7 +41,7 @@ pub fn plan(reports: &Reports, grid: &Grid, s: u16) -> Result<Succession, Obstac
     if is_electable && report.last.is_some() && !gives_up {
         return Ok(Succession { leader, nomination: None });
     }
-    if heard < three_quarters(boxes) {
+    if needed.is_some() {
         return Err(too_few);
     }
     if let Some((&node, _)) = reports.iter().find(|(_, it)| gives_up && it.disk_is_failing && it.last > report.last) {

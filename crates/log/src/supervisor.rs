@@ -5,8 +5,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::Membership;
 use openraft::entry::RaftEntry;
-use openraft::{Instant as _, Membership};
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::NodeId;
 
@@ -18,10 +18,9 @@ use crate::raft::peer::Peers;
 use crate::raft::standing::{Clearance, Standing};
 use crate::raft::{self, Entry, LogId, Raft, Runtime, Vote};
 use crate::voter::{LogState, Order, Voter};
-use crate::{campaign, compaction, leader, witness};
+use crate::{campaign, compaction, incumbent, leader, witness};
 
 const RETRY: Duration = Duration::from_secs(2);
-const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 
 /// Until the catalog is shut down. After a fault in Raft it starts again from the disk, as a restarted box would.
@@ -92,7 +91,8 @@ async fn keep_log(parts: &Parts, open_log: &mut Option<Log>) -> io::Result<()> {
             // Only a new instance on the same log can change its term, or step down by itself.
             order = tokio::select! { biased;
                 order = order_for_running(parts) => order,
-                result = watch_over(context, &voter) => result.map(|()| Order::Join)?,
+                error = until_stopped(&voter) => return Err(error),
+                () = incumbent::run(context, &voter) => Order::Join,
                 () = nomination_fails(context, &voter) => Order::Join,
                 never = compaction::run(&voter) => never,
                 never = leader::run(parts, &voter) => never,
@@ -150,33 +150,10 @@ async fn start(context: &Arc<Context>, log: &Log, machine: &Machine) -> io::Resu
     Ok(Arc::new(Voter::new(raft, log.clone(), machine.clone(), peers)))
 }
 
-/// Returns when this box leads without a quorum or has resigned, since its heartbeats would keep the voters that still hear it from
-/// electing anyone. Fails when Raft has stopped.
-async fn watch_over(context: &Context, voter: &Voter) -> io::Result<()> {
-    let mut followed_until = Instant::now();
+async fn until_stopped(voter: &Voter) -> io::Error {
     // Raft does not answer while it waits for the disk.
     while !matches!(timeout(CHECK_EVERY, voter.raft.is_initialized()).await, Ok(Err(_))) {
-        let voters = Vec::from_iter(voter.raft.voter_ids());
-        if !voter.leads() || voters == [context.link.id()] {
-            followed_until = Instant::now();
-        }
-        if voter.leads() && context.has_just_resigned() {
-            return Ok(());
-        }
-        let acked = voter.metrics(|it| it.last_quorum_acked.map(|at| at.elapsed()));
-        let has_majority = 2 * voters.iter().filter(|&&node| context.link.is_up(node)).count() > voters.len();
-        // A voter's first answer may have to wait for its disk.
-        let limit = if acked.is_none() && has_majority {
-            campaign::CAMPAIGN_MAX
-        } else {
-            context.pace.stretch(QUORUM_SILENCE_MAX).max(context.excusable_silence())
-        };
-        if acked.unwrap_or(Duration::MAX).min(followed_until.elapsed()) > limit {
-            tracing::warn!("stepping down: most voters are silent");
-            *context.has_lost_quorum.lock() = true;
-            return Ok(());
-        }
         sleep(CHECK_EVERY).await;
     }
-    Err(io::Error::other(format!("Raft stopped: {:?}", voter.metrics(|metrics| metrics.running_state.clone()))))
+    io::Error::other(format!("Raft stopped: {:?}", voter.metrics(|metrics| metrics.running_state.clone())))
 }

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use minicbor::{Decode, Encode};
 use xorcast_model::engine::STAGE_SEMANTICS;
 use xorcast_model::{Digest, Grid, NodeId, cbor};
-use xorcast_net::Kind;
+use xorcast_net::{Class, Kind};
 
 /// A log has 0 until its first upgrade. Those of 0.5.0 and earlier have had none.
 pub type ClusterVersion = u32;
@@ -134,4 +134,9 @@ fn only_the_boxes_of_the_rarer_engine_are_listed_and_the_lead_moves_past_five_to
         assert_eq!(engines.commoner_than(8, &boxes), if done < 8 { &boxes[done..] } else { &[] });
     }
     assert_eq!(engines, Engines::all(8));
+}
+
+/// 0.7.0 drops the frames of [`Class::Consensus`].
+pub fn class_of_consensus(version: ClusterVersion) -> Class {
+    if version >= 3 { Class::Consensus } else { Class::Control }
 }

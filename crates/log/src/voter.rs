@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use xorcast_model::NodeId;
+use xorcast_net::Link;
 
 use crate::message::NoAnswer;
 use crate::raft::log::Log;
@@ -17,6 +19,7 @@ use crate::raft::parcel::Arriving;
 use crate::raft::peer::Peers;
 use crate::raft::standing::Clearance;
 use crate::raft::{LeaderId, LogId, Metrics, Raft, Vote};
+use crate::tenure::Wish;
 
 /// The end of its log, and its number.
 pub type Canvasser = (Option<LogId>, NodeId);
@@ -36,13 +39,30 @@ pub struct Voter {
     told_committed: Mutex<Option<LogId>>,
     /// The last box that came with an entry that this log lacks, and the leadership that it came to.
     pub dispute: watch::Sender<Option<(LeaderId, NodeId)>>,
+    pub wish: Mutex<Option<Wish>>,
+    /// Held from an offer of the lead until this box has declined it, stood or given up.
+    pub considering: Arc<tokio::sync::Mutex<()>>,
+    pub accepted_offer_at: Mutex<Option<Instant>>,
 }
 
 impl Voter {
     pub fn new(raft: Raft, log: Log, machine: Machine, peers: Peers) -> Self {
         let (highest_asked, dispute) = (Mutex::new(log.vote()), watch::Sender::new(None));
-        let (arriving, told_committed, best_canvasser) = Default::default();
-        Self { raft, log, machine, peers, highest_asked, arriving, told_committed, best_canvasser, dispute }
+        let (arriving, told_committed, best_canvasser, wish, considering, accepted_offer_at) = Default::default();
+        Self {
+            raft,
+            log,
+            machine,
+            peers,
+            highest_asked,
+            arriving,
+            told_committed,
+            best_canvasser,
+            dispute,
+            wish,
+            considering,
+            accepted_offer_at,
+        }
     }
 
     pub fn metrics<T>(&self, read: impl FnOnce(&Metrics) -> T) -> T {
@@ -56,6 +76,22 @@ impl Voter {
 
     pub fn leads(&self) -> bool {
         self.metrics(|it| it.state == ServerState::Leader)
+    }
+
+    /// The other voters that are up, by how much of the log they have and then by who answered last.
+    pub fn successors(&self, link: &Link) -> Vec<NodeId> {
+        self.metrics(|it| {
+            let others = it.membership_config.voter_ids().filter(|&node| node != it.id && link.is_up(node));
+            let matched = |node| *it.replication.as_ref()?.get(&node)?;
+            let heard_at = |node| it.heartbeat.as_ref()?.get(&node)?.map(|at| *at);
+            others.sorted_by_key(|&node| (matched(node), heard_at(node))).rev().collect()
+        })
+    }
+
+    /// If that voter does not take over, there is an election.
+    pub async fn hand_over(&self, successor: NodeId) {
+        self.peers.pulse.note_hand_over();
+        _ = self.raft.trigger().transfer_leader(successor).await;
     }
 
     /// Whether it has voted for itself, and may yet take the lead by that.

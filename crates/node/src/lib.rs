@@ -39,7 +39,6 @@ mod schedule;
 mod services;
 mod small_queries;
 mod snapshots;
-mod stalls;
 mod standing;
 mod status;
 mod tables;

@@ -160,7 +160,6 @@ impl Node {
         crate::monitor::serve(&node);
         node.spawn(runner::run(node.clone()));
         node.spawn(crate::abandoned::end_queries(node.clone()));
-        node.spawn(crate::stalls::run(node.clone()));
         node.spawn(crate::retention::forget_queries(node.clone()));
         crate::load::serve(&node);
         time::serve(&node);

@@ -3,35 +3,40 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, Leadership, Release};
+use tokio::time::sleep;
+use xorcast_catalog::{Command, Leadership, Release, Wish};
 
 use crate::{Error, ErrorKind, Node, Result, api};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// A job that runs is not started anew on other boxes, unless there are always some.
-const JOBS_WAIT_MAX: Duration = Duration::from_secs(30);
-const HAND_OVER_PAUSE: Duration = Duration::from_secs(5);
+/// A change of leader is over long before this, which is a quarter of a window at most.
+const CLOSE_DISTANCE_MS_MIN: i64 = 15_000;
 const NAMED_MAX: usize = 20;
 
 /// Keeps the lead, and so the jobs, with the engine that most boxes have.
 pub(crate) async fn follow_most_boxes(node: Node) {
     let duty = async |lead: Leadership| {
-        let mut content_at = Instant::now();
         loop {
             sleep(LOOK_EVERY).await;
             let voters = lead.voters_of_commoner_engine();
-            let is_busy = || lead.state(|state| state.running_jobs().next().is_some());
-            if voters.is_empty() {
-                content_at = Instant::now();
-            } else if !is_busy() || content_at.elapsed() > JOBS_WAIT_MAX {
-                tracing::info!("handing over, since most boxes have another engine");
-                lead.hand_over(voters[lead.context.random() as usize % voters.len()]).await;
-                sleep(HAND_OVER_PAUSE).await;
-            }
+            let wish = || {
+                lead.state(|state| Wish {
+                    successor: voters[lead.context.random() as usize % voters.len()],
+                    has_running_job: state.running_jobs().next().is_some(),
+                    is_close_near: state.schedules().values().any(|it| is_close_near(it.window_s, node.best_unix_ms())),
+                })
+            };
+            lead.wish((!voters.is_empty()).then(wish));
         }
     };
     node.catalog.while_leading(duty).await;
+}
+
+/// Before it or after it.
+fn is_close_near(window_s: u32, now_unix_ms: i64) -> bool {
+    let window_ms = i64::from(window_s) * 1000;
+    let past_ms = now_unix_ms.rem_euclid(window_ms);
+    past_ms.min(window_ms - past_ms) < CLOSE_DISTANCE_MS_MIN.min(window_ms / 4)
 }
 
 impl Node {

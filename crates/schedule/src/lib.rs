@@ -19,7 +19,6 @@ mod pace;
 mod pages;
 mod publisher;
 mod reach;
-mod relocation;
 mod rounds;
 mod submitter;
 #[cfg(test)]

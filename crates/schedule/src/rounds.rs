@@ -8,16 +8,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Leadership, PinnedInput, RankedSchedule};
+use xorcast_catalog::{PinnedInput, RankedSchedule};
 use xorcast_job::{JobSpec, Worker};
 use xorcast_live::Shift;
-use xorcast_model::{Digest, NodeId, SegmentId, Window, wire};
+use xorcast_model::{Digest, SegmentId, Window, wire};
 use xorcast_net::Link;
 
 use crate::basis::{Basis, Input, Taken};
 use crate::pace::{Outlook, Pace};
 use crate::publisher::{Publisher, Rounds};
-use crate::relocation::{CLOSE_DISTANCE_MS_MIN, EARLY_FILES_PER_BOX_MAX, better_leader};
 use crate::turn::Turn;
 use crate::{RECENT_WINDOWS, Scheduler};
 
@@ -94,7 +93,7 @@ async fn tend_closed_windows(&Lane { scheduler, basis, shift, worker, ref places
 }
 
 async fn tend_open_windows(&Lane { scheduler, basis, shift, worker, ref places, ref publishers }: &Lane<'_>) {
-    let (mut paces, mut moved_for) = (BTreeMap::<Digest, Progress>::new(), None);
+    let mut paces = BTreeMap::<Digest, Progress>::new();
     loop {
         sleep(LOOK_INTERVAL).await;
         let schedules = basis.schedules(scheduler);
@@ -129,7 +128,7 @@ async fn tend_open_windows(&Lane { scheduler, basis, shift, worker, ref places, 
             let mut rounds = Rounds { covered: None, input: None };
             if window >= schedule.from && (is_watched || basis.has_unasked_rounds(scheduler, place)) {
                 let progress = paces.entry(basis.series(name, window)).or_default();
-                rounds = advance(&turn, shift, window, progress, is_watched, &mut moved_for).await;
+                rounds = advance(&turn, shift, window, progress, is_watched).await;
             }
             publisher.answer_open(&turn, shift, questions, rounds).await;
         }
@@ -137,17 +136,10 @@ async fn tend_open_windows(&Lane { scheduler, basis, shift, worker, ref places, 
 }
 
 /// A reader who has waited long for first figures gets those of the last round, and the next round begins again after that.
-async fn advance(
-    turn: &Turn<'_>,
-    shift: &Shift,
-    window: Window,
-    progress: &mut Progress,
-    is_watched: bool,
-    moved_for: &mut Option<Digest>,
-) -> Rounds {
+async fn advance(turn: &Turn<'_>, shift: &Shift, window: Window, progress: &mut Progress, is_watched: bool) -> Rounds {
     let has_unpublished = progress.unpublished.is_some();
     let is_overdue = || has_unpublished && shift.is_overdue(&turn.ranked().name, window) && !turn.must_yield(window);
-    let input = round_if_due(turn, window, progress, is_watched, moved_for, &is_overdue).await;
+    let input = round_if_due(turn, window, progress, is_watched, &is_overdue).await;
     match progress.unpublished.take_if(|_| is_overdue()) {
         Some(taken) => {
             let input = turn.input(window, true).await.map(|it| it.limited_to(&taken));
@@ -163,7 +155,6 @@ async fn round_if_due(
     window: Window,
     Progress { pace, unpublished }: &mut Progress,
     is_watched: bool,
-    moved_for: &mut Option<Digest>,
     must_make_way: &(impl Fn() -> bool + Sync),
 ) -> Option<Input> {
     let (Turn { scheduler, basis, worker, .. }, RankedSchedule { name, schedule, .. }) = (turn, turn.ranked());
@@ -183,17 +174,6 @@ async fn round_if_due(
         return None;
     }
     let (input, is_hurried) = (turn.input(window, is_watched).await?, pace.is_hurried(&outlook, now_unix_ms));
-    let may_move = turn.schedules.len() == 1 && outlook.close_unix_ms - now_unix_ms > CLOSE_DISTANCE_MS_MIN;
-    if let Basis::Log(lead) = basis
-        && may_move
-        && !is_hurried
-        && let Some(successor) = successor(&scheduler.link, lead, &input.gathered.input)
-        && moved_for.replace(series) != Some(series)
-    {
-        tracing::info!(%successor, "handing over to a voter on a quieter segment");
-        lead.hand_over(successor).await;
-        return None;
-    }
     let key = Digest::of(&wire::encode(&(series, scheduler.link.id(), changed_at, now_unix_ms)));
     let busiest = airtimes(&scheduler.link, &input.gathered.input).into_values().max().unwrap_or_default();
     let is_air_short = pace.is_air_short(busiest, now_unix_ms);
@@ -213,25 +193,6 @@ async fn round_if_due(
     has_more.filter(|it| !it)?;
     *unpublished = (!is_watched).then(|| input.taken(changed_at, now_unix_ms));
     is_watched.then_some(input)
-}
-
-/// Only once most boxes have delivered, and while no job would have to start again. A leader that is elected later in
-/// the window stays, or a box that had to give up the lead would get it straight back.
-fn successor(link: &Link, lead: &Leadership, input: &PinnedInput) -> Option<NodeId> {
-    let (grid, files) = (link.grid(), || input.files.values().flatten());
-    let origins = BTreeSet::from_iter(files().map(|file| file.node));
-    let is_early = files().count() <= origins.len() * EARLY_FILES_PER_BOX_MAX;
-    if !is_early
-        || origins.len() * 4 < grid.members.len() * 3
-        || lead.state(|state| state.running_jobs().next().is_some())
-    {
-        return None;
-    }
-    let airtimes = airtimes(link, input);
-    let airtime = |segment| airtimes.get(&segment).copied().unwrap_or_default();
-    let is_fit = |&voter: &NodeId| origins.contains(&voter) && link.keeps_pace(voter) && !link.is_avoided(voter);
-    let voters = lead.voters().into_iter().filter(is_fit).chain([link.id()]);
-    better_leader(link.id(), &voters.map(|voter| (voter, airtime(grid.segment_of(voter)))).collect())
 }
 
 /// Of each segment's files, as they are stored.

@@ -188,24 +188,15 @@ async fn many_reads_leave_most_of_a_thin_link_free() {
     assert!(bytes < 10 * 5_000_000 / 8 / 2, "ten seconds of reads took {bytes} bytes");
 }
 
-/// Requests to the box take as long as they would through a port of 256 kbit/s, and 200 ms more.
-fn slow_down_port(cluster: &Cluster, node: NodeId) {
-    cluster.network.intercept(node, |_, handler| {
-        std::sync::Arc::new(move |from, request| {
-            let (handler, delay) = (handler.clone(), Duration::from_micros(200_000 + 32 * request.len() as u64));
-            sleep(delay).then(move |()| handler(from, request)).boxed()
-        })
-    });
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_leader_hands_over_if_its_own_port_is_slow_and_not_if_the_whole_segment_is() {
-    let cluster = Cluster::up(1, 6, Config::new(2, 1)).await;
-    let lead = cluster.running[&cluster.leader()].lead().await;
+async fn a_leader_hands_over_if_its_own_port_is_slow_and_not_if_all_are() {
+    // With a segment for each box, an uplink is a port.
+    let cluster = Cluster::up(6, 1, Config::new(2, 1)).await;
+    let (lead, _writers) = (cluster.running[&cluster.leader()].lead().await, cluster.keep_writing());
     cluster.network.set_conditions(Conditions { delay: Duration::from_millis(80), ..Conditions::default() });
     wait(60).await;
     assert!(lead.lost().now_or_never().is_none());
-    slow_down_port(&cluster, cluster.leader());
+    cluster.network.set_uplink_rate(cluster.segment_of_leader(), Some(256_000));
     wait(30).await;
     assert!(lead.lost().now_or_never().is_some());
     cluster.write("second").await.unwrap();

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Applied, Catalog, Command, Config, Result, Role, Stamp, Traits, input};
 use xorcast_model::{Cpu, Grid, NodeId};
+use xorcast_net::Link;
 use xorcast_net::sim::Network;
 use xorcast_store::MemoryDisk;
 
@@ -13,6 +14,7 @@ pub struct Cluster {
     pub network: Network,
     pub disks: BTreeMap<NodeId, MemoryDisk>,
     pub running: BTreeMap<NodeId, Catalog>,
+    pub links: BTreeMap<NodeId, Link>,
     pub config: Config,
     pub cpu: Cpu,
 }
@@ -42,7 +44,10 @@ impl Cluster {
     }
 
     pub fn with_rate(segments: u16, nodes_per_segment: u16, config: Config, bits_per_second: u64) -> Self {
-        let grid = Grid::uniform(segments, nodes_per_segment);
+        Self::on(Grid::uniform(segments, nodes_per_segment), config, bits_per_second)
+    }
+
+    pub fn on(grid: Grid, config: Config, bits_per_second: u64) -> Self {
         let disks: BTreeMap<_, _> =
             grid.nodes().map(|node| (node, MemoryDisk::new(config.seed << 16 | u64::from(node.0)))).collect();
         disks.values().for_each(|disk| disk.set_sync_latency(Duration::from_millis(5)));
@@ -50,6 +55,7 @@ impl Cluster {
             network: Network::with_rate(grid, config.seed, bits_per_second),
             disks,
             running: BTreeMap::new(),
+            links: BTreeMap::new(),
             config,
             cpu: Cpu::simulated(),
         }
@@ -81,6 +87,7 @@ impl Cluster {
         for &node in nodes {
             self.config.seed = self.config.seed.wrapping_add(1 << 20);
             let (link, disk) = (self.network.attach(node), self.disks[&node].mount());
+            self.links.insert(node, link.clone());
             self.running.insert(node, Catalog::start(link, disk, self.cpu.clone(), self.config.clone()));
         }
     }

@@ -6,7 +6,7 @@ use xorcast_catalog::{
     Applied, Command, Config, Error, LogIdentity, Obstacle, QUERY_ID_PREFIX, Refusal, Role, Stamp, Submission, Traits,
     check_data_folder, input,
 };
-use xorcast_model::{Cell, Design, Digest, Keeper, NodeId, Object, ObjectId, Output, OutputPart, Placement};
+use xorcast_model::{Cell, Design, Digest, Grid, Keeper, NodeId, Object, ObjectId, Output, OutputPart, Placement};
 use xorcast_store::DiskImage;
 
 use crate::harness::*;
@@ -389,6 +389,27 @@ async fn a_quarter_of_the_boxes_are_too_few_witnesses_since_their_commit_could_b
     cluster.reimage(&VOTERS, Some(&images));
     cluster.start(&nodes[4..]);
     assert_eq!(cluster.run("job", "second").await, Ok(output("second")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn most_segments_commit_with_few_boxes_and_no_start_goes_on_without_them() {
+    let mut grid = Grid::uniform(3, 25);
+    grid.members.retain(|node, _| node.0 < 25 || node.0 % 25 < 4);
+    let mut cluster = Cluster::on(grid, Config::new(1, 1), 200_000_000).founded().await;
+    let (images, voters) = (cluster.images(), Vec::from_iter(cluster.client().status().voters));
+    let (large, small): (Vec<_>, Vec<_>) = cluster.nodes().into_iter().partition(|it| it.0 < 25);
+    cluster.crash(&large);
+    wait(2).await;
+    cluster.commit("job", "first").await;
+
+    // Over three quarters of the boxes and every voter are up, and none of them has heard of the job.
+    cluster.crash(&small);
+    cluster.start(&large);
+    cluster.reimage(&voters, Some(&images));
+    assert_eq!(cluster.obstacle().await, Obstacle::TooFewBoxes { heard: 27, needed: 28 });
+    cluster.start(&Vec::from_iter(small.into_iter().filter(|it| !voters.contains(it))));
+    wait(5).await;
+    assert!(matches!(cluster.obstacle().await, Obstacle::Forgotten { .. }));
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,6 +10,7 @@ pub mod log;
 pub mod machine;
 pub mod parcel;
 pub mod peer;
+pub mod pulse;
 pub mod record;
 pub mod record_file;
 mod replica;

@@ -27,6 +27,7 @@ use super::election::{Mandate, PATIENCE, Support, Tally};
 use super::foreign::Coded;
 use super::log::Log;
 use super::parcel::{Parcel, Part};
+use super::pulse::Pulse;
 use super::{Metrics, Snapshot, Types, Vote};
 use crate::context::Context;
 use crate::message::{Appended, Ballot, NoAnswer, Request};
@@ -46,6 +47,7 @@ const HEARTBEAT_REPEATS_MAX: u32 = 3;
 pub struct Peers {
     context: Arc<Context>,
     pub metrics: Arc<OnceLock<WatchReceiverOf<Types, Metrics>>>,
+    pub pulse: Pulse,
     log: Log,
     campaign: Arc<Mutex<Option<Campaign>>>,
     transfers: Arc<Mutex<BTreeMap<NodeId, Transfer>>>,
@@ -67,7 +69,8 @@ struct Campaign {
 
 impl Peers {
     pub fn new(context: Arc<Context>, log: Log) -> Self {
-        Self { context, log, metrics: Arc::default(), campaign: Arc::default(), transfers: Arc::default() }
+        let (metrics, pulse, campaign, transfers) = Default::default();
+        Self { context, log, metrics, pulse, campaign, transfers }
     }
 
     pub fn has_advanced_since(&self, node: NodeId, since: Instant) -> bool {
@@ -119,6 +122,10 @@ pub struct Peer {
 impl Peer {
     async fn call<T: Cbor>(&self, request: Request) -> Result<T, NoAnswer> {
         let context = &self.peers.context;
+        // Entries may be long on their way.
+        if matches!(&request, Request::Append(it) if it.entries.is_empty()) {
+            self.peers.pulse.note_call(self.node);
+        }
         context.call_within(context.pace.stretch(CALL_TIMEOUT), self.node, Class::Control, &request).await
     }
 
@@ -271,7 +278,10 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         match self.append(request).await.map_err(unreachable)? {
             Appended::HigherVote(vote) => Ok(Appended::HigherVote(as_hearsay(vote)).into()),
-            appended => Ok(appended.into()),
+            appended => {
+                self.peers.pulse.note_answer(self.node);
+                Ok(appended.into())
+            }
         }
     }
 

@@ -1,7 +1,8 @@
 //! Decides when a voter gives up on its leader, or on the candidate that it voted for. It reads no clock.
 //!
-//! A voter waits a little longer than the longest silence that it has lately seen end well. So it is quick on a quiet
-//! grid, and patient where load or loss delay heartbeats. Waiting for its own disk is not silence.
+//! A voter waits a little longer than the longest silence of that box which it has lately seen end well. So it is quick on a
+//! sound link, and patient where frames get lost. Load teaches it nothing, since a busy leader's [`super::pulse`] ends the
+//! silence. Nor is waiting for its own disk silence.
 
 use std::time::Duration;
 
@@ -13,11 +14,12 @@ const PATIENCE_MIN: f64 = 3.5;
 /// The link finds a box down in about this time. On a thin link that is sooner, so its word is waited for.
 const LINK_VERDICT: Duration = Duration::from_millis(600);
 const PATIENCE_IF_THIN: f64 = 20.0;
-/// Once the link finds the box down too.
-const PATIENCE_IF_DOWN: f64 = 10.0;
-const PATIENCE_MAX: f64 = 50.0;
-/// A silence is remembered for one or two of these, so that each window's close teaches the next.
-const MEMORY: Duration = Duration::from_secs(16 * 60);
+/// A leader that needs more is behind a link that fails.
+const PATIENCE_MAX: f64 = 10.0;
+/// A silence is remembered for one or two of these.
+const MEMORY: Duration = Duration::from_secs(30);
+/// A leader that has sent nothing but pulses for so long is not busy, but stuck.
+pub const BUSY_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub struct Silence {
@@ -25,6 +27,7 @@ pub struct Silence {
     last: Option<NodeId>,
     since: Instant,
     requests_open: usize,
+    requested_at: Instant,
     /// The box that it waited for has said that it neither leads nor stands.
     is_released: bool,
     /// In the previous period of `MEMORY`, and in the present one.
@@ -35,7 +38,16 @@ pub struct Silence {
 impl Silence {
     pub fn new(heartbeat: Duration, now: Instant) -> Self {
         let (requests_open, is_released, longest) = Default::default();
-        Self { heartbeat, last: None, since: now, requests_open, is_released, longest, period_began: now }
+        Self {
+            heartbeat,
+            last: None,
+            since: now,
+            requests_open,
+            requested_at: now,
+            is_released,
+            longest,
+            period_began: now,
+        }
     }
 
     /// The box that it waits for.
@@ -45,18 +57,32 @@ impl Silence {
 
     /// A request of a leader or candidate has come. `request_ended` must follow.
     pub fn request_began(&mut self, from: NodeId, now: Instant) {
+        self.learn(now);
+        if self.last.replace(from) != Some(from) {
+            self.longest = Default::default();
+        }
+        (self.requests_open, self.is_released) = (self.requests_open + 1, false);
+    }
+
+    /// Returns whether it is the box that this one waits for.
+    pub fn hear_pulse(&mut self, from: NodeId, now: Instant) -> bool {
+        let busy_max = BUSY_MAX.max(self.heartbeat.mul_f64(PATIENCE_IF_THIN));
+        let is_awaited = self.last == Some(from) && (self.requests_open > 0 || now - self.requested_at < busy_max);
+        if is_awaited {
+            self.learn(now);
+            self.since = now;
+        }
+        is_awaited
+    }
+
+    /// A silence has ended.
+    fn learn(&mut self, now: Instant) {
         if now - self.period_began > MEMORY {
             (self.longest, self.period_began) = ([self.longest[1], Duration::ZERO], now);
         }
         // A longer one was an outage, and says nothing about the next heartbeat.
         let ended = Some(self.length(now)).filter(|&it| it < self.heartbeat.mul_f64(PATIENCE_MAX));
-        if self.last.replace(from) == Some(from) {
-            if ended > Some(self.longest[1].max(self.heartbeat * 3)) {
-                tracing::debug!(%from, ?ended, "the longest silence lately");
-            }
-            self.longest[1] = self.longest[1].max(ended.unwrap_or_default());
-        }
-        (self.requests_open, self.is_released) = (self.requests_open + 1, false);
+        self.longest[1] = self.longest[1].max(ended.unwrap_or_default());
     }
 
     /// Only a box that neither leads nor stands canvasses, so it is not worth waiting for, although it is up.
@@ -65,7 +91,7 @@ impl Silence {
     }
 
     pub fn request_ended(&mut self, now: Instant) {
-        (self.requests_open, self.since) = (self.requests_open - 1, now);
+        (self.requests_open, self.since, self.requested_at) = (self.requests_open - 1, now, now);
     }
 
     /// How much longer it waits, if nothing comes.
@@ -74,10 +100,9 @@ impl Silence {
             return Duration::ZERO;
         }
         let learned = self.longest[0].max(self.longest[1]).mul_f64(1.5) + self.heartbeat;
-        let most = self.heartbeat.mul_f64(if is_down { PATIENCE_IF_DOWN } else { PATIENCE_MAX });
         let least = self.heartbeat.mul_f64(PATIENCE_MIN);
         let least = if is_down || least < LINK_VERDICT { least } else { self.heartbeat.mul_f64(PATIENCE_IF_THIN) };
-        learned.clamp(least, most).saturating_sub(self.length(now))
+        learned.min(self.heartbeat.mul_f64(PATIENCE_MAX)).max(least).saturating_sub(self.length(now))
     }
 
     pub fn length(&self, now: Instant) -> Duration {
@@ -99,8 +124,19 @@ mod tests {
             silence.patience_left(is_down, began + at).as_millis()
         };
         assert_eq!([hear(1, ms(0), false), hear(1, ms(100), false), hear(2, ms(3_000), false)], [350; 3]);
-        assert_eq!([hear(2, ms(4_000), false), hear(2, ms(4_100), true)], [1_600, 1_000]);
-        assert_eq!([hear(2, MEMORY * 2, false), hear(2, MEMORY * 4, false)], [1_600, 350]);
+        assert_eq!([hear(2, ms(3_400), false), hear(2, ms(4_200), false)], [700, 1_000]);
+        assert_eq!([hear(2, MEMORY * 2, false), hear(2, MEMORY * 4, false)], [1_000, 350]);
+    }
+
+    #[test]
+    fn pulses_excuse_a_busy_leader_for_a_while_and_teach_no_patience() {
+        let (began, ms) = (Instant::now(), Duration::from_millis);
+        let mut silence = Silence::new(ms(100), began);
+        silence.request_began(NodeId(1), began);
+        silence.request_ended(began);
+        assert!(!silence.hear_pulse(NodeId(2), began));
+        let heard = (1..).take_while(|beat| silence.hear_pulse(NodeId(1), began + ms(150 * beat))).count();
+        assert_eq!((heard, silence.patience_left(false, began + ms(3_000))), (19, ms(200)));
     }
 
     #[test]

@@ -23,12 +23,9 @@ const SOUNDING_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const SOUNDING_INTERVAL_MAX: Duration = Duration::from_secs(8);
 /// Once nothing has been late for so long, no segment counts as poor.
 const CALM: Duration = Duration::from_secs(60);
-/// By then a new leader has seen whether it has inherited late work.
-const SETTLING_TIME: Duration = Duration::from_secs(3);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// From one segment to the next, once each has been tried.
 const DISTANCE_INTERVAL: Duration = Duration::from_secs(10);
-const PING_DELAY_MAX: Duration = Duration::from_millis(150);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// Each takes half a kilobyte. One that is forgotten costs a job that fails, and finds it again.
 const WITNESSES_MAX: usize = 2_000;
@@ -221,12 +218,7 @@ impl Lookout {
         self.witnesses.lock().clear();
         *self.unrest.lock() = Unrest::default();
         self.update(|findings| *findings = Findings::default());
-        tokio::join!(
-            self.watch_own_uplink(lead),
-            self.watch_routes(lead),
-            self.watch_witnesses(),
-            self.watch_unrest(lead)
-        );
+        tokio::join!(self.watch_routes(), self.watch_witnesses(), self.watch_unrest(lead));
     }
 
     /// A box may come back, or get its old disk again.
@@ -249,27 +241,12 @@ impl Lookout {
         }
     }
 
-    /// To hand over takes time, so it must not wait until a window is late.
-    async fn watch_own_uplink(&self, lead: &Leadership) {
-        for turn in 0.. {
-            sleep(PING_INTERVAL).await;
-            if lead.state(|state| !state.schedules().is_empty())
-                && let Some(delay) = sounding::far_round_trip(&self.link, &self.distances, turn).await
-                && delay > PING_DELAY_MAX.mul_f64(self.link.slowness())
-            {
-                self.doubt(Duration::ZERO);
-            }
-        }
-    }
-
-    async fn watch_routes(&self, lead: &Leadership) {
+    async fn watch_routes(&self) {
         let (mut sounded_at, mut verdict) = (None::<Instant>, Verdict::default());
-        let (elected_at, mut has_seen_calm) = (Instant::now(), false);
         loop {
             sleep(LOOK_INTERVAL).await;
             let doubt = self.doubt.lock().filter(|(at, _)| at.elapsed() < CALM && !self.are_all_slow());
             let Some((_, age_max)) = doubt else {
-                has_seen_calm |= elected_at.elapsed() >= SETTLING_TIME;
                 verdict = Verdict::default();
                 self.update(|findings| findings.poor.clear());
                 continue;
@@ -286,16 +263,7 @@ impl Lookout {
             let poor = &verdict.poor;
             let is_poor = |node| grid.segment_of(node).is_some_and(|it| poor.contains(&it));
             if poor.contains(&own) {
-                // Where all routes are bad, each leader would blame its own, and none would stay long enough to commit.
-                let would_help =
-                    has_seen_calm || verdict.work_beyond(own) || sounding::do_routes_work_beyond(&self.link, own).await;
-                let fit = lead.voters().into_iter().filter(|&it| would_help && !is_poor(it));
-                if let Some(successor) = fit.min_by_key(|&it| {
-                    (!self.link.is_up(it), grid.segment_of(it).map(|it| verdict.total_time(it, poor)))
-                }) {
-                    tracing::warn!(%successor, "this segment is badly joined to the others, so it hands over the lead");
-                    lead.resign(successor, is_poor).await;
-                }
+                // The log finds that out for itself, and moves the lead if another voter would do better.
                 continue;
             }
             if *poor != self.poor_segments() {

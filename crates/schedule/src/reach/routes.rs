@@ -75,13 +75,8 @@ impl Verdict {
         self.soundings.iter().take(1).flat_map(Routes::slow).any(|it| !touches(&it, &self.poor))
     }
 
-    /// Whether two segments other than this one are known to reach each other.
-    pub fn work_beyond(&self, own: SegmentId) -> bool {
-        self.times().any(|(route, took)| !route.contains(&own) && took != NEVER)
-    }
-
     /// Of its routes to those that are not `poor`. A sample may pass a lossy uplink by luck, but seldom as quickly as a sound one.
-    pub fn total_time(&self, segment: SegmentId, poor: &BTreeSet<SegmentId>) -> Duration {
+    fn total_time(&self, segment: SegmentId, poor: &BTreeSet<SegmentId>) -> Duration {
         let own = self.times().filter(|(route, _)| route.contains(&segment) && !touches(route, poor));
         own.map(|(_, took)| took.min(COUNTED_TIME_MAX)).sum()
     }
@@ -104,7 +99,7 @@ impl Verdict {
                 // Nothing is heard of the route between two poor segments, so slow routes alone would not tell them from the others.
                 let good = routes.clone().filter(|(_, times)| **times == 0).count();
                 let slow: usize = routes.map(|(_, times)| times).sum();
-                (Reverse(good), slow, self.poor.contains(&segment), self.total_time(segment, &poor), segment != own)
+                (Reverse(good), slow, self.poor.contains(&segment), segment != own, self.total_time(segment, &poor))
             };
             let Some(worst) = BTreeSet::from_iter(bad.iter().flatten().copied()).into_iter().max_by_key(guilt) else {
                 // Behind a lossy uplink, one lucky route makes all other segments look worse than its two ends.

@@ -26,8 +26,6 @@ const ROUND_TRIPS: u32 = EMPTY_ECHOES + 1;
 /// Both come on top of the calm round trips.
 const ECHO_WAIT_MAX: Duration = Duration::from_millis(800);
 const REPORT_WAIT_MAX: Duration = Duration::from_millis(1_200);
-/// The samples of the last sounding may still be on their way.
-const BEYOND_WAIT_MAX: Duration = Duration::from_secs(4);
 /// Of one segment. Each may be faulty by itself.
 const BOXES_ASKED_MAX: u32 = 5;
 /// More would answer slowness with load, and give a lossy route more chances to look sound.
@@ -80,19 +78,6 @@ pub async fn sound(link: &Link, distances: &Distances, own: SegmentId) -> Option
         times.into_iter().filter(|&(to, _)| to != from).for_each(|(to, took)| routes.note(from, to, took));
     }
     is_answered.then_some(routes)
-}
-
-/// Whether two other segments reach each other. No sample goes to the `own` one, as a thin uplink would then have no room for the answer.
-pub async fn do_routes_work_beyond(link: &Link, own: SegmentId) -> bool {
-    let grid = link.grid();
-    let report = async |segment| {
-        let delegate = grid.nodes_on(segment).min_by_key(|&it| (!link.is_up(it), link.is_avoided(it)))?;
-        let reply = link.call(delegate, SOUND, Class::Control, wire::encode(&own)).await.ok()?;
-        let times = wire::decode::<Vec<(SegmentId, Duration)>>(&reply).ok()?;
-        times.into_iter().find(|&(to, took)| to != segment && to != own && took != NEVER)
-    };
-    let reports = FuturesUnordered::from_iter(grid.segments().into_iter().filter(|&it| it != own).map(report));
-    timeout(BEYOND_WAIT_MAX.mul_f64(link.slowness()), reports.any(|it| ready(it.is_some()))).await == Ok(true)
 }
 
 /// The middle one of the round trips to a few boxes of other segments, which change with the `turn`, each less what is `usual`.

@@ -1,0 +1,79 @@
+//! When the lead moves, and when it stays. All times are simulated.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use xorcast_catalog::{Role, Wish};
+
+use crate::harness::*;
+use crate::strikes::*;
+
+const WIDE: Site = Site { segments: 25, boxes_per_segment: 2, s: 12, has_field_links: false };
+const SMALL: Site = Site { segments: 4, boxes_per_segment: 4, s: 3, has_field_links: false };
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_control_traffic_costs_neither_the_lead_nor_much_time() {
+    for (segments, boxes_per_segment) in [(3, 25), (80, 2)] {
+        let slowest = commit_in_flood(Site { segments, boxes_per_segment, ..WIDE }, 0).await;
+        assert!(slowest.is_some_and(|it| it < Duration::from_millis(400)), "{segments} segments: {slowest:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_leader_stays_and_a_stuck_one_goes() {
+    let cluster = SMALL.up(0).await;
+    let (lead, _writers) = (cluster.running[&cluster.leader()].lead().await, cluster.keep_writing());
+    for _ in 0..5 {
+        cluster.hold_up_leader(Duration::from_millis(2_500)).await;
+        wait(1).await;
+    }
+    assert!(lead.lost().now_or_never().is_none());
+    let stuck = cluster.leader();
+    let (found, ()) =
+        tokio::join!(cluster.succession(|it| it == stuck), cluster.hold_up_leader(Duration::from_secs(20)));
+    assert!(found.took < Duration::from_secs(4), "{found:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_strike_costs_one_quick_election_even_after_a_busy_time() {
+    for seed in 0..3 {
+        for (has_field_links, has_been_busy, limit_ms) in [(false, true, 600), (true, false, 1_050)] {
+            let found = strike(Site { has_field_links, ..WIDE }, 0, has_been_busy, seed).await;
+            assert!(found.terms == 1 && found.took < Duration::from_millis(limit_ms), "seed {seed}: {found:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_behind_a_failing_uplink_leads_until_a_sound_voter_takes_over() {
+    for uplink in [Uplink::Loses(0.65), Uplink::Loses(0.8), Uplink::Carries { bits_per_second: 256_000 }] {
+        for seed in 0..6 {
+            let found = spoil_uplink(SMALL, uplink, seed).await;
+            let is_smooth = found.terms == 1 && found.leaderless < Duration::from_secs(2);
+            assert!(is_smooth && found.took < Duration::from_secs(6), "{uplink:?}, seed {seed}: {found:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_lead_stays_when_no_voter_would_do_better() {
+    let cluster = SMALL.up(0).await;
+    let (lead, _writers) = (cluster.running[&cluster.leader()].lead().await, cluster.keep_writing());
+    for round_trip_ms in [100, 250, 450] {
+        cluster.network.set_round_trip_between_segments(Duration::from_millis(round_trip_ms));
+        wait(40).await;
+    }
+    assert!(lead.lost().now_or_never().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wish_waits_for_a_close_however_long_that_takes() {
+    let cluster = SMALL.up(0).await;
+    let (lead, successor) = (cluster.running[&cluster.leader()].lead().await, cluster.with_role(Role::Follower)[0]);
+    lead.wish(Some(Wish { successor, has_running_job: false, is_close_near: true }));
+    wait(60).await;
+    assert!(lead.lost().now_or_never().is_none());
+    lead.wish(Some(Wish { successor, has_running_job: false, is_close_near: false }));
+    wait(1).await;
+    assert_eq!(cluster.leader(), successor);
+}

@@ -1,0 +1,180 @@
+//! What can befall a leader, each timed in simulated time. The `elections` example runs these over many seeds.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+use xorcast_catalog::Config;
+use xorcast_model::{NodeId, SegmentId};
+use xorcast_net::sim::Conditions;
+use xorcast_net::{Class, Service};
+
+use crate::harness::*;
+
+const LOG: Service = Service(16);
+const FLOOD: Service = Service(200);
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Site {
+    pub segments: u16,
+    pub boxes_per_segment: u16,
+    pub s: u16,
+    /// Round trips of 60 ms, 0.5% loss, and syncs of 10 to 100 ms.
+    pub has_field_links: bool,
+}
+
+impl Site {
+    pub async fn up(self, seed: u64) -> Cluster {
+        let config = Config::new(self.s, seed);
+        let cluster = Cluster::with_rate(self.segments, self.boxes_per_segment, config, 20_000_000).founded().await;
+        if self.has_field_links {
+            cluster.network.set_conditions(Conditions { loss: 0.005, ..Conditions::default() });
+            cluster.network.set_round_trip_between_segments(Duration::from_millis(60));
+            cluster.set_sync_ms(10, 100);
+        }
+        sleep(Duration::from_millis(3_000 + seed % 100 * 7)).await;
+        cluster
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Succession {
+    /// Until a box that was spared serves.
+    pub took: Duration,
+    /// How much of that time no box at all led.
+    pub leaderless: Duration,
+    /// New leaders, until five seconds after that.
+    pub terms: usize,
+}
+
+impl Cluster {
+    /// Every box keeps a few long control calls to the leader going, and gets as many from it.
+    pub fn flood_leader(&self) -> JoinSet<()> {
+        let (leader, mut calls) = (self.leader(), JoinSet::new());
+        self.links.values().for_each(|link| link.serve(FLOOD, async |_, request| request));
+        let others = self.links.keys().filter(|&&it| it != leader);
+        for (from, to) in others.flat_map(|&it| [(it, leader), (leader, it)].repeat(2)) {
+            let link = self.links[&from].clone();
+            calls.spawn(async move {
+                loop {
+                    _ = link.call(to, FLOOD, Class::Control, Bytes::from(vec![0; 6_000])).await;
+                    sleep(LOOK_EVERY).await;
+                }
+            });
+        }
+        calls
+    }
+
+    /// Some box asks for a change every 50 ms.
+    pub fn keep_writing(&self) -> JoinSet<()> {
+        let mut writers = JoinSet::new();
+        for (turn, catalog) in self.running.values().rev().step_by(3).take(4).cloned().enumerate() {
+            writers.spawn(async move {
+                for round in 0.. {
+                    let write = catalog.propose(set(format!("{turn}-{round}"), 300), within(10));
+                    _ = tokio::join!(write, sleep(Duration::from_millis(200)));
+                }
+            });
+        }
+        writers
+    }
+
+    /// The leader's log says nothing for so long, as when its threads are busy. Its link runs on.
+    pub async fn hold_up_leader(&self, time: Duration) {
+        let (leader, until) = (self.leader(), Instant::now() + time);
+        for &node in self.running.keys() {
+            self.network.intercept(node, |service, handler| {
+                Arc::new(move |from, request| {
+                    let (handler, is_held) = (handler.clone(), service == LOG && from == leader);
+                    let due = if is_held { until } else { Instant::now() };
+                    sleep_until(due).then(move |()| handler(from, request)).boxed()
+                })
+            });
+        }
+        sleep_until(until).await;
+    }
+
+    pub fn segment_of_leader(&self) -> SegmentId {
+        self.network.grid().members[&self.leader()].segment
+    }
+
+    /// Watches from a fault on, for a minute at most.
+    pub async fn succession(&self, is_struck: impl Fn(NodeId) -> bool) -> Succession {
+        let terms_now = || self.running.values().filter_map(|it| Some(it.lead().now_or_never()?.term()));
+        let first = terms_now().max();
+        let (began, mut found, mut terms) = (Instant::now(), Succession::default(), BTreeSet::new());
+        let mut ends_at = None;
+        while Instant::now() < ends_at.unwrap_or(began + Duration::from_secs(60)) {
+            let leaders = Vec::from_iter(self.running.iter().filter(|it| it.1.lead().now_or_never().is_some()));
+            terms.extend(terms_now().filter(|&it| Some(it) > first));
+            if ends_at.is_none() {
+                found.took = began.elapsed();
+                found.leaderless += LOOK_EVERY * u32::from(leaders.is_empty());
+                ends_at = leaders.iter().any(|it| !is_struck(*it.0)).then(|| within(5));
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        Succession { terms: terms.len(), ..found }
+    }
+}
+
+/// The leader and some followers crash, pause or are cut off, while the log is being written.
+pub async fn strike(site: Site, followers: usize, has_been_busy: bool, seed: u64) -> Succession {
+    let mut cluster = site.up(seed).await;
+    let _writers = cluster.keep_writing();
+    if has_been_busy {
+        for ms in [300, 500, 700, 1_000, 1_400] {
+            cluster.hold_up_leader(Duration::from_millis(ms)).await;
+            wait(2).await;
+        }
+    }
+    wait(1).await;
+    let leader = cluster.leader();
+    cluster.lose_leader_and(followers, seed);
+    let found = cluster.succession(|it| it == leader).await;
+    cluster.crash(&cluster.nodes());
+    found
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Uplink {
+    Loses(f64),
+    Carries { bits_per_second: u64 },
+}
+
+pub async fn spoil_uplink(site: Site, uplink: Uplink, seed: u64) -> Succession {
+    let mut cluster = site.up(seed).await;
+    let (_writers, segment, grid) = (cluster.keep_writing(), cluster.segment_of_leader(), cluster.network.grid());
+    wait(1).await;
+    match uplink {
+        Uplink::Loses(share) => cluster.network.set_uplink_loss(segment, share),
+        Uplink::Carries { bits_per_second } => cluster.network.set_uplink_rate(segment, Some(bits_per_second)),
+    }
+    let found = cluster.succession(|it| grid.segment_of(it) == Some(segment)).await;
+    cluster.crash(&cluster.nodes());
+    found
+}
+
+/// The longest that the leader waits for a commit in 20 s of a flood. Nothing if it loses the lead.
+pub async fn commit_in_flood(site: Site, seed: u64) -> Option<Duration> {
+    let mut cluster = site.up(seed).await;
+    let (lead, _flood) = (cluster.running[&cluster.leader()].lead().await, cluster.flood_leader());
+    let commits = async {
+        let (ends_at, mut longest) = (within(20), Duration::ZERO);
+        while Instant::now() < ends_at {
+            let began = Instant::now();
+            lead.propose(set(format!("{:?}", ends_at - began), 300)).await.ok()?;
+            longest = longest.max(began.elapsed());
+            sleep(Duration::from_millis(200)).await;
+        }
+        Some(longest)
+    };
+    let longest = commits.await;
+    cluster.crash(&cluster.nodes());
+    longest
+}

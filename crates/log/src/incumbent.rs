@@ -1,0 +1,142 @@
+//! Shows [`crate::tenure`] how the leader fares, and carries out what it decides.
+
+use std::time::Duration;
+
+use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use openraft::Instant as _;
+use tokio::time::{Instant, sleep};
+use xorcast_model::NodeId;
+use xorcast_net::Class;
+
+use crate::context::Context;
+use crate::message::{NoAnswer, Request};
+use crate::raft::Vote;
+use crate::reach;
+use crate::relief::VOTERS_ASKED;
+use crate::tenure::{Fault, Signs, Step, Tenure};
+use crate::voter::Voter;
+
+const ANSWER_WAIT: Duration = Duration::from_millis(700);
+/// What a successor must beat, if the leader's fault is not its reach. It admits the longest round trips that a site may have.
+const ANY_REACH: Duration = Duration::from_secs(4);
+
+enum Outcome {
+    Reach(Duration),
+    Offered { was_answered: bool },
+}
+
+/// Returns when this box leads and must step down.
+pub async fn run(context: &Context, voter: &Voter) {
+    let mut vote = None;
+    loop {
+        let term = async {
+            let Some(vote) = vote else { std::future::pending().await };
+            tokio::select! { biased;
+                never = voter.peers.pulse.beat(context) => never,
+                () = watch(context, voter, vote) => {}
+            }
+        };
+        vote = tokio::select! { biased;
+            next = voter.leading_vote_after(vote) => next,
+            () = term => return,
+        };
+    }
+}
+
+async fn watch(context: &Context, voter: &Voter, vote: Vote) {
+    *voter.wish.lock() = None;
+    let accepted_at = voter.accepted_offer_at.lock().take();
+    let has_relieved = accepted_at.is_some_and(|at| at.elapsed() < context.pace.stretch(ANY_REACH));
+    let (mut tenure, mut errand) = (Tenure::new(context.pace, has_relieved, Instant::now()), None::<BoxFuture<_>>);
+    loop {
+        let voters = Vec::from_iter(voter.raft.voter_ids());
+        voter.peers.pulse.set_voters(voters.clone());
+        let is_alone = voters == [context.link.id()];
+        match tenure.next(&signs(context, voter, is_alone), Instant::now()).filter(|_| !is_alone) {
+            Some(Step::TimeReach { limit }) => {
+                errand = Some(reach::time(context, voters, limit).map(Outcome::Reach).boxed())
+            }
+            Some(Step::Offer { fault, round }) => errand = Some(offer(context, voter, vote, fault, round).boxed()),
+            Some(Step::HandOver(successor)) => {
+                tracing::info!(%successor, "this box hands over the lead, as most boxes have another engine");
+                voter.hand_over(successor).await;
+            }
+            Some(Step::Resign) => {
+                tracing::warn!("stepping down: most voters are silent, or the successor is");
+                *context.has_lost_quorum.lock() = true;
+                return;
+            }
+            None => {}
+        }
+        // Not in step with the heartbeats.
+        let pause = sleep(context.pace.heartbeat.mul_f64(0.5 + context.random_share()));
+        let outcome = tokio::select! { biased;
+            Some(outcome) = OptionFuture::from(errand.as_mut()) => outcome,
+            () = pause => continue,
+        };
+        errand = None;
+        match outcome {
+            Outcome::Reach(took) => tenure.note_reach(took, Instant::now()),
+            Outcome::Offered { was_answered } => tenure.note_offer_in_vain(was_answered, Instant::now()),
+        }
+    }
+}
+
+fn signs(context: &Context, voter: &Voter, is_alone: bool) -> Signs {
+    let (link, pulse) = (&context.link, &voter.peers.pulse);
+    let up = voter.raft.voter_ids().filter(|&node| link.is_up(node)).count();
+    let (answer_age, last, synced) = voter.metrics(|it| {
+        let synced = it.replication.as_ref().and_then(|matched| *matched.get(&it.id)?);
+        (it.last_quorum_acked.map(|at| at.elapsed()), it.last_log_index, synced.map(|it| it.index))
+    });
+    let signs = Signs {
+        answer_age,
+        pulse_age: pulse.age(link.id()),
+        most_voters_are_up: 2 * up > voter.raft.voter_ids().count(),
+        excusable_silence: context.excusable_silence(),
+        last,
+        committed: voter.machine.applied().map(|it| it.index),
+        synced,
+        is_writing: voter.log.is_writing(),
+        write_has_failed: voter.log.is_failing(),
+        is_frozen: pulse.is_frozen(),
+        is_starved: link.is_starved(),
+        hand_over_age: pulse.hand_over_age(),
+        wish: *voter.wish.lock(),
+    };
+    if is_alone { Signs::default() } else { signs }
+}
+
+/// A voter that accepts stands by itself if the hand-over does not reach it. So one frame that gets through is enough.
+async fn offer(context: &Context, voter: &Voter, leader: Vote, fault: Fault, round: u32) -> Outcome {
+    let (grid, mut others) = (context.link.grid(), voter.successors(&context.link));
+    let mut to_beat = context.pace.stretch(ANY_REACH);
+    if let Fault::Reach(took) = fault {
+        let (near, far): (Vec<_>, Vec<_>) =
+            others.iter().partition(|&&it| grid.segment_of(it) == grid.segment_of(context.link.id()));
+        (to_beat, others) = (took, [&far[..], &near].concat());
+        // Those behind the same uplink have the longest logs, and would win.
+        if 2 * far.len() > voter.raft.voter_ids().count() {
+            others = far;
+            tokio::spawn(context.survey::<()>(&[&near[..], &[context.link.id()]].concat(), &Request::Abstain).count());
+        }
+    }
+    let (request, wait) = (&Request::Offer { leader, to_beat }, to_beat / 2 + context.pace.stretch(ANSWER_WAIT));
+    let ask = async |&node: &NodeId| (node, context.call_within(wait, node, Class::Control, request).await);
+    let turn = round as usize * VOTERS_ASKED;
+    let asked = others.iter().cycle().skip(turn % others.len().max(1)).take(VOTERS_ASKED.min(others.len()));
+    let (mut answers, mut was_answered) = (FuturesUnordered::from_iter(asked.map(ask)), false);
+    while let Some((successor, answer)) = answers.next().await {
+        was_answered |= !matches!(answer, Err(NoAnswer::TimedOut | NoAnswer::Link(_)));
+        // 0.7.0 cannot show how it would do, so it is the last resort.
+        if answer == Ok(true) || answer == Err(NoAnswer::Malformed) && turn >= others.len() {
+            tracing::warn!(%successor, "{fault}, so it hands over the lead");
+            voter.hand_over(successor).await;
+            return Outcome::Offered { was_answered };
+        }
+    }
+    tracing::debug!(round, "{fault}, but no voter has taken the lead");
+    Outcome::Offered { was_answered }
+}
