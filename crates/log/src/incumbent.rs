@@ -14,16 +14,15 @@ use crate::context::Context;
 use crate::message::{NoAnswer, Request};
 use crate::raft::Vote;
 use crate::reach;
-use crate::relief::VOTERS_ASKED;
+use crate::relief::{self, VOTERS_ASKED};
 use crate::tenure::{Fault, Signs, Step, Tenure};
 use crate::voter::Voter;
 
+const TAKE_OVER_MAX: Duration = Duration::from_secs(4);
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
-/// What a successor must beat, if the leader's fault is not its reach. It admits the longest round trips that a site may have.
-const ANY_REACH: Duration = Duration::from_secs(4);
 
 enum Outcome {
-    Reach(Duration),
+    Reach(Option<Duration>),
     Offered { was_answered: bool },
 }
 
@@ -48,7 +47,7 @@ pub async fn run(context: &Context, voter: &Voter) {
 async fn watch(context: &Context, voter: &Voter, vote: Vote) {
     *voter.wish.lock() = None;
     let accepted_at = voter.accepted_offer_at.lock().take();
-    let has_relieved = accepted_at.is_some_and(|at| at.elapsed() < context.pace.stretch(ANY_REACH));
+    let has_relieved = accepted_at.is_some_and(|at| at.elapsed() < context.pace.stretch(TAKE_OVER_MAX));
     let (mut tenure, mut errand) = (Tenure::new(context.pace, has_relieved, Instant::now()), None::<BoxFuture<_>>);
     loop {
         let voters = Vec::from_iter(voter.raft.voter_ids());
@@ -112,18 +111,21 @@ fn signs(context: &Context, voter: &Voter, is_alone: bool) -> Signs {
 /// A voter that accepts stands by itself if the hand-over does not reach it. So one frame that gets through is enough.
 async fn offer(context: &Context, voter: &Voter, leader: Vote, fault: Fault, round: u32) -> Outcome {
     let (grid, mut others) = (context.link.grid(), voter.successors(&context.link));
-    let mut to_beat = context.pace.stretch(ANY_REACH);
+    let mut to_beat = None;
     if let Fault::Reach(took) = fault {
         let (near, far): (Vec<_>, Vec<_>) =
             others.iter().partition(|&&it| grid.segment_of(it) == grid.segment_of(context.link.id()));
-        (to_beat, others) = (took, [&far[..], &near].concat());
+        (to_beat, others) = (Some(took), [&far[..], &near].concat());
         // Those behind the same uplink have the longest logs, and would win.
         if 2 * far.len() > voter.raft.voter_ids().count() {
             others = far;
             tokio::spawn(context.survey::<()>(&[&near[..], &[context.link.id()]].concat(), &Request::Abstain).count());
         }
     }
-    let (request, wait) = (&Request::Offer { leader, to_beat }, to_beat / 2 + context.pace.stretch(ANSWER_WAIT));
+    let (request, wait) = (
+        &Request::Offer { leader, to_beat },
+        relief::time_allowed(context, to_beat) * 2 + context.pace.stretch(ANSWER_WAIT),
+    );
     let ask = async |&node: &NodeId| (node, context.call_within(wait, node, Class::Control, request).await);
     let turn = round as usize * VOTERS_ASKED;
     let asked = others.iter().cycle().skip(turn % others.len().max(1)).take(VOTERS_ASKED.min(others.len()));

@@ -167,13 +167,13 @@ pub enum Request {
     /// `()`, once the log has this cluster version.
     #[n(22)]
     Upgrade(#[n(0)] ClusterVersion),
-    /// `bool`: whether the receiver takes the lead. The sender takes this long to reach most voters.
+    /// `bool`: whether the receiver takes the lead. The sender takes this long to reach most voters, if that is its trouble.
     #[n(23)]
     Offer {
         #[cbor(n(0), with = "foreign")]
         leader: Vote,
         #[n(1)]
-        to_beat: Duration,
+        to_beat: Option<Duration>,
     },
     /// What the errand says. The receiver takes it to the leader, with others.
     #[n(30)]

@@ -12,6 +12,7 @@ use xorcast_model::NodeId;
 use xorcast_net::{CallError, Class, Link, Service};
 
 use crate::context::Context;
+use crate::raft::pulse::naps_on_time;
 
 const ECHO: Service = Service(19);
 /// One after another. Loss shows by the number of frames, so only the first has a sample.
@@ -25,17 +26,19 @@ pub fn serve(link: &Link) {
     link.serve_on_own_thread(ECHO, |_, sample| sample);
 }
 
-/// The `limit`, if it takes longer.
-pub async fn time(context: &Context, voters: Vec<NodeId>, limit: Duration) -> Duration {
+/// Until most of these boxes have answered, or the `limit`. Nothing if this box's link has stalled meanwhile.
+pub async fn time(context: &Context, voters: Vec<NodeId>, limit: Duration) -> Option<Duration> {
     let (link, class) = (context.link.clone(), context.class_of_consensus());
-    let frames =
-        ((context.pace.batch_bytes / FRAME.len()).min(FRAMES_MAX) / voters.len().saturating_sub(1).max(1)).max(1);
+    let frames = (context.pace.batch_bytes / FRAME.len()).min(FRAMES_MAX) / voters.len().saturating_sub(1).max(2);
     let timing = async move {
         let (began, others) = (Instant::now(), voters.iter().filter(|&&it| it != link.id()));
         let needed = voters.len() / 2 + 1 - usize::from(voters.contains(&link.id()));
-        let echoes = FuturesUnordered::from_iter(others.map(|&voter| echo(&link, voter, class, frames)));
-        let reached = timeout(limit, echoes.filter(|&it| ready(it)).take(needed).count()).await;
-        if reached == Ok(needed) { began.elapsed() } else { limit }
+        let echoes = FuturesUnordered::from_iter(others.map(|&voter| echo(&link, voter, class, frames.max(1))));
+        let reached = timeout(limit, echoes.filter(|&it| ready(it)).take(needed).count());
+        tokio::select! { biased;
+            () = async { while naps_on_time().await {} } => None,
+            reached = reached => Some(if reached == Ok(needed) { began.elapsed() } else { limit }),
+        }
     };
     context.link.on_own_thread(timing).await
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{Instant, sleep};
+use xorcast_model::NodeId;
 
 use crate::context::Context;
 use crate::message::{NoAnswer, Request};
@@ -16,13 +17,15 @@ use crate::{campaign, reach};
 
 /// Its reach must take under half of the leader's, less this.
 const MARGIN: Duration = Duration::from_millis(75);
+/// If the leader's trouble is another. It admits the longest round trips that a site may have.
+const ANY_REACH: Duration = Duration::from_secs(2);
 /// In heartbeats. An orderly hand-over is better, as it first stops the log from growing.
 const HAND_OVER_WAIT: u32 = 2;
 /// At once. Each times its reach, which takes airtime.
 pub const VOTERS_ASKED: usize = 3;
 const CANVASSES_MAX: usize = 5;
 
-pub async fn consider(parts: &Parts, leader: Vote, to_beat: Duration) -> Result<bool, NoAnswer> {
+pub async fn consider(parts: &Parts, leader: Vote, to_beat: Option<Duration>) -> Result<bool, NoAnswer> {
     let (context, voter) = (parts.context.clone(), parts.log.voter().ok_or(NoAnswer::NotVoting)?);
     if !follows(&context, &voter, leader) {
         return Ok(false);
@@ -30,10 +33,7 @@ pub async fn consider(parts: &Parts, leader: Vote, to_beat: Duration) -> Result<
     let Ok(only_one) = voter.considering.clone().try_lock_owned() else { return Ok(false) };
     // The call may well be lost before this ends.
     let trial = tokio::spawn(async move {
-        let limit = (to_beat / 2).saturating_sub(context.pace.stretch(MARGIN));
-        let reach = reach::time(&context, voter.raft.voter_ids().collect(), limit);
-        let (took, is_on_time) = tokio::join!(biased; reach, pulse::runs_on_time(&context));
-        let is_fit = took < limit && is_on_time;
+        let is_fit = would_do_better(&context, &voter, leader.leader_id.node_id, to_beat).await;
         if is_fit {
             *voter.accepted_offer_at.lock() = Some(Instant::now());
             tokio::spawn(async move {
@@ -46,6 +46,20 @@ pub async fn consider(parts: &Parts, leader: Vote, to_beat: Duration) -> Result<
     trial.await.map_err(|_| NoAnswer::NotVoting)
 }
 
+pub fn time_allowed(context: &Context, to_beat: Option<Duration>) -> Duration {
+    to_beat.map_or(context.pace.stretch(ANY_REACH), |it| (it / 2).saturating_sub(context.pace.stretch(MARGIN)))
+}
+
+async fn would_do_better(context: &Context, voter: &Voter, leader: NodeId, to_beat: Option<Duration>) -> bool {
+    let limit = time_allowed(context, to_beat);
+    let own = reach::time(context, voter.raft.voter_ids().collect(), limit);
+    let (own, is_on_time) = tokio::join!(biased; own, pulse::runs_on_time(context));
+    let Some(own) = own.filter(|&it| it < limit && is_on_time) else { return false };
+    // What held the leader up may have held up all, and be over.
+    let far = 2 * (own + context.pace.stretch(MARGIN));
+    to_beat.is_none() || reach::time(context, vec![leader], far).await == Some(far)
+}
+
 fn follows(context: &Context, voter: &Voter, leader: Vote) -> bool {
     voter.log.vote() == Some(leader)
         && context.awaited() == Some(leader.leader_id.node_id)
@@ -53,7 +67,7 @@ fn follows(context: &Context, voter: &Voter, leader: Vote) -> bool {
 }
 
 /// It needs no more of the log than most voters have, as in any election. If it has less, it passes the offer on.
-async fn take_over(context: &Context, voter: &Voter, leader: Vote, to_beat: Duration) {
+async fn take_over(context: &Context, voter: &Voter, leader: Vote, to_beat: Option<Duration>) {
     for _ in 0..CANVASSES_MAX {
         sleep(context.pace.heartbeat * HAND_OVER_WAIT).await;
         if !follows(context, voter, leader) {

@@ -178,12 +178,13 @@ impl Tenure {
         Some(step)
     }
 
-    pub fn note_reach(&mut self, took: Duration, now: Instant) {
-        if took < self.sound_reach() {
+    /// A timing in which the box itself has stalled has no time.
+    pub fn note_reach(&mut self, took: Option<Duration>, now: Instant) {
+        if took < Some(self.sound_reach()) {
             (self.failed_timings, self.offers_in_vain, self.rests_until) = (0, 0, Some(now + self.pace.stretch(REST)));
         } else {
             self.failed_timings = self.failed_timings.saturating_add(1);
-            (self.failed_timing, self.rests_until) = (Some(took), Some(now));
+            (self.failed_timing, self.rests_until) = (took, Some(now));
         }
     }
 
@@ -262,7 +263,7 @@ mod tests {
         for second in 10..100 {
             assert!(matches!(tenure.next(&busy, at(second)), Some(Step::TimeReach { .. })));
             // No two in a row are slow.
-            tenure.note_reach(if second % 2 == 0 { SOUND * 100 } else { SOUND }, at(second));
+            tenure.note_reach(Some(if second % 2 == 0 { SOUND * 100 } else { SOUND }), at(second));
         }
         let unheard = Signs { pulse_age: Duration::from_secs(3), ..busy };
         assert_eq!(tenure.next(&unheard, at(100)), Some(Step::Resign));

@@ -120,7 +120,7 @@ impl Pulse {
     }
 }
 
-async fn naps_on_time() -> bool {
+pub async fn naps_on_time() -> bool {
     let began = Instant::now();
     sleep(NAP).await;
     began.elapsed() <= NAP_MAX
