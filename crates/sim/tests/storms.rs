@@ -36,6 +36,11 @@ fn storms_that_once_broke_a_deadline() {
 }
 
 #[test]
+fn a_leader_behind_a_lossy_uplink_leaves_a_successor() {
+    check(vec![4_100_038, 4_100_230, 4_100_284]);
+}
+
+#[test]
 fn one_successor_gives_a_final_result_when_a_large_grid_loses_its_leader_at_the_close() {
     let mut scenario = Scenario { grid: Grid::uniform(12, 25), bits_per_second: 20_000_000, ..storm_scenario(0) };
     scenario.policy.faults_max = 12;
