@@ -91,7 +91,8 @@ impl State {
         }
         let (output, moved) = (Output { parts: Vec::new() }, Some(Moved { bytes: output_bytes, place: None }));
         let committed = Committed { output, stats: JobStats::default(), unix_ms, conflicting_rows, moved, yardstick };
-        let job = Job { state: JobState::Committed(committed), ..job };
+        let mut job = Job { state: JobState::Committed(committed), ..job };
+        job.note_conflicts(conflicting_rows, self.rules());
         self.adopt(job.clone());
         Some(job)
     }

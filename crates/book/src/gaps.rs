@@ -40,6 +40,9 @@ pub struct Gaps {
     /// Tables that no operator has confirmed since a restore or a forced recovery.
     #[n(8)]
     pub doubted_tables: Option<BTreeSet<String>>,
+    /// Known only at the commit.
+    #[n(9)]
+    pub conflicting_rows: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -100,6 +103,13 @@ impl Gaps {
     }
 }
 
+pub fn describe_conflicts(rows: u64) -> String {
+    format!(
+        "{rows} conflicting rows have another value under one key and version. Send the right ones with a higher version, \
+         run `xorcast table withdraw` for the wrong file, or `ALTER TABLE ... SET (conflicts = 'greatest')`"
+    )
+}
+
 impl fmt::Display for ResultGaps {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let describe = |(windows, what): (&BTreeSet<Window>, &str)| match (windows.first(), windows.len()) {
@@ -126,7 +136,7 @@ impl fmt::Display for Gaps {
                  confirm --table {table}`"
             )
         });
-        let sourceless = sourceless.chain(doubted);
+        let sourceless = sourceless.chain(doubted).chain(self.conflicting_rows.map(describe_conflicts));
         let segments = self.left_out.iter().map(|segment| format!("segment {} is left out", segment.0));
         let unread = self.left_out_files.values().flatten();
         let segments = segments.chain(unread.map(|it| format!("{:?} of {} is left out", it.name, it.node)));

@@ -181,6 +181,7 @@ impl State {
         let mut job = self.job(id).ok_or_else(|| Refusal::NoJob(id.to_owned()))?;
         if job.is_running() && attempt.is_none_or(|attempt| attempt == job.attempt) {
             job.state = end;
+            job.note_conflicts(job.committed().map_or(0, |it| it.conflicting_rows), self.rules());
             self.condemned.check(job.output_objects())?;
             if let (JobState::Cancelled(cancelled), false) = (&job.state, is_query_id(id)) {
                 self.record(cancelled.by.clone(), format!("cancelled job {id:?}"));

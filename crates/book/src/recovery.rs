@@ -10,7 +10,7 @@ use crate::changes::Review;
 use crate::command::{Verdict, changed};
 use crate::result_tables::results_table;
 use crate::{
-    Command, Failed, Job, JobState, Pin, PinnedResults, RecoveryChange, RestoreStep, ScheduleChange, State, Submission,
+    Command, Failed, Gaps, Job, JobState, Pin, PinnedResults, RecoveryChange, RestoreStep, ScheduleChange, State, Submission,
     Volume, revision_of, schedule_behind, window_after,
 };
 
@@ -210,7 +210,8 @@ impl State {
     /// given up. Its windows count as expired until an operator says that they are whole.
     fn compare_with_input(&mut self, job: &mut Job, known: Option<&Job>) -> Touched {
         if let Some(known) = known.filter(|known| known.submitted == job.submitted) {
-            job.pin = known.pin.clone();
+            let gaps = Gaps { conflicting_rows: job.pin.gaps.conflicting_rows, ..known.pin.gaps.clone() };
+            job.pin = Pin { gaps, ..known.pin.clone() };
             return Touched::new();
         }
         let mut touched = Touched::new();

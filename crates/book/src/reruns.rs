@@ -181,6 +181,10 @@ impl State {
         queries.map(|(schedule, sql, format, kept_from)| ScheduledQuery { schedule, sql, format, kept_from }).collect()
     }
 
+    pub(crate) fn was_altered_since(&self, table: &str, position: Position) -> bool {
+        self.alterations.get(table).is_some_and(|it| it.at > position)
+    }
+
     pub(crate) fn note_alteration(&mut self, table: String) {
         let checked_sql = self.scheduled_queries(&table).iter().map(|it| Digest::of(it.sql.as_bytes())).collect();
         self.alterations.insert(table, Alteration { at: self.position, checked_sql });

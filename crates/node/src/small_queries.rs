@@ -58,13 +58,14 @@ fn too_large() -> Error {
 
 impl Node {
     /// After an error, a job may still answer.
-    pub(crate) async fn answer_here(&self, Glance { job, input, is_pressed, .. }: &Glance) -> Result<OutputFile> {
+    pub(crate) async fn answer_here(&self, Glance { job, input, is_pressed, .. }: &mut Glance) -> Result<OutputFile> {
         let bytes = input.files.keys().flat_map(|table| input.objects(table)).map(|it| it.bytes).sum();
         if *is_pressed && self.link.airtime(self.link.grid().segment_of(self.link.id()), bytes) > PRESSED_AIRTIME_MAX {
             return Err(Error::unavailable("a schedule needs the air"));
         }
         let node = self.in_background();
-        let (pieces, _) = node.run_here(input, node.plan_for_here(input.query.clone()).await?).await?;
+        let (pieces, conflicting_rows) = node.run_here(input, node.plan_for_here(input.query.clone()).await?).await?;
+        job.note_conflicts(conflicting_rows, self.catalog.rules());
         Ok(OutputFile {
             format: job.format,
             is_provisional: job.is_provisional(),

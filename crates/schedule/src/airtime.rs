@@ -28,8 +28,9 @@ pub(crate) fn is_free<J: Deref<Target = Job>>(is_final: bool, earlier: impl Iter
     is_final && earlier.filter(|job| is_final_result(job)).nth(FREE_FINAL_RESULTS - 1).is_none()
 }
 
+/// Or would be without its conflicts, which no scheduler can foresee.
 pub(crate) fn is_final_result(job: &Job) -> bool {
-    job.output().is_some() && !job.is_provisional()
+    job.output().is_some() && !job.lacks_input()
 }
 
 /// Whether another rerun may start. The answer is the same for all schedules and windows, so none can starve another.
@@ -43,7 +44,7 @@ pub(crate) fn has_room(state: &State, now_unix_ms: i64) -> bool {
             window.close_unix_ms(schedules.get(name)?.window_s.saturating_mul(1 + RECENT_WINDOWS as u32));
         let is_old = window <= *last_old.get(name)? && job.submitted.unix_ms >= old_from_unix_ms;
         let mut earlier = state.revisions(name, window).filter(|it| it.pin.position < job.pin.position).peekable();
-        Some(is_old && earlier.peek().is_some() && !is_free(!job.is_provisional(), earlier))
+        Some(is_old && earlier.peek().is_some() && !is_free(!job.lacks_input(), earlier))
     };
     let scheduled = state.latest_jobs().take(JOBS_COUNTED_MAX).filter(|job| job.schedule.is_some());
     let lately = scheduled.take_while(|job| job.submitted.unix_ms > now_unix_ms.saturating_sub(MEMORY_MS));

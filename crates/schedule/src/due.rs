@@ -299,7 +299,7 @@ impl Outlook<'_> {
         let is_back = pinned.leaves_out_more_than(&obstacles.gaps(Access::Slow));
         let is_still_slow = obstacles.are_partly_among(pinned, Access::Slow);
         let is_final_now = gaps.is_empty() && !is_still_slow && !obstacles.are_partly_among(pinned, Access::Unreadable);
-        if is_final_now && last.is_provisional() {
+        if is_final_now && (last.lacks_input() || self.state.may_settle_conflicts_of(last)) {
             return Some(Reason::BecameFinal);
         }
         let stays_missing = |node| is_still_slow && self.verdicts.reach.is_on_poor_segment(node);

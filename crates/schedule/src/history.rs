@@ -163,6 +163,8 @@ impl<'a> History<'a> {
 }
 
 #[cfg(test)]
+mod conflicts_tests;
+#[cfg(test)]
 mod lost_changes_tests;
 #[cfg(test)]
 mod tests;

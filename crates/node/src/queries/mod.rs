@@ -109,7 +109,10 @@ impl Node {
                 Ok(job) => {
                     let answer = async {
                         let columns = node.pinned_columns(&job, &prepared.study.tables).await?;
-                        let answer = node.answer_of(&prepared, &job, node.output_when_done(&job.id).await?);
+                        let file = node.output_when_done(&job.id).await?;
+                        // It may have met conflicts.
+                        let ended = if file.is_provisional { Some(node.find_job(&job.id).await?) } else { None };
+                        let answer = node.answer_of(&prepared, ended.as_ref().unwrap_or(&job), file)?;
                         Ok(Answer { columns: columns.unwrap_or(answer.columns), ..answer })
                     };
                     tokio::select! {
@@ -145,19 +148,22 @@ impl Node {
         let glance = glance.map_err(|refusal| self.refusal(prepared, refusal))?;
         // Only this SQL on these tables has had its trial.
         let was_studied = |it: &QueryTable| prepared.study.tables.iter().any(|own| own.definition == it.definition);
-        let Some(glance) = glance.filter(|it| it.input.query.tables.iter().all(was_studied)) else { return Ok(None) };
+        let Some(mut glance) = glance.filter(|it| it.input.query.tables.iter().all(was_studied)) else { return Ok(None) };
         let results = glance.input.results.values().flat_map(|it| Bundle::all_of(it)).map(|it| it.0).collect();
         if !self.choice_holds(prepared, &glance.job, results).await? {
             return Ok(None);
         }
         let file =
-            self.answer_here(&glance).await.inspect_err(|error| tracing::debug!(%error, "a query is left to a job"));
-        Ok(file.ok().map(|file| self.answer_of(prepared, &glance.job, file)))
+            self.answer_here(&mut glance).await.inspect_err(|error| tracing::debug!(%error, "a query is left to a job"));
+        file.ok().map(|file| self.answer_of(prepared, &glance.job, file)).transpose()
     }
 
-    fn answer_of(&self, prepared: &Prepared, job: &Job, file: OutputFile) -> Answer {
+    fn answer_of(&self, prepared: &Prepared, job: &Job, file: OutputFile) -> Result<Answer> {
+        if job.is_provisional() && !prepared.submission.provisional {
+            return Err(self.refusal(prepared, Refusal::Incomplete(Box::new(job.pin.gaps.clone()))));
+        }
         let file = OutputFile { is_provisional: job.is_provisional() || prepared.is_in_doubt, ..file };
-        Answer { columns: prepared.study.outline.columns.clone(), notices: self.notices(prepared, job), file }
+        Ok(Answer { columns: prepared.study.outline.columns.clone(), notices: self.notices(prepared, job), file })
     }
 
     pub fn may_have_old_boxes(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Puts the troubles of schedules into words, with what an operator can do.
 
-use xorcast_catalog::{Trouble, TroubleKind};
+use xorcast_catalog::{Trouble, TroubleKind, describe_conflicts};
 
 use crate::{Node, Result, api};
 
@@ -26,8 +26,8 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
             format!("window {window} is not final, since job {job:?} was cancelled. Run `schedule backfill` for it")
         }
         TroubleKind::ConflictingRows(rows) => format!(
-            "the result of window {window} met {rows} conflicting rows, which differ under one key and version. Give \
-             corrections a higher version, or withdraw the wrong file"
+            "in window {window}, {}. If they are in a lookup table, load a mended one, and run `schedule backfill`",
+            describe_conflicts(*rows)
         ),
         TroubleKind::QueryIsGone => format!(
             "the result of window {window} is out of date, and a table or lookup version of its query has gone or \

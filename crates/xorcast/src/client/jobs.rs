@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use reqwest::Method;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
+use xorcast_node::describe_conflicts;
 use xorcast_model::{Digest, wire};
 use xorcast_node::api::{Job, JobState, Missing, ResultQuery, ScheduleResult, Status, Submit};
 use xorcast_node::{Error, ErrorKind};
@@ -37,9 +38,18 @@ pub struct Report {
 }
 
 impl Client {
-    /// Returns the job once it has committed.
+    /// Returns the job once it has committed. Only then do its conflicts show.
     pub async fn run_job(&self, request: &Submit) -> Result<Job> {
-        self.wait(self.post("/v1/jobs", request).await?).await
+        let job = self.wait(self.post("/v1/jobs", request).await?).await?;
+        if job.provisional && !request.provisional {
+            let message = format!(
+                "job {:?} is provisional: {}. Then submit it under a new ID. To accept it as it is, give --provisional",
+                job.job_id,
+                describe_conflicts(job.conflicting_rows)
+            );
+            return Err(Error::new(ErrorKind::NotNow, message).into());
+        }
+        Ok(job)
     }
 
     pub async fn wait(&self, mut job: Job) -> Result<Job> {

@@ -56,6 +56,9 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
     for file in job.left_out_files.iter().take(KEYS_NAMED_MAX) {
         print(format_args!("  {:?} of {} could not be read in time", file.name, file.node))?;
     }
+    if job.provisional && job.conflicting_rows > 0 {
+        print(format_args!("  {}", xorcast_node::describe_conflicts(job.conflicting_rows)))?;
+    }
     for table in &job.unconfirmed_tables {
         print(format_args!(
             "  Table {table} was unconfirmed after a restore or a recovery: run `xorcast confirm --table {table}`"

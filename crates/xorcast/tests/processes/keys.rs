@@ -40,12 +40,14 @@ fn a_row_counts_once_in_rounds_revisions_and_audits() {
     };
     let expect = |rows: &str, conflicting_rows: Option<u64>| {
         let ask = format!("schedule result --cluster c --name s --window {window} --output out.csv --report out.json");
-        eventually(&format!("the final result is {rows:?}"), || {
+        let ask = ask + conflicting_rows.map_or("", |_| " --provisional");
+        eventually(&format!("the result is {rows:?}"), || {
             site.command(&ask).output().unwrap().status.success()
                 && site.read("out.csv") == format!("feeder,n,kw\n{rows}")
         });
         let report = site.json("out.json");
         assert_eq!(report["counts"]["conflicting_rows"].as_u64(), conflicting_rows, "{report}");
+        assert_eq!(report["provisional"], conflicting_rows.is_some());
         site.ok(&format!("audit verify --cluster c --job-id {}", report["job_id"].as_str().unwrap()));
     };
 
@@ -89,7 +91,7 @@ fn conflicting_rows_of_two_tables_add_up_and_outlast_a_querys_own_choice_of_rows
     for (id, (sql, conflicts)) in cases.into_iter().enumerate() {
         site.write("q.sql", sql);
         site.ok(&format!(
-            "submit --cluster c --job-id j{id} --window {window} --sql q.sql --output o.csv --report o.json"
+            "submit --cluster c --job-id j{id} --window {window} --sql q.sql --output o.csv --report o.json --provisional"
         ));
         assert_eq!(site.json("o.json")["counts"]["conflicting_rows"], conflicts, "{sql}");
     }

@@ -63,13 +63,28 @@ fn run_reads_all_rows_whatever_their_times() {
 }
 
 #[test]
-fn doctor_tells_of_rows_that_differ_under_one_key() {
+fn rows_that_differ_under_one_key_are_in_no_final_answer_until_the_table_says_which_counts() {
     let spools = keyed(&["n000"]);
     spools.deliver_whole(
         "n000",
         0,
         &spools.file("a.csv", "a", 0..10).followed_by(&format!("{},a,5\n", spools.time(0))),
     );
+    let (site, window) = (&spools.site, spools.window(0));
+    spools.result(0, "--provisional", |rows, report| rows == "a,10,14\n" && report["provisional"] == true);
+    eventually("doctor says so", || site.doctor().contains("conflicting rows"));
+    site.write("q.sql", "SELECT sum(v) FROM t");
+    let submit = format!("submit --cluster c --job-id j --sql q.sql --window {window} --output j.csv");
+    let export = format!("export --cluster c --table t --from {window} --to {} --output lake", spools.window(1));
+    for command in [&submit, &submit, &export] {
+        site.fails(command, 4, "conflicts = 'greatest'");
+    }
+    assert!(!site.path("j.csv").exists());
+    for command in [submit, export] {
+        site.ok(&format!("{command} --provisional"));
+    }
+
+    let mut alter = site.command("table alter --cluster c --sql");
+    assert!(alter.arg("ALTER TABLE t SET (conflicts = 'greatest')").status().unwrap().success());
     spools.ends_final(0, "a,10,14\n");
-    eventually("doctor says so", || spools.site.doctor().contains("conflicting rows"));
 }

@@ -20,12 +20,14 @@ fn known_issue_a_csv_that_was_cut_before_its_receipt_was_made_passes_for_whole()
 }
 
 #[test]
-fn known_issue_a_correction_without_a_higher_version_can_lose() {
+fn a_correction_without_a_higher_version_is_final_once_the_wrong_file_is_withdrawn() {
     let spools = Spools::with_schema(&SCHEMA.replace("v BIGINT", "v BIGINT, PRIMARY KEY (k, ts)"), &["n000"]);
     let [wrong, right] = ["900", "9"].map(|it| File::new(it, format!("ts,k,v\n{},a,{it}\n", spools.time(0))));
     spools.vouch("n000", 0, &[&wrong, &right]);
     [wrong, right].iter().for_each(|file| spools.deliver("n000", file));
-    assert_eq!(spools.ends_final(0, "a,1,900\n")["conflicting_rows"], 1);
+    spools.result(0, "--provisional", |_, report| report["conflicting_rows"] == 1 && report["provisional"] == true);
+    spools.site.ok(&format!("table withdraw --cluster c --table t --node n000 --window {} --file 900", spools.window(0)));
+    spools.ends_final(0, "a,1,9\n");
 }
 
 #[test]
