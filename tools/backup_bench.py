@@ -93,7 +93,7 @@ def main() -> None:
             total = sum(pool.map(feed, range(boxes)))
         for step in ["backup", "second backup"]:
             with measured("old", step):
-                print(run("old", "backup --to copy --with-input"))
+                print(run("old", "backup --to copy --with-input --plain"))
     with grid("new"):
         with measured("new", "restore"):
             print(run("new", "restore --from copy"))

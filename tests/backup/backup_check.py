@@ -215,12 +215,12 @@ class Drill(unittest.TestCase):
         old.ok(f"submit --job-id j --sql s.sql --window {window(1)} --output j.csv")
 
         # This one is killed, and the next loses the leader and a disk while it copies.
-        cut = old.start("backup --to b --with-input")
+        cut = old.start("backup --to b --with-input --plain")
         until(lambda: objects("b"))
         cut.kill()
         cut.communicate()
         old.ok("cluster fault pause n004")
-        backup = old.start("backup --to b --with-input")
+        backup = old.start("backup --to b --with-input --plain")
         old.ok("cluster fault resume n004")
         old.ok(f"cluster fault restart {old.kill_leader()}")
         until(lambda: old.get("/v1/redundancy")["exposed"] == 0)
@@ -233,10 +233,11 @@ class Drill(unittest.TestCase):
         cls.outputs, cls.history, cls.audit = old.outputs(), old.history(), old.audit()
         cls.cursors = [old.get("/v1/changes", schedule="s")["cursor"]]
         until(bucket_serves)
-        old.ok("backup --to s3://copies/grid")
-        until(lambda: "of which 0 are new" in old.ok("backup --to b --with-input"))
+        (ROOT / "key").write_text(os.urandom(32).hex())
+        old.ok("backup --to s3://copies/grid --key-file key")
+        until(lambda: "of which 0 are new" in old.ok("backup --to b --with-input --plain"))
         objects("b")[0].write_bytes(b"rot")
-        old.ok("backup --to b --with-input")
+        old.ok("backup --to b --with-input --plain")
 
         old.deliver(5, 3, 7)
         until(lambda: old.result(3)[1] == load("ab", 3, 110))
@@ -280,7 +281,7 @@ class Drill(unittest.TestCase):
                 new.ends(2, "restore --from bad")
             file.write_bytes(whole)
         new.ends(2, "restore --from b --rename n005=n009")
-        self.assertIn("this grid is empty", new.ends(2, "backup --to b"))
+        self.assertIn("this grid is empty", new.ends(2, "backup --to b --plain"))
         self.assertEqual(new.get("/v1/tables"), [])
 
         restore = "restore --from b --rename n005=n002"
@@ -292,7 +293,7 @@ class Drill(unittest.TestCase):
         new.ok("cluster up")
         new.ok(restore)
         self.assertIn("already", new.ok(restore))
-        self.assertIn("empty one", new.ends(2, "restore --from s3://copies/grid"))
+        self.assertIn("empty one", new.ends(2, "restore --from s3://copies/grid --key-file key"))
         self.assertIn("confirm --table r", new.ends(4, "doctor"))
         new.ok("confirm --table r")
         self.check_past(new)
@@ -328,7 +329,8 @@ class Drill(unittest.TestCase):
 
     def test_another_grid_has_the_results_from_a_bucket_without_the_input(self) -> None:
         new = Grid("--segments 3 --nodes-per-segment 1")
-        self.assertIn("--node n10005", new.ok("restore --from s3://copies/grid"))
+        self.assertIn("--key-file", new.ends(2, "restore --from s3://copies/grid"))
+        self.assertIn("--node n10005", new.ok("restore --from s3://copies/grid --key-file key"))
         new.ok("cluster down")
         new.ok("cluster up")
         new.ok("confirm --all")
@@ -348,6 +350,42 @@ class Drill(unittest.TestCase):
         until(lambda: new.result(WINDOWS)[1] == load("cd", 1, 1))
         self.assertEqual(new.result(1)[1], load("ab", 2, 101))
         new.ok("cluster down")
+
+
+class Encryption(unittest.TestCase):
+    def test_a_backup_is_encrypted_unless_it_is_asked_to_be_plain(self) -> None:
+        old, new = Grid("--nodes-per-segment 3"), Grid("--nodes-per-segment 3")
+        (ROOT / "r.sql").write_text(FILES["r.sql"])
+        (ROOT / "kw.sql").write_text("SELECT sum(kw) AS secret_total FROM r")
+        for name in ["right", "wrong"]:
+            (ROOT / name).write_text(os.urandom(32).hex())
+        old.ok("table create --schema r.sql")
+        old.deliver(1, 0, 1)
+        old.ok(f"submit --sql kw.sql --window {window(0)} --output kw.csv --job-id j")
+
+        self.assertIn("--plain", old.ends(2, "backup --to closed"))
+        old.ok("backup --to open --with-input --plain")
+        backup = "backup --to closed --with-input --key-file"
+        old.ok(f"{backup} right")
+        for place in ["open", "closed"]:
+            files = [it for it in (ROOT / place).rglob("*") if it.is_file()]
+            shows = any(b"secret_total" in it.read_bytes() for it in files)
+            self.assertEqual(shows, place == "open")
+        names = [{it.name for it in objects(place)} for place in ["open", "closed"]]
+        self.assertTrue(names[0].isdisjoint(names[1]))
+        self.assertIn("another key", old.ends(2, f"{backup} wrong"))
+        self.assertIn("is encrypted", old.ends(2, "backup --to closed --plain"))
+        self.assertIn("its own", old.ends(2, "backup --to open --key-file right"))
+
+        objects("closed")[0].write_bytes(objects("closed")[1].read_bytes())
+        restore = "restore --from closed --key-file"
+        self.assertIn("damaged", new.ends(2, f"{restore} right"))
+        self.assertIn("of which 1 are new", old.ok(f"{backup} right"))
+        self.assertIn("another key", new.ends(2, f"{restore} wrong"))
+        new.ok(f"{restore} right")
+        self.assertEqual(new.outputs()["j"], (ROOT / "kw.csv").read_text())
+        for grid in [old, new]:
+            grid.ok("cluster down")
 
 
 class LostSegment(unittest.TestCase):

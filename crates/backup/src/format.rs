@@ -110,6 +110,10 @@ pub(crate) fn object_file(digest: Digest) -> String {
     format!("objects/{:02x}/{digest}", digest.0[0])
 }
 
+pub(crate) fn is_object_file(name: &str) -> bool {
+    name.starts_with("objects/")
+}
+
 pub(crate) fn point_file(name: &str) -> String {
     format!("points/{name}")
 }

@@ -6,11 +6,13 @@
 //! | Module | Job |
 //! |---|---|
 //! | `format` | What is stored, and what boxes send and are sent |
+//! | `encryption` | A [`Store`] that encrypts its files |
 //! | `contents` | Which objects a state needs |
 //! | `take`, `restore` | The two commands, over a [`Store`] and a [`Remote`] |
 //! | `successors` | Which box of the new grid stands for each of the old |
 
 mod contents;
+mod encryption;
 mod format;
 mod restore;
 mod successors;
@@ -20,6 +22,7 @@ use bytes::Bytes;
 pub use xorcast_book::{Confirmation, RestoreStep};
 use xorcast_model::{Digest, Grid, NodeId, Object};
 
+pub use encryption::{Encrypting, Key};
 pub use format::{Content, Kind, Placing, Snapshot, Terms, open, seal};
 pub use restore::{RestoreOptions, Restored, restore};
 pub use take::{TakeOptions, Taken, take};

@@ -2,29 +2,41 @@
 
 mod store;
 
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
 use anyhow::Result;
 use chrono::DateTime;
 use clap::Args;
-use xorcast_backup::{RestoreOptions, Restored, TakeOptions, Taken};
+use xorcast_backup::{Encrypting, Key, RestoreOptions, Restored, TakeOptions, Taken};
 use xorcast_node::Error;
 use xorcast_node::confirming::{Confirm, UnconfirmedTable};
 
 pub use self::store::Place;
 use crate::client::BackupClient;
 use crate::commands::ClusterArg;
-use crate::exit::print;
+use crate::exit::{bad_file, print};
 
+const KEY_FILE_BYTES_MAX: u64 = 4_096;
 const LOSSES_NAMED_MAX: usize = 20;
 /// In the grid's folder, until a restore has ended.
 const PROGRESS_FOLDER: &str = ".restore-progress";
 
 #[derive(Args)]
+#[command(group = clap::ArgGroup::new("secrecy").required(true))]
 pub struct BackupArgs {
     #[command(flatten)]
     cluster: ClusterArg,
     /// A folder, or s3://BUCKET/PREFIX. What it has from earlier backups is not copied again
     #[arg(long, value_name = "PLACE")]
     to: String,
+    /// Encrypt it with the secret in this file, such as the output of `openssl rand -hex 32`. No restore works without it
+    #[arg(long, value_name = "FILE", group = "secrecy")]
+    key_file: Option<PathBuf>,
+    /// Do not encrypt it
+    #[arg(long, group = "secrecy")]
+    plain: bool,
     /// Also copy the readings that have not expired
     #[arg(long)]
     with_input: bool,
@@ -43,6 +55,9 @@ pub struct RestoreArgs {
     /// A folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     from: String,
+    /// The secret with which it was encrypted
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
     /// One of the names in its folder `points` [default: the newest]
     #[arg(long, value_name = "NAME")]
     point: Option<String>,
@@ -74,6 +89,15 @@ fn parse_rename(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(old, new)| (old.to_owned(), new.to_owned())).ok_or("write it as OLD_BOX=NEW_BOX")
 }
 
+fn read_key(path: &Path) -> Result<Key> {
+    let mut secret = Vec::new();
+    File::open(path).and_then(|it| it.take(KEY_FILE_BYTES_MAX + 1).read_to_end(&mut secret)).map_err(bad_file(path))?;
+    if secret.len() as u64 > KEY_FILE_BYTES_MAX {
+        return Err(bad_file(path)(format!("a key has {KEY_FILE_BYTES_MAX} bytes at most")));
+    }
+    Key::new(&secret).map_err(bad_file(path))
+}
+
 fn with_exit_code(error: xorcast_backup::Error) -> Error {
     match error {
         xorcast_backup::Error::Invalid(message) => Error::invalid(message),
@@ -89,7 +113,8 @@ fn warn_of(lost: &[String]) {
 }
 
 pub async fn backup(args: BackupArgs) -> Result<()> {
-    let (remote, place) = (BackupClient::new(args.cluster.client()?, None), Place::create(&args.to)?);
+    let (remote, key) = (BackupClient::new(args.cluster.client()?, None), args.key_file.as_deref().map(read_key).transpose()?);
+    let place = Encrypting { store: Place::create(&args.to)?, key };
     let options = TakeOptions { with_input: args.with_input, trusts_store: args.quick, accepts_loss: args.accept_loss };
     let Taken { point, objects, new_objects, new_bytes, catalog_bytes, mended_objects, lost } =
         xorcast_backup::take(&place, &remote, options).await.map_err(with_exit_code)?;
@@ -118,8 +143,8 @@ pub fn warn_of_unconfirmed(tables: Vec<UnconfirmedTable>) {
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
     let progress = std::path::absolute(args.cluster.dir.join(PROGRESS_FOLDER))?;
-    let (remote, place) =
-        (BackupClient::new(args.cluster.client()?, Some(Place::Folder(progress.clone()))), Place::open(&args.from)?);
+    let remote = BackupClient::new(args.cluster.client()?, Some(Place::Folder(progress.clone())));
+    let place = Encrypting { store: Place::open(&args.from)?, key: args.key_file.as_deref().map(read_key).transpose()? };
     let options = RestoreOptions { point: args.point, renames: args.rename, key: rand::random() };
     let Restored { point, taken_unix_ms, has_input, was_done, objects, bytes, lost, orphans, schedules } =
         xorcast_backup::restore(&place, &remote, options).await.map_err(with_exit_code)?;

@@ -1,0 +1,121 @@
+//! Encrypts each file of a backup by itself, with AES-256-GCM under a key of its own. Its name is authenticated with it, so
+//! no file can stand in for another.
+
+use bytes::Bytes;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::rand::{SystemRandom, generate};
+use ring::{hkdf, hmac};
+use xorcast_model::Digest;
+
+use crate::format::{is_object_file, object_file};
+use crate::{Error, Result, Store};
+
+const MAGIC: &[u8] = b"xorcast encrypted 1\n";
+const SALT_BYTES: usize = 32;
+const SECRET_BYTES_MIN: usize = 32;
+
+pub struct Key(hkdf::Prk);
+
+impl Key {
+    /// The secret must be random, as nothing slows a guess down. An editor may have added a line's end to it.
+    pub fn new(secret: &[u8]) -> Result<Self> {
+        if secret.len() < SECRET_BYTES_MIN {
+            return Err(Error::Invalid(format!(
+                "a key needs {SECRET_BYTES_MIN} random bytes or more: make one with `openssl rand -hex 32`"
+            )));
+        }
+        Ok(Self(hkdf::Salt::new(hkdf::HKDF_SHA256, MAGIC).extract(secret.trim_ascii_end())))
+    }
+
+    /// No two files have one key, so all can have one nonce.
+    fn of_file(&self, salt: &[u8; SALT_BYTES]) -> (LessSafeKey, Nonce) {
+        let purpose = [b"file", &salt[..]];
+        let key = UnboundKey::from(self.0.expand(&purpose, &AES_256_GCM).expect("a key is short"));
+        (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; NONCE_LEN]))
+    }
+
+    /// An object is named by its digest, against which anyone could check a guess of its bytes.
+    fn hide(&self, name: &str) -> String {
+        let key = hmac::Key::from(self.0.expand(&[b"names"], hmac::HMAC_SHA256).expect("a key is short"));
+        object_file(Digest::of(hmac::sign(&key, name.as_bytes()).as_ref()))
+    }
+
+    fn encrypt(&self, name: &str, plain: &[u8]) -> Option<Bytes> {
+        let salt = generate(&SystemRandom::new()).ok()?.expose();
+        let ((key, nonce), mut file) = (self.of_file(&salt), [MAGIC, &salt, plain].concat());
+        let body = &mut file[MAGIC.len() + SALT_BYTES..];
+        let tag = key.seal_in_place_separate_tag(nonce, Aad::from(name), body).ok()?;
+        file.extend_from_slice(tag.as_ref());
+        Some(file.into())
+    }
+
+    fn decrypt(&self, name: &str, file: &[u8]) -> Option<Bytes> {
+        let (salt, body) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
+        let ((key, nonce), mut body) = (self.of_file(salt), body.to_vec());
+        let length = key.open_in_place(nonce, Aad::from(name), &mut body).ok()?.len();
+        body.truncate(length);
+        Some(body.into())
+    }
+}
+
+/// A place is either plain or has one key. Its newest point is read first, and shows which.
+pub struct Encrypting<S> {
+    pub store: S,
+    pub key: Option<Key>,
+}
+
+impl<S> Encrypting<S> {
+    fn stored_name(&self, name: &str) -> String {
+        self.key.as_ref().filter(|_| is_object_file(name)).map_or_else(|| name.to_owned(), |key| key.hide(name))
+    }
+}
+
+impl<S: Store> Store for Encrypting<S> {
+    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        let Some(file) = self.store.get(&self.stored_name(name)).await? else { return Ok(None) };
+        let fault = match (&self.key, file.starts_with(MAGIC)) {
+            (None, false) => return Ok(Some(file)),
+            (None, true) => "is encrypted: give its --key-file",
+            (Some(_), false) => "is not encrypted, or is damaged. An encrypted backup needs a place of its own",
+            (Some(key), true) => match key.decrypt(name, &file) {
+                Some(plain) => return Ok(Some(plain)),
+                None => "has another key, or is damaged",
+            },
+        };
+        match is_object_file(name) {
+            // It then fails its digest, and the next backup copies it again.
+            true => Ok(Some(Bytes::new())),
+            false => Err(Error::Invalid(format!("the backup's file {name:?} {fault}"))),
+        }
+    }
+
+    async fn has(&self, name: &str) -> Result<bool> {
+        self.store.has(&self.stored_name(name)).await
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let file = self.key.as_ref().map_or(Some(bytes.clone()), |key| key.encrypt(name, &bytes));
+        let file = file.ok_or_else(|| Error::Failed("this machine has no source of random numbers".into()))?;
+        self.store.put(&self.stored_name(name), file).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_opens_only_unchanged_under_its_own_name_and_key() {
+        let [key, other] = [1, 2].map(|it| Key::new(&[it; 32]).unwrap());
+        let file = key.encrypt("a", b"meter 7").unwrap();
+        assert_eq!(key.decrypt("a", &file).unwrap(), &b"meter 7"[..]);
+        assert!(!file.windows(5).any(|it| it == b"meter") && file != key.encrypt("a", b"meter 7").unwrap());
+        assert!(key.decrypt("b", &file).is_none() && other.decrypt("a", &file).is_none());
+        for index in 0..file.len() {
+            let mut changed = file.to_vec();
+            changed[index] ^= 1;
+            assert!(key.decrypt("a", &changed).is_none() && key.decrypt("a", &file[..index]).is_none());
+        }
+        assert!(key.hide("a") != other.hide("a") && Key::new(b"password").is_err());
+    }
+}
