@@ -220,6 +220,9 @@ impl State {
             let lacks_rows = |&it: &Window| self.input.lacks_written_off_rows(table, it);
             pin.written_off = pin.written_off.or(read.iter().copied().find(lacks_rows));
         }
+        if read.len() > 1 && self.rules().has(Rule::RememberedInput) {
+            pin.refilled = pin.refilled.or(read.iter().copied().find(|&it| self.input.window(table, it).was_refilled));
+        }
         pin.set_aside_rows = pin.set_aside_rows.saturating_add(reading.set_aside_rows);
         pin.tables.insert(table.to_owned(), reading.read.totals);
         pin.reads.insert(table.to_owned(), reading);

@@ -337,3 +337,24 @@ fn a_first_result_that_came_after_the_expiry_is_replaced_on_an_operators_word() 
     apply(&mut state, refill);
     assert!(state.lacks_input_of(&result), "its own files have expired now");
 }
+
+#[test]
+fn set_aside_rows_are_exact_or_not_known_whichever_windows_were_filled_again() {
+    let file_in = |id, windows: std::ops::Range<i64>, set_aside_rows| {
+        let parts = windows.map(|it| (nth(it), File { objects: vec![object(id + 10 * it as u64)], ..file(0, id) }));
+        intake(Intake::Deliver(Delivery { set_aside_rows, ..delivery(Source::SPOOL, parts.collect()) }))
+    };
+    let files = || [file_in(1, 0..3, 1), file_in(2, 1..4, 10)];
+    for spared in itertools::Itertools::powerset((0..4).map(nth)) {
+        let (spared, spared_versions) = ([(TABLE.into(), spared.into_iter().collect())].into(), Default::default());
+        let age = InputCommand::Age { agreed_unix_ms: 1 << 40, default_retention_s: Some(1), spared, spared_versions };
+        let state = after(files().into_iter().chain([expire(0), age.clone().into()]).chain(files()));
+        for (first, last) in (0..4).flat_map(|first| (first..4).map(move |last| (first, last))) {
+            let reading =
+                Submission { windows: (first..=last).map(nth).collect(), provisional: true, ..submission("j") };
+            let pin = job(&mut state.clone(), Command::Submit(reading)).pin;
+            let exact = u64::from(first < 3) + 10 * u64::from(last > 0);
+            assert!(pin.set_aside_rows == exact || (pin.refilled.is_some() && first < last), "{first} {last} {age:?}");
+        }
+    }
+}

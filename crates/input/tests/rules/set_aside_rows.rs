@@ -41,7 +41,8 @@ fn those_of_overlapping_files_count_once_however_many_windows_have_expired() {
     }
 }
 
+/// So a job over several such windows does not give the count.
 #[test]
-fn known_issue_they_are_miscounted_if_a_window_expires_before_one_that_only_some_of_its_files_have() {
+fn they_are_miscounted_if_a_window_expires_before_one_that_only_some_of_its_files_have() {
     assert_eq!(counted_after_expiry_of_all_but(&[0, 2, 3]), [1, 1, 0, 10]);
 }

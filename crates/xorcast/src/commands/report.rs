@@ -87,11 +87,8 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
     if job.later_rows > 0 {
         print(format_args!("It lacks {} rows that were acknowledged after it was pinned", job.later_rows))?;
     }
-    if job.set_aside_rows > 0 {
-        print(format_args!(
-            "{} rows of its files were set aside, because their time is implausible",
-            job.set_aside_rows
-        ))?;
+    if let Some(rows @ 1..) = job.set_aside_rows {
+        print(format_args!("{rows} rows of its files were set aside, because their time is implausible"))?;
     }
     for file in &job.refused_files {
         print(format_args!("{} refused {:?}: {}", file.node, file.name, file.reason))?;
