@@ -121,6 +121,9 @@ pub enum Command {
     CommitBatch(#[n(0)] Batch),
     #[n(30)]
     Restore(#[n(0)] crate::RestoreStep),
+    /// From cluster version 3 on. It is refused unless that version is the present one.
+    #[n(31)]
+    Backdate(#[n(0)] crate::Backdating),
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

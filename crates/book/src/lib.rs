@@ -10,11 +10,12 @@
 //! | `ranges`, `staleness`, `conflicts`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
 //! | `results`, `baselines`, `shares`, `yardsticks`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
 //! | `changes` | Follows a change of input to the results that it reaches |
-//! | `jobs`, `batches`, `queries`, `schedules`, `intake`, `lost_changes`, `lost_input`, `unconfirmed`, `recovery`, `restoring`, `state` | The commands |
+//! | `jobs`, `batches`, `queries`, `schedules`, `backdating`, `intake`, `lost_changes`, `lost_input`, `unconfirmed`, `recovery`, `restoring`, `state` | The commands |
 //! | `transplant` | Fits a backup's state to a new grid |
 
 mod applier;
 mod awaited_results;
+mod backdating;
 mod backfills;
 mod baselines;
 mod batches;
@@ -58,6 +59,7 @@ mod with_files;
 mod yardsticks;
 
 pub use applier::Applier;
+pub use backdating::{Backdating, EarlierResults, WindowRun};
 pub use backfills::BackfillPlan;
 pub use baselines::{BASELINE_WINDOWS, Baselines};
 pub use batches::{Batch, Finished};

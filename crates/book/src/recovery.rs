@@ -10,8 +10,8 @@ use crate::changes::Review;
 use crate::command::{Verdict, changed};
 use crate::result_tables::results_table;
 use crate::{
-    Command, Failed, Gaps, Job, JobState, Pin, PinnedResults, RecoveryChange, RestoreStep, ScheduleChange, State, Submission,
-    Volume, revision_of, schedule_behind, window_after,
+    Command, Failed, Gaps, Job, JobState, Pin, PinnedResults, RecoveryChange, RestoreStep, ScheduleChange, State,
+    Submission, Volume, revision_of, schedule_behind, window_after,
 };
 
 const LOST: &str = "a forced recovery lost this job. It may have given an output, so its ID is not used again";

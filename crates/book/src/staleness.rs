@@ -40,6 +40,7 @@ impl State {
             !self.input.since_pin(table, pinned, &windows, job.pin.gaps.left_out_of(table)).is_current
         };
         job.pin.reads.iter().any(has_other_files)
+            || !self.backdated_versions(job).is_empty()
             || job
                 .pin
                 .results
@@ -170,7 +171,7 @@ impl<'a> Comparison<'a> {
             is_void: state.may_have_lost_successor(job)
                 || state.has_lost_backfill(job)
                 || state.has_lost_results_below(job),
-            is_outdated: state.lacks_lost_input(job),
+            is_outdated: state.lacks_lost_input(job) || !state.backdated_versions(job).is_empty(),
             ..SincePin::default()
         });
         since.add(SincePin { has_withdrawn_input: state.may_hold_withdrawn_input(job), ..SincePin::default() });

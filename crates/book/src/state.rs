@@ -85,6 +85,8 @@ pub struct State {
     pub(crate) last_changes: Option<crate::lost_changes::LastChanges>,
     #[n(36)]
     pub(crate) unconfirmed: Option<crate::unconfirmed::UnconfirmedTables>,
+    #[n(37)]
+    pub(crate) backdated: Option<crate::backdating::Backdated>,
 }
 
 impl State {
@@ -158,6 +160,7 @@ impl State {
                 Ok(Applied::Changed)
             }
             Command::Restore(step) => self.take_restore_step(step),
+            Command::Backdate(backdating) => self.backdate(backdating),
             Command::Recovery(change) => self.recover(change),
             Command::AsOf { seen, change } => {
                 self.check_not_overtaken(seen, &change)?;

@@ -111,6 +111,7 @@ reads! {
         |state| ids.into_iter().map(|id| state.input().manifest_listing(id)).collect();
     93 fn ids_unknown_until() -> Option<Window> = |state| state.ids_unknown_until();
     94 fn unconfirmed_tables() -> BTreeMap<String, Unconfirmed> = |state| state.unconfirmed_tables();
+    96 fn earlier_results(0 table: String) -> Vec<EarlierResults> = |state| state.earlier_results(&table);
     95 fn holds_spools(0 table: String) -> bool = |state| state.holds_spools(&table);
     92 fn listing_manifests(0 among: Vec<Position>) -> Option<Vec<Position>> = |state| {
         let is_listing = |&id: &Position| state.input().manifest(id).is_some_and(|it| it.objects > 0);

@@ -4,6 +4,7 @@ mod abandoned;
 pub mod api;
 mod archive;
 mod audit;
+pub mod backdating;
 mod backfill;
 mod backup;
 mod commit;

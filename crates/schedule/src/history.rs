@@ -134,15 +134,21 @@ impl<'a> History<'a> {
         self.result().is_none_or(|it| self.has_doubted_query(it)) || self.is_backfilling()
     }
 
+    fn versions_after(&self, result: &Job) -> BTreeMap<String, Position> {
+        result.pin.versions.clone().into_iter().chain(self.state.backdated_versions(result)).collect()
+    }
+
     /// The versions that a result with a doubted query keeps all the same.
     fn undoubted_lookups(&self) -> BTreeMap<String, Position> {
-        let Some(Job { pin, .. }) = self.result().filter(|_| !self.is_backfilling()) else { return BTreeMap::new() };
+        let Some(job @ Job { pin, .. }) = self.result().filter(|_| !self.is_backfilling()) else {
+            return BTreeMap::new();
+        };
         let is_kept = |table: &String, version: &mut Position| {
             self.of.schedule.tables.contains(table)
                 && pin.gaps.doubted_tables.iter().flatten().all(|it| it != table)
                 && self.state.has_lookup_version(table, *version)
         };
-        let mut versions = pin.versions.clone();
+        let mut versions = self.versions_after(job);
         versions.retain(is_kept);
         versions
     }
@@ -156,12 +162,14 @@ impl<'a> History<'a> {
             return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups, range, results });
         }
         let job = self.result().filter(|job| self.state.can_run_again(job))?;
-        let (tables, lookups) = (job.pin.tables.keys().cloned().collect(), job.pin.versions.clone());
+        let (tables, lookups) = (job.pin.tables.keys().cloned().collect(), self.versions_after(job));
         let results = job.pin.results.iter().map(|(table, it)| (table.clone(), it.columns.clone())).collect();
         Some(Query { sql: &job.sql, format: job.format, tables, lookups, range: job.pin.range.clone(), results })
     }
 }
 
+#[cfg(test)]
+mod backdating_tests;
 #[cfg(test)]
 mod conflicts_tests;
 #[cfg(test)]

@@ -6,6 +6,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 
 use super::{Api, Caller, JobParams, OutputParams, Params, Payload, Role, Routes, WAIT_MAX, send_file};
+use crate::backdating::{EarlierResults, EffectiveFrom};
 use crate::{Error, Result, api};
 
 pub(super) fn add_to(routes: &mut Routes) {
@@ -33,6 +34,18 @@ pub(super) fn add_to(routes: &mut Routes) {
         "Every result of a schedule in the order of their commits, and when each stopped being current",
     );
     routes.get("/v1/job/missing", Role::Read, missing, "What share of each key a job's result probably lacks");
+    routes.get(
+        "/v1/lookup/earlier-results",
+        Role::Read,
+        earlier_results,
+        "The results that have read an earlier version of a lookup table",
+    );
+    routes.post(
+        "/v1/lookup/effective-from",
+        Role::Admin,
+        backdate,
+        "Makes a lookup table's present version hold from an earlier time. Those windows run again",
+    );
     routes.post("/v1/schedules", Role::Admin, set_schedule, "Makes or replaces a schedule");
     routes.post(
         "/v1/schedule/remove",
@@ -50,6 +63,21 @@ pub(super) fn add_to(routes: &mut Routes) {
 
 async fn schedules(State(api): State<Api>) -> Result<Json<Vec<api::Schedule>>> {
     api.node.schedules().await.map(Json)
+}
+
+async fn earlier_results(
+    State(api): State<Api>,
+    Params(params): Params<super::feeds::TableParams>,
+) -> Result<Json<Vec<EarlierResults>>> {
+    api.node.earlier_results(&params.table).await.map(Json)
+}
+
+async fn backdate(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<EffectiveFrom>,
+) -> Result<Json<Vec<EarlierResults>>> {
+    api.node.backdate(&caller.0, request).await.map(Json)
 }
 
 async fn troubles(State(api): State<Api>) -> Result<Json<Vec<api::Trouble>>> {

@@ -148,13 +148,17 @@ impl Node {
         let glance = glance.map_err(|refusal| self.refusal(prepared, refusal))?;
         // Only this SQL on these tables has had its trial.
         let was_studied = |it: &QueryTable| prepared.study.tables.iter().any(|own| own.definition == it.definition);
-        let Some(mut glance) = glance.filter(|it| it.input.query.tables.iter().all(was_studied)) else { return Ok(None) };
+        let Some(mut glance) = glance.filter(|it| it.input.query.tables.iter().all(was_studied)) else {
+            return Ok(None);
+        };
         let results = glance.input.results.values().flat_map(|it| Bundle::all_of(it)).map(|it| it.0).collect();
         if !self.choice_holds(prepared, &glance.job, results).await? {
             return Ok(None);
         }
-        let file =
-            self.answer_here(&mut glance).await.inspect_err(|error| tracing::debug!(%error, "a query is left to a job"));
+        let file = self
+            .answer_here(&mut glance)
+            .await
+            .inspect_err(|error| tracing::debug!(%error, "a query is left to a job"));
         file.ok().map(|file| self.answer_of(prepared, &glance.job, file)).transpose()
     }
 

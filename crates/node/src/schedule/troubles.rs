@@ -26,7 +26,7 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
             format!("window {window} is not final, since job {job:?} was cancelled. Run `schedule backfill` for it")
         }
         TroubleKind::ConflictingRows(rows) => format!(
-            "in window {window}, {}. If they are in a lookup table, load a mended one, and run `schedule backfill`",
+            "in window {window}, {}. If they are in a lookup table, `ingest` a mended one with `--effective-from {window}`",
             describe_conflicts(*rows)
         ),
         TroubleKind::QueryIsGone => format!(

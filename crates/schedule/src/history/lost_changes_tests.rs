@@ -8,7 +8,7 @@ use crate::test_log::*;
 
 mod unconfirmed;
 
-fn load(version: u8) -> Command {
+pub(super) fn load(version: u8) -> Command {
     let digest = Digest::of(&[version]);
     let cell = Cell { members: vec![NodeId(0)], design: Design::Subsets { r: 1 } };
     let placement = Placement { cell, first_slot: 0, k: 1, shards: 1, keepers: Vec::new() };
@@ -365,6 +365,25 @@ fn after_a_restore_a_join_runs_once_one_table_is_sent_again_and_the_other_given_
     log.catch_up(NOW_UNIX_MS);
     assert!(log.is_final("s", 2));
     assert!(log.0.result("s", nth(3)).is_none(), "it has only what was sent ahead");
+}
+
+#[test]
+fn after_a_restore_a_window_that_has_only_its_forecast_gets_no_result_though_its_readings_are_given_up() {
+    let mut old = Log::new(1, &[]);
+    old.set("s", &[LOAD, OTHER], 1, 900, 0);
+    old.push(OTHER, 2);
+    old.vouch(OTHER, 2);
+    let mut log = old.restored(Rules::V3);
+    let (whom, by) = (Whom::Box(NodeId(0)), Stamp::default());
+    let intake = Intake::DeclareLost { whom, window: None, before: nth(3), by };
+    let give_up = input::Command::Intake { table: LOAD.into(), intake };
+    for word in [Command::Restore(RestoreStep::Confirm(Confirmation::All, Stamp::default())), give_up.into()] {
+        log.apply(word);
+        log.catch_up(NOW_UNIX_MS);
+        assert!(log.0.result("s", nth(2)).is_none());
+    }
+    log.deliver(2);
+    assert!(log.is_final("s", 2));
 }
 
 #[test]

@@ -113,7 +113,8 @@ fn warn_of(lost: &[String]) {
 }
 
 pub async fn backup(args: BackupArgs) -> Result<()> {
-    let (remote, key) = (BackupClient::new(args.cluster.client()?, None), args.key_file.as_deref().map(read_key).transpose()?);
+    let (remote, key) =
+        (BackupClient::new(args.cluster.client()?, None), args.key_file.as_deref().map(read_key).transpose()?);
     let place = Encrypting { store: Place::create(&args.to)?, key };
     let options = TakeOptions { with_input: args.with_input, trusts_store: args.quick, accepts_loss: args.accept_loss };
     let Taken { point, objects, new_objects, new_bytes, catalog_bytes, mended_objects, lost } =
@@ -144,7 +145,8 @@ pub fn warn_of_unconfirmed(tables: Vec<UnconfirmedTable>) {
 pub async fn restore(args: RestoreArgs) -> Result<()> {
     let progress = std::path::absolute(args.cluster.dir.join(PROGRESS_FOLDER))?;
     let remote = BackupClient::new(args.cluster.client()?, Some(Place::Folder(progress.clone())));
-    let place = Encrypting { store: Place::open(&args.from)?, key: args.key_file.as_deref().map(read_key).transpose()? };
+    let place =
+        Encrypting { store: Place::open(&args.from)?, key: args.key_file.as_deref().map(read_key).transpose()? };
     let options = RestoreOptions { point: args.point, renames: args.rename, key: rand::random() };
     let Restored { point, taken_unix_ms, has_input, was_done, objects, bytes, lost, orphans, schedules } =
         xorcast_backup::restore(&place, &remote, options).await.map_err(with_exit_code)?;

@@ -8,9 +8,9 @@ use anyhow::{Context, Result, bail};
 use reqwest::Method;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_node::describe_conflicts;
 use xorcast_model::{Digest, wire};
 use xorcast_node::api::{Job, JobState, Missing, ResultQuery, ScheduleResult, Status, Submit};
+use xorcast_node::describe_conflicts;
 use xorcast_node::{Error, ErrorKind};
 
 use super::{Client, PATIENCE, json, send};

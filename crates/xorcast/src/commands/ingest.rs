@@ -34,6 +34,9 @@ pub struct IngestArgs {
     /// For a lookup table: replace only the rows that have one of the files' values in this column
     #[arg(long, value_name = "COLUMN", conflicts_with = "window")]
     merge_on: Option<String>,
+    /// For a lookup table: the change came at this earlier time, so the windows that end after it run again
+    #[arg(long, value_name = "TIME", conflicts_with = "window")]
+    effective_from: Option<Window>,
     #[arg(required_unless_present = "receipt", value_name = "FILE")]
     files: Vec<PathBuf>,
 }
@@ -76,6 +79,9 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
                 print(format_args!("this load replaces all {replaced} rows of {table}, which now has {rows}{advice}"))?
             }
             _ => {}
+        }
+        if args.window.is_none() {
+            super::earlier_results::follow_load(&client, table, args.effective_from).await?;
         }
         if acknowledged.iter().any(|file| file.starts_debt) {
             let source = args.source.as_deref().unwrap_or(".ingest");

@@ -3,6 +3,7 @@
 pub mod audit;
 pub mod cluster;
 pub mod demo;
+mod earlier_results;
 pub mod export;
 pub mod ingest;
 pub mod job;

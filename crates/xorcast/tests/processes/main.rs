@@ -14,6 +14,7 @@ mod founding;
 mod generator;
 mod harness;
 mod keys;
+mod late_switch;
 mod live_figures;
 mod namespace;
 mod one_shot;

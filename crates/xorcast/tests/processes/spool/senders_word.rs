@@ -26,7 +26,9 @@ fn a_correction_without_a_higher_version_is_final_once_the_wrong_file_is_withdra
     spools.vouch("n000", 0, &[&wrong, &right]);
     [wrong, right].iter().for_each(|file| spools.deliver("n000", file));
     spools.result(0, "--provisional", |_, report| report["conflicting_rows"] == 1 && report["provisional"] == true);
-    spools.site.ok(&format!("table withdraw --cluster c --table t --node n000 --window {} --file 900", spools.window(0)));
+    spools
+        .site
+        .ok(&format!("table withdraw --cluster c --table t --node n000 --window {} --file 900", spools.window(0)));
     spools.ends_final(0, "a,1,9\n");
 }
 
