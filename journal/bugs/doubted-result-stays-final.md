@@ -6,9 +6,12 @@
 
 **Cause.** The new [rule for equal files](../equal-files.md) no longer dropped that copy, and so no longer marked the jobs that held both.
 
-**Fix.** They are marked wherever a departure had marked them before. **Open:** other doubts leave an earlier result final until the operator answers, since for two
-collectors it is right.
+**Fix.** They are marked wherever a departure had marked them before.
 
-**Test.** `crates/catalog/tests/state/equal_files.rs`: `a_result_with_the_last_file_of_a_box_that_leaves_and_its_equal_is_withheld`.
+Under today's rules, one kind of doubt still arose after a file was in a final result: in a table with a key, a later copy of it was withdrawn. The result was
+called outdated, and was served as final until the operator answered. The window now notes when that file was listed and doubted, so just the results that hold it are void.
+Voiding every result of a window with a doubt would have struck those from before both copies, too.
+
+**Test.** `a_result_is_void_once_a_file_that_it_holds_is_in_doubt_for_the_withdrawal_of_its_copy` in `crates/book/tests/state/lost_input.rs`.
 
 **Cost.** If both files count, the window runs again after `dismiss --keep-rows`.

@@ -107,13 +107,16 @@ impl State {
         }
     }
 
-    /// Those of the results whose own window still has readings.
+    /// Those that the results have read or will read, whose own window still has readings.
     fn versions_of_kept_windows(&self) -> impl Iterator<Item = Position> {
         let slots = self.series.values().flat_map(|series| {
             let kept = series.tables.iter().flat_map(|table| self.input.kept_windows(table, ALL_TIME));
             kept.flat_map(|window| series.slots_in(series.containing(window)..window_after(window, 1)))
         });
-        slots.filter_map(|(_, slot)| Some(slot.result.as_ref()?.versions.clone())).flatten()
+        slots.filter_map(|(_, slot)| slot.result.clone()).flat_map(|result| {
+            let backdated = self.backdated.as_ref().map(|_| self.backdated_versions(&self.jobs.at(result.position)));
+            result.versions.into_iter().chain(backdated.unwrap_or_default().into_values())
+        })
     }
 
     /// Says whether a roll-up had read any.

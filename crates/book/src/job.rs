@@ -235,9 +235,9 @@ pub struct Pin {
     /// For a query, which has no `given_up`: a window that lacks rows which were written off. Version 1 does not say.
     #[n(13)]
     pub written_off: Option<Window>,
-    /// One of several windows that it reads has expired and been filled again. `set_aside_rows` is then not known.
+    /// One of several windows that it reads has expired, be it filled again. `set_aside_rows` is then not known.
     #[n(20)]
-    pub refilled: Option<Window>,
+    pub once_expired: Option<Window>,
 }
 
 /// Outputs never change, so a job pins only which results it reads.

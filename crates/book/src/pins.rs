@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{File, Position, Reading, Rule, Totals};
+use xorcast_input::{File, Position, Reading, Rule, Totals, WindowState};
 use xorcast_model::engine::{Query, QueryTable};
 use xorcast_model::{Object, OwnWindow, Window};
 
@@ -221,7 +221,9 @@ impl State {
             pin.written_off = pin.written_off.or(read.iter().copied().find(lacks_rows));
         }
         if read.len() > 1 && self.rules().has(Rule::RememberedInput) {
-            pin.refilled = pin.refilled.or(read.iter().copied().find(|&it| self.input.window(table, it).was_refilled));
+            let has_ever_expired = |it: WindowState| it.is_expired || it.was_refilled;
+            let own = read.iter().copied().find(|&it| has_ever_expired(self.input.window(table, it)));
+            pin.once_expired = pin.once_expired.or(own);
         }
         pin.set_aside_rows = pin.set_aside_rows.saturating_add(reading.set_aside_rows);
         pin.tables.insert(table.to_owned(), reading.read.totals);

@@ -181,6 +181,7 @@ impl Input {
                 removed_rows = removed_rows.saturating_add(removal.rows.saturating_mul(count));
                 holds |= removal.withdrawn_at.is_some() && !left_out.has_removed(window, removal);
             }
+            holds |= losses.suspects.iter().flatten().any(|&(listed_at, at)| (listed_at..at).contains(&pin));
             // A withdrawal from the job's own history comes with its removals.
             let is_of_a_later_history =
                 losses.withdrawn_at > pin && crate::was_recovered_between(pin, losses.withdrawn_at);

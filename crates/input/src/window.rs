@@ -185,6 +185,9 @@ pub(crate) struct Losses {
     /// When listings that had been written off came again, by their digest. Version 1 does not say.
     #[n(4)]
     pub returns: Option<BTreeSet<(Digest, Position)>>,
+    /// For each file that came into doubt because its copy was withdrawn, when it was listed and when that was.
+    #[n(10)]
+    pub suspects: Option<BTreeSet<(Position, Position)>>,
 }
 
 /// Rows that counted between two positions, and were withdrawn or written off.

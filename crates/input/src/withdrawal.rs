@@ -165,7 +165,7 @@ impl TableData {
         });
         self.touched.extend(&windows);
         if rules.has(Rule::WholeWithdrawals) {
-            self.follow_withdrawal(place, now)
+            self.follow_withdrawal(place, rules, now)
         } else {
             self.suspect_equals(place, now)
         };
@@ -185,12 +185,17 @@ impl TableData {
             if (equal.route == Route::Pushed) == (route == Route::Pushed)
                 && equal.live_parts(&self.expiries).next().is_some()
             {
-                self.suspect(other, format!("was withdrawn from {source}"), now);
+                self.suspect(other, format!("was withdrawn from {source}"), Rules::V1, now);
             }
         }
     }
 
-    fn suspect(&mut self, place: Place, why: String, now: Position) {
+    fn suspect(&mut self, place: Place, why: String, rules: Rules, now: Position) {
+        let file = self.file_at(place);
+        for part in file.live_parts(&self.expiries).filter(|_| rules.has(Rule::RememberedInput)) {
+            let suspects = self.losses.entry(part.window).or_default().suspects.get_or_insert_default();
+            suspects.insert((part.head.added_at, now));
+        }
         self.edit(place, |file, expiries| {
             file.suspected_at = Some(now);
             file.set_suspicion(why);
@@ -199,7 +204,7 @@ impl TableData {
         });
     }
 
-    fn follow_withdrawal(&mut self, place: Place, now: Position) {
+    fn follow_withdrawal(&mut self, place: Place, rules: Rules, now: Position) {
         let file = self.file_at(place);
         if file.progress != Progress::Withdrawn {
             // The twins that stay were there before the one that made it suspect.
@@ -214,13 +219,15 @@ impl TableData {
             let with_copy = copies.flat_map(|(_, it)| it.live_parts(&self.expiries)).map(|it| it.window).collect();
             self.take_back_load(&file, &with_copy);
         }
-        self.namesakes_of_unseen(&file).into_iter().for_each(|other| self.suspect(other, NAMED_AS_UNSEEN.into(), now));
+        self.namesakes_of_unseen(&file)
+            .into_iter()
+            .for_each(|other| self.suspect(other, NAMED_AS_UNSEEN.into(), rules, now));
         // Nobody has been told of its copies if the table has a key, or if they have gone and may come again.
         for (other, equal) in self.equals_of(place, &file, None) {
             let is_alike = self.table.has_key && (equal.route == Route::Pushed) == (file.route == Route::Pushed);
             let is_live = equal.live_parts(&self.expiries).next().is_some();
             if if is_live { is_alike } else { equal.progress == Progress::Acknowledged } {
-                self.suspect(other, format!("was withdrawn from {}", file.source), now);
+                self.suspect(other, format!("was withdrawn from {}", file.source), rules, now);
             }
         }
         if self.coverage.is_some() {

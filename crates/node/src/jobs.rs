@@ -226,7 +226,7 @@ impl Node {
             withdrawn_input: job.since_pin.has_withdrawn_input,
             revised_input: job.since_pin.has_revised_input,
             outdated: job.since_pin.is_outdated,
-            set_aside_rows: job.pin.refilled.is_none().then_some(job.pin.set_aside_rows),
+            set_aside_rows: job.pin.once_expired.is_none().then_some(job.pin.set_aside_rows),
             conflicting_rows,
             schedule: job.schedule,
             output_bytes,

@@ -68,3 +68,22 @@ fn a_result_stays_outdated_when_its_later_rows_expire_or_their_table_is_dropped(
         assert_eq!(state.job(&id).unwrap().since_pin, since);
     }
 }
+
+#[test]
+fn a_result_is_void_once_a_file_that_it_holds_is_in_doubt_for_the_withdrawal_of_its_copy() {
+    let (traits, by) = (Traits { has_key: true, window_s: 900, ..Traits::default() }, Stamp::default());
+    let keyed = xorcast_input::Command::CreateTable { name: TABLE.into(), definition: TABLE.into(), traits, by };
+    let copy = |node| push(nth(0), File { objects: vec![object(10 + u64::from(node))], ..file(node, 2) });
+    let whom = Whom::Box(NodeId(1));
+    let withdraw = intake(Intake::Withdraw { whom, window: nth(0), file: "2.csv".into(), by: Stamp::default() });
+    for holds_it in [true, false] {
+        let mut state = State::default();
+        apply(&mut state, [keyed.clone().into(), load(nth(0))]);
+        apply(&mut state, vouched(nth(0), if holds_it { 2 } else { 1 }));
+        assert!(!run(&mut state, "load", nth(0)).is_provisional());
+        apply(&mut state, [copy(0), copy(1), withdraw.clone()]);
+        assert_eq!(state.results("load", None, true, 1).is_empty(), holds_it);
+        let feed = state.changes("load", Cursor::default(), 9).unwrap().unwrap().changes;
+        assert_eq!(feed.last().unwrap().standing, Some(if holds_it { Standing::Void } else { Standing::Outdated }));
+    }
+}

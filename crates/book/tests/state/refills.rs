@@ -354,7 +354,10 @@ fn set_aside_rows_are_exact_or_not_known_whichever_windows_were_filled_again() {
                 Submission { windows: (first..=last).map(nth).collect(), provisional: true, ..submission("j") };
             let pin = job(&mut state.clone(), Command::Submit(reading)).pin;
             let exact = u64::from(first < 3) + 10 * u64::from(last > 0);
-            assert!(pin.set_aside_rows == exact || (pin.refilled.is_some() && first < last), "{first} {last} {age:?}");
+            assert!(
+                pin.set_aside_rows == exact || (pin.once_expired.is_some() && first < last),
+                "{first} {last} {age:?}"
+            );
         }
     }
 }

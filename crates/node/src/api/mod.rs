@@ -275,7 +275,7 @@ pub struct Job {
     pub given_up_boxes: Vec<String>,
     /// Rows that differ from the one that counted under their `PRIMARY KEY` and version.
     pub conflicting_rows: u64,
-    /// Rows of its files whose time is in no plausible window. Not known if one of its several windows was filled again.
+    /// Rows of its files whose time is in no plausible window. Not known if one of its several windows has ever expired.
     pub set_aside_rows: Option<u64>,
     pub schedule: Option<String>,
     pub output_bytes: Option<u64>,

@@ -230,7 +230,9 @@ impl Service<'_> {
         // Versions go by position, which means nothing once the log has forgotten.
         let last_pinned = self.oracle.borrow().jobs.get(&last.id).filter(|it| it.input.is_some()).map(|it| it.at);
         let is_since = |it: &Backfill| it.window == window && (it.granted.is_none() || it.granted >= last_pinned);
-        let must_keep = last_pinned.is_some() && !self.record.borrow().backfills.iter().any(is_since);
+        // The query that a window took while a table was unconfirmed may be one that the lost history had replaced.
+        let was_confirmed = earlier().any(|it| it.has_query_of(&last) && it.pin.gaps.doubted_tables.is_none());
+        let must_keep = last_pinned.is_some() && was_confirmed && !self.record.borrow().backfills.iter().any(is_since);
         if must_keep && (&last.sql, &last.pin.versions) != (&job.sql, &job.pin.versions) {
             return Err((Promise::KeepsQuery, format!("{} has other SQL or lookup versions than {}", job.id, last.id)));
         }
