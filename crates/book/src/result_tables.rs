@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use itertools::Either;
 use xorcast_input::{Rule, Totals};
-use xorcast_model::Window;
 pub use xorcast_model::engine::schedule_behind;
 use xorcast_model::engine::{LATEST_PREFIX, RESULTS_PREFIX};
+use xorcast_model::{ObjectId, Window};
 
 use crate::ranges::{ALL_TIME, Asker, Extent, all_steps};
 use crate::series::{HeldSlot, Summary};
@@ -184,13 +184,25 @@ impl State {
         self.schedules.get(name)?.schedule.tables.iter().filter_map(of_table).min()
     }
 
+    fn is_stored_in(&self, given: &Given, ids: &BTreeSet<ObjectId>) -> bool {
+        match given.slot.volume_of(given.result().revision).and_then(|id| self.volumes.get(&id)) {
+            Some(volume) => volume.objects.iter().any(|it| ids.contains(&it.id)),
+            None => self.jobs.at(given.result().position).output_objects().any(|it| ids.contains(&it.id)),
+        }
+    }
+
     /// The rows of its totals are those behind the results.
     pub(crate) fn pin_results(&self, pin: &mut Pin, submission: &Submission, table: &str, columns: &[String]) {
         let (mut totals, mut read) = (Totals::default(), Vec::new());
         let extent = Extent { windows: &submission.windows, range: submission.range.as_ref() };
+        // A schedule finds out for itself what can be read.
+        let is_told = submission.schedule.is_none() && self.rules().has(Rule::RememberedInput);
+        let written_off = if is_told { self.written_off_results() } else { BTreeSet::new() };
         for it in self.results_asked_for(table, extent).filter(|it| !it.has_expired) {
             let (window, result) = (it.window, it.result());
-            if submission.unreadable_results.get(table).is_some_and(|it| it.contains(&window)) {
+            if submission.unreadable_results.get(table).is_some_and(|it| it.contains(&window))
+                || (!written_off.is_empty() && self.is_stored_in(&it, &written_off))
+            {
                 let gaps = pin.gaps.results.entry(table.to_owned()).or_default();
                 gaps.provisional.remove(&window);
                 gaps.unreadable.insert(window);

@@ -137,3 +137,14 @@ fn a_result_that_runs_before_the_windows_before_it_has_no_share() {
     run(&mut state, "load", nth(0));
     assert_eq!(state.yardstick(&later), Some(Yardstick::Overall(Some(0.0))));
 }
+
+#[test]
+fn a_query_lacks_the_results_that_were_written_off_until_they_are_back() {
+    let mut state = with_results(4);
+    apply(&mut state, [add_volume(200, 0..2)]);
+    for (lost, windows) in [(&[200, 103][..], &[0, 1, 3][..]), (&[103], &[3]), (&[], &[])] {
+        let ids = lost.iter().copied().map(ObjectId).collect();
+        state.apply(state.setting_written_off_results(ids, Stamp::default())).unwrap();
+        assert_eq!(query(&state, nth(0)..nth(4)).unreadable, windows.iter().copied().map(nth).collect());
+    }
+}
