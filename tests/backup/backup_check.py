@@ -235,7 +235,9 @@ class Drill(unittest.TestCase):
         until(bucket_serves)
         (ROOT / "key").write_text(os.urandom(32).hex())
         old.ok("backup --to s3://copies/grid --key-file key")
-        until(lambda: "of which 0 are new" in old.ok("backup --to b --with-input --plain"))
+        until(
+            lambda: "of which 0 are new" in old.ok("backup --to b --with-input --plain")
+        )
         objects("b")[0].write_bytes(b"rot")
         old.ok("backup --to b --with-input --plain")
 
@@ -293,9 +295,11 @@ class Drill(unittest.TestCase):
         new.ok("cluster up")
         new.ok(restore)
         self.assertIn("already", new.ok(restore))
-        self.assertIn("empty one", new.ends(2, "restore --from s3://copies/grid --key-file key"))
+        self.assertIn(
+            "empty one", new.ends(2, "restore --from s3://copies/grid --key-file key")
+        )
         self.assertIn("confirm --table r", new.ends(4, "doctor"))
-        new.ok("confirm --table r")
+        new.ok("confirm --table r --table m")
         self.check_past(new)
         audit = [it.replace("n005", "n002") for it in self.audit]
         self.assertEqual(new.audit()[-len(audit) :], audit)
@@ -330,7 +334,9 @@ class Drill(unittest.TestCase):
     def test_another_grid_has_the_results_from_a_bucket_without_the_input(self) -> None:
         new = Grid("--segments 3 --nodes-per-segment 1")
         self.assertIn("--key-file", new.ends(2, "restore --from s3://copies/grid"))
-        self.assertIn("--node n10005", new.ok("restore --from s3://copies/grid --key-file key"))
+        self.assertIn(
+            "--node n10005", new.ok("restore --from s3://copies/grid --key-file key")
+        )
         new.ok("cluster down")
         new.ok("cluster up")
         new.ok("confirm --all")
