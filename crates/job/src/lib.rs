@@ -24,7 +24,6 @@
 mod attempts;
 mod batches;
 mod census;
-mod conflicts;
 mod coordinator;
 mod output;
 mod passing;
@@ -44,8 +43,7 @@ use xorcast_model::{Cpu, Digest, Object, OutputPart, SegmentId, Shuffle};
 use xorcast_net::Link;
 use xorcast_vault::Vault;
 
-pub use conflicts::Conflicts;
-pub use coordinator::Phase;
+pub use coordinator::{Phase, Previewed};
 pub use passing::{lapses_at_unix_s, passing_key};
 pub use worker::Worker;
 

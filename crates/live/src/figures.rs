@@ -30,6 +30,8 @@ pub struct Label {
     /// Of the CSV.
     #[n(6)]
     pub bytes: u64,
+    #[cbor(n(7), default)]
+    pub conflicting_rows: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

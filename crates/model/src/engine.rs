@@ -10,6 +10,7 @@
 //! once. How it groups chunks and tokens, and the order of the streams, change with faults and must not change the
 //! answer. Every method blocks, and is called through [`crate::Cpu`].
 
+mod conflicts;
 mod result_tables;
 mod stages;
 
@@ -24,6 +25,7 @@ use minicbor::{Decode, Encode};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+pub use self::conflicts::Conflicts;
 pub use self::result_tables::*;
 pub use self::stages::*;
 use crate::writes::{Cells, Refusals, Write, Written};

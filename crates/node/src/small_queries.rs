@@ -12,9 +12,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, oneshot};
 use xorcast_catalog::{Glance, PinnedInput};
-use xorcast_job::Conflicts;
 use xorcast_model::Blob;
-use xorcast_model::engine::{self, EngineError, Plan, Query, Resources, Sink, Source, Step, TokenRange};
+use xorcast_model::engine::{self, Conflicts, EngineError, Plan, Query, Resources, Sink, Source, Step, TokenRange};
 use xorcast_net::Class;
 
 use crate::schedule::result_rows::{Need, Reading};

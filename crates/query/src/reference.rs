@@ -10,8 +10,8 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use xorcast_model::engine::{
-    EngineError, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Sink, Source, Stage, StageInfo,
-    Step, Token, TokenRange,
+    Conflicts, EngineError, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Sink, Source, Stage,
+    StageInfo, Step, Token, TokenRange,
 };
 use xorcast_model::{Blob, MemoryBudget, OwnWindow, STACK_BYTES, Scratch};
 
@@ -56,8 +56,8 @@ pub struct Progress {
     pub rows_read: u64,
 }
 
-/// After an error, what `file` was given must be thrown away.
-pub fn reference(run: &Reference, progress: &(dyn Fn(Progress) + Sync), file: Sink<'_>) -> Result<()> {
+/// Gives the conflicting rows. After an error, what `file` was given must be thrown away.
+pub fn reference(run: &Reference, progress: &(dyn Fn(Progress) + Sync), file: Sink<'_>) -> Result<u64> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = cores.min(run.memory_bytes_max / THREAD_BYTES_MIN).max(1);
     let resources = Resources {
@@ -81,13 +81,13 @@ pub fn reference(run: &Reference, progress: &(dyn Fn(Progress) + Sync), file: Si
         // Bad SQL is refused before any file is read.
         let needed = engine().plan(&query)?.tables();
         let tables = query.tables.iter().zip(&run.tables).filter(|(table, _)| needed.contains(&table.name));
-        let mut machine =
-            Machine { stored: read_files(&tables.collect_vec(), &resources.scratch, progress)?, resources };
+        let stored = read_files(&tables.collect_vec(), &resources.scratch, progress)?;
+        let mut machine = Machine { stored, resources, conflicts: Conflicts::default() };
         for table in &mut query.tables {
             let schema = xorcast_table::Table::parse(&table.definition)?.schema().clone();
             table.bytes = weigh_chunks(&schema, &machine.chunks(&Source::Table(table.name.clone())))?;
         }
-        machine.run(engine().plan(&query)?, file)
+        machine.run(engine().plan(&query)?, file).map(|()| machine.conflicts.total())
     })
 }
 
@@ -131,6 +131,7 @@ fn read_files(
 struct Machine {
     stored: BTreeMap<Source, Vec<Blob>>,
     resources: Resources,
+    conflicts: Conflicts,
 }
 
 impl Machine {
@@ -194,9 +195,10 @@ impl Machine {
             let stage = plan.stage(&info, self.all_chunks(&info.sides), &self.resources)?;
             let mapped = self.map(&*stage, &info)?;
             let mapped = mapped.iter().map(|mapped| &**mapped).collect_vec();
-            let reduce = |tasks: &[TokenRange]| -> Result<Vec<Blob>> {
+            let reduce = |tasks: &[TokenRange]| -> Result<(Vec<Blob>, u64)> {
                 let results = tasks.par_iter().with_max_len(1).map(|&task| self.reduce(&*stage, &mapped, task));
-                Ok(results.collect::<Result<Vec<_>>>()?.concat())
+                let (chunks, conflicting_rows): (Vec<_>, Vec<_>) = results.collect::<Result<_>>()?;
+                Ok((chunks.concat(), conflicting_rows.into_iter().sum()))
             };
             let (tasks, largest_bytes) = cut_tasks(&mapped, |bytes| self.work_bytes(bytes))?;
             if info.bets.even_key != 0 && largest_bytes > SHARED_KEY_BYTES_MAX {
@@ -206,17 +208,18 @@ impl Machine {
             if info.writes_output {
                 file(plan.output_header())?;
                 for wave in tasks.chunks(rayon::current_num_threads()) {
-                    reduce(wave)?.iter().try_for_each(|piece| file(piece.read_all()?))?;
+                    reduce(wave)?.0.iter().try_for_each(|piece| file(piece.read_all()?))?;
                 }
                 return Ok(());
             }
-            let chunks = match reduce(&tasks) {
+            let (chunks, conflicting_rows) = match reduce(&tasks) {
                 Err(EngineError::Memory(_)) if info.bets.even_key != 0 => {
                     plan = plan.losing(info.bets.even_key);
                     continue;
                 }
-                chunks => chunks?,
+                reduced => reduced?,
             };
+            self.conflicts.add(&info, conflicting_rows);
             let weights = chunks.iter().map(|chunk| stage.weigh_result(&chunk.read_all()?));
             finished.push((info.id, weights.sum::<Result<_>>()?));
             self.stored.insert(Source::Stage(info.id), chunks);
@@ -236,7 +239,7 @@ impl Machine {
         batches.par_iter().with_max_len(1).map(map).collect()
     }
 
-    fn reduce(&self, stage: &dyn Stage, mapped: &[&dyn Mapped], task: TokenRange) -> Result<Vec<Blob>> {
+    fn reduce(&self, stage: &dyn Stage, mapped: &[&dyn Mapped], task: TokenRange) -> Result<(Vec<Blob>, u64)> {
         let (scratch, mut streams, mut stream) = (&self.resources.scratch, Vec::new(), Vec::new());
         for &one in mapped {
             stage.stream(&[one], &[task], &mut stream)?;
@@ -247,8 +250,9 @@ impl Machine {
         }
         streams.push(scratch.keep(stream)?);
         let mut result = Vec::new();
-        stage.reduce(&[task], streams, &AtomicBool::new(false), &mut keep_in(scratch, &mut result))?;
-        Ok(result)
+        let conflicting_rows =
+            stage.reduce(&[task], streams, &AtomicBool::new(false), &mut keep_in(scratch, &mut result))?;
+        Ok((result, conflicting_rows))
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use xorcast_catalog::{RankedSchedule, Totals, window_after};
-use xorcast_job::passing_key;
+use xorcast_job::{Previewed, passing_key};
 use xorcast_live::{
     Due, FIGURES_BYTES_MAX, Figures, FirstLook, Gathered, Label, NoFigures, Question, Shift, Usual, progress,
 };
@@ -170,6 +170,7 @@ impl Published {
             log_heard_unix_ms: log_heard_unix_ms.unwrap_or(now_unix_ms),
             is_of_island,
             bytes: 0,
+            conflicting_rows: 0,
         };
         if let Some(Ok(figures)) = &mut self.answer
             && figures.label.id.starts_with(&label.id)
@@ -195,8 +196,8 @@ impl Published {
         let outcome = turn.work(key, window, input, preview).await;
         let failed = |error: &JobError| NoFigures::NotNow(format!("schedule {name:?} has no live result: {error}"));
         match outcome {
-            Some(Ok(frames)) => {
-                self.judged_by = judged_by;
+            Some(Ok(Previewed { frames, conflicting_rows })) => {
+                (self.judged_by, label.conflicting_rows) = (judged_by, conflicting_rows);
                 let coverage = schedule.coverage.clone();
                 let mut due = self.due.clone();
                 due.progress = progress;
@@ -236,7 +237,7 @@ async fn first_look(turn: &Turn<'_>, window: Window, input: &Input) -> Option<Fi
         turn.worker.preview(spec, FIGURES_BYTES_MAX)
     };
     let frames = turn.work(key_for(turn, &turn.ranked().name), window, &first, preview).await;
-    let frames = frames.and_then(Result::ok).unwrap_or_default();
+    let frames = frames.and_then(Result::ok).map(|it| it.frames).unwrap_or_default();
     Some(turn.scheduler.live.cpu.heavy(move || FirstLook::new(&frames, &coverage, share_of_rows)).await)
 }
 

@@ -37,6 +37,9 @@ pub struct TaskArgs {
     /// What window_end() gives [default: one window of the tables later]
     #[arg(long, value_name = "TIME", requires = "window")]
     pub window_end: Option<Window>,
+    /// Write the output even if rows with one key and version have different values
+    #[arg(long)]
+    pub provisional: bool,
 }
 
 impl TaskArgs {
@@ -45,7 +48,7 @@ impl TaskArgs {
         let lookup = Some(("lookup.csv", "lookup.sql")).filter(|(_, schema)| dir.join(schema).exists());
         let tables = [("input", "schema.sql")].into_iter().chain(lookup);
         let (input, schema) = tables.map(|(input, schema)| (dir.join(input), dir.join(schema))).unzip();
-        Self { input, schema, sql: dir.join("job.sql"), window: None, window_end: None }
+        Self { input, schema, sql: dir.join("job.sql"), window: None, window_end: None, provisional: false }
     }
 
     fn own_window(&self) -> Result<Option<OwnWindow>> {
@@ -64,6 +67,8 @@ pub struct Task {
     /// What `now()` gives in the reference run.
     pub now_unix_ms: i64,
     pub window: Option<Range<Window>>,
+    /// An output is wanted even if rows conflict under a key.
+    pub provisional: bool,
 }
 
 impl Task {
@@ -93,7 +98,8 @@ impl Task {
             tables.push((table, files));
         }
         let window = args.own_window()?.and_then(|it| it.span(tables.iter().map(|(table, _)| table.clone())));
-        let task = Self { tables, sql: read_text(&args.sql)?, format, now_unix_ms: now_unix_ms(), window };
+        let (sql, provisional) = (read_text(&args.sql)?, args.provisional);
+        let task = Self { tables, sql, format, now_unix_ms: now_unix_ms(), window, provisional };
         let tables = task.tables.iter().map(|(table, _)| QueryTable {
             name: table.name.clone(),
             definition: table.definition.clone(),
@@ -141,10 +147,16 @@ impl Task {
             let step = Step::begin("Reference run");
             let progress =
                 |progress: xorcast_query::Progress| step.show_share(progress.bytes_read, progress.bytes_total);
-            xorcast_query::reference(&reference, &progress, &mut |piece| Ok(draft.write_all(&piece)?))?;
-            anyhow::Ok(step.end())
+            let outcome = xorcast_query::reference(&reference, &progress, &mut |piece| Ok(draft.write_all(&piece)?));
+            outcome.inspect(|_| _ = step.end())
         });
-        work.await.context("the reference run crashed")??;
+        let conflicting_rows = work.await.context("the reference run crashed")??;
+        if conflicting_rows > 0 && !self.provisional {
+            return Err(bad_input(format!(
+                "{conflicting_rows} conflicting rows have the key and version of another, and other values. Give the \
+                 right ones a higher version, declare conflicts = 'greatest' in the table's WITH, or give --provisional"
+            )));
+        }
         file.finish()
     }
 
@@ -192,6 +204,7 @@ impl Task {
     pub fn submission(&self, job_id: &str, window: Window, shuffle: xorcast_model::Shuffle) -> Submit {
         let (from, to) = self.window.as_ref().map(|it| (it.start.to_string(), it.end.to_string())).unzip();
         let (sql, windows) = (self.sql.clone(), Vec::from_iter(from.is_none().then(|| window.to_string())));
-        Submit { job_id: job_id.to_owned(), sql, windows, from, to, format: self.format, shuffle, ..Submit::default() }
+        let Self { format, provisional, .. } = *self;
+        Submit { job_id: job_id.to_owned(), sql, windows, from, to, format, shuffle, provisional, ..Submit::default() }
     }
 }

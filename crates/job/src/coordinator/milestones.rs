@@ -12,13 +12,12 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_model::engine::{Plan, Query, Source, StageId};
+use xorcast_model::engine::{Conflicts, Plan, Query, Source, StageId};
 use xorcast_model::{Blob, Digest, NodeId, Object, wire};
 use xorcast_net::Class;
 use xorcast_vault::{BROADCAST_BYTES_MAX, Purpose, margin};
 
 use super::{Dataset, Run};
-use crate::Conflicts;
 use crate::protocol::*;
 use crate::worker::Shared;
 

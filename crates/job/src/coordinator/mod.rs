@@ -28,7 +28,7 @@ use xorcast_vault::Purpose;
 
 pub use self::milestones::Milestones;
 use self::outline::{Outlined, Work};
-pub use self::preview::preview;
+pub use self::preview::{Previewed, preview};
 pub use self::registry::{Phase, Registry};
 pub use self::standing::Standings;
 use self::suspension::{Headway, Setbacks, Yielding};

@@ -25,12 +25,19 @@ impl Preview {
     }
 }
 
-pub async fn preview(worker: &Arc<Shared>, env: &Env, job: JobSpec, bytes_max: u64) -> Outcome<Vec<Bytes>> {
+pub struct Previewed {
+    /// The output, by zstd.
+    pub frames: Vec<Bytes>,
+    pub conflicting_rows: u64,
+}
+
+pub async fn preview(worker: &Arc<Shared>, env: &Env, job: JobSpec, bytes_max: u64) -> Outcome<Previewed> {
     let mut run = Run::new(worker, env, job, false);
     run.preview = Some(Preview { bytes_max, frames: Vec::new() });
     let parts = run.all_steps().await?;
     let preview = run.preview.take().expect("it was just set");
     preview.check_size(parts.iter().map(|part| part.bytes).sum())?;
     let fetches = Vec::from_iter(parts.iter().map(|part| env.vault.fetch_all(Class::Output, &part.object)));
-    Ok([preview.frames, stream::iter(fetches).buffered(FETCHES_AT_ONCE).try_concat().await?].concat())
+    let frames = [preview.frames, stream::iter(fetches).buffered(FETCHES_AT_ONCE).try_concat().await?].concat();
+    Ok(Previewed { frames, conflicting_rows: run.steps.conflicts.total() })
 }

@@ -189,11 +189,11 @@ impl Worker {
         coordinator::round(&self.0, &env, job).await.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
     }
 
-    /// Runs a job whose output nobody will commit, and gives that as zstd frames. Its key is a [`crate::passing_key`].
-    pub async fn preview(&self, job: JobSpec, bytes_max: u64) -> Result<Vec<Bytes>, JobError> {
+    /// Runs a job whose output nobody will commit. Its key is a [`crate::passing_key`].
+    pub async fn preview(&self, job: JobSpec, bytes_max: u64) -> Result<coordinator::Previewed, JobError> {
         let env = Env { cpu: self.1.clone(), ..self.0.env.clone() };
-        let frames = coordinator::preview(&self.0, &env, job, bytes_max).await;
-        frames.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
+        let previewed = coordinator::preview(&self.0, &env, job, bytes_max).await;
+        previewed.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
     }
 
     /// Whether a box could keep this much of what it hears, until a round or job takes it.

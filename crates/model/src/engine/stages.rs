@@ -246,7 +246,7 @@ pub trait Stage: Send + Sync {
 
     /// Each blob holds one or more whole streams, end to end. `ranges` are the task's own; it may have no rows.
     /// Gives up soon after `cancelled` is set. Returns the *conflicting rows*: the distinct rows that have the key and
-    /// version of a row that counts, and other values.
+    /// version of a row that counts, and a value that differs from its.
     fn reduce(&self, ranges: &[TokenRange], streams: Vec<Blob>, cancelled: &AtomicBool, out: Sink<'_>) -> Result<u64>;
 }
 

@@ -22,9 +22,10 @@ use super::first_rows::FirstRows;
 use super::grouper::Keys;
 use super::head::Classes;
 use super::measure::Measure;
-use super::numbering::{TableKey, cutoff_of, first_rows_of};
+use super::numbering::{cutoff_of, first_rows_of};
 use super::ordered_window::{Call, OrderedWindow};
 use super::scan::Cutoff;
+use super::table_key::{Merger, TableKey};
 use super::task::{Operator, Step};
 use super::whole_window::WholeWindow;
 use super::window_frame::Bounds;
@@ -77,7 +78,7 @@ impl<'a> Compiler<'a> {
         }
         let (keys, order) = (self.keys(partition)?, self.columns.compile_order(order)?);
         if count == 1 && !keeps_ties {
-            self.operate(&keys, FirstRow { keys: keys.clone(), order, table_key: None });
+            self.operate(&keys, FirstRow { keys: keys.clone(), order, merger: None });
         } else {
             self.operate(&keys, FirstRows { keys: keys.clone(), order, count, keeps_ties });
         }
@@ -119,10 +120,17 @@ impl<'a> Compiler<'a> {
         partition: &[Expr],
         order: &[SortExpr],
         results: &[Expr],
-        table_key: Option<TableKey>,
+        merger: Option<Merger>,
     ) -> Result<()> {
         let (keys, order) = (self.keys(partition)?, self.columns.compile_order(order)?);
-        self.operate(&keys, FirstRow { keys: keys.clone(), order, table_key });
+        // A NULL may be filled from another run.
+        for &column in merger.iter().flat_map(|merger| &merger.columns) {
+            let shape = &mut self.columns.shapes[column];
+            if shape.head().is_some_and(|head| head.is_partly_null()) {
+                *shape = Shape::Unknown;
+            }
+        }
+        self.operate(&keys, FirstRow { keys: keys.clone(), order, merger });
         self.project(self.columns.compile_all(results)?);
         Ok(())
     }
@@ -155,11 +163,14 @@ impl<'a> Compiler<'a> {
             other => not_impl_err!("{other} is not a window function"),
         };
         let calls: Vec<_> = window.window_expr.iter().map(call).try_collect()?;
+        let as_first = self.columns.schema.columns().into_iter().map(Expr::Column).chain([lit(1_u64)]).collect_vec();
+        if let Some((key, call)) = TableKey::of(window) {
+            let merger = Merger::new(key, call, &self.columns)?;
+            return self.first_row(&call.params.partition_by, &call.params.order_by, &as_first, Some(merger));
+        }
         match cutoff_of(window, later) {
             Some(Cutoff { partition, order, count: 1, keeps_ties: false }) => {
-                let columns = self.columns.schema.columns().into_iter().map(Expr::Column);
-                let results = columns.chain([lit(1_u64)]).collect_vec();
-                return self.first_row(&partition, &order, &results, TableKey::of(window));
+                return self.first_row(&partition, &order, &as_first, None);
             }
             Some(cutoff) => self.cut_off(&cutoff)?,
             None => {}

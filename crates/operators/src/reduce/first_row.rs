@@ -9,8 +9,8 @@ use itertools::{Itertools, Position};
 
 use super::frame::Frame;
 use super::grouper::{Grouper, Keys};
-use super::numbering::TableKey;
 use super::order::{Entry, Order, RowOrder, merge_runs};
+use super::table_key::{Merger, Rival};
 use super::task::{Frames, Input, Operator, single};
 use crate::kernels::for_each_fall;
 use crate::narrow;
@@ -25,7 +25,8 @@ const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 pub struct FirstRow {
     pub keys: Arc<Keys>,
     pub order: Order,
-    pub table_key: Option<TableKey>,
+    /// For a table's key.
+    pub merger: Option<Merger>,
 }
 
 impl Operator for FirstRow {
@@ -46,10 +47,11 @@ impl Operator for FirstRow {
                 input.check_room(4 * thin_at_bytes)?;
             }
         }
-        let Some(frame) = Frame::concat(held)? else { return Ok(single(None)) };
-        let Picks { mut keep, rivals } = self.pick(&frame)?;
-        if self.table_key.is_some() {
-            input.note_conflicting_rows(rivals.len() as u64);
+        let Some(mut frame) = Frame::concat(held)? else { return Ok(single(None)) };
+        let Picks { mut keep, rivals, order } = self.pick(&frame)?;
+        if let Some(merger) = &self.merger {
+            merger.spread_heads(&mut frame)?;
+            input.note_conflicting_rows(merger.merge(&mut frame, &order, &rivals)?);
         }
         Ok(single(Some(frame.filter(keep.finish())?)))
     }
@@ -57,15 +59,16 @@ impl Operator for FirstRow {
 
 struct Picks {
     keep: BooleanBufferBuilder,
-    /// One copy of each row that has the table's key and version of a kept one, and other values.
-    rivals: Vec<u32>,
+    /// One copy of each, in order.
+    rivals: Vec<Rival>,
+    order: RowOrder,
 }
 
 impl FirstRow {
-    /// Rivals stay, since only the whole partition shows whether a higher version settles their conflict.
+    /// Rivals stay, since only the whole partition shows whether a higher version replaces them.
     fn thin(&self, frame: Frame) -> Result<Frame> {
-        let Picks { mut keep, rivals } = self.pick(&frame)?;
-        rivals.into_iter().for_each(|row| keep.set_bit(row as usize, true));
+        let Picks { mut keep, rivals, .. } = self.pick(&frame)?;
+        rivals.into_iter().for_each(|rival| keep.set_bit(rival.row as usize, true));
         frame.filter(keep.finish())
     }
 
@@ -76,8 +79,8 @@ impl FirstRow {
         let mut rivals = Vec::new();
         let lose = |row: u32, first: u32| {
             keep.set_bit(row as usize, false);
-            if self.table_key.is_some_and(|key| order.first_difference(row, first) >= Some(key.has_version.into())) {
-                rivals.push((first, row));
+            if self.merger.as_ref().is_some_and(|merger| merger.are_rivals(&order, row, first)) {
+                rivals.push(Rival { greatest: first, row });
             }
         };
         match self.integer_keys(frame)?.as_deref() {
@@ -85,10 +88,10 @@ impl FirstRow {
             Some(keys @ [_, ..]) => self.by_probing(frame, keys, &order, lose),
             _ => self.by_hashing(frame, &order, lose)?,
         }
-        let compare = |a: &(u32, u32), b: &(u32, u32)| a.0.cmp(&b.0).then_with(|| order.compare(a.1, b.1));
+        let compare = |a: &Rival, b: &Rival| a.greatest.cmp(&b.greatest).then_with(|| order.compare(a.row, b.row));
         rivals.sort_unstable_by(compare);
         rivals.dedup_by(|a, b| compare(a, b).is_eq());
-        Ok(Picks { keep, rivals: rivals.into_iter().map(|(_, row)| row).collect() })
+        Ok(Picks { keep, rivals, order })
     }
 
     /// The keys that vary within runs, if they all narrow and have no NULLs.

@@ -134,6 +134,10 @@ impl Head {
         Ok(take(&self.values, &classes, None)?)
     }
 
+    pub fn is_partly_null(&self) -> bool {
+        (1..self.values.len()).contains(&self.values.logical_null_count())
+    }
+
     /// Integers that are equal, and NULL, where the values are.
     pub fn numbers(&self) -> Arc<Self> {
         let values = Arc::new(Int64Array::new((0..self.values.len() as i64).collect(), self.values.logical_nulls()));

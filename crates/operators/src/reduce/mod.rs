@@ -26,6 +26,7 @@ mod pipeline;
 mod scan;
 mod source;
 mod streams;
+mod table_key;
 mod task;
 mod whole_window;
 mod window_frame;
@@ -36,10 +37,11 @@ use datafusion::common::Result;
 use xorcast_model::engine::{self, Resources};
 
 pub use self::compile::{has_subquery, over_whole_partition};
-pub use self::numbering::{TableKey, cutoff_of, first_rows_of};
+pub use self::numbering::{cutoff_of, first_rows_of};
 pub use self::pipeline::{Emit, Fallback, Pipeline, spine};
 pub use self::scan::{Cutoff, Scan};
 pub use self::streams::Streams;
+pub use self::table_key::TableKey;
 use crate::external;
 
 #[derive(Clone, Copy)]

@@ -8,24 +8,6 @@ use itertools::Itertools;
 
 use super::scan::Cutoff;
 
-/// Marks the `row_number()` that stands for a table's key, whose conflicts are counted.
-#[derive(Clone, Copy, Debug)]
-pub struct TableKey {
-    /// It is the first column of the order.
-    pub has_version: bool,
-}
-
-impl TableKey {
-    pub fn alias(self) -> &'static str {
-        if self.has_version { "#place by version" } else { "#place in key" }
-    }
-
-    pub fn of(window: &Window) -> Option<Self> {
-        let [Expr::Alias(alias)] = &window.window_expr[..] else { return None };
-        [false, true].map(|has_version| Self { has_version }).into_iter().find(|key| key.alias() == alias.name)
-    }
-}
-
 /// The rows that the `later` nodes drop by their number, before anything else can see them.
 pub fn cutoff_of(window: &Window, later: &[LogicalPlan]) -> Option<Cutoff> {
     let Expr::WindowFunction(call) = window.window_expr.iter().exactly_one().ok()?.clone().unalias_nested().data else {

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use arrow::array::{Array, AsArray, DynComparator, make_comparator};
+use arrow::buffer::NullBuffer;
 use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::Result;
@@ -29,7 +30,8 @@ impl Order {
         let arrays: Vec<_> = self.0.iter().map(|(key, _)| key.array(frame)).try_collect()?;
         let comparators =
             arrays.iter().zip(&self.0).map(|(array, (_, options))| make_comparator(array, array, *options));
-        Ok(RowOrder { comparators: comparators.try_collect()? })
+        let nulls = arrays.iter().map(|array| array.logical_nulls()).collect();
+        Ok(RowOrder { comparators: comparators.try_collect()?, nulls })
     }
 
     /// For each row, an integer that never contradicts the order, in this frame or any other. Where two are equal,
@@ -66,6 +68,7 @@ fn text_lead(text: Option<&str>) -> i64 {
 
 pub struct RowOrder {
     comparators: Vec<DynComparator>,
+    nulls: Vec<Option<NullBuffer>>,
 }
 
 impl RowOrder {
@@ -78,6 +81,14 @@ impl RowOrder {
     /// The place of the first key in which the rows differ.
     pub fn first_difference(&self, a: u32, b: u32) -> Option<usize> {
         self.comparators.iter().position(|compare| compare(a as usize, b as usize).is_ne())
+    }
+
+    pub fn differs(&self, key: usize, a: u32, b: u32) -> bool {
+        self.comparators[key](a as usize, b as usize).is_ne()
+    }
+
+    pub fn is_null(&self, key: usize, row: u32) -> bool {
+        self.nulls[key].as_ref().is_some_and(|nulls| nulls.is_null(row as usize))
     }
 }
 

@@ -1,13 +1,14 @@
 //! Finds the part of a plan that the operators can run, and runs it within the memory that it has.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
 use arrow::datatypes::DataType;
-use datafusion::common::{DataFusionError, Result};
+use datafusion::common::{DFSchemaRef, DataFusionError, Result};
 use datafusion::execution::context::ExecutionProps;
 use datafusion::functions::datetime::expr_fn::date_trunc;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Sort, lit};
 use itertools::Itertools;
 use xorcast_model::engine::Resources;
 
@@ -18,6 +19,7 @@ use super::frame::{Frame, batch_of, nullable, relabel};
 use super::head::Classes;
 use super::source::Source;
 use super::streams::{Spool, Streams};
+use super::table_key::{SortedMerger, TableKey};
 use super::task::{Step, Task};
 use crate::with_resources;
 
@@ -103,13 +105,7 @@ impl Run<'_> {
         let (before, operator, later) = (&chain[..first], &chain[first..second], &chain[second..]);
 
         let input = chain[first].inputs()[0].schema();
-        let columns = Columns {
-            schema: input.clone(),
-            shapes: vec![Shape::Unknown; input.fields().len()],
-            runs: Classes::one(1),
-            props: self.props,
-        };
-        let key = columns.compile_all(&section_key(&chain[first])?)?;
+        let key = self.plain_columns(input).compile_all(&section_key(&chain[first])?)?;
         let mut spool = Spool::new(nullable(input), limits.resources);
         let mut deal = |batch: RecordBatch| {
             let frame = Frame::of_arrays(batch.columns().to_vec(), batch.num_rows());
@@ -127,7 +123,7 @@ impl Run<'_> {
                 let section = section?;
                 let source = Source::of_streams(&section, limits.resources)?.unwrap_or(Source::Plain(&section));
                 if let Some(rest) = self.execute(operator, &section, source, limits, emit)? {
-                    (self.fallback)(operator, &rest, emit)?;
+                    self.run_by_sorting(operator, &rest, limits, emit)?;
                 }
             }
             Ok(())
@@ -136,6 +132,37 @@ impl Run<'_> {
             return run_sections(emit);
         }
         self.run_chain(later, &spooled(operator, limits, run_sections)?, limits, emit)
+    }
+
+    /// For an operator whose partitions do not fit in memory. DataFusion runs it, or only sorts for a table's key.
+    fn run_by_sorting(&self, chain: &[LogicalPlan], rows: &Streams, limits: Limits, emit: Emit<'_>) -> Result<()> {
+        let key = if let LogicalPlan::Window(window) = &chain[0] { TableKey::of(window) } else { None };
+        let Some((key, call)) = key else { return (self.fallback)(chain, rows, emit) };
+        let input = chain[0].inputs()[0];
+        let by_key = call.params.partition_by.iter().map(|part| part.clone().sort(true, true));
+        let expr = by_key.chain(call.params.order_by.iter().cloned()).collect();
+        let sort = LogicalPlan::Sort(Sort { expr, input: input.clone().into(), fetch: None });
+
+        let mut merger = SortedMerger::new(key, call, &self.plain_columns(input.schema()))?;
+        let (unmarked, marked) = (nullable(input.schema()), nullable(chain[0].schema()));
+        let merged = spooled(&chain[..1], limits, |emit| {
+            let mut mark = |batch: RecordBatch| {
+                let mark: ArrayRef = Arc::new(UInt64Array::from_value(1, batch.num_rows()));
+                emit(relabel(batch.columns().iter().cloned().chain([mark]).collect(), batch.num_rows(), &marked)?)
+            };
+            (self.fallback)(&[sort], rows, &mut |batch| {
+                mark(merger.push(relabel(batch.columns().to_vec(), batch.num_rows(), &unmarked)?)?)
+            })?;
+            let (last, conflicting_rows) = merger.finish();
+            self.conflicting_rows.update(|rows| rows + conflicting_rows);
+            last.map_or(Ok(()), mark)
+        })?;
+        (self.fallback)(&chain[1..], &merged, emit)
+    }
+
+    fn plain_columns(&self, schema: &DFSchemaRef) -> Columns<'_> {
+        let shapes = vec![Shape::Unknown; schema.fields().len()];
+        Columns { schema: schema.clone(), shapes, runs: Classes::one(1), props: self.props }
     }
 
     /// Gives back the rows of the partitions that did not fit in memory, of which nothing was emitted.

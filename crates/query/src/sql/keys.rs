@@ -5,19 +5,19 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
-use datafusion::functions_window::row_number::row_number_udwf;
-use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::expr_rewriter::{normalize_col, unnormalize_col};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan, TableScan, Window, WindowFrame, lit};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, TableScan, Window, lit};
 use itertools::Itertools;
 use xorcast_model::engine::Source;
 use xorcast_operators::{TableKey, has_subquery};
 use xorcast_table::{Key, Table};
 
-use super::can_fail;
+use super::{can_fail, may_swell};
 use crate::leaf::{Leaf, Origin};
 use crate::rewrite::{columns, named, project, with_inputs};
+
+const MARK: &str = "#merged";
 
 /// This runs after the optimizer, so no rule can move a test of a value to where it would revive a replaced row.
 pub fn apply(plan: LogicalPlan, tables: &[&Table]) -> Result<LogicalPlan> {
@@ -87,15 +87,16 @@ fn one_row_each(
     let early = conjunction(test.into_iter().flat_map(split_conjunction).filter(is_of_key).cloned());
     let mut rows = LogicalPlan::TableScan(TableScan { projection: None, projected_schema: schema, ..scan.clone() });
     if let Some(early) = choose(early) {
-        rows = LogicalPlan::Filter(Filter::try_new(normalize_col(early, &rows)?, Arc::new(rows))?);
+        let tested = LogicalPlan::Filter(Filter::try_new(normalize_col(early, &rows)?, Arc::new(rows.clone()))?);
+        // The operators that merge rows would not take it.
+        if !may_swell(&tested) {
+            rows = tested;
+        }
     }
 
-    let deciding = key.version.into_iter().chain(0..all.len()).unique().filter(|place| !key.columns.contains(place));
-    let mut place = WindowFunction::new(row_number_udwf(), Vec::new());
-    place.params.partition_by = partition;
-    place.params.order_by = deciding.map(|place| all[place].clone().sort(false, false)).collect();
-    place.params.window_frame = WindowFrame::new((!place.params.order_by.is_empty()).then_some(true));
-    let name = TableKey { has_version: key.version.is_some() }.alias();
-    let numbered = LogicalPlan::Window(Window::try_new(vec![Expr::from(place).alias(name)], Arc::new(rows))?);
-    project(LogicalPlan::Filter(Filter::try_new(named(name).eq(lit(1_u64)), Arc::new(numbered))?), all)
+    let values = key.version.into_iter().chain(0..all.len()).unique().filter(|place| !key.columns.contains(place));
+    let merge = TableKey { has_version: key.version.is_some(), counts_conflicts: !key.takes_greatest };
+    let merge = merge.call(partition, values.map(|place| all[place].clone()).collect()).alias(MARK);
+    let marked = LogicalPlan::Window(Window::try_new(vec![merge], Arc::new(rows))?);
+    project(LogicalPlan::Filter(Filter::try_new(named(MARK).eq(lit(1_u64)), Arc::new(marked))?), all)
 }

@@ -1,4 +1,4 @@
-//! A table with a `PRIMARY KEY` gives what a plain table of its winning rows gives.
+//! A table with a `PRIMARY KEY` gives what a plain table of its merged rows gives.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,11 +27,16 @@ fn twins(rng: &mut StdRng, row_count: usize, seconds: u32) -> Twins {
     }
     let mut by_key = BTreeMap::<_, BTreeSet<_>>::new();
     all.iter().for_each(|&(key, values)| _ = by_key.entry(key).or_default().insert(values));
-    let winners = by_key.iter().map(|(&key, values)| (key, *values.last().unwrap())).collect_vec();
-    let rivals = |(key, winner): &(_, (_, _))| {
-        by_key[key].iter().filter(|&other| other != winner && (!has_version || other.0 == winner.0)).count() as u64
-    };
-    let conflicting_rows = winners.iter().map(rivals).sum();
+    let (mut winners, mut conflicting_rows) = (Vec::new(), 0);
+    for (key, rows) in by_key {
+        let highest = rows.last().unwrap().0;
+        let rows = rows.into_iter().rev().filter(|row| !has_version || row.0 == highest).collect_vec();
+        let merged = (highest, rows.iter().find_map(|row| row.1));
+        let differs = |own: Option<i8>, kept| own.is_some() && own != kept;
+        conflicting_rows +=
+            rows.iter().filter(|row| differs(row.0, merged.0) || differs(row.1, merged.1)).count() as u64;
+        winners.push((key, merged));
+    }
 
     let cells = |((k, second), values): ((u8, u32), (Option<i8>, Option<i8>))| {
         // The version is the last column, and decides first.
@@ -81,6 +86,47 @@ fn conflicts_are_counted_alike_however_the_work_is_cut() {
             assert_eq!(cluster.conflicting_rows, conflicting_rows, "seed {seed}: {sql}");
         }
     });
+}
+
+/// `rows_of` gives the other cells of each key's rows.
+fn sent(options: &str, keys: usize, rows_of: impl Fn(usize) -> Vec<String>, seed: u64) -> Tables {
+    let columns = "k VARCHAR, ts TIMESTAMP, rev INTEGER, state VARCHAR, seen TIMESTAMP, kw DOUBLE, note VARCHAR";
+    let rows =
+        (0..keys).flat_map(|k| rows_of(k).into_iter().map(move |row| format!("K{k},2027-01-05 10:00:00,{row}\n")));
+    let (mut tables, rng) = (Tables::default(), &mut StdRng::seed_from_u64(seed));
+    let mut rows = rows.collect_vec();
+    rows.shuffle(rng);
+    let definition = format!("CREATE TABLE a ({columns}, PRIMARY KEY (k, ts)) WITH (version_column = 'rev'{options})");
+    tables.add(&definition, &format!("k,ts,rev,state,seen,kw,note\n{}", rows.concat()), 4, rng);
+    tables
+}
+
+#[test]
+fn rows_of_one_version_fill_each_others_nulls_and_older_ones_do_not() {
+    let rows = ["1,on,,,", "1,,2027-01-05 11:00:00,,", "1,,,2.5,", "1,on,,2.5,", "0,off,,9,old", ",off,,9,older"];
+    for seed in 0..24 {
+        let tables = sent("", [1, 700][seed as usize % 2], |_| rows.map(String::from).into(), seed);
+        let mut cluster = Cluster::new(seed);
+        let output = cluster.run(&tables, "SELECT DISTINCT rev, state, hour(seen) AS h, kw, note FROM a").unwrap();
+        assert_eq!(String::from_utf8(output).unwrap(), "rev,state,h,kw,note\n1,on,11,2.5,\n", "seed {seed}");
+        assert_eq!(cluster.conflicting_rows, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn conflicts_are_counted_when_one_keys_rows_outgrow_the_memory() {
+    let rows_of = |_| (0..40_000).map(|row| format!("1,,,{},", row / 2)).chain(["1,,,,kept".into()]).collect();
+    let long = format!("SELECT kw, note FROM a WHERE k <> '{}'", "x".repeat(20_000));
+    for (options, conflicting_rows) in [("", 2 * 19_999), (", conflicts = 'greatest'", 0)] {
+        let tables = sent(options, 2, rows_of, 0);
+        for (sql, working_bytes_max) in [("SELECT kw, note FROM a", 64 << 10), (&long, 128 << 20)] {
+            let mut cluster = Cluster::new(1);
+            cluster.resources.working_bytes_max = working_bytes_max;
+            let output = String::from_utf8(cluster.run(&tables, sql).unwrap()).unwrap();
+            assert_eq!(output, "kw,note\n19999.0,kept\n19999.0,kept\n");
+            assert_eq!(cluster.conflicting_rows, conflicting_rows);
+        }
+    }
 }
 
 #[test]

@@ -172,7 +172,14 @@ fn task_args(dir: &Path, input: &JobInput) -> TaskArgs {
     let paths =
         |ending| input.tables.iter().map(|it| dir.join("tables").join(format!("{}{ending}", it.name))).collect();
     let [window, window_end] = [&input.window_start, &input.window_end].map(|it| it.as_ref()?.parse().ok());
-    TaskArgs { input: paths(""), schema: paths(".sql"), sql: dir.join("job.sql"), window, window_end }
+    TaskArgs {
+        input: paths(""),
+        schema: paths(".sql"),
+        sql: dir.join("job.sql"),
+        window,
+        window_end,
+        provisional: true,
+    }
 }
 
 #[cfg(test)]

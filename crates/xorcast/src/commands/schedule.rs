@@ -237,6 +237,11 @@ fn announce_live(headers: &HeaderMap) -> Result<()> {
     let said = |name| headers.get(format!("xorcast-{name}")).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let [id, window, as_of, segments, heard_at] = ["live-id", "window", "as-of", "segments", "log-heard-at"].map(said);
     print(format_args!("{id} is not committed. It has window {window} as of {as_of}, from segments {segments}"))?;
+    if let Ok(rows @ 1_u64..) = said("conflicting-rows").parse() {
+        print(format_args!(
+            "It met {rows} conflicting rows, which have the key and version of another, and other values"
+        ))?;
+    }
     if said("island") == "true" {
         print(format_args!("It is from an island, which knows of no withdrawal or new SQL since {heard_at}"))?;
     }

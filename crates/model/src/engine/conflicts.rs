@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use xorcast_model::engine::{Source, StageInfo};
+
+use super::{Source, StageInfo};
 
 /// By the input whose key they conflict under.
 #[derive(Clone, Default, Serialize, Deserialize)]
