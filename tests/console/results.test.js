@@ -223,6 +223,49 @@ test("every row of live figures has its share, and so has a feeder without readi
   await shows(page, "#feeders", /missing_share\s+mill\s+10\s+10\s+0\.5\s+dark[^]*\s1\s*$/i);
 });
 
+test("live figures go when their only file is withdrawn, and when the SQL fails", async (t) => {
+  const window = windowBack(1);
+  createTable("gone");
+  const digest = await feed("gone", "n003", window, LARGE);
+  schedule("gone", window, "count(*) AS readings, sum(kw) / (min(kw) - 1) AS peak_kw");
+  const page = await open(t, { address: { live: "gone" } });
+  await shows(page, "#feeders", /mill/);
+  const unchanged = await page.waitForResponse((it) => it.url().includes("/v1/live?") && it.status() === 304);
+  assert.ok(unchanged.headers()["xorcast-live-id"]);
+  await shows(page, "#feeders", /mill/);
+  withdraw("gone", window, digest);
+  await shows(page, "#verdict", /No live figures[^]*has no rows in reach/);
+  assert.equal(await page.locator("#browse").isVisible(), false);
+  await feed("gone", "n002", window, meters(1, () => "mill", "7"));
+  await shows(page, "#feeders", /mill/);
+  await feed("gone", "n004", window, SMALL);
+  await shows(page, "#verdict", /No live figures[^]*division by zero/);
+  xorcast("schedule remove --name gone");
+});
+
+test("the page says what to do about a provisional window and why one is absent, by the box's clock", async (t) => {
+  const [first, short] = [windowBack(4), windowBack(3)];
+  createTable("advised");
+  await feedWhole("advised", first);
+  await feed("advised", "n002", short, SMALL);
+  schedule("advised", first, "count(*) AS readings, sum(kw) AS total_kw");
+  await resultOnce("advised", short);
+  const page = await open(t, { address: { schedule: "advised" }, width: 390 });
+  await shows(page, ".advice", new RegExp(`xorcast table declare-lost --table advised --window ${short} --node n003`));
+  await shows(page, "#verdict", /advised has no job for .* No readings have come/);
+  await shows(page, "#absences", /advised has no job for/);
+  await eventually(async () => assert.equal(await page.locator("#measure").inputValue(), "total_kw"));
+  assert.equal(await page.locator(".warning ul").evaluate((list) => getComputedStyle(list).maxHeight), "none");
+
+  await page.clock.setSystemTime(Date.now() + 5 * 3_600_000);
+  await page.locator("#slots tr", { hasText: "advised" }).getByRole("link", { name: first }).click();
+  await shows(page, "#verdict", new RegExp(`advised for ${first}`));
+  await eventually(async () => assert.equal(await page.evaluate(() => document.activeElement?.id), "verdict"));
+  const hours = [-60_000, 0].map((ms) => new Date(Date.now() + ms).toISOString().slice(11, 14));
+  assert.match(await textOf(page, "#viewpoint"), new RegExp(`saw it at (${hours.join("|")})`));
+  xorcast("schedule remove --name advised");
+});
+
 test("a feeder that reports once, early in its window, never reads as whole in live figures while it lacks meters", async (t) => {
   const windowMs = 20_000;
   /** @type {(start: number, count: number) => string} */
@@ -407,6 +450,8 @@ test("a box that is cut off shows live figures of its own files, with what each 
   await shows(page, "#verdict", /^Live figures of[^]*alone for \S+ LIVE\s+These figures are not committed[^]*is not known here/);
   await shows(page, "#feeders", /mill\s+67%\s+7/);
   assert.equal(await page.locator("#jobs").isVisible(), false);
+  await page.evaluate((job) => (location.hash = `job=${job}`), `alone@${windowBack(2)}`);
+  await shows(page, "#verdict", /Job alone@\S+ cannot be shown without the log[^]*alone for \S+ LIVE/);
 
   await page.setViewportSize({ width: 390, height: 400 });
   await page.getByLabel("Find").evaluate((field) => field.scrollIntoView());

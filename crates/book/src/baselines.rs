@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
-use xorcast_model::NodeId;
+use xorcast_model::{NodeId, Window};
 
-use crate::{Job, State, schedule_behind, window_after};
+use crate::normal::Lasting;
+use crate::{Job, Normal, Peak, State, schedule_behind, window_after};
 
 pub const BASELINE_WINDOWS: usize = 4;
 /// How many final results back to look for one of which nothing was given up.
@@ -18,12 +19,18 @@ const WINDOWS_SEARCHED_MAX: usize = 700;
 pub struct Baselines {
     #[n(0)]
     pub given_up: BTreeSet<NodeId>,
-    /// The results just before, and the last whole one. Their boxes include those that have become sources since.
+    /// The results just before, the last whole one and the peaks. Their boxes include those that have become sources since.
     #[n(1)]
     pub earlier: Vec<(Job, BTreeSet<NodeId>)>,
     /// By job, the rows behind its own window, if they can still be told from those of a lookback.
     #[cbor(n(2), default)]
     pub own_rows: BTreeMap<String, Option<u64>>,
+    /// Those of `earlier` that are there only as peaks. One may be of this window or a later one.
+    #[cbor(n(3), default)]
+    pub lasting: BTreeSet<String>,
+    /// Some earlier result may have a higher count than all of these.
+    #[cbor(n(4), default)]
+    pub is_partial: bool,
 }
 
 impl Job {
@@ -35,30 +42,62 @@ impl Job {
 impl State {
     pub fn baselines(&self, id: &str) -> Baselines {
         let Some(job) = self.jobs.get(id) else { return Baselines::default() };
-        let given_up = job.pin.given_up.clone();
-        let Some(name) = &job.schedule else { return Baselines { given_up, ..Baselines::default() } };
+        let mut baselines = job.slot().map(|(name, window)| self.baselines_of(name, window)).unwrap_or_default();
+        baselines.earlier.retain(|(it, _)| it.id != job.id);
+        baselines.own_rows.insert(job.id.clone(), self.own_rows(&job));
+        Baselines { given_up: job.pin.given_up.clone(), ..baselines }
+    }
+
+    /// For the window after the newest that has a result.
+    pub fn next_baselines(&self, name: &str) -> Baselines {
+        let newest = self.results(name, None, false, 1).pop().and_then(|job| job.windows.last().copied());
+        let next = newest.map(|window| window_after(window, 1)).max(self.accepted_from(name));
+        next.map(|window| self.baselines_of(name, window)).unwrap_or_default()
+    }
+
+    /// It changes whenever those may have.
+    pub fn stamp_of_baselines(&self, name: &str) -> Option<(usize, Option<Normal>)> {
+        self.series.get(name).map(|series| (series.feed_entries, series.normal.clone()))
+    }
+
+    /// For any result of this window.
+    fn baselines_of(&self, name: &str, window: Window) -> Baselines {
         let before = |job: &Job| job.windows.last().map(|&window| window_after(window, -1));
-        let final_before = |job: &Job| {
-            let through = before(job).filter(|&it| self.has_final_among(name, it, WINDOWS_SEARCHED_MAX))?;
+        let final_through = |through: Option<Window>| {
+            let through = through.filter(|&it| self.has_final_among(name, it, WINDOWS_SEARCHED_MAX))?;
             self.results(name, Some(through), true, 1).pop()
         };
-        let mut finals = std::iter::successors(final_before(&job), final_before).take(FINALS_SEARCHED_MAX);
-        let last_whole = finals.find(|it| it.pin.given_up.is_empty());
-        let mut earlier = self.results(name, before(&job), false, BASELINE_WINDOWS);
+        let through = Some(window_after(window, -1));
+        let finals = std::iter::successors(final_through(through), |job| final_through(before(job)));
+        let last_whole = finals.take(FINALS_SEARCHED_MAX).find(|it| it.pin.given_up.is_empty());
+        let mut earlier = self.results(name, through, false, BASELINE_WINDOWS);
         earlier.retain(|it| !it.since_pin.has_withdrawn_input);
         earlier.extend(last_whole.filter(|whole| earlier.iter().all(|it| it.id != whole.id)));
+        let mut own_rows = BTreeMap::from_iter(earlier.iter().map(|it| (it.id.clone(), self.own_rows(it))));
+
+        let (Lasting { peaks, is_partial }, mut lasting) = (self.lasting(name, window), BTreeSet::new());
+        for Peak { job, rows } in peaks {
+            let job = self.read_job(job);
+            if !own_rows.contains_key(&job.id) {
+                own_rows.insert(job.id.clone(), rows.or_else(|| self.own_rows(&job)));
+                lasting.insert(job.id.clone());
+                earlier.push(job);
+            }
+        }
+        let from = self.accepted_from(name).filter(|&from| from <= window);
+        earlier.retain(|it| it.windows.last().copied() >= from);
         let with_unseen = |it: Job| {
             let unseen = &it.pin.given_up | &self.later_sources(&it);
             // Its output may linger for just this.
             let Job { state, .. } = self.with_stored_place(self.jobs.at(it.pin.position).into_owned());
             (Job { state, ..it }, unseen)
         };
-        let own_rows = earlier.iter().chain([&*job]).map(|it| (it.id.clone(), self.own_rows(it))).collect();
-        Baselines { given_up, earlier: earlier.into_iter().map(with_unseen).collect(), own_rows }
+        let earlier = earlier.into_iter().map(with_unseen).collect();
+        Baselines { given_up: BTreeSet::new(), earlier, own_rows, lasting, is_partial }
     }
 
     /// A pin has only the sum over all that it reads, in which a loss in the newest window would hardly show.
-    fn own_rows(&self, job: &Job) -> Option<u64> {
+    pub(crate) fn own_rows(&self, job: &Job) -> Option<u64> {
         let (_, own) = job.slot()?;
         if !job.reads_other_windows() && job.pin.results.is_empty() {
             return Some(job.pin.window_rows());

@@ -119,6 +119,14 @@ pub enum Command {
     },
     #[n(22)]
     CommitBatch(#[n(0)] Batch),
+    /// From cluster version 3 on.
+    #[n(23)]
+    Normal {
+        #[n(0)]
+        schedule: String,
+        #[n(1)]
+        change: crate::NormalChange,
+    },
     #[n(30)]
     Restore(#[n(0)] crate::RestoreStep),
     /// From cluster version 3 on. It is refused unless that version is the present one.

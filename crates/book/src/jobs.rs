@@ -203,6 +203,7 @@ impl State {
                 self.rules().has(Rule::JudgedResults) && job.pin.reads.values().all(|it| it.read.totals.rows == 0);
             self.roll_up_versions
                 .extend(job.pin.versions.values().filter(|_| read_nothing || !job.pin.results.is_empty()));
+            self.note_peaks(name, window);
             self.note_commit(name, window, &job);
             self.note_yardstick(name, window, &job);
             if !self.stores_outputs_of(name, window) {

@@ -44,13 +44,18 @@ pub struct Schedule {
 }
 
 /// The columns of a schedule's output by which results are compared, to judge what one lacks.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Coverage {
     #[n(0)]
     pub key: String,
     /// The number of input rows behind a row of output.
     #[n(1)]
     pub count: String,
+    /// The number that should be behind it. No other result is then needed. From cluster version 3 on, as is the next.
+    #[n(2)]
+    pub expected: Option<String>,
+    #[n(3)]
+    pub key_origin: Option<xorcast_model::engine::KeyOrigin>,
 }
 
 /// Decides which of two schedules goes first.

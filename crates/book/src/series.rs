@@ -51,6 +51,9 @@ pub(crate) struct Series {
     /// The furthest that any of its queries looked ahead, if one did. From cluster version 3 on.
     #[n(13)]
     pub lookahead_s: Option<u32>,
+    /// From cluster version 3 on.
+    #[n(14)]
+    pub normal: Option<crate::Normal>,
 }
 
 /// One window of a schedule.
@@ -79,6 +82,9 @@ pub(crate) struct Slot {
     /// The last window that has a yardstick which names this one. From cluster version 2 on.
     #[n(7)]
     pub last_judged: Option<Window>,
+    /// Those of all earlier windows, if they were known at its first result. From cluster version 3 on.
+    #[n(8)]
+    pub peaks: Option<Vec<crate::Peak>>,
 }
 
 pub(crate) type HeldSlot = Held<Window, Slot>;

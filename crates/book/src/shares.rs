@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use minicbor::{Decode, Encode};
 use xorcast_model::NodeId;
+use xorcast_model::engine::KeyOrigin;
 
-use crate::{Baselines, Job};
+use crate::{Baselines, Coverage, Job};
 
 /// A larger output has no shares by key.
 pub const COUNTED_BYTES_MAX: u64 = 32 << 20;
@@ -13,17 +14,21 @@ pub const COUNTED_BYTES_MAX: u64 = 32 << 20;
 impl Baselines {
     /// By the input rows alone.
     pub fn share_of_rows(&self, job: &Job) -> Option<f64> {
-        let Self { given_up, earlier, own_rows } = self;
+        let Self { earlier, own_rows, .. } = self;
         // A leader with an earlier release does not count them.
         let rows_of = |it: &Job| {
             own_rows.get(&it.id).copied().unwrap_or((!it.reads_other_windows()).then(|| it.pin.window_rows()))
         };
         let (alike, others): (Vec<_>, Vec<_>) =
-            earlier.iter().partition(|(it, _)| windowed_tables(it).eq(windowed_tables(job)));
+            earlier.iter().partition(|(it, _)| is_before(it, job) && windowed_tables(it).eq(windowed_tables(job)));
         let most = alike.iter().filter_map(|(it, _)| rows_of(it)).max();
-        let other = alike.iter().chain(&others).map(|(it, _)| rows_of(it).unwrap_or(u64::MAX)).max();
-        Evidence::of(job, given_up, &alike)
-            .share(rows_of(job)?, Usual { alike: most, other: other.filter(|_| most.is_none()), moved: None })
+        let doubting = alike.iter().chain(&others).filter(|(it, _)| most.is_none() || self.lasting.contains(&it.id));
+        let other = doubting.map(|(it, _)| rows_of(it).unwrap_or(u64::MAX)).max();
+        self.evidence(job, &alike).share(rows_of(job)?, Usual { alike: most, other, moved: None })
+    }
+
+    pub fn evidence(&self, job: &Job, alike: &[&Baseline]) -> Evidence {
+        Evidence::of(job, &self.given_up, alike).unless_partial(self.is_partial)
     }
 
     /// The results that a job's keys are compared with. Those from before a change of a lookup table serve only if the
@@ -38,17 +43,70 @@ impl Baselines {
     pub(crate) fn peers_by(&self, job: &Job, span_lookups: bool) -> Peers<'_> {
         let is_alike =
             |it: &Job| it.has_query_of(job) || (span_lookups && it.sql == job.sql && it.format == job.format);
-        let (alike, others): (Vec<_>, Vec<_>) = self.earlier.iter().partition(|(it, _)| is_alike(it));
-        Peers { evidence: Evidence::of(job, &self.given_up, &alike), alike, others, span_lookups }
+        let (alike, others): (Vec<_>, Vec<_>) =
+            self.earlier.iter().partition(|(it, _)| is_before(it, job) && is_alike(it));
+        Peers { evidence: self.evidence(job, &alike), alike, others, span_lookups }
     }
+}
+
+fn is_before(one: &Job, other: &Job) -> bool {
+    one.windows.last() < other.windows.last()
 }
 
 pub struct Peers<'a> {
     pub evidence: Evidence,
     pub alike: Vec<&'a Baseline>,
     pub others: Vec<&'a Baseline>,
-    /// Some of `alike` have other versions of lookup tables, so [`Usual::moved`] is needed.
+    /// Some of `alike` have other versions of lookup tables.
     pub span_lookups: bool,
+}
+
+impl Peers<'_> {
+    pub fn moves(&self, job: &Job, coverage: &Coverage) -> Option<Moves> {
+        let differ = self.others.iter().any(|(it, _)| it.pin.versions != job.pin.versions);
+        Moves::of(coverage, self.span_lookups, differ)
+    }
+}
+
+impl Coverage {
+    /// For counting what is due.
+    pub fn of_expected(&self) -> Option<Self> {
+        Some(Self { key: self.key.clone(), count: self.expected.clone()?, ..Self::default() })
+    }
+}
+
+/// Between which results a lookup table may have moved meters from key to key.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Moves {
+    /// Between a result and those that give its shares.
+    #[n(0)]
+    AmongAlike,
+    /// Only between it and those that may rule out a share of 0.
+    #[n(1)]
+    FromOthers,
+}
+
+impl Moves {
+    /// The flags say whether any of the alike results, and of the others, has other versions of lookup tables.
+    pub fn of(coverage: &Coverage, alike_differ: bool, others_differ: bool) -> Option<Self> {
+        match coverage.key_origin {
+            Some(KeyOrigin::Readings) => None,
+            Some(KeyOrigin::TimedLookup) => Some(Self::AmongAlike),
+            _ if alike_differ => Some(Self::AmongAlike),
+            _ => others_differ.then_some(Self::FromOthers),
+        }
+    }
+
+    /// A loss may be that of any key, even of one that has gained. Gives what is left of the evidence for the keys, by the
+    /// counts of all together, and [`Usual::moved`].
+    pub fn leave(self, evidence: Evidence, total: u64, usual: Usual) -> (Evidence, Option<u64>) {
+        match self {
+            Self::AmongAlike if Some(total) < usual.alike.max(usual.other) => (Evidence::None, None),
+            Self::AmongAlike => (evidence, usual.alike.map(|_| u64::MAX)),
+            Self::FromOthers => (evidence.unless_partial(Some(total) < usual.other), None),
+        }
+    }
 }
 
 fn windowed_tables(job: &Job) -> impl Iterator<Item = &String> {
@@ -62,10 +120,16 @@ pub type Baseline = (Job, BTreeSet<NodeId>);
 #[derive(Clone, Copy)]
 pub struct Usual {
     pub alike: Option<u64>,
-    /// Of those with other SQL or lookup tables. A fall from it may be their doing, so it only rules out a share of 0.
+    /// Of those with other SQL or lookup tables, or of later windows. A fall from it may be their doing, so it only rules out a share of 0.
     pub other: Option<u64>,
-    /// If a lookup table has changed: what all keys together have gained. So much may only have moved to another key.
+    /// So much may only have moved to another key.
     pub moved: Option<u64>,
+}
+
+impl Usual {
+    pub fn stated(expected: u64) -> Self {
+        Self { alike: Some(expected), other: None, moved: None }
+    }
 }
 
 /// How much the earlier results can tell of this one. They say nothing about a box that they lacked too. Most comes first.
@@ -103,6 +167,16 @@ impl Evidence {
         } else {
             Self::None
         }
+    }
+
+    /// If a higher count may have been overlooked, a level one proves nothing.
+    pub fn unless_partial(self, is_partial: bool) -> Self {
+        if is_partial && self < Self::LowerBound { Self::LowerBound } else { self }
+    }
+
+    /// For a result that says itself what is due.
+    pub fn of_stated(job: &Job) -> Self {
+        if job.since_pin.has_withdrawn_input { Self::None } else { Self::Vouched }
     }
 
     /// To a hundredth of a percent, rounded up.

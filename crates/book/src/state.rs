@@ -152,6 +152,7 @@ impl State {
             Command::CommitBatch(batch) => self.commit_batch(batch),
             Command::AddVolume(volume) => self.add_volume(volume),
             Command::ExpireResults { schedule, before } => self.expire_results(&schedule, before),
+            Command::Normal { schedule, change } => self.change_normal(&schedule, change),
             Command::ReplaceObject { owner, old, new } => self.replace_object(owner, &old, &new),
             Command::Condemn { ids } => Ok(self.condemn(&ids)),
             Command::SetSetting { name, replaces_version, value, by } => self.set(name, replaces_version, value, by),

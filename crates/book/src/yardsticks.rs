@@ -8,8 +8,8 @@ use xorcast_input::Rule;
 use xorcast_model::Window;
 
 use crate::{
-    BASELINE_WINDOWS, Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, Job, Peers, State,
-    schedule_behind, window_after,
+    BASELINE_WINDOWS, Baseline, Bundle, Bundled, COUNTED_BYTES_MAX, Coverage, Edition, Evidence, Job, Moves, Peers,
+    State, schedule_behind, window_after,
 };
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -30,9 +30,11 @@ pub enum Yardstick {
         alike: Vec<(i64, u32)>,
         #[n(3)]
         others: Vec<(i64, u32)>,
-        /// See [`Peers::span_lookups`]. From cluster version 2 on.
+        /// See [`Peers::span_lookups`]. Only cluster version 2 has it.
         #[n(4)]
         span_lookups: Option<bool>,
+        #[n(5)]
+        moves: Option<Moves>,
     },
 }
 
@@ -56,25 +58,33 @@ impl State {
     /// For a scheduled job that is about to commit. `None` if its shares are unknown.
     pub fn yardstick(&self, id: &str) -> Option<Yardstick> {
         let job = self.job(id)?;
-        let ((name, window), baselines) = (job.slot()?, self.baselines(id));
+        let (name, window) = job.slot()?;
+        let coverage = self.schedules.get(name).and_then(|it| it.schedule.coverage.clone());
+        if let Some(coverage) = coverage.clone().filter(|it| it.expected.is_some()) {
+            let (evidence, alike, others) = (Evidence::of_stated(&job), Vec::new(), Vec::new());
+            return Some(Yardstick::ByKey { coverage, evidence, alike, others, span_lookups: None, moves: None });
+        }
         // Old windows run newest first. To have no results before it yet does not make a result's keys new.
         let earlier =
             self.schedules.get(name).into_iter().flat_map(|of| self.scheduled_windows(of, Window::EARLIEST..window));
         if earlier.take(BASELINE_WINDOWS).map(|it| self.result(name, it).is_some()).max() == Some(false) {
             return None;
         }
-        let Some(coverage) = self.schedules.get(name).and_then(|it| it.schedule.coverage.clone()) else {
-            return Some(Yardstick::Overall(baselines.share_of_rows(&job)));
-        };
-        let Peers { evidence, alike, others, span_lookups } =
+        let baselines = self.baselines(id);
+        let Some(coverage) = coverage else { return Some(Yardstick::Overall(baselines.share_of_rows(&job))) };
+        let peers =
             if self.rules().has(Rule::JudgedResults) { baselines.peers(&job) } else { baselines.peers_by(&job, false) };
+        let knows_moves = self.rules().has(Rule::KnownShares);
+        let moves = peers.moves(&job, &coverage).filter(|_| knows_moves);
+        let Peers { evidence, alike, others, span_lookups } = peers;
         let relative = |all: &[&Baseline]| {
             all.iter()
                 .filter_map(|(it, _)| Some((window.start_unix_s - it.slot()?.1.start_unix_s, it.revision)))
                 .collect()
         };
-        let span_lookups = span_lookups.then_some(true);
-        Some(Yardstick::ByKey { coverage, evidence, alike: relative(&alike), others: relative(&others), span_lookups })
+        let span_lookups = (span_lookups && !knows_moves).then_some(true);
+        let (alike, others) = (relative(&alike), relative(&others));
+        Some(Yardstick::ByKey { coverage, evidence, alike, others, span_lookups, moves })
     }
 
     /// After a scheduled job has committed.
@@ -100,7 +110,8 @@ impl State {
         let last_whole =
             results().find(|(_, slot)| slot.last_final.is_some_and(|it| self.jobs.at(it).pin.given_up.is_empty()));
         let named = slots().filter(|(_, slot)| slot.last_judged.is_some_and(|it| !self.has_expired(name, it)));
-        named.chain(results().take(BASELINE_WINDOWS)).chain(last_whole).map(|(window, _)| window).collect()
+        let peaks = self.peak_windows(name).into_iter().filter(|it| has_keys && expired.contains(it));
+        named.chain(results().take(BASELINE_WINDOWS)).chain(last_whole).map(|(window, _)| window).chain(peaks).collect()
     }
 
     /// Each result comes with whether its reader has it as provisional. A final one is then void, and its share is unknown.

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Coverage, Job, Leadership, RankedSchedule};
+use xorcast_catalog::{Baselines, Coverage, Job, Leadership, RankedSchedule};
 use xorcast_model::cbor;
 
 use crate::briefing::{Sealed, Stamp};
+use crate::shares::{Counted, query_of};
 use crate::{Briefing, Live, Tally, Usual};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
@@ -62,35 +63,58 @@ impl Live {
         F: Future<Output = Option<Arc<Tally>>>,
     {
         let mut failed = BTreeMap::<String, Instant>::new();
+        // For each schedule, its stamp at the last look, the jobs behind its counts, and whether those are partial.
+        let mut known = BTreeMap::<String, (_, Vec<String>, bool)>::new();
         loop {
             sleep(TALLY_INTERVAL).await;
             let schedules = self.briefing().schedules.clone();
             usuals
                 .lock()
                 .retain(|name, usual| schedules.iter().any(|it| it.name == *name && usual.is_for(&it.schedule)));
+            known.retain(|name, _| usuals.lock().contains_key(name));
             failed.retain(|_, at| at.elapsed() < TALLY_RETRY_DELAY);
             for RankedSchedule { name, schedule, .. } in schedules {
                 let Some(coverage) = schedule.coverage.clone().filter(|_| !failed.contains_key(&name)) else {
                     continue;
                 };
-                let asked = name.clone();
-                let Some(job) = lead.study(move |state| state.results(&asked, None, false, 1).pop()).await else {
+                let stamp = lead.state(|state| state.stamp_of_baselines(&name));
+                if known.get(&name).is_some_and(|it| it.0 == stamp) {
                     continue;
-                };
-                let is_whole = !job.is_provisional() && job.pin.given_up.is_empty();
-                let usual = usuals.lock().get(&name).cloned().unwrap_or_else(|| Arc::new(Usual::new(&schedule)));
-                let window = job.windows.last().copied().filter(|&window| usual.would_learn(window, is_whole));
-                let Some(window) = window.filter(|_| job.sql == schedule.sql && !job.since_pin.is_void) else {
-                    continue;
-                };
-                let lookups = Vec::from_iter(job.pin.versions.values().copied());
-                match tally(job, coverage).await {
-                    Some(tally) => {
-                        let usual = self.cpu.brief(move || usual.with(window, is_whole, &tally, lookups)).await;
-                        usuals.lock().insert(name, Arc::new(usual));
-                    }
-                    None => _ = failed.insert(name, Instant::now()),
                 }
+                let asked = name.clone();
+                let Baselines { earlier, is_partial, .. } = lead.study(move |state| state.next_baselines(&asked)).await;
+                let ids = Vec::from_iter(earlier.iter().map(|(job, _)| job.id.clone()));
+                let is_same = known.get(&name).is_some_and(|it| (&it.1, it.2) == (&ids, is_partial));
+                known.insert(name.clone(), (stamp, ids, is_partial));
+                if is_same {
+                    continue;
+                }
+                let (mut results, mut lacks_one) = (Vec::new(), false);
+                for (job, _) in earlier {
+                    let (has_same_sql, window) = (job.sql == schedule.sql, job.windows.last().copied());
+                    let is_whole = !job.is_provisional() && job.pin.given_up.is_empty();
+                    let lookups = Vec::from_iter(job.pin.versions.values().copied());
+                    match tally(job, coverage.clone()).await.zip(window) {
+                        Some((tally, window)) => {
+                            results.push(Counted { window, is_whole, has_same_sql, lookups, tally })
+                        }
+                        // Other SQL may lack the columns.
+                        None => lacks_one |= has_same_sql,
+                    }
+                }
+                if lacks_one {
+                    known.remove(&name);
+                    failed.insert(name.clone(), Instant::now());
+                    // The counts so far may have what is now out of reach.
+                    if usuals.lock().contains_key(&name) {
+                        continue;
+                    }
+                }
+                let count = move || Usual::new(query_of(&schedule), &results, is_partial || lacks_one);
+                match self.cpu.brief(count).await {
+                    Some(usual) => usuals.lock().insert(name, Arc::new(usual)),
+                    None => usuals.lock().remove(&name),
+                };
             }
         }
     }

@@ -65,7 +65,8 @@ impl Figures {
             if let Some(coverage) = coverage {
                 // Figures without shares are better than none.
                 let tally = tally(&csv, coverage).ok();
-                let usual = usual.filter(|_| tally.is_some());
+                let stated = coverage.of_expected().map(|it| crate::tally(&csv, &it).ok().map(Usual::stated));
+                let usual = stated.as_ref().map_or(usual, Option::as_ref).filter(|_| tally.is_some());
                 csv = with_shares(&csv, &tally.unwrap_or_default(), coverage, usual, due)?;
             }
             let compressed = zstd::bulk::compress(&csv, ZSTD_LEVEL)?;

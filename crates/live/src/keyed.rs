@@ -26,8 +26,22 @@ impl<V: Copy> Keyed<V> {
         self.iter().map(|(key, _)| key)
     }
 
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     fn open(&self, (start, end, value): (u32, u32, V)) -> (&str, V) {
         (&self.names[start as usize..end as usize], value)
+    }
+}
+
+impl Keyed<u64> {
+    pub fn total(&self) -> u64 {
+        self.entries.iter().fold(0, |sum, entry| sum.saturating_add(entry.2))
     }
 }
 

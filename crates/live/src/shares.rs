@@ -1,11 +1,10 @@
 //! What share of each key a live result probably lacks, judged by the schedule's committed results.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use xorcast_catalog::{BASELINE_WINDOWS, Coverage, Evidence, Position, Schedule};
+use xorcast_catalog::{Coverage, Evidence, Moves, Position, Schedule};
 use xorcast_model::{Digest, NodeId, Window, cbor};
 
 use crate::keyed::Keyed;
@@ -22,7 +21,7 @@ const EVEN_FIRST_PACE_MAX: f64 = 2.0;
 /// The count of each key.
 pub type Tally = Keyed<u64>;
 
-/// A stored format: each key's highest count in the last windows' results. Only a whole result lowers one that a whole one gave.
+/// A stored format: each key's highest count in the results that the next one will be compared with.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub struct Usual {
     /// Of the SQL and the columns.
@@ -31,20 +30,33 @@ pub struct Usual {
     /// The last result that went into it, and whether that was whole.
     #[n(1)]
     last: (Window, bool),
+    /// A count that is level with these lacks nothing.
     #[n(2)]
-    has_had_whole: bool,
-    /// Each with its age in results.
+    is_complete: bool,
+    /// Each with a number that only 0.7.0 and earlier read.
     #[n(3)]
     counts: Keyed<(u64, u8)>,
-    /// Of each key whose highest count is not its newest: the last ones, newest first.
-    #[cbor(n(4), default)]
-    since: Keyed<[u64; BASELINE_WINDOWS]>,
     /// The versions of the last result's lookup tables.
     #[cbor(n(5), default)]
     lookups: Vec<Position>,
     /// Some counts are by other versions than the present ones, so meters may have moved between keys.
     #[cbor(n(6), default)]
     spans_lookups: bool,
+    /// Of results with other SQL or lookup tables, where they are higher. They only rule out a share of 0.
+    #[cbor(n(7), default)]
+    others: Tally,
+    /// The highest count of all keys together: in the results behind `counts`, and in those with other lookup tables.
+    #[cbor(n(8), default)]
+    totals: (Option<u64>, Option<u64>),
+}
+
+/// A committed result.
+pub(crate) struct Counted {
+    pub window: Window,
+    pub is_whole: bool,
+    pub has_same_sql: bool,
+    pub lookups: Vec<Position>,
+    pub tally: Arc<Tally>,
 }
 
 /// How much of one window's readings should be there by now.
@@ -56,6 +68,8 @@ pub struct Due {
     ahead: Tally,
     /// Until it has been judged.
     pub first_look: Option<FirstLook>,
+    /// The counts in the window's first files, and the progress that those stood for.
+    first: Option<(Tally, f64)>,
 }
 
 /// The counts in each box's first file. They stand in for the figures that nobody asked for earlier in the window.
@@ -66,21 +80,51 @@ pub struct FirstLook {
     pub share_of_rows: f64,
 }
 
-fn query_of(schedule: &Schedule) -> Digest {
+fn highest<'a>(results: &[&'a Counted]) -> BTreeMap<&'a str, u64> {
+    let mut highest = BTreeMap::new();
+    for (key, count) in results.iter().flat_map(|it| it.tally.iter()) {
+        let most = highest.entry(key).or_default();
+        *most = count.max(*most);
+    }
+    highest
+}
+
+fn part_of(count: u64, progress: f64) -> u64 {
+    ((count as f64 * progress).round() as u64).max(count.min(1))
+}
+
+pub(crate) fn query_of(schedule: &Schedule) -> Digest {
     Digest::of(&cbor::encode(&(&schedule.sql, &schedule.coverage, schedule.window_s)))
 }
 
 impl Usual {
-    pub(crate) fn new(schedule: &Schedule) -> Self {
-        Self {
-            query: query_of(schedule),
-            last: (Window::EARLIEST, false),
-            has_had_whole: false,
-            counts: Keyed::default(),
-            since: Keyed::default(),
-            lookups: Vec::new(),
-            spans_lookups: false,
-        }
+    /// Results by other lookup tables than the last one's give shares only if none by the same is whole.
+    pub(crate) fn new(query: Digest, results: &[Counted], is_partial: bool) -> Option<Self> {
+        let last = results.iter().filter(|it| it.has_same_sql).max_by_key(|it| it.window)?;
+        let is_exact = |it: &Counted| it.has_same_sql && it.lookups == last.lookups;
+        let has_exact_whole = results.iter().any(|it| it.is_whole && is_exact(it));
+        let (alike, others): (Vec<_>, Vec<_>) =
+            results.iter().partition(|it| if has_exact_whole { is_exact(it) } else { it.has_same_sql });
+        let (counts, mut higher) = (highest(&alike), highest(&others));
+        higher.retain(|key, count| Some(&*count) > counts.get(key));
+        let moved = others.iter().filter(|it| it.lookups != last.lookups);
+        Some(Self {
+            query,
+            last: (last.window, last.is_whole),
+            is_complete: !is_partial && alike.iter().any(|it| it.is_whole),
+            counts: BTreeMap::from_iter(counts.into_iter().map(|(key, count)| (key, (count, 0)))).into(),
+            lookups: last.lookups.clone(),
+            spans_lookups: !alike.iter().all(|it| is_exact(it)),
+            others: higher.into(),
+            totals: (alike.iter().map(|it| it.tally.total()).max(), moved.map(|it| it.tally.total()).max()),
+        })
+    }
+
+    /// For figures that say themselves what is due in the whole window.
+    pub(crate) fn stated(expected: Tally) -> Self {
+        let tally = Arc::new(expected);
+        let all = Counted { window: Window::EARLIEST, is_whole: true, has_same_sql: true, lookups: Vec::new(), tally };
+        Self::new(Digest::default(), &[all], false).expect("there is a result")
     }
 
     /// For judging figures that are made with these versions of the lookup tables.
@@ -92,59 +136,17 @@ impl Usual {
         self.query == query_of(schedule)
     }
 
-    pub(crate) fn would_learn(&self, window: Window, is_whole: bool) -> bool {
-        (window, is_whole) > self.last
-    }
-
-    pub(crate) fn with(&self, window: Window, is_whole: bool, tally: &Tally, lookups: Vec<Position>) -> Self {
-        let spans_lookups = self.spans_lookups || (self.lookups != lookups && self.counts.keys().next().is_some());
-        // A short result would raise the keys that have gained meters, and could not lower the others.
-        if spans_lookups && self.has_had_whole && !is_whole {
-            return Self { last: (window, is_whole), lookups, spans_lookups, ..self.clone() };
-        }
-        let moved = spans_lookups.then(|| self.gains(tally, 1.0));
-        let (is_new, mut counts, mut since) = (window > self.last.0, BTreeMap::new(), BTreeMap::new());
-        for key in self.counts.keys().chain(tally.keys().filter(|key| self.counts.get(key).is_none())) {
-            let (mut last, count) = (self.since.get(key).unwrap_or_default(), tally.get(key));
-            last.rotate_right(is_new.into());
-            last[0] = count.unwrap_or(0);
-            let (highest, age) = self.counts.get(key).unwrap_or_default();
-            let age = age.saturating_add(is_new.into());
-            let stays = usize::from(age) < BASELINE_WINDOWS || (self.has_had_whole && !is_whole);
-            let may_have_moved = Some(highest.saturating_sub(last[0])) <= moved;
-            if may_have_moved {
-                last[1..].fill(0);
-            }
-            let candidates = last.into_iter().zip(0..).chain((stays && !may_have_moved).then_some((highest, age)));
-            let best = candidates.max_by_key(|&(count, age)| (count, Reverse(age)));
-            if let Some(best) = best.filter(|it| it.0 > 0 || count.is_some()) {
-                counts.insert(key, best);
-                since.extend((best.1 > 0).then_some((key, last)));
-            }
-        }
-        Self {
-            query: self.query,
-            last: (window, is_whole),
-            has_had_whole: self.has_had_whole || is_whole,
-            counts: counts.into(),
-            since: since.into(),
-            lookups,
-            spans_lookups: false,
-        }
-    }
-
     fn expected(&self, key: &str, progress: f64) -> Option<u64> {
-        Some(((self.counts.get(key)?.0 as f64 * progress).round() as u64).max(1))
-    }
-
-    /// What all keys together have beyond what is expected of them.
-    fn gains(&self, tally: &Tally, progress: f64) -> u64 {
-        let gains = tally.iter().map(|(key, count)| count.saturating_sub(self.expected(key, progress).unwrap_or(0)));
-        gains.fold(0, u64::saturating_add)
+        Some(part_of(self.counts.get(key)?.0, progress))
     }
 
     /// Gives each key's share. Results that may have lacked rows themselves cannot show that none are missing.
-    fn judge<'a>(&'a self, tally: &'a Tally, due: &'a mut Due) -> impl Fn(&str) -> Option<f64> + 'a {
+    fn judge<'a>(
+        &'a self,
+        tally: &'a Tally,
+        coverage: &Coverage,
+        due: &'a mut Due,
+    ) -> impl Fn(&str) -> Option<f64> + use<'a> {
         let exceeds = |key: &str, count: u64, progress, pace: f64| {
             self.expected(key, progress).is_some_and(|it| count as f64 > (it as f64 * pace).ceil())
         };
@@ -161,12 +163,31 @@ impl Usual {
             self.counts.get(key).is_some_and(|(whole, _)| count < whole) && (has_more || had_more)
         };
         due.ahead = BTreeMap::from_iter(tally.iter().filter(is_ahead)).into();
-        let evidence = if self.has_had_whole { Evidence::Comparable } else { Evidence::LowerBound };
-        let moved = self.spans_lookups.then(|| self.gains(tally, due.progress));
+        due.first.get_or_insert_with(|| match first_look {
+            Some(look) => (look.tally, due.progress * look.share_of_rows),
+            None => (tally.clone(), due.progress),
+        });
+        let due = &*due;
+        let evidence = if coverage.expected.is_some() { Evidence::Vouched } else { Evidence::Comparable };
+        let evidence = evidence.unless_partial(!self.is_complete);
+        let [alike, other] = [self.totals.0, self.totals.1].map(|it| it.map(|total| part_of(total, due.progress)));
+        // The counts of an earlier release have no total.
+        let totals = xorcast_catalog::Usual { alike: alike.or(Some(u64::MAX)), other, moved: None };
+        let moves = Moves::of(coverage, self.spans_lookups, other.is_some()).filter(|_| coverage.expected.is_none());
+        let (evidence, moved) = moves.map_or((evidence, None), |it| it.leave(evidence, tally.total(), totals));
         move |key| {
+            let (count, even) = (tally.get(key).unwrap_or(0), self.expected(key, due.progress)?);
             // All the readings of a key that is ahead may be due already.
-            let alike = Some(self.expected(key, due.progress).filter(|_| due.ahead.get(key).is_none())?);
-            evidence.share(tally.get(key).unwrap_or(0), xorcast_catalog::Usual { alike, other: None, moved })
+            if due.ahead.get(key).is_some() {
+                return None;
+            }
+            // So may those of one that has had none since the first files. Of two shares that fit, the larger is given.
+            let is_silent = due.first.as_ref().is_some_and(|(first, progress)| {
+                first.get(key) >= Some(count) && due.progress > progress * EVEN_FIRST_PACE_MAX
+            });
+            let progress = if is_silent && count < even { 1.0 } else { due.progress };
+            let (alike, other) = (self.expected(key, progress), self.others.get(key).map(|it| part_of(it, progress)));
+            evidence.share(count, xorcast_catalog::Usual { alike, other, moved })
         }
     }
 }
@@ -215,7 +236,7 @@ pub(crate) fn with_shares(
     usual: Option<&Usual>,
     due: &mut Due,
 ) -> csv::Result<Vec<u8>> {
-    let share_of = usual.map(|usual| usual.judge(tally, due));
+    let share_of = usual.map(|usual| usual.judge(tally, coverage, due));
     let share = |key: &str| share_of.as_ref().and_then(|it| it(key)).map_or(String::new(), |share| share.to_string());
     let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(output);
     let (mut header, mut row, mut text) = (csv::StringRecord::new(), csv::StringRecord::new(), Vec::new());
@@ -250,20 +271,22 @@ mod tests {
         BTreeMap::from_iter(counts.iter().copied()).into()
     }
 
+    type Counts<'a> = &'a [(&'a str, u64)];
+
+    /// Each result is whole or not, and has a version of the lookup table.
+    fn usual_by(results: &[(bool, Position, Counts)]) -> Usual {
+        let results = (0..).zip(results).map(|(start_unix_s, &(is_whole, version, counts))| Counted {
+            window: Window { start_unix_s },
+            is_whole,
+            has_same_sql: true,
+            lookups: vec![version],
+            tally: tally(counts).into(),
+        });
+        Usual::new(Digest::default(), &Vec::from_iter(results), false).unwrap()
+    }
+
     fn usual(results: &[(bool, &[(&str, u64)])]) -> Usual {
-        let last = (Window::EARLIEST, false);
-        let none = Usual {
-            query: Digest::default(),
-            last,
-            has_had_whole: false,
-            counts: Keyed::default(),
-            since: Keyed::default(),
-            lookups: Vec::new(),
-            spans_lookups: false,
-        };
-        (0..).zip(results).fold(none, |usual, (start_unix_s, (is_whole, counts))| {
-            usual.with(Window { start_unix_s }, *is_whole, &tally(counts), vec![1])
-        })
+        usual_by(&Vec::from_iter(results.iter().map(|&(is_whole, counts)| (is_whole, 1, counts))))
     }
 
     fn due(progress: f64) -> Due {
@@ -272,7 +295,7 @@ mod tests {
 
     impl Usual {
         fn share(&self, key: &str, count: u64, progress: f64) -> Option<f64> {
-            self.judge(&tally(&[(key, count)]), &mut due(progress))(key)
+            self.judge(&tally(&[(key, count)]), &Coverage::default(), &mut due(progress))(key)
         }
     }
 
@@ -281,7 +304,7 @@ mod tests {
         let (usual, counts, mut due) = (usual(&[(true, &[("a", 40)])]), tally(&[("a", 30)]), due(0.0));
         let shares = [0.25, 0.75, 0.9, 1.0].map(|progress| {
             due.progress = progress;
-            usual.judge(&counts, &mut due)("a")
+            usual.judge(&counts, &Coverage::default(), &mut due)("a")
         });
         assert_eq!(shares, [None, None, None, Some(0.25)]);
     }
@@ -290,7 +313,11 @@ mod tests {
     fn first_figures_late_in_a_window_give_shares_only_to_keys_that_began_evenly() {
         let share = |first: &[(&str, u64)], count| {
             let first_look = Some(FirstLook { tally: tally(first), share_of_rows: 0.125 });
-            usual(&[(true, &[("a", 40)])]).judge(&tally(&[("a", count)]), &mut Due { first_look, ..due(0.8) })("a")
+            usual(&[(true, &[("a", 40)])]).judge(
+                &tally(&[("a", count)]),
+                &Coverage::default(),
+                &mut Due { first_look, ..due(0.8) },
+            )("a")
         };
         assert_eq!(
             [share(&[("a", 30)], 30), share(&[("a", 10)], 30), share(&[("a", 6)], 6), share(&[], 30)],
@@ -298,47 +325,41 @@ mod tests {
         );
         assert_eq!(
             [(4, 32), (7, 32), (2, 16), (4, 4)].map(|it| share(&[("a", it.0)], it.1).unwrap()),
-            [0.0, 0.0, 0.5, 0.875]
+            [0.0, 0.0, 0.5, 0.9]
         );
     }
 
     /// All 40 were due in its first file, so it lacks 0.9. An even key that fell silent looks the same.
     #[test]
-    fn known_issue_an_early_key_that_lacks_nearly_all_has_a_low_share_until_the_close() {
+    fn a_key_that_is_silent_since_its_first_file_has_the_larger_share() {
         let (usual, counts) = (usual(&[(true, &[("a", 40)])]), tally(&[("a", 4)]));
         let share = |progress| {
             let first_look = Some(FirstLook { tally: counts.clone(), share_of_rows: 0.1 / progress });
-            usual.judge(&counts, &mut Due { first_look, ..due(progress) })("a")
+            usual.judge(&counts, &Coverage::default(), &mut Due { first_look, ..due(progress) })("a")
         };
-        assert_eq!([0.5, 1.0].map(share), [Some(0.8), Some(0.9)]);
+        assert_eq!([0.5, 1.0].map(share), [Some(0.9); 2]);
     }
 
     #[test]
-    fn meters_that_a_lookup_table_has_moved_are_not_missing_but_others_are() {
-        let before = Arc::new(usual(&[(true, &[("a", 100), ("b", 100), ("c", 100)])]));
-        let after = tally(&[("a", 50), ("b", 150), ("c", 10)]);
-        let shares = |usual: &Usual| ["a", "c"].map(usual.judge(&after, &mut due(1.0)));
-        let learnt = |is_whole| before.with(Window { start_unix_s: 1 }, is_whole, &after, vec![2]);
-        assert_eq!(shares(&before.for_lookups(&[1])), [Some(0.5), Some(0.9)]);
-        assert_eq!([shares(&before.for_lookups(&[2])), shares(&learnt(false))], [[None, Some(0.9)]; 2]);
-        assert_eq!(shares(&learnt(true)), [Some(0.0), Some(0.9)]);
+    fn no_key_has_a_share_of_a_loss_if_a_lookup_table_may_have_moved_meters() {
+        let before: &[_] = &[("a", 100), ("b", 100), ("c", 100)];
+        let after: &[_] = &[("a", 50), ("b", 150), ("c", 10)];
+        let (counts, coverage) = (tally(after), Coverage::default());
+        let shares = |usual: &Usual| ["a", "b", "c"].map(usual.judge(&counts, &coverage, &mut due(1.0)));
+        let old = Arc::new(usual(&[(true, before)]));
+        assert_eq!(shares(&old.for_lookups(&[1])), [Some(0.5), Some(0.0), Some(0.9)]);
+        assert_eq!(shares(&old.for_lookups(&[2])), [None; 3]);
+        for is_whole in [false, true] {
+            assert_eq!(shares(&usual_by(&[(true, 1, before), (is_whole, 2, after)])), [None; 3]);
+        }
     }
 
     #[test]
-    fn a_long_storm_does_not_become_the_usual() {
+    fn a_lasting_fall_does_not_become_the_usual() {
         let (full, short): (&[_], &[_]) = (&[("a", 100)], &[("a", 50)]);
-        let share =
-            |is_whole, times| usual(&[vec![(true, full)], vec![(is_whole, short); times]].concat()).share("a", 50, 1.0);
-        assert_eq!([share(false, 300), share(true, 3), share(true, 4)], [Some(0.5), Some(0.5), Some(0.0)]);
+        let share = |is_whole| usual(&[vec![(true, full)], vec![(is_whole, short); 9]].concat()).share("a", 50, 1.0);
+        assert_eq!([false, true].map(share), [Some(0.5); 2]);
         assert_eq!([50, 25].map(|count| usual(&[(false, short)]).share("a", count, 1.0)), [None, Some(0.5)]);
-    }
-
-    #[test]
-    fn the_highest_count_gives_way_to_the_highest_of_those_after_it() {
-        let counts = [100, 99, 98, 97, 10, 10, 10, 10].map(|count| [("a", count)]);
-        let results = Vec::from_iter(counts.iter().map(|it| (true, &it[..])));
-        let highest = |results| usual(results).counts.get("a").unwrap().0;
-        assert_eq!([4, 5, 6, 7, 8].map(|taken| highest(&results[..taken])), [100, 99, 98, 97, 10]);
     }
 
     #[test]
@@ -350,7 +371,7 @@ mod tests {
     #[test]
     fn every_key_gets_its_share_and_the_text_is_kept() {
         let usual = usual(&[(true, &[("a\n,", 100), ("dark, too", 10)])]);
-        let coverage = Coverage { key: "k".into(), count: "n".into() };
+        let coverage = Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() };
         let output = b"missing_share,k,n\n\"\",\"a\n,\",45\n,new,1\n";
         let text =
             with_shares(output, &tally(&[("a\n,", 45), ("new", 1)]), &coverage, Some(&usual), &mut due(0.5)).unwrap();
@@ -360,11 +381,10 @@ mod tests {
 
     #[test]
     fn a_hundred_thousand_keys_have_their_shares() {
-        let coverage = Coverage { key: "k".into(), count: "n".into() };
+        let coverage = Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() };
         let output = |count| (0..100_000).fold("k,n\n".to_owned(), |csv, key| csv + &format!("T{key},{count}\n"));
         let count = |count| super::tally(output(count).as_bytes(), &coverage).unwrap();
-        let usual: Usual =
-            cbor::decode(&cbor::encode(&usual(&[]).with(Window::UNTIMED, true, &count(8), vec![1]))).unwrap();
+        let usual: Usual = cbor::decode(&cbor::encode(&Usual::stated(count(8)))).unwrap();
         let text = with_shares(output(6).as_bytes(), &count(6), &coverage, Some(&usual), &mut due(1.0)).unwrap();
         assert_eq!(String::from_utf8(text).unwrap().lines().filter(|it| it.ends_with(",6,0.25")).count(), 100_000);
     }

@@ -2,7 +2,7 @@
 
 /** @typedef {{name: string, segment: number, is_up: boolean, is_voter: boolean}} Box */
 /** @typedef {{name: string, leader: string | null, adrift_s: number | null, dark_segments: number[], faults_max: number, boxes: Box[]}} Status */
-/** @typedef {{id: string, window: string, asOfUnixMs: number, logHeardUnixMs: number, segments: number[], isOfIsland: boolean, file: Blob}} Live */
+/** @typedef {{id: string, window: string, asOfUnixMs: number, logHeardUnixMs: number, segments: number[], isOfIsland: boolean, conflictingRows: number, file: Blob}} Live */
 /** @typedef {{at_s: number, kind: string, boxes: string[], detail: string}} JobEvent */
 /** @typedef {{table: string, window: string, node: string, source: string, reason: string}} MissingSource */
 /**
@@ -27,6 +27,7 @@
  * @property {MissingSource[]} missing_sources
  * @property {string[]} tables_without_sources
  * @property {string[]} expired_windows
+ * @property {string[]} [unconfirmed_tables]
  * @property {{table: string, provisional_windows: string[], missing_windows: string[]}[]} incomplete_results
  * @property {number} later_rows
  * @property {boolean} withdrawn_input
@@ -43,7 +44,9 @@
  * @property {Record<string, number>} counts
  * @property {JobEvent[]} timeline
  */
-/** @typedef {{name: string, window_s: number, key_column: string | null}} Schedule */
+/** @typedef {{name: string, window_s: number, key_column: string | null, count_column: string | null}} LiveSchedule */
+/** @typedef {LiveSchedule & {tables: string[], expected_column: string | null}} Schedule */
+/** @typedef {{schedule: string, window: string, reason: string}} Trouble */
 /**
  * @typedef {object} Run Timed from the close.
  * @property {string} job_id
@@ -76,6 +79,11 @@ export class Unauthorized extends Error {}
 /** What was asked for is not there, or not yet. */
 class Absent extends Error {}
 
+/** How far the box's clock is ahead of the browser's, to about a second. */
+let leadMs = 0;
+/** By the box's clock, since a viewer's may be far off. */
+export const now = () => Date.now() + leadMs;
+
 /** It lasts as long as the tab, and never appears in a URL or a cookie. */
 export const token = {
   get: () => sessionStorage.getItem(TOKEN_KEY),
@@ -87,8 +95,9 @@ export const token = {
  * A body of any length may take its time, but a box that falls silent is given up.
  * @param {string} path
  * @param {Record<string, string>} query
+ * @param {Record<string, string>} conditions
  */
-async function respond(path, query) {
+async function respond(path, query, conditions = {}) {
   const abort = new AbortController();
   let timer = 0;
   const heard = () => {
@@ -97,8 +106,12 @@ async function respond(path, query) {
   };
   heard();
   try {
-    const headers = { authorization: `Bearer ${token.get()}` };
+    const headers = { authorization: `Bearer ${token.get()}`, ...conditions };
     const response = await fetch(`${path}?${new URLSearchParams(query)}`, { headers, signal: abort.signal, cache: "no-store" });
+    // The header has whole seconds.
+    const saidLeadMs = Date.parse(response.headers.get("date") ?? "") + 500 - Date.now();
+    if (Math.abs(saidLeadMs - leadMs) > 2000) leadMs = saidLeadMs;
+    if (response.status === 304) return { headers: response.headers, file: new Blob() };
     if (response.status === 401) throw new Unauthorized("That token is not valid here.");
     if (!response.ok) throw new ([404, 409].includes(response.status) ? Absent : Error)((await response.json()).message);
     const watch = new TransformStream({
@@ -134,6 +147,10 @@ const nullIfAbsent = (error) => (error instanceof Absent ? null : Promise.reject
 export const status = () => json("/v1/status");
 /** @type {() => Promise<Schedule[]>} In the order of their priority. */
 export const schedules = () => json("/v1/schedules");
+/** @type {() => Promise<Trouble[]>} */
+export const troubles = () => json("/v1/schedule/troubles");
+/** @type {(table: string) => Promise<{window: string, input: {rows: number}}[]>} */
+export const windows = (table) => json("/v1/windows", { table });
 /** @type {() => Promise<Slot[]>} The newest window first. */
 export const slots = () => json("/v1/slots");
 /** @type {(limit: number, before?: number) => Promise<Job[]>} */
@@ -152,22 +169,23 @@ export const output = ({ job_id }) => request("/v1/job/output", { id: job_id, pr
 export const history = async (query) => (await request("/v1/result/history", query)).text();
 /** @type {(schedule: string, cursor: string) => Promise<{changes: {kind: string, window: string}[], cursor: string}>} */
 export const changes = (schedule, cursor) => json("/v1/changes", { schedule, ...(cursor && { cursor }) });
-/** @type {() => Promise<Schedule[]>} As this box last heard of them. */
+/** @type {() => Promise<LiveSchedule[]>} As this box last heard of them. */
 export const liveSchedules = () => json("/v1/live/schedules");
 
 /**
- * Text says why there are none, or none but those of `after`.
+ * Text says why there are none. The `known` ones then no longer stand.
  * @param {string} schedule
- * @param {string | undefined} after
+ * @param {Live | null} known
  * @returns {Promise<Live | string>}
  */
-export async function live(schedule, after) {
+export async function live(schedule, known) {
   try {
-    const { headers, file } = await respond("/v1/live", { schedule, ...(after && { after }) });
+    const { headers, file } = await respond("/v1/live", { schedule }, known ? { "if-none-match": `"${known.id}"` } : {});
     const said = (/** @type {string} */ name) => headers.get(`xorcast-${name}`) ?? "";
     const [asOfUnixMs, logHeardUnixMs] = [Date.parse(said("as-of")), Date.parse(said("log-heard-at"))];
     const segments = said("segments").split(",").filter(Boolean).map(Number);
-    return { id: said("live-id"), window: said("window"), asOfUnixMs, logHeardUnixMs, segments, isOfIsland: said("island") === "true", file };
+    const [id, isOfIsland, conflictingRows] = [said("live-id"), said("island") === "true", Number(said("conflicting-rows"))];
+    return { id, window: said("window"), asOfUnixMs, logHeardUnixMs, segments, isOfIsland, conflictingRows, file: id === known?.id ? known.file : file };
   } catch (error) {
     if (error instanceof Absent) return error.message;
     throw error;

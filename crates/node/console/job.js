@@ -2,6 +2,7 @@
 
 /** @import {Job, JobEvent, Run} from "./api.js" */
 /** @import {Subject} from "./subject.js" */
+import { now } from "./api.js";
 import { badge, bar, el, figures, lane, link, note, table } from "./dom.js";
 import { count, counted, duration, legible, names, percent, size } from "./format.js";
 import { closeOf, secondsOf, stateOf } from "./state.js";
@@ -46,7 +47,7 @@ const part = (title, ...content) => el("div", { "data-key": title }, el("h3", {}
  * @param {number} close_unix_ms
  */
 function fromClose(runs, id, close_unix_ms) {
-  const endOf = (/** @type {Run} */ run) => Math.max(0, run.submitted_s, run.ended_s ?? (Date.now() - close_unix_ms) / 1000);
+  const endOf = (/** @type {Run} */ run) => Math.max(0, run.submitted_s, run.ended_s ?? (now() - close_unix_ms) / 1000);
   const total = Math.max(...runs.map(endOf)) || 1;
   const lanes = runs.map((run, index) => {
     const { job_id, state } = run;

@@ -1,7 +1,8 @@
 // Signs in, and keeps the page up to date. The address names the chosen job or schedule, so that a link can be passed on.
 
+import { findingsOf, forgetFindings, withCode } from "./advice.js";
 import * as api from "./api.js";
-import { draw, find } from "./dom.js";
+import { draw, find, note } from "./dom.js";
 import { timeOfDay } from "./format.js";
 import { describe } from "./job.js";
 import { fetchJobs, showJobs, turnJobsBy } from "./jobs.js";
@@ -50,7 +51,7 @@ async function updateLive(status, address, isCurrent) {
   draw(find("#verdict"), liveVerdict(subject, status));
   find("#job").hidden = true;
   frame(status, subject.live ? "provisional" : "");
-  await showLive(subject.live, subject.schedule?.key_column ?? null);
+  await showLive(subject.live, subject.schedule);
 }
 
 /**
@@ -58,7 +59,7 @@ async function updateLive(status, address, isCurrent) {
  * @param {string} kind
  */
 function frame(status, kind) {
-  draw(find("#viewpoint"), [`as ${status.name} saw it at ${timeOfDay(Date.now())}`]);
+  draw(find("#viewpoint"), [`as ${status.name} saw it at ${timeOfDay(api.now())}`]);
   find("#result").className = kind;
 }
 
@@ -66,12 +67,13 @@ function frame(status, kind) {
 async function updateCommitted(status, address, isCurrent) {
   forgetLive();
   const [schedules, slots, { recent, page }] = await Promise.all([api.schedules(), api.slots(), fetchJobs()]);
-  const subject = await subjectOf(address, schedules, slots, recent);
+  const [subject, findings] = await Promise.all([subjectOf(address, schedules, slots, recent), findingsOf(schedules, slots)]);
   if (!isCurrent()) return;
   const { job } = subject;
   draw(find("#slots"), overview.slots(slots, recent));
+  draw(find("#absences"), findings.absences.map(({ text }) => note(...withCode(text))));
   showJobs(page, slots, job?.job_id);
-  draw(find("#verdict"), verdict(subject, schedules));
+  draw(find("#verdict"), verdict(subject, schedules, findings));
   draw(find("#job"), job ? describe(job, subject) : []);
   find("#job").hidden = !job;
   frame(status, [job?.provisional && "provisional", job && stateOf(job) === "wrong" && "wrong"].filter(Boolean).join(" "));
@@ -113,9 +115,10 @@ function showSignIn(isShown) {
 /** @param {string} reason */
 function signOut(reason) {
   api.token.forget();
-  for (const part of ["#viewpoint", "#verdict", "#job", "#slots", "#grid", "#jobs"]) draw(find(part), []);
+  for (const part of ["#viewpoint", "#verdict", "#job", "#slots", "#absences", "#grid", "#jobs"]) draw(find(part), []);
   forgetResult();
   forgetLive();
+  forgetFindings();
   showTrouble(reason);
   void refresh();
 }
@@ -129,7 +132,10 @@ find("#sign-in").addEventListener("submit", (event) => {
 });
 find("#sign-out").addEventListener("click", () => signOut(""));
 window.addEventListener("hashchange", async () => {
+  const from = document.activeElement;
   await refresh();
+  // The next Tab goes on from what was opened, unless the reader has moved on meanwhile.
+  if ([from, document.body].includes(document.activeElement) && from instanceof HTMLAnchorElement) find("#verdict").focus({ preventScroll: true });
   find("#verdict").scrollIntoView({ block: "nearest" });
 });
 turnJobsBy(refresh);

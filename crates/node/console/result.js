@@ -1,6 +1,6 @@
 // Loads a committed job's result, and lets the reader search it, page through it and save it.
 
-/** @import {Job, Live, Missing} from "./api.js" */
+/** @import {Job, Live, LiveSchedule, Missing} from "./api.js" */
 /** @import {Feeder, Loaded, Sheet} from "./feeders.js" */
 /** @import {Subject} from "./subject.js" */
 import * as api from "./api.js";
@@ -27,6 +27,7 @@ const measure = /** @type {HTMLSelectElement} */ (find("#measure"));
  * @property {string[][]} [liveLines] The whole file, with its shares and the keys that have no readings.
  * @property {Subject} [subject]
  * @property {string} keyColumn
+ * @property {(string | null | undefined)[]} counts The columns that only serve the missing shares.
  * @property {Sheet | null} sheet
  * @property {Missing | null} missing
  * @property {Loaded | null | undefined} before An earlier window's, once it has been looked for.
@@ -59,6 +60,7 @@ const fetchSheet = async (job, keyColumn) => sheetOf(parseCsv(await (await api.o
 export function showResult(subject) {
   const job = subject?.job?.state === "committed" ? subject.job : null;
   const keyColumn = subject?.schedule?.key_column ?? "feeder_id";
+  const counts = [subject?.schedule?.count_column, subject?.schedule?.expected_column];
   if (shown?.job.job_id !== job?.job_id || shown?.keyColumn !== keyColumn) {
     const nothing = { sheet: null, missing: null, before: undefined, judgedBy: null };
     if (!job?.schedule || job.schedule !== shown?.job.schedule) {
@@ -66,7 +68,7 @@ export function showResult(subject) {
       draw(find("#feeders"), []);
       showHistory(null);
     }
-    shown = job && subject && { job, subject, keyColumn, ...nothing, feeders: [], isLoading: false, failure: "" };
+    shown = job && subject && { job, subject, keyColumn, counts, ...nothing, feeders: [], isLoading: false, failure: "" };
     draw(find("#download-state"), []);
     rank();
   } else if (shown && job && subject) {
@@ -78,9 +80,10 @@ export function showResult(subject) {
 
 /**
  * @param {Live | null} live
- * @param {string | null} keyColumn
+ * @param {LiveSchedule | undefined} schedule
  */
-export async function showLive(live, keyColumn) {
+export async function showLive(live, schedule) {
+  const [keyColumn, counts] = [schedule?.key_column ?? null, [schedule?.count_column]];
   if (!live) return showResult(null);
   if (shown?.live?.id === live.id) return;
   const stub = { job_id: live.id, state: "committed", provisional: true, format: "csv", windows: [live.window], output_bytes: live.file.size };
@@ -94,7 +97,7 @@ export async function showLive(live, keyColumn) {
   const lines = keyColumn ? [header, ...rows.filter(hasValues)].map((row) => row.slice(0, -1)) : [header, ...rows];
   const sheet = fits(job) ? sheetOf(lines, keyColumn ?? "feeder_id") : null;
   if (!shown?.live) page = 0;
-  shown = { job, live, liveLines: [header, ...rows], keyColumn: keyColumn ?? "feeder_id", sheet, missing, before: null, judgedBy: null, feeders: [], isLoading: false, failure: "" };
+  shown = { job, live, liveLines: [header, ...rows], keyColumn: keyColumn ?? "feeder_id", counts, sheet, missing, before: null, judgedBy: null, feeders: [], isLoading: false, failure: "" };
   rank();
 }
 
@@ -158,7 +161,8 @@ function timeBefore({ job, before }) {
 function rank() {
   const measures = shown?.sheet?.measures ?? [];
   draw(measure, measures.map((name) => el("option", { value: name }, name)));
-  measure.value = measures.find((name) => name === chosenMeasure) ?? measures.find((name) => name.includes("peak")) ?? measures[0] ?? "";
+  const values = measures.filter((name) => !shown?.counts.includes(name));
+  measure.value = measures.find((name) => name === chosenMeasure) ?? values.find((name) => name.includes("peak")) ?? values[0] ?? measures[0] ?? "";
   if (shown) shown.feeders = feedersOf(shown, measure.value);
   // An island lacks nearly all of most feeders. Its own are those that it has most of.
   if (shown?.live?.isOfIsland) shown.feeders = shown.feeders.toSorted((a, b) => (a.share ?? 0.5) - (b.share ?? 0.5));

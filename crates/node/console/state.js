@@ -1,6 +1,7 @@
 // What a job is called, and its times.
 
 /** @import {Job, Run, Schedule, Slot} from "./api.js" */
+import { now } from "./api.js";
 
 /**
  * The one verdict, wherever a job is shown.
@@ -17,7 +18,7 @@ export function stateOf({ state, provisional, withdrawn_input, outdated }) {
 export const shownRun = (slot) => slot.runs.find((run) => run.job_id === slot.job_id);
 
 /** @type {(job: Job) => number} */
-export const secondsOf = (job) => Math.max(0, (job.ended_unix_ms ?? Date.now()) - job.submitted_unix_ms) / 1000;
+export const secondsOf = (job) => Math.max(0, (job.ended_unix_ms ?? now()) - job.submitted_unix_ms) / 1000;
 
 /** @type {(slotOrRun: {state: string}) => boolean} */
 export const hasResult = ({ state }) => state === "final" || state === "provisional";

@@ -1,7 +1,9 @@
 // The head of the result: whose it is, of which window, whether a newer one is there or due, and what it lacks.
 
 /** @import {Job, MissingSource, Run, Schedule} from "./api.js" */
+/** @import {Findings} from "./advice.js" */
 /** @import {Subject} from "./subject.js" */
+import { advice, withCode } from "./advice.js";
 import { alarm, badge, el, link, note } from "./dom.js";
 import { counted, duration, legible, names, percent } from "./format.js";
 import { hasResult, stateOf } from "./state.js";
@@ -9,29 +11,37 @@ import { hasResult, stateOf } from "./state.js";
 /**
  * @param {Subject} subject
  * @param {Schedule[]} schedules
+ * @param {Findings} findings
  */
-export function verdict(subject, schedules) {
+export function verdict(subject, schedules, findings) {
   const { chosen, name, job } = subject;
   const links = schedules.map((it) => link({ schedule: it.name }, it.name, chosen === null && it.name === name));
   const toLive = subject.schedule ? el("a", { href: `#${new URLSearchParams({ live: subject.schedule.name })}`, class: "aside" }, "Live figures") : "";
   const nav = links.length ? el("nav", {}, el("span", { class: "faint" }, "Newest result of"), ...links, toLive) : "";
-  if (!job) return [nav, el("h2", {}, "No result"), whyNone(subject), overdue(subject), failure(subject)];
+  const isNewestAbsent = chosen === null && subject.slots.find((slot) => hasResult(slot) || slot.state === "absent")?.state === "absent";
+  const absences = findings.absences.filter((it) => isNewestAbsent && it.schedule === name).map((it) => note(...withCode(it.text)));
+  if (!job) return [nav, el("h2", {}, "No result"), whyNone(subject), overdue(subject), ...absences, failure(subject), advice(name, null, findings)];
   const windows = job.windows.length ? ` for ${names(job.windows)}` : "";
   return [
     nav,
     el("h2", {}, `${name ?? `Query ${legible(job.job_id)}`}${windows} `, badge(stateOf(job))),
     inSlot(job, subject),
     chosen === null ? overdue(subject) : standing(job, subject),
+    ...absences,
     failure(subject),
     job.reason ? alarm(job.reason) : "",
     job.state === "committed" ? outdated(job, subject) : "",
     job.provisional ? warning(job) : "",
     job.later_rows ? alarm(`It lacks ${counted(job.later_rows, "row")} that arrived after its input was fixed.`) : "",
     job.given_up_boxes.length ? alarm(`Readings of ${names(job.given_up_boxes)} were given up, so a load may be higher than it looks.`) : "",
-    job.conflicting_rows ? alarm(`It leaves out ${counted(job.conflicting_rows, "row")} with the key and version of another, but other values.`) : "",
+    job.conflicting_rows && !job.provisional ? alarm(`${conflicts(job)}.`) : "",
     job.set_aside_rows ? alarm(`It lacks ${counted(job.set_aside_rows, "row")} set aside for an implausible time.`) : "",
+    [null, job.job_id].includes(subject.resultId) ? advice(name, job, findings) : "",
   ];
 }
+
+/** @type {(job: Job) => string} */
+const conflicts = (job) => `It leaves out ${counted(job.conflicting_rows, "row")} with the key and version of another, but other values`;
 
 /** @type {(isBad: boolean, ...text: (Node | string)[]) => HTMLElement} */
 const notice = (isBad, ...text) => el("p", { class: isBad ? "notice bad" : "notice" }, ...text);
@@ -130,6 +140,8 @@ function warning(job) {
       ...(missing_windows.length ? [`${table} had no result for ${names(missing_windows)}`] : []),
       ...(provisional_windows.length ? [`${table} had a provisional result for ${names(provisional_windows)}`] : []),
     ]),
+    ...(job.conflicting_rows ? [conflicts(job)] : []),
+    ...(job.unconfirmed_tables ?? []).map((table) => `Table ${table} has not been confirmed since a restore or a forced recovery`),
     ...expired_windows.map((window) => `Input of ${window} had expired`),
     ...tables_without_sources.map((table) => `Table ${table} has no source, so no receipt vouches for it`),
     ...left_out_segments.map((segment) => `Segment ${segment} was cut off and left out`),

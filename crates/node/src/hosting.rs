@@ -66,6 +66,7 @@ pub(crate) async fn run_schedules(node: Node) {
             scheduler.run(&lead),
             retention::keep(&node, lead.clone()),
             node.live.brief(&lead, tally),
+            node.keep_examining(&lead),
             crate::give_up::keep_giving_up(&node, &lead)
         );
     };

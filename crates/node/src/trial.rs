@@ -90,6 +90,7 @@ pub(crate) struct Planned {
     pub tables: Vec<String>,
     pub output_header: Bytes,
     pub result_columns: Vec<String>,
+    pub key_origins: Vec<xorcast_model::engine::KeyOrigin>,
     peak_bytes: usize,
 }
 
@@ -103,6 +104,7 @@ impl Trial for Planning {
             tables: it.tables(),
             output_header: it.output_header(),
             result_columns: it.result_columns(),
+            key_origins: it.key_origins(),
             peak_bytes,
         })?)
     }

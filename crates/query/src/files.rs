@@ -52,7 +52,7 @@ pub fn read(
     let mut reader = table.read(path, name)?;
     let stored = StoredColumns::of(table, &reader)?;
     let (mut writer, mut rows) = (ChunkWriter::new(stored.schema.clone()), 0);
-    let mut row_digest = RowDigest::of(table, &reader);
+    let mut row_digest = RowDigest::of(table);
     for batch in &mut reader {
         let batch = canonical(batch?)?;
         row_digest.iter_mut().for_each(|it| it.add(&batch));
@@ -72,7 +72,7 @@ pub fn read(
         rows,
         bad_rows: reader.take_bad_rows().refusals.rows,
         unpacked: reader.unpacked(),
-        row_digest: row_digest.and_then(|it| it.finish(&reader)),
+        row_digest: row_digest.and_then(RowDigest::finish),
     })
 }
 
@@ -97,7 +97,7 @@ pub fn read_by_window(
     let mut reader = table.read(path, name)?.setting_strays_aside(column, plausible_us);
     let mut stray_header = std::mem::take(&mut reader.head);
     let stored = StoredColumns::of(table, &reader)?;
-    let mut row_digest = RowDigest::of(table, &reader);
+    let mut row_digest = RowDigest::of(table);
     loop {
         let (batch, BadRows { refusals, csv, stray_csv, .. }) = (reader.next(), reader.take_bad_rows());
         if let Some(reason) = refusals.reasons.into_iter().next() {
@@ -125,7 +125,7 @@ pub fn read_by_window(
         }
     }
     reader.unpacked().into_iter().try_for_each(|digest| sink(Timed::Unpacked(digest)))?;
-    row_digest.and_then(|it| it.finish(&reader)).into_iter().try_for_each(|digest| sink(Timed::RowDigest(digest)))?;
+    row_digest.and_then(RowDigest::finish).into_iter().try_for_each(|digest| sink(Timed::RowDigest(digest)))?;
     let mut counts = passed_over.into_iter().sorted_unstable();
     counts.try_for_each(|(start_unix_s, rows)| sink(Timed::Rows(Window { start_unix_s }, rows)))?;
     finish(writers, sink)

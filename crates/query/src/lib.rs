@@ -9,6 +9,7 @@ mod empty_cell;
 mod error;
 mod explain;
 mod files;
+mod key_origin;
 mod leaf;
 mod merge;
 mod one_result;

@@ -10,8 +10,8 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use xorcast_model::engine::{
-    EngineError, Lender, OUT_OF_MEMORY, OutputFormat, Plan, Printer, Query, QueryTable, Resources, Result, ResultFile,
-    Reuse, Sink, Source, Stage, StageId, StageInfo, Step,
+    EngineError, KeyOrigin, Lender, OUT_OF_MEMORY, OutputFormat, Plan, Printer, Query, QueryTable, Resources, Result,
+    ResultFile, Reuse, Sink, Source, Stage, StageId, StageInfo, Step,
 };
 use xorcast_model::meter::metered;
 use xorcast_model::{Blob, Digest, Window};
@@ -242,6 +242,10 @@ impl Plan for SqlPlan {
 
     fn result_columns(&self) -> Vec<String> {
         xorcast_table::result_columns(&self.output)
+    }
+
+    fn key_origins(&self) -> Vec<KeyOrigin> {
+        crate::key_origin::of_outputs(&self.query)
     }
 
     fn explain(&self) -> String {

@@ -3,16 +3,16 @@
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::DataType;
 use xorcast_model::Digest;
-use xorcast_table::{Reader, Table};
+use xorcast_table::Table;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 #[derive(Default)]
 pub struct RowDigest(u128);
 
 impl RowDigest {
-    /// `None` if copies do no harm, or if a column that the table does not read may tell its rows from equal ones.
-    pub fn of(table: &Table, reader: &Reader) -> Option<Self> {
-        (table.minds_equal_files() && reader.unread_columns.is_empty()).then(Self::default)
+    /// `None` if copies do no harm.
+    pub fn of(table: &Table) -> Option<Self> {
+        table.minds_equal_files().then(Self::default)
     }
 
     pub fn add(&mut self, batch: &RecordBatch) {
@@ -35,9 +35,9 @@ impl RowDigest {
         self.0 = rows.iter().fold(self.0, |sum, row| sum.wrapping_add(xxh3_128(&row.to_le_bytes())));
     }
 
-    /// `None` without rows, or if a line that was skipped may tell them from equal ones.
-    pub fn finish(self, reader: &Reader) -> Option<Digest> {
-        (self.0 != 0 && !reader.has_skipped_text).then(|| Digest(self.0.to_le_bytes()))
+    /// `None` without rows.
+    pub fn finish(self) -> Option<Digest> {
+        (self.0 != 0).then(|| Digest(self.0.to_le_bytes()))
     }
 }
 

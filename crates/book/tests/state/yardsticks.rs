@@ -30,7 +30,7 @@ fn a_lookback_does_not_hide_what_a_window_lacks() {
 fn counts_by_another_version_of_a_lookup_table_prove_no_loss() {
     let joined = load_with(|it| {
         it.tables.insert("names".into());
-        it.coverage = Some(Coverage { key: "k".into(), count: "n".into() });
+        it.coverage = Some(Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() });
     });
     let mut state = after([create("names", true), load_names(90), joined]);
     apply(&mut state, (0..3).flat_map(|index| vouched(nth(index), index as u64)));
@@ -141,7 +141,7 @@ fn a_small_query_hears_that_a_result_is_due() {
 
 #[test]
 fn expired_outputs_stay_for_as_long_as_a_kept_result_is_judged_by_them() {
-    let coverage = Some(Coverage { key: "k".into(), count: "n".into() });
+    let coverage = Some(Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() });
     let mut state = after([load_with(|it| (it.coverage, it.keep_s) = (coverage, Some(1_800)))]);
     // The first is the last whole one for all up to the eighth, though the third becomes whole afterwards.
     for index in 0..14 {

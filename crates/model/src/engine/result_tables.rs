@@ -64,3 +64,19 @@ pub enum EmptyCell {
     Text,
     Either,
 }
+
+/// What decides under which value of an output column a reading is counted.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode, serde::Serialize, serde::Deserialize,
+)]
+#[cbor(index_only)]
+pub enum KeyOrigin {
+    #[n(0)]
+    Readings,
+    /// Meters may move with each version of the table.
+    #[n(1)]
+    Lookup,
+    /// Meters may move at any time, as with `valid_from`.
+    #[n(2)]
+    TimedLookup,
+}

@@ -191,6 +191,11 @@ pub trait Plan: Send + Sync {
         EmptyCell::Either
     }
 
+    /// For each column of the output.
+    fn key_origins(&self) -> Vec<super::KeyOrigin> {
+        Vec::new()
+    }
+
     /// The columns of the table that this query's results would make, each as in a `CREATE TABLE` statement.
     fn result_columns(&self) -> Vec<String> {
         Vec::new()

@@ -40,6 +40,9 @@ pub struct SetSchedule {
     pub key_column: Option<String>,
     /// The output column that counts the readings behind each row.
     pub count_column: Option<String>,
+    /// The output column that says how many readings should be behind each row. Without it, earlier results tell.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expected_column: Option<String>,
     /// A higher one goes first. By default 0.
     pub priority: Option<i32>,
     /// The length of its windows. By default that of its tables' windows.
@@ -50,6 +53,14 @@ pub struct SetSchedule {
     pub lookahead_s: Option<u32>,
     /// How long after its window's close a result is kept. 0 is for ever, as by default.
     pub keep_s: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AcceptCounts {
+    pub name: String,
+    /// The first window whose counts are normal.
+    pub from: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -176,6 +187,7 @@ pub struct Schedule {
     pub deadline_s: Option<f64>,
     pub key_column: Option<String>,
     pub count_column: Option<String>,
+    pub expected_column: Option<String>,
     pub priority: i32,
     pub lookback_s: u32,
     #[serde(default)]

@@ -9,9 +9,10 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 20] = [
+const FILES: [(&str, &str, &str); 21] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
+    ("/console/advice.js", SCRIPT, include_str!("../../console/advice.js")),
     ("/console/api.js", SCRIPT, include_str!("../../console/api.js")),
     ("/console/chart.js", SCRIPT, include_str!("../../console/chart.js")),
     ("/console/csv.js", SCRIPT, include_str!("../../console/csv.js")),

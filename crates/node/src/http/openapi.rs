@@ -80,6 +80,7 @@ pub(super) trait Argument {
 
 impl<T> Argument for State<T> {}
 impl<T> Argument for Extension<T> {}
+impl Argument for axum::http::HeaderMap {}
 
 impl<T: JsonSchema> Argument for Params<T> {
     fn describe(operation: &mut Value, document: &mut Document) {

@@ -54,6 +54,12 @@ pub(super) fn add_to(routes: &mut Routes) {
         "Removes a schedule and cancels its running jobs and backfills. Its results stay",
     );
     routes.post(
+        "/v1/schedule/accept-counts",
+        Role::Admin,
+        accept_counts,
+        "Says that a fall in counts is no loss: results from this window on are not compared with earlier ones",
+    );
+    routes.post(
         "/v1/schedule/backfill",
         Role::Admin,
         backfill,
@@ -104,6 +110,14 @@ async fn remove_schedule(
     Payload(request): Payload<api::RemoveSchedule>,
 ) -> Result<Json<()>> {
     api.node.remove_schedule(&caller.0, request.name).await.map(Json)
+}
+
+async fn accept_counts(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<api::AcceptCounts>,
+) -> Result<Json<api::AcceptCounts>> {
+    api.node.accept_counts(&caller.0, request).await.map(Json)
 }
 
 async fn backfill(

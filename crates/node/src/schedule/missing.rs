@@ -1,8 +1,8 @@
 //! What share of each key a result probably lacks.
 //!
 //! The schedule names two columns of its output: a key, and a count of input rows. A key's count is compared with the
-//! highest that it had in the results just before, and in the last whole one. That takes no further job, and a key
-//! that is missing altogether shows up too.
+//! highest that it had in earlier results. That takes no further job, and a key that is missing altogether shows up too.
+//! A third column may say what is due instead.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,14 +13,17 @@ use futures::TryStreamExt;
 use futures::future::{join_all, join3, try_join};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{BASELINE_WINDOWS, Baseline, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Peers, Usual};
+use xorcast_archive::place_of;
+use xorcast_catalog::{Baseline, Baselines, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Peers, Rule, Usual};
 use xorcast_live::Tally;
-use xorcast_model::engine::{Engine, OutputFormat};
+use xorcast_model::engine::{Engine, KeyOrigin, OutputFormat};
 use xorcast_vault::margin;
 
-use crate::{Error, Node, Result, api};
+use crate::{Error, ErrorKind, Node, Result, api};
 
-const TALLIES_KEPT_MAX: usize = 2 * (BASELINE_WINDOWS + 2);
+const TALLIES_KEPT_MAX: usize = 64;
+/// In all of them, which is about 60 MB.
+const KEYS_KEPT_MAX: usize = 2_400_000;
 /// How often the keepers of an output that is slow to come are asked whether they are there.
 const REACH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -43,6 +46,30 @@ impl Tallies {
 }
 
 impl Node {
+    /// From the key, count and expected columns that a request names, or else those that its schedule has.
+    pub(super) fn coverage(
+        &self,
+        named: [Option<String>; 3],
+        kept: Option<Coverage>,
+        header: &[u8],
+        origins: &[KeyOrigin],
+    ) -> Result<Option<Coverage>> {
+        let knows_shares = self.catalog.rules().has(Rule::KnownShares);
+        let check = |it: &Coverage| it.of_expected().iter().chain([it]).try_for_each(|it| tally(header, it).map(drop));
+        let coverage = match named {
+            [None, None, None] => kept.filter(|it| check(it).is_ok()),
+            [_, _, Some(_)] if !knows_shares => {
+                return Err(Error::new(ErrorKind::NotNow, "an expected column needs the upgrade to be finalized"));
+            }
+            [Some(key), Some(count), expected] => Some(Coverage { key, count, expected, key_origin: None }),
+            _ => return Err(Error::invalid("missing shares need a key column and a count column")),
+        };
+        let Some(coverage) = coverage else { return Ok(None) };
+        check(&coverage)?;
+        let origin = place_of(header, &coverage.key).and_then(|place| origins.get(place).copied());
+        Ok(Some(Coverage { key_origin: origin.filter(|_| knows_shares), ..coverage }))
+    }
+
     pub async fn missing(&self, job_id: &str) -> Result<api::Missing> {
         self.missing_of(&self.find_job(job_id).await?).await
     }
@@ -52,11 +79,15 @@ impl Node {
         let (schedules, baselines) =
             try_join(self.catalog.schedules(self.deadline()), self.catalog.baselines(job.id.clone(), self.deadline()))
                 .await?;
-        let (missing_share, given_up) = (baselines.share_of_rows(job), &baselines.given_up);
+        let missing_share = baselines.share_of_rows(job);
         let Some(coverage) = job.schedule.as_ref().and_then(|name| schedules.get(name)?.coverage.as_ref()) else {
             return Ok(overall(missing_share));
         };
-        let Peers { alike, others, span_lookups, .. } = baselines.peers(job);
+        if let Some(expected) = coverage.of_expected() {
+            return Ok(self.missing_as_stated(job, coverage, &expected, &baselines).await.unwrap_or(overall(None)));
+        }
+        let peers = baselines.peers(job);
+        let (moves, Peers { alike, others, .. }) = (peers.moves(job, coverage), peers);
         // The result itself must not be held back, and shares that are unknown mislead nobody.
         let tally = async |job: &Job| self.tally_in_reach(job, coverage).await;
         let tally_all = |results: &[&'_ Baseline]| {
@@ -64,23 +95,26 @@ impl Node {
         };
         // Other SQL may lack the columns.
         let (own, tallies, other_tallies) = join3(tally(job), tally_all(&alike), tally_all(&others)).await;
+        let mut all = alike.iter().zip(&tallies).chain(others.iter().zip(&other_tallies));
+        let lacks_peak =
+            all.any(|((it, _), tally)| tally.is_none() && it.sql == job.sql && baselines.lasting.contains(&it.id));
         let has_all = tallies.iter().all(Option::is_some);
         let Some(own) = own.filter(|_| has_all || job.is_provisional()) else { return Ok(overall(missing_share)) };
         let (alike, tallies): (Vec<_>, Vec<_>) =
             alike.into_iter().zip(tallies).filter_map(|(it, tally)| Some((it, tally?))).unzip();
         let other_tallies = Vec::from_iter(other_tallies.into_iter().flatten());
         let is_blind = !others.is_empty() && tallies.is_empty() && other_tallies.is_empty();
-        let evidence = if is_blind { Evidence::None } else { Evidence::of(job, given_up, &alike) };
+        let evidence =
+            if is_blind { Evidence::None } else { baselines.evidence(job, &alike).unless_partial(lacks_peak) };
         // The query counts a corrected reading once, and the input has it twice.
-        let total = |tally: &Arc<Tally>| tally.iter().fold(0, |sum: u64, (_, count)| sum.saturating_add(count));
+        let total = |tally: &Arc<Tally>| tally.total();
         let usual_total =
             Usual { alike: tallies.iter().map(total).max(), other: other_tallies.iter().map(total).max(), moved: None };
         let missing_share =
             usual_total.alike.filter(|_| has_all).map_or(missing_share, |_| evidence.share(total(&own), usual_total));
         let keys = BTreeSet::from_iter(tallies.iter().chain(&other_tallies).chain([&own]).flat_map(|it| it.keys()));
         let most = |tallies: &[Arc<Tally>], key| tallies.iter().filter_map(|it| it.get(key)).max();
-        let gains = own.iter().map(|(key, count)| count.saturating_sub(most(&tallies, key).unwrap_or(0)));
-        let moved = span_lookups.then(|| gains.fold(0, u64::saturating_add));
+        let (evidence, moved) = moves.map_or((evidence, None), |it| it.leave(evidence, own.total(), usual_total));
         let keys = keys.into_iter().map(|key| {
             let usual = Usual { alike: most(&tallies, key), other: most(&other_tallies, key), moved };
             api::KeyShare { key: key.to_owned(), missing_share: evidence.share(own.get(key).unwrap_or(0), usual) }
@@ -88,12 +122,38 @@ impl Node {
         Ok(api::Missing { missing_share, key_column: Some(coverage.key.clone()), keys: keys.collect() })
     }
 
+    /// Of a key that has no row any more, the query says nothing.
+    async fn missing_as_stated(
+        &self,
+        job: &Job,
+        coverage: &Coverage,
+        expected: &Coverage,
+        baselines: &Baselines,
+    ) -> Option<api::Missing> {
+        let (own, due) = (self.tally_in_reach(job, coverage).await?, self.tally_in_reach(job, expected).await?);
+        let earlier = baselines.earlier.iter().filter(|(it, _)| it.sql == job.sql).map(|(it, _)| it.clone());
+        let earlier = join_all(Vec::from_iter(earlier.map(async |it| self.tally_in_reach(&it, expected).await))).await;
+        let keys = BTreeSet::from_iter(earlier.iter().flatten().chain([&due]).flat_map(|it| it.keys()));
+        let share = |count, due| Evidence::of_stated(job).share(count, Usual::stated(due));
+        let present = due.iter().map(|(key, due)| own.get(key).unwrap_or(0).min(due)).fold(0, u64::saturating_add);
+        let missing_share = share(present, due.total()).filter(|&it| it > 0.0 || keys.len() == due.len());
+        let keys = keys.into_iter().map(|key| api::KeyShare {
+            key: key.to_owned(),
+            missing_share: own.get(key).zip(due.get(key)).and_then(|(count, due)| share(count, due)),
+        });
+        Some(api::Missing { missing_share, key_column: Some(coverage.key.clone()), keys: keys.collect() })
+    }
+
     pub(crate) async fn tally_in_reach(&self, job: &Job, coverage: &Coverage) -> Option<Arc<Tally>> {
-        let tally = tokio::select! { biased;
+        let tally = self.try_tally(job, coverage).await;
+        tally.inspect_err(|error| tracing::debug!(job = ?job.id, %error, "cannot count a result's keys")).ok()
+    }
+
+    pub(super) async fn try_tally(&self, job: &Job, coverage: &Coverage) -> Result<Arc<Tally>> {
+        tokio::select! { biased;
             tally = self.tally_of(job, coverage) => tally,
             () = self.until_out_of_reach(job) => Err(Error::unavailable("its output is out of reach")),
-        };
-        tally.inspect_err(|error| tracing::debug!(job = ?job.id, %error, "cannot count a result's keys")).ok()
+        }
     }
 
     async fn until_out_of_reach(&self, job: &Job) {
@@ -128,7 +188,13 @@ impl Node {
         };
         let tally = Arc::new(self.cpu.brief(count).await?);
         let mut kept = self.tallies.0.lock();
+        kept.make_contiguous().sort_by_key(|it| std::cmp::Reverse(it.used_at));
         kept.truncate(TALLIES_KEPT_MAX - 1);
+        let mut keys = tally.len();
+        kept.retain(|it| {
+            keys += it.tally.len();
+            keys <= KEYS_KEPT_MAX
+        });
         let (job_id, coverage) = (job.id.clone(), coverage.clone());
         kept.push_front(KeptTally { job_id, coverage, tally: tally.clone(), used_at: Instant::now() });
         Ok(tally)

@@ -4,6 +4,7 @@ mod changes;
 mod empty_cells;
 mod history;
 mod missing;
+mod normal;
 mod one_result;
 mod reach;
 mod result_columns;
@@ -18,7 +19,7 @@ mod watch;
 use std::collections::BTreeSet;
 
 use xorcast_catalog::{
-    Command, Coverage, DEFAULT_RETENTION_S, JobOptions, Rank, RankedSchedule, Reach, Schedule, ScheduleChange,
+    Command, DEFAULT_RETENTION_S, JobOptions, Rank, RankedSchedule, Reach, Schedule, ScheduleChange,
     schedule_behind, window_after,
 };
 use xorcast_model::Window;
@@ -55,6 +56,7 @@ impl Node {
             deadline_s,
             key_column,
             count_column,
+            expected_column,
             priority,
             every_s,
             lookback_s,
@@ -100,12 +102,8 @@ impl Node {
             OutputFormat::Csv => plan.output_header,
             OutputFormat::Parquet => self.plan_sql(&sql, OutputFormat::Csv).await?.0.output_header,
         };
-        let coverage = match (key_column, count_column) {
-            (None, None) => kept.and_then(|it| it.coverage.clone()).filter(|it| missing::tally(&header, it).is_ok()),
-            (Some(key), Some(count)) => Some(Coverage { key, count }),
-            _ => return Err(Error::invalid("missing shares need a key column and a count column")),
-        };
-        coverage.iter().try_for_each(|coverage| missing::tally(&header, coverage).map(drop))?;
+        let named = [key_column, count_column, expected_column];
+        let coverage = self.coverage(named, kept.and_then(|it| it.coverage.clone()), &header, &plan.key_origins)?;
         let from = match (from, &earlier) {
             (Some(from), _) => from.parse().map_err(Error::invalid)?,
             (None, Some(earlier)) => earlier.schedule.from,
@@ -241,6 +239,7 @@ fn no_schedule(name: &str) -> Error {
 }
 
 fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule, stuck: Option<&Window>) -> api::Schedule {
+    let expected_column = schedule.coverage.as_ref().and_then(|it| it.expected.clone());
     let (key_column, count_column) = schedule.coverage.map(|it| (it.key, it.count)).unzip();
     api::Schedule {
         name,
@@ -253,6 +252,7 @@ fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule, stuck: O
         deadline_s: schedule.deadline_ms.map(|it| f64::from(it) / 1e3),
         key_column,
         count_column,
+        expected_column,
         priority: rank.priority,
         lookback_s: reach.lookback_s,
         lookahead_s: reach.ahead_s(),

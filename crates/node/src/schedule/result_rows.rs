@@ -143,7 +143,7 @@ impl Reading {
         wanted
             .places
             .extend(self.shares.get().into_iter().flat_map(Shares::keys).filter_map(|it| place_of(header, it)));
-        if let Some(Coverage { key, count }) = &self.counted {
+        if let Some(Coverage { key, count, .. }) = &self.counted {
             wanted.places = [key, count].into_iter().filter_map(|it| place_of(header, it)).collect();
             wanted.values.retain(|&place, _| Some(place) == place_of(header, key));
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use xorcast_archive::{cells_at, place_of};
-use xorcast_catalog::{Bundle, Bundled, Coverage, Edition, Usual, Yardstick, Yardsticks};
+use xorcast_catalog::{Bundle, Coverage, Edition, Evidence, Usual, Yardstick, Yardsticks};
 use xorcast_model::engine::{Engine, OutputFormat, ResultFile, RowNote};
 use xorcast_model::{Scratch, Window};
 use xorcast_vault::Unread;
@@ -26,8 +26,8 @@ pub(super) struct Shares {
     engine: Arc<dyn Engine>,
     yardsticks: BTreeMap<Window, (u32, Arc<Yardstick>)>,
     counts: Vec<(Coverage, Counts)>,
-    /// See [`Usual::moved`].
-    moved: BTreeMap<Window, u64>,
+    /// What is left of a yardstick's evidence where meters may have moved, and [`Usual::moved`].
+    moved: BTreeMap<Window, (Evidence, Option<u64>)>,
 }
 
 #[derive(Default)]
@@ -38,6 +38,8 @@ struct Counts {
     by_key: BTreeMap<Vec<u8>, Vec<(Edition, u64)>>,
     total: usize,
     keys_of: BTreeMap<Edition, usize>,
+    /// All keys count as the empty one.
+    are_totals: bool,
 }
 
 impl Counts {
@@ -51,6 +53,7 @@ impl Counts {
                 continue;
             }
             let count = str::from_utf8(count).ok().and_then(|it| it.parse().ok()).unwrap_or(NO_COUNT);
+            let key = if self.are_totals { &[] } else { key };
             if !self.by_key.contains_key(key) {
                 self.by_key.insert(key.to_vec(), Vec::new());
                 self.total += 4;
@@ -91,9 +94,13 @@ impl Counts {
         own.map(|&(_, count)| count).reduce(u64::saturating_add)
     }
 
+    fn most(&self, key: &[u8], editions: &[Edition]) -> Option<u64> {
+        editions.iter().filter_map(|&it| self.of(key, it)).max()
+    }
+
     /// Each key's count in `own`, and its highest in the `earlier` results.
     fn changes(&self, own: Edition, earlier: &[Edition]) -> impl Iterator<Item = (u64, u64)> {
-        let most = |key: &[u8], all: &[Edition]| all.iter().filter_map(|&it| self.of(key, it)).max().unwrap_or(0);
+        let most = |key: &[u8], all: &[Edition]| self.most(key, all).unwrap_or(0);
         self.by_key.keys().map(move |key| (most(key, &[own]), most(key, earlier)))
     }
 }
@@ -102,6 +109,10 @@ impl Shares {
     /// The columns by which its results are judged.
     pub fn keys(&self) -> impl Iterator<Item = &String> {
         self.counts.iter().map(|(coverage, _)| &coverage.key)
+    }
+
+    fn counts_by(&self, coverage: &Coverage) -> Option<&Counts> {
+        self.counts.iter().find(|(it, _)| it == coverage).map(|(_, counts)| counts)
     }
 
     /// That of a result which has no keys.
@@ -125,29 +136,44 @@ impl Shares {
     pub fn of_rows(&self, text: &[u8], window_of: impl Fn(usize) -> Window) -> Vec<Option<f64>> {
         let mut shares = Vec::from_iter((0..cells_at(text, 0).count()).map(|row| self.overall(window_of(row))));
         for (coverage, counts) in &self.counts {
+            let due = coverage.of_expected().and_then(|it| self.counts_by(&it));
             let keys = place_of(text, &coverage.key).into_iter().flat_map(|place| cells_at(text, place));
             for (row, key) in keys.enumerate() {
                 let window = window_of(row);
                 let Some((revision, yardstick)) = self.yardsticks.get(&window) else { continue };
                 let Yardstick::ByKey { coverage: own, evidence, alike, others, .. } = &**yardstick else { continue };
-                let earlier = |all: &[(i64, u32)]| Vec::from_iter(all.iter().map(|&it| Yardstick::edition(window, it)));
-                let (alike, others) = (earlier(alike), earlier(others));
-                let most = |all: &[Edition]| all.iter().filter_map(|&it| counts.of(key, it)).max();
+                if own != coverage {
+                    continue;
+                }
+                let (alike, others) = (editions(window, alike), editions(window, others));
+                let (evidence, moved) = self.moved.get(&window).copied().unwrap_or((*evidence, None));
                 let is_known = |it: &Edition| counts.counted.contains(it);
                 let is_blind = alike.is_empty() && !others.is_empty() && !others.iter().any(is_known);
-                if own == coverage && !is_blind && alike.iter().all(is_known) {
-                    let usual =
-                        Usual { alike: most(&alike), other: most(&others), moved: self.moved.get(&window).copied() };
-                    let is_counted = |&count: &u64| ![Some(count), usual.alike, usual.other].contains(&Some(NO_COUNT));
-                    shares[row] = counts
-                        .of(key, (window, *revision))
-                        .filter(is_counted)
-                        .and_then(|count| evidence.share(count, usual));
-                }
+                let usual = match due {
+                    Some(due) => due.of(key, (window, *revision)).map(Usual::stated),
+                    None if is_blind || !alike.iter().all(is_known) => None,
+                    None => Some(Usual { alike: counts.most(key, &alike), other: counts.most(key, &others), moved }),
+                };
+                let is_counted =
+                    |(count, usual): &(u64, Usual)| ![Some(*count), usual.alike, usual.other].contains(&Some(NO_COUNT));
+                let counted = counts.of(key, (window, *revision)).zip(usual).filter(is_counted);
+                shares[row] = counted.and_then(|(count, usual)| evidence.share(count, usual));
             }
         }
         shares
     }
+}
+
+fn editions(own: Window, peers: &[(i64, u32)]) -> Vec<Edition> {
+    peers.iter().map(|&it| Yardstick::edition(own, it)).collect()
+}
+
+fn only(bundles: &[Bundle], is_needed: impl Fn(Edition) -> bool) -> Vec<Bundle> {
+    let needed = bundles.iter().filter_map(|Bundle { store, results, bytes }| {
+        let results = Vec::from_iter(results.iter().filter(|it| is_needed((it.window, it.revision))).cloned());
+        (!results.is_empty()).then(|| Bundle { store: store.clone(), results, bytes: *bytes })
+    });
+    needed.collect()
 }
 
 fn counts_in_parquet(engine: &dyn Engine, file: &ResultFile, coverage: &Coverage) -> Result<Option<Vec<u8>>> {
@@ -178,46 +204,59 @@ impl Node {
             counts: Vec::new(),
             moved: BTreeMap::new(),
         };
-        let mut results = results.into_iter();
+        let (mut results, all_keys) = (results.into_iter(), Reading::new(reading.table.clone(), None));
         for (count, yardstick) in runs {
             let (own, yardstick) = (Vec::from_iter(results.by_ref().take(count)), yardstick.map(Arc::new));
             let Some(yardstick) = yardstick else { continue };
             shares
                 .yardsticks
                 .extend(own.iter().map(|&((window, revision), _)| (window, (revision, yardstick.clone()))));
-            let Yardstick::ByKey { coverage, alike, span_lookups, .. } = &*yardstick else { continue };
-            let place = shares.counts.iter().position(|(it, _)| it == coverage).unwrap_or(shares.counts.len());
-            if place == shares.counts.len() {
-                shares.counts.push((coverage.clone(), self.count_keys(reading, coverage, bundles.clone()).await?));
+            let Yardstick::ByKey { coverage, evidence, alike, span_lookups, .. } = &*yardstick else { continue };
+            for coverage in coverage.of_expected().iter().chain([coverage]) {
+                if shares.counts_by(coverage).is_none() {
+                    let counts = self.count_keys(reading, coverage, bundles.clone(), false).await?;
+                    shares.counts.push((coverage.clone(), counts));
+                }
             }
+            // Results of cluster version 2 keep their shares: a key may have given away what all others have gained.
             for (own, _) in own.into_iter().filter(|_| *span_lookups == Some(true)) {
-                let earlier = Vec::from_iter(alike.iter().map(|&it| Yardstick::edition(own.0, it)));
-                let has_fall = shares.counts[place].1.changes(own, &earlier).any(|(count, usual)| count < usual);
-                let moved = if has_fall { self.gains(reading, coverage, &bundles, own, &earlier).await? } else { 0 };
-                shares.moved.insert(own.0, moved);
+                let (earlier, mut gains) = (editions(own.0, alike), 0);
+                if shares.counts_by(coverage).is_some_and(|it| it.changes(own, &earlier).any(|it| it.0 < it.1)) {
+                    let needed = only(&bundles, |it| it == own || earlier.contains(&it));
+                    let all = self.count_keys(&all_keys, coverage, needed, false).await?;
+                    gains = all.changes(own, &earlier).map(|it| it.0.saturating_sub(it.1)).fold(0, u64::saturating_add);
+                }
+                shares.moved.insert(own.0, (*evidence, Some(gains)));
             }
         }
+        self.allow_for_moves(&all_keys, &bundles, &mut shares).await?;
         reading.set_shares(shares);
         Ok(())
     }
 
-    /// Of all keys together, even those that the query does not read.
-    async fn gains(
-        &self,
-        reading: &Reading,
-        coverage: &Coverage,
-        bundles: &[Bundle],
-        own: Edition,
-        earlier: &[Edition],
-    ) -> Result<u64> {
-        let is_needed = |it: &&Bundled| (it.window, it.revision) == own || earlier.contains(&(it.window, it.revision));
-        let needed = bundles.iter().filter_map(|Bundle { store, results, bytes }| {
-            let results = Vec::from_iter(results.iter().filter(is_needed).cloned());
-            (!results.is_empty()).then(|| Bundle { store: store.clone(), results, bytes: *bytes })
-        });
-        let (all_keys, needed) = (Reading::new(reading.table.clone(), None), Vec::from_iter(needed));
-        let counts = self.count_keys(&all_keys, coverage, needed).await?;
-        Ok(counts.changes(own, earlier).map(|(count, usual)| count.saturating_sub(usual)).fold(0, u64::saturating_add))
+    /// That takes the counts of all keys together, even of those that the query does not read.
+    async fn allow_for_moves(&self, all_keys: &Reading, bundles: &[Bundle], shares: &mut Shares) -> Result<()> {
+        for (coverage, _) in &shares.counts {
+            let movable = shares.yardsticks.iter().filter_map(|(&window, (revision, yardstick))| match &**yardstick {
+                Yardstick::ByKey { coverage: own, evidence, alike, others, moves: Some(moves), .. }
+                    if own == coverage =>
+                {
+                    Some(((window, *revision), *evidence, *moves, editions(window, alike), editions(window, others)))
+                }
+                _ => None,
+            });
+            let movable = Vec::from_iter(movable);
+            let needed = BTreeSet::from_iter(movable.iter().flat_map(|it| it.3.iter().chain(&it.4).chain([&it.0])));
+            if needed.is_empty() {
+                continue;
+            }
+            let totals = self.count_keys(all_keys, coverage, only(bundles, |it| needed.contains(&it)), true).await?;
+            for (own, evidence, moves, alike, others) in movable {
+                let usual = Usual { alike: totals.most(&[], &alike), other: totals.most(&[], &others), moved: None };
+                shares.moved.insert(own.0, moves.leave(evidence, totals.of(&[], own).unwrap_or(0), usual));
+            }
+        }
+        Ok(())
     }
 
     /// Leaves out those that are lost for good, so that they make shares unknown and hold nothing up.
@@ -240,12 +279,18 @@ impl Node {
         }
     }
 
-    async fn count_keys(&self, reading: &Reading, coverage: &Coverage, bundles: Vec<Bundle>) -> Result<Counts> {
+    async fn count_keys(
+        &self,
+        reading: &Reading,
+        coverage: &Coverage,
+        bundles: Vec<Bundle>,
+        are_totals: bool,
+    ) -> Result<Counts> {
         let (counting, coverage) = (Arc::new(reading.for_counts(coverage.clone())), coverage.clone());
         let fetched = self.fetch_unless_lost(&counting, bundles).await?;
         let engine = self.engine.clone();
         let count = move || {
-            let mut counts = Counts::default();
+            let mut counts = Counts { are_totals, ..Counts::default() };
             for mut one in fetched {
                 if let Fetched::File(file, _) = &mut one
                     && let Some(text) = counts_in_parquet(&*engine, file, &coverage)?
@@ -273,7 +318,8 @@ mod tests {
 
     #[test]
     fn a_result_with_too_many_keys_is_not_counted() {
-        let (mut counts, coverage) = (Counts::default(), Coverage { key: "k".into(), count: "n".into() });
+        let (mut counts, coverage) =
+            (Counts::default(), Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() });
         for (revision, keys) in [(1, 2), (2, COUNTS_MAX / 4)] {
             let text = String::from_iter((0..keys).map(|key| format!("{key},7\n")));
             counts.counted.insert((Window::UNTIMED, revision));

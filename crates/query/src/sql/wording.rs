@@ -112,6 +112,7 @@ pub fn message(error: &DataFusionError) -> String {
         },
         root => root.message().into_owned(),
     };
+    let text = if text.contains(super::names::NAMED.name) { super::names::unmarked(&text) } else { text };
     let text = wrong_arguments(&text).unwrap_or(text);
     let text = ENDINGS.iter().fold(text.as_str(), |text, ending| text.split(ending).next().unwrap_or(text));
     let text = text.replace("isn't a common type to coerce", "is no common type for").replace("Can't", "Cannot");

@@ -95,7 +95,7 @@ fn the_reference_run_agrees_with_duckdb() {
             file.extend(piece);
             Ok(())
         });
-        complaint(case, done.map(|()| String::from_utf8(file).unwrap()))
+        complaint(case, done.map(|_| String::from_utf8(file).unwrap()))
     };
     let complaints = cases().iter().filter_map(check).collect_vec();
     assert!(complaints.is_empty(), "{}", complaints.join("\n"));

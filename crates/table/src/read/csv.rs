@@ -19,7 +19,7 @@ use super::header::{self, Header};
 use super::number::{self, Numbers};
 use super::origin::Origin;
 use super::rows::{self, Span};
-use super::sieve::{Misfit, Sieve, says_something};
+use super::sieve::{Misfit, Sieve};
 use super::text::Decoded;
 use super::thousands::{self, Thousands};
 use super::titles::Neighbours;
@@ -68,9 +68,7 @@ impl CsvFile {
             text.line_end = b'\r';
         }
         let has_header = header.headless != Some(Headless::Absent);
-        let mut sieve = Sieve::new(&table.options, if has_header { header.span.of(&text.bytes) } else { &[] });
-        let mut above = text.bytes[..start as usize].split(|byte| matches!(byte, b'\n' | b'\r'));
-        sieve.has_skipped_text = above.any(|line| says_something(line, header.delimiter));
+        let sieve = Sieve::new(&table.options, if has_header { header.span.of(&text.bytes) } else { &[] });
         let (options, assembler) = (Options { encoding, ..table.options.clone() }, Assembler::new(table));
         let names = if has_header { [header.span.of(&text.bytes), b"\n"].concat() } else { Vec::new() };
         let head = bad_rows::head(table, names);
@@ -97,10 +95,6 @@ impl CsvFile {
         }
         file.text.discard(if has_header { end } else { start } as usize)?;
         Ok(file)
-    }
-
-    pub fn has_skipped_text(&self) -> bool {
-        self.sieve.has_skipped_text
     }
 
     pub fn next_batch(&mut self, bad_rows: Option<&mut BadRows>) -> Result<Option<RecordBatch>, Fault> {

@@ -59,8 +59,6 @@ pub struct Reader {
     /// The later columns are all NULL, since the file lacks them.
     pub width: usize,
     pub unread_columns: Vec<String>,
-    /// It has a title, a comment or a footer. That is known at the end.
-    pub has_skipped_text: bool,
     /// With this above them, the table reads the lines of [`BadRows`] as it did in the file.
     pub head: Vec<u8>,
     /// `None` if a bad row is an error.
@@ -143,7 +141,6 @@ impl Table {
         let allowance = Some(self.options.intake_rules()).filter(|it| it.bad_rows_ppm > 0);
         let bad_rows = allowance.map(|_| BadRows::default());
         Ok(Reader {
-            has_skipped_text: false,
             name: name.into(),
             source: Some(source),
             width,
@@ -207,7 +204,6 @@ impl Iterator for Reader {
 
     fn next(&mut self) -> Option<Self::Item> {
         let batch = self.source.as_mut()?.next_batch(self.bad_rows.as_mut());
-        self.has_skipped_text = matches!(&self.source, Some(Source::Csv(file)) if file.has_skipped_text());
         match &batch {
             Ok(Some(batch)) => self.good_rows += batch.num_rows() as u64,
             _ => self.source = None,

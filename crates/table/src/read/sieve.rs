@@ -32,8 +32,6 @@ pub struct Sieve {
     pub below_footers: Vec<Vec<usize>>,
     /// For each repeated header, the number of cells before it. The caller checks and clears them.
     pub part_ends: Vec<usize>,
-    /// A title, a comment or a footer, which may be all that names the meter of the rows.
-    pub has_skipped_text: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -64,7 +62,6 @@ impl Sieve {
             footer_rows: Vec::new(),
             below_footers: Vec::new(),
             part_ends: Vec::new(),
-            has_skipped_text: false,
         }
     }
 
@@ -138,9 +135,8 @@ impl Sieve {
             || self.is_remark(line, row[0].of(text))
             || self.is_padded_title(line, &text[end as usize..])
         {
-            self.has_skipped_text |= says_something(line, header.delimiter);
+            // It holds no row.
         } else if self.footer_lines > 0 || begins_with_any(line, &self.footers) {
-            self.has_skipped_text = true;
             if self.footer_lines == 0 || self.below_footers.is_empty() {
                 self.below_footers.push(Vec::new());
             }
@@ -193,12 +189,6 @@ impl Sieve {
         let mut lines = below.split(|byte| matches!(byte, b'\n' | b'\r')).take(2 * HEADER_LINES_MAX);
         is_padded(line) && lines.find(|line| !is_skipped(line)) == Some(&self.header_line)
     }
-}
-
-/// It is neither blank, nor Excel's line that names the delimiter.
-pub fn says_something(line: &[u8], delimiter: u8) -> bool {
-    let text = || line.iter().filter(|&&byte| !byte.is_ascii_whitespace() && byte != delimiter && byte != b'"');
-    text().next().is_some() && text().ne(b"sep=")
 }
 
 pub fn spans_lines(text: &[u8]) -> bool {

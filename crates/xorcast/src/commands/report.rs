@@ -93,7 +93,15 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
     for file in &job.refused_files {
         print(format_args!("{} refused {:?}: {}", file.node, file.name, file.reason))?;
     }
-    missing.iter().try_for_each(print_shares)
+    missing.iter().try_for_each(print_shares)?;
+    let is_short =
+        |it: &Missing| it.missing_share != Some(0.0) || it.keys.iter().any(|key| key.missing_share != Some(0.0));
+    match (&job.schedule, job.windows.last()) {
+        (Some(name), Some(window)) if !job.provisional && missing.iter().any(is_short) => print(format_args!(
+            "If meters were taken away or moved, say so: xorcast schedule accept-counts --name {name} --from {window}"
+        )),
+        _ => Ok(()),
+    }
 }
 
 fn percent(share: Option<f64>) -> String {

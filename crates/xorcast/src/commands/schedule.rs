@@ -8,7 +8,7 @@ use clap::{Args, Subcommand};
 use reqwest::header::HeaderMap;
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
-use xorcast_node::api::{Backfill, Backfilled, LiveQuery, RemoveSchedule, ResultQuery, Schedule, SetSchedule, Table};
+use xorcast_node::api::{AcceptCounts, Backfill, Backfilled, LiveQuery, RemoveSchedule, ResultQuery, Schedule, SetSchedule, Table};
 
 use super::{ClusterArg, FormatArg, ReportArg};
 use crate::exit::{bad_input, print};
@@ -28,6 +28,9 @@ pub enum Command {
         /// The output column that counts the readings behind each row
         #[arg(long, value_name = "COLUMN", requires = "key")]
         count: Option<String>,
+        /// The output column that says how many readings should be behind each row [default: earlier results tell]
+        #[arg(long, value_name = "COLUMN", requires = "count")]
+        expected: Option<String>,
         /// The first window [default: the current one]
         #[arg(long, value_name = "W")]
         from: Option<Window>,
@@ -69,6 +72,14 @@ pub enum Command {
         /// Replace results even if their table was made again, and may have fewer rows than they read
         #[arg(long)]
         accept_fewer_rows: bool,
+    },
+    /// Say that a fall in counts is no loss, as when meters were taken away. Missing shares then start afresh
+    AcceptCounts {
+        #[command(flatten)]
+        schedule: ScheduleArg,
+        /// The first window whose counts are normal
+        #[arg(long, value_name = "W")]
+        from: Window,
     },
     /// Keep a copy of the results in a folder, S3 or PostgreSQL, or post each to a webhook
     Follow(crate::follow::Args),
@@ -133,6 +144,7 @@ pub async fn execute(command: Command) -> Result<()> {
             sql,
             key,
             count,
+            expected,
             from,
             grace,
             deadline,
@@ -152,6 +164,7 @@ pub async fn execute(command: Command) -> Result<()> {
                 deadline_s: deadline,
                 key_column: key,
                 count_column: count,
+                expected_column: expected,
                 priority,
                 every_s: every,
                 lookback_s: lookback,
@@ -175,6 +188,11 @@ pub async fn execute(command: Command) -> Result<()> {
             let request =
                 Backfill { name, from: from.to_string(), to: to.map(|window| window.to_string()), accept_fewer_rows };
             announce_backfill(cluster.client()?.post("/v1/schedule/backfill", &request).await?)
+        }
+        Command::AcceptCounts { schedule: ScheduleArg { cluster, name }, from } => {
+            let request = AcceptCounts { name, from: from.to_string() };
+            let AcceptCounts { name, from } = cluster.client()?.post("/v1/schedule/accept-counts", &request).await?;
+            print(format_args!("results of {name} from window {from} on are no longer compared with earlier ones"))
         }
         Command::Follow(args) => crate::follow::follow(args).await,
         Command::List(cluster) => {

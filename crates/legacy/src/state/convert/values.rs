@@ -29,7 +29,7 @@ alike! {
     Failed => book::Failed { error, unix_ms }
     Cancelled => book::Cancelled { by }
     ResultGaps => book::ResultGaps { provisional, missing; unreadable: Default::default() }
-    Coverage => book::Coverage { key, count }
+    Coverage => book::Coverage { key, count; expected: None, key_origin: None }
     Rank => book::Rank { priority, made_at; made_unix_ms: None }
     Reach => book::Reach { lookback_s, step_s, results; given_lookback: None, lookahead_s: None }
     RankedSchedule => book::RankedSchedule { name, schedule, rank, reach }

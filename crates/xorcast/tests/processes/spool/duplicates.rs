@@ -164,28 +164,38 @@ fn the_same_rows_in_another_order_or_spelling_are_in_doubt() {
 }
 
 #[test]
-fn a_copy_is_in_doubt_unless_its_skipped_lines_say_something() {
+fn a_copy_is_in_doubt_whatever_its_skipped_lines_and_unread_columns_say() {
     let spools = Spools::with_schema(&SCHEMA.replace("WITH (", "WITH (comment = '#', footer = 'End', "), &["n000"]);
-    let text = |key: &str| format!("ts,k,v\n{},{key},1\n", spools.time(0));
-    let copies = [format!("\n{}\n", text("a")), format!("sep=;\n{}", text("a").replace(',', ";"))];
-    let others = ["# M1\n", "# M2\n", "End of M3\n", "End of M4\n"].map(|it| text("b") + it);
-    let texts = copies.into_iter().chain(others);
-    let files = Vec::from_iter((0..).zip(texts).map(|(name, text)| File::new(&format!("{name}.csv"), text)));
+    let texts = [
+        "\nts,k,v\nROW\n",
+        "Export of M1\nts,k,v\nROW\n",
+        "ts,k,v\nROW\n# M1\n",
+        "ts,k,v\nROW\nEnd of M1\n",
+        "ts,k,v,meter\nROW,M1\n",
+    ];
+    let file =
+        |name: String, text: &str, key| File::new(&name, text.replace("ROW", &format!("{},k{key},1", spools.time(0))));
+    let pairs = (0..).zip(texts).flat_map(|(key, text)| {
+        [file(format!("{key}.csv"), "ts,k,v\nROW\n", key), file(format!("copy{key}.csv"), text, key)]
+    });
+    let files = Vec::from_iter(pairs);
     spools.vouch("n000", 0, &Vec::from_iter(&files));
     files.iter().for_each(|file| spools.deliver("n000", file));
-    spools.waits(0, "may be a copy");
-    spools.operate(&format!("withdraw --node n000 --window {} --file 1.csv", spools.window(0)));
-    spools.ends_final(0, "a,1,1\nb,4,4\n");
+    for key in 0..texts.len() {
+        spools.waits(0, "may be a copy");
+        spools.operate(&format!("withdraw --node n000 --window {} --file copy{key}.csv", spools.window(0)));
+    }
+    spools.ends_final(0, &String::from_iter((0..texts.len()).map(|key| format!("k{key},1,1\n"))));
 }
 
 #[test]
-fn equal_rows_both_count_if_a_title_or_an_unread_column_tells_their_files_apart() {
+fn equal_rows_under_other_titles_both_count_once_an_operator_has_said_so() {
     let spools = Spools::new(&["n000"]);
-    let row = format!("{},a,1", spools.time(0));
-    let texts =
-        ["M1", "M2"].map(|it| [format!("ts,k,v,meter\n{row},{it}\n"), format!("Export of {it}\nts,k,v\n{row}\n")]);
-    let files = Vec::from_iter((0..).zip(texts.concat()).map(|(name, text)| File::new(&format!("{name}.csv"), text)));
+    let files = ["M1", "M2"]
+        .map(|it| File::new(&format!("{it}.csv"), format!("Export of {it}\nts,k,v\n{},a,1\n", spools.time(0))));
     spools.vouch("n000", 0, &Vec::from_iter(&files));
     files.iter().for_each(|file| spools.deliver("n000", file));
-    spools.ends_final(0, "a,4,4\n");
+    spools.waits(0, "may be a copy");
+    spools.operate(&format!("dismiss --window {} --keep-rows", spools.window(0)));
+    spools.ends_final(0, "a,2,2\n");
 }

@@ -1,0 +1,214 @@
+//! What is normal for a schedule: the few results that together have each key's highest count. So a fall that lasts
+//! never comes to look whole. The log has no counts, so the leader examines each result and says which to keep.
+
+use std::ops::Range;
+
+use minicbor::{Decode, Encode};
+use xorcast_input::{Position, Rule, Stamp};
+use xorcast_model::Window;
+
+use crate::command::Verdict;
+use crate::series::Series;
+use crate::{Applied, BASELINE_WINDOWS, Coverage, Job, Refusal, State};
+
+/// Every one is read for a result's shares.
+pub const PEAKS_MAX: usize = 8;
+/// So many results may wait for their examination and be read meanwhile.
+const UNEXAMINED_MAX: usize = 2 * BASELINE_WINDOWS;
+const EXAMINED_AT_ONCE_MAX: usize = 32;
+/// How far back in the feed the examination starts, and starts again when a peak has turned out to be wrong.
+const REEXAMINED_ENTRIES: usize = 700;
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Normal {
+    /// By an operator's word, the windows before this say nothing of those from it on.
+    #[n(0)]
+    pub from: Option<Window>,
+    /// The number of the feed's first entry that is not yet reflected here.
+    #[n(1)]
+    pub examined_to: usize,
+    #[n(2)]
+    pub peaks: Vec<Peak>,
+    /// Some key's highest count is in none of the peaks.
+    #[n(3)]
+    pub has_forgotten: bool,
+}
+
+/// A result that has a higher count than the others, for some key or in all.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+pub struct Peak {
+    #[n(0)]
+    pub job: Position,
+    /// Those of its own window, which can be told only while its input is kept.
+    #[n(1)]
+    pub rows: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(flat)]
+pub enum NormalChange {
+    /// Does nothing if an operator has spoken since.
+    #[n(0)]
+    Examined(#[n(0)] Normal),
+    #[n(1)]
+    Accept {
+        #[n(0)]
+        from: Window,
+        #[n(1)]
+        by: Stamp,
+    },
+}
+
+/// The leader's next step.
+pub struct Examination {
+    pub coverage: Option<Coverage>,
+    /// What it leads to, but for the peaks.
+    pub outcome: Normal,
+    /// The peaks so far, and the results to examine. Their jobs say where the outputs are.
+    pub results: Vec<(Peak, Job)>,
+}
+
+/// The results that stand for all that a window is to be compared with, beyond those just before it.
+#[derive(Default)]
+pub(crate) struct Lasting {
+    pub peaks: Vec<Peak>,
+    /// A higher count may be in none of them.
+    pub is_partial: bool,
+}
+
+impl State {
+    pub(crate) fn change_normal(&mut self, name: &str, change: NormalChange) -> Verdict {
+        if !self.rules().has(Rule::KnownShares) {
+            return Err(Refusal::Invalid("that needs cluster version 3: finalize the upgrade first".into()));
+        }
+        let Some(series) = self.series.get(name).filter(|_| self.schedules.contains_key(name)) else {
+            return Err(Refusal::Invalid(format!("there is no schedule {name:?}")));
+        };
+        let normal = match change {
+            NormalChange::Examined(normal) if normal.from == self.accepted_from(name) => normal,
+            NormalChange::Examined(_) => return Ok(Applied::Unchanged),
+            NormalChange::Accept { from, by } => {
+                let later = series.slots_in(from..Window { start_unix_s: i64::MAX });
+                let first = later.filter_map(|(_, slot)| slot.result.as_ref().map(|it| it.position)).min();
+                let entries = series.feed.range(0..series.feed_entries).rev();
+                let since = entries.take_while(|(_, entry)| first.is_some_and(|first| entry.at >= first)).count();
+                let examined_to = series.feed_entries - since;
+                self.record(by, format!("accepted the counts of schedule {name:?} from window {from} on"));
+                Normal { from: Some(from), examined_to, ..Normal::default() }
+            }
+        };
+        self.series_mut(name).normal = Some(normal);
+        Ok(Applied::Changed)
+    }
+
+    pub fn accepted_from(&self, name: &str) -> Option<Window> {
+        self.series.get(name)?.normal.as_ref()?.from
+    }
+
+    /// `None` if the schedule's query says itself what is due.
+    fn judged_series(&self, name: &str) -> Option<&Series> {
+        let states_due = self.schedules.get(name)?.schedule.coverage.as_ref().is_some_and(|it| it.expected.is_some());
+        self.series.get(name).filter(|_| !states_due && self.rules().has(Rule::KnownShares))
+    }
+
+    /// Those that have results to examine.
+    pub fn unexamined_schedules(&self) -> Vec<String> {
+        let is_behind = |it: &Series| it.normal.as_ref().map_or(0, |it| it.examined_to) < it.feed_entries;
+        self.schedules.keys().filter(|name| self.judged_series(name).is_some_and(is_behind)).cloned().collect()
+    }
+
+    pub fn examination(&self, name: &str) -> Option<Examination> {
+        let series = self.judged_series(name)?;
+        let mut outcome = self.sound_normal(name, series);
+        let entries = outcome.examined_to..series.feed_entries.min(outcome.examined_to + EXAMINED_AT_ONCE_MAX);
+        let new = Vec::from_iter(self.results_among(name, series, entries.clone(), &outcome));
+        outcome.examined_to = entries.end;
+        let new = new.into_iter().map(|job| Peak { job, rows: self.own_rows(&self.jobs.at(job)) });
+        let with_job = |peak: Peak| (peak, self.with_stored_place(self.jobs.at(peak.job).into_owned()));
+        let results = std::mem::take(&mut outcome.peaks).into_iter().chain(new).map(with_job).collect();
+        Some(Examination { coverage: self.schedules.get(name)?.schedule.coverage.clone(), outcome, results })
+    }
+
+    /// Without the peaks that have turned out to be wrong. They may have hidden lower ones, which must be found again.
+    fn sound_normal(&self, name: &str, series: &Series) -> Normal {
+        let start = series.feed_entries.saturating_sub(REEXAMINED_ENTRIES);
+        let mut normal = series.normal.clone().unwrap_or(Normal { examined_to: start, ..Normal::default() });
+        // One that was replaced stays until the examination has met its successor, which mostly has all its counts.
+        let is_wrong = |peak: &mut Peak| {
+            let job = self.jobs.at(peak.job);
+            let present = job.slot().and_then(|(_, window)| self.result(name, window)).map(|it| it.pin.position);
+            let was_met = |present| {
+                let examined = series.feed.range(0..normal.examined_to).rev().map(|(_, entry)| *entry);
+                examined.take_while(|it| it.at >= present).any(|it| it.job == present)
+            };
+            self.since_pin(&job).has_withdrawn_input || present.is_some_and(|it| it != peak.job && was_met(it))
+        };
+        if normal.peaks.extract_if(.., is_wrong).count() > 0 {
+            normal.examined_to = normal.examined_to.min(start);
+        }
+        normal
+    }
+
+    /// The jobs that these entries tell of, if they are results that may become peaks.
+    fn results_among<'a>(
+        &'a self,
+        name: &'a str,
+        series: &'a Series,
+        entries: Range<usize>,
+        normal: &'a Normal,
+    ) -> impl Iterator<Item = Position> + 'a {
+        let commits = series.feed.range(entries).filter(|(_, entry)| entry.standing.is_none());
+        commits.map(|(_, entry)| entry.job).filter(move |&position| {
+            let job = self.jobs.at(position);
+            let is_result = |(_, window)| {
+                Some(window) >= normal.from
+                    && self.stores_outputs_of(name, window)
+                    && series.slot(window).result.as_ref().is_some_and(|it| it.position == position)
+            };
+            normal.peaks.iter().all(|it| it.job != position)
+                && job.slot().is_some_and(is_result)
+                && !self.since_pin(&job).has_withdrawn_input
+        })
+    }
+
+    /// For a result of this window.
+    pub(crate) fn lasting(&self, name: &str, window: Window) -> Lasting {
+        let Some(series) = self.judged_series(name) else { return Lasting::default() };
+        let is_sound = |peak: &Peak| !self.since_pin(&self.jobs.at(peak.job)).has_withdrawn_input;
+        let noted = self.slot(name, window).and_then(|slot| slot.peaks.clone());
+        if let Some(peaks) = noted.filter(|it| it.iter().all(is_sound)) {
+            return Lasting { peaks, is_partial: false };
+        }
+        let normal = self.sound_normal(name, series);
+        let first = normal.examined_to.max(series.feed_entries.saturating_sub(REEXAMINED_ENTRIES));
+        let unexamined = self.results_among(name, series, first..series.feed_entries, &normal);
+        let unexamined = Vec::from_iter(unexamined.take(UNEXAMINED_MAX + 1));
+        let is_behind = first > normal.examined_to || unexamined.len() > UNEXAMINED_MAX;
+        let unexamined = unexamined.into_iter().filter(|_| !is_behind).map(|job| Peak { job, rows: None });
+        Lasting {
+            is_partial: is_behind || normal.has_forgotten || Some(window) < normal.from,
+            peaks: normal.peaks.iter().copied().chain(unexamined).collect(),
+        }
+    }
+
+    /// Before a window's first result is noted. Later results may put these peaks out of the list, and say nothing of it.
+    pub(crate) fn note_peaks(&mut self, name: &str, window: Window) {
+        if self.judged_series(name).is_none() || self.result(name, window).is_some() {
+            return;
+        }
+        let Lasting { peaks, is_partial } = self.lasting(name, window);
+        if !is_partial && peaks.iter().all(|it| self.window_of(it) < Some(window)) {
+            self.series_mut(name).slots.get_or_default(window).peaks = Some(peaks);
+        }
+    }
+
+    pub(crate) fn window_of(&self, peak: &Peak) -> Option<Window> {
+        self.jobs.at(peak.job).slot().map(|(_, window)| window)
+    }
+
+    /// Those whose outputs later results may yet be compared with.
+    pub(crate) fn peak_windows(&self, name: &str) -> Vec<Window> {
+        let peaks = self.judged_series(name).and_then(|it| it.normal.as_ref()).into_iter().flat_map(|it| &it.peaks);
+        peaks.filter_map(|peak| self.window_of(peak)).collect()
+    }
+}
