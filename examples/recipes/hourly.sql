@@ -1,4 +1,4 @@
--- Each feeder's energy and peak, hour by hour, from the results of the schedule `load` (measured_load.sql).
+-- Each feeder's energy and peak, hour by hour, from the results of the schedule `load` (../feeder_load.sql).
 -- Schedule it with --every 3600. Like that query, it assumes one reading a second.
 -- An hour is provisional if a quarter is, or if a quarter has no rows on any feeder: its result may be yet to come.
 -- Without any rows it gives one row of NULLs, by which hourly_beside_last_week.sql knows that the hour has passed.

@@ -289,18 +289,11 @@ fn a_reading_whose_correction_changes_its_feeder_counts_once() {
     assert_eq!(on_readings(example!("recipes/deduplicate"), &rows)[1..], ["F2,M1,10:15:00Z,6.000,,"]);
 }
 
-/// So `--count readings` gives it no missing share.
 #[test]
-fn known_issue_the_main_job_counts_a_row_without_values_as_a_reading() {
-    let lines = on_readings(example!("feeder_load"), &["10:15:00,M1,F1,0,5,1,240", "10:15:00,M2,F1,0,,,"]);
-    assert!(lines[1].starts_with("F1,10:15:00Z,2,2,5.000,"), "{lines:?}");
-}
-
-#[test]
-fn the_scheduled_load_is_the_main_job_but_counts_no_empty_reading() {
+fn the_example_is_the_benchmarks_job_but_counts_no_empty_reading() {
     let mut rows = vec!["10:15:00,M1,F1,0,5,1,240", "10:15:00,M1,F1,1,6,1,240", "10:15:01,M2,F1,0,2,,"];
-    let load = |rows: &[&str]| on_readings(example!("recipes/measured_load"), rows);
-    assert_eq!(load(&rows), on_readings(example!("feeder_load"), &rows));
+    let load = |rows: &[&str]| on_readings(example!("feeder_load"), rows);
+    assert_eq!(load(&rows), on_readings(include_str!("../../workload/jobs/feeder_load.sql"), &rows));
     let before = load(&rows);
     rows.push("10:15:02,M2,F1,0,,,");
     assert_eq!(load(&rows), before);

@@ -21,7 +21,7 @@ pub use readings::{Filing, Meters};
 pub use terasort::TeraSort;
 
 pub const SCHEMA_SQL: &str = include_str!("../../../examples/schema.sql");
-pub const FEEDER_LOAD_SQL: &str = include_str!("../../../examples/feeder_load.sql");
+pub const FEEDER_LOAD_SQL: &str = include_str!("../jobs/feeder_load.sql");
 const BARE_SCHEMA_SQL: &str = include_str!("../../../examples/lookup/readings.sql");
 const LOOKUP_SQL: &str = include_str!("../../../examples/lookup/meters.sql");
 const TERASORT_SCHEMA_SQL: &str = include_str!("../../../examples/terasort/schema.sql");

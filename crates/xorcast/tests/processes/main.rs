@@ -27,6 +27,7 @@ mod random;
 mod schedules;
 mod several_machines;
 mod shared_keys;
+mod shares;
 mod spool;
 mod sql;
 mod staleness;

@@ -1,0 +1,97 @@
+//! Missing shares of final results, when meters die or move.
+
+use serde_json::{Value, json};
+use xorcast_model::Window;
+
+use crate::harness::{Site, eventually};
+
+/// Twenty meters, ten on each of two feeders. Readings come one window at a time.
+struct Feeders {
+    site: Site,
+    first: Window,
+}
+
+impl Feeders {
+    /// `switched` of F1's meters are on F2 from the third window on.
+    fn new(sql: &str, options: &str, switched: usize) -> Self {
+        let it = Self { site: Site::new(), first: Window::containing(chrono::Utc::now().timestamp() - 6 * 3600, 900) };
+        let (site, switch) = (&it.site, it.time(2));
+        site.ok("cluster up --cluster c --nodes-per-segment 3 --threads 1");
+        site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, meter BIGINT, kw DOUBLE, PRIMARY KEY (meter, ts))");
+        site.write(
+            "m.sql",
+            "CREATE TABLE m (meter BIGINT, feeder VARCHAR, since TIMESTAMP, until TIMESTAMP) WITH (lookup = true)",
+        );
+        let span = |meter: usize| match meter < switched {
+            true => format!("{meter},F1,2000-01-01,{switch}\n{meter},F2,{switch},2999-01-01\n"),
+            false => format!("{meter},F{},2000-01-01,2999-01-01\n", 1 + meter / 10),
+        };
+        site.write("m.csv", &format!("meter,feeder,since,until\n{}", String::from_iter((0..20).map(span))));
+        site.write("job.sql", sql);
+        site.ok("table create --cluster c --schema r.sql");
+        site.ok("table create --cluster c --schema m.sql");
+        site.ok("ingest --cluster c --node n000 --table m m.csv");
+        site.ok(&format!("schedule set --cluster c --name s --sql job.sql --from {} {options}", it.first));
+        it
+    }
+
+    fn window(&self, index: i64) -> Window {
+        Window { start_unix_s: self.first.start_unix_s + 900 * index }
+    }
+
+    fn time(&self, index: i64) -> String {
+        self.window(index).to_string().replace('Z', ":00Z")
+    }
+
+    /// The result's share, and those of its feeders, which its rows in `results.s` must have too.
+    fn shares(&self, index: i64, meters: impl Iterator<Item = usize>) -> Value {
+        let (site, window, time) = (&self.site, self.window(index), self.time(index));
+        let rows = String::from_iter(meters.map(|meter| format!("{time},{meter},1\n")));
+        site.write(&format!("{index}.csv"), &format!("ts,meter,kw\n{rows}"));
+        site.ok(&format!("load --cluster c --table r {index}.csv"));
+        let ask = format!("schedule result --cluster c --name s --window {window} --output o.csv --report o.json");
+        eventually("a final result", || site.command(&ask).output().unwrap().status.success());
+        let report = site.json("o.json");
+        let keys = Vec::from_iter(report["keys"].as_array().unwrap().iter().map(|it| it["missing_share"].clone()));
+        let sql = format!("SELECT feeder, missing_share FROM results.s WHERE window_start = '{time}' ORDER BY 1");
+        let csv = String::from_utf8(site.command("sql --cluster c").arg(sql).output().unwrap().stdout).unwrap();
+        let column = Vec::from_iter(csv.lines().skip(1).map(|row| json!(row[3..].parse::<f64>().ok())));
+        assert_eq!(column, if keys.is_empty() { vec![report["missing_share"].clone(); 2] } else { keys.clone() });
+        json!([report["missing_share"], keys])
+    }
+}
+
+const BY_KEY: &str = "--key feeder --count n";
+const PLAIN: &str = "SELECT feeder, count(kw) AS n FROM r JOIN m USING (meter) GROUP BY 1";
+
+#[test]
+fn dead_meters_stay_missing_while_others_are_added_until_an_operator_accepts_the_counts() {
+    let feeders = Feeders::new(PLAIN, BY_KEY, 0);
+    assert_eq!(feeders.shares(0, 0..11), json!([0.0, [0.0, 0.0]]));
+    for index in 1..13 {
+        assert_eq!(feeders.shares(index, 6..20), json!([0.0, [0.6, 0.0]]), "window {index}");
+    }
+    feeders.site.ok(&format!("schedule accept-counts --cluster c --name s --from {}", feeders.window(13)));
+    assert_eq!(feeders.shares(13, 6..20), json!([0.0, [0.0, 0.0]]));
+    assert_eq!(feeders.shares(14, 8..20), json!([0.1429, [0.5, 0.0]]));
+}
+
+#[test]
+fn a_lasting_fall_in_rows_stays_missing_without_a_key() {
+    let feeders = Feeders::new(PLAIN, "", 0);
+    feeders.shares(0, 0..20);
+    (1..8).for_each(|index| assert_eq!(feeders.shares(index, 5..20), json!([0.25, []]), "window {index}"));
+}
+
+#[test]
+fn a_loss_is_no_feeders_own_after_a_switch_unless_the_query_says_what_is_due() {
+    let in_force = "since <= window_start() AND until > window_start()";
+    let sql = format!(
+        "SELECT feeder, count(kw) AS n, count(*) AS due FROM m LEFT JOIN r USING (meter) WHERE {in_force} GROUP BY 1"
+    );
+    for (option, shares) in [("", json!([null, null])), ("--expected due", json!([0.0, 0.3334]))] {
+        let feeders = Feeders::new(&sql, &format!("{BY_KEY} --lookback 0 {option}"), 5);
+        (0..2).for_each(|index| assert_eq!(feeders.shares(index, 0..20), json!([0.0, [0.0, 0.0]])));
+        assert_eq!(feeders.shares(2, 0..15), json!([0.25, shares]));
+    }
+}
