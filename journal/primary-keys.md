@@ -22,8 +22,8 @@ The operator thins a large partition frame by frame. A count of "a row lost to o
 before version 2 comes, or do not. So rivals of the leading row are kept until the last frame, and then counted once each. The count travels with a
 task's or a slot's result, so a slot that is reduced again replaces it, and a checkpoint keeps it.
 
-A test compares the count with a naive one under 16 cuts of the work, with as little as 64 KiB of working memory. It can be too low in one case: if the distinct rows
-of one key's minute do not fit in memory, DataFusion picks the right rows and counts nothing.
+A test compares the count with a naive one under 16 cuts of the work, with as little as 64 KiB of working memory. It was too low in one case, until [rows were merged](merged-rows.md): if the distinct rows
+of one key's minute did not fit in memory, DataFusion picked the right rows and counted nothing.
 
 ## Cost
 

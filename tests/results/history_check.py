@@ -134,14 +134,10 @@ def free_port() -> int:
 
 def examined_shares(name: str) -> list[str]:
     """Those of the short window, once the leader has been through the backlog."""
-
-    def known() -> list[str]:
-        keys = result(SHORT, name)["keys"]
-        if any(it["missing_share"] is None for it in keys):
-            raise AssertionError(keys)
-        return [f"{it['key']},{it['missing_share']}" for it in keys]
-
-    return until(known)
+    until(
+        lambda: None not in [it["missing_share"] for it in result(SHORT, name)["keys"]]
+    )
+    return [f"{it['key']},{it['missing_share']}" for it in result(SHORT, name)["keys"]]
 
 
 def setUpModule() -> None:

@@ -279,3 +279,12 @@ fn a_cast_of_one_value_to_a_list() {
         ("SELECT ['[1, 2]']::VARCHAR[][]", "cannot be cast to a list"),
     ]);
 }
+
+#[test]
+fn an_overflow_names_its_sum_without_the_planners_marks() {
+    let (mut tables, most) = (crate::cluster::Tables::default(), "9".repeat(38));
+    let rng = &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0);
+    tables.add("CREATE TABLE r (kw DECIMAL(38, 0))", &format!("kw\n{most}\n{most}\n"), 1, rng);
+    let error = crate::cluster::run(&tables, "SELECT sum(kw::DECIMAL(38, 0)) FROM r", 0).unwrap_err().to_string();
+    assert!(error.contains("sum(r.kw) does not fit"), "{error}");
+}

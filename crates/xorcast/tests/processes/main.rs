@@ -16,6 +16,7 @@ mod harness;
 mod keys;
 mod late_switch;
 mod live_figures;
+mod merged_rows;
 mod namespace;
 mod one_shot;
 mod openapi;

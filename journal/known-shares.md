@@ -1,0 +1,49 @@
+# A missing share of 0 is known
+
+## The problem
+
+0.7.0 compared a key's count with the last four results and the last final one. An independent tester (a model) showed three wrong shares:
+
+| Script | What happened |
+|---|---|
+| `dead-meters-become-normal` | Six of ten meters died. Four windows later the share was 0 |
+| `switch-gives-false-missing-share` | Five meters moved from F1 to F2 by `valid_from`, and five of F2's fell silent. F1 read 0.5 and F2 read 0. The truth was 0 and 0.33 |
+| `empty-readings-count-as-present` | The example counted rows without a value |
+
+The second cannot be mended by comparing: it has the same counts as five dead meters on F1. Only the query knows what is due, so it may now say so, with `--expected`.
+
+## Remembering the highest count
+
+The log has no counts by key, and a result's column `missing_share` must never change. These were weighed by argument, not measured.
+
+| Option | Verdict |
+|---|---|
+| Compare with the first whole result | No. A feeder that grows and then falls back reads 0 |
+| Compare with the result that has most rows | No. One feeder's fall is forgotten as soon as the others have grown by as much |
+| Read all earlier results for each share | No. A year is 35,000 outputs |
+| Keep each key's highest count in the log | No. It is megabytes for each schedule, and old values must stay for old results |
+| Prune the earlier results just before each commit | No. A commit would wait for reads, and a backlog would never be examined |
+| **Keep the few results that together have every highest count** | Chosen |
+
+The leader examines each result once, after its commit, in the order of the schedule's feed. It keeps a result as a *peak* while some count of it is above those of all other peaks. Of equal ones the newest stays,
+so a steady grid has one peak, which is read anyway. That costs one entry of the log for each result, or for each 32 of a backlog.
+
+Whatever is not known turns a share of 0 into null, and leaves a fall as a lower bound:
+
+- more than eight results wait for their examination, as while a backlog runs;
+- more than eight peaks were needed, as with counts that vary for each key. The slightest is dropped. A tolerance for noise was considered, but one dead meter of 300 is within any that would help;
+- the only higher count is of a later window, of other SQL or by other lookup tables.
+
+A peak that is withdrawn or replaced may have hidden lower ones, so the last 700 entries are examined again. Live results take their usual counts from the same results, which ended their own ageing of counts.
+
+## Meters that move
+
+0.7.0 gave a key a share after a change of a lookup table if it had lost more than all others had gained. That was a wrong guess: a gain can hide behind a loss. Now no key has a share if the count of all has fallen and meters may have moved.
+The result's own share stays, as moves do not change it. `query/src/key_origin.rs` follows the key through the plan, so that a key from the readings, or from a lookup that is not met by time, keeps its shares.
+
+## Live shares
+
+A key with 4 of 40 readings, all in the window's first file, lacks 0.8 at half time if it reports evenly, and 0.9 if it reports early. It now gets the larger. Taken literally, that would give every key 0.9 in a window's
+first minute, so it holds only for a key that is short and has had nothing while the window's progress doubled.
+
+Tests: `processes/shares.rs`, `node/src/schedule/normal.rs` and `live/src/shares.rs`.
