@@ -1,0 +1,1 @@
+../feeder_load.sql
