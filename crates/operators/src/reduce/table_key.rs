@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{BooleanBufferBuilder, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, BooleanBufferBuilder, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, internal_err};
@@ -64,11 +64,21 @@ impl WindowUDFImpl for Marker {
     }
 
     fn partition_evaluator(&self, _: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
-        internal_err!("a table's key was left to DataFusion, which can neither merge rows nor count conflicts")
+        Ok(Box::new(Refusal))
     }
 
     fn field(&self, args: WindowUDFFieldArgs) -> Result<FieldRef> {
         Ok(Field::new(args.name(), DataType::UInt64, false).into())
+    }
+}
+
+/// DataFusion may plan the step, as a check, but not run it.
+#[derive(Debug)]
+struct Refusal;
+
+impl PartitionEvaluator for Refusal {
+    fn evaluate_all(&mut self, _: &[ArrayRef], _: usize) -> Result<ArrayRef> {
+        internal_err!("a table's key was left to DataFusion, which can neither merge rows nor count conflicts")
     }
 }
 

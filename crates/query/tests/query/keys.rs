@@ -96,7 +96,9 @@ fn sent(options: &str, keys: usize, rows_of: impl Fn(usize) -> Vec<String>, seed
     let (mut tables, rng) = (Tables::default(), &mut StdRng::seed_from_u64(seed));
     let mut rows = rows.collect_vec();
     rows.shuffle(rng);
-    let definition = format!("CREATE TABLE a ({columns}, PRIMARY KEY (k, ts)) WITH (version_column = 'rev'{options})");
+    let definition = format!(
+        "CREATE TABLE a ({columns}, PRIMARY KEY (k, ts)) WITH (time_column = 'ts', version_column = 'rev'{options})"
+    );
     tables.add(&definition, &format!("k,ts,rev,state,seen,kw,note\n{}", rows.concat()), 4, rng);
     tables
 }
