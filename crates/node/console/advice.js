@@ -78,7 +78,7 @@ export function advice(name, job, { troubles }) {
   const own = troubles.filter((it) => it.schedule === name && (!job || it.window >= (job.windows.at(-1) ?? "")));
   const lines = [...(job?.provisional ? stepsOf(job) : []), ...own.slice(0, 3).map(({ reason }) => `${reason[0]?.toUpperCase()}${reason.slice(1)}.`)];
   const items = lines.flatMap((line) => (line ? [el("li", {}, ...withCode(line))] : []));
-  return items.length ? el("div", { class: "notice advice", "data-key": "advice" }, el("b", {}, "What to do"), el("ul", {}, ...items)) : "";
+  return items.length ? el("div", { class: "advice", "data-key": "advice" }, el("b", {}, "What to do"), el("ul", {}, ...items)) : "";
 }
 
 /** @type {(text: string) => (Node | string)[]} Commands stand between backticks. */
