@@ -76,6 +76,17 @@ pub(crate) struct Lasting {
     pub is_partial: bool,
 }
 
+impl Series {
+    /// Whether it tells only of results that this feed has.
+    fn fits(&self, normal: &Normal) -> bool {
+        let is_known = |peak: &Peak| {
+            self.normal.as_ref().is_some_and(|it| it.peaks.contains(peak))
+                || self.feed.range(0..normal.examined_to).rev().any(|(_, entry)| entry.job == peak.job)
+        };
+        normal.examined_to <= self.feed_entries && normal.peaks.iter().all(is_known)
+    }
+}
+
 impl State {
     pub(crate) fn change_normal(&mut self, name: &str, change: NormalChange) -> Verdict {
         if !self.rules().has(Rule::KnownShares) {
@@ -85,7 +96,7 @@ impl State {
             return Err(Refusal::Invalid(format!("there is no schedule {name:?}")));
         };
         let normal = match change {
-            NormalChange::Examined(normal) if normal.from == self.accepted_from(name) => normal,
+            NormalChange::Examined(normal) if normal.from == self.accepted_from(name) && series.fits(&normal) => normal,
             NormalChange::Examined(_) => return Ok(Applied::Unchanged),
             NormalChange::Accept { from, by } => {
                 let later = series.slots_in(from..Window { start_unix_s: i64::MAX });
