@@ -139,6 +139,34 @@ fn a_small_query_hears_that_a_result_is_due() {
     assert!(!is_pressed(&state, 1_810));
 }
 
+/// As a leader that finds every highest count in this window's result.
+fn examine(state: &mut State, peak: Window) {
+    let Examination { outcome, results, .. } = state.examination("load").unwrap();
+    let peaks = results.into_iter().filter(|(_, job)| job.windows.contains(&peak)).map(|(peak, _)| peak).collect();
+    let change = NormalChange::Examined(Normal { peaks, ..outcome });
+    assert_eq!(state.apply(Command::Normal { schedule: "load".into(), change }), Ok(Applied::Changed));
+}
+
+#[test]
+fn a_peak_outlasts_its_time_and_a_backlog_gives_no_share_of_0_until_it_is_examined() {
+    let coverage = Some(Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() });
+    let mut state = after([load_with(|it| (it.coverage, it.keep_s) = (coverage, Some(1_800)))]);
+    let next = |state: &mut State, index: i64| {
+        apply(state, vouched(nth(index), index as u64));
+        let job = run(state, "load", nth(index));
+        let Some(Yardstick::ByKey { evidence, alike, .. }) = job.committed().unwrap().yardstick.as_deref() else {
+            panic!()
+        };
+        (*evidence, alike.len())
+    };
+    (0..11).for_each(|index| _ = next(&mut state, index));
+    assert_eq!(next(&mut state, 11), (Evidence::LowerBound, 4));
+    examine(&mut state, nth(0));
+    apply(&mut state, [Command::ExpireResults { schedule: "load".into(), before: nth(10) }]);
+    assert_eq!(next(&mut state, 12), (Evidence::Vouched, 5));
+    assert!(state.result("load", nth(0)).unwrap().committed().unwrap().moved.is_none());
+}
+
 #[test]
 fn expired_outputs_stay_for_as_long_as_a_kept_result_is_judged_by_them() {
     let coverage = Some(Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() });
@@ -149,6 +177,7 @@ fn expired_outputs_stay_for_as_long_as_a_kept_result_is_judged_by_them() {
         apply(&mut state, vouched(nth(index), index as u64).into_iter().take(if is_whole { usize::MAX } else { 0 }));
         apply(&mut state, (!is_whole).then(|| push(nth(index), file(0, index as u64))));
         run(&mut state, "load", nth(index));
+        examine(&mut state, nth(index));
     }
     apply(&mut state, vouched(nth(2), 2));
     run(&mut state, "load", nth(2));
