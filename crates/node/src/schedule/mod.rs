@@ -19,8 +19,8 @@ mod watch;
 use std::collections::BTreeSet;
 
 use xorcast_catalog::{
-    Command, DEFAULT_RETENTION_S, JobOptions, Rank, RankedSchedule, Reach, Schedule, ScheduleChange,
-    schedule_behind, window_after,
+    Command, DEFAULT_RETENTION_S, JobOptions, Rank, RankedSchedule, Reach, Schedule, ScheduleChange, schedule_behind,
+    window_after,
 };
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;

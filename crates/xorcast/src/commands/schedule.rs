@@ -8,7 +8,9 @@ use clap::{Args, Subcommand};
 use reqwest::header::HeaderMap;
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
-use xorcast_node::api::{AcceptCounts, Backfill, Backfilled, LiveQuery, RemoveSchedule, ResultQuery, Schedule, SetSchedule, Table};
+use xorcast_node::api::{
+    AcceptCounts, Backfill, Backfilled, LiveQuery, RemoveSchedule, ResultQuery, Schedule, SetSchedule, Table,
+};
 
 use super::{ClusterArg, FormatArg, ReportArg};
 use crate::exit::{bad_input, print};
