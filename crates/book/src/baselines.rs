@@ -42,10 +42,12 @@ impl Job {
 impl State {
     pub fn baselines(&self, id: &str) -> Baselines {
         let Some(job) = self.jobs.get(id) else { return Baselines::default() };
-        let mut baselines = job.slot().map(|(name, window)| self.baselines_of(name, window)).unwrap_or_default();
+        let given_up = job.pin.given_up.clone();
+        let Some((name, window)) = job.slot() else { return Baselines { given_up, ..Baselines::default() } };
+        let mut baselines = self.baselines_of(name, window);
         baselines.earlier.retain(|(it, _)| it.id != job.id);
         baselines.own_rows.insert(job.id.clone(), self.own_rows(&job));
-        Baselines { given_up: job.pin.given_up.clone(), ..baselines }
+        Baselines { given_up, ..baselines }
     }
 
     /// For the window after the newest that has a result.
