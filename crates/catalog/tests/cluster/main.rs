@@ -10,6 +10,7 @@ mod identity;
 mod lead;
 mod recovery;
 mod sealing;
+mod split;
 mod strikes;
 mod transfers;
 mod unknown_ids;

@@ -6,6 +6,7 @@ mod backups;
 mod changes;
 mod lowered_s;
 mod monitoring;
+mod new_leader;
 mod operations;
 mod placement;
 mod priorities;

@@ -4,6 +4,7 @@ mod far;
 mod lookups;
 mod losses;
 mod manifests;
+mod pacing;
 mod slow_files;
 
 use std::collections::BTreeSet;

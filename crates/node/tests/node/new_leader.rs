@@ -1,0 +1,95 @@
+//! A close that finds the grid late, or between two leaders, costs no work twice.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use xorcast_model::Grid;
+use xorcast_net::Service;
+use xorcast_node::api::JobState;
+
+use crate::site::*;
+
+const AUDIT: Service = Service(36);
+
+fn leader(site: &Site) -> usize {
+    site.nodes[0].catalog.status().leader.unwrap().0.into()
+}
+
+fn slow_down(site: &Site, seconds: u64) {
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(seconds)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_job_commits_though_its_window_has_become_final() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.deliver(0..4, 0).await;
+    site.ingest(4, 0, "a").await;
+    slow_down(&site, 4);
+    site.until_after_close(3_500).await;
+    site.vouch(4, 0, &rows(4)).await;
+    let first = site.job(0, "", 60).await;
+    assert_eq!((first.state, first.provisional), (JobState::Committed, true));
+    let second = site.job(0, ".2", 60).await;
+    assert!(!second.provisional && Some(second.submitted_unix_ms) >= first.ended_unix_ms, "{second:?}");
+    site.assert_output(&second, 0..5).await;
+}
+
+/// The grid has no leader from just before the close until its grace is over.
+async fn without_a_leader_at_the_close() -> Site {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.deliver(0..4, 0).await;
+    site.until_after_close(-500).await;
+    site.network.grid().nodes().for_each(|node| site.network.cut(node));
+    site.until_after_close(6_000).await;
+    site.network.grid().nodes().for_each(|node| site.network.heal(node));
+    site.nodes[0].catalog.position(Instant::now() + Duration::from_secs(30)).await.unwrap();
+    site
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_waited_for_a_leader_get_their_grace() {
+    let site = without_a_leader_at_the_close().await;
+    sleep(Duration::from_secs(1)).await;
+    site.deliver(4..5, 0).await;
+    let first = site.job(0, "", 30).await;
+    assert!(!first.provisional, "{first:?}");
+    site.assert_output(&first, 0..5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_waits_no_longer_than_the_grace_for_files_that_do_not_come() {
+    let site = without_a_leader_at_the_close().await;
+    assert!(site.job(0, "", 4).await.provisional);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_surveys_once_the_job_that_it_found_has_committed() {
+    let site = Site::start(Grid::uniform(1, 7), 2, |_| 0).await;
+    site.deliver(0..7, -5).await;
+    site.schedule(0).await;
+    site.deliver(0..7, 0).await;
+    site.until_after_close(-100).await;
+    slow_down(&site, 4);
+    site.until_after_close(500).await;
+    let questions = Arc::new(Mutex::new(Vec::new()));
+    for node in site.network.grid().nodes() {
+        site.network.intercept(node, |service, handler| {
+            let questions = questions.clone();
+            Arc::new(move |from, request| {
+                questions.lock().extend((service == AUDIT).then(Instant::now));
+                handler(from, request)
+            })
+        });
+    }
+    site.nodes[leader(&site)].catalog.lead().await.step_down().await;
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(site.nodes[0].jobs(None, 1).await.unwrap()[0].state, JobState::Running);
+    assert_eq!(questions.lock().len(), 0);
+    site.job(0, "", 30).await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(site.nodes[leader(&site)].metrics().await.unwrap().contains("xorcast_copies_confirmed 1"));
+}
