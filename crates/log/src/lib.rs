@@ -8,7 +8,7 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `config`, `error`, `voters`, `term`, `obstacle`, `pace`, `version`, `lineage`, `lane`, `quorum` | Values and pure rules |
+//! | `config`, `error`, `voters`, `spare_witness`, `term`, `obstacle`, `pace`, `version`, `lineage`, `lane`, `quorum` | Values and pure rules |
 //! | `application`, `message`, `context`, `raft` | What a box says and knows, and what openraft needs |
 //! | `reach`, `tenure` | The rule by which the lead moves |
 //! | `releases`, `finder`, `gather`, `voter`, `old_job_ids`, `witness`, `compaction` | A box's parts |
@@ -44,6 +44,7 @@ mod reach;
 mod releases;
 mod relief;
 mod service;
+mod spare_witness;
 mod succession;
 mod supervisor;
 mod tenure;

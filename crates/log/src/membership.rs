@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::message::{Report, Request};
 use crate::raft::Metrics;
 use crate::raft::peer::Peers;
+use crate::spare_witness::SpareWitness;
 use crate::voter::Voter;
 use crate::voters;
 
@@ -53,6 +54,7 @@ impl Attendance {
 pub async fn tend(context: &Context, voter: &Voter) -> ! {
     let mut attendance = Attendance::default();
     let replace_after = context.pace.stretch(context.config.replace_after);
+    let mut spare = SpareWitness::new(context.link.id(), context.config.s, replace_after);
     loop {
         sleep(ROUND).await;
         let membership = voter.metrics(|metrics| {
@@ -68,6 +70,8 @@ pub async fn tend(context: &Context, voter: &Voter) -> ! {
             is_present && (current.contains(&node) || context.link.is_up(node)) && makes_room(node)
         };
         let wanted = voters::choose(&context.link.grid(), context.config.s, &current, is_fit);
+        let wanted =
+            spare.keep_out(&context.link.grid(), &current, wanted, |it| context.link.is_up(it), Instant::now());
         let newcomers: Vec<_> = wanted.difference(&current).copied().collect();
         let change = if configurations.len() > 1 {
             // An earlier leader stopped half way.

@@ -24,7 +24,7 @@ use crate::message::{Finding, NoAnswer, Request};
 use crate::raft::record_file::RecordFile;
 use crate::raft::{LeaderId, LogId, foreign, record};
 use crate::term::epoch_of;
-use crate::{LogIdentity, old_job_ids};
+use crate::{LogIdentity, old_job_ids, spare_witness};
 
 /// Records are appended, so a note costs one sync of one page.
 const FILE: &str = "catalog/witness";
@@ -267,7 +267,7 @@ pub async fn secure(context: &Context, entry: LogId, is_input: bool) {
         let entry = info.as_ref().map(|info| info.applied).filter(|it| it.leader_id > entry.leader_id).unwrap_or(entry);
         let mut others =
             Vec::from_iter(grid.nodes().filter(|it| info.as_ref().is_none_or(|info| !info.voters.contains(it))));
-        let is_optional = !is_input || others.len() <= s.max(grid.members.len() / 4);
+        let is_optional = !is_input || !spare_witness::is_required(&grid, context.config.s, others.len());
         others.retain(|&node| context.link.is_up(node));
         others.sort_by_key(|&node| (grid.segment_of(node) != grid.segment_of(me), node < me, node));
         let (request, mut asked) = (Request::Witness { entry, jobs: Vec::new() }, FuturesUnordered::new());
