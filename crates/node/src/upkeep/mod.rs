@@ -1,6 +1,7 @@
 //! Background care of stored data. The leader surveys and repairs, but for the files in manifests, which it leaves to a
 //! steward on each segment. Every box sweeps and scrubs its own disk.
 
+mod pacing;
 mod queue;
 mod repair;
 mod sealing;

@@ -56,6 +56,8 @@ pub(super) struct Survey<'a> {
     /// By the box's number, since this is read for each of millions of packs.
     standings: Vec<Standing>,
     has_box_fallen_silent: bool,
+    /// How many packs the last page asked about.
+    pub packs_asked: usize,
 }
 
 /// An object that lacks a pack, or has too few on other segments.
@@ -112,6 +114,7 @@ impl<'a> Survey<'a> {
             confirmed,
             standings,
             has_box_fallen_silent: false,
+            packs_asked: 0,
         }
     }
 
@@ -131,6 +134,7 @@ impl<'a> Survey<'a> {
                 standing => standing == Standing::Changed,
             }));
         }
+        self.packs_asked = doubted.len();
         let audit = self.vault.audit(doubted).await;
         for node in audit.silent {
             self.has_box_fallen_silent = true;

@@ -11,6 +11,7 @@ use xorcast_catalog::{Leadership, Owner, State};
 use xorcast_model::{NodeId, Object, ObjectId};
 use xorcast_vault::Look;
 
+use super::pacing::{self, Pacing};
 use super::queue::Task;
 use super::repair::{self, Repairs};
 use super::segment_survey::Findings;
@@ -24,9 +25,6 @@ const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(5);
 /// With no other cause, a survey follows after a hundred times the last one's time, within these bounds. It finds
 /// files that have vanished under a running box, and objects that lost a keeper on their way to the log.
 const SURVEY_INTERVAL: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(10 * 60)];
-const OBJECTS_PER_PAGE: usize = 8192;
-/// While jobs run, a survey that nobody waits for rests for three times each page's time, up to this.
-const PAGE_REST_MAX: Duration = Duration::from_millis(500);
 
 /// What the leader's surveys have found.
 #[derive(Default)]
@@ -69,6 +67,10 @@ impl Report {
 impl Reports {
     pub fn latest(&self) -> Option<Report> {
         self.latest.borrow().clone()
+    }
+
+    pub(super) fn is_awaited(&self) -> bool {
+        self.latest.receiver_count() > 0
     }
 
     /// From a survey that begins after this call. If that takes longer than `wait`, only bad news from an earlier one.
@@ -145,9 +147,12 @@ struct Watcher<'a> {
 impl Watcher<'_> {
     async fn run(&self) {
         let (Node { vault, link, copies, .. }, mut confirmed) = (self.node, Confirmed::default());
+        let inherited = self.lead.state(pacing::running_jobs);
         loop {
+            let mut pacing = Pacing::new(self.node, self.lead, &inherited);
+            pacing.yield_to_jobs().await;
             let (began, grid) = (Instant::now(), link.grid());
-            let Some(report) = self.survey(&mut confirmed, began).await else { continue };
+            let Some(report) = self.survey(&mut confirmed, began, pacing).await else { continue };
             copies.latest.send_replace(Some(report));
             let routine = Instant::now() + (began.elapsed() * 100).clamp(SURVEY_INTERVAL[0], SURVEY_INTERVAL[1]);
             let due = self.absences.next_limit(began).into_iter().fold(routine, Instant::min);
@@ -170,7 +175,7 @@ impl Watcher<'_> {
     }
 
     /// `None` if it must be done again.
-    async fn survey(&self, confirmed: &mut Confirmed, began: Instant) -> Option<Report> {
+    async fn survey(&self, confirmed: &mut Confirmed, began: Instant, mut pacing: Pacing<'_>) -> Option<Report> {
         let Node { vault, link, .. } = self.node;
         let s = self.node.least_faults_max();
         let (mut generations, grid) = (vault.roll_call(Look::Disk).await, link.grid());
@@ -191,8 +196,9 @@ impl Watcher<'_> {
         let mut listed = state.objects_since(survey.since()).map(whole).peekable();
         let (mut harms, mut lost_manifests, mut needed) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
         let (written_off, mut still_gone) = (state.written_off_results(), BTreeSet::new());
+        let mut is_repair_due = false;
         while listed.peek().is_some() {
-            let (page_began, page) = (Instant::now(), Vec::from_iter(listed.by_ref().take(OBJECTS_PER_PAGE)));
+            let (page_began, page) = (Instant::now(), Vec::from_iter(listed.by_ref().take(pacing.objects_per_page())));
             for shortfall in survey.check(page, length).await {
                 if shortfall.margin < 0 && written_off.contains(&shortfall.object.id) {
                     still_gone.insert(shortfall.object.id);
@@ -210,10 +216,11 @@ impl Watcher<'_> {
                 if let (&Owner::Manifest { id, .. }, true) = (&shortfall.owner, shortfall.is_lost) {
                     lost_manifests.push(id);
                 }
+                is_repair_due |= shortfall.repair.as_ref().is_some_and(|(urgency, _)| *urgency < Urgency::Idle);
                 self.queue(shortfall);
             }
             if listed.peek().is_some() {
-                self.rest(page_began.elapsed()).await;
+                pacing.rest(page_began, survey.packs_asked, is_repair_due).await;
             }
         }
         if still_gone != written_off {
@@ -290,13 +297,5 @@ impl Watcher<'_> {
         let airtime = repair::airtime(self.node, segment, &object);
         let task = Task { owner, object, lost: Some(lost), far, segment, airtime };
         self.repairs.queue.lock().add(urgency, margin, task, Instant::now());
-    }
-
-    async fn rest(&self, page_time: Duration) {
-        tokio::task::yield_now().await;
-        let is_awaited = self.node.copies.latest.receiver_count() > 0;
-        if super::has_running_jobs(self.lead) && !is_awaited {
-            sleep(PAGE_REST_MAX.min(3 * page_time)).await;
-        }
     }
 }
