@@ -5,8 +5,11 @@
 use std::collections::BTreeMap;
 
 use tokio_util::task::AbortOnDropHandle;
+use xorcast_catalog::Schedule;
 use xorcast_model::{NodeId, Window};
 use xorcast_net::Link;
+
+use crate::deadline::{Deadline, grace_ms};
 
 /// Files are still flowing until none has come for this many of their usual intervals, or for the next, if that is more.
 const QUIET_INTERVALS: i64 = 4;
@@ -52,12 +55,21 @@ impl Flow {
 
 #[derive(Default)]
 pub(crate) struct Arrivals {
+    /// When this box began to lead.
+    pub led_since_unix_ms: Option<i64>,
     flows: BTreeMap<(String, Window), Flow>,
     /// Each ends once its box is found slow, and has the files that the box owed when it began.
     watches: BTreeMap<NodeId, (u32, AbortOnDropHandle<()>)>,
 }
 
 impl Arrivals {
+    /// Files cannot come while nobody leads, so a new leader gives the grace anew, as far as the deadline allows.
+    pub fn grace_end_unix_ms(&self, schedule: &Schedule, window: Window) -> i64 {
+        let (close_unix_ms, grace_ms) = (window.close_unix_ms(schedule.window_s), grace_ms(schedule));
+        let unled_ms = self.led_since_unix_ms.map_or(0, |since| since - close_unix_ms);
+        close_unix_ms + (unled_ms + grace_ms).min(Deadline::of(schedule).files_ms()).max(grace_ms)
+    }
+
     pub fn note(&mut self, awaited: &[Awaited], link: &Link, faults_max: usize, now_unix_ms: i64) {
         let mut earlier = std::mem::take(&mut self.flows);
         for window in awaited {

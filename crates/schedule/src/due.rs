@@ -32,7 +32,7 @@ const RERUN_DELAY_DIVISOR: i64 = 3;
 const RERUN_DOUBLINGS_MAX: usize = 4;
 /// Of old windows, one that would only get another provisional result lets others pass it by this many windows.
 const REFRESH_HANDICAP_WINDOWS: i64 = 4;
-/// A provisional job that will end this soon is left to do so, though its window has become final.
+/// A provisional revision that will end this soon is left to do so, though its window has become final.
 const SUPERSEDED_MS_MIN: i64 = 1_000;
 /// After a failure for want of boxes.
 const RETRY_DELAY_MS: i64 = 5_000;
@@ -90,7 +90,7 @@ impl Outlook<'_> {
                 let course = self.course(of, job);
                 // With so few boxes in reach, no other job could commit either.
                 let makes_way = course == Course::Stuck && self.boxes_up() > self.faults_max;
-                if makes_way || self.needs_too_many_boxes(job) || self.is_superseded(of, job) {
+                if makes_way || self.needs_too_many_boxes(job) || self.is_superseded(job) {
                     commands.push(Command::Cancel { job: job.id.clone(), by: self.stamp() });
                 }
                 behind.extend((course == Course::Behind).then(|| job.id.clone()));
@@ -110,7 +110,7 @@ impl Outlook<'_> {
             let window_s = i64::from(schedule.window_s);
             let window = Moment::new(self.now_unix_ms, schedule.window_s).closed;
             let close_unix_ms = window.close_unix_ms(schedule.window_s);
-            let grace_end_unix_ms = close_unix_ms + grace_ms(&schedule);
+            let grace_end_unix_ms = self.arrivals.grace_end_unix_ms(&schedule, window);
             let end_unix_ms = grace_end_unix_ms.max(close_unix_ms + Deadline::of(&schedule).files_ms());
             let has_job = || self.state.revisions(&name, window).next().is_some();
             if window < schedule.from || self.now_unix_ms >= end_unix_ms || has_job() {
@@ -268,7 +268,7 @@ impl Outlook<'_> {
     fn reason(&self, closed: &ClosedWindow, query: &Query, gaps: &Gaps) -> Option<Reason> {
         let (schedule, history) = (&closed.of.schedule, &closed.history);
         let Some(last) = history.jobs.first() else {
-            let grace_end_unix_ms = closed.window.close_unix_ms(schedule.window_s) + grace_ms(schedule);
+            let grace_end_unix_ms = self.arrivals.grace_end_unix_ms(schedule, closed.window);
             let is_flowing = self.arrivals.is_flowing(&closed.of.name, closed.window);
             let is_late = self.is_late(closed.of, closed.window);
             let is_given_up =
@@ -384,9 +384,11 @@ impl Outlook<'_> {
         self.grid.nodes().filter(|node| !self.down.contains(node)).count()
     }
 
-    /// Whether a provisional job has most of its work ahead, while its window could have a final result. It is judged by
+    /// Whether a provisional revision has most of its work ahead, while its window could have a final result. It is judged by
     /// how long the window before took. Without one, it must first show that it is not quick.
-    fn is_superseded(&self, of: &RankedSchedule, job: &Job) -> bool {
+    ///
+    /// A window's first result never makes way for a better one: the later the grid, the more often it would begin again.
+    fn is_superseded(&self, job: &Job) -> bool {
         let (Some(name), Some(&window), true) = (&job.schedule, job.windows.last(), job.is_provisional()) else {
             return false;
         };
@@ -398,10 +400,8 @@ impl Outlook<'_> {
             usual_ms.saturating_sub(elapsed_ms) >= elapsed_ms.max(SUPERSEDED_MS_MIN)
         });
         let tables = job.pin.tables.keys().cloned().collect();
-        // There is no time to begin again, and a segment that seems to be back may be gone in a second.
-        let is_pressed = self.state.is_urgent(job) && self.is_within_reserve(of, window);
         is_early
-            && !is_pressed
+            && self.state.result(name, window).is_some()
             && !is_partial(job)
             && self.state.gaps_in(&tables, &job.windows, job.pin.range.as_ref(), true).is_empty()
     }

@@ -141,12 +141,6 @@ impl Outlook<'_> {
         self.now_unix_ms >= window.close_unix_ms(of.schedule.window_s) + Deadline::of(&of.schedule).late_ms()
     }
 
-    /// Whether the window is late, but can still have a result by its deadline.
-    pub(crate) fn is_within_reserve(&self, of: &RankedSchedule, window: Window) -> bool {
-        let deadline_unix_ms = window.close_unix_ms(of.schedule.window_s) + Deadline::of(&of.schedule).ms;
-        self.is_late(of, window) && self.now_unix_ms < deadline_unix_ms
-    }
-
     /// Whether a job without the slow input would be of use.
     pub(crate) fn may_skip_slow(&self, obstacles: &Obstacles, result: Option<&Job>, is_late: bool) -> bool {
         let Some(result) = result else { return is_late && obstacles.leave_rows(Access::Slow) };

@@ -34,10 +34,12 @@ struct Memory {
 pub(crate) async fn run(scheduler: &Scheduler, mut lead: Leadership) {
     let (mut refused, mut memory) = (BTreeMap::new(), Memory::default());
     memory.verdicts.manifests = lead.manifests.clone();
+    let began = Instant::now();
     loop {
         let has_schedules = lead.state(|state| !state.schedules().is_empty());
         let mut is_closing = false;
         if has_schedules && let Some(now_unix_ms) = scheduler.host.grid_unix_ms().await {
+            memory.arrivals.led_since_unix_ms = Some(now_unix_ms - began.elapsed().as_millis() as i64);
             submit_due(scheduler, &lead, &mut refused, &mut memory, now_unix_ms).await;
             is_closing = lead.state(|state| {
                 state.ranked_schedules().iter().any(|it| nearness(state, it, now_unix_ms) == Nearness::Closing)
