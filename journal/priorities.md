@@ -91,7 +91,7 @@ A fixed 3 s is too short on a thin link, and is wasted on a box that is slow.
 | While files keep coming that were named when the grace ended, or more than s boxes owe such files | Chosen. In a model, 25 files at 0.6 s apart are all waited for, and two stuck boxes cost no more than the grace |
 
 A provisional job is cancelled when its window becomes final, if more than half of it and more than a second lie ahead. Always
-cancelling would put off the first result by a whole job when it was about to commit.
+cancelling would put off the first result by a whole job when it was about to commit. Since 0.8.0 that is [only for revisions](lateness-makes-no-work.md).
 
 ## What a window keeps
 

@@ -74,17 +74,18 @@ async fn a_correction_gives_a_provisional_result_and_its_receipt_a_final_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_provisional_job_that_has_just_begun_makes_way_for_the_final_one() {
+async fn a_provisional_revision_that_has_just_begun_makes_way_for_the_final_one() {
     let site = Site::small().await;
     site.schedule(0).await;
     site.deliver(0..4, 0).await;
+    site.job(0, "", 30).await;
     site.ingest(4, 0, "a").await;
     site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(3)));
-    site.until_after_close(4_500).await;
+    site.until_after_close(7_500).await;
     site.vouch(4, 0, &rows(4)).await;
-    assert_eq!(site.job(0, "", 1).await.state, JobState::Cancelled);
-    let job = site.job(0, ".2", 30).await;
-    assert!(started_after_close_ms(&job) < 5_000 && !job.provisional, "{job:?}");
+    assert_eq!(site.job(0, ".2", 1).await.state, JobState::Cancelled);
+    let job = site.job(0, ".3", 30).await;
+    assert!(started_after_close_ms(&job) < 8_000 && !job.provisional, "{job:?}");
     site.assert_output(&job, 0..5).await;
 }
 
