@@ -74,7 +74,7 @@ pub fn time_until(unix_s: f64) -> Duration {
     Duration::from_secs_f64((unix_s - now_unix_s()).max(0.0))
 }
 
-/// By segment of this machine, and then by window. A term counts for the nearest close. `struck` has the storm and its start.
+/// By segment of this machine, and then by window. Terms count until the lull after its close has ended. `struck` has the storm and its start.
 fn tell_churns(
     cluster: &Cluster,
     calendar: Calendar,
@@ -83,8 +83,9 @@ fn tell_churns(
 ) -> Result<Vec<Vec<Churn>>> {
     let of = |segment, number| {
         let struck = |_: &str| struck.as_ref().filter(|(it, _)| !it.spares(segment)).map(|(_, unix_s)| *unix_s);
-        let (close_unix_s, side_s) = (calendar.close_unix_s(number), calendar.window_s as f64 / 2.0);
-        let near = Churn::of(cluster, segment, close_unix_s - side_s..close_unix_s + side_s, struck)?;
+        let close_unix_s = calendar.close_unix_s(number);
+        let end_unix_s = close_unix_s + LULL_S;
+        let near = Churn::of(cluster, segment, end_unix_s - calendar.window_s as f64..end_unix_s, struck)?;
         let mut jobs = Churn::of(cluster, segment, close_unix_s..f64::INFINITY, struck)?.jobs;
         let first_id = format!("{SCHEDULE}@{}", calendar.window(number));
         jobs.retain(|id| id.starts_with(&first_id));
