@@ -22,6 +22,9 @@ A steady grid would have one term.
 We expected the rows for each core to decide it. They are the same in every line, so it is the boxes for each core, and the segments. 3 x 5 is the smallest that showed it.
 `.ci/overload` takes 3 x 8, which is further from the edge.
 
+With these changes and the first rules for moving the lead, eight runs of 3 x 8 had 1 to 4 terms and no cancelled job, on a machine whose load was over 100. The five whose causes were read
+had no hand-over. Their elections followed silences of 0.4 to 0.6 s from a leader that was short of the core.
+
 ## The first job
 
 | Option | |
@@ -29,6 +32,9 @@ We expected the rows for each core to decide it. They are the same in every line
 | Cancel a provisional job when its window becomes final, if most of it lies ahead | 0.7.0. The later the grid, the more of a job seems to lie ahead, so it is cancelled just when that costs most |
 | Never cancel for a better job | Not built. A revision can be cancelled only once for this, and its window has a result meanwhile |
 | Cancel only revisions | Chosen |
+
+It has a price. In one simulated window (`xorcast-sim main-job --segments 6 --files 8 --file-gap 4 --cores 0.08`), with this and the new rules for the lead, a first result came at 11.8 s.
+But the final one came at 15.3 s in place of 13.6, and 94 MB were reduced again in place of 22.
 
 A job that commits delays the final one by all its time, so it matters more not to pin it in vain. The grace was counted from the close, though no file can be listed while nobody leads.
 
