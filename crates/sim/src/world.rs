@@ -137,7 +137,7 @@ impl<'a> World<'a> {
     }
 
     pub async fn start(&self, id: NodeId) {
-        Processor::scope(self.processors.get(&id).cloned(), self.boot(id)).await;
+        Processor::scope(self.processors.get(&id).cloned(), Box::pin(self.boot(id))).await;
     }
 
     async fn boot(&self, id: NodeId) {
@@ -242,7 +242,7 @@ impl<'a> World<'a> {
     /// One request to one box. There is no answer if the box is down, dies meanwhile, or outlasts the client's patience.
     pub async fn ask<T>(&self, id: NodeId, patience: Duration, request: impl AsyncFnOnce(&Node) -> T) -> Option<T> {
         let process = self.process(id)?;
-        let request = Processor::scope(self.processors.get(&id).cloned(), async { request(&process.node).await });
+        let request = Processor::scope(self.processors.get(&id).cloned(), Box::pin(request(&process.node)));
         tokio::select! { biased;
             () = process.killed.cancelled() => None,
             answer = timeout(patience, request) => answer.ok(),
