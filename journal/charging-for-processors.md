@@ -2,4 +2,54 @@
 
 **Problem.** 2,000 real boxes collapsed under a moment's overload, and the simulator could not show it: its processors were infinitely fast, and its files had a few kilobytes.
 
-**Chosen:** each box has a set share of a core, work says what it would have cost, and an engine of runs gives files their real sizes.
+**Chosen:** `xorcast-sim main-job`. Each box has a set share of a core, work says what it would have cost, and an engine of runs gives files their real sizes. Other kinds of run are charged nothing.
+
+## The model
+
+| Option | Verdict |
+|---|---|
+| Charge the real time that each task took | A seed would not replay |
+| A runtime for each box, stopped while it is busy | Exact, but tokio does not say when a runtime's next timer is due. Not built |
+| The toy engine with real numbers of rows | 8e9 rows to map on 80 x 25, by calculation. A run with filler stands for a feeder's minute instead |
+| A lock for each pool, held by the caller | It hung: a caller that is not polled kept the lock. Each piece of work is now a task |
+| Strict priorities, and 30 µs for each poll | At 0.04 of a core no file got in. Timers fire on time however busy a box is, so the leader's backlog grew without end |
+| **Linux's weights by niceness, and waking costs only a box that was idle** | Chosen |
+
+| Cost | From |
+|---|---|
+| A frame: 3 µs, and 2 ns a byte. Storing: 5 ns a byte | The link's thread, packs and shards in [the CPU at the close](cpu-at-the-close.md) |
+| A row: 15 ns to map, 50 to stream and 250 to reduce. 1.75 µs to print one | [Sparse rows](sparse-rows.md), and the leader's last step |
+| A row: 1 µs to parse, and 60 ns for the roster. A plan: 5 ms. Control: 30 ns a byte. A poll: 10 µs, and 60 to wake | Guesses, checked only by the sums below |
+
+| | Real boxes | Simulated |
+|---|---|---|
+| 2 x 25 at the true pace, with cores to spare: CPU-seconds of work; while idle | 127; 391 | 155; 147 |
+| The busiest segment's air; what XOR gains | 50 s; 1.97 | 52 s; 1.87 |
+| 4 x 25 with 12 faults and the leader struck; that on field links | 3.6; 8.2 s | 2.5; 6.6 s, with 6 files and a third of a core |
+
+Idle time is too cheap by 0.5% of a core for each box. A real leader also borrows its idle neighbours' cores, and a simulated one cannot. So a small share is harder on it than the same mean is on one machine.
+
+## The collapse
+
+One run of each, with seed 0 and no fault. *Before* has the rules of 0.7.0. *After* has one rule for the lead, a lane for consensus, first jobs that are not cancelled, and later surveys. They were not measured apart. Every result was right.
+
+| Grid | Files, and their gap | Cores | Changes of leader | Jobs | Final result | Reduced again |
+|---|---|---|---|---|---|---|
+| 1 x 25 | 6, 4 s | 0.08 | 4 → 0 | 1 → 1 | 2.9 → 3.0 s | 1.5 → 0 MB |
+| 3 x 8, with two stalls of the leader | 6, 3 s | 0.33 | 2 → 0 | 1 → 1 | 2.3 → 3.0 s | 3.0 → 3.0 MB |
+| 3 x 8 | 8, 3 s | 0.05 | 4 → 0 | 4 → 1 | 19.4 → 4.5 s | 6.5 → 0 MB |
+| 3 x 8 | 8, 3 s | 0.03 | 4 → 0 | 24 → 11 | 156 → 91 s | 18.5 → 5.0 MB |
+| 2 x 25 | 6, 3 s | 0.05 | 4 → 0 | 7 → 10 | none in 60 → 46 s | 7.2 → 20.2 MB |
+| 6 x 25 | 8, 4 s | 0.08 | 4 → 1 | 2 → 2 | 13.6 → 15.3 s | 21.6 → 93.8 MB |
+
+3 x 8 is the smallest grid that was tried, and `crates/sim/tests/main_job.rs` keeps its three rows. A backlog still brings a revision for each few files, and 6 x 25 got worse: its lead moved during the first job.
+
+## Speed
+
+The aim was a minute or two for a window of 80 x 25, and it is missed by far. On a machine with two or three tasks for each core, 3 x 8 takes 4 s, 4 x 25 with 6 files 25 s, and 80 x 25 about 16 s for each simulated second, in over 24 GB.
+The profile is flat: no function has over 7%, and most is the link's own work for each frame, which 25 boxes hear. It would take a thread for each few segments.
+
+## Replay
+
+Query IDs came from the system's random numbers. They now follow from a secret that a box is started with. `crates/sim/tests/replay.rs` runs seven kinds of run twice, and compares a digest of every frame and its time.
+It found no other source, and nor did a search for real clocks and hash orders.

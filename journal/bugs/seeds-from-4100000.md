@@ -1,6 +1,6 @@
 # Seeds from 4,100,000 that fail
 
-**Found by** a sweep of d320ac45. **Open:** none was diagnosed, and none is a test.
+**Found by** a sweep of d320ac45. **Open:** the plain and service seeds, whose causes were read from logs, and not proved by a fix.
 
 | Simulation | Seeds | Failed | How |
 |---|---|---|---|
@@ -9,3 +9,10 @@
 | Storms | 300 | 4100038, 4100230, 4100284 | A window has no result by its deadline |
 | Islands, streams | 300 each | None | |
 | Overload | 300 | 156 | They were not sorted by kind. Stalls are known to cost deadlines |
+
+| Seed | Cause |
+|---|---|
+| 4101995 | The script's. It waits only for voters that say that they are recovering, and one that is still loading its log calls itself a client. So s more boxes died 0.1 s after two voters had restarted |
+| 4100181 | Probably the oracle's. The struck side of a partition kept the log, and the oracle took the boxes that its leader could not reach for sound |
+| 4100499, 4101731 | Not found. They no longer failed in that way once tables had to be confirmed after a recovery |
+| The storms | A leader behind a lossy uplink resigned, and nobody led for 7 to 21 s. They are now in `crates/sim/tests/storms.rs` |

@@ -1,0 +1,43 @@
+//! The main job on boxes that are short of processor time. Every result is checked.
+
+use std::time::Duration;
+
+use xorcast_sim::{Figures, MainJob, run_main_job};
+
+/// A grid that has to work for longer than its files leave it.
+const HURRIED: &str = "--segments 3 --boxes 8 --files 8 --file-gap 3 --patience 60";
+
+fn figures(options: &str) -> Figures {
+    let (outcome, figures) = run_main_job(&MainJob::from_options(options), 0);
+    assert_eq!(outcome.violation, None);
+    figures
+}
+
+fn is_final_within(figures: &Figures, seconds: u64) -> bool {
+    figures.final_result.is_some_and(|it| it < Duration::from_secs(seconds))
+}
+
+#[test]
+fn a_strike_at_the_close_costs_one_term_and_one_job() {
+    let figures = figures("--segments 2 --files 3 --faults 6 --strike-leader");
+    assert!(is_final_within(&figures, 5) && (figures.terms, figures.jobs) == (2, 1), "{figures}");
+}
+
+#[test]
+fn a_grid_that_is_short_of_processor_time_keeps_its_leader() {
+    let figures = figures(&format!("{HURRIED} --cores 0.05"));
+    assert!(is_final_within(&figures, 30) && figures.needless_changes == 0, "{figures}");
+}
+
+#[test]
+fn a_stall_just_before_the_close_moves_no_lead() {
+    let figures = figures("--segments 3 --boxes 8 --files 6 --file-gap 3 --stall-leader 8,1");
+    assert!(is_final_within(&figures, 5) && figures.needless_changes == 0, "{figures}");
+}
+
+/// Each few files of the backlog bring a revision, which takes the processors from the rest of them.
+#[test]
+fn known_issue_revisions_keep_an_overloaded_grid_from_its_final_result() {
+    let figures = figures(&format!("{HURRIED} --cores 0.03"));
+    assert!(figures.final_result.is_none() && figures.jobs > 5, "{figures}");
+}
