@@ -998,13 +998,12 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             "s::numeric - 1": "5e-11",
             "f::numeric * n::numeric * (n * 1e0)::numeric": "8.0802e-8",
             "round(-g::numeric * g::numeric, 17)": "-0.11111111111111089",
-            "round(100 * tiny::numeric, 2)": "0",
+            "round((100 * tiny)::numeric, 2)": "0",
             "(f::numeric * f::numeric)::numeric(9, 2)": "0",
             "n::numeric * n::numeric * n::numeric * n::numeric * n::numeric": "328080401001",
             "(n::numeric > '200.9999999999' AND '7'::numeric > '6.6')::int": "1",
             "extract(epoch FROM timestamp '2027-01-05 00:00:00.123456')::numeric": "1799107200.123456",
             "(epoch(timestamp '2027-01-05 00:00:00.999999') * 1000)::numeric(16, 3)": "1799107200999.999",
-            "round(sum(tiny::numeric + f::numeric * f::numeric), 2)": "0",
             "count(*) FILTER (WHERE tiny::numeric < 0.5)": "1",
             "floor((epoch(timestamp '2027-01-05 00:04:59.999999') / 300)::numeric)": "5997024",
             "round(n::numeric / 200, 2)": "1.01",
@@ -1022,9 +1021,8 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         texts = {
             "tiny::numeric::text": "0." + "0" * 29 + "1",
             "s::numeric || ''": "1.000000000050",
-            "max(n::numeric)::text": "201",
-            "concat(n::numeric - 1, ' kW')": "200 kW",
-            "string_agg((n::numeric * 0.5)::text, ',')": "100.5",
+            "max(n::numeric)::numeric(9, 1)::text": "201.0",
+            "concat(round(n::numeric - 1, 2), ' kW')": "200.00 kW",
         }
         for value, due in texts.items():
             with self.subTest(value):
@@ -1033,6 +1031,13 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         for value in [
             "tiny::numeric",
             "f::numeric * f::numeric",
+            "g::numeric * g::numeric",
+            "round(100 * tiny::numeric, 2)",
+            "round(sum(tiny::numeric + f::numeric * f::numeric), 2)",
+            "tiny::numeric > (tiny / 2)::numeric",
+            "max(n::numeric)::text",
+            "concat(n::numeric - 1, ' kW')",
+            "string_agg((n::numeric * 0.5)::text, ',')",
             "coalesce(n::numeric, '0.0000000001')",
             "lag(n::numeric, 1, 0.0000000001) OVER ()",
         ]:
@@ -1061,24 +1066,25 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             (f"SELECT round(avg(d), 2) FROM {rows} -- a cent", 1.01),
             (f"SELECT round(s / 2, 2) FROM (SELECT sum(d) AS s FROM {rows});", 1.01),
             (f"SELECT (SELECT round(round(avg(d), 3), 2) FROM {rows})", 1.01),
-            (f"SELECT round(avg(f), 2) FROM {rows}", 1.0),
+            (f"SELECT round(avg(f), 2) FROM {rows}", 1.01),
+            (f"SELECT round(avg(d) FILTER (WHERE f > 0), 2) FROM {rows}", 1.01),
+            (f"SELECT round(sum(d) / count(f), 2) FROM {rows}", 1.01),
+            (f"SELECT round(avg(d + 567) - min(d + 567), 2) FROM {rows}", 0.01),
+            (f"SELECT round(100 * (avg(d) - 1)) FROM {rows}", 1.0),
+            (f"SELECT floor(1000 * avg(d)) FROM {rows}", 1005.0),
+            (f"SELECT avg((100 * d)::int)::int FROM {rows}", 101),
+            (f"SELECT round(avg(d) OVER () - 1, 2) FROM {rows} LIMIT 1", 0.01),
+            (f"SELECT round(avg(d) - 1, 2), grouping(f) FROM {rows} GROUP BY f", 0.01),
             (f"SELECT 1.01 IN (SELECT round(avg(d), 2) FROM {rows})", True),
             (f"SELECT grouping({half}) FROM {rows} GROUP BY {half}", 0),
         ]:
-            self.assertEqual(self.db.execute(sql).fetchone(), (expected,), sql)
+            [(got, *_)] = self.db.execute(sql).fetchall()
+            self.assertEqual((got, type(got)), (expected, type(expected)), sql)
 
     def test_a_tiny_numeric_is_not_zero_in_a_test(self) -> None:
         sql = "SELECT f::numeric > 0, (-f)::numeric < 0, f::numeric < 0.0000000000000000001, round(f::numeric, 2)"
         row = self.db.execute(f"{sql} FROM (VALUES (1e-30)) v (f)").fetchone()
         self.assertEqual(row, (True, True, True, 0))
-
-    def test_known_issue_a_test_rounds_a_numeric_to_20_places(self) -> None:
-        sql = "SELECT f::numeric > (f / 2)::numeric FROM (VALUES (1e-30)) v (f)"
-        self.assertEqual(self.db.execute(sql).fetchone(), (False,))
-
-    def test_known_issue_a_computed_numeric_has_no_final_zeros_as_text(self) -> None:
-        sql = "SELECT max(n::numeric)::text FROM (VALUES (2.50)) v (n)"
-        self.assertEqual(self.db.execute(sql).fetchone(), ("2.5",))
 
     def test_a_session_is_told_whether_it_may_write(self) -> None:
         for role, wanted in [("admin", "read-write"), ("analyst", "read-only")]:
@@ -1143,9 +1149,7 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         with self.db.cursor().copy("COPY w FROM STDIN CSV") as copy:
             copy.write(data)
 
-    def test_known_issue_a_programs_own_times_need_the_setting_as_parameters(
-        self,
-    ) -> None:
+    def test_a_programs_own_times_need_the_setting_as_parameters(self) -> None:
         self.alter("SET (interval_end_seconds = 900)")
         with self.assertRaisesRegex(psycopg.Error, "SET xorcast.values"):
             self.db.execute("INSERT INTO w VALUES (%s, 1)", [TEN])
@@ -1154,18 +1158,21 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         with self.db.cursor().copy("COPY w FROM STDIN") as copy:
             copy.write_row(row)
 
-    def test_known_issue_a_querys_time_that_is_printed_into_sql_passes_for_a_files(
-        self,
-    ) -> None:
-        self.alter("SET (time_zone = 'Europe/Paris')")
-        [(ts,)] = self.db.execute("SELECT TIMESTAMP '2027-01-05 11:00'").fetchall()
-        self.db.execute(f"INSERT INTO w VALUES ('{ts}', 1)")
-        moved = self.db.execute(f"SELECT count(*) FROM w WHERE {WINDOW}")
-        self.assertEqual(moved.fetchone(), (1,))
+    def test_a_time_that_would_move_needs_the_setting_in_any_spelling(self) -> None:
+        for options in ["time_zone = 'Europe/Paris'", "interval_end_seconds = 900"]:
+            self.alter(f"SET ({options})")
+            for ts in ["2027-01-05 11:00:00", "2027-01-05T11:00"]:
+                with self.assertRaisesRegex(psycopg.Error, "SET xorcast.values"):
+                    self.db.execute(f"INSERT INTO w VALUES ('{ts}', 1)")
+                with self.assertRaisesRegex(psycopg.Error, "SET xorcast.values"):
+                    self.copy_out_and_in(f"SELECT '{ts}', 1")
 
     def test_a_copy_of_text_takes_times_in_the_tables_own_format(self) -> None:
         options = "time_zone = 'Europe/Paris', timestamp_format = '%d.%m.%Y %H:%M'"
         self.alter(f"SET ({options})")
+        with self.assertRaisesRegex(psycopg.Error, "SET xorcast.values"):
+            self.copy_row(("05.01.2027 11:00", 1))
+        self.db.execute("SET xorcast.values = as_in_files")
         self.copy_row(("05.01.2027 11:00", 1))
         stored = self.db.execute(f"SELECT count(*) FROM w WHERE {WINDOW}")
         self.assertEqual(stored.fetchone(), (1,))
@@ -1202,7 +1209,9 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             ("interval_end_seconds = 900", "11:15"),
         ]:
             self.alter(f"SET ({options})")
+            self.db.execute("SET xorcast.values = as_in_files")
             self.db.execute(self.INSERT.replace("10:00", in_a_file))
+            self.db.execute("RESET xorcast.values")
             for way in ways:
                 self.assertRaisesRegex(psycopg.Error, "SET xorcast.values", way)
                 self.db.execute("SET xorcast.values = as_in_queries")
@@ -1221,6 +1230,8 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
         read = "SELECT TIMESTAMP '2027-01-05 10:00', 1.500"
         with self.assertRaisesRegex(psycopg.Error, "SET xorcast.values"):
             self.copy_out_and_in(read)
+        with self.assertRaisesRegex(psycopg.Error, "SET xorcast.values"):
+            self.copy_out_and_in("SELECT '2027-01-05 10:00', 1.500")
         self.db.execute("SET xorcast.values = as_in_queries")
         self.copy_out_and_in(read)
         self.assertEqual(self.db.execute(self.SUM).fetchone(), (1.5,))

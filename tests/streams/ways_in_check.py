@@ -391,8 +391,10 @@ class Collector(unittest.TestCase):
 
 
 def copy_in(statement: str, text: str) -> None:
-    with connect() as db, db.cursor().copy(statement.encode()) as copy:
-        copy.write(text)
+    with connect() as db:
+        db.execute("SET xorcast.values = as_in_files")
+        with db.cursor().copy(statement.encode()) as copy:
+            copy.write(text)
 
 
 class Statements(unittest.TestCase):

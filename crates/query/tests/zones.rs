@@ -122,3 +122,40 @@ fn an_instant_stays_one_beside_a_date_and_in_quotes() {
         assert_eq!(answer("(v VARCHAR)", &["2027-01-05 11:00"], &instant), ["2027-01-05T10:00:00Z"]);
     }
 }
+
+#[test]
+fn an_instant_keeps_its_zone_through_casts_and_functions() {
+    let day = "date_trunc('day', v AT TIME ZONE 'Europe/Berlin')";
+    for instant in [
+        format!("{day}::TIMESTAMPTZ"),
+        format!("TRY_CAST({day} AS TIMESTAMP WITH TIME ZONE)"),
+        format!("{day}::TIMESTAMPTZ(3)"),
+        format!("([{day}]::TIMESTAMPTZ[])[1]"),
+        format!("to_timestamp({day})"),
+        format!("to_timestamp_seconds({day})"),
+        format!("time_bucket('1 day', {day})"),
+        "time_bucket('1 day', v, 'Europe/Berlin')".into(),
+        "time_bucket(INTERVAL '1 day', v AT TIME ZONE 'Asia/Tokyo', 'Europe/Berlin')".into(),
+    ] {
+        let next_day = format!("({instant} + INTERVAL '1 day')::VARCHAR");
+        assert_eq!(answer("(v TIMESTAMP)", &["2026-10-25 12:00"], &next_day), ["2026-10-26 00:00:00+01"], "{instant}");
+    }
+}
+
+#[test]
+fn every_parser_reads_a_fraction_alike() {
+    let pattern = "'%Y %H:%M:%S.%f'";
+    for time in [
+        format!("strptime(v, {pattern})"),
+        format!("to_timestamp(v, {pattern})"),
+        format!("to_timestamp(v, left(v, 0) || {pattern})"),
+        format!("to_timestamp_millis(v, {pattern})"),
+        format!("to_time(v, {pattern})"),
+    ] {
+        assert_eq!(
+            answer("(v VARCHAR)", &["2027 10:00:00.250"], &format!("strftime({time}, '%f')")),
+            ["250000"],
+            "{time}"
+        );
+    }
+}

@@ -1,5 +1,5 @@
 //! A query gives a time in UTC, without an offset, and as its interval's start. It gives a number with a point.
-//! If the table reads its files in another way, a value that may have come from a query has two meanings.
+//! If the table reads its files in another way, a value that it would move has two meanings, however it is spelled.
 
 use pgwire::error::PgWireResult;
 use xorcast_model::engine::TableInfo;
@@ -11,10 +11,8 @@ use crate::parameters::has_offset;
 use crate::settings::Values;
 use crate::{code, error};
 
-/// With 0 for any digit.
-const FORM_IN_ANSWERS: &[u8] = b"0000-00-00 00:00:00.000000";
-const DAY_FORM: &[u8] = b"0000-00-00";
-const OFFSET_IN_ANSWERS: &[u8] = b"+00";
+/// Of the value that a refusal shows.
+const SHOWN_BYTES_MAX: usize = 60;
 
 /// The places among a statement's cells that may have two meanings.
 #[derive(Default)]
@@ -38,16 +36,12 @@ pub fn settle(table: &mut TableInfo, cells: &mut Cells, values: Option<Values>) 
 }
 
 impl Doubts {
-    /// `is_typed` tells the places that a program may have given as times, and not as text.
-    pub fn check(&self, cells: &[u8], is_typed: impl Fn(usize) -> bool) -> Result<(), String> {
-        let cells = cells.split(|&byte| byte == 0);
-        for (place, (moved, cell)) in self.0.iter().zip(cells.clone()).enumerate() {
-            let text = || String::from_utf8_lossy(&cell[..cell.len().min(2 * FORM_IN_ANSWERS.len())]);
+    pub fn check(&self, cells: &[u8]) -> Result<(), String> {
+        for (moved, cell) in self.0.iter().zip(cells.split(|&byte| byte == 0)) {
+            let text = || String::from_utf8_lossy(&cell[..cell.len().min(SHOWN_BYTES_MAX)]);
             let (queries, files) = match moved {
-                Some(Rereading::Thousands) if cell.contains(&b'.') && cells.clone().any(is_as_in_answers) => {
-                    ("a fraction", "thousands")
-                }
-                _ if cell.is_empty() || !(is_typed(place) || is_as_in_answers(cell)) => continue,
+                _ if cell.is_empty() => continue,
+                Some(Rereading::Thousands) if cell.contains(&b'.') => ("a fraction", "thousands"),
                 Some(Rereading::IntervalEnd) => ("its interval's start", "its end"),
                 Some(Rereading::LocalTime) if !has_offset(&text()) => ("UTC", "local time"),
                 _ => continue,
@@ -88,18 +82,4 @@ impl Remarks {
         }
         Ok(())
     }
-}
-
-/// They begin a time with its day in ISO 8601.
-pub fn is_as_drivers_spell(cell: &[u8]) -> bool {
-    shape(cell).take(DAY_FORM.len()).eq(DAY_FORM.iter().copied())
-}
-
-fn shape(cell: &[u8]) -> impl Iterator<Item = u8> {
-    cell.iter().map(|&it| if it.is_ascii_digit() { b'0' } else { it })
-}
-
-fn is_as_in_answers(cell: &[u8]) -> bool {
-    let cell = cell.strip_suffix(OFFSET_IN_ANSWERS).unwrap_or(cell);
-    shape(cell).eq(FORM_IN_ANSWERS.iter().copied())
 }

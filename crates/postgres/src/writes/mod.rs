@@ -58,8 +58,6 @@ pub struct Copying {
     cutter: Cutter,
     awaits_header: bool,
     must_header_match: bool,
-    /// Drivers spell their typed values in the other format.
-    is_csv: bool,
     remarks: Option<doubts::Remarks>,
     /// A client hears of it only when it has sent all.
     failure: Option<PgWireError>,
@@ -118,7 +116,7 @@ impl Session {
         let (_, columns) = self.resolve(&target).await?;
         let typed = |(cell, column): (&Cell, &Column)| match cell {
             Cell::Parameter(index) => Some((*index, rows::type_of(&column.sql_type))),
-            Cell::Text(_) | Cell::Typed(_) => None,
+            Cell::Text(_) => None,
         };
         Ok(rows.iter().flat_map(|row| row.iter().zip(&columns)).filter_map(typed).collect())
     }
@@ -130,8 +128,7 @@ impl Session {
         let mut rows = self.begin_rows(&target, false).await?;
         for line in lines {
             let cells = String::from_iter(line.iter().flat_map(|cell| [cell.text(), "\0"]));
-            let is_typed = |place| matches!(line[place], Cell::Typed(_));
-            rows.add(cells.as_bytes(), line.len(), is_typed).map_err(|it| rows.refuse(it))?;
+            rows.add(cells.as_bytes(), line.len()).map_err(|it| rows.refuse(it))?;
         }
         let (count, notices) = self.end_rows(rows).await?;
         Ok((Response::Execution(Tag::new("INSERT").with_oid(0).with_rows(count)), notices))
@@ -140,10 +137,10 @@ impl Session {
     pub async fn begin_copy(&self, target: &Target, layout: &Layout) -> PgWireResult<Response> {
         let (rows, cutter) = (self.begin_rows(target, layout.is_csv).await?, Cutter::new(layout.clone()));
         let response = CopyResponse::new(0, rows.cells.columns.len(), futures::stream::empty());
-        let Layout { has_header: awaits_header, must_header_match, is_csv, .. } = *layout;
+        let Layout { has_header: awaits_header, must_header_match, .. } = *layout;
         let remarks = doubts::Remarks::new(&rows.table, layout, self.scopes.lock().now.values);
         *self.copying.lock().await =
-            Some(Copying { rows, cutter, awaits_header, must_header_match, is_csv, remarks, failure: None });
+            Some(Copying { rows, cutter, awaits_header, must_header_match, remarks, failure: None });
         Ok(Response::CopyIn(response))
     }
 
@@ -198,11 +195,11 @@ fn check_size(batches: usize, bytes: usize) -> PgWireResult<()> {
 }
 
 impl Rows {
-    fn add(&mut self, cells: &[u8], width: usize, is_typed: impl Fn(usize) -> bool) -> Result<(), String> {
+    fn add(&mut self, cells: &[u8], width: usize) -> Result<(), String> {
         if width != self.cells.columns.len() {
             return Err(format!("it has {width} values for {} columns", self.cells.columns.len()));
         }
-        self.doubts.check(cells, is_typed)?;
+        self.doubts.check(cells)?;
         self.piece.extend_from_slice(cells);
         self.count += 1;
         Ok(())
@@ -235,14 +232,13 @@ impl Rows {
 impl Copying {
     /// `None` is the end.
     fn cut(&mut self, data: Option<&[u8]>) -> PgWireResult<()> {
-        let Self { rows, cutter, awaits_header, must_header_match, is_csv, remarks, .. } = self;
+        let Self { rows, cutter, awaits_header, must_header_match, remarks, .. } = self;
         let row = |cells: &[u8], width| {
             if std::mem::take(awaits_header) {
                 rows.check_header(cells, *must_header_match)
             } else {
                 remarks.iter().try_for_each(|it| it.check(cells))?;
-                let cell = |place| cells.split(|&byte| byte == 0).nth(place);
-                rows.add(cells, width, |place| !*is_csv && cell(place).is_some_and(doubts::is_as_drivers_spell))
+                rows.add(cells, width)
             }
         };
         let outcome = match data {

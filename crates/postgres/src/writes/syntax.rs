@@ -29,15 +29,13 @@ pub struct Target {
 pub enum Cell {
     /// Empty for NULL, as in a file.
     Text(String),
-    /// The same, where the client has given it a type.
-    Typed(String),
     /// Counted from 0.
     Parameter(usize),
 }
 
 impl Cell {
     pub fn text(&self) -> &str {
-        if let Self::Text(text) | Self::Typed(text) = self { text } else { "" }
+        if let Self::Text(text) = self { text } else { "" }
     }
 }
 
@@ -214,10 +212,7 @@ impl Tokens {
                 self.expect(&Token::RParen)?;
                 depth -= 1;
             } else {
-                return Ok(match cell {
-                    Cell::Text(text) if is_typed => Cell::Typed(text),
-                    cell => cell,
-                });
+                return Ok(cell);
             }
         }
     }

@@ -27,7 +27,9 @@ use super::{bounds, lists, names, own_window, stars, time, unify, uniqueness, us
 use crate::leaf::{Leaf, Origin};
 
 /// Functions that the rewriting of the text calls, or that the planner replaces.
-const RESPELLED: [Kernel; 13] = [
+const RESPELLED: [Kernel; 15] = [
+    super::postgres::rounding::MEAN,
+    time::zones::TO_INSTANT,
     super::postgres::NUMERIC,
     super::postgres::NUMERIC_LIST,
     super::postgres::WITH_PLACES,

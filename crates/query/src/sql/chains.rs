@@ -1,5 +1,7 @@
 //! A long `a + b - c ...` as one call, worked out from left to right. As a tree, it takes the cube of its length to plan.
 
+use std::ops::ControlFlow;
+
 use arrow::array::ArrayRef;
 use arrow::compute::cast_with_options;
 use arrow::datatypes::DataType;
@@ -11,9 +13,10 @@ use datafusion::logical_expr::type_coercion::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
-use datafusion::sql::sqlparser::ast::BinaryOperator;
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 
 use super::arithmetic::{check_precision, kernel_of, quotient};
+use super::spellings::{has_own, is_aggregate};
 
 const TREE_DEPTH_MAX: usize = 8;
 
@@ -56,6 +59,32 @@ pub fn extend(raw: RawBinaryExpr, schema: &DFSchema) -> PlannerResult<RawBinaryE
     let name = operators.iter().fold("chain".to_owned(), |name, operator| name + sign(*operator));
     let chain = Chain { operators, name, signature: Signature::variadic_any(Volatility::Immutable) };
     PlannerResult::Planned(ScalarUDF::new_from_impl(chain).call(args))
+}
+
+/// Whether some SELECT with groups has a chain without aggregates. That may be a key, from which another goes on.
+pub fn may_start_with_a_key(statement: &ast::Statement) -> bool {
+    struct Search;
+    impl ast::Visitor for Search {
+        type Break = ();
+
+        fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+            let has_groups = !matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
+            let may_be_key = |expr: &ast::Expr| is_long(expr) && !has_own(expr, is_aggregate);
+            if has_groups && has_own(select, may_be_key) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+    }
+    ast::Visit::visit(statement, &mut Search).is_break()
+}
+
+/// Each operator may add a cast to its left side.
+fn is_long(expr: &ast::Expr) -> bool {
+    let lefts = std::iter::successors(Some(expr), |expr| match expr {
+        ast::Expr::BinaryOp { left: inner, .. } | ast::Expr::Nested(inner) | ast::Expr::Cast { expr: inner, .. } => {
+            Some(inner)
+        }
+        _ => None,
+    });
+    lefts.take(TREE_DEPTH_MAX / 2).count() == TREE_DEPTH_MAX / 2
 }
 
 fn sign(operator: Operator) -> &'static str {

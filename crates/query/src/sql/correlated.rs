@@ -500,6 +500,10 @@ impl<'a> Domain<'a> {
                 let firsts = super::sort(filter(named(place).eq(lit(1_u64)), numbered)?, order, None);
                 self.push(&project(firsts, aliased(node.select_expr.clone(), &node.schema))?)
             }
+            LogicalPlan::Values(_) => plan_err!(
+                "VALUES cannot use the outer query's columns: write LATERAL (SELECT 1, a UNION ALL SELECT 2, b), or \
+                 unnest([1, 2]), unnest([a, b]) in the select list"
+            ),
             _ => plan_err!("this subquery uses the outer query's columns in a way that is not supported: write a join"),
         }
     }

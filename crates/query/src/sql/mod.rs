@@ -53,6 +53,7 @@ mod using;
 mod using_joins;
 mod wording;
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use datafusion::common::Result;
@@ -93,17 +94,7 @@ pub struct Compiled {
 }
 
 pub fn compile(query: &Query, tables: &[Table]) -> Result<Compiled> {
-    let options = SESSION.config_options();
-    let window = query.window.as_ref().and_then(|it| it.span(tables.iter().map(Table::info)));
-    let (plan, header, tables) = read(&query.sql, tables, window, |_| {})?;
-    let plan = repairs::apply(repeats::in_ctes(&plan)?)?;
-    let plan = match &query.sql {
-        sql if postgres::numeric::is_in(sql) => postgres::numeric::mend_uses(plan)?,
-        sql if sql.contains(xorcast_model::postgres::EXACT_ROUNDING) => postgres::rounding::apply(plan)?,
-        _ => plan,
-    };
-    // Rule by rule, as the analyzer's own check would refuse the subqueries that are about to become joins.
-    let plan = SESSION.analyzer().rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
+    let (plan, header, tables) = analyze(query, tables)?;
     let passes = [
         time::microseconds::apply,
         comparisons::apply,
@@ -121,6 +112,34 @@ pub fn compile(query: &Query, tables: &[Table]) -> Result<Compiled> {
     Ok(Compiled { plan, order, header, tables: tables.iter().map(|table| table.name().to_owned()).collect(), lookups })
 }
 
+/// The plan with its types, and the rest as [`read`] gives it.
+fn analyze<'a>(query: &Query, tables: &'a [Table]) -> Result<(LogicalPlan, Vec<String>, Vec<&'a Table>)> {
+    use postgres::{numeric, rounding};
+    let (sql, window) = (&query.sql, query.window.as_ref().and_then(|it| it.span(tables.iter().map(Table::info))));
+    let repaired = |plan| repairs::apply(repeats::in_ctes(&plan)?);
+    // Rule by rule, as the analyzer's own check would refuse the subqueries that are about to become joins.
+    let coerced = |plan| {
+        SESSION.analyzer().rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, SESSION.config_options()))
+    };
+    let (plan, header, used) = read(sql, tables, window.clone(), |_| {})?;
+    let (plan, has_plain_numerics) = (repaired(plan)?, numeric::is_in(sql));
+    let rounded =
+        if sql.contains(xorcast_model::postgres::EXACT_ROUNDING) { rounding::rounded_floats(&plan)? } else { 0 };
+    let plan = coerced(match plan {
+        plan if has_plain_numerics => numeric::mend_uses(plan, true)?,
+        plan if rounded > 0 => rounding::of_floats(plan)?,
+        plan => plan,
+    })?;
+    if rounded > 0 {
+        let exact = repaired(read_with(sql, tables, window, rounding::respell_means, true)?.0)?;
+        if rounding::rounded_floats(&exact)? < rounded {
+            let exact = coerced(numeric::mend_uses(exact, has_plain_numerics)?)?;
+            return Ok((rounding::with_types_of(exact, plan.schema())?, header, used));
+        }
+    }
+    Ok((plan, header, used))
+}
+
 /// The plan as written, its header, and the tables that it names.
 fn read<'a>(
     sql: &str,
@@ -128,14 +147,27 @@ fn read<'a>(
     window: Option<Range<Window>>,
     prepare: fn(&mut Statement),
 ) -> Result<(LogicalPlan, Vec<String>, Vec<&'a Table>)> {
+    read_with(sql, tables, window, prepare, false)
+}
+
+fn read_with<'a>(
+    sql: &str,
+    tables: &'a [Table],
+    window: Option<Range<Window>>,
+    prepare: fn(&mut Statement),
+    has_exact_quotients: bool,
+) -> Result<(LogicalPlan, Vec<String>, Vec<&'a Table>)> {
+    let has_chained_key = Cell::new(false);
     let attempt = |marks, makes_chains| -> Result<_> {
         let mut parsed = text::parse(sql, names::Names::new(marks))?;
         prepare(&mut parsed.statement);
+        has_chained_key.set(chains::may_start_with_a_key(&parsed.statement));
         let catalog = catalog::Catalog::new(
             tables,
             parsed.is_recursive,
             planner::Planner {
                 makes_chains,
+                has_exact_quotients,
                 window: window.clone(),
                 has_plain_numerics: postgres::numeric::is_in(sql),
                 is_recursive: parsed.is_recursive,
@@ -155,7 +187,7 @@ fn read<'a>(
     };
     let with = |marks| match attempt(marks, true) {
         // A group's key may be the start of a chain, where it cannot be found.
-        Err(error) if error.message().contains("must appear in the GROUP BY") => attempt(marks, false),
+        Err(_) if has_chained_key.get() => attempt(marks, false),
         outcome => outcome,
     };
     let plainly_or_with = |marks| match with(Marks::None) {

@@ -38,6 +38,8 @@ const SPELL_ANYTHING: [&str; 10] = [
 pub struct Planner {
     pub makes_chains: bool,
     pub has_plain_numerics: bool,
+    /// A quotient of exact numbers is a decimal.
+    pub has_exact_quotients: bool,
     pub is_recursive: bool,
     pub widens_reals: bool,
     pub window: Option<Range<Window>>,
@@ -47,7 +49,8 @@ impl ExprPlanner for Planner {
     /// `/` gives a DOUBLE, `//` divides whole numbers, and a date plus an interval is a timestamp.
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::{And, BitwiseXor, Divide, DuckIntegerDivide, Minus, Multiply, Or, Plus, StringConcat};
-        let mut raw = match if self.makes_chains { chains::extend(raw, schema) } else { PlannerResult::Original(raw) } {
+        let makes_chains = self.makes_chains && !(self.has_exact_quotients && matches!(raw.op, Divide | Multiply));
+        let mut raw = match if makes_chains { chains::extend(raw, schema) } else { PlannerResult::Original(raw) } {
             PlannerResult::Original(raw) if !matches!(raw.op, And | Or) => raw,
             settled => return Ok(settled),
         };
@@ -64,11 +67,18 @@ impl ExprPlanner for Planner {
             (raw.left, raw.right) = (double(raw.left), double(raw.right));
         }
         Ok(PlannerResult::Planned(match raw.op {
+            Divide
+                if self.has_exact_quotients
+                    && let Some(quotient) = super::postgres::rounding::quotient(&raw.left, &raw.right, schema) =>
+            {
+                quotient
+            }
             Divide if both(|side| side.is_numeric() || side.is_string()) => double(raw.left) / double(raw.right),
             Divide if is_span(&left) => intervals::DIVIDE.call(vec![raw.left, raw.right]),
             Multiply
-                if self.has_plain_numerics
-                    && let Some(product) = super::postgres::numeric::product_of(&left, &right) =>
+                if (self.has_plain_numerics || self.has_exact_quotients)
+                    && let Some(product) =
+                        super::postgres::numeric::product_of(&left, &right, self.has_exact_quotients) =>
             {
                 product.call(vec![raw.left, raw.right])
             }
@@ -146,6 +156,9 @@ impl ExprPlanner for Planner {
         let planned = |expr| Ok(PlannerResult::Planned(expr));
         if let Some(expr) = super::postgres::plan_call(call.func.name(), &mut call.args, schema, self.is_recursive)? {
             return planned(expr);
+        }
+        if let Some(instant) = time::zones::kept_by(&call, schema)? {
+            return planned(instant);
         }
         match (call.func.name(), &mut call.args[..]) {
             ("now", _) => return planned(cast(call.func.call(call.args), time::timestamp_in_utc())),

@@ -20,8 +20,7 @@ use crate::rewrite::{columns, keeping_names, named, project};
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let repaired = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
-        // `grouping` does not find a key that has an alias.
-        let keeps_marks = matches!(&node, LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(is_grouping));
+        let keeps_marks = calls_grouping(&node);
         let repair = |mut expr| {
             if let Expr::WindowFunction(call) = &mut expr {
                 frames::fit_key(&mut call.params, &schema)?;
@@ -69,8 +68,10 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(repaired.data)
 }
 
-fn is_grouping(expr: &Expr) -> bool {
-    matches!(expr, Expr::AggregateFunction(call) if call.func.name() == "grouping")
+/// That call does not find a key that has been rewritten, and so has an alias.
+pub fn calls_grouping(node: &LogicalPlan) -> bool {
+    let is_grouping = |expr: &Expr| matches!(expr, Expr::AggregateFunction(call) if call.func.name() == "grouping");
+    matches!(node, LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(is_grouping))
 }
 
 /// Arrow would make the value its list's only item, even if it spells several.

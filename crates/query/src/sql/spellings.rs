@@ -3,9 +3,9 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Ident, Interval, NullTreatment, Query, SelectItem, SetExpr, TableAlias, TableFactor,
-    TimezoneInfo, UnaryOperator, Value, ValueWithSpan, Visit, Visitor,
+    ArrayElemTypeDef, BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArg,
+    FunctionArgExpr, FunctionArguments, Ident, Interval, NullTreatment, Query, SelectItem, SetExpr, TableAlias,
+    TableFactor, TimezoneInfo, UnaryOperator, Value, ValueWithSpan, Visit, Visitor,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -14,6 +14,7 @@ use itertools::Itertools;
 use super::clauses::Verdict;
 use super::dialect::{cast, text};
 use super::lists::ANY;
+use super::time::zones::TO_INSTANT;
 use super::time::{AT_ZONE, ROUND, read_interval};
 
 /// Each `part(time)` is `date_part('part', time)`.
@@ -105,14 +106,27 @@ pub fn respell(expr: &mut Expr) -> Verdict {
         Expr::Cast { data_type: to @ DataType::Float(ExactNumberInfo::Precision(25..)), .. } => {
             *to = DataType::Double(ExactNumberInfo::None);
         }
-        Expr::Cast { data_type: DataType::Timestamp(digits, _), .. } => {
-            if let Some(digits) = digits.take() {
+        Expr::Cast { expr: value, data_type, .. } => {
+            let digits = if let DataType::Timestamp(digits, _) = data_type { digits.take() } else { None };
+            if is_of_instants(data_type) && !matches!(**value, Expr::Value(_)) {
+                *expr = call_of(TO_INSTANT.name, [expr.clone()]);
+            }
+            if let Some(digits) = digits {
                 *expr = call_of(ROUND.name, [expr.clone(), Expr::value(Value::Number(digits.to_string(), false))]);
             }
         }
         _ => {}
     }
     ControlFlow::Continue(())
+}
+
+fn is_of_instants(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Array(ArrayElemTypeDef::SquareBracket(item, _) | ArrayElemTypeDef::AngleBracket(item)) => {
+            is_of_instants(item)
+        }
+        other => matches!(other, DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone)),
+    }
 }
 
 /// `value op ANY (list)`, or `ALL`, which holds unless the opposite holds for any.
@@ -172,6 +186,12 @@ fn respell_call(call: &mut Function) -> ControlFlow<String, bool> {
         "string_agg" if args.len() == 1 => {
             args.push(argument(text(",")));
             "string_agg"
+        }
+        "date" => return ControlFlow::Break("there is no function date: write x::DATE".into()),
+        "mod" => return ControlFlow::Break("there is no function mod: write a % b".into()),
+        "date_trunc" | "datetrunc" if args.len() == 3 => {
+            let advice = "date_trunc takes no zone: write time_bucket(INTERVAL '1 day', ts, 'Europe/Paris')";
+            return ControlFlow::Break(advice.into());
         }
         "timezone" if !starts_with_text => AT_ZONE.name,
         // A sum, so that it is NULL for no rows, as in DuckDB.

@@ -48,6 +48,10 @@ const REWORDINGS: &[(&str, &str)] = &[
     ("Cannot infer common argument type for comparison operation", "cannot compare"),
     ("Cannot infer common argument type for logical boolean operation", "cannot compute"),
     ("Cannot infer common string type for string concat operation", "one side must be text in"),
+    (
+        "Inconsistent data type across values list",
+        "a column of VALUES needs its type in every row, as in (TIME '07:00'), (TIME '23:00'). They differ",
+    ),
     ("Failed to coerce", "cannot mix"),
     ("Column in SELECT must be in GROUP BY or an aggregate function: While expanding wildcard, ", ""),
 ];

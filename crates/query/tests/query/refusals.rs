@@ -32,6 +32,25 @@ fn what_cannot_be_repeated() {
 }
 
 #[test]
+fn other_engines_spellings_get_one_that_works() {
+    assert_refused(&[
+        ("SELECT date(ts) FROM readings", "x::DATE"),
+        ("SELECT mod(kw, 2) FROM readings", "a % b"),
+        ("SELECT date_trunc('day', ts, 'Europe/Berlin') FROM readings", "write time_bucket("),
+        ("SELECT * FROM (VALUES (TIME '00:00'), ('07:00'))", "needs its type in every row"),
+        ("SELECT v FROM readings, LATERAL (VALUES (kw), (-kw)) AS p (v)", "UNION ALL"),
+    ]);
+}
+
+#[test]
+fn days_that_would_not_be_those_of_an_instants_zone() {
+    assert_refused(&[(
+        "SELECT time_bucket('1 day', ts, meter_id)::DATE FROM readings",
+        "zone differs from row to row",
+    )]);
+}
+
+#[test]
 fn a_dimension_that_a_list_may_not_have() {
     assert_refused(&[("SELECT array_length([[]], 2)", "array_length(list[1])")]);
 }

@@ -76,11 +76,22 @@ pub const PRODUCT: Kernel = Kernel {
     name: "numeric multiplication",
     takes: "two decimals",
     types: |args| Some((args.to_vec(), widest(args.iter().filter_map(places).max()?.max(UNKNOWN_PLACES)))),
-    // It is rounded only if it keeps more digits than a float is sure of.
-    compute: |args| product(args, 10_i128.pow(f64::DIGITS)),
+    compute: |args| product(args, false),
 };
+/// It cuts the product as [`CUT_TO_FIT`] does.
 pub const ROUGH_PRODUCT: Kernel =
-    Kernel { name: "rounded multiplication", compute: |args| product(args, 0), ..PRODUCT };
+    Kernel { name: "rounded multiplication", compute: |args| product(args, true), ..PRODUCT };
+pub const QUOTIENT: Kernel = Kernel {
+    name: "numeric division",
+    takes: "two exact numbers",
+    types: |args| {
+        let exact = |it: &DataType| if it.is_integer() { Some(widest(0)) } else { places(it).map(|_| it.clone()) };
+        let args = args.iter().map(exact).collect::<Option<Vec<_>>>()?;
+        let result = widest(places(args.first()?)?.max(UNKNOWN_PLACES));
+        Some((args, result))
+    },
+    compute: quotient,
+};
 
 fn too_fine<T>() -> Result<T> {
     exec_err!(
@@ -88,23 +99,45 @@ fn too_fine<T>() -> Result<T> {
     )
 }
 
-fn product(args: &Args, least_rounded: i128) -> Result<ArrayRef> {
-    let exact: usize = args.arrays.iter().filter_map(|it| places(it.data_type())).sum();
-    let unit = i256::from(10).wrapping_pow((exact - places(&args.result).unwrap_or(0)) as u32);
+fn power_of_ten(exponent: usize) -> i256 {
+    i256::from(10).wrapping_pow(exponent as u32)
+}
+
+fn places_of(args: &Args) -> [usize; 3] {
+    [args.arrays[0].data_type(), args.arrays[1].data_type(), &args.result].map(|it| places(it).unwrap_or(0))
+}
+
+fn product(args: &Args, may_cut: bool) -> Result<ArrayRef> {
+    let [left, right, result] = places_of(args);
+    let unit = power_of_ten(left + right - result);
+    by_sizes(args, |left, right| match (left * right / unit, left * right % unit) {
+        (cut, i256::ZERO) => Ok(Some(cut)),
+        (cut, _) if may_cut => Ok(Some(cut + i256::from(i32::from(cut % i256::from(10) == i256::ZERO)))),
+        _ => too_fine(),
+    })
+}
+
+fn quotient(args: &Args) -> Result<ArrayRef> {
+    let [dividend, divisor, result] = places_of(args);
+    let unit = power_of_ten(result + divisor - dividend);
+    by_sizes(args, |dividend, divisor| match divisor {
+        i256::ZERO => exec_err!("division by zero: write a / nullif(b, 0) to get NULL instead"),
+        _ => Ok(dividend.checked_mul(unit).and_then(|it| Some(it.checked_add(divisor / i256::from(2))? / divisor))),
+    })
+}
+
+/// `size` gets two decimals without their signs, and gives `None` if it overflows.
+fn by_sizes(args: &Args, size: impl Fn(i256, i256) -> Result<Option<i256>>) -> Result<ArrayRef> {
     let one = |left: i128, right: i128| {
-        let size = i256::from_i128(left.abs()) * i256::from_i128(right.abs());
-        let rounded = (size + unit / i256::from(2)) / unit;
-        if rounded < i256::from_i128(least_rounded) && rounded * unit != size {
-            return too_fine();
-        }
-        Ok(rounded.to_i128().ok_or_else(|| exec_datafusion_err!("overflow"))? * left.signum() * right.signum())
+        let size = size(i256::from_i128(left.abs()), i256::from_i128(right.abs()))?.and_then(i256::to_i128);
+        Ok(size.ok_or_else(|| exec_datafusion_err!("overflow: use float"))? * left.signum() * right.signum())
     };
     let (lefts, rights) = (args.for_each_row(&args.arrays[0])?, args.for_each_row(&args.arrays[1])?);
     let pairs = lefts.as_primitive::<Decimal128Type>().iter().zip(rights.as_primitive::<Decimal128Type>());
-    let products = pairs.map(|(left, right)| Some(one(left?, right?))).map(Option::transpose);
-    let products = products.collect::<Result<Decimal128Array>>()?;
-    let products: ArrayRef = Arc::new(products.with_data_type(args.result.clone()));
-    check_precision(&products).map(|()| products)
+    let results = pairs.map(|(left, right)| Some(one(left?, right?))).map(Option::transpose);
+    let results = results.collect::<Result<Decimal128Array>>()?;
+    let results: ArrayRef = Arc::new(results.with_data_type(args.result.clone()));
+    check_precision(&results).map(|()| results)
 }
 
 pub fn widest(places: usize) -> DataType {

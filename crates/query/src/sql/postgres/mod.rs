@@ -1,7 +1,6 @@
 //! PostgreSQL's meanings, for the SQL that asks for them: see [`xorcast_model::postgres`].
 
 mod digits;
-mod flow;
 pub mod numeric;
 pub mod rounding;
 
@@ -85,6 +84,9 @@ fn ask_for_places(call: &mut ast::Function) {
 pub fn plan_call(name: &str, args: &mut [Expr], schema: &DFSchema, is_recursive: bool) -> Result<Option<Expr>> {
     Ok(Some(match args {
         [value] if name == NUMERIC.name => numeric::of(std::mem::take(value), schema, is_recursive),
+        [sum, count, mean] if name == rounding::MEAN.name => {
+            rounding::quotient(sum, count, schema).unwrap_or_else(|| std::mem::take(mean))
+        }
         [list] if name == NUMERIC_LIST.name => numeric::of_items(std::mem::take(list), schema)?,
         [value] if name == SURE_DIGITS.name && !value.get_type(schema).is_ok_and(|it| it.is_floating()) => {
             std::mem::take(value)

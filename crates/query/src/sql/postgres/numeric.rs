@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions::string::expr_fn::rtrim;
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -18,6 +18,7 @@ use super::digits::{
 use crate::rewrite::keeping_names;
 use crate::sql::kernel::Kernel;
 use crate::sql::planner::quoted;
+use crate::sql::repairs::calls_grouping;
 
 /// Room for what an exact number meets and gives its type to, such as a quoted constant.
 const LEAST_PLACES: usize = 9;
@@ -71,34 +72,32 @@ fn places_of_widest(data_type: &DataType) -> Option<usize> {
 }
 
 /// For factors whose places would together leave too few digits before the point.
-pub fn product_of(left: &DataType, right: &DataType) -> Option<Kernel> {
+/// Beside a quotient, which has been rounded, no product need be exact.
+pub fn product_of(left: &DataType, right: &DataType, has_quotients: bool) -> Option<Kernel> {
     spare_places(left).or(spare_places(right))?;
-    (places(left)? + places(right)? > UNKNOWN_PLACES).then_some(PRODUCT)
+    (places(left)? + places(right)? > UNKNOWN_PLACES).then_some(if has_quotients { ROUGH_PRODUCT } else { PRODUCT })
 }
 
 /// Mends the expressions that would show the places to spare, or their end. No type changes.
-pub fn mend_uses(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let gives_places =
-        |it: &Expr| matches!(it, Expr::Cast(to) if matches!(to.field.data_type(), DataType::Decimal128(..30, _)));
-    let rounds = |expr: &Expr| expr.exists(|it| Ok(is_rounding(it) || gives_places(it))).unwrap_or(false);
-    let is_rounded = plan.exists(|node| Ok(node.expressions().iter().any(rounds)))?;
+pub fn mend_uses(plan: LogicalPlan, has_plain_numerics: bool) -> Result<LogicalPlan> {
     let mended = plan.transform_up_with_subqueries(|node| {
+        if calls_grouping(&node) && !has_plain_numerics {
+            return Ok(Transformed::no(node));
+        }
         let schema = merge_schema(&node.inputs());
         let down = |expr: Expr| match expr {
             _ if let Some(cast) = inside(NUMERIC, &expr) => Ok(Transformed::yes(cast.clone())),
             expr if makes_text(&expr) => expr.map_children(|part| Ok(Transformed::yes(with_own_places(part)))),
-            expr if drops_last_places(&expr) => without_checks(expr),
+            expr if drops_last_places(&expr, &schema) => {
+                with_whole_constants(expr.map_children(|part| Ok(Transformed::yes(cut_to_fit(part))))?.data, &schema)
+            }
             expr => with_whole_constants(expr, &schema),
         };
         let up = |expr: Expr| match makes_text(&expr) {
-            true => expr.map_children(|part| Ok(Transformed::yes(without_final_zeros(part, &schema)))),
+            true => expr.map_children(|part| as_text(part, &schema, has_plain_numerics).map(Transformed::yes)),
             false => Ok(Transformed::yes(by_sure_digits(&expr, &schema).unwrap_or(expr))),
         };
-        let lift_checks = |expr: Expr| match is_rounded || matches!(expr.get_type(&schema), Ok(DataType::Boolean)) {
-            true => Ok(Transformed::new(without_checks(expr)?.data, true, TreeNodeRecursion::Jump)),
-            false => Ok(Transformed::no(expr)),
-        };
-        keeping_names(node, |expr| expr.transform_down(lift_checks)?.data.transform_down_up(down, up))
+        keeping_names(node, |expr| expr.transform_down_up(down, up))
     });
     Ok(mended?.data)
 }
@@ -115,7 +114,7 @@ fn is_part_of_a_time(value: &Expr, schema: &DFSchema) -> bool {
         && !value.exists(|it| Ok(is_float(it))).unwrap_or(true)
 }
 
-pub(super) fn is_rounding(expr: &Expr) -> bool {
+fn is_rounding(expr: &Expr) -> bool {
     calls(expr, ["round", "trunc"])
 }
 
@@ -123,18 +122,40 @@ fn calls(expr: &Expr, names: [&str; 2]) -> bool {
     matches!(expr, Expr::ScalarFunction(call) if names.contains(&call.name()))
 }
 
-fn drops_last_places(expr: &Expr) -> bool {
-    let Expr::Cast(Cast { field, .. }) = expr else { return is_rounding(expr) };
-    field.data_type().is_integer() || places(field.data_type()).is_some_and(|it| it < UNKNOWN_PLACES)
+/// It rounds one number to fewer places than a cut one has, or compares it with such numbers.
+fn drops_last_places(expr: &Expr, schema: &DFSchema) -> bool {
+    let is_short_type = |it: &DataType| it.is_integer() || places(it).is_some_and(|it| it < UNKNOWN_PLACES - 1);
+    let is_short = |it: &Expr| match quoted(it) {
+        Some(text) => places_needed(text).is_some_and(|it| it < UNKNOWN_PLACES),
+        None => {
+            it.get_type(schema).is_ok_and(|it| it.is_integer() || places(&it).is_some_and(|it| it < UNKNOWN_PLACES))
+        }
+    };
+    match expr {
+        Expr::Cast(Cast { field, .. }) => is_short_type(field.data_type()),
+        Expr::BinaryExpr(test) => test.op.negate().is_some() && (is_short(&test.left) || is_short(&test.right)),
+        Expr::Between(test) => is_short(&test.low) && is_short(&test.high),
+        Expr::ScalarFunction(call) if is_rounding(expr) => call.args.get(1).is_none_or(|places| {
+            matches!(places.as_literal(), Some(&ScalarValue::Int64(Some(it))) if it < UNKNOWN_PLACES as i64 - 1)
+        }),
+        _ => false,
+    }
 }
 
-fn without_checks(expr: Expr) -> Result<Transformed<Expr>> {
-    expr.transform_up(|part| {
-        Ok(Transformed::yes(match part {
-            Expr::ScalarFunction(call) if call.name() == PRODUCT.name => ROUGH_PRODUCT.call(call.args),
-            part => inside(FITTING, &part).map(|text| CUT_TO_FIT.call(vec![text.clone()])).unwrap_or(part),
-        }))
-    })
+/// Lets the last step to a number cut it. Any earlier one could change the places that count.
+fn cut_to_fit(value: Expr) -> Expr {
+    match value {
+        Expr::Negative(it) => Expr::Negative(Box::new(cut_to_fit(*it))),
+        Expr::Cast(it) if *it.field.data_type() == widest(UNKNOWN_PLACES) => {
+            Expr::Cast(Cast { expr: Box::new(cut_to_fit(*it.expr)), ..it })
+        }
+        Expr::ScalarFunction(call) if call.name() == NUMERIC.name => {
+            NUMERIC.call(call.args.into_iter().map(cut_to_fit).collect())
+        }
+        Expr::ScalarFunction(call) if call.name() == PRODUCT.name => ROUGH_PRODUCT.call(call.args),
+        Expr::ScalarFunction(call) if call.name() == FITTING.name => CUT_TO_FIT.call(call.args),
+        other => other,
+    }
 }
 
 fn makes_text(expr: &Expr) -> bool {
@@ -154,15 +175,19 @@ fn with_own_places(value: Expr) -> Expr {
     )])
 }
 
-fn without_final_zeros(value: Expr, schema: &DFSchema) -> Expr {
+/// PostgreSQL would show the value's own places, which are not known here. A quotient has none to keep.
+fn as_text(value: Expr, schema: &DFSchema, has_plain_numerics: bool) -> Result<Expr> {
     let has_chosen_places = is_rounding(&value) || matches!(value, Expr::Cast(_));
     if has_chosen_places || !value.get_type(schema).is_ok_and(|it| spare_places(&it).is_some()) {
-        return value;
+        Ok(value)
+    } else if has_plain_numerics {
+        plan_err!("a computed numeric needs its places to become text: cast it first, as in numeric(38, 2)")
+    } else {
+        Ok(["0", "."].into_iter().fold(cast(value, DataType::Utf8), |text, end| rtrim(vec![text, lit(end)])))
     }
-    ["0", "."].into_iter().fold(cast(value, DataType::Utf8), |text, end| rtrim(vec![text, lit(end)]))
 }
 
-/// PostgreSQL rounds no float to places, so one that is rounded stands for a `numeric`, such as a quotient.
+/// Rounds a float to places as the `numeric` that it would be cast to.
 pub(super) fn by_sure_digits(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
     let Expr::ScalarFunction(ScalarFunction { func, args }) = expr else { return None };
     let [value, places] = &args[..] else { return None };

@@ -212,12 +212,13 @@ fn bucket(args: &Args) -> Result<ArrayRef> {
         None => clock::zone(text).map(|zone| Anchor::Zone(Some(zone))),
     };
     let anchors = match args.data_type(2) {
-        None => [Some(Anchor::Zone(None))].into_iter().collect(),
+        None => [Some(Anchor::Zone(args.zone_of(1)?))].into_iter().collect(),
         Some(&INTERVAL) => args.values::<IntervalMonthDayNanoType>(2)?.map(Anchor::Offset),
         Some(text) if text.is_string() => args.parsed(2, origin_or_zone)?,
         Some(_) => args.times(2)?.map(Anchor::Origin),
     };
     let start = |width: IntervalMonthDayNano, step: Step, time, anchor| match (anchor, step) {
+        (Anchor::Origin(_) | Anchor::Offset(_), _) if !step.is_below_a_day() && has_own_zone(args) => ignores_zone(),
         (Anchor::Origin(origin), Step::Months(_)) => step.floor(time, clock::start_of_month(clock::month_of(origin)?)?),
         (Anchor::Origin(origin), _) => step.floor(time, origin),
         (Anchor::Offset(offset), _) => {
@@ -236,6 +237,17 @@ fn bucket(args: &Args) -> Result<ArrayRef> {
     })
 }
 
+fn has_own_zone(args: &Args) -> bool {
+    args.data_type(1).is_some_and(super::zones::has_own_zone)
+}
+
+fn ignores_zone<T>() -> Result<T> {
+    exec_err!(
+        "these days or months would not be those of the instant's zone: write time_bucket(width, instant), or take its \
+         clock reading first, with AT TIME ZONE"
+    )
+}
+
 fn bin_types(args: &[DataType]) -> Types {
     let ([width, time] | [width, time, _]) = args else { return None };
     let times: Option<Vec<_>> = args[1..].iter().map(as_timestamp_or_time).collect();
@@ -249,6 +261,10 @@ fn bin(args: &Args) -> Result<ArrayRef> {
     args.each_time(|row| {
         let step = *steps.get(row)?;
         let origin = match (&origins, step) {
+            // As in PostgreSQL, days from an origin have 24 hours each.
+            (None, _) | (_, Step::Months(_)) if !step.is_below_a_day() && has_own_zone(args) => {
+                return Some(ignores_zone());
+            }
             (Some(origins), _) => *origins.get(row)?,
             (None, Step::Microseconds(length)) if length % WEEK_US == 0 => MONDAY_US,
             (None, _) => 0,

@@ -21,8 +21,9 @@ use crate::sql::kernel::{Args, Kernel, Types};
 const FOREIGN_CODES: [&str; 16] =
     ["YYYY", "yyyy", "YY", "yy", "MM", "mm", "DD", "dd", "HH", "hh", "MI", "mi", "SS", "ss", "WW", "IW"];
 /// With patterns, these drop an hour that has no minutes, and know zones by other rules than ours.
-const OTHER_PARSERS: [&str; 6] = [
+const OTHER_PARSERS: [&str; 7] = [
     "to_date",
+    "to_time",
     "to_unixtime",
     "to_timestamp_seconds",
     "to_timestamp_millis",
@@ -103,7 +104,12 @@ struct Reader {
 impl Reader {
     fn new(pattern: &str) -> Result<Self> {
         const ZONE: Item = Item::Fixed(Fixed::TimezoneName);
-        let mut items = items(pattern)?;
+        // Chrono's own %f would read ".25" as 25 nanoseconds.
+        let fractions = |part: &str| part.replace(".%f", "%.f").replace("%f", "%6f");
+        let mut items = items(&pattern.split("%%").map(fractions).join("%%"))?;
+        if items.iter().any(|item| matches!(item, Item::Numeric(Numeric::Nanosecond, _))) {
+            return exec_err!("write .%f for the fraction in the pattern '{pattern}'");
+        }
         let ends_with_zone = items.pop_if(|last| *last == ZONE).is_some();
         if items.contains(&ZONE) {
             return exec_err!("%Z must be last in the pattern '{pattern}'");

@@ -2,15 +2,18 @@
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
+use datafusion::common::utils::{base_type, list_ndims};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
+use datafusion::logical_expr::planner::RawScalarExpr;
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast};
 use itertools::Itertools;
 
 use super::clock::{self, Repeated};
-use super::text::{names_a_zone, read_all};
+use super::text::{self, names_a_zone, read_all};
 use super::{INTERVAL, TIMESTAMP, as_text, as_timestamp, timestamp_in_utc};
 use crate::rewrite::{aliased, columns, project};
-use crate::sql::kernel::{Args, Kernel, Types, Values};
+use crate::sql::kernel::{Args, IDENTITY, Kernel, Types, Values};
+use crate::sql::names::NAMED;
 use crate::sql::planner::quoted;
 
 /// The zone in the type of instants that have no one zone. RFC 3339 writes an unknown offset so.
@@ -41,6 +44,55 @@ pub const AT_ZONE: Kernel = Kernel {
     types: |args| types(args).map(|(args, result)| (args, if result == TIMESTAMP { result } else { in_no_zone() })),
     ..TIMEZONE
 };
+
+/// It stands around a cast to `TIMESTAMPTZ`, which the planner has no other way to see.
+pub const TO_INSTANT: Kernel = Kernel { name: "#to_instant", ..IDENTITY };
+
+/// The call, if it would otherwise forget its argument's zone or the one that it names.
+pub fn kept_by(call: &RawScalarExpr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let whole = || call.func.call(call.args.clone());
+    Ok(match (call.func.name(), &call.args[..]) {
+        (name, [value]) if name == TO_INSTANT.name => Some(without_idle_cast(value.clone(), schema)),
+        (name, [time]) if name.starts_with("to_timestamp") => {
+            time.get_type(schema).ok().filter(has_own_zone).map(|own| cast(whole(), own))
+        }
+        ("time_bucket", [width, time, zone]) if zone.get_type(schema).is_ok_and(|it| it.is_string()) => {
+            let names_an_origin = quoted(zone).is_some_and(|it| text::instant(it, None).is_some());
+            let name = quoted(zone).map_or(Ok(NO_ZONE), |it| clock::zone(it).map(|_| it));
+            if names_an_origin
+                || time.get_type(schema).is_ok_and(|it| it.is_temporal() && as_timestamp(&it) != Some(it))
+            {
+                return Ok(None);
+            }
+            // As a plain time it does not ask for a zone of its own.
+            let width = if width.get_type(schema)?.is_string() { cast(width.clone(), INTERVAL) } else { width.clone() };
+            let buckets = call.func.call(vec![width, cast(time.clone(), TIMESTAMP), zone.clone()]);
+            Some(cast(buckets, DataType::Timestamp(TimeUnit::Microsecond, Some(name?.into()))))
+        }
+        _ => None,
+    })
+}
+
+fn without_idle_cast(mut value: Expr, schema: &DFSchema) -> Expr {
+    match &mut value {
+        Expr::ScalarFunction(mark) if mark.name() == NAMED.name => {
+            mark.args[0] = without_idle_cast(std::mem::take(&mut mark.args[0]), schema);
+        }
+        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
+            let is_idle =
+                |from: DataType| has_own_zone(&base_type(&from)) && list_ndims(&from) == list_ndims(field.data_type());
+            if expr.get_type(schema).is_ok_and(is_idle) {
+                return std::mem::take(expr);
+            }
+        }
+        _ => {}
+    }
+    value
+}
+
+pub fn has_own_zone(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, Some(zone)) if !matches!(&**zone, "UTC" | "+00:00"))
+}
 
 fn types(args: &[DataType]) -> Types {
     let [zone, time] = args else { return None };
