@@ -24,6 +24,8 @@ A cast to `TIMESTAMPTZ`, `to_timestamp` and `time_bucket` also dropped an instan
 The second plan is used only if some rounding has a decimal there, and a float in the first. So a dashboard's `floor(epoch / 300)` keeps its plan.
 PostgreSQL has no `round(float, places)`, so that now always rounds the float's `numeric`, which also suits a mean from `results.NAME`. The pass that followed floats through the plan is gone.
 
+Of 48 queries that round, 0.7.0 gave other values than PostgreSQL in 25, and this in one: a variance, which is a `DOUBLE` here.
+
 A quotient has no exact value, here or in PostgreSQL, so products in such a query may be cut. Everywhere else only the last step before a rounding or a comparison may cut, and it keeps a sign that it did.
 
 ## The rest

@@ -21,7 +21,7 @@ A scheduled job reads one window. SQL that needs other rows then gives a wrong r
 | Add a sign for each find | That was the last three rounds. The list of what looks back has no end |
 | Ask every schedule for its reach | Not built. Everyone would write `--lookback 0` without thinking, and the guide would need it |
 | Work out the reach where every scan has a plain start, and ask otherwise | Not built. A `lag` after such a start still loses its first step, so it needs the proof anyway, and then two ways to get a reach |
-| List what is harmless, and ask about all else | Chosen: `query/src/sql/local`, 700 lines |
+| List what is harmless, and ask about all else | Chosen: `query/src/sql/local`, 750 lines |
 
 Each value gets one of seven kinds. Only a time that lies in its row's window and cannot be NULL may bring rows together. A function that the proof does not know spoils a time, so a new function
 can only cause a question. A `GROUP BY` without a time passes, as "for this window" is what a schedule means.
@@ -36,6 +36,9 @@ It would also change every comparison of a result with its input, and was not bu
 
 The main job, the guide's query and the hourly roll-up pass. The main job needs `--lookback 0` if its windows are not whole minutes. So do harmless queries that the proof does not follow:
 a join with `valid_from` and `valid_to`, `WHERE hour(ts) < 7`, a join that is written with commas, and `NOT EXISTS` on the same time.
+
+The register recipe now gives NULL for a meter without an earlier reading in reach. SQL cannot tell a schedule's job from a `submit`, which reads nothing before its window, so that gets NULLs too.
+Giving NULL only when other meters have earlier readings would spare it, and would miss an outage of all meters.
 
 ## Tests
 

@@ -41,8 +41,8 @@ impl Stated {
                  Every use of a table then has those rows, unless it tests for its own start"
             )),
             _ => Some(format!(
-                "The SQL {reason}, so it may need earlier rows: give --lookback SECONDS, or --lookback 0 to run it on \
-                 the window's rows alone"
+                "The SQL {reason}, so it may need other windows: give --lookback SECONDS for earlier rows (and \
+                 --lookahead for later ones), or --lookback 0 to run it on the window's rows alone"
             )),
         };
         let ahead = reason_ahead.as_ref().filter(|_| self.lookahead_s.is_none()).map(|reason| {

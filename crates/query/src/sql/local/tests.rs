@@ -154,6 +154,8 @@ fn later_rows_need_a_lookahead_unless_every_table_has_an_end() {
         ("SELECT kw FROM r WHERE kw > (SELECT max(temp) FROM weather)", true),
         ("SELECT temp FROM weather WHERE ts BETWEEN $S AND $E", true),
         ("SELECT temp FROM weather WHERE ts >= $E", true),
+        ("SELECT temp FROM weather JOIN generate_series(1, 16) ON ts = $S + value * INTERVAL '1 minute'", true),
+        ("SELECT temp FROM weather WHERE ts > now() - INTERVAL '1 hour'", false),
         ("SELECT avg(temp) FILTER (WHERE ts < $E + INTERVAL '1 hour') FROM weather", true),
         ("SELECT 1 FROM r a JOIN r b ON b.ts = a.ts - INTERVAL '1 hour'", false),
     ] {

@@ -27,7 +27,7 @@ const PICKS: &str = "has a DISTINCT ON without the time";
 const JOINS: &str = "joins readings, or has them in a subquery, without ON a.time = b.time";
 const LIMITS: &str = "takes so many rows in order of time";
 const RECURSES: &str = "has readings in a recursive query";
-const TESTS_AHEAD: &str = "tests for times at or after the window's end";
+const TESTS_AHEAD: &str = "may test for times at or after the window's end";
 const JOINS_AHEAD: &str = "may meet another table's rows of a later time";
 
 /// Uses of tables that have windows, numbered in the order of the walk.
@@ -327,6 +327,7 @@ impl<'a> Walk<'a> {
                     if let Some(of_scan) = time.of_scan.filter(|(scan, _)| limited.contains(scan)) {
                         self.limits.note(of_scan, op, bound);
                     }
+                    self.tests_ahead |= time.has_time() && bound.kind == Kind::Moving && matches!(op, Eq | Lt | LtEq);
                     let (true, Kind::Edge(edge)) = (time.has_time(), bound.kind) else { continue };
                     let is_ahead = edge.latest_us > self.window_us - i64::from(op != Lt);
                     self.tests_ahead |= is_ahead;
