@@ -132,6 +132,14 @@ def free_port() -> int:
         return int(probe.getsockname()[1])
 
 
+def examined_shares(name: str) -> list[str]:
+    """Those of the short window, once the leader has been through the backlog."""
+    until(
+        lambda: None not in [it["missing_share"] for it in result(SHORT, name)["keys"]]
+    )
+    return [f"{it['key']},{it['missing_share']}" for it in result(SHORT, name)["keys"]]
+
+
 def setUpModule() -> None:
     ROOT.chmod(0o755)
     (ROOT / "r.sql").write_text(SCHEMA)
@@ -182,10 +190,12 @@ class Queries(unittest.TestCase):
 
     def test_the_column_of_missing_shares_agrees_with_the_api(self) -> None:
         own = f"FROM results.s WHERE window_start = '{window(SHORT)}'"
-        shares = [f"{it['key']},{it['missing_share']}" for it in result(SHORT)["keys"]]
+        shares = examined_shares("s")
         self.assertEqual(shares[:2], ["F0,0.25", "F1,0.0"])
+        # When the backlog ran, nobody knew yet that no earlier count was higher.
         self.assertEqual(
-            small(f"SELECT feeder, missing_share {own}").split()[1:], shares
+            small(f"SELECT feeder, missing_share {own}").split()[1:],
+            [it.removesuffix("0.0") for it in shares],
         )
         self.assertEqual(
             small(f"SELECT missing_share {own} AND feeder = 'F0'").split()[1], "0.25"
@@ -201,7 +211,7 @@ class Queries(unittest.TestCase):
         self.assertIn("F0,0.25", small(shares.format("p")))
         self.assertEqual(small(shares.format("p")), small(shares.format("s")))
         self.assertEqual(as_job(shares.format("p")), small(shares.format("s")))
-        self.assertEqual(result(SHORT, "p")["keys"], result(SHORT)["keys"])
+        self.assertEqual(examined_shares("p"), examined_shares("s"))
 
     def test_a_limit_alone_needs_no_bounds(self) -> None:
         def rows(sql: str) -> list[str]:
@@ -662,15 +672,14 @@ class Shares(OwnSchedule):
 
     def test_a_new_meter_in_a_lookup_table_hides_no_loss(self) -> None:
         self.register("ABBCD")
-        self.assertEqual(self.shares_with(1, range(1, 3)), {"A": 0, "B": 0.5, "C": 1})
+        self.assertEqual(self.shares_with(1, range(1, 3)), dict.fromkeys("ABC"))
+        self.assertEqual(result(1, self.name)["missing_share"], 0.5)
 
     def test_a_moved_meter_is_not_missing_when_another_is(self) -> None:
         self.register("AABC")
         self.assertIsNone(self.shares_with(1, range(1, 4))["B"])
 
-    def test_known_issue_a_feeder_that_only_gave_a_meter_away_has_no_share(
-        self,
-    ) -> None:
+    def test_a_feeder_that_only_gave_a_meter_away_has_no_share(self) -> None:
         self.register("AABC")
         self.assertEqual(self.shares_with(1, range(1, 5)), {"A": 0, "B": None, "C": 0})
 
