@@ -42,11 +42,14 @@ One run of each, with seed 0 and no fault. *Before* has the rules of 0.7.0. *Aft
 | 2 x 25 | 6, 3 s | 0.05 | 4 → 0 | 7 → 10 | none in 60 → 46 s | 7.2 → 20.2 MB |
 | 6 x 25 | 8, 4 s | 0.08 | 4 → 1 | 2 → 2 | 13.6 → 15.3 s | 21.6 → 93.8 MB |
 
+On 80 x 25, with 6 files 8 s apart and 0.16 of a core, the leader changed 11 times before the fixes. The first job was pinned 24 s after the close, a second at 36 s, and neither had given a result when the run was stopped, after 32 minutes.
+The run with the fixes was stopped after 13 minutes, before any job. It still had its first leader, where the other had lost four at the first files.
+
 3 x 8 is the smallest grid that was tried, and `crates/sim/tests/main_job.rs` keeps its three rows. A backlog still brings a revision for each few files, and 6 x 25 got worse: its lead moved during the first job.
 
 ## Speed
 
-The aim was a minute or two for a window of 80 x 25, and it is missed by far. On a machine with two or three tasks for each core, 3 x 8 takes 4 s, 4 x 25 with 6 files 25 s, and 80 x 25 about 16 s for each simulated second, in over 24 GB.
+The aim was a minute or two for a window of 80 x 25, and it is missed by far. On a machine with two or three tasks for each core, 3 x 8 takes 4 s, 4 x 25 with 6 files 25 s, and 80 x 25 about 16 s for each simulated second, in up to 40 GB.
 The profile is flat: no function has over 7%, and most is the link's own work for each frame, which 25 boxes hear. It would take a thread for each few segments.
 
 ## Replay
