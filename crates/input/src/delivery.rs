@@ -118,6 +118,9 @@ impl TableData {
         let Delivery { ref source, ref parts, via, sha256, blake3, route, stored_after, .. } = *delivery;
         check_seen(stored_after, self.defined_at(), now)?;
         self.check_sources([source])?;
+        if route == Route::Spooled && delivery.word.is_none() {
+            self.check_may_spool(source)?;
+        }
         let is_one_file = parts.iter().map(|(_, file)| (file.segment, &file.name)).all_equal()
             && parts.iter().all(|(_, file)| (file.node, file.content) == (via, blake3));
         if !is_one_file || !parts.is_sorted_by(|a, b| a.0 < b.0) || (route == Route::Pushed && parts.len() != 1) {

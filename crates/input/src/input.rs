@@ -136,7 +136,7 @@ impl Input {
     }
 
     fn create(&mut self, name: String, definition: String, traits: Traits, now: Position) -> Verdict {
-        let Traits { is_lookup, window_s, has_key, counts_equal_files } = traits;
+        let Traits { is_lookup, window_s, has_key, counts_equal_files, takes_only_announced } = traits;
         check_name("a table's name", &name)?;
         if let Some(data) = self.data(&name) {
             // The script that set up an older collector still works.
@@ -152,8 +152,18 @@ impl Input {
         }
         let mut data = if is_lookup { None } else { self.legacies.remove(&name) }.unwrap_or_default();
         let (window_s, created_at, retention_s) = (if is_lookup { 0 } else { window_s }, now, None);
-        data.table =
-            Table { name, definition, is_lookup, created_at, retention_s, window_s, has_key, counts_equal_files };
+        data.table = Table {
+            name,
+            definition,
+            is_lookup,
+            created_at,
+            retention_s,
+            window_s,
+            has_key,
+            counts_equal_files,
+            takes_only_announced,
+        };
+        data.was_fitted_to_announced = self.rules.has(Rule::DeclaredSources).then_some(false);
         self.tables.insert(data.table.name.clone(), data);
         changed(true)
     }
@@ -193,6 +203,7 @@ impl TableData {
             return Err(Refusal::Invalid(format!("table {:?} was altered meanwhile: try again", table.name)));
         }
         (table.definition, table.has_key, table.counts_equal_files) = (to, traits.has_key, traits.counts_equal_files);
+        self.declare_sources(traits.takes_only_announced);
         self.replaced_definitions.insert(now, from);
         changed(true)
     }

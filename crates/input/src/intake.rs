@@ -29,7 +29,7 @@ pub enum Intake {
         holds_files: bool,
         #[n(3)]
         grid: Vec<RangeInclusive<NodeId>>,
-        /// The table's folder was not made together with a folder inside it.
+        /// The table's folder was not made together with a folder inside it. Version 3 takes no notice of it.
         #[n(4)]
         has_stood_alone: bool,
         /// Version 1 takes no notice of them.
@@ -410,14 +410,20 @@ impl TableData {
     pub fn take_in(&mut self, intake: Intake, rules: Rules, now: Position) -> Verdict {
         match intake {
             Intake::OpenSpool { node, folders, holds_files, grid, has_stood_alone, ids } => {
-                let sources = self.open_spool(node, &folders, holds_files, has_stood_alone)?;
+                let sources = match self.takes_only_announced() {
+                    true => self.open_announced_spool(node, &folders),
+                    false => self.open_spool(node, &folders, holds_files, has_stood_alone, rules)?,
+                };
                 ids.filter(|_| rules.has(Rule::OwedReceipts))
                     .into_iter()
-                    .for_each(|ids| self.note_folders(node, ids, now));
-                grid.iter().flat_map(|ids| ids.start().0..=ids.end().0).for_each(|id| self.presume(NodeId(id)));
+                    .for_each(|ids| self.note_folders(node, ids, rules, now));
+                if !self.takes_only_announced() {
+                    grid.iter().flat_map(|ids| ids.start().0..=ids.end().0).for_each(|id| self.presume(NodeId(id)));
+                }
                 Ok(Applied::Sources(sources))
             }
-            Intake::RollCall { presumed, without } => {
+            Intake::RollCall { mut presumed, without } => {
+                presumed.retain(|_| !self.takes_only_announced());
                 presumed.iter().filter(|_| rules.has(Rule::OwedReceipts)).for_each(|&node| self.presume_again(node));
                 presumed.into_iter().for_each(|node| self.presume(node));
                 without.into_iter().for_each(|node| self.deny(node));
@@ -430,6 +436,9 @@ impl TableData {
             Intake::Receipt { source, via, window, files, is_pushed, seen } => {
                 crate::recovery::check_seen(seen, self.table.created_at, now)?;
                 self.check_sources([&source])?;
+                if !is_pushed {
+                    self.check_may_spool(&source)?;
+                }
                 self.hear_from(&source, Some(via), !is_pushed);
                 self.add_receipt(&source, window, files, is_pushed, rules, now);
                 changed(true)

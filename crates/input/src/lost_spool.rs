@@ -1,7 +1,9 @@
 //! A folder that is lost may take files and their receipt with it. A further receipt, for a correction alone, then looks
 //! just like a whole one. So a window of which nothing came through the old folder needs an operator's word too.
+//!
+//! A source with `@` may go on through another box. There it is in doubt only if it shows less than the grid knew of.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use xorcast_model::{NodeId, Window};
@@ -9,7 +11,7 @@ use xorcast_model::{NodeId, Window};
 use crate::source::Standing;
 use crate::table::TableData;
 use crate::window::Voucher;
-use crate::{Position, Source};
+use crate::{Line, Position, Rule, Rules, Source};
 
 /// Tells each source's folder on a box from any that takes its place, be it a copy.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -33,22 +35,58 @@ pub struct KnownFolder {
 }
 
 impl TableData {
-    /// A source with `@` is not bound to a folder.
-    pub fn note_folders(&mut self, node: NodeId, FolderIds { by_source, now_unix_ms }: FolderIds, now: Position) {
-        for (name, id) in by_source {
-            let facts = self.sources.get_mut(&Source { node: Some(node), name });
-            let Some(facts) = facts.filter(|it| it.standing == Standing::Feeding) else { continue };
-            let known = facts.folder.get_or_insert(KnownFolder { id, replaced: None, is_retired: false });
+    pub fn note_folders(&mut self, node: NodeId, ids: FolderIds, rules: Rules, now: Position) {
+        for (name, id) in ids.by_source {
+            let source = Source::new(node, &name);
+            let Some(facts) = self.sources.get_mut(&source).filter(|it| it.standing == Standing::Feeding) else {
+                continue;
+            };
+            let new = KnownFolder { id, replaced: None, is_retired: false };
+            let known = match source.node {
+                Some(_) => facts.folder.get_or_insert(new.clone()),
+                None if rules.has(Rule::DeclaredSources) => {
+                    facts.folders.get_or_insert_default().entry(node).or_insert(new.clone())
+                }
+                None => continue,
+            };
             if known.id != id || known.is_retired {
-                *known =
-                    KnownFolder { id, replaced: (!known.is_retired).then_some((now, now_unix_ms)), is_retired: false };
+                // A standby's folder has nothing to lose.
+                let was_in_use = !known.is_retired && (source.node.is_some() || facts.via == Some(node));
+                *known = KnownFolder { replaced: was_in_use.then_some((now, ids.now_unix_ms)), ..new };
             }
         }
     }
 
-    /// What a receipt is worth. Call it before its files are named.
-    pub(crate) fn voucher_by_receipt(&self, source: &Source, window: Window) -> Voucher {
-        let replaced = self.sources.get(source).and_then(|it| it.folder.as_ref()?.replaced);
+    /// What a receipt is worth. Call it once its source has been heard from, and before its files are named.
+    pub(crate) fn voucher_by_receipt(&self, source: &Source, window: Window, lines: &[Line], rules: Rules) -> Voucher {
+        let voucher = self.voucher_by_folder(source, window);
+        let may_fail_over = source.node.is_none() && rules.has(Rule::DeclaredSources);
+        let earlier = self.windows.get(&window).and_then(|it| it.vouchers.get(source));
+        if !may_fail_over || earlier.is_none() || voucher == Voucher::UnprovenReceipt {
+            return voucher;
+        }
+        // A collector that has kept its list only ever adds to it, so of two receipts one has all of the other's files.
+        let (mut new, mut omits, mut omits_from_elsewhere) =
+            (BTreeSet::from_iter(lines.iter().map(|it| it.0)), false, false);
+        for (_, file) in self.files_in(self.blocks_in([window], |holder| holder == source)) {
+            if file.claims.iter().any(|it| it.window == window) && !new.remove(&file.sha256) {
+                let mut boxes = file.live_parts(&self.expiries).map(|it| Some(it.head.node)).peekable();
+                omits |= boxes.peek().is_some();
+                omits_from_elsewhere |= boxes.any(|it| it != self.box_of(source));
+            }
+        }
+        match earlier {
+            _ if omits_from_elsewhere && !new.is_empty() => Voucher::PartialReceipt,
+            Some(Voucher::PartialReceipt) if !omits => Voucher::Receipt,
+            Some(doubted @ (Voucher::PartialReceipt | Voucher::AcceptedReceipt)) => doubted,
+            _ => voucher,
+        }
+    }
+
+    fn voucher_by_folder(&self, source: &Source, window: Window) -> Voucher {
+        let folder =
+            self.sources.get(source).and_then(|it| it.folder.as_ref().or_else(|| it.folders.as_ref()?.get(&it.via?)));
+        let replaced = folder.and_then(|it| it.replaced);
         let Some((replaced_at, unix_ms)) = replaced else { return Voucher::Receipt };
         // Such a file holds its window back until a receipt names it, which shows that the collector has kept its list.
         // One with later rows proves nothing, as a later window's receipt names it anyway.

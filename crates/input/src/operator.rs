@@ -199,11 +199,17 @@ impl TableData {
             facts.standing = if facts.is_undecided() { Standing::Archive } else { Standing::Stopped { owed_before } };
             (facts.is_collector, facts.has_held_files, facts.resumed_with) = (false, false, None);
             facts.folder.iter_mut().for_each(|it| it.is_retired = true);
+            facts.folders = None;
             facts.stream = facts.stream.take().filter(|_| rules.has(Rule::StreamFronts)).map(|it| it.stopped(unix_ms));
+        }
+        if let (Whom::Source(own @ Source { name, .. }), true) = (whom, rules.has(Rule::DeclaredSources)) {
+            self.source_mut(own).has_held_sources |= name == Source::SPOOL;
         }
         let mut was_holder = false;
         if let Whom::Box(node) = whom {
             self.deny(*node);
+            self.source_mut(&Source::new(*node, Source::SPOOL)).is_left_alone =
+                rules.has(Rule::DeclaredSources).then_some(true);
             was_holder = self.change_streams(|stream| stream.drop_holder(*node, unix_ms, rules));
         }
         changed(self.excuse_files(whom, .., rules, now) || was_holder || !chosen.is_empty())

@@ -29,7 +29,7 @@ impl TableData {
         facts.receipts = Some(facts.receipts.map_or((window, window), |it| (it.0.min(window), it.1.max(window))));
         facts.resumed_with.get_or_insert(window);
         self.renew(window, true);
-        let voucher = self.voucher_by_receipt(source, window);
+        let voucher = self.voucher_by_receipt(source, window, &files, rules);
         let mut named = BTreeMap::<_, Vec<_>>::new();
         files.into_iter().unique().for_each(|(sha256, name)| named.entry(sha256).or_default().push(name));
         // In order of block, so that each is unpacked once.
@@ -69,6 +69,7 @@ impl TableData {
     ) -> Verdict {
         let Rejection { name, reason, windows, unpacked } = rejection;
         self.check_sources([source])?;
+        self.check_may_spool(source)?;
         self.hear_from(source, Some(via), source.name != Source::INGEST);
         let own = windows.last().map(|&it| self.find_or_add(source, sha256, it)).or_else(|| self.find(source, sha256));
         let blocks = self.shelf.blocks_with(hint_of_bytes(sha256)).map(|(id, _)| id).take(HOLDERS_SEARCHED_MAX);

@@ -430,12 +430,17 @@ impl Input {
                     stream.get_or_insert_default().after_amnesia(unix_ms, &boxes);
                 }
             }
-            Caution::Altered { table: Table { name, created_at, definition, has_key, counts_equal_files, .. }, at } => {
+            Caution::Altered {
+                table: Table { name, created_at, definition, has_key, counts_equal_files, takes_only_announced, .. },
+                at,
+            } => {
                 // The latest alteration holds, in whatever order they are handed in.
                 let data = self.heir_mut(&name);
                 if data.defined_at() < at {
-                    let (from, traits) =
-                        (data.table.definition.clone(), Traits { has_key, counts_equal_files, ..Traits::default() });
+                    let (from, traits) = (
+                        data.table.definition.clone(),
+                        Traits { has_key, counts_equal_files, takes_only_announced, ..Traits::default() },
+                    );
                     _ = data.alter(created_at, from, definition, traits, at);
                 }
             }

@@ -152,7 +152,7 @@ pub struct SourceFacts {
     /// An operator has stood in for its receipts of earlier windows.
     #[n(6)]
     pub excused_before: Option<Window>,
-    /// These two tell whether a table's own folder is a source.
+    /// These two tell whether a table's own folder is a source. An operator who stops it says that it only holds others.
     #[n(7)]
     pub has_held_files: bool,
     #[n(8)]
@@ -169,6 +169,12 @@ pub struct SourceFacts {
     /// Version 1 does not say.
     #[n(20)]
     pub folder: Option<KnownFolder>,
+    /// For a source with `@`, on each box that has one. From version 3 on.
+    #[n(21)]
+    pub folders: Option<BTreeMap<NodeId, KnownFolder>>,
+    /// An operator has stopped this box since it last told of a folder, so its silence holds nothing back. From version 3 on.
+    #[n(22)]
+    pub is_left_alone: Option<bool>,
 }
 
 impl SourceFacts {
@@ -188,11 +194,11 @@ impl SourceFacts {
         matches!(&self.standing, Standing::Undecided(boxes) if boxes.values().any(|&has_files| has_files))
     }
 
-    fn has_only_denied(&self) -> bool {
-        self.standing == Standing::ABSENT && !self.has_held_sources
+    pub fn has_only_denied(&self) -> bool {
+        self.standing == Standing::ABSENT && !self.has_held_sources && self.is_left_alone.is_none()
     }
 
-    fn collects(&self) -> bool {
+    pub fn collects(&self) -> bool {
         self.is_undecided() || (self.standing == Standing::Feeding && self.is_collector)
     }
 
@@ -205,6 +211,7 @@ impl SourceFacts {
             excused_before: None,
             pause: None,
             folder: None,
+            folders: None,
             paused_at: None,
             stream: self.stream.as_ref().filter(|_| rules.has(Rule::StreamFronts)).and_then(|it| it.successor()),
             ..self.clone()
@@ -223,6 +230,10 @@ impl TableData {
 
     pub fn source_mut(&mut self, source: &Source) -> &mut SourceFacts {
         self.sources.entry(source.clone()).or_insert_with(|| SourceFacts { via: source.node, ..Default::default() })
+    }
+
+    pub fn is_feeding(&self, source: &Source) -> bool {
+        self.sources.get(source).is_some_and(|it| it.standing == Standing::Feeding)
     }
 
     pub fn box_of(&self, source: &Source) -> Option<NodeId> {
@@ -297,13 +308,14 @@ impl TableData {
         }
     }
 
-    /// Gives the folders that are sources. The table's own is one too, unless it has only ever held folders.
+    /// Gives the folders that are sources. The table's own is one too, unless it has only ever held its box's other sources.
     pub fn open_spool(
         &mut self,
         node: NodeId,
         folders: &BTreeMap<String, Folder>,
         holds_files: bool,
         has_stood_alone: bool,
+        rules: Rules,
     ) -> Result<BTreeSet<String>, Refusal> {
         let folders = BTreeMap::from_iter(folders.iter().map(|(name, folder)| (Source::new(node, name), folder)));
         self.check_sources(folders.keys())?;
@@ -324,9 +336,12 @@ impl TableData {
         }
         let own = self.source_mut(&Source::new(node, Source::SPOOL));
         own.has_held_files |= holds_files;
-        own.has_held_sources |= !sources.is_empty();
-        // A source that fails over to this box says nothing of the box's own, even if it comes before the box's first word.
-        let has_fed = own.standing == Standing::Feeding || (own.standing == Standing::Presumed && has_stood_alone);
+        own.is_left_alone = None;
+        // A source that may fail over to this box says nothing of the box's own. Older versions went by the folders' ages.
+        let is_declared = rules.has(Rule::DeclaredSources);
+        own.has_held_sources |= sources.iter().any(|name| !(is_declared && name.starts_with('@')));
+        let has_fed = own.standing == Standing::Feeding
+            || if is_declared { !own.has_held_sources } else { own.standing == Standing::Presumed && has_stood_alone };
         let goes_on = has_fed && folders.keys().all(|source| source.node.is_none());
         if goes_on || own.has_held_files || (folders.is_empty() && !own.has_held_sources) {
             (own.standing, own.is_collector) = (Standing::Feeding, true);
@@ -337,7 +352,7 @@ impl TableData {
         Ok(sources)
     }
 
-    fn forget_folders(&mut self, node: NodeId, is_gone: impl Fn(&Source) -> bool) {
+    pub fn forget_folders(&mut self, node: NodeId, is_gone: impl Fn(&Source) -> bool) {
         let is_spent = |facts: &SourceFacts| facts.standing == Standing::Archive && facts.own_files == 0;
         let archives = self.sources_of(Some(node)).filter(|(source, facts)| is_spent(facts) && is_gone(source));
         Vec::from_iter(archives.map(|(source, _)| source.clone())).iter().for_each(|it| _ = self.sources.remove(it));
@@ -363,42 +378,12 @@ impl Input {
 
     /// Whether a folder's files may be taken.
     pub fn is_feeding(&self, table: &str, source: &Source) -> bool {
-        self.data(table).and_then(|data| data.sources.get(source)).is_some_and(|it| it.standing == Standing::Feeding)
+        self.data(table).is_some_and(|data| data.is_feeding(source))
     }
 
     /// Every box that the table has heard of, whether or not it still feeds.
     pub fn known_feeders(&self, table: &str) -> Vec<NodeId> {
         self.sources(table).filter_map(|(_, facts)| facts.via).sorted().dedup().collect()
-    }
-
-    /// Those of `boxes` that have not said whether they have a folder for the table, if any box has one or they are
-    /// counted on meanwhile. Each comes with whether it is.
-    pub fn unheard(&self, table: &str, boxes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
-        let Some(data) = self.data(table) else { return Vec::new() };
-        // A source with `@` may be a stream or a load, so only the box that has its folder tells of one.
-        let holds_sources = self.sources(table).any(|(_, facts)| facts.has_held_sources);
-        let has_spool = self.sources(table).any(|(source, facts)| {
-            facts.collects()
-                && source.name != Source::INGEST
-                && (source.node.is_some() || facts.is_undecided() || holds_sources)
-        });
-        let unheard = |node| match data.sources.get(&Source::new(node, Source::SPOOL)) {
-            Some(facts) => (facts.standing == Standing::Presumed).then_some((node, true)),
-            None => has_spool.then_some((node, false)),
-        };
-        boxes.filter_map(unheard).collect()
-    }
-
-    /// Those of the `silent` boxes that have denied a folder for a table which most of all `boxes` feed. Any other table
-    /// would wait for every dead box.
-    pub fn may_feed_by_now(&self, table: &str, silent: &BTreeSet<NodeId>, boxes: usize) -> BTreeSet<NodeId> {
-        let collectors =
-            self.sources(table).filter(|(_, facts)| facts.collects()).filter_map(|(source, _)| source.node);
-        let feeders = BTreeSet::from_iter(collectors);
-        let deniers =
-            self.sources(table).filter(|(source, facts)| source.name == Source::SPOOL && facts.has_only_denied());
-        let is_meant = |node: &NodeId| 2 * feeders.len() > boxes && silent.contains(node) && !feeders.contains(node);
-        deniers.filter_map(|(source, _)| source.node).filter(is_meant).collect()
     }
 
     /// The boxes with a source that has sent no receipt for any window before `end`.

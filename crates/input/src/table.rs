@@ -28,6 +28,10 @@ pub struct Traits {
     pub has_key: bool,
     #[n(3)]
     pub counts_equal_files: bool,
+    /// If it declares its `sources`. From version 3 on.
+    #[n(4)]
+    #[serde(skip)]
+    pub takes_only_announced: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -48,6 +52,9 @@ pub struct Table {
     pub has_key: bool,
     #[n(7)]
     pub counts_equal_files: bool,
+    #[n(8)]
+    #[serde(skip)]
+    pub takes_only_announced: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -108,6 +115,9 @@ pub(crate) struct TableData {
     /// From the first load or stated time on.
     #[n(26)]
     pub coverage: Option<Shared<crate::coverage::Coverage>>,
+    /// From version 3 on: whether finalizing has made its sources `announced`, which holds until it declares them.
+    #[n(27)]
+    pub was_fitted_to_announced: Option<bool>,
     #[n(30)]
     pub amnesia: Option<crate::recovery::Amnesia>,
     /// Only from an import until the next `Command::Age`.

@@ -66,7 +66,7 @@ impl Transplant {
     fn source_facts(&self, mut facts: SourceFacts, unix_ms: i64) -> SourceFacts {
         facts.via = facts.via.map(|it| self.node(it));
         // Collectors send their outboxes again to a restored grid.
-        facts.folder = None;
+        (facts.folder, facts.folders) = (None, None);
         if let Standing::Undecided(boxes) = &mut facts.standing {
             self.by_box(boxes);
         }

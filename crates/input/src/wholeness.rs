@@ -37,7 +37,7 @@ impl TableData {
                     let shortfall = shortfalls.entry(source.clone()).or_default();
                     (shortfall.lacks_receipt, shortfall.is_undecided) = (true, facts.is_undecided());
                     shortfall.unvouched = facts.stream.as_ref().and_then(|it| it.obstacle(window, self.table.window_s));
-                    if self.own_voucher(source, window) == Some(Voucher::UnprovenReceipt) {
+                    if self.own_voucher(source, window).is_some_and(Voucher::is_in_doubt) {
                         shortfall.unvouched = Some(Unvouched::SpoolWasLost);
                     }
                 }
@@ -159,7 +159,7 @@ impl TableData {
         let own = self.windows.get(&window).map(|facts| &facts.vouchers);
         self.sources.iter().map(move |(source, facts)| {
             let own = match own.and_then(|vouchers| vouchers.get(source)) {
-                Some(Voucher::UnprovenReceipt) => None,
+                Some(voucher) if voucher.is_in_doubt() => None,
                 Some(Voucher::AcceptedReceipt) => Some(Voucher::Operator),
                 own => own,
             };

@@ -71,11 +71,18 @@ pub enum Voucher {
     /// Such a one, with that word.
     #[n(3)]
     AcceptedReceipt,
+    /// One that came through another box, and shows less than an earlier one did. A whole one takes its place.
+    #[n(4)]
+    PartialReceipt,
 }
 
 impl Voucher {
     pub fn with_operators_word(self) -> Self {
-        if self == Self::UnprovenReceipt { Self::AcceptedReceipt } else { self }
+        if self.is_in_doubt() { Self::AcceptedReceipt } else { self }
+    }
+
+    pub fn is_in_doubt(self) -> bool {
+        matches!(self, Self::UnprovenReceipt | Self::PartialReceipt)
     }
 }
 

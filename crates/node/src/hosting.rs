@@ -106,6 +106,11 @@ impl xorcast_schedule::Host for Node {
         self.least_faults_max().into()
     }
 
+    async fn call_the_roll(&self, lead: &Leadership, table: String) -> bool {
+        // It fails only with the lead, and then so does the job.
+        xorcast_spool::call_the_roll(&self.link, lead, table).await.unwrap_or(true)
+    }
+
     fn job_spec(
         &self,
         key: Digest,

@@ -2,6 +2,7 @@
 
 use futures::future::try_join_all;
 use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Rule, Table, Totals, Traits, input, schedule_behind};
+use xorcast_model::SpoolSources;
 use xorcast_model::engine::{Query, TableInfo};
 
 use crate::trial::TableStatement;
@@ -162,8 +163,9 @@ impl Node {
     }
 }
 
-fn traits_of(&TableInfo { is_lookup, window_s, has_key, counts_equal_files, .. }: &TableInfo) -> Traits {
-    Traits { is_lookup, window_s, has_key, counts_equal_files }
+fn traits_of(&TableInfo { is_lookup, window_s, has_key, counts_equal_files, ref intake, .. }: &TableInfo) -> Traits {
+    let takes_only_announced = intake.sources.map(|it| it == SpoolSources::Announced);
+    Traits { is_lookup, window_s, has_key, counts_equal_files, takes_only_announced }
 }
 
 impl From<Totals> for api::Totals {

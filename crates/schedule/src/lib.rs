@@ -62,6 +62,9 @@ pub trait Host: Send + Sync {
     /// While s is being lowered, boxes that have restarted store by the new one already.
     fn least_faults_max(&self) -> usize;
 
+    /// Has the log count on the boxes that may have begun to feed this table unheard. Gives whether there are any.
+    async fn call_the_roll(&self, lead: &Leadership, table: String) -> bool;
+
     /// A job or a round over this input. Those of one schedule and window build on each other.
     fn job_spec(
         &self,

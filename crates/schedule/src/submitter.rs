@@ -3,7 +3,7 @@
 //! What is due follows from the log, and only how long to wait for it from what this box has seen. A job's ID follows from the log too, so two leaders that
 //! submit the same window make one job.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -73,6 +73,16 @@ fn gives_up_input(command: &Command, refused: &BTreeMap<String, Instant>) -> boo
     !reads_all && !refused.contains_key(&it.id)
 }
 
+fn tables_read(orders: &Orders, refused: &BTreeMap<String, Instant>) -> BTreeSet<String> {
+    let tables = orders.commands.iter().filter_map(|command| match command {
+        Command::Schedules(ScheduleChange::Submit { submission: it, .. }) => {
+            (!refused.contains_key(&it.id)).then_some(&it.tables)
+        }
+        _ => None,
+    });
+    tables.flatten().cloned().collect()
+}
+
 /// A job that was refused waits in `refused`, by ID, and holds up no other.
 async fn submit_due(
     scheduler: &Scheduler,
@@ -99,6 +109,13 @@ async fn submit_due(
         if !is_confirmed || scheduler.lookout.may_be_cut_off(lead) {
             return;
         }
+        orders = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.orders());
+    }
+    let mut has_new_sources = false;
+    for table in tables_read(&orders, refused) {
+        has_new_sources |= scheduler.host.call_the_roll(lead, table).await;
+    }
+    if has_new_sources {
         orders = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.orders());
     }
     let Orders { commands, behind } = orders;

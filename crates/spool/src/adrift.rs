@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::Label;
+use xorcast_catalog::input::ONLY_ANNOUNCED;
 use xorcast_ingest::{Ingester, Result};
 use xorcast_live::{Offer, life_s};
 use xorcast_model::engine::TableInfo;
@@ -108,7 +109,9 @@ impl Offers {
         let (folder, mut sources) = (self.folder.clone(), self.ingester.live.sources(&table.name));
         let scan = move || {
             let (scan, known) = (folder.scan(&sources, &BTreeMap::new())?, sources.len());
-            sources.extend(scan.folders.iter().filter(|(_, it)| it.has_receipt).map(|(name, _)| name.clone()));
+            if !sources.contains(ONLY_ANNOUNCED) {
+                sources.extend(scan.folders.iter().filter(|(_, it)| it.has_receipt).map(|(name, _)| name.clone()));
+            }
             if sources.len() == known { Ok(scan) } else { folder.scan(&sources, &scan.folders) }
         };
         let mut entries = self.ingester.cpu.brief(scan).await?.entries;

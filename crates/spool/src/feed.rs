@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Position, Refusal, Rule, was_recovered_between};
+use xorcast_catalog::{Position, Refusal, Rule, input, was_recovered_between};
 use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{Moment, Window};
@@ -65,6 +65,7 @@ struct Feed {
     sources: Sources,
     /// The name of a source folder that is a symbolic link, to warn about.
     link: Option<String>,
+    unannounced: Option<String>,
     readiness: Readiness,
     unnamed: UnnamedFiles,
     last_receipt: Window,
@@ -103,6 +104,7 @@ impl Feed {
             zone_check_due: Instant::now(),
             sources,
             link,
+            unannounced: None,
             readiness,
             unnamed,
             last_receipt,
@@ -149,7 +151,7 @@ impl Feed {
             .iter()
             .map(|name| Error::invalid(format!("source {name:?} is a symbolic link, which is not followed. {advice}")));
         let failed = self.failed.values().map(|it| it.error.clone());
-        link.chain(failed).chain(self.fast_clocks.warning().map(Error::invalid)).next()
+        link.chain(failed).chain(self.fast_clocks.warning().or(self.unannounced.clone()).map(Error::invalid)).next()
     }
 
     /// Scans the folder, and gives the number of its files. The log hears of every source in the folder before any of their receipts.
@@ -190,6 +192,7 @@ impl Feed {
     async fn scan(&mut self) -> Result<Vec<Entry>> {
         // Telling the log also answers a roll call that came meanwhile, so that need not be answered again.
         let scan = self.sources.scan(&self.folder, || _ = self.status.was_asked_about(&self.name)).await?;
+        self.unannounced = self.sources.warning(&scan);
         self.link = scan.links.into_iter().min();
         Ok(scan.entries)
     }
@@ -275,6 +278,10 @@ impl Feed {
             }
             Ok(Taken::IsHistory) => self.queue.move_to_history(path),
             Err(error @ Error::Refused(Refusal::NoTable(_))) => return Err(error),
+            Err(Error::Refused(Refusal::Input(input::Refusal::NotFeeding { .. }))) => {
+                self.queue.clear();
+                self.sources.tell_again();
+            }
             // Something has been dropped since `position`. The file is stored anew at the next look.
             Err(Error::Refused(Refusal::Swept)) => self.catch_up().await?,
             Err(error) => _ = self.failed.insert(path, Failure { first_at, last_at, error }),

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 pub(crate) use xorcast_catalog::input::Folder as Contents;
+use xorcast_catalog::input::ONLY_ANNOUNCED;
 use xorcast_catalog::{Label, Source};
 use xorcast_model::Blob;
 
@@ -68,6 +69,11 @@ pub(crate) fn is_draft(name: &OsStr) -> bool {
     name.starts_with('.') || DRAFT_ENDINGS.iter().any(|ending| name.ends_with(ending))
 }
 
+/// Whether the table's own folder is among these sources.
+pub(crate) fn takes_own(sources: &BTreeSet<String>) -> bool {
+    !sources.contains(ONLY_ANNOUNCED) || sources.contains(Source::SPOOL)
+}
+
 fn is_reserved(name: &str) -> bool {
     name.starts_with('.') || name == REFUSED || name == "lost+found"
 }
@@ -114,6 +120,9 @@ impl Folder {
             scan.folders.insert(source, Contents { has_receipt: contents.has_receipt && !is_nested, ..contents });
         }
         scan.entries.retain(|entry| entry.status.kind != FileKind::Folder && !is_draft(&entry.name));
+        if !takes_own(sources) {
+            scan.entries.retain(|entry| entry.folder.source != self.source);
+        }
         // After the listing, so that no entry of a new folder passes for one of the old.
         let inner = scan.folders.keys().filter(|it| sources.contains(*it)).map(|it| (it, self.path.join(it)));
         for (source, path) in inner.chain([(&self.source, self.path.clone())]) {
@@ -130,7 +139,7 @@ impl Folder {
         }
     }
 
-    /// Whether this folder was there before any of those inside it, be it while the box was down or cut off.
+    /// Whether this folder was there before any of those inside it. Only cluster versions 1 and 2 go by that.
     pub fn has_stood_alone(&self, inner: &[String]) -> bool {
         let Some(made_at) = self.disk.made_at(&self.path) else { return false };
         let mut others = inner.iter().filter_map(|name| self.disk.made_at(&self.path.join(name)));
@@ -234,13 +243,5 @@ mod tests {
         std::fs::create_dir(root.path().join("@x")).unwrap();
         assert_eq!(folder.has_stood_alone(&["@x".into()]), keeps_births);
         assert!(!folder.has_stood_alone(&["@x".into(), ".".into()]));
-    }
-
-    #[tokio::test]
-    async fn known_issue_two_collectors_that_make_their_folders_together_pass_for_one_on_a_standby() {
-        let root = tempfile::tempdir().unwrap();
-        let folder = Folder::of_table(Arc::new(RealDisk::open(root.path()).unwrap()), root.path().join("t"));
-        ["t", "t/@x"].into_iter().for_each(|it| std::fs::create_dir(root.path().join(it)).unwrap());
-        assert!(!folder.has_stood_alone(&["@x".into()]));
     }
 }

@@ -1,7 +1,8 @@
 //! Finds out which boxes do not feed a table.
 //!
 //! A box says for itself that it has a folder. But one that is down, or cannot use its folder, says nothing, and results
-//! would be final without it. So once any box feeds a table, the log counts on every box until that box denies it.
+//! would be final without it. So once any box feeds a table, the log counts on every box until that box denies it, and
+//! again whenever it is silent. A table whose sources are announced needs none of this.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 use xorcast_catalog::{Catalog, Intake, Leadership, Rule, input};
 use xorcast_ingest::Result;
-use xorcast_model::wire;
+use xorcast_model::{NodeId, wire};
 use xorcast_net::{Class, Link, Service};
 
 use crate::Spool;
@@ -70,23 +71,50 @@ async fn keep_calling(link: &Link, lead: Leadership) {
 async fn call(link: &Link, lead: &Leadership, table: String, patience: Duration) -> Result<bool> {
     let unheard = lead.state(|state| state.input().unheard(&table, link.grid().nodes()));
     let mut presumed: BTreeSet<_> = unheard.iter().filter(|(_, is_counted)| !is_counted).map(|&(id, _)| id).collect();
-    let (grid, owes_by_silence) = (link.grid(), lead.state(|state| state.input().rules().has(Rule::OwedReceipts)));
-    let silent = BTreeSet::from_iter(grid.nodes().filter(|&id| owes_by_silence && !link.is_up(id)));
-    if !silent.is_empty() {
-        presumed.extend(lead.state(|state| state.input().may_feed_by_now(&table, &silent, grid.members.len())));
+    let grid = link.grid();
+    if grid.nodes().any(|id| !link.is_up(id)) {
+        presumed.extend(may_feed_by_now(link, lead, &table).into_iter().filter(|&id| !link.is_up(id)));
     }
     let asked: Vec<_> = unheard.into_iter().map(|(id, _)| id).filter(|&id| link.is_up(id)).collect();
+    let without = denials(link, &asked, &table, patience).await;
+    let is_waiting = without.len() < asked.len();
+    if !(presumed.is_empty() && without.is_empty()) {
+        lead.propose(input::Command::Intake { table, intake: Intake::RollCall { presumed, without } }.into()).await?;
+    }
+    Ok(is_waiting)
+}
+
+/// A box may have been silent for less long than it takes to notice. So before a result can be final, those that had no
+/// folder for the table say so again. Gives whether the log counts on any of them now.
+pub async fn call_the_roll(link: &Link, lead: &Leadership, table: String) -> Result<bool> {
+    if !lead.state(|state| state.input().rules().has(Rule::DeclaredSources)) {
+        return Ok(false);
+    }
+    let asked = may_feed_by_now(link, lead, &table);
+    let up = Vec::from_iter(asked.iter().copied().filter(|&id| link.is_up(id)));
+    let presumed = &asked - &denials(link, &up, &table, TELL_WAIT_MAX.mul_f64(link.slowness())).await;
+    if presumed.is_empty() {
+        return Ok(false);
+    }
+    let intake = Intake::RollCall { presumed, without: BTreeSet::new() };
+    Ok(lead.propose(input::Command::Intake { table, intake }.into()).await.map(|_| true)?)
+}
+
+fn may_feed_by_now(link: &Link, lead: &Leadership, table: &str) -> BTreeSet<NodeId> {
+    let grid = link.grid();
+    let boxes = lead.state(|state| state.input().may_feed_by_now(table, grid.members.len()));
+    grid.nodes().filter(|id| boxes.contains(id)).collect()
+}
+
+/// Those of these boxes that say in time that they have no folder for the table.
+async fn denials(link: &Link, asked: &[NodeId], table: &str, patience: Duration) -> BTreeSet<NodeId> {
     let mut without = BTreeSet::new();
-    let answers = link.multicall_by_segment(&asked, HAS_FOLDER, Class::Control, wire::encode(&table));
+    let answers = link.multicall_by_segment(asked, HAS_FOLDER, Class::Control, wire::encode(&table));
     let denials = answers.for_each(|(id, answer)| {
         let has_folder = answer.ok().and_then(|answer| wire::decode::<bool>(&answer).ok());
         without.extend((has_folder == Some(false)).then_some(id));
         std::future::ready(())
     });
     _ = timeout(patience, denials).await;
-    let is_waiting = without.len() < asked.len();
-    if !(presumed.is_empty() && without.is_empty()) {
-        lead.propose(input::Command::Intake { table, intake: Intake::RollCall { presumed, without } }.into()).await?;
-    }
-    Ok(is_waiting)
+    without
 }

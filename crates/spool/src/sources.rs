@@ -1,18 +1,19 @@
 //! Tells the log which folders a table's folder holds, and learns which of them are sources.
 //!
-//! A folder is one once it is announced or has a receipt. Until then it may be an archive, and its files stay where they are.
+//! A folder is one once it is announced, or has a receipt in a table that every box may feed.
+//! Until then it may be an archive, and its files stay where they are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
-use xorcast_catalog::input::{FolderIds, Rules};
+use xorcast_catalog::input::{FolderIds, ONLY_ANNOUNCED, Rule, Rules};
 use xorcast_catalog::{Applied, Intake, Source};
 use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::NodeId;
 
-use crate::folder::{Contents, Folder, Scan};
+use crate::folder::{Contents, Folder, Scan, takes_own};
 use crate::pace::{REST_PER_FILE, retry_delay};
 
 pub(crate) struct Sources {
@@ -64,6 +65,19 @@ impl Sources {
         }
     }
 
+    /// Of the first folder that has files and was not announced, in a table that takes no other.
+    pub fn warning(&self, scan: &Scan) -> Option<String> {
+        let inner = scan.folders.iter().filter(|(_, it)| it.has_files).map(|(name, _)| name.as_str());
+        let mut with_files = scan.holds_files.then_some(Source::SPOOL).into_iter().chain(inner);
+        let name = with_files.find(|&it| self.names.contains(ONLY_ANNOUNCED) && !self.names.contains(it))?;
+        Some(format!(
+            "source {name:?} was not announced, and the table has sources = 'announced'. So its files are left where they \
+             are, and results do without them. If a collector writes there, run `xorcast table start-feeding --table {} \
+             --node NODE --source {name}`. Otherwise move them out of the spool",
+            self.table
+        ))
+    }
+
     async fn list(&mut self, folder: Folder) -> Result<Scan> {
         let recent = self.told.as_ref().filter(|_| Instant::now() < self.next_listing);
         let (names, known) = (self.names.clone(), recent.map(|told| told.folders.clone()).unwrap_or_default());
@@ -85,15 +99,18 @@ impl Sources {
         let (node, folders, holds_files) = (self.ingester.link.id(), scan.folders.clone(), scan.holds_files);
         let grid = runs_of(self.ingester.link.grid().nodes().collect());
         let (folder, inner) = (folder.clone(), Vec::from_iter(folders.keys().cloned()));
-        let has_stood_alone = self.ingester.cpu.brief(move || folder.has_stood_alone(&inner)).await;
+        let rules = self.ingester.catalog.rules();
+        let has_stood_alone =
+            !rules.has(Rule::DeclaredSources) && self.ingester.cpu.brief(move || folder.has_stood_alone(&inner)).await;
         let ids =
             Some(FolderIds { by_source: scan.ids.clone(), now_unix_ms: self.ingester.host.grid_unix_ms().await? });
-        let rules = self.ingester.catalog.rules();
         let open = Intake::OpenSpool { node, folders: folders.clone(), holds_files, grid, has_stood_alone, ids };
         let Applied::Sources(names) = self.ingester.take_in(&self.table, open).await? else {
             return Err(Error::unavailable("the log did not say which folders are sources"));
         };
-        let others = Vec::from_iter(folders.keys().filter(|&it| !names.contains(it)).map(|it| Source::new(node, it)));
+        let others = folders.keys().map(String::as_str).filter(|&it| !names.contains(it));
+        let others = others.chain((!takes_own(&names)).then_some(Source::SPOOL));
+        let others = Vec::from_iter(others.map(|it| Source::new(node, it)));
         let announcement = (!others.is_empty()).then(|| {
             AbortOnDropHandle::new(tokio::spawn(until_one_feeds(self.ingester.clone(), self.table.clone(), others)))
         });

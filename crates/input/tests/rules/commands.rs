@@ -12,7 +12,8 @@ pub const NEXT: Window = nth(2);
 pub const BOX: NodeId = NodeId(0);
 pub const OTHER: NodeId = NodeId(1);
 pub const TABLE: &str = "readings";
-pub const PLAIN: Traits = Traits { is_lookup: false, window_s: 900, has_key: false, counts_equal_files: false };
+pub const PLAIN: Traits =
+    Traits { is_lookup: false, window_s: 900, has_key: false, counts_equal_files: false, takes_only_announced: None };
 
 #[derive(Clone, Default)]
 pub struct State {

@@ -18,7 +18,8 @@ fn may_take(state: &mut State, folder: Folder) -> bool {
 #[test]
 fn a_named_sources_file_counts_once_through_any_boxes_in_any_order() {
     for order in [sent(BOX, "@north", 1), sent(OTHER, "@north", 1)].concat().into_iter().permutations(4) {
-        let state = after([open(0, &["@north"], false), open(1, &["@north"], false)].into_iter().chain(order));
+        let folders = [start_feeding(BOX, "@north"), open(0, &["@north"], false), open(1, &["@north"], false)];
+        let state = crate::feeders::announced(folders.into_iter().chain(order));
         assert_eq!((lacks(&state), rows(&state)), (String::new(), vec![5]));
     }
 }
@@ -77,21 +78,14 @@ fn a_folder_that_is_made_while_its_box_is_down_is_not_owed() {
 }
 
 #[test]
-fn a_source_that_fails_over_to_a_box_does_not_end_that_boxs_own() {
-    let vouched = receipt_via(BOX, "@x", WINDOW, &[]);
-    assert_eq!(lacks(&after([open(0, &["@x"], false), vouched.clone()])), "");
-    assert_eq!(lacks(&after([open(0, &[], false), open(0, &["@x"], false), vouched])), "n000 has sent no receipt");
-}
-
-#[test]
-fn nor_does_it_if_the_box_had_not_yet_told_of_its_own() {
-    let (folders, grid) = ([("@x".into(), Folder { has_files: false, has_receipt: true })].into(), vec![BOX..=BOX]);
-    let late =
-        intake(Intake::OpenSpool { node: BOX, folders, holds_files: false, grid, has_stood_alone: true, ids: None });
-    let mut state = after([late.clone(), receipt_via(BOX, "@x", WINDOW, &[])]);
+fn a_source_that_may_fail_over_to_a_box_says_nothing_of_that_boxs_own() {
+    let mut state = after([open(0, &["@x"], false), receipt_via(BOX, "@x", WINDOW, &[])]);
     assert_eq!(lacks(&state), "n000 has sent no receipt");
     state.apply(stop_feeding(BOX, Some(Source::SPOOL))).unwrap();
-    assert_eq!(lacks_after(&mut state, late), "");
+    assert_eq!(lacks_after(&mut state, open(0, &["@x"], false)), "");
+    assert_eq!(state.may_feed_by_now(TABLE, 1), [].into());
+    apply(&mut state, [open(0, &["@x"], true)]);
+    assert!(state.is_feeding(TABLE, &Source::new(BOX, Source::SPOOL)));
 }
 
 #[test]

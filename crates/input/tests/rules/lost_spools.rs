@@ -7,7 +7,7 @@ use crate::commands::*;
 const DOUBT: &str = "has a new spool";
 
 /// Just before the next window begins.
-fn folder(source: &str, id: u64) -> Command {
+pub fn folder(source: &str, id: u64) -> Command {
     let inner = Vec::from_iter(Some(source).filter(|&it| it != Source::SPOOL));
     let mut command = open(0, &inner, inner.is_empty());
     let Command::Intake { intake: Intake::OpenSpool { ids, .. }, .. } = &mut command else { unreachable!() };
@@ -60,11 +60,10 @@ fn other_windows_need_no_operator() {
     }
     assert!(after([old.clone(), new.clone(), receipt(NEXT, &[])]).wholeness(TABLE, NEXT, true).is_whole());
 
-    let (mut named, mut remade) = (after_loss("@x"), after([old]));
-    apply(&mut named, sent(BOX, "@x", 1));
+    let mut remade = after([old]);
     remake(&mut remade);
     apply(&mut remade, [new, file, vouch]);
-    assert_eq!([lacks(&named), lacks(&remade)], ["", ""]);
+    assert_eq!(lacks(&remade), "");
 }
 
 #[test]

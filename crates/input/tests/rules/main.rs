@@ -6,6 +6,7 @@ mod content;
 mod debts;
 mod doubts;
 mod expiry;
+mod feeders;
 mod folders;
 mod late_rows;
 mod loads;

@@ -32,11 +32,7 @@ impl Ledger {
             };
             let is_feeding = standing == import::Standing::Feeding;
             let facts = SourceFacts {
-                stream: None,
                 standing,
-                paused_at: None,
-                pause: None,
-                folder: None,
                 is_collector: is_feeding && (source.is_spool() || source.is_announced()),
                 via: Some(node),
                 receipts: source.receipts,
@@ -45,6 +41,7 @@ impl Ledger {
                 excused_before: Some(source.excused_before).filter(|&it| it > Window::EARLIEST),
                 has_held_files: source.has_held_files,
                 has_held_sources: source.name == Source::SPOOL && ledger.source_names().any(|it| !it.starts_with('.')),
+                ..SourceFacts::default()
             };
             (source_of(node, &source.name), facts)
         });

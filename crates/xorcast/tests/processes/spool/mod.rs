@@ -121,12 +121,17 @@ impl Spools {
         let window_s = WINDOW_S * stretch;
         let (site, start_unix_s) = (Site::new(), (Utc::now().timestamp() - 3600) / window_s * window_s);
         let this = Self { site, start_unix_s, stretch, serial: AtomicU32::new(0), accepted: Mutex::default() };
-        this.site.write("t.sql", &schema.replace("window_seconds = 10", &format!("window_seconds = {window_s}")));
+        // As the manual asks of a table whose collectors may fail over.
+        let is_announced = sources.iter().any(|it| it.contains('@')) || schema.contains("'announced'");
+        let setting = if is_announced && !schema.contains("sources") { ", sources = 'announced'" } else { "" };
+        this.site
+            .write("t.sql", &schema.replace("window_seconds = 10", &format!("window_seconds = {window_s}{setting}")));
         this.site.write("job.sql", SQL);
         this.run(&format!("cluster up --threads 1 {grid}"));
         sources.iter().for_each(|source| fs::create_dir_all(this.folder(source)).unwrap());
         this.run("table create --schema t.sql");
-        for (node, folder) in sources.iter().filter_map(|source| source.split_once('/')) {
+        for (node, folder) in sources.iter().filter_map(|&it| it.split_once('/').or(is_announced.then_some((it, "."))))
+        {
             this.operate(&format!("start-feeding --node {node} --source {folder}"));
         }
         this.run(&format!("schedule set --name s --sql job.sql --key k --count n --from {}", this.window(0)));

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use super::{File, Spools, UNNAMED, lacks};
+use super::{File, SCHEMA, Spools, UNNAMED};
+use crate::harness::eventually;
 
 impl Spools {
     /// The last final result is still served, and says that it is short.
@@ -31,46 +32,90 @@ fn a_receipt_that_may_leave_out_files_of_a_lost_spool_needs_an_operators_word() 
     spools.ends_final(0, "a,10,10\nc,1,1\n");
 }
 
-#[test]
-fn known_issue_a_receipt_that_leaves_out_what_a_failover_left_behind_makes_a_short_result_final() {
-    let spools = Spools::new(&["n000/@x"]);
-    let (left, correction) = (spools.file("a.csv", "a", 0..10), spools.file("c.csv", "c", [9]));
+fn fail_over_with_a_correction_alone(spools: &Spools, left: &File) {
     fs::create_dir_all(spools.folder("n001/@x")).unwrap();
     spools.fault("kill n000");
-    [&left, &spools.receipt(0, &[&left])].iter().for_each(|it| spools.drop_in("n000/@x", it));
-    spools.deliver_whole("n001/@x", 0, &correction);
+    [left, &spools.receipt(0, &[left])].iter().for_each(|it| spools.drop_in("n000/@x", it));
+    spools.deliver_whole("n001/@x", 0, &spools.file("c.csv", "c", [9]));
+}
+
+/// The grid sees just what it would if the correction were the window's only file.
+#[test]
+fn an_announced_source_that_fails_over_is_taken_at_its_word_for_a_window_that_the_grid_knew_nothing_of() {
+    let spools = Spools::new(&["n000/@x"]);
+    fail_over_with_a_correction_alone(&spools, &spools.file("a.csv", "a", 0..10));
     spools.ends_final(0, "c,1,1\n");
 }
 
 #[test]
-fn a_table_that_most_boxes_feed_waits_for_a_silent_box_that_had_no_folder() {
-    let spools = Spools::new(&["n000", "n001"]);
+fn a_table_that_every_box_may_feed_waits_for_the_box_that_a_source_has_left() {
+    let spools = Spools::new(&[]);
+    fs::create_dir_all(spools.folder("n000/@x")).unwrap();
+    spools.operate("start-feeding --source @x");
+    spools.wait_for_sources(&["n000", "@x"]);
+    fail_over_with_a_correction_alone(&spools, &spools.file("a.csv", "a", 0..10));
+    spools.waits(0, "n000 has sent no receipt");
+}
+
+#[test]
+fn a_source_that_fails_over_and_shows_less_than_before_is_in_doubt_until_it_shows_all() {
+    let spools = Spools::new(&["n000/@x"]);
+    let (first, correction) = (spools.file("b.csv", "b", [0]), spools.file("c.csv", "c", [9]));
+    spools.deliver_whole("n000/@x", 0, &first);
+    spools.ends_final(0, "b,1,1\n");
+    let left = spools.file("a.csv", "a", 0..10);
+    fail_over_with_a_correction_alone(&spools, &left);
+    spools.waits(0, "@x has a new spool");
+    spools.deliver("n001/@x", &left);
+    spools.vouch("n001/@x", 0, &[&first, &left, &correction]);
+    spools.ends_final(0, "a,10,10\nb,1,1\nc,1,1\n");
+}
+
+#[test]
+fn a_table_waits_for_a_silent_box_that_had_no_folder_until_it_is_back_or_stopped() {
+    let spools = Spools::new(&["n000"]);
     spools.fault("kill n002");
-    spools.wait_for_sources(&["n000", "n001", "n002"]);
     spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
-    spools.deliver_whole("n001", 0, &spools.file("b.csv", "b", 0..10));
     spools.waits(0, "n002 has sent no receipt");
     spools.fault("restart n002");
-    spools.wait_for_sources(&["n000", "n001"]);
+    spools.ends_final(0, "a,10,10\n");
+    spools.fault("kill n002");
+    spools.operate("stop-feeding --node n002");
+    spools.deliver_whole("n000", 1, &spools.file("b.csv", "b", 10..20));
+    spools.ends_final(1, "b,10,10\n");
+}
+
+#[test]
+fn a_table_waits_for_a_collector_that_was_installed_while_its_box_was_down() {
+    let spools = Spools::new(&["n000"]);
+    let unheard = spools.file("b.csv", "b", 0..10);
+    spools.fault("kill n001");
+    fs::create_dir_all(spools.folder("n001")).unwrap();
+    [&unheard, &spools.receipt(0, &[&unheard])].iter().for_each(|it| spools.drop_in("n001", it));
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
+    spools.waits(0, "n001 has sent no receipt");
+    spools.fault("restart n001");
     spools.ends_final(0, "a,10,10\nb,10,10\n");
 }
 
 #[test]
-fn known_issue_a_table_with_few_sources_misses_a_collector_that_was_installed_while_its_box_was_down() {
-    let spools = Spools::new(&["n000"]);
-    let [first, last] = [0..5, 5..10].map(|it| spools.file(&format!("{}.csv", it.start), "b", it));
-    spools.fault("kill n001");
+fn a_table_of_announced_sources_waits_for_no_other_box_and_leaves_other_files_where_they_are() {
+    let spools = Spools::with_schema(&SCHEMA.replace("WITH (", "WITH (sources = 'announced', "), &["n000"]);
+    let unannounced = spools.file("b.csv", "b", 0..10);
     fs::create_dir_all(spools.folder("n001")).unwrap();
-    [&first, &spools.receipt(0, &[&first, &last])].iter().for_each(|it| spools.drop_in("n001", it));
+    [&unannounced, &spools.receipt(0, &[&unannounced])].iter().for_each(|it| spools.drop_in("n001", it));
+    eventually("doctor names the folder", || spools.site.doctor().contains("source \".\" was not announced"));
+    spools.fault("kill n002");
     spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
     spools.ends_final(0, "a,10,10\n");
-
-    spools.fault("restart n001");
-    spools.admits_to_lacking(0, 5);
-    spools.wait_until_taken("n001", &spools.receipt(0, &[]).name);
-    spools.waits(0, &lacks("n001", "5.csv"));
-    spools.deliver("n001", &last);
+    assert!(spools.folder("n001").join("b.csv").exists());
+    spools.operate("start-feeding --node n001");
     spools.ends_final(0, "a,10,10\nb,10,10\n");
+
+    spools.operate("stop-feeding --node n001");
+    spools.drop_in("n001", &spools.file("c.csv", "c", [0]));
+    eventually("doctor names it again", || spools.site.doctor().contains("was not announced"));
+    spools.wait_for_sources(&["n000"]);
 }
 
 #[test]

@@ -1,0 +1,104 @@
+//! A table says who feeds its spools.
+
+use std::collections::BTreeSet;
+
+use xorcast_input::*;
+use xorcast_model::NodeId;
+
+use crate::commands::*;
+use crate::lost_spools::folder;
+
+const THIRD: NodeId = NodeId(2);
+
+fn declare(state: &mut State, takes_only_announced: bool) {
+    alter_to(state, Traits { takes_only_announced: Some(takes_only_announced), ..PLAIN });
+}
+
+pub fn announced(commands: impl IntoIterator<Item = Command>) -> State {
+    let mut state = after([]);
+    declare(&mut state, true);
+    apply(&mut state, commands);
+    state
+}
+
+fn roll_call(presumed: &[NodeId], without: &[NodeId]) -> Command {
+    let [presumed, without] = [presumed, without].map(|it| it.iter().copied().collect());
+    intake(Intake::RollCall { presumed, without })
+}
+
+fn may_feed(state: &State) -> BTreeSet<NodeId> {
+    state.may_feed_by_now(TABLE, 3)
+}
+
+#[test]
+fn any_silent_box_may_feed_a_table_that_has_a_spool_unless_it_was_stopped() {
+    let mut state = after(vouched(WINDOW, 1).into_iter().chain([roll_call(&[], &[BOX, OTHER, THIRD])]));
+    assert_eq!(may_feed(&state), [].into());
+    apply(&mut state, [open(0, &[], true)]);
+    assert_eq!(may_feed(&state), [OTHER, THIRD].into());
+    apply(&mut state, [stop_feeding(THIRD, None), receipt(WINDOW, &[])]);
+    assert_eq!(lacks_after(&mut state, roll_call(&[OTHER, THIRD], &[])), "n001 has sent no receipt");
+    declare(&mut state, true);
+    assert_eq!((lacks_after(&mut state, roll_call(&[OTHER], &[])), may_feed(&state)), (String::new(), [].into()));
+    declare(&mut state, false);
+    assert_eq!(lacks(&state), "n001 has sent no receipt");
+}
+
+#[test]
+fn only_an_operator_makes_an_announced_source() {
+    let taken = |state: &mut State| match state.apply(open(1, &["north", "@x"], true)) {
+        Ok(Applied::Sources(names)) => Vec::from_iter(names.into_iter().filter(|it| it != ONLY_ANNOUNCED)),
+        other => panic!("{other:?}"),
+    };
+    let mut state = announced([start_feeding(BOX, "@x"), receipt_via(BOX, "@x", WINDOW, &[])]);
+    assert_eq!((taken(&mut state), lacks(&state)), (vec!["@x".to_owned()], String::new()));
+    for word in sent(OTHER, Source::SPOOL, 1).into_iter().chain(sent(OTHER, "north", 1)) {
+        assert!(matches!(state.apply(word), Err(Refusal::NotFeeding { .. })));
+    }
+    apply(&mut state, [start_feeding(OTHER, Source::SPOOL), stop_feeding(BOX, Some("@x"))]);
+    assert_eq!((taken(&mut state), lacks(&state)), (vec![".".to_owned()], "n001 has sent no receipt".to_owned()));
+}
+
+#[test]
+fn finalizing_gives_a_table_the_sources_that_fit_it_until_it_declares_them() {
+    for (feeders, is_announced) in [(0, false), (1, true), (2, false)] {
+        let mut state = State::default();
+        state.input.set_rules(Rules::V2);
+        let folders = (0..feeders).map(|node| open(node, &[], true));
+        apply(&mut state, [create(TABLE, false)].into_iter().chain(folders).chain([roll_call(&[], &[OTHER, THIRD])]));
+        let before = (may_feed(&state), lacks(&state));
+        state.input.set_rules(Rules::V3);
+        alter(&mut state);
+        assert_eq!((state.takes_only_announced(TABLE), (may_feed(&state), lacks(&state))), (is_announced, before));
+        declare(&mut state, false);
+        alter(&mut state);
+        state.input.set_rules(Rules::V3);
+        assert!(!state.takes_only_announced(TABLE));
+    }
+}
+
+#[test]
+fn a_source_that_fails_over_is_in_doubt_while_it_shows_less_than_before() {
+    let vouch = |via, ids: &[u64]| receipt_via(via, "@x", WINDOW, ids);
+    let files = |via, id| deliver(spooled_on(via, "@x", id, &[WINDOW]));
+    let before = announced([start_feeding(BOX, "@x"), files(BOX, 1), vouch(BOX, &[1]), files(OTHER, 2)]);
+    for receipts in [vec![vouch(OTHER, &[1, 2])], vec![vouch(OTHER, &[]), vouch(OTHER, &[1, 2]), vouch(OTHER, &[2])]] {
+        let mut state = before.clone();
+        apply(&mut state, receipts);
+        assert_eq!(lacks(&state), "");
+    }
+    for word in [vouch(OTHER, &[1, 2]), crate::debts::declare_lost("@x", WINDOW)] {
+        let mut state = before.clone();
+        apply(&mut state, [vouch(OTHER, &[2]), vouch(OTHER, &[2]), vouch(BOX, &[1])]);
+        assert!(lacks(&state).contains("@x has a new spool"));
+        assert_eq!(lacks_after(&mut state, word), "");
+    }
+}
+
+#[test]
+fn a_named_source_that_loses_its_folder_is_in_doubt_on_that_box() {
+    for (via, is_whole) in [(BOX, false), (OTHER, true)] {
+        let lost = [start_feeding(BOX, "@x"), folder("@x", 1), folder("@x", 2)];
+        assert_eq!(lacks(&announced(lost.into_iter().chain(sent(via, "@x", 1)))).is_empty(), is_whole);
+    }
+}
