@@ -236,8 +236,7 @@ impl Author {
             }
         }
         let holds_files = self.sources.contains(&Source::Spool(node)) && self.chance(0.7);
-        let has_stood_alone = self.sources.contains(&Source::Spool(node));
-        self.add(Action::OpenSpool { node, folders, holds_files, has_stood_alone });
+        self.add(Action::OpenSpool { node, folders, holds_files });
         self.add_untidily(BOXES.filter(|&other| other != node).map(Action::Deny).collect());
     }
 

@@ -2,11 +2,11 @@
 //!
 //! A seed gives a history (`draw`) of steps (`step`). `play` says each to the `real` state and to the `model`, and
 //! `compare` then asks both what every window holds and how every job stands (`results`). `waiting` checks
-//! that results come. `promise` knows neither the rules nor the model. Nor does `rows`, which has histories of its own.
+//! that results come. `promise` knows neither the rules nor the model. Nor does `rows`, which has histories of its own, as `loads` has.
 
 mod compare;
 mod draw;
-
+pub mod loads;
 mod model;
 mod play;
 mod promise;

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rayon::iter::Either;
 use rayon::prelude::*;
 use xorcast_input::Rules;
-use xorcast_naive::{Counts, Failure, play_seed, rows};
+use xorcast_naive::{Counts, Failure, loads, play_seed, rows};
 
 /// Of each kind of failure, so many are shrunk and the shortest are shown.
 const SHRUNK_MAX: usize = 24;
@@ -28,11 +28,14 @@ struct Arguments {
     /// Play histories with real rows, loads and streams, and check them by what clients sent
     #[arg(long)]
     rows: bool,
+    /// Play histories of loads, withdrawals and the words that pay for them
+    #[arg(long, conflicts_with = "rows")]
+    loads: bool,
 }
 
 fn follow_rows(seeds: std::ops::Range<u64>, show: usize) -> ExitCode {
     let mut breaches: Vec<_> =
-        seeds.clone().into_par_iter().filter_map(|seed| rows::play_seed(seed, Rules::V2).err()).collect();
+        seeds.clone().into_par_iter().filter_map(|seed| rows::play_seed(seed, Rules::default()).err()).collect();
     breaches.sort_by_key(|it| (it.rule, it.story.lines().count()));
     for alike in breaches.chunk_by(|one, other| one.rule == other.rule) {
         alike.iter().take(show).for_each(|breach| println!("{}", breach.story));
@@ -42,10 +45,19 @@ fn follow_rows(seeds: std::ops::Range<u64>, show: usize) -> ExitCode {
     if breaches.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
+fn follow_loads(seeds: std::ops::Range<u64>, show: usize) -> ExitCode {
+    let failures: Vec<_> = seeds.clone().into_par_iter().filter_map(|seed| loads::play_seed(seed).err()).collect();
+    failures.iter().sorted_by_key(|it| it.lines().count()).take(show).for_each(|story| println!("{story}"));
+    println!("{} histories, {} failed", seeds.count(), failures.len());
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
 fn main() -> ExitCode {
-    let (Arguments { seeds, from, show, rows }, began) = (Arguments::parse(), Instant::now());
+    let (Arguments { seeds, from, show, rows, loads }, began) = (Arguments::parse(), Instant::now());
     if rows {
         return follow_rows(from..from + seeds, show);
+    } else if loads {
+        return follow_loads(from..from + seeds, show);
     }
     let (passed, mut failures): (Vec<Counts>, Vec<Failure>) = (from..from + seeds)
         .into_par_iter()

@@ -80,7 +80,7 @@ impl Sender<'_> {
 
     fn news(&self, action: &Action) -> Option<Intake> {
         Some(match *action {
-            Action::OpenSpool { node, ref folders, holds_files, has_stood_alone } => {
+            Action::OpenSpool { node, ref folders, holds_files } => {
                 let folder =
                     |holds| input::Folder { has_files: holds == Holds::Files, has_receipt: holds == Holds::Receipt };
                 let folders = folders.iter().map(|&(it, holds)| (source(it).name, folder(holds))).collect();
@@ -88,12 +88,13 @@ impl Sender<'_> {
                     node: NodeId(node),
                     folders,
                     holds_files,
-                    has_stood_alone,
+                    has_stood_alone: false,
                     ids: None,
                     grid: vec![NodeId(0)..=NodeId(BOXES.end - 1)],
                 }
             }
             Action::Deny(node) => Intake::RollCall { presumed: BTreeSet::new(), without: [NodeId(node)].into() },
+            Action::Silence(node) => Intake::RollCall { presumed: [NodeId(node)].into(), without: BTreeSet::new() },
             Action::Reject { source: from, via, bytes } => {
                 let windows = bytes.likely_windows().map(window).collect();
                 let rejection = input::Rejection {
@@ -150,11 +151,12 @@ impl Sender<'_> {
         let (name, by, table) = (TABLE.to_owned(), self.by.clone(), self.seen.input().table(TABLE));
         let definition =
             |it: Traits| format!("{} definition {}", if it.is_lenient { LENIENT } else { "strict" }, self.nonce);
-        let real = |Traits { has_key, counts_equal_files, .. }| input::Traits {
+        let real = |Traits { has_key, counts_equal_files, takes_only_announced, .. }| input::Traits {
             is_lookup: false,
             window_s: WINDOW_S,
             has_key,
             counts_equal_files,
+            takes_only_announced: Some(takes_only_announced),
         };
         Some(match *action {
             Action::Create(traits) => {

@@ -117,6 +117,7 @@ pub struct Traits {
     pub has_key: bool,
     pub counts_equal_files: bool,
     pub is_lenient: bool,
+    pub takes_only_announced: bool,
     /// These are not the table's, but what a box has been told to read a file by.
     pub are_of_first_reading: bool,
 }
@@ -127,6 +128,7 @@ pub enum Alteration {
     AddKey,
     CountEqualFiles(bool),
     BeLenient(bool),
+    TakeOnlyAnnounced(bool),
 }
 
 impl Traits {
@@ -136,6 +138,7 @@ impl Traits {
             Alteration::AddKey => Self { has_key: true, ..self },
             Alteration::CountEqualFiles(counts_equal_files) => Self { counts_equal_files, ..self },
             Alteration::BeLenient(is_lenient) => Self { is_lenient, ..self },
+            Alteration::TakeOnlyAnnounced(takes_only_announced) => Self { takes_only_announced, ..self },
         }
     }
 }
@@ -276,10 +279,11 @@ pub enum Action {
         node: BoxId,
         folders: Vec<(Source, Holds)>,
         holds_files: bool,
-        has_stood_alone: bool,
     },
     /// The box answers the roll call: it has no folder for the table.
     Deny(BoxId),
+    /// The leader does not hear it.
+    Silence(BoxId),
     Deliver(Delivery),
     Reject {
         source: Source,

@@ -1,6 +1,6 @@
 //! Which rows count: files and receipts as they come.
 
-use super::{End, Fact, File, Listing, Model, last};
+use super::{End, Fact, File, Listing, Model, Worth, last};
 use crate::step::*;
 
 impl Model {
@@ -355,8 +355,27 @@ impl Model {
         self.say(Fact::Flawed(file, is_flawed));
     }
 
+    /// Of the named source's receipts, once one has come with these lines.
+    fn worth_after(&self, window: Window, via: BoxId, lines: &[(Bytes, Name)]) -> Worth {
+        let known = Vec::from_iter(self.lines(window).into_iter().map(|it| it.1).filter(|it| it.0 == Source::Named));
+        let has_news = lines.iter().any(|it| !known.contains(&(Source::Named, it.0)));
+        let mut left_out =
+            self.live().filter(|it| known.contains(&it.file) && lines.iter().all(|line| line.0 != it.file.1));
+        let earlier = self.worth(Source::Named, window);
+        let had_a_word =
+            earlier.is_some() || self.vouches(Fact::StoodIn(Source::Named, Some(window)), Source::Named, window);
+        match earlier {
+            _ if had_a_word && has_news && left_out.clone().any(|it| it.via != via) => Worth::Partial,
+            Some(Worth::Partial) if left_out.next().is_none() => Worth::Sound,
+            earlier => earlier.unwrap_or(Worth::Sound),
+        }
+    }
+
     pub(super) fn take_receipt(&mut self, &Receipt { source, window, ref lines, is_pushed, via }: &Receipt) {
         let is_first = !self.has_receipt(source, window);
+        if source == Source::Named {
+            self.say(Fact::Worth(window, self.worth_after(window, via, lines)));
+        }
         self.hear_from(source, Some(via), is_pushed);
         self.say(Fact::Receipt(source, window));
         self.say(Fact::Begun(window));

@@ -27,6 +27,15 @@ enum Standing {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
+enum Worth {
+    Sound,
+    /// One through another box has shown less than an earlier one.
+    Partial,
+    /// And an operator has let that pass.
+    Accepted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Fact {
     Defined(Traits),
     Dropped,
@@ -40,7 +49,10 @@ enum Fact {
     /// The named source.
     Through(BoxId),
     HeldFiles(BoxId),
+    /// Of its box's own sources. So has a table's folder that an operator has stopped by name.
     HeldFolders(BoxId),
+    /// An operator has stopped the whole box, or it has told of a folder since.
+    LeftAlone(BoxId, bool),
     Holds(Source, BoxId, Option<Holds>),
     // Of a file.
     Came(File, Name),
@@ -92,6 +104,8 @@ enum Fact {
     },
     // Of a window.
     Receipt(Source, Window),
+    /// What the named source's receipts are worth.
+    Worth(Window, Worth),
     /// For one window, or for all and for good.
     StoodIn(Source, Option<Window>),
     TakenBack(Source, Window),
@@ -181,11 +195,20 @@ impl Model {
             Action::Create(traits) if self.table.is_none() => self.create(traits),
             Action::Deliver(_) | Action::Receipt(_) if is_of_the_past => return Some(false),
             _ if self.table.is_none() => {}
-            Action::Alter(alteration) => self.say(Fact::Defined(self.traits().after(alteration))),
-            Action::Drop => self.drop_table(),
-            Action::OpenSpool { node, ref folders, holds_files, has_stood_alone } => {
-                self.open_spool(node, folders, holds_files, has_stood_alone)
+            Action::Deliver(it) if !it.is_pushed() && !self.may_spool(it.source) => return Some(false),
+            Action::Receipt(Receipt { source, is_pushed: false, .. }) | Action::Reject { source, .. }
+                if !self.may_spool(source) =>
+            {
+                return Some(false);
             }
+            Action::Alter(alteration) => self.define(self.traits().after(alteration)),
+            Action::Drop => self.drop_table(),
+            Action::OpenSpool { node, ref folders, .. } if self.traits().takes_only_announced => {
+                self.open_announced_spool(node, folders)
+            }
+            Action::OpenSpool { node, ref folders, holds_files } => self.open_spool(node, folders, holds_files),
+            Action::Silence(_) if self.traits().takes_only_announced => {}
+            Action::Silence(node) => self.count_on(node),
             Action::Deny(node) => self.deny(node),
             Action::Deliver(delivery) => return Some(self.deliver(delivery, seen, traits)),
             Action::Reject { source, via, bytes } => self.reject(source, via, bytes),

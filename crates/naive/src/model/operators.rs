@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use super::{End, Fact, File, Listing, Model, Standing, last};
+use super::{End, Fact, File, Listing, Model, Standing, Worth, last};
 use crate::step::*;
 
 impl Model {
@@ -166,6 +166,9 @@ impl Model {
             for window in WINDOWS.filter(|&it| only.is_none_or(|only| only == it) && !has_untaken_files) {
                 self.awaited(source, window).into_iter().for_each(|(file, _)| self.say(Fact::StruckOff(file, window)));
                 self.say(Fact::StoodIn(source, only));
+                if only.is_some() && self.worth(source, window) == Some(Worth::Partial) {
+                    self.say(Fact::Worth(window, Worth::Accepted));
+                }
                 if only.is_some() {
                     self.say(Fact::Begun(window));
                 }
@@ -175,12 +178,18 @@ impl Model {
 
     pub(super) fn stop_feeding(&mut self, whom: Whom) {
         WINDOWS.for_each(|window| self.excuse(whom, window));
+        if let Whom::One(own @ Source::Spool(node)) = whom
+            && ![Standing::Unknown, Standing::Presumed].contains(&self.standing(own))
+        {
+            self.say(Fact::HeldFolders(node));
+        }
         for source in self.owing(whom) {
             let is_undecided = self.standing(source) == Standing::Undecided;
             self.say(Fact::Stands(source, if is_undecided { Standing::Archive } else { Standing::Stopped }));
         }
         if let Whom::Box(node) = whom {
             self.deny(node);
+            self.say(Fact::LeftAlone(node, true));
         }
     }
 

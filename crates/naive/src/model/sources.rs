@@ -95,40 +95,80 @@ impl Model {
         self.hear_from(source, None, false);
     }
 
-    pub(super) fn open_spool(
-        &mut self,
-        node: BoxId,
-        folders: &[(Source, Holds)],
-        holds_files: bool,
-        has_stood_alone: bool,
-    ) {
-        for folder in [Source::Folder(node), Source::Named] {
-            let holds = folders.iter().find(|it| it.0 == folder).map(|it| it.1);
-            self.say(Fact::Holds(folder, node, holds));
-            match (holds, self.standing(folder)) {
-                (Some(Holds::Receipt), _) | (Some(_), Standing::Feeding | Standing::Stopped) => self.announce(folder),
-                (Some(_), Standing::Unknown) => self.say(Fact::Stands(folder, Standing::Undecided)),
-                (None, Standing::Archive) if folder != Source::Named => {
-                    self.say(Fact::Stands(folder, Standing::Unknown))
-                }
-                (None, Standing::Undecided) if self.folders_of(folder).next().is_none() => {
-                    self.say(Fact::Stands(folder, Standing::Unknown))
-                }
+    pub(super) fn may_spool(&self, source: Source) -> bool {
+        !self.traits().takes_only_announced || self.standing(source) == Standing::Feeding
+    }
+
+    pub(super) fn define(&mut self, traits: Traits) {
+        let was_announced = self.traits().takes_only_announced;
+        self.say(Fact::Defined(traits));
+        for node in Vec::from_iter(BOXES.filter(|&it| self.standing(Source::Spool(it)) != Standing::Unknown)) {
+            match (was_announced, traits.takes_only_announced) {
+                (false, true) => self.deny(node),
+                (true, false) => self.count_on(node),
                 _ => {}
             }
         }
-        // The table's own folder is a source, unless it has only ever held folders.
-        let own = Source::Spool(node);
+    }
 
-        if folders.iter().any(|it| self.standing(it.0) == Standing::Feeding) {
+    /// Unless it has said which sources it has, or an operator has.
+    pub(super) fn count_on(&mut self, node: BoxId) {
+        let is_left_alone = last!(self, Fact::LeftAlone(it, is) if it == node => is) == Some(true);
+        match self.standing(Source::Spool(node)) {
+            Standing::Absent if is_left_alone || self.has_held_folders(node) => {}
+            Standing::Absent | Standing::Unknown => self.say(Fact::Stands(Source::Spool(node), Standing::Presumed)),
+            _ => {}
+        }
+    }
+
+    fn has_held_folders(&self, node: BoxId) -> bool {
+        self.when_ever(Fact::HeldFolders(node)) > self.when_ever(Fact::Stands(Source::Spool(node), Standing::Unknown))
+    }
+
+    fn when_ever(&self, fact: Fact) -> Option<Time> {
+        self.facts.iter().rfind(|it| it.1 == fact).map(|it| it.0)
+    }
+
+    pub(super) fn open_announced_spool(&mut self, node: BoxId, folders: &[(Source, Holds)]) {
+        for folder in [Source::Folder(node), Source::Named] {
+            if folders.iter().all(|it| it.0 != folder) {
+                self.note_folder(node, folder, None);
+            }
+        }
+        self.deny(node);
+        for source in folders.iter().map(|it| it.0).chain([Source::Spool(node)]) {
+            if self.standing(source) == Standing::Feeding {
+                self.say(Fact::Collects(source));
+            }
+        }
+    }
+
+    fn note_folder(&mut self, node: BoxId, folder: Source, holds: Option<Holds>) {
+        self.say(Fact::Holds(folder, node, holds));
+        match (holds, self.standing(folder)) {
+            (Some(Holds::Receipt), _) | (Some(_), Standing::Feeding | Standing::Stopped) => self.announce(folder),
+            (Some(_), Standing::Unknown) => self.say(Fact::Stands(folder, Standing::Undecided)),
+            (None, Standing::Archive) if folder != Source::Named => self.say(Fact::Stands(folder, Standing::Unknown)),
+            (None, Standing::Undecided) if self.folders_of(folder).next().is_none() => {
+                self.say(Fact::Stands(folder, Standing::Unknown))
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn open_spool(&mut self, node: BoxId, folders: &[(Source, Holds)], holds_files: bool) {
+        for folder in [Source::Folder(node), Source::Named] {
+            self.note_folder(node, folder, folders.iter().find(|it| it.0 == folder).map(|it| it.1));
+        }
+        self.say(Fact::LeftAlone(node, false));
+        // The table's own folder is a source, unless it has only ever held its box's other sources.
+        let (own, has_inner) = (Source::Spool(node), folders.iter().any(|it| it.0 != Source::Named));
+        if has_inner && self.standing(Source::Folder(node)) == Standing::Feeding {
             self.say(Fact::HeldFolders(node));
         }
         let has_held_files = holds_files || self.has_lately(own, Fact::HeldFiles(node));
-        let has_held_folders = self.has(Fact::HeldFolders(node)) || !folders.is_empty();
-        let is_unheard = matches!(self.standing(own), Standing::Unknown | Standing::Presumed);
-        let has_fed = self.standing(own) == Standing::Feeding || is_unheard && has_stood_alone;
-        let goes_on = has_fed && folders.iter().all(|it| it.0 == Source::Named);
-        if goes_on || has_held_files || !has_held_folders {
+        let goes_on = !has_inner && (self.standing(own) == Standing::Feeding || !self.has_held_folders(node));
+        if goes_on || has_held_files {
             self.feed(own);
             self.say(Fact::Collects(own));
         } else if self.standing(own) != Standing::Stopped {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
-use super::{End, Fact, File, Listing, Model, Standing};
+use super::{End, Fact, File, Listing, Model, Standing, Worth, last};
 use crate::step::*;
 
 /// What a window lacks of one source.
@@ -58,13 +58,14 @@ impl Model {
         let is_owed = self.is_owed(source);
         let pause = self.facts().rfind(|it| matches!(it.1, Fact::Paused(it, ..) if it == source));
         let paused_at = pause.filter(|it| matches!(it.1, Fact::Paused(.., end) if window < end)).map(|it| it.0);
-        let is_stood_in_for = (self.vouches(Fact::StoodIn(source, Some(window)), source, window)
+        let worth = self.worth(source, window);
+        let is_stood_in_for = (self.vouches(Fact::StoodIn(source, Some(window)), source, window) && worth.is_none()
             || self.when(Fact::StoodIn(source, None)).max(paused_at)
                 > self.when(Fact::Stands(source, Standing::Unknown)))
             && !self.has_untaken_files(source);
         let own = self.files_in(window).into_iter().filter(|&file| self.owner(file) == source);
         Lack {
-            receipt: is_owed && !self.has_receipt(source, window) && !is_stood_in_for,
+            receipt: is_owed && worth.is_none_or(|it| it == Worth::Partial) && !is_stood_in_for,
             awaited_files: if is_owed { self.awaited(source, window).len() } else { 0 },
             unnamed_files: own.filter(|&it| !self.is_excused(it, window)).map(|it| self.unnamed(it, window)).sum(),
         }
@@ -79,13 +80,19 @@ impl Model {
         self.vouches(Fact::Receipt(source, window), source, window)
     }
 
-    fn vouches(&self, fact: Fact, source: Source, window: Window) -> bool {
+    /// `None` without a receipt.
+    pub(super) fn worth(&self, source: Source, window: Window) -> Option<Worth> {
+        let said = last!(self, Fact::Worth(it, worth) if it == window && source == Source::Named => worth);
+        self.has_receipt(source, window).then_some(said.unwrap_or(Worth::Sound))
+    }
+
+    pub(super) fn vouches(&self, fact: Fact, source: Source, window: Window) -> bool {
         self.holds(fact, window)
             && self.when(fact) > self.when(Fact::Lost(window)).max(self.when(Fact::TakenBack(source.holder(), window)))
     }
 
     pub fn has_every_receipt(&self, window: Window) -> bool {
-        Source::all().all(|it| !self.is_owed(it) || self.has_receipt(it, window))
+        Source::all().all(|it| !self.is_owed(it) || self.worth(it, window) == Some(Worth::Sound))
     }
 
     pub(super) fn files_in(&self, window: Window) -> BTreeSet<File> {
@@ -244,7 +251,7 @@ impl Model {
         let has_no_copies = || !self.traits().has_key || has_its_files() || Source::all().any(is_stood_in_for);
         let has_a_sign = self.has(Fact::ThinnedWhole(window)) && has_its_files()
             || rows_at(self.now) >= most_rows && has_no_copies()
-            || Source::all().any(|it| self.has_receipt(it, window));
+            || Source::all().any(|it| self.worth(it, window) == Some(Worth::Sound));
         !(self.when(Fact::Dismissed(window)) > self.when(Fact::Emptied(window)) && has_a_sign)
     }
 
