@@ -103,6 +103,7 @@ reads! {
         |state| state.job_ids(&table, &results);
     25 fn any_feeds(0 table: String, 1 sources: Vec<Source>) -> bool =
         |state| sources.iter().any(|source| state.input().is_feeding(&table, source));
+    130 fn room_for_wide_writes(0 table: String) -> u64 = |state| state.input().room_for_wide_writes(&table);
     26 fn troubles() -> Vec<Trouble> = |state| state.troubles();
     40 fn stream(0 table: String, 1 source: Source) -> Option<input::Stream> = |state| state.input().stream(&table, &source);
     110 fn streams_held_by(0 node: NodeId) -> Vec<(String, Source)> = |state| state.input().streams_held_by(node);

@@ -48,6 +48,9 @@ pub struct Feed {
     /// Those of these windows that have expired, with whatever the source had sent for them.
     #[n(6)]
     pub expired: BTreeSet<Window>,
+    /// The boxes that may hold rows of its stream, which nothing else has.
+    #[cbor(n(7), default)]
+    pub holders: BTreeSet<NodeId>,
 }
 
 impl Feed {
@@ -55,7 +58,9 @@ impl Feed {
         let SourceFacts { via, receipts, .. } = *facts;
         let (is_stopped, is_undecided, (shortfalls, expired)) =
             (!facts.is_owed(), facts.is_undecided(), Default::default());
-        Self { source: source.clone(), via, is_stopped, is_undecided, receipts, shortfalls, expired }
+        let holders =
+            facts.stream.iter().flat_map(|it| &it.holders).filter(|it| it.1.has_rows).map(|it| *it.0).collect();
+        Self { source: source.clone(), via, is_stopped, is_undecided, receipts, shortfalls, expired, holders }
     }
 
     /// A source that was added later has sent nothing for earlier windows, and there is nothing to mend.

@@ -89,6 +89,9 @@ impl TableData {
             self.note_returns(place, now);
             self.take_back_moved_pushes(place, now);
         }
+        if delivered.is_new && rules.has(Rule::ProvedStreams) {
+            self.count_if_wide(&delivery);
+        }
         grown.into_iter().for_each(|window| self.window_mut(window).grew_at = now);
         if parts.iter().any(|(_, file)| file.rows > 0) {
             self.look_for_equals(

@@ -77,8 +77,10 @@ impl TableData {
             // Stragglers that expire in their turn say nothing of what the window once had.
             let was_whole = !self.is_expired(window);
             let is_short_refill = was_whole && self.has_ever_expired(window) && self.may_lack_unowed_files(window);
+            let short_since = self.refilled_short_since(window).filter(|_| rules.has(Rule::RememberedInput));
             let Some(facts) = self.windows.remove(&window) else { continue };
             let expiry = self.expiries.0.entry(window).or_default();
+            expiry.short_since = short_since;
             if was_whole || expiry.at.is_empty() {
                 (expiry.known, expiry.known_from) = (facts.stored(), expiry.at.last().copied().unwrap_or(0));
             }

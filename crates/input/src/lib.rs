@@ -63,6 +63,7 @@ mod transplant;
 mod untraced;
 mod vouchers;
 mod wholeness;
+mod wide_files;
 mod window;
 mod withdrawal;
 
@@ -100,6 +101,7 @@ pub use spills::Spills;
 pub use stream::{Census, Hold, Stream, Unvouched, Word};
 pub use table::{Table, Traits};
 pub use transplant::Transplant;
+pub use wide_files::{WIDE_PARTS_MAX, WIDE_WINDOWS_MIN};
 pub use window::Removal;
 pub use withdrawal::Withdrawal;
 

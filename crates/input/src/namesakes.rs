@@ -12,6 +12,8 @@ use crate::{Delivery, Label, Source};
 
 /// They are never forgotten, and take about 3 MB.
 const OLD_LOOKS_MAX: usize = 1 << 15;
+/// No file has this name.
+const ANY_NAME: &str = "";
 const ENDINGS: [&str; 4] = [".gz", ".gzip", ".zst", ".zstd"];
 pub(crate) const NAMED_AS_UNSEEN: &str = "is named like a withdrawn file that never came, and may be the only copy of its rows \
     (if they are right, keep them with `table dismiss --keep-rows`)";
@@ -31,6 +33,10 @@ pub(crate) struct OldLooks(BTreeSet<(bool, Window, Digest, Source)>);
 impl OldLooks {
     /// The file is kept with those of `home`.
     pub fn add(&mut self, data: &TableData, file: &FileFacts, home: Window) {
+        self.add_as(data, file, home, |name| name);
+    }
+
+    fn add_as(&mut self, data: &TableData, file: &FileFacts, home: Window, called: fn(&str) -> &str) {
         let is_withdrawn = file.progress == Progress::Withdrawn;
         let minds_copies = is_withdrawn || !(data.table.has_key || data.table.counts_equal_files);
         let newest = file.parts().filter(|part| part.rows > 0).map(|part| (part.window, Some(part.rows))).max();
@@ -38,7 +44,7 @@ impl OldLooks {
             return;
         };
         for name in file.names.iter().filter(|name| stem_if_packed(name).is_some()) {
-            self.0.insert((is_withdrawn, window, data.look(name, window, rows, None), file.source.holder()));
+            self.0.insert((is_withdrawn, window, data.look(called(name), window, rows, None), file.source.holder()));
             if self.0.len() > OLD_LOOKS_MAX {
                 self.0.pop_first();
             }
@@ -59,6 +65,21 @@ impl TableData {
     /// Looks lie among the tombstones, which 0.6.0 keeps too. They are of no table, so none passes for a withdrawal.
     fn note_look(&mut self, look: Digest, holder: Source) {
         self.withdrawn.insert((look, holder), 0);
+    }
+
+    /// From version 3 on, a copy of a file that an import has brought is doubted under any name.
+    pub fn note_nameless_looks(&mut self) {
+        if self.withdrawn.values().all(|&table| table != 0) {
+            return;
+        }
+        let mut looks = OldLooks::default();
+        let unsealed = self.shelf.blocks.iter().filter(|(_, block)| block.manifest.is_none()).map(|(&id, _)| id);
+        for (_, file) in self.files_in(unsealed).filter(|(_, it)| it.unpacked.is_none()) {
+            if let Some(newest) = file.parts().filter(|it| it.rows > 0).map(|it| it.window).max() {
+                looks.add_as(self, &file, newest, |_| ANY_NAME);
+            }
+        }
+        looks.note_in(self);
     }
 
     /// Call it for a file that has been withdrawn. If it never came, this gives its source's files that may be its copies.
@@ -82,16 +103,19 @@ impl TableData {
     pub fn namesake(&self, delivery: &Delivery) -> Option<String> {
         let &(window, ref file) = delivery.parts.last().filter(|it| it.1.rows > 0 && !self.withdrawn.is_empty())?;
         let name = Label::bare(&file.name);
-        let holder_of = |rows, holder| {
-            let look = self.look(&name, window, rows, holder);
+        let holder_of = |name, rows, holder| {
+            let look = self.look(name, window, rows, holder);
             self.withdrawn.range((look, Source::default())..).next().filter(|it| it.0.0 == look).map(|it| &it.0.1)
         };
-        if holder_of(None, Some(delivery.source.holder())).is_some() {
+        if holder_of(&name, None, Some(delivery.source.holder())).is_some() {
             return Some(NAMED_AS_UNSEEN.into());
         }
-        let holder = holder_of(Some(file.rows), None).or(holder_of(None, None))?;
-        Some(format!(
-            "may be a copy of a compressed file of that name, which {holder} had or which was withdrawn from it"
-        ))
+        if let Some(holder) = holder_of(&name, Some(file.rows), None).or(holder_of(&name, None, None)) {
+            return Some(format!(
+                "may be a copy of a compressed file of that name, which {holder} had or which was withdrawn from it"
+            ));
+        }
+        let holder = holder_of(ANY_NAME, Some(file.rows), None)?;
+        Some(format!("may be a copy of a compressed file of {holder}, which release 0.5.0 took with as many rows"))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, SegmentId, Window};
@@ -173,7 +174,14 @@ impl Input {
         let rows = content.totals.rows;
         let left_out = left_out.into();
         data.segments(windows).filter(|it| left_out.segments.contains(it.0)).for_each(|(_, it)| content -= it.content);
-        data.still_left_out(windows, left_out).filter(|_| is_same_table).for_each(|file| content -= file.content);
+        // A log that has lost the job's pin may have lost the newest of the files that it left out.
+        let has_lost_pin =
+            self.rules.has(Rule::RememberedInput) && windows.iter().any(|&it| self.has_lost_pin(table, it, pin));
+        for file in data.still_left_out(windows, left_out).filter(|_| is_same_table).sorted_by_key(|it| it.added_at) {
+            if !(has_lost_pin && content.digest == reading.read.digest) {
+                content -= file.content;
+            }
+        }
 
         let (mut removed_rows, mut holds, mut may_hold_unseen) = (0_u64, false, false);
         for (&window, losses) in windows.iter().filter_map(|window| data.losses.get_key_value(window)) {
@@ -200,7 +208,7 @@ impl Input {
         let later_rows =
             if is_same_table { rows.saturating_add(removed_rows).saturating_sub(reading.rows_known) } else { rows };
         SincePin {
-            is_current: has_same_content && is_same_table,
+            is_current: has_same_content && is_same_table && !self.precedes_a_short_refill(table, reading, windows),
             later_rows: if has_same_content && left_out.is_empty() { 0 } else { later_rows },
             has_withdrawn_input: may_hold_unseen || (holds && !has_same_content && !had_same_content),
         }

@@ -11,7 +11,7 @@ use crate::listing::Part;
 use crate::shelf::Place;
 use crate::table::TableData;
 use crate::window::{Voucher, WindowFacts};
-use crate::{Input, Position, Rule, Rules};
+use crate::{Input, Position, Reading, Rule, Rules};
 
 impl FileFacts {
     pub fn has_come_both_ways(&self) -> bool {
@@ -53,6 +53,19 @@ impl TableData {
             && (!was_all_named || self.has_had_loads() || self.lacks_retired_source(window))
     }
 
+    /// When it expired, if it has been filled again without a file that it had, or got meanwhile. An earlier job may have
+    /// read just what it has now, and yet lacks that file.
+    pub fn refilled_short_since(&self, window: Window) -> Option<Position> {
+        let expiry = self.expiries.get(window)?;
+        let is_short = |facts: &WindowFacts| {
+            let lacking = expiry.known.totals.rows.saturating_sub(facts.stored().totals.rows);
+            // A forgotten file that comes again is known twice.
+            lacking > expiry.rows.filter(|_| expiry.forgotten.is_some()).unwrap_or(0)
+        };
+        let is_short = self.windows.get(&window).is_some_and(|it| is_short(it)) && !self.is_expired(window);
+        expiry.at.last().copied().filter(|_| is_short).max(expiry.short_since)
+    }
+
     /// Marks the windows in which this file counts by another window's receipt.
     pub fn note_strays(&mut self, Place(id, index): Place, rules: Rules) {
         let file = &self.shelf.files_mut(id)[index];
@@ -67,6 +80,12 @@ impl TableData {
 }
 
 impl Input {
+    pub(crate) fn precedes_a_short_refill(&self, table: &str, reading: &Reading, windows: &BTreeSet<Window>) -> bool {
+        let data =
+            self.data(table).filter(|it| it.table.created_at == reading.table && self.rules.has(Rule::RememberedInput));
+        data.is_some_and(|data| windows.iter().any(|&it| data.refilled_short_since(it) > Some(reading.position)))
+    }
+
     pub fn may_lack_unowed_files(&self, table: &str, window: Window) -> bool {
         self.data(table).is_some_and(|data| data.may_lack_unowed_files(window))
     }

@@ -67,7 +67,8 @@ impl Input {
 
     /// Whether the windows have just what a job read of them, less some files that have been written off.
     pub fn has_only_lost_files(&self, table: &str, reading: &Reading, windows: &BTreeSet<Window>) -> bool {
-        let Some(data) = self.data(table) else { return false };
+        let data = self.data(table).filter(|_| !self.precedes_a_short_refill(table, reading, windows));
+        let Some(data) = data else { return false };
         let absent =
             windows.iter().filter_map(|it| data.losses.get(it)).flat_map(|it| it.absent_since(reading.position));
         let mut rest = reading.read;

@@ -49,6 +49,9 @@ pub(crate) struct WindowFacts {
     /// It waits for these, in place of loaded files that were withdrawn. Never empty.
     #[n(12)]
     pub replacements: Option<BTreeSet<crate::older::withdrawn_loads::Replacement>>,
+    /// See [`crate::wide_files`]. From version 3 on.
+    #[n(13)]
+    pub wide_files: Option<u64>,
     /// It has had a file that only another window's receipt named. Version 1 does not say.
     #[n(20)]
     pub has_had_strays: Option<bool>,
@@ -144,6 +147,9 @@ pub struct Expiry {
     /// Whether `known` has dropped a file that a refill lacked, and which a result may still hold.
     #[n(21)]
     pub was_refilled_short: Option<bool>,
+    /// When it had expired before the last such refill. From version 3 on.
+    #[n(22)]
+    pub short_since: Option<Position>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]

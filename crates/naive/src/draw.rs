@@ -9,7 +9,7 @@ use crate::step::*;
 type Move = fn(&mut Author);
 
 /// Each with its weight. A seed does without about a third of them, so that the rest meet more often.
-const MOVES: [(u32, Move); 21] = [
+const MOVES: [(u32, Move); 23] = [
     (10, Author::collect_a_window),
     (6, Author::send_a_file),
     (5, Author::send_again),
@@ -31,6 +31,8 @@ const MOVES: [(u32, Move); 21] = [
     (3, Author::repeat),
     (2, |it| it.add(Action::Restart)),
     (1, Author::recover),
+    (2, Author::fall_silent),
+    (2, Author::forget_and_go_on),
 ];
 
 struct Author {
@@ -97,8 +99,11 @@ impl Author {
     }
 
     fn set_up(&mut self) {
-        let traits = Traits { has_key: self.chance(0.2), counts_equal_files: self.chance(0.1), ..Traits::default() };
-        self.add(Action::Create(traits));
+        let [has_key, counts_equal_files, takes_only_announced] = [0.2, 0.1, 0.2].map(|it| self.chance(it));
+        self.add(Action::Create(Traits { has_key, counts_equal_files, takes_only_announced, ..Traits::default() }));
+        if takes_only_announced {
+            self.add_untidily(self.sources.iter().copied().map(Action::StartFeeding).collect());
+        }
         let [load, pairs, roll_up, top] = Schedule::ALL;
         let choices: [&[Schedule]; 5] = [&[], &[load], &[load, pairs], &[load, roll_up], &[load, roll_up, top]];
         for &schedule in self.pick(&choices) {
@@ -240,6 +245,24 @@ impl Author {
         self.add_untidily(BOXES.filter(|&other| other != node).map(Action::Deny).collect());
     }
 
+    fn fall_silent(&mut self) {
+        let node = self.rng.random_range(BOXES);
+        self.add(Action::Silence(node));
+        if self.chance(0.7) {
+            self.add(Action::Deny(node));
+        }
+    }
+
+    /// The named source has lost its list, and vouches for a new file alone.
+    fn forget_and_go_on(&mut self) {
+        if self.sources.contains(&Source::Named) {
+            let window = self.window();
+            let new @ Delivery { source, via, bytes, .. } = self.write(Source::Named, window);
+            let receipt = Receipt { source, via, window, lines: vec![(bytes, new.name())], is_pushed: new.is_pushed() };
+            self.add_untidily(vec![Action::Deliver(new), Action::Receipt(receipt)]);
+        }
+    }
+
     fn withdraw(&mut self) {
         let (file, any) = (self.some_file(), self.window());
         let window = WINDOWS.filter(|&it| file.bytes.rows[it] > 0).choose(&mut self.rng).unwrap_or(any);
@@ -276,6 +299,7 @@ impl Author {
         let choices = [
             Alteration::AddColumn,
             Alteration::AddKey,
+            Alteration::TakeOnlyAnnounced(self.chance(0.5)),
             Alteration::CountEqualFiles(is_on),
             Alteration::BeLenient(is_on),
             Alteration::BeLenient(is_on),

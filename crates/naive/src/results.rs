@@ -59,6 +59,10 @@ impl Job {
         Listing::content(self.listings().iter()) != Listing::content(now.iter())
     }
 
+    fn precedes_a_short_refill(&self, model: &Model) -> bool {
+        self.windows().into_iter().any(|it| model.was_refilled_short_since(it, self.pinned_at))
+    }
+
     pub fn restore(&mut self, kept_until: Time) {
         self.was_restored |= self.pinned_at > kept_until;
         self.left_outdated_at.take_if(|at| *at >= kept_until);
@@ -160,7 +164,7 @@ impl Jobs {
                 let now = Vec::from_iter(job.holdings(model).into_iter().filter(|it| it.rows > 0));
                 !now.is_empty() && job.differs_from(&now)
             }
-            Read::Rows { .. } => job.differs_from(&job.holdings(model)),
+            Read::Rows { .. } => job.differs_from(&job.holdings(model)) || job.precedes_a_short_refill(model),
         }
     }
 
@@ -179,6 +183,7 @@ impl Jobs {
                 let lost = model.written_off_since(job.pinned_at);
                 !job.is_provisional
                     && !self.stays_outdated(job)
+                    && !job.precedes_a_short_refill(model)
                     && now.iter().all(|it| it.rows == 0 || times(it, &now) <= times(it, listings))
                     && listings
                         .iter()

@@ -39,6 +39,7 @@ impl Node {
         let (table, grid) = (self.table(table).await?, self.link.grid());
         let before = due_before(self.grid_unix_ms().await?, table.window_s);
         let doubt = |it: &Doubt| api::FileInDoubt { name: it.name.clone(), sha256: it.sha256.to_string() };
+        let away = BTreeSet::from_iter(grid.nodes().filter(|&id| !self.link.is_up(id)));
         let view = |feed: Feed| {
             let gap = |(window, shortfall): &(Window, Shortfall)| api::Gap {
                 from: window.to_string(),
@@ -50,17 +51,24 @@ impl Node {
                 }),
                 files_in_doubt: shortfall.doubts.iter().map(doubt).collect(),
                 withdrawn_load: shortfall.withdrawn_load.as_ref().map(|it| it.name.clone()),
+                is_box_away: (shortfall.lacks_receipt || shortfall.awaited_files > 0)
+                    && shortfall.via.is_some_and(|it| away.contains(&it)),
             };
-            api::Feed {
+            let own = api::Feed {
                 node: feed.via.map(|it| grid.name(it)).unwrap_or_default(),
                 source: feed.source.name.clone(),
                 is_stopped: feed.is_stopped,
                 is_undecided: feed.is_undecided,
                 marked_through: feed.receipts.map(|(_, last)| last.to_string()),
                 gaps: feed.shortfalls.iter().rev().map(gap).collect(),
-            }
+                is_holder: false,
+            };
+            // The `drain` of 0.6.0 spares only a box that is listed here.
+            let holders = feed.holders.iter().filter(|&&it| Some(it) != feed.via);
+            let holder = |&it| api::Feed { node: grid.name(it), gaps: Vec::new(), is_holder: true, ..own.clone() };
+            Vec::from_iter([own.clone()].into_iter().chain(holders.map(holder)))
         };
-        Ok(self.catalog.feeds(table.name.clone(), before, self.deadline()).await?.into_iter().map(view).collect())
+        Ok(self.catalog.feeds(table.name.clone(), before, self.deadline()).await?.into_iter().flat_map(view).collect())
     }
 
     /// No later result is final without this source, even if its box is down and has never seen its folder.

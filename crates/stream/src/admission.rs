@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::oneshot;
-use xorcast_catalog::input::LOAD_PARTS_MAX;
+use tokio::time::timeout;
+use xorcast_catalog::input::{LOAD_PARTS_MAX, Rule, WIDE_PARTS_MAX, WIDE_WINDOWS_MIN};
 use xorcast_ingest::{self as ingest, Error::Unavailable};
 use xorcast_model::writes::{Sighting, Written};
 
@@ -17,6 +19,7 @@ use crate::{Ack, Error, MEMORY_BYTES, Request, Shared};
 
 /// What a write takes besides its rows.
 const WRITE_BYTES: usize = 1 << 10;
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(2);
 
 impl Shared {
     /// Gives where its answer will come.
@@ -27,7 +30,7 @@ impl Shared {
         &Request { ack, ref source, .. }: &Request,
         sender: Sender,
     ) -> Result<oneshot::Receiver<ingest::Result<()>>, Error> {
-        check_windows(&known, &written)?;
+        self.check_room_in_log(&known, count_windows(&known, &written)?).await?;
         // A collector's rows are on this disk alone either way, and live results can use them only once they are taken.
         let needs_witness = ack == Ack::Box && sender != Sender::Collector && !known.info.intake.accepts_lone_writes;
         if needs_witness && self.is_alone() {
@@ -46,10 +49,27 @@ impl Shared {
         self.send(known, source, Event::Write(arrival))?;
         Ok(answer)
     }
+
+    /// Without the log nothing is listed, and the box's own room is the limit.
+    async fn check_room_in_log(&self, known: &Known, windows: usize) -> Result<(), Error> {
+        let catalog = &self.ingester.catalog;
+        if windows < WIDE_WINDOWS_MIN || !catalog.rules().has(Rule::ProvedStreams) || self.ingester.live.is_adrift() {
+            return Ok(());
+        }
+        let room =
+            timeout(ROOM_WAIT_MAX, catalog.room_for_wide_writes(known.table.name.clone(), catalog.deadline())).await;
+        match room {
+            Ok(Ok(room)) if room < windows as u64 => Err(Error::TooLarge(format!(
+                "this write has rows of {windows} windows. Writes of {WIDE_WINDOWS_MIN} or more may have {WIDE_PARTS_MAX} \
+                 together until they expire, and {room} are left. Check the sender's times, or use `xorcast load` for history"
+            ))),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Each takes room in every voter.
-fn check_windows(known: &Known, written: &Written) -> Result<(), Error> {
+fn count_windows(known: &Known, written: &Written) -> Result<usize, Error> {
     let (mut windows, info) = (BTreeSet::new(), &known.info);
     let good = written.sightings.iter().map(|it| info.intake.window_of(it, info.window_s));
     for window in good.chain(written.refused_by_window.keys().copied()) {
@@ -58,5 +78,5 @@ fn check_windows(known: &Known, written: &Written) -> Result<(), Error> {
             return Err(Error::TooLarge(format!("a write may have rows of {LOAD_PARTS_MAX} windows")));
         }
     }
-    Ok(())
+    Ok(windows.len())
 }

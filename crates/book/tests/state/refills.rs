@@ -187,14 +187,16 @@ fn a_second_refill_needs_the_loaded_file_that_the_first_lacked() {
 }
 
 #[test]
-fn known_issue_a_refill_without_an_expired_correction_makes_the_old_result_current() {
+fn a_refill_without_an_expired_correction_leaves_the_old_result_outdated() {
     let mut state = after(vouched(nth(0), 1).into_iter().chain([load(nth(0))]));
     let result = run(&mut state, "load", nth(0));
     apply(&mut state, [expire(1 << 40), expire(1 << 41), loaded(2), expire(1 << 42), expire(1 << 43)]);
     assert!(state.since_pin(&result).is_outdated);
     apply(&mut state, vouched(nth(0), 1));
     state.apply(intake(Intake::Dismiss { keep_rows: false, window: nth(0), by: Stamp::default() })).unwrap();
-    assert!(!state.since_pin(&result).is_outdated);
+    assert!(state.since_pin(&result).is_outdated);
+    apply(&mut state, [expire(1 << 44), expire(1 << 45)]);
+    assert!(state.since_pin(&result).is_outdated);
 }
 
 #[test]

@@ -414,3 +414,17 @@ fn a_recovery_takes_back_an_alteration_and_not_how_earlier_files_were_read() {
     let moved = |it: &mut State| it.apply(deliver(Delivery { stored_after: it.position, ..spooled(".", 1, &[NEXT]) }));
     assert!(matches!(moved(&mut lost), Err(Refusal::ReadBefore(_))) && moved(&mut state).is_ok());
 }
+
+#[test]
+fn a_job_is_current_though_the_log_has_lost_a_file_that_it_left_out() {
+    let kept = after([spool(1, &[WINDOW]), spool(2, &[WINDOW])]);
+    let mut lost = kept.clone();
+    apply(&mut lost, [spool(3, &[WINDOW])]);
+    let listed = lost.unsealed().unwrap().listed_files(TABLE, WINDOW).into_iter().map(|it| it.0);
+    let files = listed.filter(|it| !it.name.starts_with('1')).collect();
+    let (windows, left_out) = ([WINDOW].into(), LeftOut { segments: &[].into(), files: Some(&files) });
+    let reading = lost.read(TABLE, &windows, left_out, lost.position + 1).unwrap();
+    let mut state = recovered(&kept);
+    state.input.note_lost_pin(TABLE, &windows, reading.position);
+    assert!(state.since_pin(TABLE, &reading, &windows, left_out).is_current);
+}

@@ -161,17 +161,15 @@ fn a_loss_reaches_as_far_ahead_as_the_sources_rows_were_through_any_box() {
 }
 
 #[test]
-fn known_issue_nothing_bounds_the_windows_of_many_writes_together() {
-    let windows = Vec::from_iter((0..2 * LOAD_PARTS_MAX as i64).map(nth));
-    let writes = windows.chunks(200).zip(1..).map(|(windows, id)| {
-        deliver(Delivery { word: Some(word(Hold::Writes, 900, 900)), ..spooled(SOURCE, id, windows) })
-    });
-    let state = after(writes);
-    assert!(
-        [windows[0], windows[windows.len() - 1]]
-            .iter()
-            .all(|&it| !pin(&mut state.clone(), it).objects(&state).is_empty())
-    );
+fn wide_writes_use_up_a_tables_room_for_them_until_they_expire() {
+    let write = |id, windows| {
+        let windows = Vec::from_iter((0..windows).map(nth));
+        deliver(Delivery { word: Some(word(Hold::Writes, 900, 900)), ..spooled(SOURCE, id, &windows) })
+    };
+    let mut state = after([write(1, 200), write(2, 200), write(2, 200), write(3, 63)]);
+    assert_eq!(state.room_for_wide_writes(TABLE), WIDE_PARTS_MAX - 400);
+    apply(&mut state, [1 << 40, 1 << 41].map(expire));
+    assert_eq!(state.room_for_wide_writes(TABLE), WIDE_PARTS_MAX);
 }
 
 #[test]

@@ -122,16 +122,6 @@ fn known_issue_withdrawing_a_compressed_file_that_never_came_leaves_a_copy_of_an
     assert_eq!((lacks_after(&mut state, withdraw("1.csv")), rows(&state)), (String::new(), vec![5]));
 }
 
-/// That release kept no digest of the content.
-#[test]
-fn known_issue_a_compressed_file_of_release_0_5_counts_beside_a_copy_of_another_name_and_packing() {
-    for (unpacked, is_final) in [(Some(sha256(9)), false), (None, true)] {
-        let old = [deliver(Delivery { unpacked, ..spooled(".", 1, &[WINDOW]) }), receipt(WINDOW, &[1])];
-        let state = after(old.into_iter().chain(sent(OTHER, ".", 9)));
-        assert_eq!((by_hand(&state).is_whole(), rows(&state)), (is_final, vec![10]));
-    }
-}
-
 #[test]
 fn a_receipt_that_names_a_returned_file_with_all_later_ones_ends_its_doubt() {
     for (earlier, is_whole) in [(vec![], true), (sent(BOX, ".", 3).into(), false)] {
@@ -158,8 +148,10 @@ fn withdrawing_a_compressed_file_that_never_came_reaches_its_sources_file_of_tha
 }
 
 #[test]
-fn a_file_with_the_name_and_the_rows_of_a_compressed_one_of_release_0_5_is_in_doubt() {
-    for (name, rows, is_whole) in [("9.csv.gz", 5, false), ("9.csv.gz", 4, true), ("9.csv", 5, true)] {
+fn a_file_with_the_window_and_the_rows_of_a_compressed_one_of_release_0_5_is_in_doubt() {
+    for (name, rows, is_whole) in
+        [("9.csv.gz", 5, false), ("other.csv.zst", 5, false), ("9.csv.gz", 4, true), ("9.csv", 5, true)]
+    {
         let (mut state, table) = (State { position: 9, ..State::default() }, after([]).table(TABLE).unwrap());
         let head = import::Head { is_by_time: true, added_at: 5, ..Default::default() };
         let old = import::FileFacts {
@@ -171,6 +163,7 @@ fn a_file_with_the_name_and_the_rows_of_a_compressed_one_of_release_0_5_is_in_do
             ..Default::default()
         };
         state.input.import(import::TableImport { table, ..Default::default() }, [(WINDOW, old)].into_iter(), 9);
+        state.input.set_rules(Rules::V3);
         apply(&mut state, sent(OTHER, ".", 9));
         assert_eq!(by_hand(&state).is_whole(), is_whole);
     }

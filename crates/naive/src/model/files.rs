@@ -118,7 +118,8 @@ impl Model {
             if is_new && (was_withdrawn || was_dismissed || may_be_mended) || follows_a_twin {
                 self.say(Fact::Suspect(file));
                 let awaits_receipt = |&(refused, other): &(File, File)| {
-                    other.0 == file.0 && self.first_receipt(refused).or(self.first_receipt(other)).is_none()
+                    [refused.0, other.0] == [file.0; 2]
+                        && self.first_receipt(refused).or(self.first_receipt(other)).is_none()
                 };
                 if !(was_withdrawn || was_dismissed || follows_a_twin) && menders.iter().all(awaits_receipt) {
                     menders.iter().for_each(|&(_, other)| self.say(Fact::MayBeMendedBy(file, other)));

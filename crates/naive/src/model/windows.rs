@@ -255,6 +255,24 @@ impl Model {
         !(self.when(Fact::Dismissed(window)) > self.when(Fact::Emptied(window)) && has_a_sign)
     }
 
+    /// Whether it was filled again since, without a file that it had or got when it had expired.
+    pub fn was_refilled_short_since(&self, window: Window, since: Time) -> bool {
+        let wholes = self.facts().filter(|it| it.1 == Fact::Expired { window, was_whole: true }).map(|it| it.0);
+        let ends = wholes.chain((!self.is_expired(window)).then_some(self.now));
+        ends.tuple_windows().any(|(whole_at, end)| {
+            let emptied_at = self.facts().rfind(|it| it.0 < end && it.1 == Fact::Emptied(window)).map(|it| it.0);
+            let had = self.all_listings().filter(|it| it.window == window && it.rows > 0 && !it.is_withdrawn);
+            let mut had = had.filter(|it| matches!(it.end, Some((at, End::Expired)) if whole_at < at && at < end));
+            let is_back = |old: &Listing| {
+                let mut later = self
+                    .all_listings()
+                    .filter(|it| it.window == window && Some(it.from) > emptied_at && it.from <= end);
+                later.any(|it| it.file == old.file && (it.is_by_time || !old.is_by_time && it.name == old.name))
+            };
+            emptied_at > Some(since) && !had.all(is_back)
+        })
+    }
+
     fn most_rows_expired(&self, window: Window) -> Option<u64> {
         let expiries = self.facts().filter(|it| it.1 == Fact::Expired { window, was_whole: true });
         expiries.map(|(at, _)| self.listed_at(window, at).map(|it| it.rows).sum()).max()

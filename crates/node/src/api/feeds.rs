@@ -40,6 +40,9 @@ pub struct Feed {
     pub marked_through: Option<String>,
     /// Each keeps its windows provisional.
     pub gaps: Vec<Gap>,
+    /// This entry only says that `node` holds rows of the source's stream, which nothing else has. The source has another.
+    #[serde(default)]
+    pub is_holder: bool,
 }
 
 impl Feed {
@@ -78,6 +81,9 @@ pub struct Gap {
     /// The name of a loaded file that was withdrawn, and whose place no other has taken.
     #[serde(default)]
     pub withdrawn_load: Option<String>,
+    /// It waits for a box that is down or cut off, and ends by itself when that is back.
+    #[serde(default)]
+    pub is_box_away: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
+use itertools::Itertools;
 use xorcast_model::Window;
 use xorcast_node::api::{
     AlterTable, CreateTable, DeclareLost, DismissRefusals, DropTable, Feed, SetRetention, SettledFile, StartFeeding,
@@ -210,7 +211,7 @@ pub async fn execute(command: Command) -> Result<()> {
         }
         Command::Feeds(TableArg { cluster, table }) => {
             let feeds: Vec<Feed> = cluster.client()?.get("/v1/feeds", &[("table", table)]).await?;
-            feeds.iter().try_for_each(|feed| {
+            feeds.iter().filter(|it| !it.is_holder).try_for_each(|feed| {
                 let standing = if feed.is_undecided {
                     "  not announced"
                 } else if feed.is_stopped {
@@ -219,7 +220,17 @@ pub async fn execute(command: Command) -> Result<()> {
                     ""
                 };
                 print(format_args!("{}  {}{standing}", feed.label(), feed.marked_through.as_deref().unwrap_or("-")))?;
-                feed.gaps.iter().try_for_each(|gap| print(format_args!("    {}  {}", gap.from, gap.reason)))
+                let by_reason = feed.gaps.iter().into_group_map_by(|it| &it.reason);
+                by_reason.into_iter().sorted_by_key(|(reason, gaps)| (&gaps[0].from, *reason)).try_for_each(
+                    |(reason, gaps)| {
+                        let more = match &gaps[1..] {
+                            [] => String::new(),
+                            [only] => format!(" (also {})", only.from),
+                            others @ [.., last] => format!(" (also {} more, through {})", others.len(), last.from),
+                        };
+                        print(format_args!("    {}  {reason}{more}", gaps[0].from))
+                    },
+                )
             })
         }
         Command::Retention { table: TableArg { cluster, table }, seconds } => {

@@ -41,7 +41,7 @@ pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Resul
     for Table { name: table, .. } in client.get::<Vec<_>>("/v1/tables", &()).await? {
         let feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &table)]).await?;
         ensure!(
-            feeds.iter().all(|feed| feed.node != name),
+            feeds.iter().all(|feed| feed.node != name || feed.is_holder),
             "{name} feeds {table}: let its spool run empty, remove that folder, and run `table stop-feeding`. \
              For a stream, have its sender write to another box"
         );

@@ -10,33 +10,73 @@ use crate::client::Client;
 
 const ADVICE: &str = " Have the collector send what is missing, or give it up with `xorcast table declare-lost`. \
     A file that was refused needs `xorcast table dismiss`, and a wrong one `xorcast table withdraw`";
+const AWAY_ADVICE: &str = " Their boxes are down or cut off. Bring those back, and the results become final by themselves. \
+    Only for a box that is gone for good, run `xorcast table stop-feeding`";
+
+/// Sources with the same trouble share a line, in the words of the first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Cause<'a> {
+    BoxIsAway,
+    Undecided,
+    /// By its reason, up to the first name of a file.
+    Gap(&'a str),
+    /// Each needs an operator's word of its own.
+    Files(&'a str),
+}
 
 pub async fn findings(client: &Client) -> Result<Vec<String>> {
     let mut findings = Vec::new();
     for Table { name, .. } in client.get::<Vec<_>>("/v1/tables", &()).await? {
-        let mut sources = BTreeMap::<_, Vec<_>>::new();
-        for feed in client.get::<Vec<Feed>>("/v1/feeds", &[("table", &name)]).await? {
-            troubles(&name, &feed).into_iter().for_each(|it| sources.entry(it).or_default().push(feed.label()));
-        }
-        findings.extend(sources.into_iter().filter_map(|(trouble, sources)| about(&sources, trouble)));
+        findings.extend(findings_of(&name, &client.get::<Vec<Feed>>("/v1/feeds", &[("table", &name)]).await?));
     }
     Ok(findings)
 }
 
+fn findings_of(table: &str, feeds: &[Feed]) -> Vec<String> {
+    let mut causes = BTreeMap::new();
+    for feed in feeds {
+        for (cause, text) in troubles(table, feed) {
+            causes.entry(cause).or_insert((text, Vec::new())).1.push(feed.label());
+        }
+    }
+    causes.into_values().filter_map(|(text, sources)| about(&sources, text)).collect()
+}
+
 /// The newest gap of each kind, so that a silent collector hides no question for the operator.
-fn troubles(table: &str, feed: &Feed) -> Vec<String> {
+fn troubles<'a>(table: &str, feed: &'a Feed) -> Vec<(Cause<'a>, String)> {
     if feed.is_undecided {
-        return vec![format!(
+        let text = format!(
             "has sent no receipt for table {table} and was not announced, so its files are left alone and results are \
              provisional. If a collector writes there, run `xorcast table start-feeding` with this --source. If it is an \
              archive, move it out of the spool, or run `xorcast table stop-feeding` likewise"
-        )];
+        );
+        return vec![(Cause::Undecided, text)];
     }
-    let newest =
-        |has_doubts| feed.gaps.iter().rfind(|gap| !gap.is_initial && gap.files_in_doubt.is_empty() != has_doubts);
-    let describe = |Gap { from, reason, files_in_doubt, withdrawn_load, .. }: &Gap| {
-        let advice = if files_in_doubt.is_empty() && withdrawn_load.is_none() { ADVICE } else { "" };
-        format!("{reason} for window {from} of table {table}. `xorcast table feeds` lists them all.{advice}")
+    let is_question = |gap: &Gap| !gap.files_in_doubt.is_empty() || gap.withdrawn_load.is_some();
+    let newest = |asks| {
+        feed.gaps.iter().rfind(|gap| (!gap.is_initial || gap.withdrawn_load.is_some()) && is_question(gap) == asks)
+    };
+    let describe = |gap @ Gap { from, reason, .. }: &'a Gap| {
+        let (cause, advice) = match gap.is_box_away {
+            _ if is_question(gap) => (Cause::Files(reason), ""),
+            true => (Cause::BoxIsAway, AWAY_ADVICE),
+            false => (Cause::Gap(reason.split('"').next().unwrap_or(reason)), ADVICE),
+        };
+        (cause, format!("{reason} for window {from} of table {table}. `xorcast table feeds` lists them all.{advice}"))
     };
     [false, true].into_iter().filter_map(newest).map(describe).collect()
+}
+
+#[test]
+fn sources_that_wait_for_absent_boxes_share_one_line_which_gives_nothing_up() {
+    let feed = |node: u32| {
+        let gap = serde_json::json!({
+            "from": format!("2027-01-05T10:{node}Z"), "to": "", "is_initial": false, "files_in_doubt": [],
+            "reason": format!("has not delivered \"{node}.csv\""), "is_box_away": node < 40,
+        });
+        serde_json::json!({ "node": format!("n{node}"), "source": ".", "is_stopped": false, "is_undecided": false, "gaps": [gap] })
+    };
+    let feeds: Vec<Feed> = serde_json::from_value((15..45).map(feed).collect()).unwrap();
+    let gives_up = Vec::from_iter(findings_of("t", &feeds).iter().map(|it| it.contains("declare-lost")));
+    assert_eq!(gives_up, [false, true]);
 }

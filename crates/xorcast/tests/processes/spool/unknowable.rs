@@ -78,6 +78,7 @@ fn a_table_waits_for_a_silent_box_that_had_no_folder_until_it_is_back_or_stopped
     spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
     spools.waits(0, "n002 has sent no receipt");
     spools.fault("restart n002");
+    spools.wait_for_sources(&["n000"]);
     spools.ends_final(0, "a,10,10\n");
     spools.fault("kill n002");
     spools.operate("stop-feeding --node n002");
@@ -95,6 +96,7 @@ fn a_table_waits_for_a_collector_that_was_installed_while_its_box_was_down() {
     spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
     spools.waits(0, "n001 has sent no receipt");
     spools.fault("restart n001");
+    spools.result(0, "", |_, _| true);
     spools.ends_final(0, "a,10,10\nb,10,10\n");
 }
 
@@ -110,6 +112,7 @@ fn a_table_of_announced_sources_waits_for_no_other_box_and_leaves_other_files_wh
     spools.ends_final(0, "a,10,10\n");
     assert!(spools.folder("n001").join("b.csv").exists());
     spools.operate("start-feeding --node n001");
+    spools.result(0, "", |rows, _| rows.contains("b,"));
     spools.ends_final(0, "a,10,10\nb,10,10\n");
 
     spools.operate("stop-feeding --node n001");
