@@ -19,13 +19,16 @@ impl TableData {
         self.table.takes_only_announced.or(self.was_fitted_to_announced) == Some(true)
     }
 
-    /// Call it when the definition has changed. The sources that the table has stay.
     pub fn declare_sources(&mut self, takes_only_announced: Option<bool>) {
-        let before = self.takes_only_announced();
         self.table.takes_only_announced = takes_only_announced;
         self.was_fitted_to_announced.iter_mut().for_each(|it| *it &= takes_only_announced.is_none());
+    }
+
+    /// After an operator's alteration, the sources that the table has stay. One that a forced recovery takes back must not
+    /// end its roll call, as a silent box may have become a source before.
+    pub fn follow_declaration(&mut self, was_announced: bool) {
         let boxes = Vec::from_iter(self.sources.keys().filter(|it| it.name == Source::SPOOL).filter_map(|it| it.node));
-        match (before, self.takes_only_announced()) {
+        match (was_announced, self.takes_only_announced()) {
             (false, true) => boxes.into_iter().for_each(|node| self.deny(node)),
             (true, false) => boxes.into_iter().for_each(|node| self.presume_again(node)),
             _ => {}

@@ -55,7 +55,8 @@ impl Input {
             Command::AlterTable { name, id, from, to, traits, .. } => {
                 let data = self.data_mut(&name)?;
                 data.check_may_gain_key(traits)?;
-                data.alter(id, from, to, traits, now)
+                let was_announced = data.takes_only_announced();
+                data.alter(id, from, to, traits, now).inspect(|_| data.follow_declaration(was_announced))
             }
             Command::DropTable { name, id, .. } => changed(self.drop_table(name, id, now).is_some()),
             Command::SetRetention { table, retention_s, .. } => {

@@ -57,13 +57,15 @@ impl TableData {
     /// read just what it has now, and yet lacks that file.
     pub fn refilled_short_since(&self, window: Window) -> Option<Position> {
         let expiry = self.expiries.get(window)?;
+        let expired_at = *expiry.at.last()?;
         let is_short = |facts: &WindowFacts| {
-            let lacking = expiry.known.totals.rows.saturating_sub(facts.stored().totals.rows);
+            let written_off = self.losses.get(&window).map_or(0, |it| it.rows_absent_since(expired_at));
+            let lacking = expiry.known.totals.rows.saturating_sub(facts.stored().totals.rows + written_off);
             // A forgotten file that comes again is known twice.
             lacking > expiry.rows.filter(|_| expiry.forgotten.is_some()).unwrap_or(0)
         };
         let is_short = self.windows.get(&window).is_some_and(|it| is_short(it)) && !self.is_expired(window);
-        expiry.at.last().copied().filter(|_| is_short).max(expiry.short_since)
+        is_short.then_some(expired_at).max(expiry.short_since)
     }
 
     /// Marks the windows in which this file counts by another window's receipt.

@@ -22,6 +22,12 @@ impl Losses {
         self.returns.iter().flat_map(|it| it.range((digest, since)..=(digest, Position::MAX))).count()
     }
 
+    pub(crate) fn rows_absent_since(&self, since: Position) -> u64 {
+        let absent =
+            self.write_offs().filter(|(it, _)| it.until > since && self.returns_since(it.digest, it.until) == 0);
+        absent.map(|(it, count)| it.rows * count).sum()
+    }
+
     /// The listings that have been written off since a pin and are not back, and whether each counted then.
     fn absent_since(&self, pin: Position) -> impl Iterator<Item = (Digest, bool)> {
         let since = self.write_offs().filter(|(it, _)| it.until >= pin).into_group_map_by(|(it, _)| it.digest);
