@@ -11,13 +11,15 @@ fn an_empty_result_is_void_while_the_load_that_vouched_for_it_is_withdrawn() {
     let loaded = |id| {
         let file = || File { name: "1.csv".into(), ..file(0, id) };
         let parts = [0, 2].map(|it| (nth(it), File { objects: vec![object(id + 10 * it as u64)], ..file() }));
-        intake(Intake::Load { files: vec![delivery("@load", parts.into())], by: Stamp::default() })
+        Intake::Load { files: vec![delivery("@load", parts.into())], by: Stamp::default() }
     };
-    let mut state = after([loaded(1), load(nth(0))]);
+    let stated = intake(Intake::VouchForSpan { span: nth(0)..nth(3), by: Stamp::default() });
+    let mended = intake(Intake::Replacement { load: Box::new(loaded(3)), replaced: vec!["1.csv".into()] });
+    let mut state = after([intake(loaded(1)), stated, load(nth(0))]);
     run(&mut state, "load", nth(1));
     let whom = Whom::Source(Source::named("@load"));
     let withdraw = intake(Intake::Withdraw { whom, window: nth(0), file: "1.csv".into(), by: Stamp::default() });
-    for (command, finals) in [(withdraw, 0), (loaded(2), 1)] {
+    for (command, finals) in [(withdraw, 0), (intake(loaded(2)), 0), (mended, 1)] {
         apply(&mut state, [command]);
         assert_eq!(state.results("load", None, true, 9).len(), finals);
     }
