@@ -7,6 +7,25 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 A file has the name of the tester's script, if there was one, and gives any other names under which the bug was found. All testers and second readers were models.
 Files and tests under `crates/catalog` that have `state` in their path are those of release 0.5.0 (d9780e5).
 
+## Rules in place of guesses, and a steady lead
+
+| Entry | Finding |
+|---|---|
+| [What a load vouches for](load-debts.md) | Only its rows and the times that it states. A withdrawn file is a debt that only a later word pays |
+| [Who feeds a table's spools](declared-sources.md) | The table says so, and silent boxes are asked again just before a job |
+| [Stated reach](stated-reach.md) | SQL is proved to stay in its window, or its author says how far it reads |
+| [Exact or refused](exact-or-refused.md) | Means, zones and the values that a client sends |
+| [Merged rows](merged-rows.md) | Rows of one key and version are merged, and conflicts are counted exactly |
+| [Conflicts in the log](conflicts-in-the-log.md) | The one gap that a pin gains at its commit |
+| [Skipped rows](skipped-rows.md) | Refused rows are judged by window and source, with counts that only rise |
+| [Proved streams](proved-streams.md) | No 202 without a witness. No configuration file alone makes Mosquitto keep all |
+| [Known shares](known-shares.md) | A missing share of 0 is known: peaks, `--expected`, and meters that move |
+| [Confirming tables](confirming-tables.md) | Nothing is final or current after a lost history until an operator says so |
+| [Late switches](late-switches.md) | A lookup version that holds from an earlier time |
+| [Encrypted backups](encrypted-backups.md) | A key for each file, and keyed names |
+| [Lateness makes no work](lateness-makes-no-work.md) | A first job commits, and a new leader surveys later |
+| [Charging for processors](charging-for-processors.md) | The main job in the simulator: its costs, the collapse before and after, and exact replay |
+
 ## More boxes, thinner links, and ways in and out
 
 | Entry | Finding |
