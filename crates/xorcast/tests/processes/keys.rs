@@ -96,3 +96,20 @@ fn conflicting_rows_of_two_tables_add_up_and_outlast_a_querys_own_choice_of_rows
         assert_eq!(site.json("o.json")["counts"]["conflicting_rows"], conflicts, "{sql}");
     }
 }
+
+#[test]
+fn a_query_that_is_too_large_for_one_box_is_provisional_if_it_meets_conflicts() {
+    let (site, window) = (Site::new(), Window::containing(Utc::now().timestamp() - 900, 900));
+    let time = DateTime::from_timestamp(window.start_unix_s, 0).unwrap().format("%FT%TZ");
+    let rows = (0..260_000).map(|meter| (meter, 1)).chain([(7, 2)]).map(|(meter, kw)| format!("{time},{meter},{kw}\n"));
+    site.write("a.csv", &format!("ts,meter,kw\n{}", String::from_iter(rows)));
+    site.write("t.sql", "CREATE TABLE r (ts TIMESTAMP, meter INTEGER, kw INTEGER, PRIMARY KEY (meter, ts))");
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --threads 1");
+    site.ok("table create --cluster c --schema t.sql");
+    site.ok(&format!("ingest --cluster c --node n000 --table r --window {window} a.csv"));
+    let sql = format!("SELECT sum(kw) AS kw FROM r WHERE ts = '{time}'");
+    let refused = site.command("sql --cluster c").arg(&sql).output().unwrap();
+    let reason = String::from_utf8_lossy(&refused.stderr);
+    assert!(refused.status.code() == Some(4) && reason.contains("1 conflicting rows"), "{reason}");
+    assert_eq!(site.sql("--provisional", &sql), "kw\n260001\n");
+}

@@ -64,6 +64,9 @@ async fn the_description_matches_the_router_and_its_answers() {
     assert!(paths.contains_key("/v1/sql"));
     paths.keys().for_each(|path| assert!(manual.contains(path), "the manual lacks {path}"));
 
+    site.write("names.sql", "CREATE TABLE names (k VARCHAR, v BIGINT) WITH (lookup = true)");
+    site.ok("table create --cluster c --schema names.sql");
+    site.ok("ingest --cluster c --node n001 --table names a.csv");
     let sql = site.read("sum.sql");
     let live = site.ok("schedule live --cluster c --name s --output live.csv --wait 60");
     let result: Value =
@@ -72,6 +75,9 @@ async fn the_description_matches_the_router_and_its_answers() {
         "id" if path == "/v1/live/input" => json!(live.split(' ').next()),
         "id" if path == "/v1/result/rows" => result["job_id"].clone(),
         "id" | "job_id" => json!("j"),
+        "table" if path.starts_with("/v1/lookup/") => json!("names"),
+        "from" if path.starts_with("/v1/lookup/") => json!("2020-01-01T00:00Z"),
+        "all" if path == "/v1/confirm" => json!(true),
         "table" => json!("t"),
         "schedule" => json!("s"),
         "name" if path.ends_with("/backfill") || path.ends_with("/accept-counts") => json!("s"),
