@@ -10,6 +10,7 @@ use futures::FutureExt;
 use tokio::time::timeout;
 use xorcast_model::Window;
 use xorcast_node::api::{Sql, StartedQuery};
+use xorcast_node::{Error, ErrorKind, describe_conflicts};
 
 use super::ClusterArg;
 use crate::exit::interruptible;
@@ -59,9 +60,19 @@ pub async fn sql(args: Args) -> Result<()> {
             return tokio::task::spawn_blocking(move || show(&path)).await?;
         }
         has_ended = false;
-        let StartedQuery { job, notices } = started.clone().await?;
+        let StartedQuery { job, mut notices } = started.clone().await?;
         let job = client.wait(job).await?;
         has_ended = true;
+        // They show only once it has run.
+        if job.provisional && job.conflicting_rows > 0 {
+            let reason = format!("the answer is provisional: {}", describe_conflicts(job.conflicting_rows));
+            if !request.provisional {
+                return Err(
+                    Error::new(ErrorKind::NotNow, format!("{reason}; to accept that, give --provisional")).into()
+                );
+            }
+            notices.push(reason);
+        }
         notices.iter().for_each(|notice| _ = writeln!(io::stderr(), "xorcast: {notice}"));
         client.fetch(job, &path).await?;
         // On a thread of its own, so that a reader who has stopped reading does not hold up a signal.

@@ -107,9 +107,9 @@ fn a_query_that_is_too_large_for_one_box_is_provisional_if_it_meets_conflicts() 
     site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --threads 1");
     site.ok("table create --cluster c --schema t.sql");
     site.ok(&format!("ingest --cluster c --node n000 --table r --window {window} a.csv"));
+    let end = Window { start_unix_s: window.start_unix_s + 900 };
     let sql = format!("SELECT sum(kw) AS kw FROM r WHERE ts = '{time}'");
-    let refused = site.command("sql --cluster c").arg(&sql).output().unwrap();
-    let reason = String::from_utf8_lossy(&refused.stderr);
-    assert!(refused.status.code() == Some(4) && reason.contains("1 conflicting rows"), "{reason}");
-    assert_eq!(site.sql("--provisional", &sql), "kw\n260001\n");
+    assert_eq!(site.sql_says("", &sql, 4, "1 conflicting rows"), "");
+    assert_eq!(site.sql_says("--provisional", &sql, 0, "1 conflicting rows"), "kw\n260001\n");
+    site.fails(&format!("export --cluster c --table r --from {window} --to {end} --output lake"), 4, "conflicting");
 }

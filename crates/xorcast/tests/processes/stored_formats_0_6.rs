@@ -151,6 +151,7 @@ fn a_backup_is_restored_into_a_new_grid() {
     site.write("c/grid.toml", &config.to_string());
     site.ok("cluster up --cluster c");
     site.ok("restore --cluster c --from backup");
+    site.ok("confirm --cluster c --all");
     assert_is_whole(&site, &["output_copies"]);
 }
 
