@@ -35,11 +35,8 @@ refused for that table, with the windows that got files, and it must be confirme
 ## Wrong guesses
 
 - A window that ran while its readings were unconfirmed at first took every lookup table anew. That moved it to a later topology, though the lookup table had been confirmed. It now keeps those versions.
+- A window that ran again for `--effective-from` while unconfirmed was taken to have no query of its own, and got the present SQL at the word. An independent tester (a model) found that.
 - The first version doubted a table whenever a job came back with another table's ID. A box that returned a week late would have undone the word on a table that had been made again since.
-
-## What is left
-
-A recovery that loses the finalizing of the upgrade to cluster version 3 begins under version 2, and doubts no table.
 
 ## Tests
 

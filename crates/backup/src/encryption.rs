@@ -7,7 +7,7 @@ use ring::rand::{SystemRandom, generate};
 use ring::{hkdf, hmac};
 use xorcast_model::Digest;
 
-use crate::format::{is_object_file, object_file};
+use crate::format::{LATEST, is_object_file, object_file};
 use crate::{Error, Result, Store};
 
 const MAGIC: &[u8] = b"xorcast encrypted 1\n";
@@ -85,6 +85,9 @@ impl<S: Store> Store for Encrypting<S> {
         match is_object_file(name) {
             // It then fails its digest, and the next backup copies it again.
             true => Ok(Some(Bytes::new())),
+            false if name == LATEST && self.key.is_some() => Err(Error::Invalid(format!(
+                "the backup's file {name:?} {fault}. If you are sure of the key, remove that file, or restore a --point"
+            ))),
             false => Err(Error::Invalid(format!("the backup's file {name:?} {fault}"))),
         }
     }

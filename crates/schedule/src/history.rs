@@ -106,7 +106,12 @@ impl<'a> History<'a> {
     /// Whether the window took the query of this result while a table was unconfirmed. It does not keep that.
     fn has_doubted_query(&self, result: &Job) -> bool {
         let is_doubted = |job: &Job| job.pin.gaps.doubted_tables.is_some();
-        let mut alike = self.jobs.iter().filter(|job| job.output().is_some() && job.has_query_of(result));
+        // A version that has come to hold for the window gives it no other query.
+        let is_alike = |job: &Job| {
+            (&job.sql, job.format) == (&result.sql, result.format)
+                && self.versions_after(job) == self.versions_after(result)
+        };
+        let mut alike = self.jobs.iter().filter(|job| job.output().is_some() && is_alike(job));
         is_doubted(result) && alike.all(|job| is_doubted(job))
     }
 

@@ -51,3 +51,24 @@ async fn neither_a_founding_nor_a_recovery_finalizes_an_upgrade() {
     restart_all(&mut cluster).await;
     assert_rules(&cluster, Rules::V2).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_that_loses_the_finalizing_has_its_rules_all_the_same() {
+    let mut cluster = Cluster::new(1, 7, Config::new(1, 1));
+    cluster.config.release.cluster_versions = 1..=2;
+    cluster.start(&cluster.nodes());
+    cluster.client().found(None, within(60)).await.unwrap();
+    cluster.write("first").await.unwrap();
+    cluster.config.release.cluster_versions = 1..=3;
+    restart_all(&mut cluster).await;
+    let images = cluster.images();
+    cluster.client().upgrade(3, within(10)).await.unwrap();
+    cluster.write("lost").await.unwrap();
+    assert_rules(&cluster, Rules::V3).await;
+
+    cluster.reimage(&VOTERS, Some(&images));
+    wait(20).await;
+    cluster.client().force_recovery(within(60)).await.unwrap();
+    assert_rules(&cluster, Rules::V3).await;
+    assert!(cluster.client().unconfirmed_tables(within(10)).await.unwrap().keys().eq(["first"]));
+}

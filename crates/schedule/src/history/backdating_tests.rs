@@ -75,3 +75,21 @@ fn a_window_whose_input_has_expired_stays_outdated() {
     assert_eq!(log.0.earlier_results("names")[0].stuck, Some((nth(3), nth(3), 1)));
     assert!(log.start(NOW_UNIX_MS).is_none() && log.result("s").since_pin.is_outdated);
 }
+
+#[test]
+fn a_window_keeps_its_own_query_though_it_ran_again_for_a_switch_while_its_tables_were_unconfirmed() {
+    let mut log = joining();
+    log.catch_up(NOW_UNIX_MS);
+    let sql = log.result("s").sql;
+    log.0.begin_epoch(1);
+    log.apply(load(2));
+    log.apply(backdating(&log, nth(3)));
+    log.catch_up(NOW_UNIX_MS);
+    let second = present(&log);
+    log.apply(load(3));
+    log.set("s", &["names", LOAD], 1, 900, 0);
+    log.apply(Command::Restore(RestoreStep::Confirm(Confirmation::All, Stamp::default())));
+    log.catch_up(NOW_UNIX_MS);
+    assert!(log.is_final("s", 3));
+    assert_eq!((log.result("s").sql, log.result("s").pin.versions["names"]), (sql, second));
+}
