@@ -19,7 +19,8 @@ pub struct Key(hkdf::Prk);
 impl Key {
     /// The secret must be random, as nothing slows a guess down. An editor may have added a line's end to it.
     pub fn new(secret: &[u8]) -> Result<Self> {
-        if secret.len() < SECRET_BYTES_MIN {
+        // Random bytes may end in a few blanks too.
+        if secret.len() < SECRET_BYTES_MIN || secret.trim_ascii().len() < SECRET_BYTES_MIN * 3 / 4 {
             return Err(Error::Invalid(format!(
                 "a key needs {SECRET_BYTES_MIN} random bytes or more: make one with `openssl rand -hex 32`"
             )));
@@ -119,6 +120,6 @@ mod tests {
             changed[index] ^= 1;
             assert!(key.decrypt("a", &changed).is_none() && key.decrypt("a", &file[..index]).is_none());
         }
-        assert!(key.hide("a") != other.hide("a") && Key::new(b"password").is_err());
+        assert!(key.hide("a") != other.hide("a") && Key::new(b"password").is_err() && Key::new(&[b'\n'; 40]).is_err());
     }
 }

@@ -84,7 +84,8 @@ fn a_window_keeps_its_own_query_though_it_ran_again_for_a_switch_while_its_table
     log.0.begin_epoch(1);
     log.apply(load(2));
     log.apply(backdating(&log, nth(3)));
-    log.catch_up(NOW_UNIX_MS);
+    log.catch_up(2 * NOW_UNIX_MS);
+    assert!(log.result("s").is_provisional());
     let second = present(&log);
     log.apply(load(3));
     log.set("s", &["names", LOAD], 1, 900, 0);
