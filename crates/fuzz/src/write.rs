@@ -26,8 +26,14 @@ pub fn run(input: &[u8]) {
     let (table, body) = (&TABLES[usize::from(options) % TABLES.len()], Bytes::copy_from_slice(body));
     let lines = || WriteFormat::Lines { measurement: "t".into(), tick_ns: 1_000_000_000 };
     let last_row = |format, body| {
-        let write =
-            Write { format, body, plausible: Window::ALL, folder: std::env::temp_dir(), ignores_unknown_fields: false };
+        let write = Write {
+            format,
+            body,
+            plausible: Window::ALL,
+            folder: std::env::temp_dir(),
+            ignores_unknown_fields: false,
+            old_backslashes_through_unix_ms: None,
+        };
         table.read_write(&write).unwrap().sightings.pop()
     };
     last_row(WriteFormat::Json, body.clone());

@@ -127,6 +127,9 @@ pub struct Stream {
     /// Of the last word with rows, from any box. Version 1 does not say.
     #[n(12)]
     lead_ms: Option<i64>,
+    /// No row that it wrote under version 1 is later. Version 3 notes that when it first hears of such a stream.
+    #[n(13)]
+    version_1_through_unix_ms: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -195,6 +198,11 @@ impl Stream {
             census,
             ..
         } = word;
+        if rules.has(Rule::RememberedInput) && self.version_1_through_unix_ms() == Some(i64::MAX) {
+            let lead_ms = self.holders.values().map(|it| it.lead_ms).fold(lead_ms.max(0), i64::max);
+            self.version_1_through_unix_ms =
+                Some(now_unix_ms.saturating_add(lead_ms).saturating_add(Self::WRITES_WAIT_MS));
+        }
         let known = self.holders.remove(&via);
         let mark = known.as_ref().and_then(|it| it.mark);
         if has_lost_rows || mark.is_some_and(|it| marks.lack(it, run)) {
@@ -218,6 +226,12 @@ impl Stream {
         self.passed_unix_ms = self.passed_unix_ms.max(Some(through_unix_ms));
         self.began_unix_ms = self.began_unix_ms.into_iter().chain(spans.iter().next().map(|it| it.0)).min();
         self.spans.join(&spans, patience.silence_ms());
+    }
+
+    /// Rows up to this time may have been read by 0.6.0. It is the greatest number until a later version has heard of the stream.
+    pub fn version_1_through_unix_ms(&self) -> Option<i64> {
+        let has_only_old_rows = self.began_unix_ms.is_some() && self.lead_ms.is_none();
+        self.version_1_through_unix_ms.or(has_only_old_rows.then_some(i64::MAX))
     }
 
     fn note_loss(&mut self, unix_ms: i64, lead_ms: i64, rules: Rules) {

@@ -197,6 +197,8 @@ pub struct FileNotes {
     pub doubtful_titles: Option<String>,
     /// A refusal, if one of its unread columns may be a misspelling of a reading that it lacks.
     pub misspelling: Option<String>,
+    /// It is CSV that is spelled as an output, and the table's options would give an output other values.
+    pub may_be_output: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -339,6 +341,11 @@ pub trait Engine: Send + Sync {
     /// What the sender of a file should know before it is read.
     fn examine_file(&self, _definition: &str, _path: &Path, _name: &str) -> Result<FileNotes> {
         Ok(FileNotes::default())
+    }
+
+    /// Makes a file of an output's rows, which the table reads without its options.
+    fn keep_values(&self, _definition: &str, _output: &Path, _name: &str, _file: Sink<'_>) -> Result<()> {
+        Err(EngineError::Invalid("this engine reads no outputs".into()))
     }
 
     /// Turns a file into chunks, each a fair sample of the keys near it, and returns the number of rows. After an

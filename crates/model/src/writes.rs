@@ -90,6 +90,7 @@ pub enum WriteFormat {
     Lines { measurement: String, tick_ns: i64 },
 }
 
+#[derive(Clone)]
 pub struct Write {
     pub format: WriteFormat,
     pub body: Bytes,
@@ -99,6 +100,8 @@ pub struct Write {
     pub folder: PathBuf,
     /// No table can declare `ignored_columns` yet, so a row that would need it is taken.
     pub ignores_unknown_fields: bool,
+    /// In a line up to this time, two backslashes in a tag are one, as they were for 0.6.0.
+    pub old_backslashes_through_unix_ms: Option<i64>,
 }
 
 /// One statement's rows, which another protocol has cut into cells.
@@ -125,6 +128,8 @@ pub struct Written {
     /// How many of both kinds have a time in each plausible window.
     pub refused_by_window: BTreeMap<Window, u64>,
     pub unread_columns: Vec<String>,
+    /// See [`Write::old_backslashes_through_unix_ms`].
+    pub has_doubled_backslash: bool,
 }
 
 impl Written {

@@ -20,6 +20,7 @@ pub mod http;
 mod jobs;
 mod live;
 mod load;
+mod load_outputs;
 mod load_rows;
 mod merge;
 pub mod monitor;

@@ -11,7 +11,7 @@ use xorcast_model::writes::{Cells, Refusals};
 use xorcast_model::{Blob, Digest, Window, cbor};
 
 use crate::load::{LoadError, source_of};
-use crate::{ErrorKind, Node, Result, api};
+use crate::{Error, ErrorKind, Node, Result, api};
 
 /// A statement's cells are cut at the first end of a client's message after so many.
 pub const PIECE_BYTES: usize = 256 << 10;
@@ -114,39 +114,49 @@ impl Node {
         self.load_input(who, api::Load { table: table.name, files, replaces: Vec::new() }).await.map(drop)
     }
 
-    /// A request that counted under cluster version 1 keeps the name that it got then.
+    /// A request that counted under cluster version 1 keeps the name that it got then. One that may have, under a name that
+    /// cannot be worked out, is refused.
     async fn naming_of(&self, table: &TableInfo, source: &str, id: Option<&str>, rows: &[Batch]) -> Result<Naming> {
+        let Some(id) = id else { return Ok(Naming::ByParquet) };
         let knows_resends = self.catalog.rules().has(Rule::KnownResends);
         // A leader of 0.6.0 does not know the questions.
-        let may_ask = knows_resends
-            || (statements(rows).any(|it| it.bytes >= PIECE_BYTES)
-                && self.catalog.leader().borrow().is_some_and(|it| !self.link.is_stranger(it)));
-        let Some(id) = id.filter(|_| may_ask) else { return Ok(Naming::ByParquet) };
+        if !knows_resends && self.catalog.leader().borrow().is_none_or(|it| self.link.is_stranger(it)) {
+            return Err(uncheckable("until the leader is upgraded"));
+        }
         let sent = Digest::of(&cbor::encode(&Vec::from_iter(statements(rows).map(|it| it.digest))));
         let if_new = if knows_resends { Naming::Whole(sent) } else { Naming::ByParquet };
-        if !self.catalog.has_loads_of_version_1(table.name.clone(), self.deadline()).await? {
+        if !self.catalog.has_loads_of_version_1(table.name.clone(), self.deadline()).await?
+            || self.known_content(table, source, id, vec![sent]).await?.is_some()
+        {
             return Ok(if_new);
         }
         let first = &rows[..Naming::ByParquet.batches_of_file(rows)];
         let is_one_file = first.len() == rows.len();
         let cuts = if is_one_file { statements(rows).map(|it| it.bytes / PIECE_BYTES).sum() } else { 0 };
-        let additions = self.file_of(&table.definition, first).await?.1;
-        match self.known_content(table, source, id, additions, cuts).await? {
+        let in_any_batches = async |additions: Vec<Digest>, cuts| {
+            let contents = self.cpu.for_intake().heavy(move || in_other_batches(&additions, cuts)).await;
+            self.known_content(table, source, id, contents).await
+        };
+        match in_any_batches(self.file_of(&table.definition, first).await?.1, cuts).await? {
             Some(content) if is_one_file => return Ok(Naming::Whole(content)),
             Some(_) => return Ok(Naming::ByParquet),
-            None if is_one_file => {}
-            None => return Ok(if_new),
+            None if is_one_file && cuts <= OTHER_BATCHES_MAX => {}
+            None => return Err(uncheckable("for so many rows, in a table that 0.6.0 has loaded")),
         }
-        for definition in self.catalog.earlier_definitions(table.name.clone(), ALTERATIONS_MAX, self.deadline()).await?
-        {
-            let additions = match self.file_of(&definition, rows).await {
+        let earlier =
+            self.catalog.earlier_definitions(table.name.clone(), ALTERATIONS_MAX + 1, self.deadline()).await?;
+        for (count, definition) in earlier.iter().enumerate() {
+            let additions = match self.file_of(definition, rows).await {
                 // They have values that the table could not hold then.
                 Err(error) if error.kind == ErrorKind::Invalid => break,
+                _ if count == ALTERATIONS_MAX => {
+                    return Err(uncheckable("in a table that was altered so often since 0.6.0 loaded it"));
+                }
                 file => file?.1,
             };
             // Narrower rows made fewer batches.
             let cuts = cuts + additions.len();
-            if let Some(content) = self.known_content(table, source, id, additions, cuts).await? {
+            if let Some(content) = in_any_batches(additions, cuts).await? {
                 return Ok(Naming::Whole(content));
             }
         }
@@ -159,10 +169,8 @@ impl Node {
         table: &TableInfo,
         source: &str,
         id: &str,
-        additions: Vec<Digest>,
-        cuts: usize,
+        contents: Vec<Digest>,
     ) -> Result<Option<Digest>> {
-        let contents = self.cpu.for_intake().heavy(move || in_other_batches(&additions, cuts)).await;
         let identities = contents.iter().map(|&it| identity_of_rows(id, 0, it)).collect();
         let known = self.catalog.first_known(table.name.clone(), source_of(Some(source))?, identities, self.deadline());
         Ok(known.await?.and_then(|place| contents.get(place).copied()))
@@ -184,6 +192,11 @@ impl Node {
         };
         if is_long { self.cpu.in_background() } else { self.cpu.for_intake() }.heavy(join).await
     }
+}
+
+fn uncheckable(when: &str) -> Error {
+    let cure = "If these rows were never sent before, send them without it";
+    Error::new(ErrorKind::NotNow, format!("a request ID cannot be checked {when}. {cure}"))
 }
 
 fn digest_of(additions: &[Digest]) -> Digest {

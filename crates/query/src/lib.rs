@@ -91,6 +91,10 @@ impl Engine for SqlEngine {
         Table::parse(definition)?.examine(path, name)
     }
 
+    fn keep_values(&self, definition: &str, output: &Path, name: &str, file: Sink<'_>) -> Result<()> {
+        Table::parse(definition)?.keep_values(output, name, file)
+    }
+
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {
         Ok(self.read_noting_windows(definition, path, name, chunks, &mut |_| {})?.rows)
     }

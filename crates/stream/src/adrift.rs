@@ -1,6 +1,7 @@
-//! While the box has lost the log, it offers the rows that it holds to live results. They are listed when the log is back.
+//! While the box is on an island, it offers the rows that wait for the log to live results. The key makes them count once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -16,28 +17,40 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(15);
 /// A page is named after its first write, and is no longer than this.
 const PAGE_S_MAX: i64 = 70;
 
-/// By page. One that has nothing to offer has none.
-pub(crate) type Offers = BTreeMap<String, Option<Offer>>;
-
 impl Stream {
-    /// Returns once the log is back. Without it, each try to list a file would only broadcast it again.
-    pub async fn offer_while_adrift(&self, offers: &mut Offers) {
+    /// An island may still reach the log now and then, so this runs beside the tries to list the rows.
+    pub async fn offer_on_islands(&self) -> Infallible {
         let (live, mut checked_at) = (&self.shared.ingester.live, Instant::now());
-        while live.is_adrift() {
-            self.outbox.note_trouble(&crate::no_log());
-            if checked_at.elapsed() >= CHECK_INTERVAL {
+        // By page. One that has nothing to offer has none.
+        let mut offers = BTreeMap::<String, Option<Offer>>::new();
+        loop {
+            if offers.is_empty() {
+                live.until_on_island().await;
+            }
+            let pages = self.outbox.pages();
+            let names = BTreeSet::from_iter(pages.iter().map(|it| &it.name));
+            offers.retain(|name, _| names.contains(name));
+            if live.is_on_island() && checked_at.elapsed() >= CHECK_INTERVAL {
                 let objects = Vec::from_iter(offers.values().flatten().flat_map(Offer::objects).cloned());
                 let lost = live.unreadable(&objects).await;
                 offers.retain(|_, offer| !offer.iter().flat_map(Offer::objects).any(|it| lost.contains(&it.id)));
                 checked_at = Instant::now();
             }
-            let newest = self.outbox.pages().into_iter().rfind(|page| !offers.contains_key(&page.name));
+            let newest = pages.into_iter().rfind(|page| live.is_on_island() && !offers.contains_key(&page.name));
             let outcome = if let Some(page) = &newest { Some(self.offer(page).await) } else { None };
             match outcome.zip(newest) {
                 Some((Ok(offer), page)) => _ = offers.insert(page.name, offer),
                 Some((Err(Error::Invalid(_)), page)) => _ = offers.insert(page.name, None),
                 _ => sleep(LOOK_INTERVAL).await,
             }
+        }
+    }
+
+    /// Without the log, each try to list a file would only broadcast it again.
+    pub async fn until_not_adrift(&self) {
+        while self.shared.ingester.live.is_adrift() {
+            self.outbox.note_trouble(&crate::no_log());
+            sleep(LOOK_INTERVAL).await;
         }
     }
 

@@ -27,11 +27,11 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(3);
 impl Stream {
     /// Nothing is given up, not even a write that was refused for taking too long: a later word would vouch without it.
     pub async fn carry(&self) -> Infallible {
-        let (mut offers, mut listed) = (crate::adrift::Offers::new(), Vec::new());
+        let mut listed = Vec::new();
         loop {
             let (mut parcel, mut delay, mut salt) = (self.outbox.next().await, RETRY_DELAY_MIN, None);
             let outcome = loop {
-                self.offer_while_adrift(&mut offers).await;
+                self.until_not_adrift().await;
                 match self.deliver(&parcel, salt).await {
                     Ok(outcome) => break outcome,
                     // A sender has written the rows of a withdrawn file again. That makes another file.
@@ -54,7 +54,6 @@ impl Stream {
                 sleep(delay).await;
                 delay = RETRY_DELAY_MAX.min(delay * 2);
             };
-            parcel.pages.iter().for_each(|page| _ = offers.remove(&page.name));
             listed.extend(parcel.pages.clone());
             parcel.answer(&outcome);
             self.remove_pages(&mut listed).await;

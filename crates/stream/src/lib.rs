@@ -21,6 +21,7 @@ mod front;
 mod hand_over;
 mod inbox;
 mod journal;
+mod older;
 mod original;
 mod outbox;
 mod peers;
@@ -76,6 +77,7 @@ struct Shared {
     /// Where collectors on this box leave their messages.
     inbox: OnceLock<std::path::PathBuf>,
     tables: Tables,
+    older: older::Answers,
     /// By table and source. Each is owned by its task.
     streams: Mutex<BTreeMap<(String, String), Weak<Stream>>>,
     memory: Arc<Semaphore>,
@@ -108,6 +110,7 @@ impl Streams {
             closed_until,
             inbox,
             tables,
+            older: Default::default(),
             streams,
             memory,
             turns,

@@ -176,11 +176,20 @@ impl Streams {
     }
 
     async fn read(&self, known: &Known, format: WriteFormat, request: &Request, now_unix_ms: i64) -> Result<Written> {
-        let (engine, definition) = (self.0.ingester.engine.clone(), known.info.definition.clone());
         let plausible = plausible_windows(now_unix_ms / 1000, known.info.window_s);
         let (body, folder) = (request.body.clone(), self.0.ingester.scratch.folder().into());
         let ignores_unknown_fields = !self.0.ingester.catalog.rules().has(Rule::ThirdTableOptions);
-        let write = Write { format, body, plausible, folder, ignores_unknown_fields };
+        let mut write =
+            Write { format, body, plausible, folder, ignores_unknown_fields, old_backslashes_through_unix_ms: None };
+        let written = self.read_as(known, write.clone()).await?;
+        if written.has_doubled_backslash {
+            write.old_backslashes_through_unix_ms = self.0.version_1_through_unix_ms(known, &request.source).await?;
+        }
+        if write.old_backslashes_through_unix_ms.is_some() { self.read_as(known, write).await } else { Ok(written) }
+    }
+
+    async fn read_as(&self, known: &Known, write: Write) -> Result<Written> {
+        let (engine, definition) = (self.0.ingester.engine.clone(), known.info.definition.clone());
         Ok(self.0.ingester.cpu.decoding(move || engine.read_write(&definition, &write)).await?)
     }
 }

@@ -135,6 +135,7 @@ impl Stream {
             let ending = tokio::select! { biased;
                 ending = desk.work() => ending,
                 never = self.carry() => match never {},
+                never = self.offer_on_islands() => match never {},
                 never = &mut check => never,
                 never = self.follow_other_boxes() => match never {},
                 never = self.release_the_silent() => match never {},

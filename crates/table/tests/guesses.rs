@@ -218,11 +218,23 @@ fn our_own_parquet_loads_back_with_the_date_and_time_that_ended_each_interval() 
 
 /// The output has the very bytes that a meter which stamps in UTC would send for the interval before.
 #[test]
-fn known_issue_a_csv_output_that_is_loaded_back_moves_by_an_interval() {
-    let table = "(ts TIMESTAMP) WITH (interval_end_seconds = 900)";
-    let output = read(table, "ts\n2027-01-05T10:15:00Z\n").unwrap();
-    assert_eq!(output, "2027-01-05T10:00:00Z\n");
-    assert_eq!(read(table, format!("ts\n{output}")).unwrap(), "2027-01-05T09:45:00Z\n");
+fn a_csv_that_is_spelled_as_an_output_is_noted_if_it_would_move_and_can_keep_its_values() {
+    let (file, output) = (tempfile::NamedTempFile::new().unwrap(), "2027-01-05T10:00:00Z,1.500\n");
+    let table = |options: &str| format!("(ts TIMESTAMP, kw DECIMAL(9, 3)) WITH ({options})");
+    let parsed = |options| xorcast_table::Table::parse(&format!("CREATE TABLE t {}", table(options))).unwrap();
+    let is_noted = |options, row: &str| {
+        std::fs::write(&file, format!("ts,kw\n{row}")).unwrap();
+        parsed(options).examine(file.path(), "in").unwrap().may_be_output
+    };
+    assert!(!is_noted("time_zone = 'Europe/Paris'", output));
+    for options in ["interval_end_seconds = 900", "decimal_mark = ',', thousands_mark = '.'"] {
+        assert!(!is_noted(options, "2027-01-05 10:00,1\n") && is_noted(options, output));
+        let mut kept = Vec::new();
+        parsed(options)
+            .keep_values(file.path(), "in", &mut |piece| Ok(std::io::Write::write_all(&mut kept, &piece)?))
+            .unwrap();
+        assert_eq!(read(&table(options), kept).unwrap(), output);
+    }
 }
 
 #[test]

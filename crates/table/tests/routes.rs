@@ -78,6 +78,7 @@ impl Taken {
             plausible: Window::ALL,
             folder: std::env::temp_dir(),
             ignores_unknown_fields: false,
+            old_backslashes_through_unix_ms: None,
         };
         let written = self.table.read_write(&write).unwrap();
         self.good_rows += written.sightings.len();

@@ -26,6 +26,7 @@ fn written(table: &str, format: WriteFormat, body: impl AsRef<[u8]>) -> Result<W
         plausible,
         folder: std::env::temp_dir(),
         ignores_unknown_fields: false,
+        old_backslashes_through_unix_ms: None,
     };
     Table::parse(&format!("CREATE TABLE t {table}")).unwrap().read_write(&write)
 }
@@ -227,11 +228,19 @@ fn lines_are_read_as_their_senders_mean_them() {
 }
 
 #[test]
-fn known_issue_a_tag_with_two_backslashes_is_another_key_than_it_was_for_0_6_0() {
-    let meter = |body| written(COLUMNS, lines(1_000_000_000), body).unwrap().sightings[0].meter;
-    let as_0_6_0_stored_it = written(COLUMNS, WriteFormat::File, "meter,ts,kw,note\na\\b,2027-01-15,1,\n").unwrap();
-    assert_eq!(meter(r"t,meter=a\b kw=1 1800000000"), as_0_6_0_stored_it.sightings[0].meter);
-    assert_ne!(meter(r"t,meter=a\\b kw=1 1800000000"), as_0_6_0_stored_it.sightings[0].meter);
+fn two_backslashes_in_an_old_rows_tag_are_one_as_they_were_for_0_6_0() {
+    let table = Table::parse(&format!("CREATE TABLE t {COLUMNS}")).unwrap();
+    let written = table.read_write(&Write {
+        format: lines(1_000_000_000),
+        body: "t,meter=a\\\\b kw=1 1800000000\nt,meter=a\\\\b kw=1 1800000001".into(),
+        plausible: Window::ALL,
+        folder: std::env::temp_dir(),
+        ignores_unknown_fields: false,
+        old_backslashes_through_unix_ms: Some(1_800_000_000_000),
+    });
+    let rows = read(COLUMNS, joined(&table, written.as_ref().unwrap()).unwrap()).unwrap();
+    assert_eq!(Vec::from_iter(rows.lines().filter_map(|it| it.split(',').next())), [r"a\b", r"a\\b"]);
+    assert!(written.unwrap().has_doubled_backslash);
 }
 
 #[test]

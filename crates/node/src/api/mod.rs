@@ -135,6 +135,18 @@ pub struct Stage {
     /// The same bytes from one source count once. By default `@load`.
     pub source: Option<String>,
     pub files: Vec<Upload>,
+    /// Needed for CSV that is spelled as an output, if the table's options would change an output's values.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub values: Option<Values>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Values {
+    /// The table's options say how to read them.
+    AsInFiles,
+    /// They are an output's, and are stored as they are.
+    AsInQueries,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

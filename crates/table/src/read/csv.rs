@@ -97,6 +97,13 @@ impl CsvFile {
         Ok(file)
     }
 
+    /// Before the first batch: the first cell of this column that is not empty, among the rows at hand.
+    pub fn first_cell(&self, position: usize) -> Option<&[u8]> {
+        let text = &self.text.bytes;
+        let rows = header::line_starts(text).filter_map(|start| header::row_at(text, start, self.header.delimiter));
+        rows.filter_map(|row| Some(row.get(position)?.of(text))).find(|cell| !cell.is_empty())
+    }
+
     pub fn next_batch(&mut self, bad_rows: Option<&mut BadRows>) -> Result<Option<RecordBatch>, Fault> {
         self.next_batch_showing(bad_rows, None)
     }

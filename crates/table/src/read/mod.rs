@@ -17,6 +17,7 @@ mod markers;
 mod number;
 mod one_pass;
 mod origin;
+mod outputs;
 mod parquet;
 mod parquet_batches;
 mod parquet_column;
@@ -167,7 +168,9 @@ impl Table {
     /// Reads only the header, unless it is plain CSV whose last byte is no line end.
     pub fn examine(&self, path: &Path, name: &str) -> engine::Result<FileNotes> {
         let examine = || {
-            let (keys, origins, open_last_line, doubtful_titles) = match open(self, path, name)? {
+            let source = open(self, path, name)?;
+            let may_be_output = matches!(&source, Source::Csv(file) if self.would_change(file));
+            let (keys, origins, open_last_line, doubtful_titles) = match source {
                 Source::Parquet(file) => (file.keys, file.origins, None, None),
                 Source::Csv(mut file) => {
                     if !file.is_compressed && !self.options.trusts_last_line && !ends_in_line_end(path)? {
@@ -187,6 +190,7 @@ impl Table {
                 open_last_line,
                 doubtful_titles,
                 misspelling,
+                may_be_output,
             })
         };
         examine().map_err(|fault: Fault| fault.in_file(name))

@@ -64,9 +64,16 @@ impl Table {
         let Intake { encoder, written, .. } = match write.format.clone() {
             WriteFormat::File => read_file(Intake::new(&table, write)?)?,
             WriteFormat::Json => read_messages(&table, write, json::Json::new(body))?,
-            WriteFormat::Lines { measurement, tick_ns } => {
-                read_records(&table, write, &lines::Lines { body, measurement, tick_ns })?
-            }
+            WriteFormat::Lines { measurement, tick_ns } => read_records(
+                &table,
+                write,
+                &lines::Lines {
+                    body,
+                    measurement,
+                    tick_ns,
+                    old_through_unix_ms: write.old_backslashes_through_unix_ms,
+                },
+            )?,
         };
         let unread_columns = self.without_ignored(written.unread_columns);
         Ok(Written { rows: encoded(encoder)?, unread_columns, ..written })
@@ -213,9 +220,10 @@ impl<'a> Intake<'a> {
     }
 
     fn with_records(mut self, table: &Table, format: &impl Format, doubts: Doubts) -> Result<Self> {
-        let LeftOut { bad, unread_columns } =
+        let LeftOut { bad, unread_columns, has_doubled_backslash } =
             records::read(table, format, doubts, &mut |batch, place, _| self.add(batch, place))?;
         self.written.bad.join(bad);
+        self.written.has_doubled_backslash |= has_doubled_backslash;
         let unread = Vec::from_iter(self.written.unread_columns.drain(..).merge(unread_columns).dedup());
         self.written.unread_columns = origin::unread(&unread, &[]);
         Ok(self)

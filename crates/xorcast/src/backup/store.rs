@@ -15,11 +15,9 @@ use xorcast_backup::{Error, Result, Store};
 
 use crate::exit::{bad_file, bad_input};
 use crate::files::WholeFile;
-use crate::follow::Bucket;
+use crate::follow::{Bucket, upload_time};
 
 const SILENCE_MAX: Duration = Duration::from_secs(60);
-/// The library does not tell how far an upload has come. So each has the time that it takes with all others on 128 kbit/s.
-const UPLOAD_BYTES_PER_SECOND_MIN: u64 = 1_000;
 /// With few under way, a backup that is cut short has little to send again.
 static UPLOADS: Semaphore = Semaphore::const_new(16);
 
@@ -45,7 +43,7 @@ fn create_folder(path: &Path) -> std::io::Result<()> {
 impl Place {
     pub fn open(address: &str) -> anyhow::Result<Self> {
         match address.split_once("://") {
-            Some(("s3", _)) => Ok(Self::Bucket(Bucket::for_long_requests(address)?)),
+            Some(("s3", _)) => Ok(Self::Bucket(Bucket::new(address)?)),
             Some(_) => Err(bad_input("a backup is kept in a folder, or at s3://BUCKET/PREFIX")),
             None => Ok(Self::Folder(std::path::absolute(address).map_err(bad_file(address.as_ref()))?)),
         }
@@ -111,7 +109,7 @@ impl Store for Place {
                 }
                 Self::Bucket(bucket) => {
                     let _turn = UPLOADS.acquire().await?;
-                    let limit = SILENCE_MAX + Duration::from_secs(bytes.len() as u64 / UPLOAD_BYTES_PER_SECOND_MIN);
+                    let limit = SILENCE_MAX + upload_time(bytes.len());
                     Ok(timeout(limit, bucket.store.put(&bucket.path(name), bytes.into())).await?.map(drop)?)
                 }
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
-use xorcast_node::api::{Acknowledged, Load, Stage, StagedFile};
+use xorcast_node::api::{Acknowledged, Load, Stage, StagedFile, Values};
 use xorcast_node::{Error, ErrorKind};
 
 use super::{Client, json};
@@ -30,6 +30,7 @@ impl Client {
         &self,
         table: &str,
         source: Option<&str>,
+        values: Option<Values>,
         files: &[InputFile],
         replaces: &[String],
         progress: impl Fn(u64),
@@ -41,9 +42,10 @@ impl Client {
             let bytes_done = Cell::new(0);
             let stage = async |(index, file): (usize, &InputFile)| {
                 let mut choices = nodes.iter().cycle().skip(index).take(BOXES_MAX);
-                let mut outcome = self.stage(choices.next().expect("a grid has boxes"), table, source, file).await;
+                let mut outcome =
+                    self.stage(choices.next().expect("a grid has boxes"), table, source, values, file).await;
                 while let Some(node) = choices.next().filter(|_| outcome.as_ref().is_err_and(may_pass)) {
-                    outcome = self.stage(node, table, source, file).await;
+                    outcome = self.stage(node, table, source, values, file).await;
                 }
                 bytes_done.set(bytes_done.get() + file.bytes);
                 progress(bytes_done.get());
@@ -71,6 +73,7 @@ impl Client {
         node: &NodeState,
         table: &str,
         source: Option<&str>,
+        values: Option<Values>,
         file: &InputFile,
     ) -> Result<(StagedFile, Acknowledged)> {
         let upload = tokio::select! {
@@ -78,7 +81,7 @@ impl Client {
             error = self.silence_of(node) => return Err(error.into()),
         };
         let staged = StagedFile { node: node.name.clone(), key: upload.key.clone() };
-        let request = Stage { table: table.to_owned(), source: source.map(str::to_owned), files: vec![upload] };
+        let request = Stage { table: table.to_owned(), source: source.map(str::to_owned), files: vec![upload], values };
         let [acknowledged]: [Acknowledged; 1] = self.tell(node, "/v1/load/stage", &request).await?;
         Ok((staged, acknowledged))
     }

@@ -230,6 +230,7 @@ mod tests {
             plausible: Window::ALL,
             folder: spool.path().into(),
             ignores_unknown_fields: false,
+            old_backslashes_through_unix_ms: None,
         };
         table.unwrap().read_write(&write).map(|it| (it.sightings.len(), it.bad.rows)).unwrap()
     }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use itertools::Itertools;
 use xorcast_model::Window;
-use xorcast_node::api::LoadSpan;
+use xorcast_node::api::{LoadSpan, Values};
 
 use super::ClusterArg;
 use super::ingest::warn_about;
@@ -36,6 +36,9 @@ pub struct Args {
     /// A withdrawn file of this source whose place these take: its name, or 8 or more digits of its SHA-256. May be repeated
     #[arg(long, value_name = "FILE", requires = "files")]
     replaces: Vec<String>,
+    /// as_in_queries for an output of xorcast, which is stored as it is, or as_in_files. A refusal says when it is needed
+    #[arg(long, value_name = "KIND", value_parser = |text: &str| serde_json::from_value::<Values>(text.into()))]
+    values: Option<Values>,
     /// Files, or folders of them. Each file goes to one segment, so several spread the load
     #[arg(required_unless_present = "from", value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -85,7 +88,8 @@ async fn load_files(args: &Args) -> Result<()> {
     }
     let (client, total, done) = (args.cluster.client()?, files.iter().map(|it| it.bytes).sum(), Cell::new(0));
     let step = Step::begin(format_args!("Loading {}", bytes(total)));
-    let load = client.load(&args.table, args.source.as_deref(), &files, &args.replaces, |bytes| done.set(bytes));
+    let load =
+        client.load(&args.table, args.source.as_deref(), args.values, &files, &args.replaces, |bytes| done.set(bytes));
     let (acknowledged, is_new) = step.during_share(|| (done.get(), total), load).await?;
     step.end();
     acknowledged.iter().for_each(warn_about);

@@ -84,7 +84,8 @@ pub async fn follow(args: Args) -> Result<()> {
     let (mut delivered, mut failing_since, mut delay) = (0, None, RETRY_DELAYS[0]);
     loop {
         let before = delivered;
-        let attempt = async { catch_up(&client, &args, &mut *in_time(open(&args)).await?, &mut delivered).await };
+        let attempt =
+            async { catch_up(&client, &args, &mut *in_time(SINK_WAIT_MAX, open(&args)).await?, &mut delivered).await };
         let Err(error) = attempt.await else { return print(format_args!("up to date, after {delivered} windows")) };
         if delivered > before {
             (failing_since, delay) = (None, RETRY_DELAYS[0]);
@@ -109,8 +110,14 @@ fn is_login_refused(error: &anyhow::Error) -> bool {
         || error.downcast_ref().is_some_and(postgres::is_login_refused)
 }
 
-async fn in_time<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(SINK_WAIT_MAX, work).await.map_err(|_| anyhow!("the destination does not answer"))?
+/// The system's buffers hide how far an upload has come. So each gets the time that it takes on a link of 8 kbit/s, and TCP
+/// notices a destination that is gone.
+pub fn upload_time(bytes: usize) -> Duration {
+    Duration::from_millis(bytes as u64)
+}
+
+async fn in_time<T>(limit: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(limit, work).await.map_err(|_| anyhow!("the destination does not answer"))?
 }
 
 async fn open(args: &Args) -> Result<Box<dyn Sink>> {
@@ -131,7 +138,7 @@ async fn open(args: &Args) -> Result<Box<dyn Sink>> {
 async fn catch_up(client: &Client, args: &Args, sink: &mut dyn Sink, delivered: &mut u64) -> Result<()> {
     let mut last_warning = None;
     loop {
-        let mut saved = in_time(sink.cursor()).await?;
+        let mut saved = in_time(SINK_WAIT_MAX, sink.cursor()).await?;
         let mut place = Place::read(saved.as_deref(), &args.name)?;
         let is_from_start = place.cursor.is_none();
         let news = news(client, args, place.cursor.clone()).await?;
@@ -145,7 +152,8 @@ async fn catch_up(client: &Client, args: &Args, sink: &mut dyn Sink, delivered: 
             }
             place.pass(&delivery)?;
             let next = place.text(&args.name)?;
-            if !in_time(sink.advance(saved.as_deref(), &delivery, &next)).await? {
+            let limit = SINK_WAIT_MAX + upload_time(delivery.parquet().map_or(0, |it| it.len()));
+            if !in_time(limit, sink.advance(saved.as_deref(), &delivery, &next)).await? {
                 break;
             }
             saved = Some(next);

@@ -1,14 +1,20 @@
 //! The same files as in a folder, in a bucket. The `AWS_*` variables give its address and keys.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
 use url::Url;
 
+use super::{in_time, upload_time};
 use crate::exit::bad_input;
+
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(30);
 
 pub struct Bucket {
     pub store: AmazonS3,
@@ -16,17 +22,10 @@ pub struct Bucket {
 }
 
 impl Bucket {
+    /// Its caller limits the time of each request.
     pub fn new(url: &str) -> Result<Self> {
-        Self::of(url, AmazonS3Builder::from_env())
-    }
-
-    /// Its caller limits the time of each.
-    pub fn for_long_requests(url: &str) -> Result<Self> {
         let timeout = object_store::aws::AmazonS3ConfigKey::Client(object_store::ClientConfigKey::Timeout);
-        Self::of(url, AmazonS3Builder::from_env().with_config(timeout, "1day"))
-    }
-
-    fn of(url: &str, builder: AmazonS3Builder) -> Result<Self> {
+        let builder = AmazonS3Builder::from_env().with_config(timeout, "1day");
         // Without keys, the library would go and ask a cloud's metadata service.
         if std::env::var_os("AWS_ACCESS_KEY_ID").is_none() {
             return Err(bad_input(
@@ -46,24 +45,31 @@ impl Bucket {
 #[async_trait]
 impl super::files::Files for Bucket {
     async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        match self.store.get(&self.path(name)).await {
-            Err(Error::NotFound { .. }) => Ok(None),
-            found => Ok(Some(found?.bytes().await?)),
-        }
+        let get = async {
+            match self.store.get(&self.path(name)).await {
+                Err(Error::NotFound { .. }) => Ok(None),
+                found => Ok(Some(found?.bytes().await?)),
+            }
+        };
+        in_time(ANSWER_WAIT_MAX, get).await
     }
 
     /// It names what it replaces, since a request that was given up may still arrive after later ones.
     async fn put(&self, name: &str, content: Bytes) -> Result<()> {
         let path = self.path(name);
-        let mode = match self.store.head(&path).await {
+        let mode = match in_time(ANSWER_WAIT_MAX, self.store.head(&path).map(Ok)).await? {
             Err(Error::NotFound { .. }) => PutMode::Create,
             found => found.map(|it| PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version }))?,
         };
-        match self.store.put_opts(&path, content.clone().into(), mode.into()).await {
-            // By `AWS_CONDITIONAL_PUT=disabled`.
-            Err(Error::NotImplemented { .. }) => self.store.put(&path, content.into()).await?,
-            outcome => outcome?,
+        let limit = ANSWER_WAIT_MAX + upload_time(content.len());
+        let put = async {
+            match self.store.put_opts(&path, content.clone().into(), mode.into()).await {
+                // By `AWS_CONDITIONAL_PUT=disabled`.
+                Err(Error::NotImplemented { .. }) => self.store.put(&path, content.into()).await?,
+                outcome => outcome?,
+            };
+            Ok(())
         };
-        Ok(())
+        in_time(limit, put).await
     }
 }

@@ -45,8 +45,7 @@ impl Webhook {
         let cursor_path = args.cursor.clone().unwrap_or_else(own);
         WholeFile::check(&cursor_path)?;
         // A redirect would turn the post into a GET, whose success says nothing.
-        let http =
-            reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ANSWER_WAIT_MAX).build()?;
+        let http = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
         Ok(Self { http, url: url.clone(), schedule: args.name.clone(), cursor_path, skips_empty: args.skip_empty })
     }
 
@@ -86,7 +85,8 @@ impl Webhook {
         let lack = if delivery.is_written_off { " without rows" } else { "" };
         let key = Digest::of(format!("{} {}{lack}", self.schedule, delivery.cursor).as_bytes());
         let request = self.http.post(self.url.clone()).header(CONTENT_TYPE, "application/json");
-        let request = request.header("idempotency-key", key.to_string()).body(body);
+        let request = request.header("idempotency-key", key.to_string());
+        let request = request.timeout(ANSWER_WAIT_MAX + super::upload_time(body.len())).body(body);
         // Its address is often its secret.
         let status = request.send().await.map_err(reqwest::Error::without_url)?.status();
         ensure!(status.is_success(), "the webhook answered {status}");

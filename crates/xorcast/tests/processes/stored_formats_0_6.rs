@@ -167,3 +167,22 @@ fn options_that_an_older_box_cannot_read_wait_for_the_upgrade() {
     eventually("the upgrade is finalized", || finalize.output().unwrap().status.success());
     eventually("the box has heard of it", || alter.output().unwrap().status.success());
 }
+
+#[tokio::test]
+async fn a_request_id_that_cannot_be_checked_is_refused() {
+    let site = start_stored_cluster("cluster-0.6.0");
+    site.write("w.sql", "CREATE TABLE w (ts TIMESTAMP, kw INTEGER)");
+    site.ok("table create --cluster c --schema w.sql");
+    let (token, address) = (site.read("c/admin.token"), site.node(0)["postgres"].take());
+    let url = format!("postgresql://me:{}@{}", token.trim(), address.as_str().unwrap());
+    let (client, connection) = tokio_postgres::connect(&url, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    let insert = "SET xorcast.request_id = 'a'; INSERT INTO w (ts, kw) VALUES ('2027-01-08 04:15:00', 1)";
+    for alterations in 0..10 {
+        let outcome = client.batch_execute(insert).await.map_err(|it| it.as_db_error().unwrap().to_string());
+        assert!(outcome.map_or_else(|it| alterations == 9 && it.contains("cannot be checked"), |()| alterations < 9));
+        let alter = format!("ALTER TABLE w ADD COLUMN c{alterations} INTEGER");
+        assert!(site.command("table alter --cluster c --sql").arg(alter).output().unwrap().status.success());
+    }
+    assert_eq!(totals(&site, "w", "04:15"), "1,1\n");
+}

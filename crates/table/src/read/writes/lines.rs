@@ -21,6 +21,7 @@ pub struct Lines {
     pub body: Bytes,
     pub measurement: String,
     pub tick_ns: i64,
+    pub old_through_unix_ms: Option<i64>,
 }
 
 pub fn measurements(body: &[u8]) -> Result<BTreeMap<String, Refusals>> {
@@ -61,11 +62,18 @@ impl Lines {
     fn fill(&self, records: &mut Records, line: &Line) -> std::result::Result<(), String> {
         const IN_NAMES: &[u8] = b",= ";
         let (time_column, mut own_time) = (records.table.time_column().unwrap_or_default(), None);
+        let is_old = self.old_through_unix_ms.is_some_and(|through| {
+            let ticks = line.parse(|_, _| ()).and_then(|it| str::from_utf8(it).ok()?.parse::<i64>().ok());
+            ticks.is_some_and(|it| i128::from(it) * i128::from(self.tick_ns) / 1_000_000 <= through.into())
+        });
         let time = line.parse(|name, value| {
             let find = if matches!(value, Value::Tag(_)) { Records::tag_column } else { Records::column };
             let Some(column) = find(records, &unescaped(name, IN_NAMES)) else { return };
             let text = match value {
-                Value::Tag(text) => unescaped(text, IN_NAMES),
+                Value::Tag(text) => {
+                    records.has_doubled_backslash |= text.windows(2).any(|it| it == br"\\");
+                    unescaped(text, if is_old { b",= \\" } else { IN_NAMES })
+                }
                 Value::String(text) | Value::Number(text) => unescaped(text, b"\"\\"),
                 Value::Boolean(flag) => if flag { "true" } else { "false" }.into(),
             };

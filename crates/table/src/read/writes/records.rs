@@ -49,6 +49,7 @@ pub type RowSink<'a> = &'a mut dyn FnMut(&RecordBatch, &dyn Fn(usize) -> String,
 pub struct LeftOut {
     pub bad: Refusals,
     pub unread_columns: Vec<String>,
+    pub has_doubled_backslash: bool,
 }
 
 pub fn read(table: &Table, format: &impl Format, doubts: Doubts, sink: RowSink) -> Result<LeftOut> {
@@ -71,7 +72,11 @@ pub fn read(table: &Table, format: &impl Format, doubts: Doubts, sink: RowSink) 
     records.assembler.finish().map_err(|fault| fault.in_file(super::BODY))?;
     let mut unread = Vec::from_iter(records.columns.into_iter().filter(|it| it.1.is_none()).map(|it| it.0));
     unread.sort();
-    Ok(LeftOut { bad: records.bad, unread_columns: origin::unread(&unread, &[]) })
+    Ok(LeftOut {
+        bad: records.bad,
+        unread_columns: origin::unread(&unread, &[]),
+        has_doubled_backslash: records.has_doubled_backslash,
+    })
 }
 
 pub struct Records<'a> {
@@ -82,6 +87,8 @@ pub struct Records<'a> {
     pub unit: &'static str,
     /// By a hash of key and version, a bit for each column that has a value. For senders who may expect rows to be merged.
     pub filled: Option<FxHashMap<u64, u64>>,
+    /// In a tag that is stored.
+    pub has_doubled_backslash: bool,
     sink: RowSink<'a>,
     doubts: Doubts,
     assembler: Assembler,
@@ -128,6 +135,7 @@ impl<'a> Records<'a> {
             time_options: table.options.clone(),
             unit: "line",
             filled: None,
+            has_doubled_backslash: false,
             sink,
             doubts,
             assembler: Assembler::new(table),
