@@ -593,6 +593,14 @@ class Lines(unittest.TestCase):
         eventually(lambda: totals("refusing") == "120,120.000")
         self.assertEqual(set_aside_rows("refusing"), 2)
 
+    def test_a_garbled_line_counts_and_one_of_another_measurement_does_not(
+        self,
+    ) -> None:
+        create("torn")
+        lines = f"cpu idle=1 1\n5 {START}\ntorn,meter=a kw=1"
+        self.assertEqual(self.write(lines), 422)
+        self.assertEqual(set_aside_rows("torn", "--provisional"), 1)
+
     def test_one_bad_line_needs_no_operator_if_the_table_tolerates_it(self) -> None:
         create("tolerant", "lateness_seconds = 0, bad_rows_percent = 1")
         self.write_window("tolerant", 1)

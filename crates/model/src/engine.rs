@@ -378,6 +378,11 @@ pub trait Engine: Send + Sync {
         Err(EngineError::Invalid(format!("{name}: this engine's rows have no time")))
     }
 
+    /// How many lines of a body are no line protocol, and begin with none of these `measurements`.
+    fn garbled_lines(&self, _body: &[u8], _measurements: &[String]) -> u64 {
+        0
+    }
+
     /// The measurements in a body of line protocol, each with its lines and where the first few are.
     fn measurements(&self, _body: &[u8]) -> Result<BTreeMap<String, Refusals>> {
         Ok(BTreeMap::new())

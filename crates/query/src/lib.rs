@@ -127,6 +127,10 @@ impl Engine for SqlEngine {
         outcome
     }
 
+    fn garbled_lines(&self, body: &[u8], measurements: &[String]) -> u64 {
+        xorcast_table::garbled_lines(body, measurements)
+    }
+
     fn measurements(&self, body: &[u8]) -> Result<BTreeMap<String, Refusals>> {
         xorcast_table::measurements(body)
     }

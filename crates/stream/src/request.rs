@@ -40,6 +40,8 @@ pub struct Taken {
     pub rows_without_table: u64,
     /// And so many for one that the sender may not write to.
     pub forbidden_rows: u64,
+    /// So many do not show their table, and count against each that the write has rows of.
+    pub garbled_rows: u64,
     pub unread_columns: Vec<String>,
 }
 
@@ -103,7 +105,7 @@ impl Streams {
         sender: Sender,
     ) -> Result<Taken> {
         let (engine, body) = (self.0.ingester.engine.clone(), request.body.clone());
-        let (mut parts, mut taken) = (Vec::new(), Taken::default());
+        let (mut parts, mut names, mut taken) = (Vec::new(), Vec::new(), Taken::default());
         for (measurement, lines) in self.0.ingester.cpu.decoding(move || engine.measurements(&body)).await? {
             let may_write = |name: &str| only_table.is_none_or(|only| [name, &name.to_lowercase()].contains(&only));
             let known = match may_write(&measurement) {
@@ -115,6 +117,7 @@ impl Streams {
             };
             let problem = match known.and_then(|it| check_takes_writes(&it.info).map(|()| it)) {
                 Ok(known) if may_write(&known.table.name) => {
+                    names.push(measurement.clone());
                     parts.push((known, WriteFormat::Lines { measurement, tick_ns }));
                     continue;
                 }
@@ -127,6 +130,10 @@ impl Streams {
             };
             let reasons = lines.reasons.first().map(|place| format!("{place}: {problem}"));
             taken.refused.join(Refusals { rows: lines.rows, reasons: Vec::from_iter(reasons) });
+        }
+        if taken.refused.rows > 0 {
+            let (engine, body) = (self.0.ingester.engine.clone(), request.body.clone());
+            taken.garbled_rows = self.0.ingester.cpu.decoding(move || engine.garbled_lines(&body, &names)).await;
         }
         self.take(parts, taken, request, sender).await
     }
@@ -158,11 +165,12 @@ impl Streams {
         }
         let is_taken = sender != Sender::OfLines || read.iter().any(|(_, it)| !it.sightings.is_empty());
         let deadline = shared.ingester.catalog.deadline();
-        for (known, written) in read {
+        for (known, mut written) in read {
             taken.rows += written.sightings.len() as u64;
             [&written.bad, &written.strays].into_iter().for_each(|rows| taken.refused.join(rows.clone()));
             shared.note_unread(&known.table.name, &written.unread_columns);
             taken.unread_columns.extend(written.unread_columns.iter().cloned());
+            written.bad.rows += taken.garbled_rows;
             if is_taken && (!written.sightings.is_empty() || written.refused_rows() > 0) {
                 answers.push(shared.admit(known, written, request, sender).await?);
             }

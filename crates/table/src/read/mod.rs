@@ -49,7 +49,7 @@ use xorcast_model::{Digest, IntakeRules};
 pub use self::bad_rows::BadRows;
 use self::compression::Unpacked;
 pub use self::infer::infer;
-pub use self::writes::{CsvAs, MESSAGE_END, MessageRow, measurements, message_rows};
+pub use self::writes::{CsvAs, MESSAGE_END, MessageRow, garbled_lines, measurements, message_rows};
 use crate::Table;
 use crate::limits::FILE_BYTES_MAX;
 

@@ -28,7 +28,7 @@ use xorcast_model::engine::{EngineError, Result, Sink, Writes};
 use xorcast_model::writes::{Cells, Refusals, Sighting, Write, WriteFormat, Written};
 
 pub use self::json::MESSAGE_END;
-pub use self::lines::measurements;
+pub use self::lines::{garbled_lines, measurements};
 pub use self::message::{CsvAs, MessageRow, message_rows};
 use self::records::{Doubts, Format, LeftOut};
 use super::origin::{self, Origin};

@@ -37,6 +37,11 @@ pub fn measurements(body: &[u8]) -> Result<BTreeMap<String, Refusals>> {
     Ok(all.into_iter().map(|(name, lines)| (name.into_owned(), lines)).collect())
 }
 
+pub fn garbled_lines(body: &[u8], measurements: &[String]) -> u64 {
+    let is_other = |line: &Line| measurements.iter().all(|it| it.as_bytes() != line.measurement());
+    lines(body).filter(|line| is_other(line) && syntax_problem(line).is_some()).count() as u64
+}
+
 pub fn syntax_problem(line: &Line) -> Option<String> {
     match str::from_utf8(line.text) {
         Err(_) => Some("it is not UTF-8".into()),
