@@ -553,16 +553,15 @@ class Lines(unittest.TestCase):
             url, f"{line} {START}", headers=headers, timeout=60
         ).status_code
 
-    def test_known_issue_fields_of_one_key_in_separate_writes_are_not_merged(
-        self,
-    ) -> None:
+    def test_fields_of_one_key_are_merged_within_a_write_and_across_two(self) -> None:
         create("split")
         xorcast("table alter --sql", "ALTER TABLE split ADD COLUMN pf DOUBLE")
-        for field in ["kw=5", "pf=0.9"]:
+        xorcast("table alter --sql", "ALTER TABLE split ADD COLUMN v DOUBLE")
+        for field in ["kw=5", f"pf=0.9 {START}\nsplit,meter=a v=230"]:
             self.assertEqual(self.write(f"split,meter=a {field}"), 204)
-        counts = "SELECT count(kw), count(pf) FROM split"
+        counts = "SELECT count(kw), count(pf), count(v) FROM split"
         answer = xorcast(f"sql --provisional --window {iso(START)}", counts)
-        self.assertEqual(answer.split()[-1], "1,0")
+        self.assertEqual(answer.split()[-1], "1,1,1")
 
     def test_a_write_that_is_refused_whole_counts_nothing(self) -> None:
         create("alone")

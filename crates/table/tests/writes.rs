@@ -251,13 +251,12 @@ fn no_value_gives_way_to_another_unsaid() {
         (WriteFormat::Json, format!(r#"{{{time}, "kw": 1, "kw": 2}}"#), "two values"),
         (lines(1_000_000_000), "t,meter=a meter=\"E350\",kw=1 1800000000".into(), "two values"),
         (lines(1_000_000_000), "t,meter=a ts=1799999000,kw=1 1800000000".into(), "the line's time"),
-        (lines(1_000_000_000), "t,meter=a kw=1 1800000000\nt,meter=a note=\"x\" 1800000000".into(), "not merged"),
     ] {
         let reasons = write(COLUMNS, format, &body).1;
         assert!(matches!(&reasons[..], [only] if only.contains(words)), "{body}: {reasons:?}");
     }
     let alike = "t,meter=a meter=\"a\",ts=1800000000,kw=1 1800000000\n\
-                 t,meter=a ts=\"2027-01-15T08:00:00Z\",kw=1,note=\"x\" 1800000000";
+                 t,meter=a ts=\"2027-01-15T08:00:00Z\",note=\"x\" 1800000000";
     assert_eq!(write(COLUMNS, lines(1_000_000_000), alike).1, [""; 0]);
 }
 

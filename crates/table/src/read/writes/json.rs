@@ -49,7 +49,7 @@ impl Format for Json {
     fn cut(&self, records: &mut Records) -> Result<()> {
         let body = self.body.strip_prefix(MARK).unwrap_or(&self.body);
         let is_array = body.trim_ascii_start().starts_with(b"[");
-        (records.unit, records.filled) = (if is_array { "item" } else { "line" }, Some(Default::default()));
+        records.unit = if is_array { "item" } else { "line" };
         records.take_dates_and_times();
         for (item, (line, object)) in (1..).zip(items(body)) {
             let number = if is_array { item } else { self.lines_before + line };

@@ -52,7 +52,6 @@ pub fn syntax_problem(line: &Line) -> Option<String> {
 impl Format for Lines {
     fn cut(&self, records: &mut Records) -> Result<()> {
         records.time_options.timestamp_format = TimeFormat::parse(TimeFormat::UNIX_NS).ok();
-        records.filled = Some(Default::default());
         for line in lines(&self.body).filter(|line| line.measurement() == self.measurement.as_bytes()) {
             match syntax_problem(&line).map_or_else(|| self.fill(records, &line), Err) {
                 Ok(()) => records.keep(line.number)?,

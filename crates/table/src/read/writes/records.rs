@@ -1,7 +1,6 @@
 //! Rows whose values come with their names, as in JSON and the line protocol. They become cells, and are read as a file's are.
 
 use std::fmt::Display;
-use std::hash::{DefaultHasher, Hash, Hasher};
 
 use arrow::array::RecordBatch;
 use arrow::compute::is_null;
@@ -85,8 +84,6 @@ pub struct Records<'a> {
     pub time_options: Options,
     /// What a record's number counts.
     pub unit: &'static str,
-    /// By a hash of key and version, a bit for each column that has a value. For senders who may expect rows to be merged.
-    pub filled: Option<FxHashMap<u64, u64>>,
     /// In a tag that is stored.
     pub has_doubled_backslash: bool,
     sink: RowSink<'a>,
@@ -134,7 +131,6 @@ impl<'a> Records<'a> {
             table,
             time_options: table.options.clone(),
             unit: "line",
-            filled: None,
             has_doubled_backslash: false,
             sink,
             doubts,
@@ -287,12 +283,9 @@ impl<'a> Records<'a> {
     }
 
     /// With the record as a whole.
-    fn problem(&mut self) -> Option<String> {
-        let (cells, columns) = (&self.spans[self.numbers.len() * self.width..], 0..self.schema.fields().len());
-        let key = self.table.key();
+    fn problem(&self) -> Option<String> {
+        let columns = 0..self.schema.fields().len();
         let is_reading = |column: &usize| self.table.is_reading(*column);
-        let readings = columns.clone().filter(is_reading).filter(|&it| cells[it].end > cells[it].start);
-        let filled = readings.fold(0_u64, |bits, column| bits | 1 << (column % 64));
         if self.table.options.minds_only_times {
             return None;
         } else if let Some(column) = self.draft.column_with_two_values {
@@ -310,15 +303,6 @@ impl<'a> Records<'a> {
         {
             return Some(self.table.misspelling(unknown, omitted));
         }
-        let (key, earlier, mut hasher) = (key?, self.filled.as_mut()?, DefaultHasher::new());
-        let identity = key.columns.iter().copied().chain(key.version).chain(columns.end..self.width);
-        identity.for_each(|place| cells[place].of(&self.text).hash(&mut hasher));
-        let earlier = earlier.entry(hasher.finish()).or_insert(filled);
-        if ![*earlier, filled].contains(&(*earlier | filled)) {
-            let cure = "send all of a row's fields together, as Telegraf's merge aggregator does";
-            return Some(format!("an earlier one has its key and other fields, and rows are not merged; {cure}"));
-        }
-        *earlier |= filled;
         None
     }
 
