@@ -19,6 +19,10 @@ So a write with refusals is read once more, by a table that minds only the time.
 
 The rows that a source did store are counted from the files at hand. Sealed ones are not fetched, or one bad late line could stop a stream behind a dark segment. That can only add a doubt.
 
+A test that kills the box caught a wrong guess of mine: in 6 of 8 tries, the restart joined a page that was already listed with the next one. That made a new file, so its rows were counted twice,
+and 2 refused rows of 122 passed for under 1%. Such a page now goes alone, and the log knows it. Rows that a sender repeats in other batches still count each time, and so do those of a backlog
+whose box dies while it lists several pages.
+
 A request that gets a 400 counts nothing, which ended two files of counts that waited for later rows.
 
 ## Footers

@@ -901,6 +901,38 @@ class Copies(OwnSchedule):
         self.follow(sink)
         self.assertEqual(kinds, ["committed"])
 
+    def test_an_upload_to_a_bucket_gets_more_time_the_larger_it_is(self) -> None:
+        sizes: list[int] = []
+
+        class Bucket(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.send_error(404)
+
+            do_HEAD = do_GET
+
+            def do_PUT(self) -> None:
+                sizes.append(len(self.rfile.read(int(self.headers["Content-Length"]))))
+                time.sleep(32 if sizes[-1] > 20_000 else 0)
+                self.send_response(200)
+                self.send_header("ETag", "1")
+                self.end_headers()
+
+        rows = (f"{window(0)},{it**3 % 1_000_000_007}\n" for it in range(20_000))
+        (ROOT / "wide.csv").write_text("ts,kw\n" + "".join(rows))
+        xorcast(f"load --table {self.name} wide.csv")
+        self.schedule("kw")
+        self.await_changes(1)
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Bucket))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        place = f"http://127.0.0.1:{server.server_port}"
+        env = os.environ | KEYS | {"AWS_ENDPOINT": place, "AWS_ALLOW_HTTP": "true"}
+        follow = command(f"schedule follow --name {self.name} --to s3://slow/a")
+        Server(self, follow, cwd=ROOT, env=env)
+        until(lambda: len(sizes) > 1)
+        # The second is the cursor, and no second try.
+        self.assertEqual([it > 20_000 for it in sizes[:2]], [True, False])
+
     def test_a_webhook_gets_each_result_once_past_a_rate_limit(self) -> None:
         posts: list[tuple[str, Any]] = []
         schedule = self.schedule

@@ -476,20 +476,23 @@ class Exports(unittest.TestCase):
     def test_a_load_says_whether_a_csv_is_an_output_if_its_times_would_move(
         self,
     ) -> None:
-        create("ends", "interval_end_seconds = 60")
-        (ROOT / "ends.csv").write_text(csv(range(1)))
-        load = "load --table ends ends.csv"
+        create("spelled", "interval_end_seconds = 60")
+        (ROOT / "spelled.csv").write_text(csv(range(1)))
+        load = "load --table spelled spelled.csv"
         self.assertIn("--values as_in_queries", senders_check.run(load).stderr)
         for _ in range(2):
             xorcast(load, "--values", "as_in_queries")
-        self.assertEqual(totals("ends"), "2,2.000")
+        self.assertEqual(totals("spelled"), "2,2.000")
         xorcast(load, "--values", "as_in_files")
-        first = xorcast("sql --provisional", "SELECT min(ts), count(*) FROM ends")
-        self.assertEqual(first.split()[-1], f"{iso(START - 60)},4")
+        moved = xorcast(
+            f"sql --window {iso(START - 60)}", "SELECT count(*) FROM spelled"
+        )
+        self.assertEqual(moved.split()[-1], "2")
 
     def test_an_export_loads_back_as_it_was(self) -> None:
         (ROOT / "ends.csv").write_text(csv(range(60, 61)))
-        for table, source in [("ends", "ends.csv"), ("ends_again", "ends")]:
+        meters = "ends.csv --values as_in_files"
+        for table, source in [("ends", meters), ("ends_again", "ends")]:
             create(table, "interval_end_seconds = 60")
             xorcast(f"load --table {table} {source}")
             self.assertEqual(totals(table, "--provisional"), "2,2.000")

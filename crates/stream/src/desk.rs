@@ -99,11 +99,15 @@ impl<'a> Desk<'a> {
         let shared = &self.stream.shared;
         self.announced = head.is_held.then(|| (Ack::Box, shared.ingester.catalog.epoch()));
         self.last_serial = pages.last().map_or(0, Page::serial);
+        let listed = head.marks.last().map(|it| it.serial);
         let front_unix_ms = self.stream.take_over(head, &mut pages).await;
-        // A row takes a byte or more.
-        let parcel =
-            |page: Page| Parcel { rows: page.bytes.min(FILE_ROWS_MAX), pages: vec![page], ..Parcel::default() };
-        pages.into_iter().for_each(|page| self.stream.outbox.push(parcel(page)));
+        // The next page may have been on its way. Rows that are listed twice would make refused ones seem fewer.
+        let next = pages.iter().take_while(|page| page.marks.last().map(|it| it.serial) <= listed).count();
+        for (place, page) in pages.into_iter().enumerate() {
+            // A row takes a byte or more.
+            let (rows, goes_alone) = (page.bytes.min(FILE_ROWS_MAX), place <= next);
+            self.stream.outbox.push(Parcel { rows, goes_alone, pages: vec![page], ..Parcel::default() });
+        }
         if let (Some(front_unix_ms), Ok(now_unix_ms)) = (front_unix_ms, shared.ingester.host.grid_unix_ms().await) {
             self.cutter.learn(front_unix_ms.min(now_unix_ms));
         }

@@ -29,12 +29,14 @@ pub(crate) struct Parcel {
     pub skips: SkipCounts,
     pub through_unix_ms: i64,
     pub rows: u64,
+    /// It may be listed already. Only as the same file would the log know it.
+    pub goes_alone: bool,
 }
 
 impl Default for Parcel {
     fn default() -> Self {
         let (pages, records, waiters, watchers, spans, skips, rows) = Default::default();
-        Self { pages, records, waiters, watchers, spans, skips, through_unix_ms: i64::MIN, rows }
+        Self { pages, records, waiters, watchers, spans, skips, through_unix_ms: i64::MIN, rows, goes_alone: false }
     }
 }
 
@@ -67,7 +69,7 @@ impl Outbox {
     /// Parcels that wait together become one file.
     pub fn push(&self, mut new: Parcel) {
         let waiting = &mut self.state.lock().waiting;
-        match waiting.back_mut() {
+        match waiting.back_mut().filter(|last| !last.goes_alone && !new.goes_alone) {
             Some(last) if last.rows + new.rows <= FILE_ROWS_MAX && last.bytes() + new.bytes() <= FILE_BYTES_MAX => {
                 last.pages.append(&mut new.pages);
                 last.records.append(&mut new.records);

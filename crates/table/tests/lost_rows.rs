@@ -277,6 +277,7 @@ fn rows_may_leave_out_their_last_cells_once_that_is_declared() {
     let padding = format!("{table} WITH (short_rows = 'pad')");
     assert_eq!(read(&padding, format!("{text}\n")).as_deref(), Ok("2027-01-05,1,\n2027-01-06,2,x\n2027-01-07,3,\n"));
     assert_refused(&padding, text.replace(",x", ""), "cut short");
+    assert_refused(&padding, format!("{text}\n2027-01-08\n"), "line 5");
     assert_refused(&padding, format!("{text},x,y\n"), "needs quotes");
 }
 

@@ -153,7 +153,8 @@ impl Sieve {
             self.footer_rows.push(row.to_vec());
         } else {
             // One row with an empty cell too many may have had its values pushed along by an unquoted delimiter.
-            let is_padded = self.pads_short_rows && row.len() < width;
+            // A lone cell is more likely a note.
+            let is_padded = self.pads_short_rows && (2.min(width - 1)..width).contains(&row.len());
             if !is_padded && !has_row_width(*self.row_width.get_or_insert(row.len())) {
                 return Err(Misfit::Width);
             }

@@ -159,7 +159,7 @@ fn a_backup_is_restored_into_a_new_grid() {
 fn options_that_an_older_box_cannot_read_wait_for_the_upgrade() {
     let site = start_stored_cluster("cluster-0.6.0");
     site.write("w.sql", "CREATE TABLE w (ts TIMESTAMP, kw INTEGER) WITH (sources = 'announced')");
-    site.fails("table create --cluster c --schema w.sql", 2, "--finalize");
+    site.fails("table create --cluster c --schema w.sql", 4, "--finalize");
     let mut alter = site.command("table alter --cluster c --sql");
     alter.arg("ALTER TABLE s SET (lone_writes = 'accept')");
     assert!(String::from_utf8_lossy(&alter.output().unwrap().stderr).contains("--finalize"));
@@ -185,4 +185,30 @@ async fn a_request_id_that_cannot_be_checked_is_refused() {
         assert!(site.command("table alter --cluster c --sql").arg(alter).output().unwrap().status.success());
     }
     assert_eq!(totals(&site, "w", "04:15"), "1,1\n");
+}
+
+#[tokio::test]
+async fn a_tag_with_two_backslashes_counts_once_across_the_upgrade() {
+    let site = start_stored_cluster("cluster-0.6.0");
+    site.write("w.sql", "CREATE TABLE w (m VARCHAR, ts TIMESTAMP, kw INTEGER, PRIMARY KEY (m, ts))");
+    site.ok("table create --cluster c --schema w.sql");
+    let url = format!("{}/api/v2/write?precision=s", site.node(0)["api"].as_str().unwrap());
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let write = async |unix_s: i64| {
+        let request = client.post(&url).bearer_auth(site.read("c/admin.token").trim());
+        assert_eq!(request.body(format!(r"w,m=a\\b kw=1 {unix_s}")).send().await.unwrap().status(), 204);
+    };
+    let (old_unix_s, tomorrow_unix_s) = (1_799_381_700, 1_799_381_700 + 86_400);
+    write(old_unix_s).await;
+    let mut finalize = site.command("cluster upgrade --cluster c --finalize");
+    eventually("the upgrade is finalized", || finalize.output().unwrap().status.success());
+    for unix_s in [old_unix_s, tomorrow_unix_s, old_unix_s] {
+        write(unix_s).await;
+    }
+    let meters = site
+        .command("sql --cluster c --provisional")
+        .arg("SELECT m FROM w WHERE ts BETWEEN '2027-01-08 04:00' AND '2027-01-09 05:00' ORDER BY ts")
+        .output()
+        .unwrap();
+    assert_eq!(String::from_utf8_lossy(&meters.stdout), "m\na\\b\na\\\\b\n");
 }
