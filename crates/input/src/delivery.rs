@@ -86,7 +86,7 @@ impl TableData {
             outcome
         });
         if rules.has(Rule::KnownResends) {
-            self.note_returns(place, now);
+            self.note_returns(place, rules, now);
             self.take_back_moved_pushes(place, now);
         }
         if delivered.is_new && rules.has(Rule::ProvedStreams) {

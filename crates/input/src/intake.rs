@@ -474,7 +474,7 @@ impl TableData {
             Intake::VouchForSpan { span, by } => self.vouch_for_span(span, by.unix_ms, rules),
             Intake::GiveUp { before, .. } => self.give_up(before, rules, now),
             Intake::StopFeeding { whom, by } => self.stop_feeding(&whom, by.unix_ms, rules, now),
-            Intake::WriteOff { segment, windows, lost, .. } => self.write_off(segment, &windows, &lost, now),
+            Intake::WriteOff { segment, windows, lost, .. } => self.write_off(segment, &windows, &lost, rules, now),
         }
     }
 }

@@ -220,6 +220,7 @@ impl TableData {
         segment: SegmentId,
         windows: &BTreeSet<Window>,
         lost: &BTreeSet<ObjectId>,
+        rules: Rules,
         now: Position,
     ) -> Verdict {
         let mut did_change = false;
@@ -239,6 +240,9 @@ impl TableData {
                     |head| (head.ended_at, head.is_written_off) = (Some(now), true),
                 )
             });
+            if rules.has(Rule::RememberedInput) {
+                self.note_lost_refills(place, now);
+            }
         }
         changed(did_change)
     }

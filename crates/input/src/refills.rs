@@ -59,7 +59,7 @@ impl TableData {
         let expiry = self.expiries.get(window)?;
         let expired_at = *expiry.at.last()?;
         let is_short = |facts: &WindowFacts| {
-            let written_off = self.losses.get(&window).map_or(0, |it| it.rows_absent_since(expired_at));
+            let written_off = self.losses.get(&window).map_or(0, |it| it.refilled_rows_lost_since(expired_at));
             let lacking = expiry.known.totals.rows.saturating_sub(facts.stored().totals.rows + written_off);
             // A forgotten file that comes again is known twice.
             lacking > expiry.rows.filter(|_| expiry.forgotten.is_some()).unwrap_or(0)

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use xorcast_model::{Digest, Window};
 
+use crate::listing::Part;
 use crate::shelf::Place;
 use crate::table::TableData;
 use crate::window::{Losses, Removal};
-use crate::{Content, Input, Position, Reading};
+use crate::{Content, Input, Position, Reading, Rule, Rules};
 
 /// Past them a result is called outdated, which it may not be.
 const CHOICES_TRIED_MAX: usize = 1_024;
@@ -22,10 +23,12 @@ impl Losses {
         self.returns.iter().flat_map(|it| it.range((digest, since)..=(digest, Position::MAX))).count()
     }
 
-    pub(crate) fn rows_absent_since(&self, since: Position) -> u64 {
-        let absent =
-            self.write_offs().filter(|(it, _)| it.until > since && self.returns_since(it.digest, it.until) == 0);
-        absent.map(|(it, count)| it.rows * count).sum()
+    /// Of the files that came again after an expiry, and have been written off since.
+    pub(crate) fn refilled_rows_lost_since(&self, expired_at: Position) -> u64 {
+        let is_refill =
+            |it: &Removal| self.lost_refills.as_ref().is_some_and(|all| all.contains(&(it.digest, it.until)));
+        let lost = self.write_offs().filter(|(it, _)| it.until > expired_at && is_refill(it));
+        lost.filter(|(it, _)| self.returns_since(it.digest, it.until) == 0).map(|(it, count)| it.rows * count).sum()
     }
 
     /// The listings that have been written off since a pin and are not back, and whether each counted then.
@@ -48,8 +51,25 @@ impl TableData {
         write_offs.chain(expiry).fold(self.table.created_at, Position::max)
     }
 
+    /// Call it when some of a file's listings have been written off.
+    pub fn note_lost_refills(&mut self, place: Place, now: Position) {
+        let file = self.file_at(place);
+        for part in file.parts().filter(|it| it.head.is_written_off && it.head.ended_at == Some(now)) {
+            let known_from = self.expiries.get(part.window).map_or(0, |it| it.known_from);
+            let is_earlier_copy = |it: Part| {
+                (it.window == part.window && it.head.ended_at.is_none() && it.head.added_at > known_from)
+                    && (it.head.is_by_time || it.head.name == part.head.name)
+                    && self.expiries.has_taken(&it)
+            };
+            if file.parts().any(is_earlier_copy) {
+                let lost = self.losses.entry(part.window).or_default().lost_refills.get_or_insert_default();
+                lost.insert((part.content(file.blake3).digest, now));
+            }
+        }
+    }
+
     /// Call it when a file has been listed.
-    pub fn note_returns(&mut self, place: Place, now: Position) {
+    pub fn note_returns(&mut self, place: Place, rules: Rules, now: Position) {
         if self.losses.is_empty() {
             return;
         }
@@ -58,7 +78,12 @@ impl TableData {
             BTreeSet::from_iter(file.parts().filter(|it| it.head.ended_at == Some(now)).map(|it| it.window));
         for part in file.parts().filter(|it| it.head.added_at == now && !has_moved.contains(&it.window)) {
             let digest = part.content(file.blake3).digest;
-            if self.losses.get(&part.window).is_some_and(|it| it.write_offs().any(|it| it.0.digest == digest)) {
+            // Version 2 also noted a file that had returned already, and so missed its next loss.
+            let is_absent = |losses: &Losses| {
+                let write_offs: u64 = losses.write_offs().filter(|it| it.0.digest == digest).map(|it| it.1).sum();
+                write_offs > if rules.has(Rule::RememberedInput) { losses.returns_since(digest, 0) as u64 } else { 0 }
+            };
+            if self.losses.get(&part.window).is_some_and(is_absent) {
                 self.losses[&part.window].returns.get_or_insert_default().insert((digest, now));
             }
         }

@@ -198,6 +198,9 @@ pub(crate) struct Losses {
     /// When listings that had been written off came again, by their digest. Version 1 does not say.
     #[n(4)]
     pub returns: Option<BTreeSet<(Digest, Position)>>,
+    /// When listings were written off that had come again after an expiry, by their digest. From version 3 on.
+    #[n(5)]
+    pub lost_refills: Option<BTreeSet<(Digest, Position)>>,
     /// For each file that came into doubt because its copy was withdrawn, when it was listed and when that was.
     #[n(10)]
     pub suspects: Option<BTreeSet<(Position, Position)>>,

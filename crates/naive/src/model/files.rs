@@ -114,7 +114,7 @@ impl Model {
             let with_rows = Vec::from_iter(windows.clone().filter(|it| has_part(it) && bytes.all_rows() > 0));
             let is_first_entry = !(windows.end..WINDOWS.end).any(|it| has_part(&it));
             let menders = self.possible_menders(source, bytes, &with_rows);
-            let may_be_mended = !traits.has_key && first.is_none() && is_first_entry && !menders.is_empty();
+            let may_be_mended = !self.traits().has_key && first.is_none() && is_first_entry && !menders.is_empty();
             if is_new && (was_withdrawn || was_dismissed || may_be_mended) || follows_a_twin {
                 self.say(Fact::Suspect(file));
                 let awaits_receipt = |&(refused, other): &(File, File)| {

@@ -158,11 +158,13 @@ impl Model {
         let named_at = self.when_any(|fact| {
             matches!(fact, Fact::Named { file: it, window: of, .. } if it == file && (of >= window || is_any_enough))
         });
+        let has_a_line = self.lines(window).iter().any(|line| line.1 == file);
+        let is_pushed_apart = self.is_pushed_whole(file) && self.has(Fact::PushedApart(file));
         let named = match named_at
             > self.when_any(
                 |fact| matches!(fact, Fact::Unnamed(it, from) if it == file && from.is_none_or(|from| from <= window && !is_any_enough)),
             ) {
-            true => self.pushed_names(file, window).max((!self.is_pushed_whole(file) || !self.has(Fact::PushedApart(file))).into()),
+            true => self.pushed_names(file, window).max((has_a_line || !is_pushed_apart).into()),
             false => 0,
         };
         listings.len().saturating_sub(named)
