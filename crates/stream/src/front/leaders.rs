@@ -82,7 +82,10 @@ impl Leaders {
     pub fn void_trials(&mut self, all: &[Series], edge_unix_ms: i64, silence_ms: i64) {
         let first_unix_ms = all.iter().map(Series::first).min();
         for (meter, leader) in self.0.iter_mut().filter(|it| it.1.clock < Clock::Right) {
+            let others_unix_ms = || all.iter().filter(|it| it.meter() != *meter).map(Series::first).min();
             let next_unix_ms = match all.binary_search_by_key(meter, Series::meter).map(|place| all[place]) {
+                // In a long write a busy one ends after the others, but does not begin after them.
+                Ok(own) if Some(own.first() - silence_ms / 4) <= others_unix_ms() => None,
                 Ok(own) if own.last() > edge_unix_ms + silence_ms => own.times().find(|&it| it > leader.latest_unix_ms),
                 Ok(_) => None,
                 Err(_) => first_unix_ms,
@@ -90,7 +93,11 @@ impl Leaders {
             if next_unix_ms > Some(leader.latest_unix_ms + silence_ms)
                 && first_unix_ms > Some(leader.latest_unix_ms - silence_ms)
             {
-                (leader.trial, leader.withheld) = Default::default();
+                leader.trial = None;
+                // A write that has only its rows shows nothing either way. They wait for the trial of its new ones.
+                if others_unix_ms().is_some() {
+                    leader.withheld = Spans::default();
+                }
             }
         }
     }

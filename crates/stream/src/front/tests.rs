@@ -349,3 +349,27 @@ fn a_fast_clock_does_not_bridge_a_gap_inside_a_write() {
         [(-300_000, 990_000), (1_300_000, 3_890_000)]
     );
 }
+
+/// Writes of two minutes go to two boxes in turn, from the second window on.
+fn verdict_in_turn(rows: &[Row], delay_s: i64) -> [bool; 2] {
+    let (mut fronts, mut spans) = ([Front::default(), Front::default()], Spans::default());
+    for (number, rows) in rows.chunk_by(|a, b| a.0.div_euclid(120) == b.0.div_euclid(120)).enumerate() {
+        let made_s = rows[rows.len() - 1].0;
+        let front = &mut fronts[if made_s < WINDOW_S { 0 } else { number % 2 }];
+        spans.join(&write(front, rows, made_s + delay_s), PATIENCE.silence_ms());
+    }
+    [0, 1]
+        .map(|index| spans.containing((index + 1) * WINDOW_S * 1000).is_some_and(|it| it.0 <= index * WINDOW_S * 1000))
+}
+
+#[test]
+fn long_writes_through_two_boxes_leave_no_false_gap_and_hide_no_true_one() {
+    for delay_s in [1, 90_000] {
+        assert_eq!(verdict_in_turn(&rows(&[meters(0..1, 10), meters(1..51, 900)]), delay_s), [true; 2]);
+        for lead_s in [0, 200, 400, 700] {
+            let all = [Meters { lead_s, ..meters(0..1, 10) }, meters(1..51, 60)];
+            let rows = rows(&all.map(|it| Meters { dead: 1_200..1_400, ..it }));
+            assert_eq!(verdict_in_turn(&rows, delay_s), [true, false], "{lead_s}");
+        }
+    }
+}
