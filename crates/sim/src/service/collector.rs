@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::Rng;
 use tokio::time::{Instant, sleep, sleep_until};
-use xorcast_catalog::Source;
 use xorcast_model::{Digest, NodeId, Window};
 use xorcast_node::{Node, api};
 use xorcast_toy::{OVERFLOW_KEY, TimedRow};
@@ -29,7 +28,13 @@ impl Service<'_> {
     /// The box that it sends through now.
     pub(super) fn route(&self, index: CollectorIndex) -> NodeId {
         let collector = self.collector(index);
-        self.record.borrow().standby.filter(|_| collector.source.node.is_none()).unwrap_or(collector.node)
+        self.record
+            .borrow()
+            .standbys
+            .last()
+            .copied()
+            .filter(|_| collector.source.node.is_none())
+            .unwrap_or(collector.node)
     }
 
     /// The named source cannot know what its last box has taken, and that box may go on delivering.
@@ -37,12 +42,7 @@ impl Service<'_> {
         let Some(index) = self.plot.collectors.iter().position(|it| it.source.node.is_none()) else { return };
         self.note(format_args!("{NAMED} fails over to {to}"));
         self.world.history.count("collectors: failovers");
-        self.record.borrow_mut().standby = Some(to);
-        // Folders that are made within a second are a standby's, unless the box has told of the first.
-        if !self.oracle.borrow().state.input().is_feeding(TABLE, &Source::new(to, Source::SPOOL)) {
-            let is_new = |it: &Collector| self.spool(to).age_of(&it.folder()) <= Duration::from_secs(1);
-            self.stop_expecting(|it| it.node == to && it.source.name == Source::SPOOL && is_new(it));
-        }
+        self.record.borrow_mut().standbys.push(to);
         self.resend(index, self.world.pick(&[0.0, 1.0])).await;
     }
 

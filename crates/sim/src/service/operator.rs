@@ -297,10 +297,18 @@ impl Service<'_> {
 
     /// No operator is needed for a window that began after the source's newest folder had delivered.
     fn may_have_lost_files(&self, source: &Source, window: Window) -> bool {
-        let Some(spool) = source.node.map(|node| self.spool(node)).filter(|it| it.was_lost()) else { return false };
         let collector = self.plot.collectors.iter().find(|it| it.source == *source);
-        let back_at = collector.and_then(|it| spool.back_at(&it.folder()));
-        back_at.is_none_or(|it| self.plot.opening(window) <= it + Duration::from_millis(CLOCK_ERROR_MS_MAX as u64))
+        let boxes = source.node.map_or_else(|| self.boxes_of_named_source(), |node| vec![node]);
+        boxes.into_iter().map(|node| self.spool(node)).filter(|it| it.was_lost()).any(|spool| {
+            let back_at = collector.and_then(|it| spool.back_at(&it.folder()));
+            back_at.is_none_or(|it| self.plot.opening(window) <= it + Duration::from_millis(CLOCK_ERROR_MS_MAX as u64))
+        })
+    }
+
+    /// Those on which it has had a folder.
+    fn boxes_of_named_source(&self) -> Vec<NodeId> {
+        let first = self.plot.collectors.iter().filter(|it| it.source.node.is_none()).map(|it| it.node);
+        first.chain(self.record.borrow().standbys.clone()).collect()
     }
 
     /// Once collectors owe nothing. Says that a window is whole again after expiry or a lost spool, and retires the
@@ -321,7 +329,10 @@ impl Service<'_> {
                 id.0 == source.node && file.was_ever_pushed && (has_expired || file.is_wrong())
             };
             let has_cause = source.name == Source::INGEST && self.record.borrow().files.iter().any(is_stray_push);
-            if has_cause && self.plot.collectors.iter().all(|it| it.source != *source) {
+            // The table's folder around the named source is a source too, until an operator says otherwise.
+            let is_around_named = source.name == Source::SPOOL
+                && source.node.is_some_and(|it| self.boxes_of_named_source().contains(&it));
+            if (has_cause || is_around_named) && self.plot.collectors.iter().all(|it| it.source != *source) {
                 self.stop_feeding(source).await;
             }
         }

@@ -134,8 +134,8 @@ pub struct Record {
     pub known: BTreeMap<CollectorIndex, Instant>,
     /// These have been announced, or something of theirs has been acknowledged.
     pub established: BTreeSet<CollectorIndex>,
-    /// The box to which the named source has last failed over.
-    pub standby: Option<NodeId>,
+    /// The boxes to which the named source has failed over, in order.
+    pub standbys: Vec<NodeId>,
     /// Their folders have been there from the start, so they count as soon as any spool does.
     pub expected: Vec<CollectorIndex>,
     /// An operator has tried to declare these lost.

@@ -189,10 +189,6 @@ impl Spool {
         self.0.lock().make_folder(folder);
     }
 
-    pub fn age_of(&self, folder: &Path) -> Duration {
-        self.0.lock().folders.get(folder).map_or(Duration::ZERO, Instant::elapsed)
-    }
-
     /// Writes a draft, syncs it and renames it, over any file of that name.
     pub fn put(&self, path: &Path, bytes: &[u8]) {
         let (mut system, draft) = (self.0.lock(), path.with_file_name(".draft"));
