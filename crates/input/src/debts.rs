@@ -13,6 +13,7 @@ use xorcast_model::{Digest, Window};
 use crate::coverage::Coverage;
 use crate::effect::Note;
 use crate::file::FileFacts;
+use crate::shelf::Place;
 use crate::table::TableData;
 use crate::times::{ALL_TIME, Times, common, time_of};
 use crate::{Label, Position, Refusal, Source, window_after};
@@ -137,7 +138,7 @@ impl TableData {
     }
 
     /// Call it when any file has been withdrawn, with its equals as they are now.
-    pub fn take_back_rows(&mut self, file: &FileFacts, equals: &[FileFacts], now: Position) {
+    pub fn take_back_rows(&mut self, file: &FileFacts, equals: &[(Place, FileFacts)], now: Position) {
         let withdrawn_at = file.parts().filter_map(|it| it.head.withdrawn_at).max();
         let parts = file.parts().filter(|it| it.head.withdrawn_at == withdrawn_at && it.head.added_at > file.table);
         let windows = BTreeSet::from_iter(parts.filter(|it| it.rows > 0).map(|it| it.window));
@@ -146,9 +147,13 @@ impl TableData {
         self.coverage_mut().loaded.take_out(emptied);
         self.coverage_mut().note_return(file.content(), false);
 
-        if file.is_loaded == Some(true) || self.only_loads_come_from(&file.source) {
+        let older_loader = Some(&file.source).filter(|it| self.only_loads_come_from(it));
+        if let Some(source) = file.loaded_by.as_ref().or(older_loader).cloned() {
             let (mut owed, mut is_back) = (Times::from_iter(windows.iter().map(|&it| time_of(it, window_s))), false);
-            for copy in equals.iter().filter(|_| !self.table.counts_equal_files) {
+            for (place, copy) in if self.table.counts_equal_files { &[] } else { equals } {
+                if copy.loaded_by.is_none() && copy.live_parts(&self.expiries).next().is_some() {
+                    self.edit(*place, |copy, _| copy.loaded_by = Some(source.clone()));
+                }
                 for part in copy.live_parts(&self.expiries) {
                     match copy.suspicion.is_some() && !copy.kept.contains_key(&part.window) {
                         true => is_back |= copy.content() == file.content(),
@@ -156,7 +161,7 @@ impl TableData {
                     }
                 }
             }
-            let (source, sha256, content) = (file.source.clone(), file.sha256, file.content());
+            let (sha256, content) = (file.sha256, file.content());
             let name = file.names.last().cloned().unwrap_or_default();
             self.add_debt(Debt { source, name, sha256, content, at: now, owed, lost: Times::default(), is_back });
         }

@@ -77,7 +77,9 @@ impl TableData {
                 file.suspected_at = Some(now);
                 file.set_suspicion(why);
             }
-            file.is_loaded = file.is_loaded.or((is_loaded && rules.has(Rule::LoadDebts)).then_some(true));
+            if is_loaded && rules.has(Rule::LoadDebts) {
+                file.loaded_by = Some(source.clone());
+            }
             file.row_digest = row_digest.or(file.row_digest.filter(|_| !is_new));
             let head = Head { suspected_at: file.suspected_at, ..head };
             let outcome = Arrival { delivery: &delivery, head, novelty, defined_at, expiries }.enter(file);

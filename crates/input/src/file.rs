@@ -97,9 +97,9 @@ pub struct FileFacts {
     /// When some of its windows were pushed, if the others have yet to follow and no receipt would show that.
     #[n(28)]
     pub pushed_in_part_at: Option<Position>,
-    /// A load has brought it. Versions 1 and 2 do not say.
+    /// The source of the load that brought it, or of a withdrawn one for which it counts as a copy. From version 3 on.
     #[n(29)]
-    pub is_loaded: Option<bool>,
+    pub loaded_by: Option<Source>,
 }
 
 /// A file that an operator's command is about.

@@ -189,7 +189,11 @@ impl Input {
                 removed_rows = removed_rows.saturating_add(removal.rows.saturating_mul(count));
                 holds |= removal.withdrawn_at.is_some() && !left_out.has_removed(window, removal);
             }
-            holds |= losses.suspects.iter().flatten().any(|&(listed_at, at)| (listed_at..at).contains(&pin));
+            holds |= losses.suspects.iter().flatten().any(|&(listed_at, at, segment)| {
+                let is_left_out = left_out.segments.contains(&segment)
+                    || left_out.files().any(|it| (it.window, it.added_at) == (window, listed_at));
+                (listed_at..at).contains(&pin) && !is_left_out
+            });
             // A withdrawal from the job's own history comes with its removals.
             let is_of_a_later_history =
                 losses.withdrawn_at > pin && crate::was_recovered_between(pin, losses.withdrawn_at);

@@ -201,9 +201,9 @@ pub(crate) struct Losses {
     /// When listings were written off that had come again after an expiry, by their digest. From version 3 on.
     #[n(5)]
     pub lost_refills: Option<BTreeSet<(Digest, Position)>>,
-    /// For each file that came into doubt because its copy was withdrawn, when it was listed and when that was.
+    /// For each file that came into doubt because its copy was withdrawn, when it was listed, when that was, and its segment.
     #[n(10)]
-    pub suspects: Option<BTreeSet<(Position, Position)>>,
+    pub suspects: Option<BTreeSet<(Position, Position, SegmentId)>>,
 }
 
 /// Rows that counted between two positions, and were withdrawn or written off.

@@ -194,7 +194,7 @@ impl TableData {
         let file = self.file_at(place);
         for part in file.live_parts(&self.expiries).filter(|_| rules.has(Rule::RememberedInput)) {
             let suspects = self.losses.entry(part.window).or_default().suspects.get_or_insert_default();
-            suspects.insert((part.head.added_at, now));
+            suspects.insert((part.head.added_at, now, part.head.segment));
         }
         self.edit(place, |file, expiries| {
             file.suspected_at = Some(now);
@@ -231,8 +231,7 @@ impl TableData {
             }
         }
         if self.coverage.is_some() {
-            let equals = Vec::from_iter(self.equals_of(place, &file, file.row_digest).into_iter().map(|(_, it)| it));
-            self.take_back_rows(&file, &equals, now);
+            self.take_back_rows(&file, &self.equals_of(place, &file, file.row_digest), now);
         }
     }
 

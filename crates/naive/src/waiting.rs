@@ -48,8 +48,10 @@ impl Play {
         else {
             return false;
         };
+        // Other files do not make up for one that has gone, however many rows they have.
         let rows = |all: &[Listing]| all.iter().map(|it| it.rows).sum::<u64>();
-        let would_lack_rows = rows(listings) < rows(old);
+        let is_gone = |old: &Listing| old.rows > 0 && listings.iter().all(|it| it.file.1 != old.file.1);
+        let would_lack_rows = rows(listings) < rows(old) || old.iter().any(is_gone);
         let has_gone = table != old_table
             || self.epoch > 0
             || windows.iter().any(|&it| model.has_ever_expired(it) || model.had_a_write_off(it));

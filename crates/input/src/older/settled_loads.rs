@@ -27,7 +27,7 @@ impl TableData {
                 unvouched.add(time());
                 replacements
                     .for_each(|it| debts.entry((&it.source, it.sha256)).or_insert_with(Times::default).add(time()));
-            } else if self.seems_loaded(window) {
+            } else if self.seems_loaded(window) && !coverage.loaded.contains(&window) {
                 coverage.stated.add(time());
             }
             for source in self.older_given_up_loaders(window) {

@@ -384,3 +384,13 @@ fn an_empty_result_is_void_while_it_is_in_debt_even_in_a_new_table() {
         assert_eq!(are_void(&state), [false; 3]);
     }
 }
+
+#[test]
+fn a_debt_passes_to_a_collectors_copy() {
+    let mut state = after([load(vec![loaded(1, &[1])])].into_iter().chain(sent(BOX, Source::SPOOL, 1)));
+    assert_eq!(lacks_after(&mut state, withdraw_loaded(1, 1)), "");
+    let (whom, file) = (Whom::new(BOX, Some(Source::SPOOL)), "1.csv".into());
+    apply(&mut state, [intake(Intake::Withdraw { whom, window: WINDOW, file, by: Stamp::default() })]);
+    assert_eq!(in_debt(&state), [1]);
+    assert_eq!(lacks_after(&mut state, replacing("1.csv", vec![loaded(2, &[1])])), "");
+}

@@ -458,3 +458,10 @@ fn a_file_that_was_withdrawn_before_finalizing_is_owed_by_its_name() {
     assert_eq!(whole(&state), Vec::from_iter(0..7));
     assert!(!state.has_lost_cover(TABLE, &empty, &[nth(2)].into()));
 }
+
+#[test]
+fn finalizing_states_no_window_that_has_rows() {
+    let mut state = finalized(&after([load(vec![loaded(1, &[0, 1, 2]), loaded(2, &[3])])]));
+    apply(&mut state, [withdraw_loaded(1, 0), loads::replacing("1.csv", vec![loaded(3, &[0])])]);
+    assert_eq!(whole(&state), [0, 3]);
+}

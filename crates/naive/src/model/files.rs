@@ -343,7 +343,7 @@ impl Model {
             self.say(Fact::Refused(file, true));
             bytes.likely_windows().for_each(|it| self.say(Fact::Shown(file, it)));
         }
-        bytes.likely_windows().for_each(|it| self.say(Fact::Touched(it)));
+        bytes.likely_windows().last().into_iter().for_each(|it| self.say(Fact::Touched(it)));
         for listed in Vec::from_iter(self.live().filter(|it| it.file.1 == bytes && it.is_by_time).map(|it| it.file)) {
             self.judge(listed, true);
         }

@@ -44,6 +44,8 @@ enum Fact {
     Stands(Source, Standing),
     /// It has a folder, or was announced.
     Collects(Source),
+    /// When it was stopped, whether the table had a spool or a receipt.
+    WasWatched(Source, bool),
     /// To an earlier table of this name.
     HasPushed(Source),
     /// The named source.

@@ -183,7 +183,9 @@ impl Model {
         {
             self.say(Fact::HeldFolders(node));
         }
+        let was_watched = self.expects_receipts();
         for source in self.owing(whom) {
+            self.say(Fact::WasWatched(source, was_watched));
             let is_undecided = self.standing(source) == Standing::Undecided;
             self.say(Fact::Stands(source, if is_undecided { Standing::Archive } else { Standing::Stopped }));
         }

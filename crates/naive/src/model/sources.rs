@@ -192,7 +192,9 @@ impl Model {
 
     pub(super) fn call_the_roll(&mut self) {
         for own in BOXES.map(Source::Spool) {
-            if self.standing(own) == Standing::Stopped {
+            if self.standing(own) == Standing::Stopped
+                && last!(self, Fact::WasWatched(it, was) if it == own => was) == Some(true)
+            {
                 self.say(Fact::StoodIn(own, None));
             }
             if self.standing(own) != Standing::Feeding {

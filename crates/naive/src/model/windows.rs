@@ -205,7 +205,12 @@ impl Model {
     }
 
     pub(super) fn expire(&mut self, window: Window) {
-        if self.when(Fact::Begun(window)) > self.when(Fact::Emptied(window)) {
+        // A forced recovery takes its receipts back.
+        let has_had_files =
+            self.all_listings().any(|it| it.window == window && Some(it.from) > self.when(Fact::Emptied(window)));
+        if has_had_files
+            || self.when(Fact::Begun(window)) > self.when(Fact::Emptied(window)).max(self.when(Fact::Lost(window)))
+        {
             self.say(Fact::Expired { window, was_whole: !self.is_expired(window) });
         }
         if self.has_record(window) {
