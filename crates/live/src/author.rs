@@ -74,7 +74,7 @@ impl Live {
             known.retain(|name, _| usuals.lock().contains_key(name));
             failed.retain(|_, at| at.elapsed() < TALLY_RETRY_DELAY);
             for RankedSchedule { name, schedule, .. } in schedules {
-                let Some(coverage) = schedule.coverage.clone().filter(|_| !failed.contains_key(&name)) else {
+                let Some(mut coverage) = schedule.coverage.clone().filter(|_| !failed.contains_key(&name)) else {
                     continue;
                 };
                 let stamp = lead.state(|state| state.stamp_of_baselines(&name));
@@ -82,7 +82,13 @@ impl Live {
                     continue;
                 }
                 let asked = name.clone();
-                let Baselines { earlier, is_partial, .. } = lead.study(move |state| state.next_baselines(&asked)).await;
+                let Baselines { mut earlier, is_partial, .. } =
+                    lead.study(move |state| state.next_baselines(&asked)).await;
+                if let Some(expected) = coverage.of_expected() {
+                    let alike = earlier.into_iter().filter(|(job, _)| job.sql == schedule.sql);
+                    earlier = Vec::from_iter(alike.max_by_key(|(job, _)| job.windows.last().copied()));
+                    coverage = expected;
+                }
                 let ids = Vec::from_iter(earlier.iter().map(|(job, _)| job.id.clone()));
                 let is_same = known.get(&name).is_some_and(|it| (&it.1, it.2) == (&ids, is_partial));
                 known.insert(name.clone(), (stamp, ids, is_partial));

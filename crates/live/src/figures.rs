@@ -65,7 +65,8 @@ impl Figures {
             if let Some(coverage) = coverage {
                 // Figures without shares are better than none.
                 let tally = tally(&csv, coverage).ok();
-                let stated = coverage.of_expected().map(|it| crate::tally(&csv, &it).ok().map(Usual::stated));
+                let expected = coverage.of_expected().map(|it| crate::tally(&csv, &it).ok());
+                let stated = expected.map(|it| Some(Usual::stated(&it?, usual, due.progress)));
                 let usual = stated.as_ref().map_or(usual, Option::as_ref).filter(|_| tally.is_some());
                 csv = with_shares(&csv, &tally.unwrap_or_default(), coverage, usual, due)?;
             }

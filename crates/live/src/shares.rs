@@ -120,9 +120,16 @@ impl Usual {
         })
     }
 
-    /// For figures that say themselves what is due in the whole window.
-    pub(crate) fn stated(expected: Tally) -> Self {
-        let tally = Arc::new(expected);
+    /// For figures that say themselves what is due. That may be for the whole window, or for the buckets so far. Only
+    /// what the `last` result said shows which, and where it is less than that, the larger share is given.
+    pub(crate) fn stated(expected: &Tally, last: Option<&Self>, progress: f64) -> Self {
+        let whole = |key| match (expected.get(key), last.and_then(|it| it.counts.get(key))) {
+            (own, None) => own.filter(|_| progress >= 1.0),
+            (Some(own), Some((before, _))) if own >= before => Some(own),
+            (own, Some((before, _))) => Some(before.max((own.unwrap_or(0) as f64 / progress) as u64)),
+        };
+        let keys = expected.keys().chain(last.iter().flat_map(|it| it.counts.keys()));
+        let tally = Arc::new(BTreeMap::from_iter(keys.filter_map(|key| Some((key, whole(key)?)))).into());
         let all = Counted { window: Window::EARLIEST, is_whole: true, has_same_sql: true, lookups: Vec::new(), tally };
         Self::new(Digest::default(), &[all], false).expect("there is a result")
     }
@@ -203,7 +210,9 @@ pub fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally, String> {
     let mut tally = BTreeMap::<String, u64>::new();
     for row in reader.records() {
         let row = row.map_err(|error| error.to_string())?;
-        let rows = row[count].parse().map_err(|_| format!("{:?} is not a count", coverage.count))?;
+        // A division gives a DOUBLE.
+        let rows = row[count].parse::<f64>().ok().filter(|it| *it >= 0.0 && it.fract() == 0.0);
+        let rows = rows.ok_or_else(|| format!("{:?} is not a count", coverage.count))? as u64;
         let sum = tally.entry(row[key].to_owned()).or_default();
         *sum = sum.saturating_add(rows);
         if tally.len() > KEYS_MAX {
@@ -380,11 +389,29 @@ mod tests {
     }
 
     #[test]
+    fn what_is_due_may_be_stated_for_the_window_or_for_its_buckets_so_far() {
+        let last = usual(&[(true, &[("a", 240)])]);
+        let share = |count, due, last| Usual::stated(&tally(&[("a", due)]), last, 0.5).share("a", count, 0.5);
+        assert_eq!([240, 120].map(|due| share(120, due, Some(&last))), [Some(0.0); 2]);
+        assert_eq!([240, 120].map(|due| share(60, due, Some(&last))), [Some(0.5); 2]);
+        // A key that has fallen silent has no later buckets.
+        assert_eq!(share(60, 60, Some(&last)), Some(0.5));
+        assert_eq!(share(60, 120, None), None);
+    }
+
+    #[test]
+    fn a_count_may_be_a_whole_number_of_any_type() {
+        let coverage = Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() };
+        let total = |cell| super::tally(format!("k,n\na,{cell}\n").as_bytes(), &coverage).ok().map(|it| it.total());
+        assert_eq!(["2", "2.0", "2.5", "-2", "NaN", "inf"].map(total), [Some(2), Some(2), None, None, None, None]);
+    }
+
+    #[test]
     fn a_hundred_thousand_keys_have_their_shares() {
         let coverage = Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() };
         let output = |count| (0..100_000).fold("k,n\n".to_owned(), |csv, key| csv + &format!("T{key},{count}\n"));
         let count = |count| super::tally(output(count).as_bytes(), &coverage).unwrap();
-        let usual: Usual = cbor::decode(&cbor::encode(&Usual::stated(count(8)))).unwrap();
+        let usual: Usual = cbor::decode(&cbor::encode(&Usual::stated(&count(8), None, 1.0))).unwrap();
         let text = with_shares(output(6).as_bytes(), &count(6), &coverage, Some(&usual), &mut due(1.0)).unwrap();
         assert_eq!(String::from_utf8(text).unwrap().lines().filter(|it| it.ends_with(",6,0.25")).count(), 100_000);
     }

@@ -14,9 +14,11 @@ use futures::future::{join_all, join3, try_join};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use xorcast_archive::place_of;
-use xorcast_catalog::{Baseline, Baselines, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Peers, Rule, Usual};
+use xorcast_catalog::{
+    Baseline, Baselines, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Peers, RankedSchedule, Rule, Usual,
+};
 use xorcast_live::Tally;
-use xorcast_model::engine::{Engine, KeyOrigin, OutputFormat};
+use xorcast_model::engine::{Engine, KeyOrigin, OutputFormat, schedule_behind};
 use xorcast_vault::margin;
 
 use crate::{Error, ErrorKind, Node, Result, api};
@@ -61,13 +63,33 @@ impl Node {
             [_, _, Some(_)] if !knows_shares => {
                 return Err(Error::new(ErrorKind::NotNow, "an expected column needs the upgrade to be finalized"));
             }
-            [Some(key), Some(count), expected] => Some(Coverage { key, count, expected, key_origin: None }),
+            [Some(key), Some(count), expected] => {
+                let expected = expected.or(kept.filter(|it| check(it).is_ok()).and_then(|it| it.expected));
+                Some(Coverage { key, count, expected: expected.filter(|it| !it.is_empty()), key_origin: None })
+            }
             _ => return Err(Error::invalid("missing shares need a key column and a count column")),
         };
         let Some(coverage) = coverage else { return Ok(None) };
         check(&coverage)?;
         let origin = place_of(header, &coverage.key).and_then(|place| origins.get(place).copied());
         Ok(Some(Coverage { key_origin: origin.filter(|_| knows_shares), ..coverage }))
+    }
+
+    /// A roll-up's pin has no versions of the lookup tables below it, so those may have moved meters at any time.
+    pub(super) async fn key_origins(
+        &self,
+        own: Vec<KeyOrigin>,
+        tables: &BTreeSet<String>,
+        all: &[RankedSchedule],
+    ) -> Result<Vec<KeyOrigin>> {
+        let (mut below, mut unseen) = (BTreeSet::new(), Vec::from_iter(tables));
+        while let Some(table) = unseen.pop() {
+            let feeders = all.iter().filter(|it| schedule_behind(table) == Some(&it.name));
+            unseen.extend(feeders.flat_map(|it| &it.schedule.tables).filter(|&it| below.insert(it)));
+        }
+        let has_lookup = !below.is_empty()
+            && self.catalog.tables(self.deadline()).await?.iter().any(|it| it.is_lookup && below.contains(&it.name));
+        Ok(if has_lookup { vec![KeyOrigin::TimedLookup; own.len()] } else { own })
     }
 
     pub async fn missing(&self, job_id: &str) -> Result<api::Missing> {

@@ -95,3 +95,30 @@ fn a_loss_is_no_feeders_own_after_a_switch_unless_the_query_says_what_is_due() {
         assert_eq!(feeders.shares(2, 0..15), json!([0.25, shares]));
     }
 }
+
+#[test]
+fn the_expected_column_is_kept_when_the_key_and_the_count_are_given_again() {
+    let sql = "SELECT feeder, count(kw) AS n, count(*) / 1 AS due FROM m LEFT JOIN r USING (meter) GROUP BY 1";
+    let feeders = Feeders::new(sql, &format!("{BY_KEY} --expected due"), 0);
+    feeders.site.ok(&format!("schedule set --cluster c --name s --sql job.sql {BY_KEY}"));
+    assert_eq!(feeders.shares(0, 5..20), json!([0.25, [0.5, 0.0]]));
+}
+
+#[test]
+fn a_roll_up_gives_no_feeder_a_loss_that_a_switch_below_it_may_have_moved() {
+    let feeders = Feeders::new(PLAIN, BY_KEY, 0);
+    let site = &feeders.site;
+    site.write("up.sql", "SELECT feeder, sum(n) AS n FROM results.s GROUP BY 1");
+    site.ok(&format!("schedule set --cluster c --name up --sql up.sql --from {} {BY_KEY}", feeders.first));
+    let rolled_up = |index| {
+        let window = format!("--window {} --wait 60", feeders.window(index));
+        site.ok(&format!("schedule result --cluster c --name up {window} --output o.csv --report o.json"));
+        Vec::from_iter(site.json("o.json")["keys"].as_array().unwrap().iter().map(|it| it["missing_share"].clone()))
+    };
+    feeders.shares(0, 0..20);
+    assert_eq!(rolled_up(0), [0.0, 0.0]);
+    site.write("m.csv", &site.read("m.csv").replace("\n0,F1", "\n0,F2").replace("\n1,F1", "\n1,F2"));
+    site.ok("ingest --cluster c --node n000 --table m m.csv");
+    feeders.shares(1, 0..19);
+    assert_eq!(rolled_up(1), [Value::Null, Value::Null]);
+}
