@@ -100,7 +100,7 @@ test("a result is downloaded byte for byte, also one that cannot be shown", asyn
 });
 
 test("a final result goes by its schedule's key, and keeps a column that has an infinity", async (t) => {
-  write("u.sql", "CREATE TABLE u (circuit VARCHAR, ts TIMESTAMP, kw DOUBLE)");
+  write("u.sql", "CREATE TABLE u (circuit VARCHAR, ts TIMESTAMP, kw DOUBLE) WITH (bad_rows_percent = 1)");
   write("load.sql", "SELECT 'all' AS feeder_id, circuit, count(*) AS readings, sum(kw) AS peak_kw FROM u GROUP BY circuit");
   xorcast("table create --schema u.sql");
   for (const window of [OLDEST, WHOLE]) {

@@ -119,7 +119,7 @@ impl Spools {
 
     fn stretched(stretch: i64, schema: &str, grid: &str, sources: &[&str]) -> Self {
         let window_s = WINDOW_S * stretch;
-        let (site, start_unix_s) = (Site::new(), (Utc::now().timestamp() - 3600) / window_s * window_s);
+        let (site, start_unix_s) = (Site::new(), (Utc::now().timestamp() - window_s.max(3600)) / window_s * window_s);
         let this = Self { site, start_unix_s, stretch, serial: AtomicU32::new(0), accepted: Mutex::default() };
         // As the manual asks of a table whose collectors may fail over.
         let is_announced = sources.iter().any(|it| it.contains('@')) || schema.contains("'announced'");
