@@ -47,3 +47,14 @@ A key with 4 of 40 readings, all in the window's first file, lacks 0.8 at half t
 first minute, so it holds only for a key that is short and has had nothing while the window's progress doubled.
 
 Tests: `processes/shares.rs`, `node/src/schedule/normal.rs` and `live/src/shares.rs`.
+
+## What a tester found
+
+An independent tester (a model) got a false 0 in four ways.
+
+| Way | Now |
+|---|---|
+| A roll-up's pin has no versions of the lookup tables below it | Its keys count as moving at any time. That is worked out when the roll-up is set |
+| A peak that lacked a renamed count was dropped without a trace | It counts as forgotten |
+| Giving `--key` again dropped `--expected` | It is kept |
+| A live `--expected` by minute covers only the minutes so far, and was scaled by the progress again | The last result's sum shows whether it is for the whole window. Without one, the share is null until the close |

@@ -70,8 +70,8 @@ impl Node {
                     peaks = self.cpu.brief(move || peaks.with(counted)).await;
                 }
                 Err(error) if error.kind == ErrorKind::Unavailable => return Err(error),
-                // It lacks the columns, or has been given up. No result can be compared with it.
-                Err(_) => {}
+                // It lacks the columns, or has been given up. Its counts may have been the highest.
+                Err(_) => peaks.has_forgotten = true,
             }
         }
         outcome.peaks = peaks.kept.iter().map(|it| it.peak).collect();

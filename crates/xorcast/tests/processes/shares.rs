@@ -122,3 +122,18 @@ fn a_roll_up_gives_no_feeder_a_loss_that_a_switch_below_it_may_have_moved() {
     feeders.shares(1, 0..19);
     assert_eq!(rolled_up(1), [Value::Null, Value::Null]);
 }
+
+#[test]
+fn renaming_the_count_makes_no_fall_the_new_normal() {
+    let feeders = Feeders::new(PLAIN, BY_KEY, 0);
+    let site = &feeders.site;
+    feeders.shares(0, 0..20);
+    site.write("job.sql", &PLAIN.replace("AS n", "AS readings"));
+    site.ok("schedule set --cluster c --name s --sql job.sql --key feeder --count readings");
+    for index in 1..8 {
+        let shares = feeders.shares(index, 5..20);
+        assert!(shares[0] != 0.0 && shares[1][0] != 0.0, "window {index}: {shares}");
+    }
+    site.ok(&format!("schedule accept-counts --cluster c --name s --from {}", feeders.window(8)));
+    assert_eq!(feeders.shares(8, 5..20), json!([0.0, [0.0, 0.0]]));
+}
