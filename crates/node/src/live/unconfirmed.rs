@@ -1,6 +1,7 @@
 //! Committed outputs without the log. Each box that keeps an output also has its job, and a commit never changes.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,7 +60,8 @@ impl Node {
         };
         let boxes = Vec::from_iter(self.link.grid().nodes().filter(|&node| self.link.is_up(node)));
         let replies = self.link.multicall(&boxes, HELD_JOB, Class::Control, id.as_bytes().to_vec().into());
-        let jobs = replies.filter_map(async |(_, reply)| cbor::decode::<Option<Job>>(&reply.ok()?).ok()?);
+        let jobs =
+            replies.filter_map(|(_, reply)| ready(reply.ok().and_then(|it| cbor::decode::<Option<Job>>(&it).ok()?)));
         let job = pin!(jobs.take_until(sleep(ANSWER_WAIT_MAX.mul_f64(self.link.slowness())))).next().await;
         let job = job.ok_or_else(|| Error::unavailable(format!("{why}, and no box in reach holds job {id:?}")))?;
         Ok((OutputFile { is_provisional: true, ..self.output_of(&job, offset)? }, true))
