@@ -122,7 +122,10 @@ impl TableData {
             let rows_of = |(_, file): (_, crate::file::FileFacts)| {
                 file.live_parts(&self.expiries).filter(|it| it.window == window).map(|it| it.rows).sum()
             };
-            self.skipped_mut(source, window).stored_rows = files.map(rows_of).fold(0, u64::saturating_add);
+            let rows = files.map(rows_of).fold(0, u64::saturating_add);
+            let has_all = self.windows[&window].blocks.keys().all(is_at_hand);
+            let skipped = self.skipped_mut(source, window);
+            skipped.stored_rows = if has_all { rows } else { rows.max(skipped.stored_rows) };
         }
     }
 

@@ -1,12 +1,17 @@
 //! Creating, altering, dropping and listing tables.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
+use tokio::time::{sleep, timeout};
 use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Rule, Table, Totals, Traits, input, schedule_behind};
 use xorcast_model::SpoolSources;
 use xorcast_model::engine::{Query, TableInfo};
 
 use crate::trial::TableStatement;
 use crate::{Error, ErrorKind, Node, Result, api};
+
+const NEWS_WAIT_MAX: Duration = Duration::from_secs(2);
 
 impl Node {
     /// The same definition again changes nothing.
@@ -52,13 +57,19 @@ impl Node {
     /// Until an upgrade is finalized, a box may go back to the release before.
     async fn readable_by_all(&self, definition: String) -> Result<TableInfo> {
         let info = self.table_info(definition).await?;
-        match info.intake.third_version_option.filter(|_| !self.catalog.rules().has(Rule::ThirdTableOptions)) {
-            None => Ok(info),
-            Some(option) => Err(Error::new(
-                ErrorKind::NotNow,
-                format!("0.7.0 cannot read this value of option {option}: run `cluster upgrade --finalize` first"),
-            )),
+        // A box hears of that with the leader's next pulse.
+        let finalized = async {
+            while !self.catalog.rules().has(Rule::ThirdTableOptions) {
+                sleep(NEWS_WAIT_MAX / 20).await;
+            }
+        };
+        if let Some(option) = info.intake.third_version_option
+            && timeout(NEWS_WAIT_MAX.mul_f64(self.link.slowness()), finalized).await.is_err()
+        {
+            let why = format!("0.7.0 cannot read option {option}: run `cluster upgrade --finalize` first");
+            return Err(Error::new(ErrorKind::NotNow, why));
         }
+        Ok(info)
     }
 
     pub async fn drop_table(&self, who: &str, request: api::DropTable) -> Result<()> {

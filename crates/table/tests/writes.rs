@@ -355,8 +355,29 @@ fn a_correction_that_names_one_value_rightly_is_not_stored_without_a_misspelt_on
     ] {
         assert_eq!(written(&table, format, body).unwrap().sightings.len(), 1, "{body}");
     }
+    for (header, row, rows) in [("kw,,rev", "5,1,2", 0), ("kw,rev,", "5,2,1", 0), ("kw,rev,", "5,2,", 1)] {
+        let body = format!("meter,ts,{header}\na,2027-01-15,{row}\n");
+        assert_eq!(written(&table, WriteFormat::File, &body).map_or(0, |it| it.sightings.len()), rows, "{body}");
+    }
+    let without_version = written(&table, lines(1_000_000_000), "t,meter=a kw=5,kvar=1,revv=2i 1800000000");
+    assert_eq!(without_version.unwrap().bad.rows, 1);
     let reasons = write(&table, lines(1_000_000_000), "t,meter=a kw=5,kvra=1,rev=2i 1800000000").1;
     assert!(reasons[0].contains("ALTER TABLE t SET (ignored_columns = 'kvra')"), "{reasons:?}");
+}
+
+#[test]
+fn a_refused_object_counts_as_all_the_rows_that_it_hides() {
+    let rows = vec![r#"{"meter": "a", "ts": "2027-01-15", "kw": 1, "more": {"x": 1}}"#; 50].join(", ");
+    let unquoted = rows.replacen("1, ", "1\", ", 1);
+    for (message, refused) in [(format!("[{unquoted}]"), 50..=51), (format!("{{\"readings\": [{rows}]}}"), 50..=50)] {
+        let mut collected = String::new();
+        let mut keep = |row: xorcast_table::MessageRow| collected.extend([row.text(), "\n"]);
+        xorcast_table::message_rows("t", &message.clone().into(), xorcast_table::CsvAs::Whole, &mut keep).unwrap();
+        for body in [message, collected] {
+            let rows = written(COLUMNS, WriteFormat::Json, body).unwrap().refused_rows();
+            assert!(refused.contains(&rows), "{rows}");
+        }
+    }
 }
 
 #[test]

@@ -104,6 +104,11 @@ impl CsvFile {
         rows.filter_map(|row| Some(row.get(position)?.of(text))).find(|cell| !cell.is_empty())
     }
 
+    /// Likewise: whether a column without a name has values, but for the first.
+    pub fn has_unnamed_values(&self) -> bool {
+        self.header.keys.iter().enumerate().skip(1).any(|(at, key)| key.is_empty() && self.first_cell(at).is_some())
+    }
+
     pub fn next_batch(&mut self, bad_rows: Option<&mut BadRows>) -> Result<Option<RecordBatch>, Fault> {
         self.next_batch_showing(bad_rows, None)
     }

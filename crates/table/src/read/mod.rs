@@ -169,6 +169,7 @@ impl Table {
     pub fn examine(&self, path: &Path, name: &str) -> engine::Result<FileNotes> {
         let examine = || {
             let source = open(self, path, name)?;
+            let has_unnamed = matches!(&source, Source::Csv(file) if file.has_unnamed_values());
             let may_be_output = matches!(&source, Source::Csv(file) if self.would_change(file));
             let (keys, origins, open_last_line, doubtful_titles) = match source {
                 Source::Parquet(file) => (file.keys, file.origins, None, None),
@@ -180,7 +181,8 @@ impl Table {
                 }
             };
             let unread_columns = self.without_ignored(origin::unread(&keys, &origins));
-            let misspelling = self.misspelling_in_file(&unread_columns, &origins).map(|it| format!("{name}: {it}"));
+            let misspelling =
+                self.misspelling_in_file(&unread_columns, has_unnamed, &origins).map(|it| format!("{name}: {it}"));
             let has_optional_column = origin::has_optional(self, &origins);
             let folder_keys = origin::folder_keys(self, &origins, name);
             Ok(FileNotes {

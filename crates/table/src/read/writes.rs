@@ -41,6 +41,8 @@ use crate::{Key, ParquetWriter, SECOND_US, Table, excerpt, literal, value_bytes}
 const BODY: &str = "the body";
 /// So a write has no more of long rows than its body could hold as text.
 const LONG_ROW_WEIGHT: usize = 8;
+/// What `ignored_columns` calls a column that has values, and no name. A first one is a data frame's index.
+const UNNAMED: &str = "unnamed";
 const ZSTD_LEVEL: i32 = 1;
 
 impl Table {
@@ -113,6 +115,11 @@ impl Table {
         column < self.schema().fields().len() && !self.key().is_some_and(is_identity)
     }
 
+    /// A reading or the version. A correction that lacks the latter would lose.
+    pub(super) fn is_beyond_key(&self, column: usize) -> bool {
+        self.key().is_none_or(|key| !key.columns.contains(&column))
+    }
+
     /// Why a row is bad that has a name which the table lacks, and no reading. A misspelt correction would empty its row.
     fn lack_of_readings(&self) -> String {
         let version = if self.key().is_some_and(|it| it.version.is_some()) { " and the version" } else { "" };
@@ -137,10 +144,18 @@ impl Table {
     }
 
     /// The same for a file with these `unread` columns.
-    pub(super) fn misspelling_in_file(&self, unread: &[String], origins: &[Origin]) -> Option<String> {
+    pub(super) fn misspelling_in_file(
+        &self,
+        unread: &[String],
+        has_unnamed: bool,
+        origins: &[Origin],
+    ) -> Option<String> {
         let is_omitted = |&column: &usize| matches!(&origins[column], Origin::Folder(value) if value.is_empty());
-        let omitted = (0..origins.len()).filter(is_omitted).find(|&it| self.is_reading(it))?;
-        Some(self.misspelling(unread.iter().find(|it| self.suspects(it))?, omitted))
+        let omitted = (0..origins.len()).filter(is_omitted).find(|&it| self.is_beyond_key(it))?;
+        Some(self.misspelling(
+            unread.iter().map(String::as_str).chain(has_unnamed.then_some(UNNAMED)).find(|it| self.suspects(it))?,
+            omitted,
+        ))
     }
 
     fn needed_time_column(&self) -> Result<usize> {
@@ -321,6 +336,7 @@ fn read_file(mut intake: Intake) -> Result<Intake> {
         Some(super::Source::Csv(file)) => &file.header.origins,
         None => &[],
     };
+    let has_unnamed = matches!(&reader.source, Some(super::Source::Csv(file)) if file.has_unnamed_values());
     let readings = Vec::from_iter(origins.iter().enumerate().filter(|it| intake.table.is_reading(it.0)));
     if let Some(unread) = intake.written.unread_columns.first()
         && !readings.is_empty()
@@ -330,7 +346,7 @@ fn read_file(mut intake: Intake) -> Result<Intake> {
         let problem = intake.table.lack_of_readings();
         return Err(EngineError::Invalid(format!("{BODY}: {problem}, and the table has no column {unread:?}")));
     }
-    if let Some(problem) = intake.table.misspelling_in_file(&intake.written.unread_columns, origins) {
+    if let Some(problem) = intake.table.misspelling_in_file(&intake.written.unread_columns, has_unnamed, origins) {
         return Err(EngineError::Invalid(format!("{BODY}: {problem}")));
     }
     let mut rows_before = 0;

@@ -165,7 +165,7 @@ fn options_that_an_older_box_cannot_read_wait_for_the_upgrade() {
     assert!(String::from_utf8_lossy(&alter.output().unwrap().stderr).contains("--finalize"));
     let mut finalize = site.command("cluster upgrade --cluster c --finalize");
     eventually("the upgrade is finalized", || finalize.output().unwrap().status.success());
-    eventually("the box has heard of it", || alter.output().unwrap().status.success());
+    assert!(alter.output().unwrap().status.success());
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use serde_json::Value;
 use serde_json::value::RawValue;
 use xorcast_model::engine::Result;
 
@@ -16,6 +17,7 @@ use crate::read::blocks::MARK;
 
 /// An object with this name stands for a row that could not be cut into cells. Its value says why.
 pub const REFUSED: &str = "xorcast.refused";
+pub const REFUSED_TEXT: &str = "xorcast.text";
 
 /// Ends the last line of each message in a collector's file. To any other reader it is a line's end.
 pub const MESSAGE_END: &str = " \t \n";
@@ -57,13 +59,38 @@ impl Format for Json {
                 whole_csv::cut(records, &message, number)?;
                 continue;
             }
-            match fill(records, object) {
+            match fill(records, object).and_then(|()| records.problem().map_or(Ok(()), Err)) {
                 Ok(()) => records.keep(number)?,
-                Err(problem) => records.refuse(number, problem),
+                Err(problem) => (0..=further_objects(object)).for_each(|_| records.refuse(number, &problem)),
             }
         }
         Ok(())
     }
+}
+
+/// How many objects follow another within this one, as in a batch that a wrapper or a stray quote has made one item of.
+fn further_objects(item: &[u8]) -> u64 {
+    fn in_arrays(value: &Value) -> usize {
+        match value {
+            Value::Array(items) => items.iter().map(|it| in_arrays(it).max(it.is_object().into())).sum(),
+            Value::Object(fields) => fields.values().map(in_arrays).sum(),
+            _ => 0,
+        }
+    }
+    let in_broken = |text: &[u8]| {
+        let marks = Vec::from_iter(text.iter().copied().filter(|it| !it.is_ascii_whitespace() && *it != b','));
+        let has_name =
+            |rest: &[u8]| memchr::memchr(b'"', rest).is_some_and(|end| end > 0 && rest[end..].starts_with(b"\":"));
+        memchr::memmem::find_iter(&marks, b"}{\"").filter(|at| has_name(&marks[at + 3..])).count()
+    };
+    let count = match serde_json::from_slice::<Value>(item) {
+        Ok(object) => match object[REFUSED_TEXT].as_str() {
+            Some(text) => in_broken(text.as_bytes()),
+            None => in_arrays(&object).saturating_sub(1),
+        },
+        Err(_) => in_broken(item),
+    };
+    count as u64
 }
 
 /// What should be objects, each with the number of its line. A broken one ends before the next line that begins one.

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::json::{REFUSED, items};
+use super::json::{REFUSED, REFUSED_TEXT, items};
 use super::line_syntax::{Line, lines};
 use super::lines::syntax_problem;
 use super::whole_csv;
@@ -85,7 +85,7 @@ pub fn message_rows(table: &str, message: &Bytes, csv: CsvAs, each: &mut dyn FnM
 
 fn refused(text: &[u8], problem: &str) -> MessageRow {
     let (problem, text) = (Value::from(problem), Value::from(String::from_utf8_lossy(text)));
-    MessageRow::Refused(format!("{{\"{REFUSED}\":{problem},\"xorcast.text\":{text}}}"))
+    MessageRow::Refused(format!("{{\"{REFUSED}\":{problem},\"{REFUSED_TEXT}\":{text}}}"))
 }
 
 pub fn filled_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {

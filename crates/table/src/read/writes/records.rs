@@ -283,7 +283,7 @@ impl<'a> Records<'a> {
     }
 
     /// With the record as a whole.
-    fn problem(&self) -> Option<String> {
+    pub fn problem(&self) -> Option<String> {
         let columns = 0..self.schema.fields().len();
         let is_reading = |column: &usize| self.table.is_reading(*column);
         if self.table.options.minds_only_times {
@@ -299,7 +299,8 @@ impl<'a> Records<'a> {
         {
             return Some(self.table.lack_of_readings());
         } else if let Some(unknown) = &self.draft.suspect
-            && let Some(omitted) = columns.clone().filter(is_reading).find(|it| !self.draft.named.contains(it))
+            && let Some(omitted) =
+                columns.clone().filter(|&it| self.table.is_beyond_key(it)).find(|it| !self.draft.named.contains(it))
         {
             return Some(self.table.misspelling(unknown, omitted));
         }

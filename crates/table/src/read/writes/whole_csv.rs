@@ -98,6 +98,9 @@ fn read(table: &Table, message: &Bytes) -> std::result::Result<(Vec<String>, Vec
         Ok(file) => file,
         Err(_) => open(&table, message)?,
     };
+    if let Some(problem) = table.misspelling_in_file(&[], file.has_unnamed_values(), &file.header.origins) {
+        return Err(Fault::whole(problem));
+    }
     let (mut cells, is_padded, is_decoded) = (Vec::new(), file.header.is_padded, str::from_utf8(message).is_err());
     let mut keep = |cell: &[u8]| {
         let is_garbled = is_decoded && memchr::memmem::find(cell, "\u{fffd}".as_bytes()).is_some();
