@@ -57,6 +57,11 @@ impl State {
         job.pin.versions.iter().filter_map(instead).collect()
     }
 
+    /// Those that its window's next job reads.
+    pub fn versions_after(&self, job: &Job) -> BTreeMap<String, Position> {
+        job.pin.versions.clone().into_iter().chain(self.backdated_versions(job)).collect()
+    }
+
     pub(crate) fn backdate(&mut self, Backdating { table, version, from, by }: Backdating) -> Verdict {
         if self.input.lookup_version(&table, None).map(|it| it.0) != Some(version) {
             return Err(Refusal::Overtaken);

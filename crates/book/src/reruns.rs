@@ -43,8 +43,7 @@ impl State {
             it.at < job.pin.position || it.checked_sql.contains(&Digest::of(job.sql.as_bytes())) || is_present()
         };
         job.pin.reads.iter().all(|(table, reading)| self.input.table_id(table) == Some(reading.table))
-            && job.pin.versions.iter().all(|(table, &version)| self.has_lookup_version(table, version))
-            && self.backdated_versions(job).iter().all(|(table, &version)| self.has_lookup_version(table, version))
+            && self.versions_after(job).iter().all(|(table, &version)| self.has_lookup_version(table, version))
             && job.pin.results.keys().filter_map(|it| schedule_behind(it)).all(|name| self.schedules.contains_key(name))
             && job.pin.tables.keys().filter_map(|table| self.alterations.get(table)).all(fits)
     }

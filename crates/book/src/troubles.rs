@@ -62,6 +62,9 @@ pub enum TroubleKind {
     /// A roll-up would read this schedule's result of that window, which is no longer kept.
     #[n(24)]
     ExpiredResult(#[n(0)] String, #[n(1)] Window),
+    /// Its result is final with them, as it is from before cluster version 3.
+    #[n(30)]
+    EarlierConflicts(#[n(0)] u64),
 }
 
 type Feeds<'a> = BTreeMap<&'a String, BTreeMap<Source, Feed>>;
@@ -87,7 +90,9 @@ impl State {
         });
         let all = suspects.flat_map(|(window, summary, is_flawed)| {
             let result = self.jobs.at(summary.position);
-            let conflicts = summary.conflicting_rows.filter(|_| is_flawed).map(TroubleKind::ConflictingRows);
+            let is_earlier = self.rules().has(Rule::Conflicts) && result.pin.gaps.conflicting_rows.is_none();
+            let kind = if is_earlier { TroubleKind::EarlierConflicts } else { TroubleKind::ConflictingRows };
+            let conflicts = summary.conflicting_rows.filter(|_| is_flawed).map(kind);
             let kinds = conflicts.into_iter().chain(self.obstacle(of, window, &result, &feeds));
             kinds.map(move |kind| Trouble { schedule: of.name.clone(), window, kind })
         });

@@ -109,7 +109,7 @@ impl<'a> History<'a> {
         // A version that has come to hold for the window gives it no other query.
         let is_alike = |job: &Job| {
             (&job.sql, job.format) == (&result.sql, result.format)
-                && self.versions_after(job) == self.versions_after(result)
+                && self.state.versions_after(job) == self.state.versions_after(result)
         };
         let mut alike = self.jobs.iter().filter(|job| job.output().is_some() && is_alike(job));
         is_doubted(result) && alike.all(|job| is_doubted(job))
@@ -139,10 +139,6 @@ impl<'a> History<'a> {
         self.result().is_none_or(|it| self.has_doubted_query(it)) || self.is_backfilling()
     }
 
-    fn versions_after(&self, result: &Job) -> BTreeMap<String, Position> {
-        result.pin.versions.clone().into_iter().chain(self.state.backdated_versions(result)).collect()
-    }
-
     /// The versions that a result with a doubted query keeps all the same.
     fn undoubted_lookups(&self) -> BTreeMap<String, Position> {
         let Some(job @ Job { pin, .. }) = self.result().filter(|_| !self.is_backfilling()) else {
@@ -153,7 +149,7 @@ impl<'a> History<'a> {
                 && pin.gaps.doubted_tables.iter().flatten().all(|it| it != table)
                 && self.state.has_lookup_version(table, *version)
         };
-        let mut versions = self.versions_after(job);
+        let mut versions = self.state.versions_after(job);
         versions.retain(is_kept);
         versions
     }
@@ -167,7 +163,7 @@ impl<'a> History<'a> {
             return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups, range, results });
         }
         let job = self.result().filter(|job| self.state.can_run_again(job))?;
-        let (tables, lookups) = (job.pin.tables.keys().cloned().collect(), self.versions_after(job));
+        let (tables, lookups) = (job.pin.tables.keys().cloned().collect(), self.state.versions_after(job));
         let results = job.pin.results.iter().map(|(table, it)| (table.clone(), it.columns.clone())).collect();
         Some(Query { sql: &job.sql, format: job.format, tables, lookups, range: job.pin.range.clone(), results })
     }

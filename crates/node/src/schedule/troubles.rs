@@ -29,6 +29,10 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
             "in window {window}, {}. If they are in a lookup table, `ingest` a mended one with `--effective-from {window}`",
             describe_conflicts(*rows)
         ),
+        TroubleKind::EarlierConflicts(rows) => format!(
+            "the result of window {window} is from before the upgrade, and met {rows} conflicting rows. Run `schedule \
+             backfill` for it, which merges them or says what to do"
+        ),
         TroubleKind::QueryIsGone => format!(
             "the result of window {window} is out of date, and a table or lookup version of its query has gone or \
              changed. Run `schedule backfill` from that window on"

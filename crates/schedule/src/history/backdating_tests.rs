@@ -94,3 +94,18 @@ fn a_window_keeps_its_own_query_though_it_ran_again_for_a_switch_while_its_table
     assert!(log.is_final("s", 3));
     assert_eq!((log.result("s").sql, log.result("s").pin.versions["names"]), (sql, second));
 }
+
+#[test]
+fn a_result_can_run_again_though_a_recovery_has_lost_the_version_that_is_replaced() {
+    let mut log = joining();
+    let mut lost = Log(log.0.clone());
+    lost.apply(load(2));
+    lost.catch_up(NOW_UNIX_MS);
+    log.0.begin_epoch(1);
+    log.apply(Command::Recovery(RecoveryChange::Restore { committed: vec![lost.result("s")], started: Vec::new() }));
+    log.apply(load(2));
+    log.apply(backdating(&log, nth(3)));
+    log.apply(Command::Restore(RestoreStep::Confirm(Confirmation::All, Stamp::default())));
+    log.catch_up(2 * NOW_UNIX_MS);
+    assert!(log.is_final("s", 3) && log.result("s").pin.versions["names"] == present(&log));
+}

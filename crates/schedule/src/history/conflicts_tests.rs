@@ -56,6 +56,9 @@ fn a_result_that_was_final_under_version_2_stays_so() {
     let mut log = conflicting(Rules::V2);
     log.0.set_rules(Rules::V3);
     assert!(log.start(NOW_UNIX_MS).is_none() && log.is_final("s", 1));
+    assert_eq!(log.0.troubles()[0].kind, TroubleKind::EarlierConflicts(3));
+    log.backfill("s", 1);
+    assert_eq!(log.0.troubles(), []);
 }
 
 #[test]

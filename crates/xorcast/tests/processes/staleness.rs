@@ -72,7 +72,12 @@ fn a_window_whose_sql_reads_a_removed_schedule_is_not_forgotten() {
     let site = site();
     deliver(&site, WINDOW, 10);
     set(&site, "base", NATURAL, WINDOW);
-    set(&site, "s", "SELECT feeder, sum(t.kw) AS kw FROM t, results.base GROUP BY 1", WINDOW);
+    set(
+        &site,
+        "s",
+        "SELECT feeder, sum(t.kw) AS kw FROM t, results.base GROUP BY 1",
+        &format!("{WINDOW} --lookback 0"),
+    );
     assert_eq!(final_rows(&site, WINDOW), "north,10\n");
     set(&site, "s", NATURAL, WINDOW);
     site.ok("schedule remove --cluster c --name base");
