@@ -76,7 +76,7 @@ fn a_window_whose_sql_reads_a_removed_schedule_is_not_forgotten() {
         &site,
         "s",
         "SELECT feeder, sum(t.kw) AS kw FROM t, results.base GROUP BY 1",
-        &format!("{WINDOW} --lookback 0"),
+        &format!("{WINDOW} --lookback 0 --lookahead 0"),
     );
     assert_eq!(final_rows(&site, WINDOW), "north,10\n");
     set(&site, "s", NATURAL, WINDOW);
