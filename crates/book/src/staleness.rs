@@ -75,8 +75,9 @@ impl State {
             let since = self.since_reading(&job, table, job.pin.reads.get(table)?);
             let lasting = SincePin { is_outdated: true, later_rows: since.later_rows, ..SincePin::default() };
             job.pin.carried.get_or_insert_default().add(lasting);
-            // Withdrawals outlive their table.
-            (since.is_outdated && !since.has_withdrawn_input).then_some(job)
+            // Withdrawals outlive their table, but say nothing of a result that read no row.
+            let is_empty = self.rules().has(Rule::RememberedInput) && job.pin.reads[table].read.totals.rows == 0;
+            (since.is_outdated && (!since.has_withdrawn_input || is_empty)).then_some(job)
         });
         results.collect()
     }

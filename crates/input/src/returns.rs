@@ -68,6 +68,15 @@ impl TableData {
         }
     }
 
+    /// Call it when some of a file's listings have been withdrawn. What they had brought back is absent again.
+    pub fn take_back_returns(&mut self, place: Place) {
+        let file = self.file_at(place);
+        for part in file.parts().filter(|it| it.head.withdrawn_at.is_some()) {
+            let returns = self.losses.get_mut(&part.window).and_then(|it| it.returns.as_mut());
+            returns.into_iter().for_each(|it| _ = it.remove(&(part.content(file.blake3).digest, part.head.added_at)));
+        }
+    }
+
     /// Call it when a file has been listed.
     pub fn note_returns(&mut self, place: Place, rules: Rules, now: Position) {
         if self.losses.is_empty() {

@@ -164,6 +164,9 @@ impl TableData {
             windows
         });
         self.touched.extend(&windows);
+        if rules.has(Rule::RememberedInput) {
+            self.take_back_returns(place);
+        }
         if rules.has(Rule::WholeWithdrawals) {
             self.follow_withdrawal(place, rules, now)
         } else {

@@ -201,9 +201,16 @@ impl Model {
         } else if !self.is_acknowledged(file) {
             return self.counted(file).find(|it| it.is_by_time && it.is_repeat && !self.is_flawed(file)).copied();
         }
+        let grew_at = |window| {
+            self.all_listings()
+                .filter(|it| (it.file, it.window) == (file, window) && !it.is_reread)
+                .map(|it| it.from)
+                .max()
+        };
         let since = self.when(Fact::FoundFlawed(file)).max(self.suspected_at(file));
-        let is_kept =
-            WINDOWS.into_iter().any(|it| self.when(Fact::Kept(file, it)) > since.max(self.when(Fact::Emptied(it))));
+        let is_kept = WINDOWS
+            .into_iter()
+            .any(|it| self.when(Fact::Kept(file, it)) > since.max(self.when(Fact::Emptied(it))).max(grew_at(it)));
         let stands = self.is_sound(file) || is_kept && file.1.is_flawed(traits);
         self.counted(file).filter(|it| it.is_by_time && stands).last().copied()
     }

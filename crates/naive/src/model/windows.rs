@@ -52,9 +52,6 @@ impl Model {
     }
 
     fn lack(&self, source: Source, window: Window) -> Lack {
-        if self.standing(source) == Standing::Unknown {
-            return Lack::default();
-        }
         let is_owed = self.is_owed(source);
         let pause = self.facts().rfind(|it| matches!(it.1, Fact::Paused(it, ..) if it == source));
         let paused_at = pause.filter(|it| matches!(it.1, Fact::Paused(.., end) if window < end)).map(|it| it.0);
