@@ -2,7 +2,7 @@
 
 use xorcast_book::Standing;
 
-use crate::model::Listing;
+use crate::model::{End, Listing};
 use crate::play::{Log, Play};
 use crate::results::{Job, Read};
 use crate::step::*;
@@ -48,9 +48,13 @@ impl Play {
         else {
             return false;
         };
-        // Other files do not make up for one that has gone, however many rows they have.
+        // Other files do not make up for one that has expired, however many rows they have.
         let rows = |all: &[Listing]| all.iter().map(|it| it.rows).sum::<u64>();
-        let is_gone = |old: &Listing| old.rows > 0 && listings.iter().all(|it| it.file.1 != old.file.1);
+        let is_gone = |old: &Listing| {
+            let has_expired =
+                |it: &Listing| it.from == old.from && !it.is_withdrawn && matches!(it.end, Some((_, End::Expired)));
+            old.rows > 0 && model.listings.iter().any(has_expired) && listings.iter().all(|it| it.file.1 != old.file.1)
+        };
         let would_lack_rows = rows(listings) < rows(old) || old.iter().any(is_gone);
         let has_gone = table != old_table
             || self.epoch > 0
