@@ -45,8 +45,11 @@ impl<'a> Schedules<'a> {
     fn set(site: &'a Site, queries: Vec<(String, String)>) -> Self {
         let is_taken = |(name, sql): &(String, String)| {
             site.write("job.sql", sql);
-            let output =
-                site.command("schedule set --cluster c --sql job.sql --lookback 0 --name").arg(name).output().unwrap();
+            let output = site
+                .command("schedule set --cluster c --sql job.sql --lookback 0 --lookahead 0 --name")
+                .arg(name)
+                .output()
+                .unwrap();
             let error = String::from_utf8_lossy(&output.stderr);
             assert!(output.status.success() || error.contains("must read a table that has windows"), "{name}: {error}");
             output.status.success()
