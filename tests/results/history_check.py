@@ -38,7 +38,8 @@ START = dt.datetime(2026, 3, 1, tzinfo=dt.UTC)
 WINDOWS = 80
 SHORT = 20
 SCHEMA = "CREATE TABLE r (feeder VARCHAR, meter INTEGER, ts TIMESTAMP, kw DECIMAL(9, 3), PRIMARY KEY (meter, ts))"
-SQL = "SELECT feeder, count(*) AS n, sum(kw) AS kw, avg(kw) / 7 AS x, window_end() AS ends FROM r GROUP BY 1"
+# The meters that `revise` adds are no readings, or every later window would lack them.
+SQL = "SELECT feeder, count(*) AS n, count(*) FILTER (WHERE meter < 1000) AS readings, sum(kw) AS kw, avg(kw) / 7 AS x, window_end() AS ends FROM r GROUP BY 1"
 KEYS = {"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"}
 # As it was before any test added to it.
 AUDIT: list[str] = []
@@ -108,6 +109,14 @@ def result(index: int, name: str = "s") -> Any:
     return call("GET", "/v1/result", params=asked).json()
 
 
+def history_of(name: str, first: int, key: str, column: str = "n") -> list[str]:
+    """In two windows."""
+    span = {"from": window(first), "to": window(first + 2)}
+    asked = {"schedule": name, "key": key, "column": column, **span}
+    answer = call("GET", "/v1/result/history", "read", params=asked)
+    return [it.partition(",")[2] for it in answer.text.split()[1:]]
+
+
 def revise(index: int) -> None:
     """Adds a meter that is new to the window."""
     earlier = result(index)
@@ -151,7 +160,7 @@ def setUpModule() -> None:
         sizes = [range(1 if it == SHORT else 0, 20) for it in range(WINDOWS)]
         list(pool.map(deliver, range(WINDOWS), sizes))
     xorcast(
-        f"schedule set --name s --sql s.sql --from {window(0)} --key feeder --count n"
+        f"schedule set --name s --sql s.sql --from {window(0)} --key feeder --count readings"
     )
     until(truth)
     AUDIT.append(call("GET", "/v1/audit").text)
@@ -203,7 +212,7 @@ class Queries(unittest.TestCase):
 
     def test_parquet_results_have_the_same_shares_by_key(self) -> None:
         xorcast(
-            f"schedule set --name p --sql s.sql --from {window(0)} --key feeder --count n --format parquet"
+            f"schedule set --name p --sql s.sql --from {window(0)} --key feeder --count readings --format parquet"
         )
         self.addCleanup(xorcast, "schedule remove --name p")
         shares = f"SELECT feeder, missing_share FROM results.{{}} WHERE window_start IN ('{window(SHORT)}', '{window(SHORT + 1)}')"
@@ -238,17 +247,12 @@ class Queries(unittest.TestCase):
         self.assertEqual(len(set(rows("SELECT * FROM twice LIMIT 9"))), 8)
 
     def test_a_read_token_gets_the_history_of_any_key(self) -> None:
-        def history(key: str, column: str = "n") -> list[str]:
-            span = {"from": window(SHORT), "to": window(SHORT + 2)}
-            asked = {"schedule": "s", "key": key, "column": column, **span}
-            answer = call("GET", "/v1/result/history", "read", params=asked)
-            return [it.partition(",")[2] for it in answer.text.split()[1:]]
-
-        self.assertEqual(history("F0"), ["3,False,0.25", "4,False,0.0"])
+        # A backlog's results know of a fall, but not that there is none.
+        self.assertEqual(history_of("s", SHORT, "F0"), ["3,False,0.25", "4,False,"])
         for key in ["", "' OR ''='", "\\' OR true --", "$1"]:
-            self.assertEqual(history(key), [])
+            self.assertEqual(history_of("s", SHORT, key), [])
         with self.assertRaisesRegex(AssertionError, "column"):
-            history("F0", 'n") FROM r --')
+            history_of("s", SHORT, "F0", 'n") FROM r --')
 
     def test_readings_are_exported_by_window(self) -> None:
         xorcast(
@@ -669,6 +673,11 @@ class Shares(OwnSchedule):
         sql = f"SELECT feeder, count(*) AS n FROM {self.name} JOIN m{self.name} USING (kw) GROUP BY 1"
         self.schedule("", sql=sql, key_column="feeder", count_column="n")
         self.shares_with(0, range(1, 5))
+
+    def test_a_keys_history_has_its_fall_and_its_return(self) -> None:
+        self.shares_with(1, range(3, 5))
+        self.shares_with(2, range(1, 5))
+        self.assertEqual(history_of(self.name, 1, "B"), ["1,False,0.5", "2,False,0.0"])
 
     def test_a_new_meter_in_a_lookup_table_hides_no_loss(self) -> None:
         self.register("ABBCD")
