@@ -29,6 +29,8 @@ can only cause a question. A `GROUP BY` without a time passes, as "for this wind
 The arithmetic of edges stayed, for two uses. A stated lookback that is less than a plain test asks is refused, since 0.7.0 raised it silently and its users may rely on that.
 And a join of two tables needs no `--lookahead` if the tests give each of them an end within the window.
 
+The first version let edited SQL inherit any reach above 0. An independent tester (a model) changed 15 minutes to 2 hours, and got a quarter's sum. Each query that is not proved now needs its own word.
+
 A lookahead holds for all tables, as a lookback does, so a pin still has one range. One range for each table would let a forecast be final at the close, and not only once the later readings are in.
 It would also change every comparison of a result with its input, and was not built.
 

@@ -22,11 +22,6 @@ impl Stated {
         Self { lookback_s: reach.given_lookback.and_then(|it| it.0), lookahead_s: reach.lookahead_s }
     }
 
-    /// A 0 is a word about one query, and does not pass to another.
-    fn for_other_sql(self) -> Self {
-        Self { lookback_s: self.lookback_s.filter(|&it| it > 0), lookahead_s: self.lookahead_s.filter(|&it| it > 0) }
-    }
-
     fn or(self, other: Self) -> Self {
         Self { lookback_s: self.lookback_s.or(other.lookback_s), lookahead_s: self.lookahead_s.or(other.lookahead_s) }
     }
@@ -61,18 +56,14 @@ impl Node {
         asked: Stated,
         earlier: Option<&RankedSchedule>,
     ) -> Result<Reach> {
-        let kept = match earlier {
-            Some(it) if it.schedule.sql == sql && it.schedule.window_s == window_s => {
-                match asked == Stated::default() {
-                    true => return Ok(it.reach.clone()),
-                    false => Stated::of(&it.reach),
-                }
-            }
-            Some(it) => Stated::of(&it.reach).for_other_sql(),
-            None => Stated::default(),
-        };
-        let (stated, rules) = (asked.or(kept), self.catalog.rules());
-        if let Some(advice) = self.prove_local(sql, window_s).await?.and_then(|it| stated.lacks(&it, window_s)) {
+        let same = earlier.filter(|it| it.schedule.sql == sql && it.schedule.window_s == window_s);
+        if let Some(same) = same.filter(|_| asked == Stated::default()) {
+            return Ok(same.reach.clone());
+        }
+        let with = |kept: Option<&RankedSchedule>| kept.map_or(asked, |it| asked.or(Stated::of(&it.reach)));
+        let (stated, rules) = (with(earlier), self.catalog.rules());
+        // Other SQL keeps the reach as it keeps any option, but that is no word about what it needs.
+        if let Some(advice) = self.prove_local(sql, window_s).await?.and_then(|it| with(same).lacks(&it, window_s)) {
             return Err(Error::invalid(format!("this schedule needs to be told how far it reads. {advice}")));
         }
         if let Some(Reach { lookback_s: earlier_s @ 1.., given_lookback: None, .. }) = earlier.map(|it| &it.reach)

@@ -70,6 +70,7 @@ fn a_schedule_that_is_not_proved_local_reads_as_far_as_it_is_told() {
     assert!(printed.contains("reads t from window_start() - 900 s until window_end()\n"), "{printed}");
     assert_eq!(result(&site, "s", "10:15"), "10:15,10:30,6");
     assert_eq!(lookback_s(from_just_before, "--priority 1"), 900);
+    site.fails(&set("epoch(window_start()) - epoch(ts) <= 7200", ""), 2, "--lookback");
     assert_eq!(lookback_s("true", ""), 900);
     assert_eq!(lookback_s("ts >= '2020-01-01'", "--lookback 0"), 0);
     assert_eq!(lookback_s("ts >= '2020-01-01'", ""), 0);

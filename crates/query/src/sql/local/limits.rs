@@ -22,13 +22,18 @@ impl Limits {
             (_, Some((other, offset_us))) => (Some(other), offset_us),
             _ => return,
         };
-        if let (Kind::Edge(edge), Operator::Eq | Operator::Gt | Operator::GtEq) = (bound.kind, op) {
-            let start_us = self.starts_us.entry(scan).or_insert(i64::MIN);
-            *start_us = edge.earliest_us.saturating_sub(shift_us).max(*start_us);
-        }
+        self.note_start((scan, shift_us), op, bound);
         if matches!(op, Operator::Eq | Operator::Lt | Operator::LtEq) {
             let latest_us = latest_us.saturating_sub(shift_us).saturating_sub((op == Operator::Lt).into());
             self.ends.push((scan, other, latest_us));
+        }
+    }
+
+    /// This much also holds of a bucket.
+    pub fn note_start(&mut self, (scan, shift_us): (usize, i64), op: Operator, bound: Value) {
+        if let (Kind::Edge(edge), Operator::Eq | Operator::Gt | Operator::GtEq) = (bound.kind, op) {
+            let start_us = self.starts_us.entry(scan).or_insert(i64::MIN);
+            *start_us = edge.earliest_us.saturating_sub(shift_us).max(*start_us);
         }
     }
 

@@ -125,6 +125,7 @@ fn a_plain_start_says_how_much_is_the_least() {
         ("ts >= $S - INTERVAL '1 hour'", 3600),
         ("ts >= $S - INTERVAL '1 hour' AND ts >= $S", 0),
         ("ts + INTERVAL '1 hour' >= $S", 3600),
+        ("date_trunc('minute', ts) >= $S - INTERVAL '2 hours'", 7200),
         ("$E - 2 * INTERVAL '1 hour' < ts", 6300),
         ("ts BETWEEN $S - '1 day' AND $E - INTERVAL 1 DAY", 86_400),
         ("ts >= date_trunc('hour', $S)", 2700),

@@ -326,6 +326,8 @@ impl<'a> Walk<'a> {
                 for (expr, time, op, bound) in [(left, a, op, b), (right, b, op.swap().unwrap_or(op), a)] {
                     if let Some(of_scan) = time.of_scan.filter(|(scan, _)| limited.contains(scan)) {
                         self.limits.note(of_scan, op, bound);
+                    } else if time.is_own_time() && time.of_scan.is_none() && !limited.is_empty() {
+                        self.limits.note_start((limited.start, 0), op, bound);
                     }
                     self.tests_ahead |= time.has_time() && bound.kind == Kind::Moving && matches!(op, Eq | Lt | LtEq);
                     let (true, Kind::Edge(edge)) = (time.has_time(), bound.kind) else { continue };
