@@ -159,3 +159,15 @@ fn every_parser_reads_a_fraction_alike() {
         );
     }
 }
+
+#[test]
+fn a_date_beside_an_instant_starts_in_its_zone() {
+    let instant = "(v AT TIME ZONE 'Europe/Paris')";
+    for (expr, right) in [
+        (format!("{instant} >= DATE '2026-07-01'"), "True"),
+        (format!("{instant} BETWEEN {instant}::DATE AND DATE '2026-07-02'"), "True"),
+        (format!("epoch({instant} - {instant}::DATE)"), "1800.0"),
+    ] {
+        assert_eq!(answer("(v TIMESTAMP)", &["2026-07-01 00:30"], &expr), [right], "{expr}");
+    }
+}

@@ -54,6 +54,13 @@ fn type_among(own: &DataType, all: &[DataType], meeting: Meeting) -> DataType {
 
 /// Returns whether it cast `expr`.
 fn bring(expr: &mut Expr, all: &[DataType], meeting: Meeting, schema: &DFSchema) -> bool {
+    if meeting == Meeting::AsOperands
+        && let Some(instant) = all.iter().find(|it| zones::has_own_zone(it))
+        && matches!(expr.get_type(schema), Ok(DataType::Date32))
+    {
+        *expr = zones::midnight(std::mem::take(expr), instant);
+        return true;
+    }
     // DataFusion would drop an instant's zone beside a date, though not beside its midnight.
     if meeting == Meeting::InOneColumn
         && all.iter().any(zones::is_instant)

@@ -163,7 +163,7 @@ fn the_hourly_recipe_follows_the_results_that_it_reads() {
     site.fails(&format!("{set} hourly --sql circle.sql"), 2, "made before it");
     site.fails(&format!("{set} odd --sql hourly.sql --every 1000"), 2, "whole windows");
     site.fails(&format!("{set} long --sql load.sql --lookback 604800"), 2, "retention");
-    site.fails(&format!("{set} weekly --sql weekly.sql --every 7200"), 2, "another length");
+    site.fails(&format!("{set} weekly --sql weekly.sql --every 7200 --lookback 604800"), 2, "another length");
     site.write("taken.sql", "CREATE TABLE \"results.x\" (a INTEGER)");
     site.fails("table create --cluster c --schema taken.sql", 2, "kept for");
 }

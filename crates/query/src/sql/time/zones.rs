@@ -5,7 +5,7 @@ use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::utils::{base_type, list_ndims};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
 use datafusion::logical_expr::planner::RawScalarExpr;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit};
 use itertools::Itertools;
 
 use super::clock::{self, Repeated};
@@ -88,6 +88,14 @@ fn without_idle_cast(mut value: Expr, schema: &DFSchema) -> Expr {
         _ => {}
     }
     value
+}
+
+/// A date's start in the zone of an instant. If that has none, [`check`] refuses the cast.
+pub fn midnight(date: Expr, instant: &DataType) -> Expr {
+    match instant {
+        DataType::Timestamp(_, Some(zone)) if &**zone != NO_ZONE => TIMEZONE.call(vec![lit(&**zone), date]),
+        _ => cast(date, in_no_zone()),
+    }
 }
 
 pub fn has_own_zone(data_type: &DataType) -> bool {
