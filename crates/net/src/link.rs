@@ -263,37 +263,37 @@ impl Link {
 
     /// The latest that we have heard of.
     pub fn incarnation(&self, node: NodeId) -> Option<Incarnation> {
-        self.shared().endpoint.lock().incarnation_of(node)
+        self.shared().endpoint().incarnation_of(node)
     }
 
     /// Some boxes of our segment get a copy of their own of each frame, since multicast is limited or does not reach them.
     pub fn multicast_is_failing(&self) -> bool {
-        self.shared().endpoint.lock().multicast_is_failing()
+        self.shared().endpoint().multicast_is_failing()
     }
 
     /// A switch of our segment lets only a little multicast through, so all its boxes send unicast.
     pub fn multicast_is_limited(&self) -> bool {
-        self.shared().endpoint.lock().multicast_is_limited()
+        self.shared().endpoint().multicast_is_limited()
     }
 
     /// A switch has lately dropped some of this box's multicast, but too little for unicast to take over.
     pub fn multicast_is_thinned(&self) -> bool {
-        self.shared().endpoint.lock().multicast_is_thinned()
+        self.shared().endpoint().multicast_is_thinned()
     }
 
     /// The boxes of the whole grid that are up, but have lately missed a fifth or more of their roll calls.
     pub fn lossy(&self) -> BTreeSet<NodeId> {
-        let lossy = self.shared().endpoint.lock().lossy().clone();
+        let lossy = self.shared().endpoint().lossy().clone();
         lossy.into_iter().filter(|&node| self.is_up(node)).collect()
     }
 
     /// The ways from this box that have been found to drop long packets. Only long messages can show that.
     pub fn narrow_paths(&self) -> Vec<NarrowPath> {
-        self.shared().endpoint.lock().paths().narrow()
+        self.shared().endpoint().paths().narrow()
     }
 
     pub(crate) fn is_searching_paths(&self) -> bool {
-        self.shared().endpoint.lock().paths().is_searching()
+        self.shared().endpoint().paths().is_searching()
     }
 
     /// How many times longer than usual the link's timeouts are. It is 1 unless some segment's share is below 5 Mbit/s.
@@ -302,7 +302,7 @@ impl Link {
     }
 
     pub fn counters(&self) -> Counters {
-        self.shared().endpoint.lock().counters()
+        self.shared().endpoint().counters()
     }
 }
 

@@ -1,7 +1,11 @@
 //! Work on the link's own thread, which runs on time however busy the box is. It is for telling a busy box from a
 //! failed one, and must never block or take long.
 
+use std::future::ready;
+use std::sync::Arc;
+
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio_util::task::AbortOnDropHandle;
 use xorcast_model::NodeId;
 
@@ -22,7 +26,9 @@ impl Link {
         service: Service,
         answer: impl Fn(NodeId, Bytes) -> Bytes + Send + Sync + 'static,
     ) {
-        self.shared().handlers.write().on_own_thread.insert(service);
-        self.serve(service, move |from, request| std::future::ready(answer(from, request)));
+        let mut handlers = self.shared().handlers.write();
+        if !self.shared().stop.is_cancelled() {
+            handlers.on_own_thread.insert(service, Arc::new(move |from, request| ready(answer(from, request)).boxed()));
+        }
     }
 }

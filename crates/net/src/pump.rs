@@ -1,7 +1,7 @@
 //! The task that joins the protocol to a driver, a clock and the handlers.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::collections::BTreeMap;
+use std::sync::{Arc, MutexGuard, OnceLock, PoisonError};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -29,7 +29,7 @@ pub type SprayHandler = Arc<dyn Fn(NodeId, Bytes) + Send + Sync>;
 #[derive(Default)]
 pub struct Handlers {
     pub calls: BTreeMap<Service, Handler>,
-    pub on_own_thread: BTreeSet<Service>,
+    pub on_own_thread: BTreeMap<Service, Handler>,
     pub sprays: BTreeMap<Service, SprayHandler>,
 }
 
@@ -47,7 +47,8 @@ pub struct Shared {
     pub tickets: Mutex<Tickets>,
     pub health: watch::Sender<Arc<Health>>,
     pub stop: CancellationToken,
-    pub endpoint: Mutex<Endpoint>,
+    /// Not `parking_lot`'s, which hands itself to a waiting thread. If that is short of a core, the link waits with it.
+    endpoint: std::sync::Mutex<Endpoint>,
     /// Of any thread, and of the link's alone.
     pub own_stalls: Mutex<OwnStalls>,
     pub link_stalls: Mutex<OwnStalls>,
@@ -64,7 +65,7 @@ impl Shared {
     pub fn new(identity: Identity, topology: Arc<Topology>, keys: &KeyRing) -> Result<Arc<Self>, ConfigError> {
         Ok(Arc::new(Self {
             id: identity.node,
-            endpoint: Mutex::new(Endpoint::new(identity, topology.clone(), keys)?),
+            endpoint: Endpoint::new(identity, topology.clone(), keys)?.into(),
             topology: RwLock::new(topology),
             handlers: RwLock::default(),
             tickets: Mutex::default(),
@@ -80,13 +81,17 @@ impl Shared {
         }))
     }
 
+    pub fn endpoint(&self) -> MutexGuard<'_, Endpoint> {
+        self.endpoint.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub fn own_runtime(&self) -> &Handle {
         self.own_runtime.get().unwrap_or(&self.runtime)
     }
 
     /// Gives the protocol an input. The pump then does what follows from it.
     pub fn input<T>(&self, input: impl FnOnce(&mut Endpoint) -> T) -> T {
-        let mut endpoint = self.endpoint.lock();
+        let mut endpoint = self.endpoint();
         endpoint.advance(self.started.elapsed());
         let result = input(&mut endpoint);
         drop(endpoint);
@@ -127,7 +132,7 @@ impl Shared {
                 arrived.drain(..).for_each(|datagram| inbox.push(now, datagram));
                 arrived.shrink_to(IDLE_ROOM_FRAMES);
                 let output = {
-                    let mut endpoint = self.endpoint.lock();
+                    let mut endpoint = self.endpoint();
                     endpoint.advance(now);
                     if is_swamped {
                         endpoint.note_swamped();
@@ -188,7 +193,12 @@ impl Shared {
         request: Bytes,
         done: impl FnOnce(Result<Bytes, CallError>) + Send + 'static,
     ) -> AbortHandle {
-        let (handler, stop) = (self.handlers.read().calls.get(&service).cloned(), self.stop.clone());
+        let (handlers, stop) = (self.handlers.read(), self.stop.clone());
+        let (handler, runtime) = match handlers.on_own_thread.get(&service) {
+            Some(handler) => (Some(handler.clone()), self.own_runtime()),
+            None => (handlers.calls.get(&service).cloned(), &self.runtime),
+        };
+        drop(handlers);
         let task = async move {
             let Some(handler) = handler else { return };
             tokio::select! { biased;
@@ -198,8 +208,7 @@ impl Shared {
                 }
             }
         };
-        let is_own = self.handlers.read().on_own_thread.contains(&service);
-        if is_own { self.own_runtime() } else { &self.runtime }.spawn(task).abort_handle()
+        runtime.spawn(task).abort_handle()
     }
 }
 
