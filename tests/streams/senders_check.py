@@ -473,7 +473,6 @@ class Loads(unittest.TestCase):
             )
             with db.cursor().copy("COPY german FROM STDIN") as copy:
                 copy.write_row(("d", iso(START), 2.125))
-            db.execute("SET xorcast.values = as_in_files")
             with db.cursor().copy("COPY german FROM STDIN CSV DELIMITER ';'") as copy:
                 copy.write(f"e;{iso(START)};1.000,5\n")
         self.assertEqual(totals("german"), "5,1004.593")

@@ -41,7 +41,7 @@ impl Doubts {
             let text = || String::from_utf8_lossy(&cell[..cell.len().min(SHOWN_BYTES_MAX)]);
             let (queries, files) = match moved {
                 _ if cell.is_empty() => continue,
-                Some(Rereading::Thousands) if cell.contains(&b'.') => ("a fraction", "thousands"),
+                Some(Rereading::Thousands) if may_be_fraction(cell) => ("a fraction", "thousands"),
                 Some(Rereading::IntervalEnd) => ("its interval's start", "its end"),
                 Some(Rereading::LocalTime) if !has_offset(&text()) => ("UTC", "local time"),
                 _ => continue,
@@ -54,6 +54,11 @@ impl Doubts {
         }
         Ok(())
     }
+}
+
+/// `1.000,5` and `1.000.000` have only one meaning.
+fn may_be_fraction(cell: &[u8]) -> bool {
+    cell.contains(&b'.') && String::from_utf8_lossy(cell).trim().parse::<f64>().is_ok()
 }
 
 /// A line of CSV that the table would skip in a file may as well be a row that a program sends.
