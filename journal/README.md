@@ -23,6 +23,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Confirming tables](confirming-tables.md) | Nothing is final or current after a lost history until an operator says so |
 | [Late switches](late-switches.md) | A lookup version that holds from an earlier time |
 | [Encrypted backups](encrypted-backups.md) | A key for each file, and keyed names |
+| [Moving the lead](moving-the-lead.md) | One rule, evidence from the link's thread, air for consensus, and a quorum of witnesses by segment |
 | [Lateness makes no work](lateness-makes-no-work.md) | A first job commits, and a new leader surveys later |
 | [Charging for processors](charging-for-processors.md) | The main job in the simulator: its costs, the collapse before and after, and exact replay |
 
