@@ -46,7 +46,7 @@ pub use crate::desk::{NoFigures, Question, Shift};
 pub use crate::figures::{FIGURES_BYTES_MAX, Figures, Label};
 pub use crate::island::{Gathered, Island};
 pub use crate::notes::{Note, Offer};
-pub use crate::shares::{Due, FirstLook, Tally, Usual, progress, tally};
+pub use crate::shares::{Due, FirstLook, Tally, Usual, count_in, progress, tally};
 
 /// Closed windows that have live results, unless they are shorter than [`RECENT_S_MIN`] together.
 const RECENT_WINDOWS: i64 = 4;

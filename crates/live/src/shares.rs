@@ -199,6 +199,11 @@ impl Usual {
     }
 }
 
+/// A whole number of any type, since a division gives a DOUBLE.
+pub fn count_in(cell: &str) -> Option<u64> {
+    cell.parse::<f64>().ok().filter(|it| *it >= 0.0 && it.fract() == 0.0).map(|it| it as u64)
+}
+
 pub fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally, String> {
     let mut reader = csv::Reader::from_reader(output);
     let header = reader.headers().map_err(|error| error.to_string())?;
@@ -210,9 +215,7 @@ pub fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally, String> {
     let mut tally = BTreeMap::<String, u64>::new();
     for row in reader.records() {
         let row = row.map_err(|error| error.to_string())?;
-        // A division gives a DOUBLE.
-        let rows = row[count].parse::<f64>().ok().filter(|it| *it >= 0.0 && it.fract() == 0.0);
-        let rows = rows.ok_or_else(|| format!("{:?} is not a count", coverage.count))? as u64;
+        let rows = count_in(&row[count]).ok_or_else(|| format!("{:?} is not a count", coverage.count))?;
         let sum = tally.entry(row[key].to_owned()).or_default();
         *sum = sum.saturating_add(rows);
         if tally.len() > KEYS_MAX {

@@ -117,8 +117,8 @@ impl Node {
         };
         // Other SQL may lack the columns.
         let (own, tallies, other_tallies) = join3(tally(job), tally_all(&alike), tally_all(&others)).await;
-        let mut all = alike.iter().zip(&tallies).chain(others.iter().zip(&other_tallies));
-        let lacks_peak = all.any(|((it, _), tally)| tally.is_none() && baselines.lasting.contains(&it.id));
+        let lacks_peak = other_tallies.iter().any(Option::is_none)
+            || alike.iter().zip(&tallies).any(|((it, _), tally)| tally.is_none() && baselines.lasting.contains(&it.id));
         let has_all = tallies.iter().all(Option::is_some);
         let Some(own) = own.filter(|_| has_all || job.is_provisional()) else { return Ok(overall(missing_share)) };
         let (alike, tallies): (Vec<_>, Vec<_>) =

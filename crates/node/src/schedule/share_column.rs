@@ -52,7 +52,7 @@ impl Counts {
             if !self.counted.contains(&edition) {
                 continue;
             }
-            let count = str::from_utf8(count).ok().and_then(|it| it.parse().ok()).unwrap_or(NO_COUNT);
+            let count = str::from_utf8(count).ok().and_then(xorcast_live::count_in).unwrap_or(NO_COUNT);
             let key = if self.are_totals { &[] } else { key };
             if !self.by_key.contains_key(key) {
                 self.by_key.insert(key.to_vec(), Vec::new());
@@ -149,6 +149,7 @@ impl Shares {
                 let (evidence, moved) = self.moved.get(&window).copied().unwrap_or((*evidence, None));
                 let is_known = |it: &Edition| counts.counted.contains(it);
                 let is_blind = alike.is_empty() && !others.is_empty() && !others.iter().any(is_known);
+                let evidence = evidence.unless_partial(due.is_none() && !others.iter().all(is_known));
                 let usual = match due {
                     Some(due) => due.of(key, (window, *revision)).map(Usual::stated),
                     None if is_blind || !alike.iter().all(is_known) => None,
