@@ -11,6 +11,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 
 | Entry | Finding |
 |---|---|
+| [Rules by name](rules-by-name.md) | One table says which cluster version brought which rule, and stored logs keep the older ones exact |
 | [What a load vouches for](load-debts.md) | Only its rows and the times that it states. A withdrawn file is a debt that only a later word pays |
 | [Who feeds a table's spools](declared-sources.md) | The table says so, and silent boxes are asked again just before a job |
 | [Stated reach](stated-reach.md) | SQL is proved to stay in its window, or its author says how far it reads |
