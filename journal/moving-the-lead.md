@@ -85,3 +85,17 @@ An independent tester (a model) cut 25 boxes off from two segments of 4. Those h
 | **Most boxes of most segments suffice, if they are more than s. A start waits unless the silent boxes are no quorum** | Chosen. It changes nothing on an even grid, where a quarter is still needed |
 
 The price is on uneven grids: after a power cut, the log may wait for boxes of small segments.
+
+## The tail behind a failing uplink (open)
+
+`a_leader_behind_a_failing_uplink_...` demands one term, a successor within 6 s and under 2 s without a leader, in 18 cases. It failed once in the full checks, and then in 9 of 96 runs
+of the same program, since its seeds did not fix the runtime's own random choices. So about one case in 200 misses those limits, and the worst times above are too good.
+
+| Uplink | Misses | Longest until a successor | Longest without a leader |
+|---|---|---|---|
+| Loses 65% | 1 | 4.2 s | 2.1 s |
+| Loses 80% | 7 | 15.4 s, in two terms | 8.9 s |
+| Carries 256 kbit/s | 1 | 6.4 s | none |
+
+The test now seeds the runtime, with its limits, workload and seeds as they were. That makes a run replay, and mends nothing: it samples the same 18 cases each time. A second reader (a model) found that less strict,
+so a `known_issue_` test replays the 4 of 900 seeded cases that miss the same limits. The test of strikes is seeded too. The cause was not traced.

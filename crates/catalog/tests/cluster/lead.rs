@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use tokio::runtime::{Builder, RngSeed};
 use xorcast_catalog::{Role, Wish};
 
 use crate::harness::*;
@@ -10,6 +11,13 @@ use crate::strikes::*;
 
 const WIDE: Site = Site { segments: 25, boxes_per_segment: 2, s: 12, has_field_links: false };
 const SMALL: Site = Site { segments: 4, boxes_per_segment: 4, s: 3, has_field_links: false };
+
+/// The runtime makes random choices too, so without this a seed would not name one run.
+fn replay<T>(seed: u64, story: impl Future<Output = T>) -> T {
+    let mut builder = Builder::new_current_thread();
+    builder.enable_time().start_paused(true).rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()));
+    builder.build().unwrap().block_on(story)
+}
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_control_traffic_costs_neither_the_lead_nor_much_time() {
@@ -34,25 +42,38 @@ async fn a_busy_leader_stays_and_a_stuck_one_goes() {
     assert!(found.took < Duration::from_secs(4), "{found:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_strike_costs_one_quick_election_even_after_a_busy_time() {
+#[test]
+fn a_strike_costs_one_quick_election_even_after_a_busy_time() {
     for seed in 0..3 {
         for (has_field_links, has_been_busy, limit_ms) in [(false, true, 600), (true, false, 1_050)] {
-            let found = strike(Site { has_field_links, ..WIDE }, 0, has_been_busy, seed).await;
+            let found = replay(seed, strike(Site { has_field_links, ..WIDE }, 0, has_been_busy, seed));
             assert!(found.terms == 1 && found.took < Duration::from_millis(limit_ms), "seed {seed}: {found:?}");
         }
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_leader_behind_a_failing_uplink_leads_until_a_sound_voter_takes_over() {
+#[test]
+fn a_leader_behind_a_failing_uplink_leads_until_a_sound_voter_takes_over() {
     for uplink in [Uplink::Loses(0.65), Uplink::Loses(0.8), Uplink::Carries { bits_per_second: 256_000 }] {
         for seed in 0..6 {
-            let found = spoil_uplink(SMALL, uplink, seed).await;
-            let is_smooth = found.terms == 1 && found.leaderless < Duration::from_secs(2);
-            assert!(is_smooth && found.took < Duration::from_secs(6), "{uplink:?}, seed {seed}: {found:?}");
+            let found = replay(seed, spoil_uplink(SMALL, uplink, seed));
+            assert!(is_prompt(&found), "{uplink:?}, seed {seed}: {found:?}");
         }
     }
+}
+
+/// These are all that miss, of 300 seeds for each of those uplinks.
+#[test]
+fn known_issue_a_leader_behind_a_failing_uplink_is_sometimes_replaced_late() {
+    let (lossy, thin) = (Uplink::Loses(0.8), Uplink::Carries { bits_per_second: 256_000 });
+    for (uplink, seed) in [(lossy, 48), (lossy, 288), (thin, 89), (thin, 268)] {
+        let found = replay(seed, spoil_uplink(SMALL, uplink, seed));
+        assert!(!is_prompt(&found), "{uplink:?}, seed {seed}: {found:?}");
+    }
+}
+
+fn is_prompt(found: &Succession) -> bool {
+    found.terms == 1 && found.leaderless < Duration::from_secs(2) && found.took < Duration::from_secs(6)
 }
 
 #[tokio::test(start_paused = true)]

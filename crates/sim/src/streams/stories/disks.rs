@@ -179,6 +179,21 @@ fn a_box_that_hears_no_other_answers_for_no_rows() {
     }
 }
 
+/// Every box has then seen just what it would have if the holder had lost power when the image was taken.
+#[test]
+fn known_issue_with_lone_writes_an_image_of_a_disk_hides_rows_that_no_other_box_heard_of() {
+    play_alone(async |story| {
+        story.hold_rows().await;
+        story.strike(Fault::Partition, &[HOLDER]);
+        story.lose_a_row().await;
+        story.relieve(Fault::Partition, &[HOLDER]).await;
+        story.relieve(Fault::Crash, &[HOLDER]).await;
+        story.write(HOLDER, Ack::Box, 14..=900).await;
+        wait(10).await;
+        assert_eq!(story.first_window().await, (899, true));
+    });
+}
+
 #[test]
 fn a_box_without_witnesses_answers_once_the_log_has_its_rows() {
     play_on(Grid::uniform(15, 1), "", async |story| {
