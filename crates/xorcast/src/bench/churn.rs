@@ -16,6 +16,8 @@ use crate::cluster::Cluster;
 const TERM_BEGINS: &str = "xorcast_node::runner: leading";
 const TERM_ENDS: &str = "xorcast_node::runner: no longer leading";
 const JOB_IS_PINNED: &str = "xorcast_schedule::submitter: scheduled job=\"";
+/// A leader may be killed before it has said that it pinned a job, which its successor then runs.
+const JOB_RUNS: &str = "xorcast_node::commit: running job=\"";
 
 /// On some boxes, in some time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,7 +54,8 @@ impl Churn {
             let is_sound = struck_unix_s.is_none_or(|struck| at < struck);
             churn.new_terms += usize::from(message.starts_with(TERM_BEGINS));
             churn.unprovoked_changes += usize::from(message.starts_with(TERM_ENDS) && is_sound);
-            churn.jobs.extend(message.strip_prefix(JOB_IS_PINNED).and_then(|it| Some(it.split_once('"')?.0.into())));
+            let id_after = |prefix| Some(message.strip_prefix(prefix)?.split_once('"')?.0.to_owned());
+            churn.jobs.extend(id_after(JOB_IS_PINNED).or(id_after(JOB_RUNS).filter(|id| id.contains('@'))));
         }
         churn
     }
@@ -91,5 +94,12 @@ mod tests {
         let log = String::from_iter(messages.into_iter().enumerate().map(line));
         let churn = Churn::in_log(&log, &(2.0..9.0), Some(5.0));
         assert_eq!((churn.new_terms, churn.unprovoked_changes), (2, 1));
+    }
+
+    #[test]
+    fn a_scheduled_job_counts_though_only_a_later_leader_tells_of_it() {
+        let line = |id| format!("1970-01-01T00:00:01.000000Z  INFO {JOB_RUNS}{id}\" attempt=1\n");
+        let churn = Churn::in_log(&["load@1", "by-hand"].map(line).concat(), &(0.0..9.0), None);
+        assert_eq!(Vec::from_iter(churn.jobs), ["load@1"]);
     }
 }
