@@ -22,6 +22,7 @@ pub mod sim;
 mod stragglers;
 mod survey;
 mod types;
+mod urgency;
 
 pub use cohort::{Cohort, Tolerance};
 pub use config::{BoxConfig, ClusterKey, ConfigError, KeyRing, Medium, NetworkConfig, SegmentConfig};
@@ -34,5 +35,6 @@ pub use types::{
     Airtime, CallError, Class, Counters, Health, Incarnation, MESSAGE_BYTES_MAX, NarrowPath, SPRAY_BYTES_MAX,
     SegmentTraffic, Service,
 };
+pub use urgency::Urgency;
 #[doc(hidden)]
 pub use {emulator::fuzz as fuzz_emulator, protocol::fuzz as fuzz_protocol};
