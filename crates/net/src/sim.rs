@@ -19,8 +19,9 @@ use xorcast_model::{Grid, NodeId, SegmentId};
 use crate::channel::Channel;
 use crate::driver::{Addresses, Driver};
 use crate::protocol::{
-    Audience, DATAGRAM_BYTES_MAX, Datagram, FRAMING_BYTES, Header, IP_AND_UDP_BYTES, Identity, Time, Topology,
+    Audience, DATAGRAM_BYTES_MAX, Datagram, FRAMING_BYTES, Header, IP_AND_UDP_BYTES, Identity, Time, Topology, Wiretap,
 };
+pub use crate::protocol::Subject;
 pub use crate::pump::Handler;
 use crate::pump::Shared;
 use crate::{Class, ClusterKey, Incarnation, KeyRing, Link, SegmentTraffic, Service};
@@ -97,6 +98,19 @@ fn happens(random: &mut SmallRng, share: f64) -> bool {
     share > 0.0 && random.random_bool(share)
 }
 
+/// A frame that its sender's segment carries.
+pub struct Tapped<'a> {
+    pub from: NodeId,
+    /// `None` for multicast.
+    pub to: Option<NodeId>,
+    pub class: Class,
+    /// With its framing.
+    pub bytes: u64,
+    pub subject: Subject<'a>,
+}
+
+type Listener = Box<dyn FnMut(Tapped<'_>) + Send>;
+
 enum Hop {
     /// Into the queue of the receiver's segment.
     Enter(NodeId, Bytes),
@@ -141,7 +155,8 @@ struct State {
     boots: u64,
     recording: Option<Vec<(NodeId, Bytes)>>,
     digest: u64,
-    unicast_bytes: FxHashMap<NodeId, u64>,
+    wiretap: Wiretap,
+    listener: Option<Listener>,
 }
 
 #[derive(Clone)]
@@ -186,7 +201,8 @@ impl Network {
             boots: 1 << 30,
             recording: None,
             digest: 0,
-            unicast_bytes: FxHashMap::default(),
+            wiretap: Wiretap::default(),
+            listener: None,
         }));
         tokio::spawn(carry(Arc::downgrade(&state), wake));
         Self(state)
@@ -211,6 +227,7 @@ impl Network {
         state.boots += 1;
         let incarnation = Incarnation::new(state.boots, state.random.random());
         let identity = Identity { node, incarnation, first_counter: state.random.random::<u64>() >> 1 };
+        state.wiretap.meet(identity, &Self::keys().keys[0]);
         let shared = Shared::new(identity, state.topology.clone(), &Self::keys()).expect("the box is in the grid");
         let (link, wake) = (Arc::downgrade(&shared), Arc::new(Notify::new()));
         state.ports.insert(node, Port { incarnation, link, inbox: Vec::new(), paused: false, wake: wake.clone() });
@@ -337,9 +354,9 @@ impl Network {
         self.0.lock().digest
     }
 
-    /// Those that the box has sent, and those that were sent to it.
-    pub fn unicast_bytes(&self, node: NodeId) -> u64 {
-        self.0.lock().unicast_bytes.get(&node).copied().unwrap_or(0)
+    /// Shows it every frame from now on. It must not use the network.
+    pub fn tap(&self, listener: impl FnMut(Tapped<'_>) + Send + 'static) {
+        self.0.lock().listener = Some(Box::new(listener));
     }
 
     /// Returns the datagrams that have arrived anywhere since the last such call, and goes on recording.
@@ -428,18 +445,20 @@ impl State {
         sent.1 > limit.frames
     }
 
-    fn send(&mut self, from: NodeId, Datagram { to, bytes, .. }: Datagram) {
+    fn send(&mut self, from: NodeId, datagram: Datagram) {
+        let (to, bytes) = (datagram.to, &datagram.bytes);
         // A frame ends with its tag, which depends on all of it.
         let tag = bytes.last_chunk().copied().map_or(0, u64::from_le_bytes);
         self.digest = FxBuildHasher.hash_one((self.digest, tag, self.started.elapsed()));
-        for end in to.into_iter().flat_map(|to| [from, to]) {
-            *self.unicast_bytes.entry(end).or_default() += (bytes.len() + FRAMING_BYTES) as u64;
-        }
-        if self.muted.contains(&from) || self.cable_drops(from, &bytes) {
+        if self.muted.contains(&from) || self.cable_drops(from, bytes) {
             return;
         }
-        let Some(at) = self.cross_segment_of(from, &bytes) else { return };
-        let (topology, datagram) = (self.topology.clone(), Bytes::from(bytes));
+        let Some(at) = self.cross_segment_of(from, bytes) else { return };
+        if let Some(listener) = &mut self.listener {
+            let subject = self.wiretap.read(&datagram).unwrap_or(Subject::Link("other"));
+            listener(Tapped { from, to, class: datagram.class, bytes: (bytes.len() + FRAMING_BYTES) as u64, subject });
+        }
+        let (topology, datagram) = (self.topology.clone(), Bytes::from(datagram.bytes));
         let segment = topology.grid.members[&from].segment;
         let joined = |state: &Self, node| {
             let is_from_side = state.side.contains(&from);

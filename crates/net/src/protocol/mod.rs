@@ -45,6 +45,7 @@ mod summaries;
 mod topology;
 mod trial;
 mod urgent;
+mod wiretap;
 
 pub use callee::RequestId;
 pub use caller::{Order, Ticket};
@@ -55,3 +56,4 @@ pub use endpoint::Endpoint;
 pub use header::{AUDIENCE_OFFSET, Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header, IP_AND_UDP_BYTES};
 pub use sprays::Spray;
 pub use topology::Topology;
+pub use wiretap::{Subject, Wiretap};
