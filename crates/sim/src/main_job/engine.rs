@@ -16,6 +16,7 @@ use xorcast_toy::Toy;
 use super::MainJob;
 use super::meters::Meters;
 use super::runs::{Form, HEADER, Run};
+use super::timeline::{Step as Phase, Timeline};
 
 // For each row. journal/charging-for-processors.md says where these come from.
 const PARSE_NS: u64 = 1_000;
@@ -39,6 +40,7 @@ pub struct Readings {
 #[derive(Default)]
 pub struct Tally {
     pub bytes: Worked,
+    pub timeline: Timeline,
     results: FxHashSet<Run>,
 }
 
@@ -70,7 +72,8 @@ fn read_all(form: Form, blobs: &[Blob]) -> Result<Vec<Run>> {
     Ok(runs)
 }
 
-fn print(results: Vec<Run>) -> Bytes {
+fn print(results: Vec<Run>, tally: &Mutex<Tally>) -> Bytes {
+    tally.lock().timeline.note(Phase::Printed, results.len() as u64);
     spend(PRINT_NS * results.len() as u64);
     String::from_iter(results.into_iter().map(Run::line)).into()
 }
@@ -180,7 +183,7 @@ impl Plan for Readings {
         sink: Sink<'_>,
     ) -> Result<()> {
         sink(self.output_header())?;
-        sink(print(read_all(Form::Result, &inputs[0])?))
+        sink(print(read_all(Form::Result, &inputs[0])?, &self.tally))
     }
 
     fn output_header(&self) -> Bytes {
@@ -214,8 +217,8 @@ impl Load {
     }
 
     /// A result is one row, however many it counts.
-    fn spend(&self, ns: u64, runs: impl Iterator<Item = Run>) {
-        spend_on_rows(ns, runs.map(|run| if self.splitters.is_some() { Run { rows: 1, ..run } } else { run }));
+    fn spend(&self, ns: u64, runs: impl Iterator<Item = Run>) -> u64 {
+        spend_on_rows(ns, runs.map(|run| if self.splitters.is_some() { Run { rows: 1, ..run } } else { run }))
     }
 }
 
@@ -228,7 +231,8 @@ impl Stage for Load {
         let mut runs = Vec::from_iter(chunks.iter().flat_map(|it| self.form().read(it)).map(|run| (token(run), run)));
         runs.sort_by_key(|it| it.0);
         runs.shrink_to_fit();
-        self.spend(MAP_NS, runs.iter().map(|it| it.1));
+        let rows = self.spend(MAP_NS, runs.iter().map(|it| it.1));
+        self.tally.lock().timeline.note(Phase::Mapped, if self.splitters.is_some() { 0 } else { rows });
         Ok(Arc::new(MappedRuns(self.form(), runs)))
     }
 
@@ -256,10 +260,11 @@ impl Stage for Load {
     fn reduce(&self, _: &[TokenRange], streams: Vec<Blob>, _: &AtomicBool, sink: Sink<'_>) -> Result<u64> {
         let runs = read_all(self.form(), &streams)?;
         if self.splitters.is_some() {
-            return sink(print(runs)).map(|()| 0);
+            return sink(print(runs, &self.tally)).map(|()| 0);
         }
-        self.spend(REDUCE_NS, runs.iter().copied());
+        let rows = self.spend(REDUCE_NS, runs.iter().copied());
         let (mut results, mut tally) = (Vec::new(), self.tally.lock());
+        tally.timeline.note(Phase::Reduced, rows);
         for group in runs.chunk_by(|a, b| a.key == b.key) {
             let result = group.iter().copied().fold(Run::default(), Run::plus);
             if !tally.results.insert(result) {

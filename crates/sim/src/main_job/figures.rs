@@ -3,10 +3,14 @@
 use std::fmt;
 use std::time::Duration;
 
+use super::timeline::Timeline;
+use super::traffic::Account;
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Figures {
     /// From the close until a client hears of it.
     pub first_result: Option<Duration>,
+    /// After a storm, the first with all files of the other segments.
     pub final_result: Option<Duration>,
     /// Until the client has all of the final one.
     pub last_byte: Option<Duration>,
@@ -22,11 +26,13 @@ pub struct Figures {
     /// From the close to the final result, on the segment that had most of it.
     pub control_air: Duration,
     pub rows_air: Duration,
-    /// Unicast from and to whichever box led, from the first file on.
-    pub leader_bytes: u64,
     /// Of all boxes.
     pub cpu_before_close: Duration,
     pub cpu_after_close: Duration,
+    /// After the close, of the box that used most.
+    pub busiest_cpu: Duration,
+    pub timeline: Timeline,
+    pub traffic: Account,
 }
 
 impl fmt::Display for Figures {
@@ -36,12 +42,15 @@ impl fmt::Display for Figures {
         let [first, last, whole] =
             [self.first_result, self.final_result, self.last_byte].map(|it| it.map_or("none".into(), s));
         let Self { terms, needless_changes, jobs, .. } = self;
+        writeln!(f, "\n{}\n{}", self.timeline, self.traffic)?;
         writeln!(f, "from the close: first result {first}, final {last}, its last byte {whole}")?;
         writeln!(f, "terms {terms}, changes of leader that no fault caused {needless_changes}, jobs {jobs}")?;
         let [input, shuffled, again] = [self.input_bytes, self.shuffled_bytes, self.bytes_reduced_again].map(mb);
         writeln!(f, "input {input}, shuffled {shuffled}, reduced again {again}")?;
         writeln!(f, "busiest air after the close: control {}, rows {}", s(self.control_air), s(self.rows_air))?;
-        writeln!(f, "the leader's bytes {}", mb(self.leader_bytes))?;
-        writeln!(f, "CPU before the close {}, after it {}", s(self.cpu_before_close), s(self.cpu_after_close))
+        let [all, rest] = [true, false].map(|with_listings| mb(self.traffic.leader_bytes(with_listings)));
+        writeln!(f, "the leader's bytes for the window {all}, without the log's entries and proposals {rest}")?;
+        let [before, after, busiest] = [self.cpu_before_close, self.cpu_after_close, self.busiest_cpu].map(s);
+        writeln!(f, "CPU before the close {before}, after it {after}, of which one box has {busiest}")
     }
 }

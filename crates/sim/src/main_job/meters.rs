@@ -44,14 +44,15 @@ impl Meters {
         Self { seed, feeders: sizes.len(), heard: (0..boxes).map(hear).collect() }
     }
 
-    pub fn file_name(node: NodeId, minute: u32) -> String {
-        format!("{}-{minute}.csv", node.0)
+    pub fn file_name(node: NodeId, window: u32, minute: u32) -> String {
+        format!("{}-{window}-{minute}.csv", node.0)
     }
 
     pub fn runs_of(&self, file_name: &str) -> Vec<Run> {
         let numbers = file_name.split(['-', '.']).filter_map(|it| it.parse().ok());
-        let [node, minute]: [u32; 2] = Vec::from_iter(numbers).try_into().expect("it is from `file_name`");
-        let rng = &mut SmallRng::seed_from_u64(self.seed << 32 ^ u64::from(node * SLOTS as u32 + minute));
+        let [node, window, minute]: [u32; 3] = Vec::from_iter(numbers).try_into().expect("it is from `file_name`");
+        let rng =
+            &mut SmallRng::seed_from_u64(self.seed << 32 ^ u64::from(window << 24 ^ (node * SLOTS as u32 + minute)));
         let mut runs = Vec::new();
         for &(feeder, meters) in &self.heard[node as usize] {
             // Rounding at a random point deals even a single meter's reading fairly.

@@ -1,5 +1,6 @@
 //! The grid, its load and its faults.
 
+use std::str::FromStr;
 use std::time::Duration;
 
 use clap::Parser;
@@ -24,9 +25,12 @@ pub struct MainJob {
     /// From each box. Each has a minute's readings
     #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u32).range(1..=15))]
     pub files: u32,
-    /// Seconds between files. With fewer than 60, the window starts in 1970, as in `xorcast bench`
+    /// Seconds between files. With fewer than 60, a single window starts in 1970, as in `xorcast bench`
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=60))]
     pub file_gap: u32,
+    /// One after another, each as long as its files take. The last is timed and struck
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub windows: u32,
     /// Each box's share of a core
     #[arg(long, default_value_t = 0.33, value_parser = share)]
     pub cores: f64,
@@ -35,18 +39,53 @@ pub struct MainJob {
     /// 60 ms between segments and back, 0.5% loss, and fsyncs of 10 to 100 ms
     #[arg(long)]
     pub field_links: bool,
-    /// Boxes that are killed, paused, slowed or cut off for good, within 0.5 s of their last acknowledgement
-    #[arg(long, default_value_t = 0)]
-    pub faults: usize,
-    /// Kill the leader likewise
+    /// Boxes that are killed, paused, slowed or cut off for good, within 0.5 s of their last acknowledgement. A number, or 3%
+    #[arg(long, default_value = "0")]
+    pub faults: Portion,
+    /// Segments that a storm cuts off or darkens for good. A number, or 16%
+    #[arg(long, default_value = "0")]
+    pub leave_out: Portion,
+    /// One more segment's uplink loses 80% of its frames
+    #[arg(long)]
+    pub lossy_uplink: bool,
+    /// So many seconds before the close, those segments are struck
+    #[arg(long, default_value_t = 1, value_name = "SECONDS")]
+    pub storm_before: u32,
+    /// Kill the leader like a faulty box, or else strike its segment with the storm
     #[arg(long)]
     pub strike_leader: bool,
     /// So many seconds before the close, the leader has a twentieth of its share for 2 s. That counts as no fault
     #[arg(long, value_name = "SECONDS", value_delimiter = ',')]
     pub stall_leader: Vec<u32>,
+    /// The schedule's [default: its own]
+    #[arg(long, value_name = "SECONDS")]
+    pub deadline: Option<f64>,
     /// Seconds after the close to wait for the final result
     #[arg(long, default_value_t = 120)]
     pub patience: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Portion {
+    Count(usize),
+    Percent(u8),
+}
+
+impl Portion {
+    pub fn of(self, all: usize) -> usize {
+        match self {
+            Self::Count(count) => count,
+            Self::Percent(percent) => (all * usize::from(percent) + 50) / 100,
+        }
+    }
+}
+
+impl FromStr for Portion {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.strip_suffix('%').map_or_else(|| text.parse().map(Self::Count), |it| it.parse().map(Self::Percent))
+    }
 }
 
 fn share(text: &str) -> Result<f64, String> {
@@ -58,6 +97,10 @@ impl MainJob {
     /// If the command line would refuse them.
     pub fn from_options(options: &str) -> Self {
         Self::try_parse_from(["main-job"].into_iter().chain(options.split_whitespace())).expect("they are valid")
+    }
+
+    pub(super) fn has_storm(&self) -> bool {
+        self.lossy_uplink || self.leave_out.of(self.segments.into()) > 0
     }
 
     pub(crate) fn scenario(&self, seed: u64) -> Scenario {

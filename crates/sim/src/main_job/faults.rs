@@ -1,0 +1,93 @@
+//! What strikes the last window.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tokio::time::sleep;
+use xorcast_model::NodeId;
+
+use super::Trial;
+use super::timeline::Step;
+use crate::storm::until;
+
+const FAULT_SPAN: Duration = Duration::from_millis(500);
+const SLOW_SHARE: f64 = 0.1;
+const STALLED_SHARE: f64 = 0.05;
+const STALL_TIME: Duration = Duration::from_secs(2);
+const LOSSY_UPLINK_LOSS: f64 = 0.8;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Harm {
+    Kill,
+    Pause,
+    Slow,
+    Cut,
+}
+
+impl Trial<'_> {
+    /// Soon after its last acknowledgement.
+    pub async fn harm(&self, node: NodeId) {
+        let Some(harm) = self.harms.borrow().get(&node).copied() else { return };
+        let world = self.world;
+        sleep(FAULT_SPAN.mul_f64(world.random(|rng| rng.random()))).await;
+        self.note_struck(node);
+        match harm {
+            Harm::Kill => world.crash(node),
+            Harm::Pause => world.network.pause(node),
+            Harm::Slow => world.processors[&node].set_cores(self.job.cores * SLOW_SHARE),
+            Harm::Cut => world.network.cut(node),
+        }
+    }
+
+    fn note_struck(&self, node: NodeId) {
+        if self.leader() == Some(node) {
+            self.note("the leader is struck");
+            self.step(Step::Struck);
+        }
+        self.struck.borrow_mut().insert(node);
+    }
+
+    pub async fn stall_leader(&self, before_close_s: u32) {
+        until(self.world, self.close_unix_ms - i64::from(before_close_s) * 1000).await;
+        let Some(leader) = self.leader() else { return };
+        self.note(format_args!("{leader} stalls"));
+        self.world.processors[&leader].set_cores(self.job.cores * STALLED_SHARE);
+        sleep(STALL_TIME).await;
+        self.world.processors[&leader].set_cores(self.job.cores);
+    }
+
+    /// It spares the client, and most voters.
+    pub async fn storm(&self) {
+        let (world, job, grid) = (self.world, self.job, &self.world.scenario.grid);
+        let lost = job.leave_out.of(job.segments.into());
+        until(world, self.close_unix_ms - i64::from(job.storm_before) * 1000).await;
+        let (leader, mut segments) = (self.leader().unwrap_or_default(), grid.segments());
+        let voters = world.process(leader).map(|it| it.node.catalog.status().voters).unwrap_or_default();
+        segments.retain(|&it| Some(it) != grid.segment_of(self.client));
+        world.random(|rng| segments.shuffle(rng));
+        segments.sort_by_key(|&it| (Some(it) == grid.segment_of(leader)) != job.strike_leader);
+        let mut voters_struck = 0;
+        segments.retain(|&segment| {
+            let with_it = voters_struck + grid.nodes_on(segment).filter(|it| voters.contains(it)).count();
+            (2 * with_it < voters.len()).then(|| voters_struck = with_it).is_some()
+        });
+        for (index, segment) in segments.into_iter().take(lost + usize::from(job.lossy_uplink)).enumerate() {
+            grid.nodes_on(segment).for_each(|node| self.note_struck(node));
+            self.stormbound.borrow_mut().extend(grid.nodes_on(segment));
+            let (is_lossy, is_dark) = (index == lost, index % 2 == 1);
+            let damage = if is_lossy {
+                "loses frames"
+            } else if is_dark {
+                "goes dark"
+            } else {
+                "is cut off"
+            };
+            self.note(format_args!("segment {} {damage}", segment.0));
+            match is_dark && !is_lossy {
+                true => grid.nodes_on(segment).for_each(|node| world.crash(node)),
+                false => world.network.set_uplink_loss(segment, if is_lossy { LOSSY_UPLINK_LOSS } else { 1.0 }),
+            }
+        }
+    }
+}

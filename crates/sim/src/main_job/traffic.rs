@@ -1,0 +1,136 @@
+//! Counts the bytes on the air by what they are about, for each segment and for the leader.
+
+use std::cmp::Reverse;
+use std::fmt;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use xorcast_model::{Grid, NodeId, SegmentId};
+use xorcast_net::Class;
+use xorcast_net::sim::{Subject, Tapped};
+
+use super::topics::Topic;
+
+/// A box that may be down is polled before it is sent the request.
+const UNOPENED: Topic = Topic::Link("probes");
+/// A topic is shown if it has this share of some column.
+const SHOWN_SHARE: f64 = 0.01;
+
+/// With whether it is control.
+type Line = (Topic, bool);
+
+pub struct Traffic {
+    pub leader: Option<NodeId>,
+    segments: FxHashMap<NodeId, SegmentId>,
+    /// By caller, and then by the number of the call.
+    calls: FxHashMap<NodeId, Vec<Topic>>,
+    lines: FxHashMap<Line, Count>,
+    after_close: FxHashMap<(SegmentId, Line), u64>,
+}
+
+/// Bytes on the wire, unless stated.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Count {
+    /// After the close, on the segment that had most control.
+    busiest: u64,
+    /// After the close, and a frame between two segments counts for both.
+    everywhere: u64,
+    calls_after_close: u64,
+    leader_after_close: u64,
+    leader: u64,
+    first_and_last: Option<[Duration; 2]>,
+}
+
+impl Traffic {
+    pub fn new(grid: &Grid) -> Self {
+        let segments = grid.members.iter().map(|(&node, it)| (node, it.segment)).collect();
+        let (leader, calls, lines, after_close) = Default::default();
+        Self { leader, segments, calls, lines, after_close }
+    }
+
+    /// Only the last window counts.
+    pub fn begin_window(&mut self) {
+        self.lines.clear();
+    }
+
+    pub fn note(&mut self, frame: &Tapped<'_>, since_close: Option<Duration>) {
+        let line = (self.topic_of(frame.subject), matches!(frame.class, Class::Control | Class::Consensus));
+        let (count, ends) = (self.lines.entry(line).or_default(), [Some(frame.from), frame.to]);
+        let leaders_bytes = if self.leader.is_some() && ends.contains(&self.leader) { frame.bytes } else { 0 };
+        count.leader += leaders_bytes;
+        let Some(at) = since_close else { return };
+        count.leader_after_close += leaders_bytes;
+        count.calls_after_close += u64::from(matches!(frame.subject, Subject::Call { opening: Some(_), .. }));
+        count.first_and_last.get_or_insert([at; 2])[1] = at;
+        let [near, far] = ends.map(|node| self.segments.get(&node?).copied());
+        for segment in near.into_iter().chain(far.filter(|_| far != near)) {
+            count.everywhere += frame.bytes;
+            *self.after_close.entry((segment, line)).or_default() += frame.bytes;
+        }
+    }
+
+    fn topic_of(&mut self, subject: Subject<'_>) -> Topic {
+        match subject {
+            Subject::Link(what) => Topic::Link(what),
+            Subject::Spray(service) => Topic::of(service, &[]),
+            Subject::Call { caller, id, opening } => {
+                let (calls, id) = (self.calls.entry(caller).or_default(), id as usize);
+                calls.resize(calls.len().max(id + 1), UNOPENED);
+                opening.inspect(|&(service, request)| calls[id] = Topic::of(service, request));
+                calls[id]
+            }
+        }
+    }
+
+    pub fn account(&self, busiest: SegmentId) -> Account {
+        let on_busiest = |line| self.after_close.get(&(busiest, line)).copied().unwrap_or(0);
+        let mut lines = Vec::from_iter(
+            self.lines.iter().map(|(&line, &count)| (line, Count { busiest: on_busiest(line), ..count })),
+        );
+        lines.sort_by_key(|&((topic, is_control), count)| (!is_control, Reverse(count.busiest), topic));
+        Account { busiest: busiest.0, lines }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Account {
+    busiest: u16,
+    lines: Vec<(Line, Count)>,
+}
+
+impl Account {
+    /// From and to whichever box led, in the whole window.
+    pub fn leader_bytes(&self, with_listings: bool) -> u64 {
+        self.lines.iter().filter(|((topic, _), _)| with_listings || !topic.is_listing()).map(|it| it.1.leader).sum()
+    }
+}
+
+impl fmt::Display for Account {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let columns = |it: &Count| [it.busiest, it.everywhere, it.leader_after_close, it.leader];
+        let segment = format!("segment {}", self.busiest);
+        for (is_control, heading) in [(true, "control, kB after the close"), (false, "bulk, kB after the close")] {
+            write!(f, "{heading:30} {segment:>11} {:>11} {:>11}", "all", "leader")?;
+            writeln!(f, " {:>11} {:>8} {:>6} {:>6}", "(its window)", "calls", "first", "last")?;
+            let lines = || self.lines.iter().filter(|((_, it), _)| *it == is_control);
+            let totals: [u64; 4] = std::array::from_fn(|at| lines().map(|it| columns(&it.1)[at]).sum());
+            let kb = |bytes: [u64; 4]| String::from_iter(bytes.map(|it| format!(" {:11}", it.div_ceil(1000))));
+            for ((topic, _), count) in lines() {
+                let shares = columns(count).into_iter().zip(totals).map(|(own, all)| own as f64 / all as f64);
+                if shares.into_iter().any(|it| it >= SHOWN_SHARE) {
+                    let times =
+                        count.first_and_last.into_iter().flatten().map(|it| format!(" {:6.2}", it.as_secs_f64()));
+                    writeln!(
+                        f,
+                        "{topic:30}{} {:9}{}",
+                        kb(columns(count)),
+                        count.calls_after_close,
+                        String::from_iter(times)
+                    )?;
+                }
+            }
+            writeln!(f, "{:30}{}", "in all", kb(totals))?;
+        }
+        Ok(())
+    }
+}
