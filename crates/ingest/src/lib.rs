@@ -11,6 +11,7 @@ mod history;
 mod late_rows;
 mod listing;
 mod notes;
+mod older;
 mod packer;
 mod receipt;
 mod store;
@@ -60,11 +61,17 @@ pub struct Turns {
     files: Semaphore,
     history: Semaphore,
     parsing: Arc<Mutex<()>>,
+    old_packed_files: older::OldPackedByTable,
 }
 
 impl Default for Turns {
     fn default() -> Self {
-        Self { files: Semaphore::new(FILES_AT_ONCE_MAX), history: Semaphore::new(1), parsing: Arc::default() }
+        Self {
+            files: Semaphore::new(FILES_AT_ONCE_MAX),
+            history: Semaphore::new(1),
+            parsing: Arc::default(),
+            old_packed_files: Default::default(),
+        }
     }
 }
 

@@ -43,6 +43,7 @@ impl Ingester {
             Intake::Load { files, .. } => files,
             _ => &mut [],
         };
+        self.doubt_copies_of_old_files(table, deliveries).await?;
         if !self.catalog.rules().has(Rule::KnownResends) {
             deliveries.iter_mut().for_each(|it| (it.row_digest, it.former_contents) = (None, None));
         }

@@ -65,7 +65,7 @@ impl Delivery {
             && (self.is_complete || self.parts.first().is_some_and(|it| it.0 <= window))
     }
 
-    fn pushed_as(&self) -> Option<(Window, &str)> {
+    pub fn pushed_as(&self) -> Option<(Window, &str)> {
         self.parts.first().filter(|_| self.route == Route::Pushed).map(|(window, file)| (*window, file.name.as_str()))
     }
 }

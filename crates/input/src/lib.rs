@@ -87,6 +87,7 @@ pub use lookup::LookupVersion;
 pub use lost_spool::FolderIds;
 pub use manifest::{Manifest, Mended, Sealed, Stored, needed_by};
 pub use marks::{Mark, Marks};
+pub use namesakes::{OldPackedFiles, like_old_packed_file_of};
 pub use objects::Owner;
 pub use reading::{Reading, SincePin, WindowState};
 pub use recovery::{Caution, POSITION_BITS, WithdrawnFile, was_recovered_between};

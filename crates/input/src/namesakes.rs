@@ -1,14 +1,15 @@
 //! Compressed files whose content the log does not know: 0.5.0 kept no digest of it, and a receipt gives none.
 //! A file that looks like one of them may be a copy in another packing, and is in doubt.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 
 use xorcast_model::{Digest, Window, cbor};
 
 use crate::file::{FileFacts, Progress};
 use crate::shelf::Place;
 use crate::table::TableData;
-use crate::{Delivery, Label, Source};
+use crate::{Delivery, Input, Label, Source};
 
 /// They are never forgotten, and take about 3 MB.
 const OLD_LOOKS_MAX: usize = 1 << 15;
@@ -26,6 +27,35 @@ fn stem(name: &str) -> &str {
     stem_if_packed(name).unwrap_or(name)
 }
 
+fn newest_part(file: &FileFacts) -> Option<(Window, u64)> {
+    file.parts().filter(|part| part.rows > 0).map(|part| (part.window, part.rows)).max()
+}
+
+/// Who has a compressed file of 0.5.0, by the newest window of its rows and their number there.
+pub type OldPackedFiles = BTreeMap<(Window, u64), Source>;
+
+/// Every box asks for them, and finding them reads all files. None comes later, so a state's clones share one answer.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct OldPackedCache(Arc<OnceLock<OldPackedFiles>>);
+
+impl PartialEq for OldPackedCache {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Input {
+    pub fn old_packed_files(&self, table: &str) -> OldPackedFiles {
+        let cached = |data: &TableData| data.old_packed.0.get_or_init(|| data.old_packed_files()).clone();
+        self.data(table).map(cached).unwrap_or_default()
+    }
+}
+
+/// It completes "a file, which".
+pub fn like_old_packed_file_of(holder: &Source) -> String {
+    format!("may be a copy of a compressed file of {holder}, which release 0.5.0 took with as many rows")
+}
+
 /// The looks of the compressed files that an import brings: those that were withdrawn, and then the newest.
 #[derive(Default)]
 pub(crate) struct OldLooks(BTreeSet<(bool, Window, Digest, Source)>);
@@ -33,18 +63,15 @@ pub(crate) struct OldLooks(BTreeSet<(bool, Window, Digest, Source)>);
 impl OldLooks {
     /// The file is kept with those of `home`.
     pub fn add(&mut self, data: &TableData, file: &FileFacts, home: Window) {
-        self.add_as(data, file, home, |name| name);
-    }
-
-    fn add_as(&mut self, data: &TableData, file: &FileFacts, home: Window, called: fn(&str) -> &str) {
         let is_withdrawn = file.progress == Progress::Withdrawn;
-        let minds_copies = is_withdrawn || !(data.table.has_key || data.table.counts_equal_files);
-        let newest = file.parts().filter(|part| part.rows > 0).map(|part| (part.window, Some(part.rows))).max();
-        let Some((window, rows)) = newest.or(is_withdrawn.then_some((home, None))).filter(|_| minds_copies) else {
+        let newest = newest_part(file).map(|(window, rows)| (window, Some(rows)));
+        let Some((window, rows)) =
+            newest.or(is_withdrawn.then_some((home, None))).filter(|_| data.minds_copies_of(file))
+        else {
             return;
         };
         for name in file.names.iter().filter(|name| stem_if_packed(name).is_some()) {
-            self.0.insert((is_withdrawn, window, data.look(called(name), window, rows, None), file.source.holder()));
+            self.0.insert((is_withdrawn, window, data.look(name, window, rows, None), file.source.holder()));
             if self.0.len() > OLD_LOOKS_MAX {
                 self.0.pop_first();
             }
@@ -69,17 +96,22 @@ impl TableData {
 
     /// From version 3 on, a copy of a file that an import has brought is doubted under any name.
     pub fn note_nameless_looks(&mut self) {
-        if self.withdrawn.values().all(|&table| table != 0) {
-            return;
+        for ((window, rows), holder) in self.old_packed_files() {
+            self.note_look(self.look(ANY_NAME, window, Some(rows), None), holder);
         }
-        let mut looks = OldLooks::default();
+    }
+
+    fn old_packed_files(&self) -> OldPackedFiles {
         let unsealed = self.shelf.blocks.iter().filter(|(_, block)| block.manifest.is_none()).map(|(&id, _)| id);
-        for (_, file) in self.files_in(unsealed).filter(|(_, it)| it.unpacked.is_none()) {
-            if let Some(newest) = file.parts().filter(|it| it.rows > 0).map(|it| it.window).max() {
-                looks.add_as(self, &file, newest, |_| ANY_NAME);
-            }
-        }
-        looks.note_in(self);
+        let is_packed = |file: &FileFacts| file.names.iter().any(|name| stem_if_packed(name).is_some());
+        self.files_in(unsealed)
+            .filter(|(_, file)| file.unpacked.is_none() && is_packed(file) && self.minds_copies_of(file))
+            .filter_map(|(_, file)| Some((newest_part(&file)?, file.source.holder())))
+            .collect()
+    }
+
+    fn minds_copies_of(&self, file: &FileFacts) -> bool {
+        file.progress == Progress::Withdrawn || !(self.table.has_key || self.table.counts_equal_files)
     }
 
     /// Call it for a file that has been withdrawn. If it never came, this gives its source's files that may be its copies.
@@ -115,7 +147,6 @@ impl TableData {
                 "may be a copy of a compressed file of that name, which {holder} had or which was withdrawn from it"
             ));
         }
-        let holder = holder_of(ANY_NAME, Some(file.rows), None)?;
-        Some(format!("may be a copy of a compressed file of {holder}, which release 0.5.0 took with as many rows"))
+        holder_of(ANY_NAME, Some(file.rows), None).map(like_old_packed_file_of)
     }
 }

@@ -123,6 +123,8 @@ pub(crate) struct TableData {
     /// Only from an import until the next `Command::Age`.
     #[n(31)]
     pub untraced: Option<crate::untraced::Undated>,
+    #[cbor(skip)]
+    pub old_packed: crate::namesakes::OldPackedCache,
     /// The windows that the command under way has changed.
 
     #[cbor(skip)]

@@ -156,6 +156,20 @@ fn files_that_are_sent_again_after_the_upgrade_count_once_or_hold_their_window()
 }
 
 #[test]
+fn a_possible_copy_of_an_old_compressed_file_holds_its_window_before_the_upgrade_is_finalized() {
+    let site = start_stored_cluster("cluster-doubts");
+    let totals = site.totals("a", &nth(0), "").unwrap();
+    site.write("files/a/other.csv", "feeder,ts,kw\nnorth,2027-01-05T10:00:02Z,45\nnorth,2027-01-05T10:00:01Z,45\n");
+    site.fails("ingest --cluster c --node n002 --table a files/a/other.csv", 2, "which release 0.5.0 took");
+    assert_eq!(site.totals("a", &nth(0), ""), Some(totals.clone()));
+
+    site.send_again("n000", "a", "other.csv");
+    assert_eq!(site.totals("a", &nth(0), ""), None);
+    site.ok(&format!("table withdraw --cluster c --table a --window {} --node n000 --file other.csv", nth(0)));
+    assert_eq!(site.totals("a", &nth(0), ""), Some(totals));
+}
+
+#[test]
 fn the_upgrade_may_be_cut_by_a_crash_and_a_voter_may_come_back_late() {
     let site = unpack("cluster-doubts");
     let voters = Vec::from_iter(site.stored("voters").iter().map(|it| it.as_str().unwrap().to_owned()));
