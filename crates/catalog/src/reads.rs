@@ -94,7 +94,7 @@ reads! {
     66 fn had_rows_at_pin(0 job: String, 1 windows: BTreeSet<Window>) -> bool = |state| state.had_rows_at_pin(&job, &windows);
     67 fn definitions_read(0 job: String) -> Option<BTreeMap<String, String>> = |state| state.definitions_read(&job);
     68 fn has_loads_of_version_1(0 table: String) -> bool = |state| state.input().has_loads_of_version_1(&table);
-    170 fn old_packed_files(0 table: String) -> input::OldPackedFiles = |state| state.input().old_packed_files(&table);
+    190 fn old_packed_files(0 table: String) -> input::OldPackedFiles = |state| state.input().old_packed_files(&table);
     107 fn earlier_definitions(0 table: String, 1 limit: usize) -> Vec<String> =
         |state| state.input().earlier_definitions(&table).take(limit).cloned().collect();
     69 fn first_known(0 table: String, 1 source: Source, 2 files: Vec<Digest>) -> Option<usize> =

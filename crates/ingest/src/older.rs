@@ -28,6 +28,7 @@ impl Ingester {
             } else if delivery.route != Route::Spooled {
                 return Err(Error::invalid(format!("{why}. If it is none, finalize the upgrade and send it again")));
             }
+            tracing::warn!(table, "{why}");
             delivery.flaw = Some(why);
         }
         Ok(())

@@ -158,15 +158,23 @@ fn files_that_are_sent_again_after_the_upgrade_count_once_or_hold_their_window()
 #[test]
 fn a_possible_copy_of_an_old_compressed_file_holds_its_window_before_the_upgrade_is_finalized() {
     let site = start_stored_cluster("cluster-doubts");
-    let totals = site.totals("a", &nth(0), "").unwrap();
+    site.ok(&format!("table dismiss --keep-rows --cluster c --table a --window {}", nth(0)));
+    let totals = || site.totals("a", &nth(0), "--provisional").unwrap();
+    let before = totals();
     site.write("files/a/other.csv", "feeder,ts,kw\nnorth,2027-01-05T10:00:02Z,45\nnorth,2027-01-05T10:00:01Z,45\n");
-    site.fails("ingest --cluster c --node n002 --table a files/a/other.csv", 2, "which release 0.5.0 took");
-    assert_eq!(site.totals("a", &nth(0), ""), Some(totals.clone()));
+    site.fails(
+        &format!("ingest --cluster c --node n002 --table a --window {} files/a/other.csv", nth(0)),
+        2,
+        "which release 0.5.0 took",
+    );
+    assert_eq!(totals(), before);
 
+    fs::create_dir_all(site.path("c/spool/n000/a")).unwrap();
     site.send_again("n000", "a", "other.csv");
-    assert_eq!(site.totals("a", &nth(0), ""), None);
+    site.fails(&format!("table dismiss --cluster c --table a --window {}", nth(0)), 2, "other.csv");
+    assert!(site.read("c/logs/n000.log").contains("which release 0.5.0 took"));
     site.ok(&format!("table withdraw --cluster c --table a --window {} --node n000 --file other.csv", nth(0)));
-    assert_eq!(site.totals("a", &nth(0), ""), Some(totals));
+    assert_eq!(totals(), before);
 }
 
 #[test]
