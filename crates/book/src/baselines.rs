@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
+use xorcast_input::Rule;
 use xorcast_model::{NodeId, Window};
 
 use crate::normal::Lasting;
@@ -31,6 +32,9 @@ pub struct Baselines {
     /// Some earlier result may have a higher count than all of these.
     #[cbor(n(4), default)]
     pub is_partial: bool,
+    /// The results that the schedule reads may be made with lookup tables, whose versions its pins do not have.
+    #[cbor(n(5), default)]
+    pub has_lookups_below: bool,
 }
 
 impl Job {
@@ -95,7 +99,18 @@ impl State {
             (Job { state, ..it }, unseen)
         };
         let earlier = earlier.into_iter().map(with_unseen).collect();
-        Baselines { given_up: BTreeSet::new(), earlier, own_rows, lasting, is_partial }
+        let has_lookups_below = self.rules().has(Rule::KnownShares) && self.has_lookups_below(name);
+        Baselines { given_up: BTreeSet::new(), earlier, own_rows, lasting, is_partial, has_lookups_below }
+    }
+
+    /// Earlier SQL counts too, since its results are still read and compared. A table that is gone may have been one.
+    fn has_lookups_below(&self, name: &str) -> bool {
+        let tables_of = |name: &str| self.series.get(name).into_iter().flat_map(|series| &series.tables);
+        let (mut below, mut unseen) = (BTreeSet::new(), Vec::from_iter(tables_of(name)));
+        while let Some(table) = unseen.pop() {
+            unseen.extend(schedule_behind(table).into_iter().flat_map(tables_of).filter(|&it| below.insert(it)));
+        }
+        below.iter().any(|it| schedule_behind(it).is_none() && self.input.table(it).is_none_or(|it| it.is_lookup))
     }
 
     /// A pin has only the sum over all that it reads, in which a loss in the newest window would hardly show.

@@ -47,6 +47,14 @@ impl Baselines {
             self.earlier.iter().partition(|(it, _)| is_before(it, job) && is_alike(it));
         Peers { evidence: self.evidence(job, &alike), alike, others, span_lookups }
     }
+
+    pub fn moves(&self, job: &Job, peers: &Peers, coverage: &Coverage) -> Option<Moves> {
+        if self.has_lookups_below {
+            return Some(Moves::AmongAlike);
+        }
+        let differ = peers.others.iter().any(|(it, _)| it.pin.versions != job.pin.versions);
+        Moves::of(coverage, peers.span_lookups, differ)
+    }
 }
 
 fn is_before(one: &Job, other: &Job) -> bool {
@@ -59,13 +67,6 @@ pub struct Peers<'a> {
     pub others: Vec<&'a Baseline>,
     /// Some of `alike` have other versions of lookup tables.
     pub span_lookups: bool,
-}
-
-impl Peers<'_> {
-    pub fn moves(&self, job: &Job, coverage: &Coverage) -> Option<Moves> {
-        let differ = self.others.iter().any(|(it, _)| it.pin.versions != job.pin.versions);
-        Moves::of(coverage, self.span_lookups, differ)
-    }
 }
 
 impl Coverage {
@@ -172,6 +173,12 @@ impl Evidence {
     /// If a higher count may have been overlooked, a level one proves nothing.
     pub fn unless_partial(self, is_partial: bool) -> Self {
         if is_partial && self < Self::LowerBound { Self::LowerBound } else { self }
+    }
+
+    /// Each earlier result comes as whether its keys could be counted. Other SQL may lack the columns.
+    pub fn unless_uncounted(self, alike: &[bool], others: &[bool]) -> Self {
+        let is_blind = alike.is_empty() && !others.is_empty() && !others.contains(&true);
+        if is_blind || alike.contains(&false) { Self::None } else { self.unless_partial(others.contains(&false)) }
     }
 
     /// For a result that says itself what is due.

@@ -75,7 +75,7 @@ impl State {
         let peers =
             if self.rules().has(Rule::JudgedResults) { baselines.peers(&job) } else { baselines.peers_by(&job, false) };
         let knows_moves = self.rules().has(Rule::KnownShares);
-        let moves = peers.moves(&job, &coverage).filter(|_| knows_moves);
+        let moves = baselines.moves(&job, &peers, &coverage).filter(|_| knows_moves);
         let Peers { evidence, alike, others, span_lookups } = peers;
         let relative = |all: &[&Baseline]| {
             all.iter()

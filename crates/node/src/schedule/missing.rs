@@ -14,11 +14,9 @@ use futures::future::{join_all, join3, try_join};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use xorcast_archive::place_of;
-use xorcast_catalog::{
-    Baseline, Baselines, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Peers, RankedSchedule, Rule, Usual,
-};
+use xorcast_catalog::{Baseline, Baselines, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Peers, Rule, Usual};
 use xorcast_live::Tally;
-use xorcast_model::engine::{Engine, KeyOrigin, OutputFormat, schedule_behind};
+use xorcast_model::engine::{Engine, KeyOrigin, OutputFormat};
 use xorcast_vault::margin;
 
 use crate::{Error, ErrorKind, Node, Result, api};
@@ -75,23 +73,6 @@ impl Node {
         Ok(Some(Coverage { key_origin: origin.filter(|_| knows_shares), ..coverage }))
     }
 
-    /// A roll-up's pin has no versions of the lookup tables below it, so those may have moved meters at any time.
-    pub(super) async fn key_origins(
-        &self,
-        own: Vec<KeyOrigin>,
-        tables: &BTreeSet<String>,
-        all: &[RankedSchedule],
-    ) -> Result<Vec<KeyOrigin>> {
-        let (mut below, mut unseen) = (BTreeSet::new(), Vec::from_iter(tables));
-        while let Some(table) = unseen.pop() {
-            let feeders = all.iter().filter(|it| schedule_behind(table) == Some(&it.name));
-            unseen.extend(feeders.flat_map(|it| &it.schedule.tables).filter(|&it| below.insert(it)));
-        }
-        let has_lookup = !below.is_empty()
-            && self.catalog.tables(self.deadline()).await?.iter().any(|it| it.is_lookup && below.contains(&it.name));
-        Ok(if has_lookup { vec![KeyOrigin::TimedLookup; own.len()] } else { own })
-    }
-
     pub async fn missing(&self, job_id: &str) -> Result<api::Missing> {
         self.missing_of(&self.find_job(job_id).await?).await
     }
@@ -109,24 +90,24 @@ impl Node {
             return Ok(self.missing_as_stated(job, coverage, &expected, &baselines).await.unwrap_or(overall(None)));
         }
         let peers = baselines.peers(job);
-        let (moves, Peers { alike, others, .. }) = (peers.moves(job, coverage), peers);
+        let (moves, Peers { alike, others, .. }) = (baselines.moves(job, &peers, coverage), peers);
         // The result itself must not be held back, and shares that are unknown mislead nobody.
         let tally = async |job: &Job| self.tally_in_reach(job, coverage).await;
         let tally_all = |results: &[&'_ Baseline]| {
             join_all(Vec::from_iter(results.iter().map(|it| it.0.clone()).map(async |it| tally(&it).await)))
         };
-        // Other SQL may lack the columns.
         let (own, tallies, other_tallies) = join3(tally(job), tally_all(&alike), tally_all(&others)).await;
-        let lacks_peak = other_tallies.iter().any(Option::is_none)
-            || alike.iter().zip(&tallies).any(|((it, _), tally)| tally.is_none() && baselines.lasting.contains(&it.id));
+        let lacks_peak =
+            alike.iter().zip(&tallies).any(|((it, _), tally)| tally.is_none() && baselines.lasting.contains(&it.id));
         let has_all = tallies.iter().all(Option::is_some);
         let Some(own) = own.filter(|_| has_all || job.is_provisional()) else { return Ok(overall(missing_share)) };
         let (alike, tallies): (Vec<_>, Vec<_>) =
             alike.into_iter().zip(tallies).filter_map(|(it, tally)| Some((it, tally?))).unzip();
-        let other_tallies = Vec::from_iter(other_tallies.into_iter().flatten());
-        let is_blind = !others.is_empty() && tallies.is_empty() && other_tallies.is_empty();
+        // A provisional result is judged by those that are in reach.
+        let counted = (vec![true; alike.len()], Vec::from_iter(other_tallies.iter().map(Option::is_some)));
         let evidence =
-            if is_blind { Evidence::None } else { baselines.evidence(job, &alike).unless_partial(lacks_peak) };
+            baselines.evidence(job, &alike).unless_partial(lacks_peak).unless_uncounted(&counted.0, &counted.1);
+        let other_tallies = Vec::from_iter(other_tallies.into_iter().flatten());
         // The query counts a corrected reading once, and the input has it twice.
         let total = |tally: &Arc<Tally>| tally.total();
         let usual_total =

@@ -103,8 +103,7 @@ impl Node {
             OutputFormat::Parquet => self.plan_sql(&sql, OutputFormat::Csv).await?.0.output_header,
         };
         let named = [key_column, count_column, expected_column];
-        let origins = self.key_origins(plan.key_origins, &tables, &all).await?;
-        let coverage = self.coverage(named, kept.and_then(|it| it.coverage.clone()), &header, &origins)?;
+        let coverage = self.coverage(named, kept.and_then(|it| it.coverage.clone()), &header, &plan.key_origins)?;
         let from = match (from, &earlier) {
             (Some(from), _) => from.parse().map_err(Error::invalid)?,
             (None, Some(earlier)) => earlier.schedule.from,

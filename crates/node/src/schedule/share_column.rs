@@ -147,12 +147,10 @@ impl Shares {
                 }
                 let (alike, others) = (editions(window, alike), editions(window, others));
                 let (evidence, moved) = self.moved.get(&window).copied().unwrap_or((*evidence, None));
-                let is_known = |it: &Edition| counts.counted.contains(it);
-                let is_blind = alike.is_empty() && !others.is_empty() && !others.iter().any(is_known);
-                let evidence = evidence.unless_partial(due.is_none() && !others.iter().all(is_known));
+                let counted = |all: &[Edition]| Vec::from_iter(all.iter().map(|it| counts.counted.contains(it)));
+                let evidence = evidence.unless_uncounted(&counted(&alike), &counted(&others));
                 let usual = match due {
                     Some(due) => due.of(key, (window, *revision)).map(Usual::stated),
-                    None if is_blind || !alike.iter().all(is_known) => None,
                     None => Some(Usual { alike: counts.most(key, &alike), other: counts.most(key, &others), moved }),
                 };
                 let is_counted =

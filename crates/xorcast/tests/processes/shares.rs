@@ -43,6 +43,14 @@ impl Feeders {
         self.window(index).to_string().replace('Z', ":00Z")
     }
 
+    fn column_of_shares(&self, schedule: &str, index: i64) -> Vec<Value> {
+        let time = self.time(index);
+        let sql =
+            format!("SELECT feeder, missing_share FROM results.{schedule} WHERE window_start = '{time}' ORDER BY 1");
+        let csv = String::from_utf8(self.site.command("sql --cluster c").arg(sql).output().unwrap().stdout).unwrap();
+        Vec::from_iter(csv.lines().skip(1).map(|row| json!(row[3..].parse::<f64>().ok())))
+    }
+
     /// The result's share, and those of its feeders, which its rows in `results.s` must have too.
     fn shares(&self, index: i64, meters: impl Iterator<Item = usize>) -> Value {
         let (site, window, time) = (&self.site, self.window(index), self.time(index));
@@ -53,9 +61,7 @@ impl Feeders {
         eventually("a final result", || site.command(&ask).output().unwrap().status.success());
         let report = site.json("o.json");
         let keys = Vec::from_iter(report["keys"].as_array().unwrap().iter().map(|it| it["missing_share"].clone()));
-        let sql = format!("SELECT feeder, missing_share FROM results.s WHERE window_start = '{time}' ORDER BY 1");
-        let csv = String::from_utf8(site.command("sql --cluster c").arg(sql).output().unwrap().stdout).unwrap();
-        let column = Vec::from_iter(csv.lines().skip(1).map(|row| json!(row[3..].parse::<f64>().ok())));
+        let column = self.column_of_shares("s", index);
         assert_eq!(column, if keys.is_empty() { vec![report["missing_share"].clone(); 2] } else { keys.clone() });
         json!([report["missing_share"], keys])
     }
@@ -104,23 +110,39 @@ fn the_expected_column_is_kept_when_the_key_and_the_count_are_given_again() {
     assert_eq!(feeders.shares(0, 5..20), json!([0.25, [0.5, 0.0]]));
 }
 
-#[test]
-fn a_roll_up_gives_no_feeder_a_loss_that_a_switch_below_it_may_have_moved() {
-    let feeders = Feeders::new(PLAIN, BY_KEY, 0);
+/// The schedule below the roll-up has `first_sql` until the first window is rolled up. Then two meters move, and one dies.
+fn rolled_up_shares_after_a_switch(first_sql: &str) -> Vec<Value> {
+    let feeders = Feeders::new(first_sql, BY_KEY, 0);
     let site = &feeders.site;
     site.write("up.sql", "SELECT feeder, sum(n) AS n FROM results.s GROUP BY 1");
     site.ok(&format!("schedule set --cluster c --name up --sql up.sql --from {} {BY_KEY}", feeders.first));
     let rolled_up = |index| {
         let window = format!("--window {} --wait 60", feeders.window(index));
         site.ok(&format!("schedule result --cluster c --name up {window} --output o.csv --report o.json"));
-        Vec::from_iter(site.json("o.json")["keys"].as_array().unwrap().iter().map(|it| it["missing_share"].clone()))
+        let keys = site.json("o.json")["keys"].clone();
+        let shares = Vec::from_iter(keys.as_array().unwrap().iter().map(|it| it["missing_share"].clone()));
+        assert_eq!(feeders.column_of_shares("up", index), shares);
+        shares
     };
     feeders.shares(0, 0..20);
     assert_eq!(rolled_up(0), [0.0, 0.0]);
+    site.write("job.sql", PLAIN);
+    site.ok("schedule set --cluster c --name s --sql job.sql");
     site.write("m.csv", &site.read("m.csv").replace("\n0,F1", "\n0,F2").replace("\n1,F1", "\n1,F2"));
     site.ok("ingest --cluster c --node n000 --table m m.csv");
     feeders.shares(1, 0..19);
-    assert_eq!(rolled_up(1), [Value::Null, Value::Null]);
+    rolled_up(1)
+}
+
+#[test]
+fn a_roll_up_gives_no_feeder_a_loss_that_a_switch_below_it_may_have_moved() {
+    assert_eq!(rolled_up_shares_after_a_switch(PLAIN), [Value::Null, Value::Null]);
+}
+
+#[test]
+fn a_roll_up_knows_of_a_lookup_that_the_schedule_below_it_gains_later() {
+    let without = "SELECT CASE WHEN meter < 10 THEN 'F1' ELSE 'F2' END AS feeder, count(kw) AS n FROM r GROUP BY 1";
+    assert_eq!(rolled_up_shares_after_a_switch(without), [Value::Null, Value::Null]);
 }
 
 #[test]
