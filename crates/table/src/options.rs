@@ -147,7 +147,8 @@ impl Choice for EqualFiles {
     const WORDS: &[(&str, Self)] = &[("count", Self::Count)];
 }
 
-/// Which of two values counts, if rows with one key and version differ.
+/// Which of two values counts, if rows with one key and version differ. With it their window is final with no operator.
+/// It is off because the other value may be the right one. Turn it on if either will do: see `journal/merged-rows.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Conflicts {
     Greatest,
@@ -167,7 +168,9 @@ impl Choice for ShortRows {
     const WORDS: &[(&str, Self)] = &[("pad", Self::Pad)];
 }
 
-/// What becomes of a write to a box that hears no other.
+/// What becomes of a write to a box that hears no other. With it a sender can go on. It is off because those rows would
+/// be lost unnoticed if the box were put back on an image of its disk. Turn it on for senders that cannot keep their
+/// rows: see `journal/proved-streams.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LoneWrites {
     Accept,

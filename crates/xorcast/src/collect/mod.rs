@@ -64,6 +64,8 @@ pub struct Args {
     ca: Option<PathBuf>,
     /// Your word that the broker drops no message of a session that it still has. Without it, the source's windows wait for an
     /// operator after every break in the connection
+    // Off because no collector can see what a broker dropped. Turn it on for a broker that is set up as in
+    // `examples/mosquitto`: see `journal/proved-streams.md`.
     #[arg(long)]
     broker_keeps_all: bool,
 }
