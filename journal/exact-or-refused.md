@@ -28,8 +28,25 @@ Of 48 queries that round, 0.7.0 gave other values than PostgreSQL in 25, and thi
 
 A quotient has no exact value, here or in PostgreSQL, so products in such a query may be cut. Everywhere else only the last step before a rounding or a comparison may cut, and it keeps a sign that it did.
 
+The second plan also serves where a quotient is compared or is a key. With floats, `d / 10 = d * 0.1` kept 738 of 1,000 rows.
+
+## Stored results
+
+A result's file has its instants in UTC and its means as floats, and its bytes are promised. So `results.NAME` gave a Paris midnight the date before,
+and `round(a - l, 2)` of a stored mean was low for 1,926 of 3,000 halves. The schedule's SQL still knows both, so its plan puts a note on the column: a zone, or how often a quotient was rounded to a float.
+The note is a `COMMENT` in the table's definition, which jobs pin already and which 0.7.0 skips.
+
+| Question | Options, weighed by argument | Chosen |
+|---|---|---|
+| The zone | Refusing every date of a stored `TIMESTAMPTZ` needs no note, but breaks the queries that were right | The note |
+| Results of earlier SQL, with another zone | Refusing the change of zone would forbid mending a wrong one | The column has no one zone until a backfill, so what needs a zone is refused |
+| Roll-ups that 0.7.0 set | Giving them the zone would change their days in the middle of a series | They keep UTC, and `doctor` says to set them again |
+| A stored mean | Reading it as a decimal of 15 digits is right for 1.005, but 1.00333... less 0.99833... is then below the half. Carrying a bound on the error in each row would refuse only near a half, but needs a second column through every operator | Up to four roundings leave 15 digits sure, and it goes by those. A sum or difference is refused, with the cast |
+
+The price is that `HAVING avg(a) > 5` over stored means is refused over the PostgreSQL port, though it is rarely near a tie.
+
 ## The rest
 
 A client must say which kind of value it sends whenever the table would change one. A bin of days that cannot follow its instant's zone is refused.
 
-The tests are in `tests/postgres/clients_check.py` and `query/tests/zones.rs`.
+The tests are in `tests/postgres/clients_check.py`, `query/tests/zones.rs` and `processes/stored_zones.rs`.

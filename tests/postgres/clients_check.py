@@ -1081,6 +1081,72 @@ class AsInPostgresql(unittest.IsolatedAsyncioTestCase):
             [(got, *_)] = self.db.execute(sql).fetchall()
             self.assertEqual((got, type(got)), (expected, type(expected)), sql)
 
+    def test_a_mean_or_quotient_of_decimals_compares_as_a_numeric(self) -> None:
+        rows = "(SELECT value * 0.01 AS d FROM generate_series(1, 1000)) v"
+        both = f"(SELECT d / 10 AS q FROM {rows} UNION ALL SELECT 3 * d / 30 FROM {rows}) w"
+        for sql in [
+            f"SELECT count(*) FROM {rows} WHERE d / 10 = d * 0.1",
+            f"SELECT count(*) FROM {rows} WHERE d / 10 BETWEEN d * 0.1 AND d * 0.1",
+            f"SELECT count(*) FROM {rows} WHERE d / 10 IN (d * 0.1, 7)",
+            f"SELECT count(*) FROM {rows} WHERE d * 0.1 IN (SELECT d / 10 FROM {rows})",
+            f"SELECT count(CASE d * 0.1 WHEN d / 10 THEN 1 END) FROM {rows}",
+            f"SELECT count(*) FROM (SELECT d FROM {rows} GROUP BY d HAVING avg(d + 1) - 1 = d) g",
+            f"SELECT count(DISTINCT q) FROM {both}",
+            f"SELECT count(*) FROM (SELECT q FROM {both} GROUP BY q) g",
+            f"SELECT count(*) FROM (SELECT DISTINCT q FROM {both}) g",
+            f"SELECT max(n) FROM (SELECT dense_rank() OVER (ORDER BY q) AS n FROM {both}) g",
+        ]:
+            with self.subTest(sql):
+                self.assertEqual(self.db.execute(sql).fetchone(), (1000,))
+
+    def test_a_stored_mean_is_rounded_and_compared_exactly_or_not_at_all(self) -> None:
+        pairs = """(SELECT value AS k, value * 0.01 AS d FROM generate_series(1, 1000)) v,
+            (VALUES (0.00), (0.01)) w (e)"""
+        means = f"""SELECT k, avg(d + e) AS a, min(d) AS l, min(d) / 10 AS q, avg(d + e)::double AS f,
+            avg(d + e) - min(d) AS gap FROM (SELECT count(*) FROM r) r, {pairs} GROUP BY k"""
+        again = "SELECT k, a, l, q, f, gap FROM results.means"
+        for name, sql in [("means", means), ("again", again)]:
+            (ROOT / "m.sql").write_text(sql)
+            xorcast(f"schedule set --name {name} --sql m.sql --from 2027-01-05T10:00Z")
+            self.addCleanup(xorcast, f"schedule remove --name {name}")
+            xorcast(
+                f"schedule result --name {name} --window 2027-01-05T10:00Z --wait 60 --output m.csv"
+            )
+        window = "window_start = '2027-01-05 10:00'"
+        for table in ["results.means", "results.again"]:
+            count = f"SELECT count(*) FROM {table} m WHERE {window} AND "
+            for test in [
+                "round(a, 2)::numeric(9, 2) = l + 0.01",
+                "round(a * 100) = k + 1",
+                "(a * 100)::int = k + 1",
+                "floor(a * 1000) = 10 * k + 5",
+                "q = l * 0.1",
+                "q BETWEEN l / 10 AND l * 0.1",
+                f"a <= (SELECT max(a) FROM {table} WHERE {window})",
+                "round((a - l)::numeric(38, 9), 2) = 0.01",
+                "round(a::numeric(38, 9) - l, 2) = 0.01",
+                "round(gap::numeric(38, 9), 2) = 0.01",
+                "(a - l)::float > 0 AND f - l > 0",
+            ]:
+                with self.subTest(count + test):
+                    self.assertEqual(self.db.execute(count + test).fetchone(), (1000,))
+            for value in [
+                "round(a - l, 2)",
+                "round(gap, 2)",
+                "round((a - l)::numeric, 2)",
+                "(a - l)::numeric(9, 2)",
+                "(100 * (a - l))::int",
+                "a - l = 0.005",
+                "round(avg(a) OVER (), 2)",
+                "(SELECT round(a - l, 2))",
+            ]:
+                sql = f"SELECT {value} FROM {table} WHERE {window}"
+                with (
+                    self.subTest(sql),
+                    self.assertRaisesRegex(psycopg.Error, r"numeric\(38, 9\)"),
+                ):
+                    self.db.execute(sql)
+
     def test_a_tiny_numeric_is_not_zero_in_a_test(self) -> None:
         sql = "SELECT f::numeric > 0, (-f)::numeric < 0, f::numeric < 0.0000000000000000001, round(f::numeric, 2)"
         row = self.db.execute(f"{sql} FROM (VALUES (1e-30)) v (f)").fetchone()

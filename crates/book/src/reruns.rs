@@ -155,6 +155,15 @@ impl State {
             .collect()
     }
 
+    /// A job for each SQL and each set of columns of results that a schedule's kept results have, or soon will.
+    pub fn result_makers(&self, name: &str) -> Vec<Job> {
+        let running = self.running_jobs().filter(|job| job.schedule.as_deref() == Some(name));
+        let kept = self.kept_queries(name, |_, _| true).into_iter().map(|(job, _)| job);
+        let shape =
+            |job: &Job| (job.sql.clone(), Vec::from_iter(job.pin.results.values().map(|it| it.columns.clone())));
+        kept.chain(running.cloned()).unique_by(shape).collect()
+    }
+
     /// Those over a table that can run again. A schedule that was removed may be set again.
     fn kept_queries_over(&self, table: &str, matters: impl Fn(&Job, Window) -> bool) -> Vec<(&String, Job, Window)> {
         let matters = |job: &Job, window| {

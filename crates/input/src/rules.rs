@@ -60,6 +60,8 @@ pub enum Rule {
     RememberedInput,
     /// A lookup's version can take effect from an earlier time.
     BackdatedLookups,
+    /// Voters tell which SQL made a schedule's results, and so whether their instants have one zone.
+    ZonesOfResults,
     /// Definitions may have the options that these rules bring.
     ThirdTableOptions,
 }
@@ -71,7 +73,7 @@ impl Rule {
             KnownResends | WholeWithdrawals | LoadSpans | OwedReceipts | StreamFronts | SetAsideCounts
             | KeptCautions | RestoreDoubts | JudgedResults | StatedRanges => Rules::V2,
             LoadDebts | StatedReach | Conflicts | SkippedRows | KnownShares | ConfirmedTables | DeclaredSources
-            | ProvedStreams | RememberedInput | BackdatedLookups | ThirdTableOptions => Rules::V3,
+            | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions => Rules::V3,
         }
     }
 }

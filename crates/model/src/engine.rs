@@ -10,6 +10,7 @@
 //! once. How it groups chunks and tokens, and the order of the streams, change with faults and must not change the
 //! answer. Every method blocks, and is called through [`crate::Cpu`].
 
+mod column_notes;
 mod conflicts;
 mod result_tables;
 mod stages;
@@ -25,6 +26,7 @@ use minicbor::{Decode, Encode};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+pub use self::column_notes::*;
 pub use self::conflicts::Conflicts;
 pub use self::result_tables::*;
 pub use self::stages::*;

@@ -11,11 +11,6 @@ use crate::parameters::quoted;
 use crate::settings::{Modes, SERVER_VERSION, Settings, shortened};
 use crate::{code, error, foreign, writes};
 
-/// The functions and the types by which a query may round a number.
-const ROUNDING_WORDS: [&str; 14] = [
-    "round", "trunc", "floor", "ceil", "smallint", "int", "integer", "bigint", "int2", "int4", "int8", "numeric",
-    "decimal", "dec",
-];
 const WRITES: [&str; 9] = ["alter", "create", "delete", "drop", "grant", "merge", "revoke", "truncate", "update"];
 
 #[derive(Clone, Debug, PartialEq)]
@@ -419,8 +414,6 @@ fn text(tokens: &[Spelled]) -> PgWireResult<Text> {
         }
         at = end;
     }
-    if words.iter().any(|it| ROUNDING_WORDS.contains(it)) {
-        pieces.push(Piece::Type(dialect::EXACT_ROUNDING.into(), String::new()));
-    }
+    pieces.push(Piece::Type(dialect::EXACT_ROUNDING.into(), String::new()));
     Ok(Text(pieces))
 }

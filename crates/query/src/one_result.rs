@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use itertools::Itertools;
-use xorcast_model::engine::{EmptyCell, OutputFormat, Result, ResultFile, Sink};
+use xorcast_model::engine::{ColumnNote, EmptyCell, OutputFormat, Result, ResultFile, Sink};
 use xorcast_table::{ParquetWriter, Table, read_result, result_columns, result_schema};
 
 pub fn columns(file: &ResultFile, likely: &[String], is_guess: bool) -> Result<Vec<String>> {
@@ -15,7 +15,9 @@ pub fn columns(file: &ResultFile, likely: &[String], is_guess: bool) -> Result<V
     }
     let typed = |column: &String| {
         let name = column.strip_suffix("VARCHAR");
-        likely.iter().find(|it| name.is_some_and(|name| it.starts_with(name))).unwrap_or(column).clone()
+        ColumnNote::split(likely.iter().find(|it| name.is_some_and(|name| it.starts_with(name))).unwrap_or(column))
+            .0
+            .to_owned()
     };
     let typed = own.iter().map(typed).collect_vec();
     let table = |columns: &[String]| {

@@ -241,7 +241,11 @@ impl Plan for SqlPlan {
     }
 
     fn result_columns(&self) -> Vec<String> {
-        xorcast_table::result_columns(&self.output)
+        let mut columns = xorcast_table::result_columns(&self.output);
+        for (column, note) in columns.iter_mut().zip(&self.query.notes) {
+            note.iter().for_each(|it| *column = it.put_on(column));
+        }
+        columns
     }
 
     fn key_origins(&self) -> Vec<KeyOrigin> {

@@ -9,12 +9,15 @@ use sqlparser::ast::{self, ColumnDef, ColumnOption, CreateTableOptions, ExactNum
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, Tokenizer};
-use xorcast_model::engine::{self, EngineError, TableInfo};
+use xorcast_model::engine::{self, ColumnNote, EngineError, TableInfo};
 
 use crate::excerpt;
 use crate::key::{self, Key};
 use crate::limits::{CLAUSE_TOKENS_MAX, DEFINITION_BYTES_MAX, TABLE_COLUMNS_MAX};
 use crate::options::{DEFAULT_WINDOW_S, EqualFiles, Options};
+
+/// In a field's metadata.
+const NOTE: &str = "note";
 
 #[derive(Clone, Debug)]
 pub struct Table {
@@ -61,6 +64,14 @@ impl Table {
     /// The same text for any two statements that mean the same.
     pub fn definition(&self) -> &str {
         &self.definition
+    }
+
+    /// Each column's [`ColumnNote::Roundings`].
+    pub fn roundings(&self) -> impl Iterator<Item = Option<u8>> {
+        self.schema
+            .fields()
+            .iter()
+            .map(|it| if let ColumnNote::Roundings(count) = note_of(it)? { Some(count) } else { None })
     }
 
     pub fn is_lookup(&self) -> bool {
@@ -136,7 +147,9 @@ fn parse(text: &str) -> Result<Table, String> {
     if !(1..=TABLE_COLUMNS_MAX).contains(&create.columns.len()) {
         return Err(format!("a table has 1 to {TABLE_COLUMNS_MAX} columns"));
     }
-    let schema = Schema::new(create.columns.iter().map(field).collect::<Result<Vec<_>, _>>()?);
+    let declared =
+        |it| field(it).map(|own| if engine::schedule_behind(&name).is_some() { noted(own, it) } else { own });
+    let schema = Schema::new(create.columns.iter().map(declared).collect::<Result<Vec<_>, _>>()?);
     if let Some(twin) = schema.fields().iter().duplicates_by(|field| match_key(field.name())).next() {
         return Err(format!("column {:?} is declared twice", twin.name()));
     }
@@ -172,7 +185,8 @@ fn parse(text: &str) -> Result<Table, String> {
 pub(crate) fn canonical(name: &str, fields: &[FieldRef], options: &Options) -> String {
     let columns = fields.iter().map(|field| {
         let not_null = if field.is_nullable() { "" } else { " NOT NULL" };
-        format!("{} {}{not_null}", quoted(field.name()), type_name(field.data_type()))
+        let column = format!("{} {}{not_null}", quoted(field.name()), type_name(field.data_type()));
+        note_of(field).map_or_else(|| column.clone(), |it| it.put_on(&column))
     });
     let key = options.key.iter().map(|name| quoted(name)).join(", ");
     let key = (!key.is_empty()).then(|| format!("PRIMARY KEY ({key})"));
@@ -255,6 +269,22 @@ pub(crate) fn field(column: &ColumnDef) -> Result<Field, String> {
     }
     let data_type = arrow_type(&column.data_type).map_err(|problem| format!("column {name:?}: {problem}"))?;
     Ok(Field::new(name, data_type, is_nullable))
+}
+
+fn noted(field: Field, column: &ColumnDef) -> Field {
+    let comment = |it: &ast::ColumnOptionDef| {
+        if let ColumnOption::Comment(text) = &it.option { ColumnNote::parse(text) } else { None }
+    };
+    let Some(note) = column.options.iter().find_map(comment) else { return field };
+    let field = field.with_metadata([(NOTE.to_owned(), note.to_string())]);
+    match note {
+        ColumnNote::Zone(zone) => field.with_data_type(DataType::Timestamp(TimeUnit::Microsecond, Some(zone.into()))),
+        ColumnNote::Roundings(_) => field,
+    }
+}
+
+fn note_of(field: &Field) -> Option<ColumnNote> {
+    ColumnNote::parse(field.metadata().get(NOTE)?)
 }
 
 fn arrow_type(declared: &ast::DataType) -> Result<DataType, String> {

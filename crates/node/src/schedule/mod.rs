@@ -9,6 +9,7 @@ mod one_result;
 mod reach;
 mod result_columns;
 mod result_fetches;
+mod result_notes;
 pub(crate) mod result_rows;
 mod result_tables;
 mod results;
@@ -97,6 +98,7 @@ impl Node {
             self.window_lengths(&tables, every_s, [lookback_s, lookahead_s].map(|it| it.unwrap_or(0))).await?;
         let reach = self.reach(&sql, window_s, asked, earlier.as_ref()).await?;
         let (window_s, step_s) = self.window_lengths(&tables, every_s, [reach.lookback_s, reach.ahead_s()]).await?;
+        let results = result_notes::to_keep(results);
         let reach = Reach { step_s: Some(step_s).filter(|&it| it != window_s), results, ..reach };
         let header = match format {
             OutputFormat::Csv => plan.output_header,
@@ -126,9 +128,16 @@ impl Node {
         };
         let schedule =
             Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms, keep_s };
-        let rank = Rank { priority: priority.or(earlier.map(|it| it.rank.priority)).unwrap_or(0), ..Rank::default() };
+        let rank =
+            Rank { priority: priority.or(earlier.as_ref().map(|it| it.rank.priority)).unwrap_or(0), ..Rank::default() };
         let set = RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() };
-        let (columns, by) = (plan.result_columns, self.stamp(who));
+        let before = match &earlier {
+            Some(earlier) if result_notes::has_instants(&plan.result_columns) => {
+                self.own_columns(earlier, &all).await?
+            }
+            _ => Vec::new(),
+        };
+        let (columns, by) = (result_notes::forms_for_readers(&plan.result_columns, &before), self.stamp(who));
         let change = ScheduleChange::Set { name, schedule, priority, reach, columns, by };
         self.propose(Command::Schedules(change).as_of(seen)).await?;
         Ok(view(set, None))

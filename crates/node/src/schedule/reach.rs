@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use xorcast_catalog::{GivenLookback, RankedSchedule, Reach, Rule, window_after};
-use xorcast_model::engine::{Feeder, OutputFormat, Query, Unproved, schedule_behind};
+use xorcast_model::engine::{Feeder, OutputFormat, Query, RESULTS_PREFIX, Unproved, schedule_behind};
 use xorcast_model::{OwnWindow, Window};
+use xorcast_schedule::ResultColumns;
 
 use super::result_columns::query_tables;
+use super::result_notes;
 use crate::trial::Proving;
 use crate::{Error, ErrorKind, Node, Result, api};
 
@@ -90,6 +92,22 @@ impl Node {
     pub async fn unproved_schedules(&self) -> Result<Vec<api::UnprovedSchedule>> {
         let mut found = Vec::new();
         let all = self.catalog.ranked_schedules(self.deadline()).await?;
+        for of in all.iter().filter(|it| !it.reach.results.is_empty()) {
+            let mut present = ResultColumns::new();
+            for below in
+                all.iter().filter(|it| of.reach.results.keys().any(|table| schedule_behind(table) == Some(&it.name)))
+            {
+                present.insert(format!("{RESULTS_PREFIX}{}", below.name), self.own_columns(below, &all).await?);
+            }
+            found.extend(result_notes::read_without_zones(of, &present).map(|table| api::UnprovedSchedule {
+                schedule: of.name.clone(),
+                reason: format!(
+                    "an earlier release set it, so it takes the days of the instants in {table} in UTC, and not in their \
+                     own zone. Run `xorcast schedule set --name {}` again with its SQL",
+                    of.name
+                ),
+            }));
+        }
         for RankedSchedule { name, schedule, reach, .. } in all {
             let unproved = match self.prove_local(&schedule.sql, schedule.window_s).await {
                 // Its jobs fail, and say why.

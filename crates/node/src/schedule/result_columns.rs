@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use xorcast_catalog::{RankedSchedule, results_definition, schedule_behind};
+use xorcast_catalog::{Job, RankedSchedule, Rule, results_definition, schedule_behind};
 use xorcast_model::engine::{Query, QueryTable, RESULTS_PREFIX};
 use xorcast_model::{Digest, cbor};
 use xorcast_schedule::ResultColumns;
 
+use super::result_notes;
 use crate::{ErrorKind, Node, Result};
 
 const KNOWN_MAX: usize = 64;
@@ -15,6 +16,20 @@ const KNOWN_MAX: usize = 64;
 /// By the digest of all that they depend on. Each takes a plan to work out.
 #[derive(Default)]
 pub(crate) struct KnownColumns(Mutex<BTreeMap<Digest, Vec<String>>>);
+
+impl KnownColumns {
+    fn get(&self, key: Digest) -> Option<Vec<String>> {
+        self.0.lock().get(&key).cloned()
+    }
+
+    fn put(&self, key: Digest, columns: Vec<String>) -> Vec<String> {
+        let known = &mut *self.0.lock();
+        if known.len() == KNOWN_MAX {
+            known.clear();
+        }
+        known.entry(key).or_insert(columns).clone()
+    }
+}
 
 fn may_name(sql: &str, prefix: &str) -> bool {
     sql.contains(prefix.trim_end_matches('.'))
@@ -47,7 +62,7 @@ impl Node {
             // SQL does not tell names apart by their letter case.
             let name = schedule.name.to_lowercase();
             if sql.contains(&name) && schedules.iter().filter(|it| it.name.to_lowercase() == name).count() == 1 {
-                match self.result_columns(schedule, query).await {
+                match self.result_columns(schedule, schedules, query).await {
                     Ok(columns) => {
                         offered.extend(prefixes.iter().map(|it| (format!("{it}{}", schedule.name), columns.clone())))
                     }
@@ -62,20 +77,55 @@ impl Node {
     }
 
     /// `tables` has all ordinary tables.
-    async fn result_columns(&self, of: &RankedSchedule, tables: &Query) -> Result<Vec<String>> {
-        let mut query = Query { sql: of.schedule.sql.clone(), format: of.schedule.format, ..tables.clone() };
-        query.tables.extend(query_tables(&of.reach.results));
-        let key = Digest::of(&cbor::encode(&(&query.sql, query.format, &query.tables)));
-        if let Some(columns) = self.result_columns.0.lock().get(&key) {
-            return Ok(columns.clone());
+    async fn result_columns(&self, of: &RankedSchedule, all: &[RankedSchedule], tables: &Query) -> Result<Vec<String>> {
+        let mut columns = self.columns_of_sql(of, all, tables).await?;
+        if result_notes::has_instants(&columns) && self.catalog.rules().has(Rule::ZonesOfResults) {
+            let is_present = |job: &Job| {
+                job.sql == of.schedule.sql
+                    && job.pin.results.values().map(|it| &it.columns).eq(of.reach.results.values())
+            };
+            for job in self.catalog.result_makers(of.name.clone(), self.deadline()).await? {
+                if !is_present(&job) {
+                    result_notes::allow_for(&mut columns, self.columns_of_job(&job).await?.as_deref());
+                }
+            }
         }
-        let columns = self.plan(query).await?.result_columns();
-        let known = &mut *self.result_columns.0.lock();
-        if known.len() == KNOWN_MAX {
-            known.clear();
-        }
-        Ok(known.entry(key).or_insert(columns).clone())
+        Ok(columns)
     }
+
+    /// Those of its present SQL, and none if this release refuses that.
+    pub(super) async fn own_columns(&self, of: &RankedSchedule, all: &[RankedSchedule]) -> Result<Vec<String>> {
+        unless_invalid(self.columns_of_sql(of, all, &self.query("", of.schedule.format).await?).await)
+    }
+
+    async fn columns_of_sql(&self, of: &RankedSchedule, all: &[RankedSchedule], tables: &Query) -> Result<Vec<String>> {
+        let mut results = of.reach.results.clone();
+        for (table, kept) in &mut results {
+            if let Some(below) = all.iter().find(|it| schedule_behind(table) == Some(&it.name)) {
+                let present = unless_invalid(Box::pin(self.columns_of_sql(below, all, tables)).await)?;
+                *kept = result_notes::with_roundings(kept, &present);
+            }
+        }
+        let mut query = Query { sql: of.schedule.sql.clone(), format: of.schedule.format, ..tables.clone() };
+        query.tables.extend(query_tables(&results));
+        let key = Digest::of(&cbor::encode(&(&query.sql, query.format, &query.tables)));
+        match self.result_columns.get(key) {
+            Some(columns) => Ok(columns),
+            None => Ok(self.result_columns.put(key, self.plan(query).await?.result_columns())),
+        }
+    }
+
+    async fn columns_of_job(&self, job: &Job) -> Result<Option<Vec<String>>> {
+        let key = Digest::of(&cbor::encode(&(&job.id, &job.sql, job.pin.position)));
+        match self.result_columns.get(key) {
+            Some(columns) => Ok(Some(columns)),
+            None => Ok(self.plan_again(job).await?.map(|it| self.result_columns.put(key, it.result_columns()))),
+        }
+    }
+}
+
+fn unless_invalid(columns: Result<Vec<String>>) -> Result<Vec<String>> {
+    columns.or_else(|error| if error.kind == ErrorKind::Invalid { Ok(Vec::new()) } else { Err(error) })
 }
 
 pub(super) fn query_tables(columns: &ResultColumns) -> impl Iterator<Item = QueryTable> {

@@ -56,15 +56,17 @@ mod wording;
 use std::cell::Cell;
 use std::ops::Range;
 
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::Result;
 use datafusion::logical_expr::{LogicalPlan, SortExpr};
 use datafusion::sql::planner::{ParserOptions, SqlToRel};
 use datafusion::sql::sqlparser::ast::Statement;
 use xorcast_model::Window;
-use xorcast_model::engine::Query;
+use xorcast_model::engine::{ColumnNote, Query};
 use xorcast_table::Table;
 
 use self::names::Marks;
+use self::postgres::quotients::{self, Roundings};
 
 pub use arithmetic::checked;
 pub use bounds::{USUAL_ROW_BYTES_MAX, copied_constant_bytes, may_swell};
@@ -87,6 +89,8 @@ pub struct Compiled {
     /// Rows that it does not tell apart print the same.
     pub order: Vec<SortExpr>,
     pub header: Vec<String>,
+    /// For each column of the header.
+    pub notes: Vec<Option<ColumnNote>>,
     /// All that it names, even if the plan turns out not to read them.
     pub tables: Vec<String>,
     /// Those of them that are loaded in versions.
@@ -94,26 +98,33 @@ pub struct Compiled {
 }
 
 pub fn compile(query: &Query, tables: &[Table]) -> Result<Compiled> {
-    let (plan, header, tables) = analyze(query, tables)?;
-    let passes = [
-        time::microseconds::apply,
-        comparisons::apply,
-        layers::apply,
-        correlated::apply,
-        semantics::apply,
-        time::zones::in_output,
-        bounds::on_calls,
-    ];
-    let plan = optimizer::optimize(passes.iter().try_fold(plan, |plan, pass| pass(plan))?, query.now_unix_ms)?;
+    let (plan, header, tables, roundings) = analyze(query, tables)?;
+    let passes = [time::microseconds::apply, comparisons::apply, layers::apply, correlated::apply, semantics::apply];
+    let plan = passes.iter().try_fold(plan, |plan, pass| pass(plan))?;
+    let note = |(field, roundings): (&FieldRef, Roundings)| match field.data_type() {
+        DataType::Float64 => roundings.map(ColumnNote::Roundings),
+        other => time::zones::note(other),
+    };
+    let notes = plan.schema().fields().iter().zip(roundings).map(note).take(header.len()).collect();
+    let plan = optimizer::optimize(bounds::on_calls(time::zones::in_output(plan)?)?, query.now_unix_ms)?;
 
     let (plan, order) = order::of_output(guards::apply(plan)?)?;
     let plan = keys::apply(bounds::on_operators(plan)?, &tables)?;
     let lookups = tables.iter().map(|table| table.info()).filter(|it| it.is_lookup).map(|it| it.name).collect();
-    Ok(Compiled { plan, order, header, tables: tables.iter().map(|table| table.name().to_owned()).collect(), lookups })
+    Ok(Compiled {
+        plan,
+        order,
+        header,
+        notes,
+        tables: tables.iter().map(|table| table.name().to_owned()).collect(),
+        lookups,
+    })
 }
 
-/// The plan with its types, and the rest as [`read`] gives it.
-fn analyze<'a>(query: &Query, tables: &'a [Table]) -> Result<(LogicalPlan, Vec<String>, Vec<&'a Table>)> {
+/// The plan with its types, the rest as [`read`] gives it, and which of its columns are means or quotients.
+type Analyzed<'a> = (LogicalPlan, Vec<String>, Vec<&'a Table>, Vec<Roundings>);
+
+fn analyze<'a>(query: &Query, tables: &'a [Table]) -> Result<Analyzed<'a>> {
     use postgres::{numeric, rounding};
     let (sql, window) = (&query.sql, query.window.as_ref().and_then(|it| it.span(tables.iter().map(Table::info))));
     let repaired = |plan| repairs::apply(repeats::in_ctes(&plan)?);
@@ -123,21 +134,26 @@ fn analyze<'a>(query: &Query, tables: &'a [Table]) -> Result<(LogicalPlan, Vec<S
     };
     let (plan, header, used) = read(sql, tables, window.clone(), |_| {})?;
     let (plan, has_plain_numerics) = (repaired(plan)?, numeric::is_in(sql));
-    let rounded =
-        if sql.contains(xorcast_model::postgres::EXACT_ROUNDING) { rounding::rounded_floats(&plan)? } else { 0 };
-    let plan = coerced(match plan {
-        plan if has_plain_numerics => numeric::mend_uses(plan, true)?,
-        plan if rounded > 0 => rounding::of_floats(plan)?,
-        plan => plan,
-    })?;
-    if rounded > 0 {
-        let exact = repaired(read_with(sql, tables, window, rounding::respell_means, true)?.0)?;
-        if rounding::rounded_floats(&exact)? < rounded {
-            let exact = coerced(numeric::mend_uses(exact, has_plain_numerics)?)?;
-            return Ok((rounding::with_types_of(exact, plan.schema())?, header, used));
+    let (roundings, is_postgres) =
+        (quotients::of_outputs(&plan, &used), sql.contains(xorcast_model::postgres::EXACT_ROUNDING));
+    let float_uses = if is_postgres { rounding::float_uses(&plan)? } else { 0 };
+    let exact = match float_uses > 0 && quotients::any_in(&plan)? {
+        true => Some(repaired(read_with(sql, tables, window, rounding::respell_means, true)?.0)?),
+        false => None,
+    };
+    let plan = match exact {
+        Some(exact) if rounding::float_uses(&exact)? < float_uses => {
+            let exact = numeric::mend_uses(quotients::mend_stored(exact, &used)?, has_plain_numerics)?;
+            let told = if has_plain_numerics { numeric::mend_uses(plan, true)? } else { plan };
+            rounding::with_types_of(coerced(exact)?, coerced(told)?.schema())?
         }
-    }
-    Ok((plan, header, used))
+        _ => coerced(match if is_postgres { quotients::mend_stored(plan, &used)? } else { plan } {
+            plan if has_plain_numerics => numeric::mend_uses(plan, true)?,
+            plan if float_uses > 0 => rounding::of_floats(plan)?,
+            plan => plan,
+        })?,
+    };
+    Ok((plan, header, used, roundings))
 }
 
 /// The plan as written, its header, and the tables that it names.

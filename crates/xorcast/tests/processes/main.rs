@@ -37,4 +37,5 @@ mod standing_bench;
 mod stored_formats;
 mod stored_formats_0_6;
 mod stored_formats_0_7;
+mod stored_zones;
 mod upgrade;

@@ -25,8 +25,7 @@ pub const SURE_DIGITS: Kernel = Kernel {
             _ => f64::DIGITS + u32::from(float.abs() >= EPOCH_MIN),
         };
         let floats = arrow::compute::cast(&args.arrays[0], &DataType::Float64)?;
-        let spell =
-            |float: f64| format!("{float:.0$e}", digits(float) as usize - 1).parse().unwrap_or(float).to_string();
+        let spell = |float: f64| by_first_digits(float, digits(float)).to_string();
         Ok(Arc::new(StringArray::from_iter(floats.as_primitive::<Float64Type>().iter().map(|it| it.map(spell)))))
     },
 };
@@ -92,6 +91,10 @@ pub const QUOTIENT: Kernel = Kernel {
     },
     compute: quotient,
 };
+
+pub fn by_first_digits(float: f64, digits: u32) -> f64 {
+    format!("{float:.0$e}", digits as usize - 1).parse().unwrap_or(float)
+}
 
 fn too_fine<T>() -> Result<T> {
     exec_err!(

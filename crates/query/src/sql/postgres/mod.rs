@@ -2,6 +2,7 @@
 
 mod digits;
 pub mod numeric;
+pub mod quotients;
 pub mod rounding;
 
 use std::ops::ControlFlow;

@@ -21,7 +21,7 @@ use crate::sql::planner::quoted;
 use crate::sql::repairs::calls_grouping;
 
 /// Room for what an exact number meets and gives its type to, such as a quoted constant.
-const LEAST_PLACES: usize = 9;
+pub(super) const LEAST_PLACES: usize = 9;
 
 pub fn is_in(sql: &str) -> bool {
     sql.split(ANY_NUMERIC).skip(1).any(|rest| !rest.trim_start().starts_with('('))

@@ -1,13 +1,14 @@
 //! A mean or quotient of exact numbers is a DOUBLE here and a `numeric` in PostgreSQL, whose halves never round down.
-//! A query that rounds one is planned a second time, with decimals in their place.
+//! A query that rounds or compares one is planned a second time, with decimals in their place.
 
 use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast, cast};
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
+use datafusion::logical_expr::{Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast};
 use datafusion::sql::sqlparser::ast;
 
 use super::digits::{QUOTIENT, SURE_DIGITS};
@@ -20,15 +21,24 @@ use crate::sql::spellings::call_of;
 /// It takes a mean's sum, its count and the mean itself, of which the planner keeps what fits their type.
 pub const MEAN: Kernel = Kernel { name: "#mean", ..IDENTITY };
 
-/// The places at which a float loses digits.
-pub fn rounded_floats(plan: &LogicalPlan) -> Result<usize> {
+/// The places at which a float's last digits decide: where it is rounded, compared, or is a key.
+pub fn float_uses(plan: &LogicalPlan) -> Result<usize> {
     let mut count = 0;
     plan.apply_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
+        let is_float = |it: &Expr| it.get_type(&schema).is_ok_and(|it| it.is_floating());
+        count += keys_of(node).iter().filter(|it| is_float(it)).count();
         node.apply_expressions(|expr| {
             expr.apply(|part| {
-                count +=
-                    usize::from(rounded(part).is_some_and(|it| it.get_type(&schema).is_ok_and(|it| it.is_floating())));
+                count += usize::from(rounded(part).is_some_and(is_float));
+                count += usize::from(compared(part).into_iter().any(is_float));
+                count += matched(part).into_iter().filter(|it| is_float(it)).count();
+                if let Expr::InSubquery(InSubquery { subquery, .. })
+                | Expr::SetComparison(SetComparison { subquery, .. }) = part
+                {
+                    count +=
+                        subquery.subquery.schema().fields().iter().filter(|it| it.data_type().is_floating()).count();
+                }
                 Ok(TreeNodeRecursion::Continue)
             })
         })
@@ -36,7 +46,44 @@ pub fn rounded_floats(plan: &LogicalPlan) -> Result<usize> {
     Ok(count)
 }
 
-fn rounded(expr: &Expr) -> Option<&Expr> {
+fn keys_of(node: &LogicalPlan) -> Vec<Expr> {
+    match node {
+        LogicalPlan::Aggregate(it) => grouping_set_to_exprlist(&it.group_expr).into_iter().flatten().cloned().collect(),
+        LogicalPlan::Distinct(Distinct::All(input)) => columns(input.schema()),
+        LogicalPlan::Distinct(Distinct::On(it)) => it.on_expr.clone(),
+        LogicalPlan::Join(it) => it.on.iter().flat_map(|(left, right)| [left.clone(), right.clone()]).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// All the parts of a plain test, and otherwise none.
+pub(super) fn compared(expr: &Expr) -> Vec<&Expr> {
+    match expr {
+        Expr::BinaryExpr(test) if test.op.negate().is_some() => vec![&test.left, &test.right],
+        Expr::Between(test) => vec![&test.expr, &test.low, &test.high],
+        Expr::InList(test) => test.list.iter().chain([&*test.expr]).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// The parts that it compares in other ways.
+fn matched(expr: &Expr) -> Vec<&Expr> {
+    match expr {
+        Expr::Case(case) if case.expr.is_some() => {
+            case.expr.as_deref().into_iter().chain(case.when_then_expr.iter().map(|it| &*it.0)).collect()
+        }
+        Expr::InSubquery(InSubquery { expr, .. }) | Expr::SetComparison(SetComparison { expr, .. }) => vec![expr],
+        Expr::BinaryExpr(it) if it.op == Operator::Modulo => vec![&it.left, &it.right],
+        Expr::ScalarFunction(call) if matches!(call.name(), "nullif" | "signum" | "sign") => call.args.iter().collect(),
+        Expr::AggregateFunction(call) if call.params.distinct => call.params.args.iter().collect(),
+        Expr::WindowFunction(call) => {
+            call.params.partition_by.iter().chain(call.params.order_by.iter().map(|it| &it.expr)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+pub(super) fn rounded(expr: &Expr) -> Option<&Expr> {
     match expr {
         Expr::ScalarFunction(call) if ["round", "trunc", "floor", "ceil", SURE_DIGITS.name].contains(&call.name()) => {
             call.args.first()

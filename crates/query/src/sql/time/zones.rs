@@ -7,6 +7,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
 use datafusion::logical_expr::planner::RawScalarExpr;
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit};
 use itertools::Itertools;
+use xorcast_model::engine::{ColumnNote, NO_ZONE};
 
 use super::clock::{self, Repeated};
 use super::text::{self, names_a_zone, read_all};
@@ -16,8 +17,6 @@ use crate::sql::kernel::{Args, IDENTITY, Kernel, Types, Values};
 use crate::sql::names::NAMED;
 use crate::sql::planner::quoted;
 
-/// The zone in the type of instants that have no one zone. RFC 3339 writes an unknown offset so.
-const NO_ZONE: &str = "-00:00";
 /// They read the calendar or the clock of their argument's zone.
 const READ_CLOCKS: [&str; 14] = [
     "date_part",
@@ -102,6 +101,12 @@ pub fn has_own_zone(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Timestamp(_, Some(zone)) if !matches!(&**zone, "UTC" | "+00:00"))
 }
 
+/// Results are stored in UTC.
+pub fn note(data_type: &DataType) -> Option<ColumnNote> {
+    let DataType::Timestamp(_, Some(zone)) = data_type else { return None };
+    has_own_zone(data_type).then(|| ColumnNote::Zone(zone.to_string()))
+}
+
 fn types(args: &[DataType]) -> Types {
     let [zone, time] = args else { return None };
     let read = as_timestamp(time)?;
@@ -181,7 +186,7 @@ pub fn check(expr: &Expr, schema: &DFSchema) -> Result<()> {
     };
     if needs_zone {
         return plan_err!(
-            "this needs the zone of an instant whose zone differs from row to row: \
+            "this needs the zone of an instant whose zone differs from row to row, or from result to result: \
              take its clock reading first, with AT TIME ZONE"
         );
     }
