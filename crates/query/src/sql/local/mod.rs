@@ -80,4 +80,6 @@ fn add_outputs(outputs: &mut Outputs, tables: &[Table], unseen: &mut BTreeMap<St
 }
 
 #[cfg(test)]
+mod shipped_tests;
+#[cfg(test)]
 mod tests;

@@ -3,20 +3,12 @@ use xorcast_model::engine::QueryTable;
 
 use super::*;
 
-const TABLES: [&str; 6] = [
+const TABLES: [&str; 4] = [
     "CREATE TABLE r (ts TIMESTAMP, m INTEGER, kw INTEGER, day DATE)",
     "CREATE TABLE weather (ts TIMESTAMP, temp INTEGER)",
     "CREATE TABLE sessions (ts TIMESTAMP, began TIMESTAMP) WITH (time_column = 'ts')",
     "CREATE TABLE e (id INTEGER, meter INTEGER, began TIMESTAMP, ended TIMESTAMP) WITH (lookup = true)",
-    include_str!("../../../../../examples/schema.sql"),
-    include_str!("../../../../../examples/recipes/registers_schema.sql"),
 ];
-
-macro_rules! example {
-    ($name:literal) => {
-        include_str!(concat!("../../../../../examples/", $name, ".sql"))
-    };
-}
 
 /// `$S` and `$E` are the window's edges.
 fn query(sql: &str, tables: Vec<QueryTable>, window_s: i64) -> Query {
@@ -30,11 +22,27 @@ fn query(sql: &str, tables: Vec<QueryTable>, window_s: i64) -> Query {
 
 /// The feeders are the schedules `load` and `second`, which run every quarter hour.
 fn unproved_after(feeders: &[(&str, bool)], sql: &str, window_s: i64) -> Option<Unproved> {
+    let named = ["results.load", "results.second"].into_iter().zip(feeders);
+    unproved_on(
+        &TABLES,
+        named.map(|(name, &(sql, reads_other_windows))| (name, sql, 900, reads_other_windows)),
+        sql,
+        window_s,
+    )
+}
+
+/// A feeder is a table's name, its schedule's SQL and seconds, and whether that reads other windows.
+pub(super) fn unproved_on<'a>(
+    tables: &[&str],
+    feeders: impl IntoIterator<Item = (&'a str, &'a str, i64, bool)>,
+    sql: &str,
+    window_s: i64,
+) -> Option<Unproved> {
     let table =
         |it: &str| QueryTable { name: Table::parse(it).unwrap().name().into(), definition: it.into(), bytes: 0 };
-    let (mut tables, mut earlier) = (TABLES.map(table).to_vec(), BTreeMap::new());
-    for (name, &(sql, reads_other_windows)) in ["results.load", "results.second"].into_iter().zip(feeders) {
-        let query = query(sql, tables.clone(), 900);
+    let (mut tables, mut earlier) = (Vec::from_iter(tables.iter().map(|it| table(it))), BTreeMap::new());
+    for (name, sql, every_s, reads_other_windows) in feeders {
+        let query = query(sql, tables.clone(), every_s);
         let columns = crate::engine().plan(&query).unwrap().result_columns().join(", ");
         tables.push(table(&format!("CREATE TABLE \"{name}\" ({columns}) WITH (time_column = 'window_start')")));
         earlier.insert(name.into(), Feeder { query, reads_other_windows });
@@ -181,15 +189,4 @@ fn a_column_of_results_is_judged_by_the_sql_that_made_it() {
             assert_eq!([900, 3600].map(|it| unproved_after(&feeders, &sql, it).is_none()), are_local, "{key}: {sql}");
         }
     }
-}
-
-#[test]
-fn the_main_job_and_its_roll_up_need_no_word() {
-    let load = example!("feeder_load");
-    let others = [example!("feeder_totals"), example!("stream/peaks"), example!("recipes/deduplicate_moved")];
-    for (sql, window_s) in itertools::iproduct!([load].iter().chain(&others), [60, 900]) {
-        assert_eq!(unproved_after(&[], sql, window_s), None, "{sql}");
-    }
-    assert_eq!(unproved_after(&[(load, false)], example!("recipes/hourly"), 3600), None);
-    assert!(unproved(example!("recipes/register_energy")).is_some());
 }
