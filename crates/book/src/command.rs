@@ -380,6 +380,10 @@ pub enum Refusal {
         #[n(1)]
         version: u64,
     },
+    /// The job would be final. It is taken once the leader has asked those boxes. From version 3 on.
+    #[error("the boxes without a folder for table {0:?} have yet to say that they still have none: try again")]
+    #[n(16)]
+    RollNotCalled(#[n(0)] String),
 }
 
 impl From<input::Refusal> for Refusal {

@@ -47,6 +47,7 @@ impl WithFiles<'_> {
             state.series_mut(name).slots.unpack(submission.range.clone().unwrap_or(ALL_TIME.end..ALL_TIME.end));
         }
         let pin = state.pin(&submission)?;
+        state.check_roll(&submission, &pin)?;
         let stored = Vec::from_iter(pin.tables.iter().filter(|(table, _)| !pin.results.contains_key(*table)));
         let exceeds =
             |most, of: fn(&Totals) -> u64| stored.iter().map(|(_, it)| of(it)).fold(0, u64::saturating_add) > most;

@@ -124,6 +124,7 @@ impl State {
             }
             None => {
                 let pin = self.pin(&submission)?;
+                self.check_roll(&submission, &pin)?;
                 let job = Job::new(submission, pin);
                 self.check_is_kept(&job)?;
                 Job {

@@ -176,6 +176,18 @@ impl State {
         }
     }
 
+    /// A box may have been silent for less long than it takes to notice, and have a collector by now.
+    pub(crate) fn check_roll(
+        &self,
+        Submission { id, windows, range, .. }: &Submission,
+        pin: &Pin,
+    ) -> Result<(), Refusal> {
+        let read = |table| self.windows_read(table, windows, range.as_ref().filter(|_| !is_query_id(id)));
+        let mut tables = pin.reads.keys().filter(|_| pin.gaps.is_empty());
+        let uncalled = tables.find(|table| !self.input.has_called_the_roll(table, || read(table)));
+        uncalled.map_or(Ok(()), |table| Err(Refusal::RollNotCalled(table.clone())))
+    }
+
     /// Before any window is looked at.
     fn check_window_count(&self, Submission { id, tables, windows, range, .. }: &Submission) -> Result<(), Refusal> {
         for table in tables.iter().filter(|it| self.input.table(it).is_some_and(|it| !it.is_lookup)) {

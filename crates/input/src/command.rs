@@ -160,6 +160,9 @@ impl Command {
                     cbor::encode(&("dismiss", table, window))
                 }
                 Intake::DeclareLost { whom, window, .. } => cbor::encode(&("lost", table, whom, window)),
+                Intake::GiveUpLoad { source, file, window, .. } => {
+                    cbor::encode(&("lost load", table, source, file, window))
+                }
                 Intake::VouchForSpan { span, .. } => cbor::encode(&("span", table, span)),
                 Intake::StartFeeding { source, .. } => cbor::encode(&("start", table, source)),
                 Intake::StopFeeding { whom, .. } => cbor::encode(&("stop", table, whom)),
@@ -202,7 +205,7 @@ impl Command {
         matches!(
             intake.unwrapped(),
             Intake::Deliver(_) | Intake::Receipt { .. } | Intake::Reject { .. } | Intake::RollCall { .. }
-        ) || matches!(intake, Intake::Stream { .. })
+        ) || matches!(intake, Intake::Stream { .. } | Intake::Denials { .. })
     }
 }
 

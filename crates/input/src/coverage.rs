@@ -162,15 +162,24 @@ impl TableData {
             gaps = coverage.gaps(if only.is_some() { range.clone() } else { common(&range, &self.history()) });
             coverage.debts.iter().for_each(|it| gaps.take_out(it.owed.runs()));
         }
-        let mut given_up = self.coverage_mut().give_up_debts(source, &range);
+        // The same word excuses a collector, and must not mean two things.
+        let collects = self.sources.get(source).is_some_and(|it| it.is_owed() || it.receipts.is_some());
+        let mut given_up = self.coverage_mut().give_up_debts(|it| !collects && it.source == *source, &range);
         if !gaps.is_empty() {
             self.coverage_mut().lost.entry(source.clone()).or_default().add(gaps.runs());
             given_up.add(gaps.runs());
         }
-        // A window that was named gets its result at once.
+        self.note_given_up(source, only, &given_up)
+    }
+
+    /// A window that was named gets its result at once. Gives whether there was anything.
+    pub fn note_given_up(&mut self, source: &Source, only: Option<Window>, given_up: &Times) -> bool {
         if let Some(window) = only.filter(|it| !given_up.is_empty() && !self.windows.contains_key(it)) {
             self.renew(window, true);
-            self.window_mut(window).vouchers.insert(source.clone(), Voucher::Operator);
+            // It stands in for no receipt.
+            if !self.sources.get(source).is_some_and(SourceFacts::is_owed) {
+                self.window_mut(window).vouchers.insert(source.clone(), Voucher::Operator);
+            }
         }
         self.touch(given_up.runs());
         !given_up.is_empty()

@@ -16,7 +16,7 @@ use crate::file::FileFacts;
 use crate::shelf::Place;
 use crate::table::TableData;
 use crate::times::{ALL_TIME, Times, common, time_of};
-use crate::{Label, Position, Refusal, Source, window_after};
+use crate::{Label, Position, Refusal, Source, Verdict, changed, window_after};
 
 const DEBTS_NAMED_MAX: usize = 10;
 const REPLACED_FILES_MAX: usize = 1_024;
@@ -63,12 +63,12 @@ pub struct WithdrawnLoad {
 impl fmt::Display for WithdrawnLoad {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { table, source, name, sha256, time: Range { start, end } } = self;
+        let digest = sha256.to_string();
         write!(
             f,
             "owes a file in place of {name:?}, which was withdrawn: run `xorcast load --table {table} --source {source} \
-             --replaces {:.16} FILE`. If no rows are missing, run `xorcast load --table {table} --from {start} --to {end}`. \
-             If they are lost, run `xorcast table declare-lost --table {table} --source {source}`",
-            sha256.to_string()
+             --replaces {digest:.16} FILE`. If no rows are missing, run `xorcast load --table {table} --from {start} --to {end}`. \
+             If they are lost, run `xorcast table declare-lost --table {table} --source {source} --file {digest:.16}`"
         )
     }
 }
@@ -86,6 +86,18 @@ impl Debt {
     }
 }
 
+fn list(debts: &[&Debt]) -> String {
+    debts.iter().take(DEBTS_NAMED_MAX).map(|it| it.describe()).join(", ")
+}
+
+fn not_owed(source: &Source, text: &str, all: &[&Debt]) -> String {
+    format!("{source} owes no file in place of {text:?}. These are owed: {}", list(all))
+}
+
+fn not_one(text: &str, several: &[&Debt]) -> String {
+    format!("several files are called {text:?}, so give the digest of one: {}", list(several))
+}
+
 impl Coverage {
     pub fn owed_for(&self, window: Window) -> impl Iterator<Item = &Debt> {
         self.debts.iter().filter(move |it| it.owed.contains(&window))
@@ -99,9 +111,9 @@ impl Coverage {
     }
 
     /// Gives the times that were owed.
-    pub fn give_up_debts(&mut self, source: &Source, range: &Range<Window>) -> Times {
+    pub fn give_up_debts(&mut self, is_meant: impl Fn(&Debt) -> bool, range: &Range<Window>) -> Times {
         let mut all = Times::default();
-        for debt in self.debts.iter_mut().filter(|it| it.source == *source) {
+        for debt in self.debts.iter_mut().filter(|it| is_meant(it)) {
             let runs = Vec::from_iter(debt.owed.within(range.clone()));
             debt.owed.take_out([range.clone()]);
             debt.lost.add(runs.clone());
@@ -195,16 +207,13 @@ impl TableData {
     pub fn pay_for_file(&mut self, source: &Source, text: &str, is_repeat: bool) -> Result<(), Refusal> {
         let Coverage { debts, replaced, .. } = self.coverage_mut();
         let is_meant = |it: &&Debt| it.source == *source && it.answers_to(text);
-        let list = |debts: Vec<&Debt>| debts.iter().take(DEBTS_NAMED_MAX).map(|it| it.describe()).join(", ");
         let why = match debts.iter().filter(is_meant).max_set_by_key(|it| !it.owed.is_empty())[..] {
             [] if is_repeat && replaced.iter().any(|it| is_meant(&it)) => return Ok(()),
             [] if debts.is_empty() => format!(
                 "no window waits for a file in place of {text:?}. If that still counts, run `table withdraw` first. Otherwise \
                  leave out --replaces"
             ),
-            [] => {
-                format!("{source} owes no file in place of {text:?}. These are owed: {}", list(debts.iter().collect()))
-            }
+            [] => not_owed(source, text, &debts.iter().collect_vec()),
             [debt] if debt.is_back => format!(
                 "{} has come again as it was, and cannot replace itself. Leave it out of the load, and withdraw it if it is \
                  listed. If it was right, load it without --replaces and run `table dismiss --keep-rows`",
@@ -216,11 +225,26 @@ impl TableData {
                 self.end_debts(|it| (&it.source, it.sha256) == (source, sha256));
                 return Ok(());
             }
-            ref several => {
-                format!("several files are called {text:?}, so give the digest of one: {}", list(several.into()))
-            }
+            ref several => not_one(text, several),
         };
         Err(Refusal::Invalid(why))
+    }
+
+    /// An operator's word that a withdrawn file's rows are lost, in one window or in all.
+    pub fn give_up_load(&mut self, source: &Source, text: &str, only: Option<Window>) -> Verdict {
+        let debts = Vec::from_iter(self.coverage.iter().flat_map(|it| &it.debts));
+        let meant = debts.iter().copied().filter(|it| it.source == *source && it.answers_to(text));
+        let sha256 = match meant.max_set_by_key(|it| !it.owed.is_empty())[..] {
+            [debt] => debt.sha256,
+            [] if debts.is_empty() => return Err(Refusal::Invalid("no window waits for a withdrawn load".into())),
+            [] => return Err(Refusal::Invalid(not_owed(source, text, &debts))),
+            ref several => return Err(Refusal::Invalid(not_one(text, several))),
+        };
+        let window_s = self.table.window_s;
+        let only = only.map(|it| Window::containing(it.start_unix_s, window_s));
+        let range = only.map_or(ALL_TIME, |it| time_of(it, window_s));
+        let given_up = self.coverage_mut().give_up_debts(|it| (&it.source, it.sha256) == (source, sha256), &range);
+        changed(self.note_given_up(source, only, &given_up))
     }
 
     /// An operator has let this content count.

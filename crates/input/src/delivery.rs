@@ -95,6 +95,11 @@ impl TableData {
             self.count_if_wide(&delivery);
         }
         grown.into_iter().for_each(|window| self.window_mut(window).grew_at = now);
+        for &(window, _) in parts {
+            if self.windows.get(&window).is_some_and(|it| it.news_at.is_none()) {
+                self.note_news(window, rules, now);
+            }
+        }
         if parts.iter().any(|(_, file)| file.rows > 0) {
             self.look_for_equals(
                 place,

@@ -45,6 +45,7 @@ impl TableData {
     pub fn open_announced_spool(&mut self, node: NodeId, folders: &BTreeMap<String, Folder>) -> BTreeSet<String> {
         self.forget_folders(node, |source| !folders.contains_key(&source.name));
         self.deny(node);
+        self.source_mut(&Source::new(node, Source::SPOOL)).denial = None;
         let names = folders.keys().map(String::as_str).chain([Source::SPOOL]);
         let sources = Vec::from_iter(names.map(|name| Source::new(node, name)).filter(|it| self.is_feeding(it)));
         for source in &sources {
@@ -56,8 +57,12 @@ impl TableData {
 
     /// Those that have said that they have no folder, which holds only while they can say otherwise.
     pub fn deniers(&self) -> impl Iterator<Item = NodeId> {
-        let deniers = self.sources.iter().filter(|(source, it)| source.name == Source::SPOOL && it.has_only_denied());
+        let deniers = self.sources.iter().filter(|(source, it)| source.name == Source::SPOOL && it.is_denied());
         deniers.filter_map(|(source, _)| source.node)
+    }
+
+    pub fn is_open_to_every_box(&self) -> bool {
+        !self.takes_only_announced() && self.has_spool()
     }
 
     /// Whether some box has a folder for it, or is announced to.
@@ -81,7 +86,7 @@ impl Input {
     /// counted on meanwhile. Each comes with whether it is.
     pub fn unheard(&self, table: &str, boxes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
         let Some(data) = self.data(table) else { return Vec::new() };
-        let may_feed = data.has_spool() && !data.takes_only_announced();
+        let may_feed = data.is_open_to_every_box();
         let unheard = |node| match data.sources.get(&Source::new(node, Source::SPOOL)) {
             Some(facts) => (facts.standing == Standing::Presumed).then_some((node, true)),
             None => may_feed.then_some((node, false)),
@@ -93,8 +98,11 @@ impl Input {
     pub fn may_feed_by_now(&self, table: &str, boxes: usize) -> BTreeSet<NodeId> {
         match self.data(table) {
             Some(data) if self.rules.has(Rule::DeclaredSources) => {
-                let is_open = !data.takes_only_announced() && data.has_spool();
-                if is_open { data.deniers().collect() } else { BTreeSet::new() }
+                if data.is_open_to_every_box() {
+                    data.deniers().collect()
+                } else {
+                    BTreeSet::new()
+                }
             }
             Some(data) if self.rules.has(Rule::OwedReceipts) => data.may_feed_by_count(boxes),
             _ => BTreeSet::new(),

@@ -44,6 +44,14 @@ pub enum Intake {
         #[n(1)]
         without: BTreeSet<NodeId>,
     },
+    /// These boxes have said that they have no folder. From version 3 on.
+    #[n(46)]
+    Denials {
+        #[n(0)]
+        boxes: Vec<RangeInclusive<NodeId>>,
+        #[n(1)]
+        denial: crate::Denial,
+    },
     #[n(2)]
     Deliver(#[n(0)] Delivery),
     #[n(3)]
@@ -118,6 +126,18 @@ pub enum Intake {
         window: Option<Window>,
         #[n(2)]
         before: Window,
+        #[n(3)]
+        by: Stamp,
+    },
+    /// The rows of a withdrawn load, given by name or digest, are lost: in one window, or in all. From version 3 on.
+    #[n(47)]
+    GiveUpLoad {
+        #[n(0)]
+        source: Source,
+        #[n(1)]
+        file: String,
+        #[n(2)]
+        window: Option<Window>,
         #[n(3)]
         by: Stamp,
     },
@@ -382,6 +402,10 @@ impl Intake {
                     (in_full(whom), window.map_or(format!("before {before}"), |it| format!("window {it}")));
                 (by, format!("declared lost the readings that {whom} left out of table {table:?}, {when}"))
             }
+            Self::GiveUpLoad { source, file, window, by } => {
+                let when = window.map(|it| format!(", window {it}")).unwrap_or_default();
+                (by, format!("declared lost the rows of withdrawn file {file:?} of {source} in table {table:?}{when}"))
+            }
             Self::Load { files, by } => {
                 let rows: u64 = files.iter().flat_map(|it| &it.parts).map(|(_, file)| file.rows).sum();
                 (by, format!("loaded {rows} rows into table {table:?}, as {:?}", files.first()?.source.name))
@@ -429,6 +453,10 @@ impl TableData {
                 without.into_iter().for_each(|node| self.deny(node));
                 changed(true)
             }
+            Intake::Denials { boxes, denial } => {
+                self.note_denials(&boxes, denial);
+                changed(true)
+            }
             Intake::Deliver(delivery) => self.deliver(delivery, rules, now).map(Applied::Delivered),
             Intake::Reject { source, via, sha256, rejection } => {
                 self.reject(&source, via, sha256, rejection, rules, now)
@@ -455,6 +483,7 @@ impl TableData {
             Intake::DeclareLost { whom, window, before, .. } => {
                 self.declare_all_lost(&whom, window, before, rules, now)
             }
+            Intake::GiveUpLoad { source, file, window, .. } => self.give_up_load(&source, &file, window),
             Intake::StartFeeding { source, .. } => {
                 self.check_sources([&source])?;
                 self.hear_from(&source, None, true);

@@ -15,6 +15,7 @@ mod content;
 mod coverage;
 mod debts;
 mod delivery;
+mod denials;
 mod dismissal;
 mod effect;
 mod expiry;
@@ -71,6 +72,7 @@ pub use calendar::{Feed, RANGE_WINDOWS_MAX, WindowSummary, WindowsNeeded, starts
 pub use command::{Applied, Command, Refusal, Stamp};
 pub use content::{Content, File, Totals};
 pub use debts::WithdrawnLoad;
+pub use denials::Denial;
 pub use dismissal::{Choice, Hindrance};
 pub use expiry::{DEFAULT_RETENTION_S, Spared};
 pub use feeders::ONLY_ANNOUNCED;

@@ -85,7 +85,7 @@ impl TableData {
         did_excuse
     }
 
-    /// Unlike a table's own giving up, an operator's also covers the loads of a source that it names.
+    /// Unlike a table's own giving up, an operator's also covers the loads of a source that it names, if that only loads.
     pub fn declare_all_lost(
         &mut self,
         whom: &Whom,

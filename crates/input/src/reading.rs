@@ -105,7 +105,7 @@ impl Input {
         let Some(data) = self.data(table) else { return WindowState::default() };
         let (facts, is_expired) = (data.windows.get(&window), data.is_expired(window));
         let changed_at = facts.map_or(0, |facts| facts.changed_at);
-        let mut owed = data.sources.values().filter(|it| it.is_owed()).peekable();
+        let mut owed = data.sources.values().filter(|it| data.is_owed_for(it, window)).peekable();
         WindowState {
             content: data.content(window),
             stored: facts.map(|facts| facts.stored().totals).unwrap_or_default(),

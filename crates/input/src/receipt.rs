@@ -49,6 +49,7 @@ impl TableData {
         returned.into_iter().for_each(|place| self.edit(place, |file, _| file.meet_fellows(&first_named)));
         // An operator only stands in for a receipt. A file that the receipt leaves out is probably half written.
         if self.window_mut(window).vouchers.insert(source.clone(), voucher).is_none_or(|it| it == Voucher::Operator) {
+            self.note_news(window, rules, now);
             for (place, _) in self.files_noted(window..=window, |own, note| own == source && *note == Note::Excused) {
                 self.edit(place, |file, _| {
                     file.excused_through = None;

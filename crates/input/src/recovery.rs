@@ -13,7 +13,6 @@ use xorcast_model::{Digest, NodeId, Window};
 use crate::effect::Effect;
 use crate::file::{FileFacts, Progress};
 use crate::shelf::hint_of_bytes;
-use crate::source::Standing;
 use crate::table::TableData;
 use crate::window::Removal;
 use crate::{
@@ -324,11 +323,9 @@ impl TableData {
         });
         for &node in grid {
             let facts = self.source_mut(&Source::new(node, Source::SPOOL));
-            if let Standing::Stopped { owed_before } = facts.standing {
-                facts.excused_before = facts.excused_before.max(Some(owed_before));
-            }
+            facts.denial = None;
             if !facts.is_owed() {
-                facts.standing = Standing::Presumed;
+                facts.presume();
             }
         }
     }

@@ -11,7 +11,7 @@ use xorcast_model::{NodeId, Window};
 
 use crate::lost_spool::KnownFolder;
 use crate::table::TableData;
-use crate::{Folder, Input, Position, Refusal, Rule, Rules, Stream, check_name};
+use crate::{Denial, Folder, Input, Position, Refusal, Rule, Rules, Stream, check_name};
 
 const FOLDERS_PER_BOX_MAX: usize = 256;
 const NAMED_SOURCES_MAX: usize = 16_384;
@@ -172,9 +172,13 @@ pub struct SourceFacts {
     /// For a source with `@`, on each box that has one. From version 3 on.
     #[n(21)]
     pub folders: Option<BTreeMap<NodeId, KnownFolder>>,
-    /// An operator has stopped this box since it last told of a folder, so its silence holds nothing back. From version 3 on.
+    /// An operator has stopped this box since it last told of a folder or denied one, so its silence holds nothing back.
+    /// From version 3 on, like the next.
     #[n(22)]
     pub is_left_alone: Option<bool>,
+    /// Its box's last, unless that has told of a folder since.
+    #[n(23)]
+    pub denial: Option<Denial>,
 }
 
 impl SourceFacts {
@@ -194,8 +198,21 @@ impl SourceFacts {
         matches!(&self.standing, Standing::Undecided(boxes) if boxes.values().any(|&has_files| has_files))
     }
 
-    pub fn has_only_denied(&self) -> bool {
-        self.standing == Standing::ABSENT && !self.has_held_sources && self.is_left_alone.is_none()
+    /// For a table's own folder: its box's last word is that there is none, and no operator has stopped it since.
+    pub fn is_denied(&self) -> bool {
+        let is_denied = match self.denial {
+            Some(_) => matches!(self.standing, Standing::Stopped { .. }),
+            None => self.standing == Standing::ABSENT && !self.has_held_sources,
+        };
+        is_denied && self.is_left_alone.is_none()
+    }
+
+    /// What an operator gave up in stopping it stays so.
+    pub fn presume(&mut self) {
+        if let Standing::Stopped { owed_before } = self.standing {
+            self.excused_before = self.excused_before.max(Some(owed_before));
+        }
+        self.standing = Standing::Presumed;
     }
 
     pub fn collects(&self) -> bool {
@@ -213,6 +230,7 @@ impl SourceFacts {
             folder: None,
             folders: None,
             paused_at: None,
+            denial: None,
             stream: self.stream.as_ref().filter(|_| rules.has(Rule::StreamFronts)).and_then(|it| it.successor()),
             ..self.clone()
         })
@@ -298,7 +316,11 @@ impl TableData {
     /// A box that has denied a folder may have been given one since.
     pub fn presume_again(&mut self, node: NodeId) {
         let own = self.sources.get_mut(&Source::new(node, Source::SPOOL));
-        own.into_iter().filter(|it| it.has_only_denied()).for_each(|it| it.standing = Standing::Presumed);
+        match own.filter(|it| it.is_denied()) {
+            Some(own) if own.standing == Standing::ABSENT => own.standing = Standing::Presumed,
+            Some(own) => own.presume(),
+            None => {}
+        }
     }
 
     pub fn deny(&mut self, node: NodeId) {
@@ -336,7 +358,7 @@ impl TableData {
         }
         let own = self.source_mut(&Source::new(node, Source::SPOOL));
         own.has_held_files |= holds_files;
-        own.is_left_alone = None;
+        (own.is_left_alone, own.denial) = (None, None);
         // A source that may fail over to this box says nothing of the box's own. Older versions went by the folders' ages.
         let is_declared = rules.has(Rule::DeclaredSources);
         own.has_held_sources |= sources.iter().any(|name| !(is_declared && name.starts_with('@')));

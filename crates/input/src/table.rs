@@ -118,6 +118,9 @@ pub(crate) struct TableData {
     /// From version 3 on: whether finalizing has made its sources `announced`, which holds until it declares them.
     #[n(27)]
     pub was_fitted_to_announced: Option<bool>,
+    /// The last of its windows' [news](Self::note_news).
+    #[n(28)]
+    pub news_at: Option<Position>,
     #[n(30)]
     pub amnesia: Option<crate::recovery::Amnesia>,
     /// Only from an import until the next `Command::Age`.

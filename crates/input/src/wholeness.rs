@@ -43,7 +43,7 @@ impl TableData {
                 }
             }
             for (source, note, count) in self.notes(window) {
-                let is_owed = || self.sources.get(source).is_some_and(SourceFacts::is_owed);
+                let is_owed = || self.sources.get(source).is_some_and(|it| self.is_owed_for(it, window));
                 match note {
                     // Even a stopped source's: it is probably half written, and counts twice.
                     Note::Unnamed => shortfalls.entry(source.clone()).or_default().unnamed_files = count,
@@ -154,10 +154,10 @@ impl TableData {
         })
     }
 
-    /// For every source, whose word the window rests on.
+    /// For every source that it concerns, whose word the window rests on.
     fn vouchers(&self, window: Window) -> impl Iterator<Item = (&Source, &SourceFacts, Option<Voucher>)> {
         let own = self.windows.get(&window).map(|facts| &facts.vouchers);
-        self.sources.iter().map(move |(source, facts)| {
+        self.sources.iter().filter_map(move |(source, facts)| {
             let own = match own.and_then(|vouchers| vouchers.get(source)) {
                 Some(voucher) if voucher.is_in_doubt() => None,
                 Some(Voucher::AcceptedReceipt) => Some(Voucher::Operator),
@@ -165,7 +165,8 @@ impl TableData {
             };
             let is_in_doubt = facts.stream.as_ref().is_some_and(|it| it.may_have_lost_rows_of(window));
             let voucher = own.or(standing_voucher(facts, window));
-            (source, facts, voucher.filter(|&it| !(is_in_doubt && it == Voucher::Receipt)))
+            let voucher = voucher.filter(|&it| !(is_in_doubt && it == Voucher::Receipt));
+            (voucher.is_some() || !self.has_denied(facts, window)).then_some((source, facts, voucher))
         })
     }
 }
@@ -196,7 +197,7 @@ impl Input {
             _ => voucher == Some(Voucher::Operator),
         });
         let noted = data.notes(window).filter(|&(source, note, _)| match note {
-            Note::Awaited { .. } => !data.sources.get(source).is_some_and(SourceFacts::is_owed),
+            Note::Awaited { .. } => !data.sources.get(source).is_some_and(|it| data.is_owed_for(it, window)),
             _ => *note == Note::GivenUp,
         });
         let sources = unvouched.map(|it| it.0).chain(noted.map(|it| it.0)).chain(data.given_up_loaders(window));

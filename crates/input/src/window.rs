@@ -58,6 +58,9 @@ pub(crate) struct WindowFacts {
     /// The rows that were refused of each stream. Versions before 3 count them with its files.
     #[n(21)]
     pub skipped: Option<BTreeMap<Source, crate::skipped::Skipped>>,
+    /// See [`crate::table::TableData::note_news`]. From version 3 on.
+    #[n(22)]
+    pub news_at: Option<Position>,
 }
 
 /// Who has said that a source's files of a window are all.

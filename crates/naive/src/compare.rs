@@ -112,6 +112,8 @@ impl Play {
 
         match &read {
             Read::Rows { listings, .. } => {
+                let unasked = Vec::from_iter(windows.iter().flat_map(|&it| model.unasked(it)));
+                ensure!(is_provisional || unasked.is_empty(), Kind::Pin, "{id} is final without asking {unasked:?}");
                 let files = real::rows_by_file(&pinned.files[TABLE], &self.digests);
                 agree!(Kind::Pin, files, rows_by_file(listings.iter()), "the files of {id}");
                 let mut definitions = pinned.query.tables.iter().map(|it| &it.definition).filter(|it| *it != LOOKUP);

@@ -31,6 +31,7 @@ enum Step {
     Withdraw(File),
     Keep(Window),
     DeclareLost { loader: usize, only: Option<Window> },
+    GiveUp { file: File, only: Option<Window> },
     Receipt(Window),
     ExcuseCollector,
     Restart,
@@ -124,6 +125,11 @@ impl Twin {
                     *is_given_up |= file.loader == loader && only.is_none_or(|it| it == window);
                 }
             }
+            Step::GiveUp { file, only } => {
+                for (&(owed, window), is_given_up) in &mut self.debts {
+                    *is_given_up |= owed == file && only.is_none_or(|it| it == window);
+                }
+            }
             Step::Receipt(window) => _ = self.receipts.insert(window),
             Step::ExcuseCollector => self.is_collector_excused |= !self.receipts.is_empty(),
             _ => {}
@@ -166,6 +172,7 @@ fn lacks_a_word(history: &[(Step, bool)], index: Window) -> bool {
             Step::State(ref span) => span.contains(&index),
             Step::Keep(window) => withdrawn.has(window),
             Step::DeclareLost { loader, only } => loader == withdrawn.loader && only.is_none_or(|it| it == index),
+            Step::GiveUp { file, only } => file == withdrawn && only.is_none_or(|it| it == index),
             _ => false,
         };
         *did_change && withdrawn.has(index) && !history[at..].iter().any(is_word)
@@ -202,6 +209,10 @@ fn intake_of(step: &Step, now: Position) -> Option<Intake> {
         Step::DeclareLost { loader, only } => {
             Intake::DeclareLost { whom: whom(LOADERS[loader]), window: only.map(window), before, by }
         }
+        Step::GiveUp { file, only } => {
+            let source = Source::named(LOADERS[file.loader]);
+            Intake::GiveUpLoad { source, file: file.sha256().to_string(), window: only.map(window), by }
+        }
         Step::Receipt(index) => {
             let (source, window) = (Source::named(COLLECTOR), window(index));
             Intake::Receipt { source, via, window, files: Vec::new(), is_pushed: true, seen: now }
@@ -227,7 +238,8 @@ fn history(seed: u64) -> Vec<Step> {
             9..11 => Step::State(window..rng.random_range(window + 1..=WINDOWS.end)),
             11..15 => Step::Withdraw(file),
             15..17 => Step::Keep(window),
-            17..19 => Step::DeclareLost { loader: file.loader, only: rng.random_bool(0.6).then_some(window) },
+            17 | 18 if other < file => Step::GiveUp { file, only: rng.random_bool(0.6).then_some(window) },
+            17 | 18 => Step::DeclareLost { loader: file.loader, only: rng.random_bool(0.6).then_some(window) },
             19 => Step::Restart,
             20..23 => Step::Receipt(window),
             _ => Step::ExcuseCollector,

@@ -153,6 +153,9 @@ impl Play {
                     Some(first.at),
                 );
             }
+            Err(Refusal::RollNotCalled(_)) => {
+                return self.call_the_roll().and_then(|()| self.send(action, lag, traits, read_at));
+            }
             Err(_) => return Ok(()),
             Ok(applied) => applied,
         };
@@ -173,14 +176,25 @@ impl Play {
         Ok(applied)
     }
 
+    /// As the leader does, once the log has refused a job for it. Every box answers.
+    fn call_the_roll(&mut self) -> Check {
+        let boxes = self.log.state.input().roll_to_call(real::TABLE, 0);
+        ensure!(!boxes.is_empty(), Kind::Pin, "a job waits for the roll, and nobody is to be asked");
+        self.count("calls of the roll");
+        boxes.into_iter().try_for_each(|node| self.request(&Action::Deny(node.0), 0))
+    }
+
     /// Whether anything was due.
     fn start(&mut self) -> Check<bool> {
         self.now_unix_ms += PAUSE_MS;
         let due = xorcast_schedule::due_commands(&self.log.state, &Default::default(), self.now_unix_ms);
         for command in &due {
-            if let Some(job) =
-                self.apply(command.clone()).ok().and_then(Applied::into_job).filter(book::Job::is_running)
-            {
+            let mut verdict = self.apply(command.clone());
+            if let Err(Refusal::RollNotCalled(_)) = verdict {
+                self.call_the_roll()?;
+                verdict = self.apply(command.clone());
+            }
+            if let Some(job) = verdict.ok().and_then(Applied::into_job).filter(book::Job::is_running) {
                 self.compare_pin(&job, &Action::Start)?;
             }
         }

@@ -74,6 +74,12 @@ impl Sender<'_> {
         if let Action::Deliver(delivery) = *action {
             return self.entries(delivery, traits).map(Intake::Deliver).map(intake).collect();
         }
+        if let Action::Deny(node) = *action {
+            let (without, boxes) = ([NodeId(node)].into(), vec![NodeId(node)..=NodeId(node)]);
+            let denial = input::Denial { seen: self.seen.position(), unix_s: self.by.unix_ms / 1000 };
+            let words = [Intake::RollCall { presumed: BTreeSet::new(), without }, Intake::Denials { boxes, denial }];
+            return words.map(intake).into();
+        }
         let by_an_operator = || self.word(action).map(intake).or_else(|| self.change(action, traits));
         Vec::from_iter(self.news(action).map(intake).or_else(|| Some(by_an_operator()?.as_of(self.seen.position()))))
     }
@@ -93,7 +99,6 @@ impl Sender<'_> {
                     grid: vec![NodeId(0)..=NodeId(BOXES.end - 1)],
                 }
             }
-            Action::Deny(node) => Intake::RollCall { presumed: BTreeSet::new(), without: [NodeId(node)].into() },
             Action::Silence(node) => Intake::RollCall { presumed: [NodeId(node)].into(), without: BTreeSet::new() },
             Action::Reject { source: from, via, bytes } => {
                 let windows = bytes.likely_windows().map(window).collect();

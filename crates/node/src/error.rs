@@ -76,7 +76,7 @@ impl From<Refusal> for Error {
             | Refusal::TableScheduled { .. }
             | Refusal::ObjectMoved
             | Refusal::SettingChanged { .. } => ErrorKind::NotNow,
-            Refusal::Swept | Refusal::Overtaken => ErrorKind::Unavailable,
+            Refusal::Swept | Refusal::Overtaken | Refusal::RollNotCalled(_) => ErrorKind::Unavailable,
             _ => ErrorKind::Invalid,
         };
         Self::new(kind, refusal)

@@ -99,6 +99,16 @@ impl Node {
             let reason = format!("window {open} has not closed, so its readings may yet come");
             return Err(Error::new(ErrorKind::NotNow, reason));
         }
+        if let Some(file) = request.file {
+            let Whom::Source(source) = whom else { return Err(Error::invalid("a withdrawn file needs its source")) };
+            if !self.catalog.rules().has(Rule::LoadDebts) {
+                return Err(Error::new(
+                    ErrorKind::NotNow,
+                    "to give up one file, run `cluster upgrade --finalize` first",
+                ));
+            }
+            return self.take_in(&table.name, Intake::GiveUpLoad { source, file, window, by }).await;
+        }
         let declare = self.take_in(&table.name, Intake::DeclareLost { whom: whom.clone(), window, before, by });
         self.with_holders_told(&table.name, &whom, declare).await
     }

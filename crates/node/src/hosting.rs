@@ -108,7 +108,7 @@ impl xorcast_schedule::Host for Node {
 
     async fn call_the_roll(&self, lead: &Leadership, table: String) -> bool {
         // It fails only with the lead, and then so does the job.
-        xorcast_spool::call_the_roll(&self.link, lead, table).await.unwrap_or(true)
+        xorcast_spool::call_the_roll(&self.link, lead, table, self.best_unix_ms()).await.unwrap_or(true)
     }
 
     fn job_spec(

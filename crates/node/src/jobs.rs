@@ -75,7 +75,12 @@ impl Node {
             by,
             ..Default::default()
         };
-        self.view_applied(self.propose(Command::Submit(submission)).await?)
+        self.view_applied(self.propose_job(&submission).await.map_err(|error| self.with_names_if_refused(error))?)
+    }
+
+    pub(crate) async fn propose_job(&self, submission: &Submission) -> xorcast_catalog::Result<Applied> {
+        let propose = || self.catalog.propose(Command::Submit(submission.clone()), self.deadline());
+        xorcast_spool::with_roll_called(&self.link, &self.catalog, self.deadline(), propose).await
     }
 
     /// The job once it has ended, or as it is after `wait`.

@@ -217,10 +217,14 @@ impl Node {
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<Applied> {
-        self.catalog.propose(command, self.deadline()).await.map_err(|error| match error {
+        self.catalog.propose(command, self.deadline()).await.map_err(|error| self.with_names_if_refused(error))
+    }
+
+    pub(crate) fn with_names_if_refused(&self, error: xorcast_catalog::Error) -> crate::Error {
+        match error {
             xorcast_catalog::Error::Refused(refusal) => self.with_names(refusal.into()),
             error => error.into(),
-        })
+        }
     }
 
     /// The log knows boxes only by their numbers.

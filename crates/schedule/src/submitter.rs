@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Applied, Command, Leadership, ScheduleChange, State};
+use xorcast_catalog::Error::Refused;
+use xorcast_catalog::{Applied, Command, Leadership, Refusal, ScheduleChange, State};
 
 use crate::Scheduler;
 use crate::arrivals::Arrivals;
@@ -136,7 +137,8 @@ async fn submit_due(
             Ok(Some(job)) => {
                 tracing::info!(job = ?job.id, is_running = job.is_running(), lacks = %job.pin.gaps, "scheduled")
             }
-            Ok(None) => {}
+            // A receipt has come since the roll was called, and the next look calls it again.
+            Ok(None) | Err(Refused(Refusal::RollNotCalled(_))) => {}
             Err(error) => {
                 tracing::warn!(job = ?id, %error, "a scheduled job was refused");
                 refused.extend(id.map(|id| (id, Instant::now())));

@@ -32,7 +32,7 @@ use xorcast_model::engine::FileNotes;
 
 pub use crate::disk::{FileKind, FileStatus, RealDisk, SpoolDisk};
 use crate::folder::Folder;
-pub use crate::roll_call::{call_the_roll, tell_of_change};
+pub use crate::roll_call::{call_the_roll, tell_of_change, with_roll_called};
 
 const UNREAD_COLUMNS_MAX: usize = 100;
 

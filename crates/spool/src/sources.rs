@@ -131,7 +131,7 @@ async fn until_one_feeds(ingester: Ingester, table: String, sources: Vec<Source>
     }
 }
 
-fn runs_of(boxes: BTreeSet<NodeId>) -> Vec<RangeInclusive<NodeId>> {
+pub(crate) fn runs_of(boxes: BTreeSet<NodeId>) -> Vec<RangeInclusive<NodeId>> {
     let mut runs = Vec::<RangeInclusive<NodeId>>::new();
     for id in boxes {
         match runs.last_mut() {

@@ -44,6 +44,60 @@ fn any_silent_box_may_feed_a_table_that_has_a_spool_unless_it_was_stopped() {
     assert_eq!(lacks(&state), "n001 has sent no receipt");
 }
 
+/// The box is asked now, when so many windows from [`WINDOW`] on have closed.
+fn deny(state: &mut State, node: NodeId, closed: i64) {
+    let denial = Denial { seen: state.position, unix_s: nth(closed).start_unix_s };
+    apply(state, [roll_call(&[], &[node]), intake(Intake::Denials { boxes: vec![node..=node], denial })]);
+}
+
+fn lacks_in(state: &State, index: i64) -> Vec<NodeId> {
+    state.wholeness(TABLE, nth(index), false).shortfalls.iter().filter_map(|it| it.1.via).collect()
+}
+
+#[test]
+fn a_silent_box_owes_only_the_windows_that_it_has_not_answered_for() {
+    let excuse = Intake::DeclareLost { whom: Whom::Box(BOX), window: None, before: nth(9), by: Stamp::default() };
+    let mut state = after([open(0, &[], true), receipt(WINDOW, &[]), intake(excuse)]);
+    deny(&mut state, OTHER, 3);
+    // A correction is no news. A backlog is, and so is a window that was still open.
+    apply(&mut state, vouched(WINDOW, 1).into_iter().chain([receipt(NEXT, &[]), roll_call(&[OTHER], &[])]));
+    assert_eq!([0, 1, 2, 3].map(|it| lacks_in(&state, it).contains(&OTHER)), [false, true, false, true]);
+    assert!(!state.given_up(TABLE, WINDOW).contains(&OTHER));
+    // It has come back with a collector, which owes them all.
+    apply(&mut state, [open(1, &[], true)]);
+    assert!(lacks_in(&state, 0).contains(&OTHER));
+}
+
+#[test]
+fn the_roll_is_called_until_every_box_without_a_folder_has_answered_for_a_window() {
+    let is_called = |state: &State| state.has_called_the_roll(TABLE, || [WINDOW].into());
+    let to_call = |state: &State, closed| Vec::from_iter(state.roll_to_call(TABLE, nth(closed).start_unix_s));
+    let mut state = after([open(0, &[], true)]);
+    [OTHER, THIRD].into_iter().for_each(|node| deny(&mut state, node, 1));
+    assert_eq!(
+        (to_call(&state, 1), to_call(&state, 2), state.may_deny(TABLE)),
+        (vec![], vec![OTHER, THIRD], [].into())
+    );
+    apply(&mut state, [receipt(WINDOW, &[])]);
+    deny(&mut state, OTHER, 1);
+    assert_eq!((is_called(&state), to_call(&state, 1), state.may_deny(TABLE)), (false, vec![THIRD], [THIRD].into()));
+    deny(&mut state, THIRD, 1);
+    assert!(is_called(&state));
+}
+
+#[test]
+fn a_box_that_was_stopped_is_awaited_again_once_it_has_answered() {
+    for had_a_collector in [false, true] {
+        let mut state = after([open(0, &[], true), roll_call(&[OTHER], &[THIRD])]);
+        apply(&mut state, had_a_collector.then(|| open(1, &["north"], true)));
+        apply(&mut state, [stop_feeding(OTHER, None), receipt(nth(99), &[]), roll_call(&[OTHER], &[])]);
+        assert_eq!((lacks_in(&state, 99), state.may_deny(TABLE).contains(&OTHER)), (vec![], true));
+        deny(&mut state, OTHER, 100);
+        apply(&mut state, [receipt(nth(100), &[]), roll_call(&[OTHER], &[])]);
+        assert_eq!((lacks_in(&state, 99), lacks_in(&state, 100)), (vec![], vec![OTHER]));
+    }
+}
+
 #[test]
 fn only_an_operator_makes_an_announced_source() {
     let taken = |state: &mut State| match state.apply(open(1, &["north", "@x"], true)) {

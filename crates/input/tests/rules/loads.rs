@@ -394,3 +394,22 @@ fn a_debt_passes_to_a_collectors_copy() {
     assert_eq!(in_debt(&state), [1]);
     assert_eq!(lacks_after(&mut state, replacing("1.csv", vec![loaded(2, &[1])])), "");
 }
+
+#[test]
+fn excusing_a_collector_gives_up_none_of_its_withdrawn_loads() {
+    let (source, by) = (Source::named("@load"), Stamp::default());
+    let give_up = |file: &str, window| {
+        intake(Intake::GiveUpLoad { source: source.clone(), file: file.into(), window, by: by.clone() })
+    };
+    let mut state =
+        after([receipt_via(BOX, "@load", nth(0), &[]), load(vec![loaded(1, &[1, 2])]), withdraw_loaded(1, 1)]);
+    let mut excused = state.clone();
+    apply(&mut excused, [give_up_all("@load"), give_up_window("@load", 1)]);
+    assert_eq!(in_debt(&excused), [1, 2]);
+    assert!(excused.apply(give_up("2.csv", None)).is_err());
+    apply(&mut excused, [give_up("1.csv", Some(nth(2)))]);
+    assert_eq!((in_debt(&excused), whole(&excused).contains(&2)), (vec![1], true));
+    // Nor does that excuse the collector.
+    apply(&mut state, [give_up("1.csv", None)]);
+    assert_eq!((in_debt(&state), whole(&state)), (vec![], vec![0]));
+}

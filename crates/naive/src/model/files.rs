@@ -142,6 +142,11 @@ impl Model {
             if whole_into.is_some() || !windows.clone().any(|it| has_part(&it)) {
                 self.say(Fact::Touched(delivery.arrived_in()));
             }
+            for window in windows.clone().filter(has_part) {
+                if self.when(Fact::News(window)) <= self.when(Fact::Emptied(window)) {
+                    self.say(Fact::News(window));
+                }
+            }
             match whole_into {
                 Some(_) if bytes.all_rows() == 0 && self.is_acknowledged(file) => {}
                 Some(window) => self.list_whole(file, delivery, first, window),
@@ -386,6 +391,9 @@ impl Model {
         }
         self.hear_from(source, Some(via), is_pushed);
         self.say(Fact::Receipt(source, window));
+        if is_first {
+            self.say(Fact::News(window));
+        }
         self.say(Fact::Begun(window));
         for &(bytes, name) in lines {
             let file = self.identify(source, bytes);

@@ -53,8 +53,10 @@ enum Fact {
     HeldFiles(BoxId),
     /// Of its box's own sources. So has a table's folder that an operator has stopped by name.
     HeldFolders(BoxId),
-    /// An operator has stopped the whole box, or it has told of a folder since.
+    /// An operator has stopped the whole box, or it has told of a folder or denied one since.
     LeftAlone(BoxId, bool),
+    /// When it was asked. `None` takes that back.
+    Denied(BoxId, Option<Time>),
     Holds(Source, BoxId, Option<Holds>),
     // Of a file.
     Came(File, Name),
@@ -115,6 +117,8 @@ enum Fact {
     Paused(Source, Option<Window>, Window),
     /// It has a file, or was vouched for.
     Begun(Window),
+    /// Its first file has come, or a source's first receipt.
+    News(Window),
 
     /// A request has spoken of it, and left nothing in it.
     Touched(Window),
@@ -211,7 +215,7 @@ impl Model {
             Action::OpenSpool { node, ref folders, holds_files } => self.open_spool(node, folders, holds_files),
             Action::Silence(_) if self.traits().takes_only_announced => {}
             Action::Silence(node) => self.count_on(node),
-            Action::Deny(node) => self.deny(node),
+            Action::Deny(node) => self.answer_the_roll(node, seen),
             Action::Deliver(delivery) => return Some(self.deliver(delivery, seen, traits)),
             Action::Reject { source, via, bytes } => self.reject(source, via, bytes),
             Action::Receipt(ref receipt) => self.take_receipt(receipt),

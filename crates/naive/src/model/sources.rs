@@ -113,11 +113,57 @@ impl Model {
 
     /// Unless it has said which sources it has, or an operator has.
     pub(super) fn count_on(&mut self, node: BoxId) {
+        if self.is_denier(node) || self.standing(Source::Spool(node)) == Standing::Unknown {
+            self.presume(Source::Spool(node));
+        }
+    }
+
+    fn presume(&mut self, own: Source) {
+        if self.standing(own) == Standing::Stopped
+            && last!(self, Fact::WasWatched(it, was) if it == own => was) == Some(true)
+        {
+            self.say(Fact::StoodIn(own, None));
+        }
+        self.say(Fact::Stands(own, Standing::Presumed));
+    }
+
+    fn denied_at(&self, node: BoxId) -> Option<Time> {
+        last!(self, Fact::Denied(it, at) if it == node => at).flatten()
+    }
+
+    fn is_denier(&self, node: BoxId) -> bool {
         let is_left_alone = last!(self, Fact::LeftAlone(it, is) if it == node => is) == Some(true);
         match self.standing(Source::Spool(node)) {
-            Standing::Absent if is_left_alone || self.has_held_folders(node) => {}
-            Standing::Absent | Standing::Unknown => self.say(Fact::Stands(Source::Spool(node), Standing::Presumed)),
-            _ => {}
+            Standing::Absent | Standing::Stopped if self.denied_at(node).is_some() => !is_left_alone,
+            Standing::Absent => !is_left_alone && !self.has_held_folders(node),
+            _ => false,
+        }
+    }
+
+    fn has_answered_for(&self, node: BoxId, window: Window) -> bool {
+        let news_at = self.when(Fact::News(window)).filter(|&at| Some(at) > self.when(Fact::Emptied(window)));
+        self.denied_at(node).is_some_and(|at| news_at <= Some(at))
+    }
+
+    /// A silent box owes only the windows that it has not answered for.
+    pub(super) fn is_owed_for(&self, source: Source, window: Window) -> bool {
+        let has_denied = matches!(source, Source::Spool(node) if self.has_answered_for(node, window));
+        self.is_owed(source) && !(has_denied && self.standing(source) == Standing::Presumed)
+    }
+
+    /// The boxes without a folder that must be asked before a window is final.
+    pub fn unasked(&self, window: Window) -> Vec<BoxId> {
+        let has_collector = |source| self.collects(source) || self.standing(source) == Standing::Undecided;
+        let has_spool = BOXES.flat_map(|it| [Source::Spool(it), Source::Folder(it)]).any(has_collector);
+        let is_unasked = |&node: &BoxId| self.is_denier(node) && !self.has_answered_for(node, window);
+        BOXES.filter(|_| has_spool && !self.traits().takes_only_announced).filter(is_unasked).collect()
+    }
+
+    pub(super) fn answer_the_roll(&mut self, node: BoxId, asked_at: Time) {
+        self.deny(node);
+        if matches!(self.standing(Source::Spool(node)), Standing::Absent | Standing::Stopped) {
+            self.say(Fact::Denied(node, self.denied_at(node).max(Some(asked_at))));
+            self.say(Fact::LeftAlone(node, false));
         }
     }
 
@@ -136,6 +182,7 @@ impl Model {
             }
         }
         self.deny(node);
+        self.say(Fact::Denied(node, None));
         for source in folders.iter().map(|it| it.0).chain([Source::Spool(node)]) {
             if self.standing(source) == Standing::Feeding {
                 self.say(Fact::Collects(source));
@@ -161,6 +208,7 @@ impl Model {
             self.note_folder(node, folder, folders.iter().find(|it| it.0 == folder).map(|it| it.1));
         }
         self.say(Fact::LeftAlone(node, false));
+        self.say(Fact::Denied(node, None));
         // The table's own folder is a source, unless it has only ever held its box's other sources.
         let (own, has_inner) = (Source::Spool(node), folders.iter().any(|it| it.0 != Source::Named));
         if has_inner && self.standing(Source::Folder(node)) == Standing::Feeding {
@@ -191,14 +239,10 @@ impl Model {
     }
 
     pub(super) fn call_the_roll(&mut self) {
-        for own in BOXES.map(Source::Spool) {
-            if self.standing(own) == Standing::Stopped
-                && last!(self, Fact::WasWatched(it, was) if it == own => was) == Some(true)
-            {
-                self.say(Fact::StoodIn(own, None));
-            }
-            if self.standing(own) != Standing::Feeding {
-                self.say(Fact::Stands(own, Standing::Presumed));
+        for node in BOXES {
+            self.say(Fact::Denied(node, None));
+            if self.standing(Source::Spool(node)) != Standing::Feeding {
+                self.presume(Source::Spool(node));
             }
         }
     }

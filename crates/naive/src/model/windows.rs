@@ -51,18 +51,21 @@ impl Model {
         }
     }
 
-    fn lack(&self, source: Source, window: Window) -> Lack {
-        let is_owed = self.is_owed(source);
+    fn is_stood_in_for(&self, source: Source, window: Window) -> bool {
         let pause = self.facts().rfind(|it| matches!(it.1, Fact::Paused(it, ..) if it == source));
         let paused_at = pause.filter(|it| matches!(it.1, Fact::Paused(.., end) if window < end)).map(|it| it.0);
         let worth = self.worth(source, window);
-        let is_stood_in_for = (self.vouches(Fact::StoodIn(source, Some(window)), source, window) && worth.is_none()
+        (self.vouches(Fact::StoodIn(source, Some(window)), source, window) && worth.is_none()
             || self.when(Fact::StoodIn(source, None)).max(paused_at)
                 > self.when(Fact::Stands(source, Standing::Unknown)))
-            && !self.has_untaken_files(source);
+            && !self.has_untaken_files(source)
+    }
+
+    fn lack(&self, source: Source, window: Window) -> Lack {
+        let (is_owed, worth) = (self.is_owed_for(source, window), self.worth(source, window));
         let own = self.files_in(window).into_iter().filter(|&file| self.owner(file) == source);
         Lack {
-            receipt: is_owed && worth.is_none_or(|it| it == Worth::Partial) && !is_stood_in_for,
+            receipt: is_owed && worth.is_none_or(|it| it == Worth::Partial) && !self.is_stood_in_for(source, window),
             awaited_files: if is_owed { self.awaited(source, window).len() } else { 0 },
             unnamed_files: own.filter(|&it| !self.is_excused(it, window)).map(|it| self.unnamed(it, window)).sum(),
         }
@@ -89,7 +92,8 @@ impl Model {
     }
 
     pub fn has_every_receipt(&self, window: Window) -> bool {
-        Source::all().all(|it| !self.is_owed(it) || self.worth(it, window) == Some(Worth::Sound))
+        let is_spared = |it| !self.is_owed(it) || !self.is_owed_for(it, window) && !self.is_stood_in_for(it, window);
+        Source::all().all(|it| is_spared(it) || self.worth(it, window) == Some(Worth::Sound))
     }
 
     pub(super) fn files_in(&self, window: Window) -> BTreeSet<File> {

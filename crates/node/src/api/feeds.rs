@@ -103,6 +103,9 @@ pub struct DeclareLost {
     pub source: Option<String>,
     /// By default, every window that has closed.
     pub window: Option<String>,
+    /// A withdrawn load of the source, by its name or 8 or more digits of its SHA-256. Only its rows are given up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

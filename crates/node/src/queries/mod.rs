@@ -144,8 +144,12 @@ impl Node {
 
     /// `None` leaves it to a job.
     async fn answer_if_small(&self, prepared: &mut Prepared) -> Result<Option<Answer>> {
-        let glance = self.catalog.glance(prepared.submission.clone().into(), self.deadline()).await?;
-        let glance = glance.map_err(|refusal| self.refusal(prepared, refusal))?;
+        let submission = &prepared.submission;
+        let look = || async { Ok(self.catalog.glance(submission.clone().into(), self.deadline()).await??) };
+        let glance = match xorcast_spool::with_roll_called(&self.link, &self.catalog, self.deadline(), look).await {
+            Err(Refused(refusal)) => return Err(self.refusal(prepared, refusal)),
+            glance => glance?,
+        };
         // Only this SQL on these tables has had its trial.
         let was_studied = |it: &QueryTable| prepared.study.tables.iter().any(|own| own.definition == it.definition);
         let Some(mut glance) = glance.filter(|it| it.input.query.tables.iter().all(was_studied)) else {
@@ -279,7 +283,7 @@ impl Node {
     }
 
     async fn pin_once(&self, prepared: &Prepared) -> Result<Job> {
-        match self.catalog.propose(Command::Submit(prepared.submission.clone()), self.deadline()).await {
+        match self.propose_job(&prepared.submission).await {
             // The same request came through another box first, at another time.
             Err(Refused(Refusal::JobIdTaken(_))) => self.find_job(&prepared.submission.id).await,
             Err(Refused(refusal)) => Err(self.refusal(prepared, refusal)),

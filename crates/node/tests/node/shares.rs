@@ -14,6 +14,7 @@ async fn give_up(site: &Site, index: i64) {
         node: Some("n004".into()),
         source: None,
         window: Some(window(index).to_string()),
+        file: None,
     };
     site.nodes[0].declare_lost("test", request).await.unwrap();
 }

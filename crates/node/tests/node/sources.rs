@@ -41,7 +41,7 @@ async fn nobody_vouches_for_a_window_that_is_still_to_come() {
     let receipt = SendReceipt { table: table(), window: window(2).to_string(), text, ..Default::default() };
     assert!(site.nodes[0].push_receipt(receipt).await.unwrap_err().message.contains("has not begun"));
     let (node, window) = (Some(NodeId(1).to_string()), Some(window(0).to_string()));
-    let lost = xorcast_node::api::DeclareLost { table: table(), node, source: None, window };
+    let lost = xorcast_node::api::DeclareLost { table: table(), node, source: None, window, file: None };
     assert!(site.nodes[0].declare_lost("test", lost).await.unwrap_err().message.contains("has not closed"));
 }
 

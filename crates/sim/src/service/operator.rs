@@ -169,7 +169,7 @@ impl Service<'_> {
             collectors.filter(|(_, it)| it.source == *source || name.is_none() && it.source.node == source.node);
         self.record.borrow_mut().excused.extend(meant.map(|(index, _)| (index, window)));
         let (node, window) = (source.node.map(|node| node.to_string()), Some(window.to_string()));
-        let request = api::DeclareLost { table: TABLE.into(), node, source: name, window };
+        let request = api::DeclareLost { table: TABLE.into(), node, source: name, window, file: None };
         self.request(None, &format!("{request:?}"), async |it| it.declare_lost(WHO, request.clone()).await).await;
     }
 

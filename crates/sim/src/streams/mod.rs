@@ -91,8 +91,13 @@ pub async fn run(world: &World<'_>) {
         check_finals(world, &senders).await;
         // Whatever was lost, an operator can end the wait.
         for source in senders.iter().map(Sender::source) {
-            let request =
-                || api::DeclareLost { table: TABLE.into(), node: None, source: Some(source.clone()), window: None };
+            let request = || api::DeclareLost {
+                table: TABLE.into(),
+                node: None,
+                source: Some(source.clone()),
+                window: None,
+                file: None,
+            };
             insist(world, world.box_for_attempt(2), async |node| node.declare_lost(WHO, request()).await).await;
         }
         for &window in windows.iter().filter(|&&it| !promised(&senders, it).is_empty()) {

@@ -77,6 +77,7 @@ impl Story<'_> {
             node: None,
             source: Some(SOURCE.into()),
             window: window.clone(),
+            file: None,
         };
         self.ask(async |it| it.declare_lost(WHO, request()).await).await;
     }

@@ -112,6 +112,9 @@ pub enum Command {
         /// Only this window
         #[arg(long, value_name = "W")]
         window: Option<Window>,
+        /// Only the rows of this withdrawn load of the source: its name, or at least 8 digits of its SHA-256
+        #[arg(long, value_name = "NAME", requires = "source", conflicts_with = "all_nodes")]
+        file: Option<String>,
     },
     /// Let a window be final without its refused files
     Dismiss {
@@ -261,6 +264,7 @@ pub async fn execute(command: Command) -> Result<()> {
             all_nodes,
             source: SourceArg { source },
             window,
+            file,
         } => {
             let (client, window) = (cluster.client()?, window.map(|it| it.to_string()));
             let mut debtors = BTreeSet::from([(node, source.clone())]);
@@ -271,7 +275,9 @@ pub async fn execute(command: Command) -> Result<()> {
                     !it.gaps.is_empty() && !it.is_undecided && source.as_ref().is_none_or(|name| *name == it.source)
                 });
                 // To excuse the collectors excuses no load.
-                feeds.retain(|it| source.is_some() || it.gaps.iter().all(|gap| gap.withdrawn_load.is_none()));
+                feeds.retain(|it| {
+                    source.is_some() || !it.is_stopped || it.gaps.iter().all(|gap| gap.withdrawn_load.is_none())
+                });
                 let debtor = |feed: Feed| match feed.source.starts_with('@') {
                     true => (None, Some(feed.source)),
                     false => (Some(feed.node), source.clone()),
@@ -280,7 +286,8 @@ pub async fn execute(command: Command) -> Result<()> {
                 ensure!(!debtors.is_empty(), "no closed window waits for such a source");
             }
             for (node, source) in debtors {
-                let request = DeclareLost { table: table.clone(), node, source, window: window.clone() };
+                let request =
+                    DeclareLost { table: table.clone(), node, source, window: window.clone(), file: file.clone() };
                 client.post::<()>("/v1/table/declare-lost", &request).await?;
             }
             Ok(())

@@ -86,6 +86,54 @@ fn a_table_waits_for_a_silent_box_that_had_no_folder_until_it_is_back_or_stopped
     spools.ends_final(1, "b,10,10\n");
 }
 
+/// Its answer, or why it was refused.
+fn query(spools: &Spools, window: i64) -> String {
+    let range = format!("--from {} --to {}", spools.window(window), spools.window(window + 1));
+    let mut command = spools.site.command(&format!("sql --cluster c {range}"));
+    let output = command.arg("SELECT concat(count(*), ' rows') AS n FROM t").output().unwrap();
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[test]
+fn a_dead_box_holds_back_only_the_windows_that_it_has_not_answered_for() {
+    let spools = Spools::new(&["n000"]);
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
+    spools.ends_final(0, "a,10,10\n");
+    spools.fault("kill n002");
+    spools.deliver_whole("n000", 1, &spools.file("b.csv", "b", 10..20));
+    spools.waits(1, "n002 has sent no receipt");
+    assert!(query(&spools, 0).contains("10 rows"));
+    assert!(query(&spools, 1).contains("n002 has sent no receipt"));
+}
+
+#[test]
+fn a_query_is_not_final_without_a_box_that_has_just_died() {
+    let spools = Spools::on("--nodes-per-segment 5", &[]);
+    spools.run("schedule remove --name s");
+    fs::create_dir_all(spools.folder("n000")).unwrap();
+    spools.wait_for_sources(&["n000"]);
+    let (file, later) = (spools.file("a.csv", "a", 0..10), spools.file("b.csv", "b", 10..20));
+    spools.deliver_whole("n000", 0, &file);
+    eventually("the first window is whole", || query(&spools, 0).contains("10 rows"));
+    spools.deliver("n000", &later);
+    spools.fault("kill n004");
+    spools.vouch("n000", 1, &[&later]);
+    assert!(query(&spools, 1).contains("n004 has sent no receipt"));
+}
+
+#[test]
+fn a_box_that_was_stopped_while_it_was_dead_is_awaited_again_once_it_has_been_back() {
+    let spools = Spools::new(&["n000"]);
+    spools.fault("kill n002");
+    spools.operate("stop-feeding --node n002");
+    spools.fault("restart n002");
+    // Nothing shows when the leader has asked it, which it does several times a second.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    spools.fault("kill n002");
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
+    spools.waits(0, "n002 has sent no receipt");
+}
+
 #[test]
 fn a_table_waits_for_a_collector_that_was_installed_while_its_box_was_down() {
     let spools = Spools::new(&["n000"]);
