@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use xorcast_catalog::Error::Refused;
 use xorcast_catalog::{
-    Bundle, Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RankedSchedule, Refusal, Rule, Stamp, Submission,
+    Bundle, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RankedSchedule, Refusal, Rule, Stamp, Submission,
 };
 use xorcast_model::engine::{
     Column, LATEST_PREFIX, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX, STAGE_SEMANTICS,
