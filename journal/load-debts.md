@@ -32,6 +32,7 @@ Finalizing writes down what version 2 vouched for as stated. Every test of versi
 
 - That a debt need cover only the file's own windows. A time that was stated with a truncated file would then stay final and empty. So it also takes the stated, empty windows beside them, but none after the first receipt.
 - That any repeated load may name a file that is not owed, since a retry finds its debt paid. A misspelt name then passed in silence. The last 1,024 paid debts are kept in its place.
+- That `declare-lost --source` may give up all that a source owes. For a collector that had also loaded, the word that excuses its first windows gave up a withdrawn load. Such a debt now needs `--file`.
 - That a stated time always pays. A job that loads a folder with `--from --to` would pay with the withdrawn file itself. No load pays while that is back and in doubt.
 
 ## Tests
