@@ -44,7 +44,7 @@ fn any_silent_box_may_feed_a_table_that_has_a_spool_unless_it_was_stopped() {
     assert_eq!(lacks(&state), "n001 has sent no receipt");
 }
 
-/// The box is asked now, when so many windows from [`WINDOW`] on have closed.
+/// The box is asked now, when the windows before this one have closed.
 fn deny(state: &mut State, node: NodeId, closed: i64) {
     let denial = Denial { seen: state.position, unix_s: nth(closed).start_unix_s };
     apply(state, [roll_call(&[], &[node]), intake(Intake::Denials { boxes: vec![node..=node], denial })]);
@@ -60,8 +60,8 @@ fn a_silent_box_owes_only_the_windows_that_it_has_not_answered_for() {
     let mut state = after([open(0, &[], true), receipt(WINDOW, &[]), intake(excuse)]);
     deny(&mut state, OTHER, 3);
     // A correction is no news. A backlog is, and so is a window that was still open.
-    apply(&mut state, vouched(WINDOW, 1).into_iter().chain([receipt(NEXT, &[]), roll_call(&[OTHER], &[])]));
-    assert_eq!([0, 1, 2, 3].map(|it| lacks_in(&state, it).contains(&OTHER)), [false, true, false, true]);
+    apply(&mut state, sent(BOX, Source::SPOOL, 1).into_iter().chain([receipt(NEXT, &[]), roll_call(&[OTHER], &[])]));
+    assert_eq!([0, 1, 2, 3].map(|it| lacks_in(&state, it).contains(&OTHER)), [false, false, true, true]);
     assert!(!state.given_up(TABLE, WINDOW).contains(&OTHER));
     // It has come back with a collector, which owes them all.
     apply(&mut state, [open(1, &[], true)]);
