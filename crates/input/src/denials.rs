@@ -36,6 +36,10 @@ impl TableData {
             {
                 own.denial = own.denial.into_iter().chain([denial]).max_by_key(|it| (it.seen, it.unix_s));
                 own.is_left_alone = None;
+                // It had nothing to give up.
+                if own.standing != Standing::Presumed && own.was_only_presumed.take().is_some() {
+                    (own.standing, own.paused_at) = (Standing::ABSENT, None);
+                }
             }
         }
     }
@@ -56,6 +60,12 @@ impl TableData {
 
     pub fn is_owed_for(&self, facts: &SourceFacts, window: Window) -> bool {
         facts.is_owed() && !self.has_denied(facts, window)
+    }
+
+    /// For a box that has fallen silent since its denial, the window that was open then.
+    pub fn unanswered_from(&self, node: NodeId) -> Option<Window> {
+        let own = self.sources.get(&Source::new(node, Source::SPOOL)).filter(|it| it.standing == Standing::Presumed)?;
+        Some(Window::containing(own.denial?.unix_s, self.table.window_s))
     }
 
     fn has_news_since(&self, denial: Option<Denial>) -> bool {

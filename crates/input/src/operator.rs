@@ -195,6 +195,8 @@ impl TableData {
         let owed_before = if self.expects_receipts() { begun } else { Window::EARLIEST };
         for (source, _) in &chosen {
             let facts = self.source_mut(source);
+            let was_only_presumed = facts.standing == Standing::Presumed && facts.paused_at.is_none();
+            facts.was_only_presumed = (was_only_presumed && rules.has(Rule::DeclaredSources)).then_some(true);
             facts.paused_at = Some(now).filter(|_| rules.has(Rule::OwedReceipts) && !facts.is_undecided());
             facts.standing = if facts.is_undecided() { Standing::Archive } else { Standing::Stopped { owed_before } };
             (facts.is_collector, facts.has_held_files, facts.resumed_with) = (false, false, None);

@@ -173,12 +173,15 @@ pub struct SourceFacts {
     #[n(21)]
     pub folders: Option<BTreeMap<NodeId, KnownFolder>>,
     /// An operator has stopped this box since it last told of a folder or denied one, so its silence holds nothing back.
-    /// From version 3 on, like the next.
+    /// From version 3 on, like the rest.
     #[n(22)]
     pub is_left_alone: Option<bool>,
     /// Its box's last, unless that has told of a folder since.
     #[n(23)]
     pub denial: Option<Denial>,
+    /// When it was last stopped, nothing but its silence spoke for a collector.
+    #[n(24)]
+    pub was_only_presumed: Option<bool>,
 }
 
 impl SourceFacts {
@@ -212,7 +215,7 @@ impl SourceFacts {
         if let Standing::Stopped { owed_before } = self.standing {
             self.excused_before = self.excused_before.max(Some(owed_before));
         }
-        self.standing = Standing::Presumed;
+        (self.standing, self.was_only_presumed) = (Standing::Presumed, None);
     }
 
     pub fn collects(&self) -> bool {
@@ -294,6 +297,8 @@ impl TableData {
         if self.source_mut(source).paused_at.take().is_some() {
             let others = self.sources.iter().filter(|it| it.0 != source).filter_map(|(_, facts)| facts.receipts);
             let end = others.map(|(_, last)| crate::window_after(last, 1)).max();
+            // A box that has been silent may have collected ever since it last denied a folder.
+            let end = end.map(|end| source.node.and_then(|it| self.unanswered_from(it)).map_or(end, |it| it.min(end)));
             let facts = self.source_mut(source);
             let start = facts.receipts.map_or(Window::EARLIEST, |(_, last)| crate::window_after(last, 1));
             facts.pause = end.map(|end| start..end);
@@ -358,7 +363,7 @@ impl TableData {
         }
         let own = self.source_mut(&Source::new(node, Source::SPOOL));
         own.has_held_files |= holds_files;
-        (own.is_left_alone, own.denial) = (None, None);
+        own.is_left_alone = None;
         // A source that may fail over to this box says nothing of the box's own. Older versions went by the folders' ages.
         let is_declared = rules.has(Rule::DeclaredSources);
         own.has_held_sources |= sources.iter().any(|name| !(is_declared && name.starts_with('@')));
@@ -366,11 +371,13 @@ impl TableData {
             || if is_declared { !own.has_held_sources } else { own.standing == Standing::Presumed && has_stood_alone };
         let goes_on = has_fed && folders.keys().all(|source| source.node.is_none());
         if goes_on || own.has_held_files || (folders.is_empty() && !own.has_held_sources) {
-            (own.standing, own.is_collector) = (Standing::Feeding, true);
             self.end_pause(&Source::new(node, Source::SPOOL));
+            let own = self.source_mut(&Source::new(node, Source::SPOOL));
+            (own.standing, own.is_collector) = (Standing::Feeding, true);
         } else if !matches!(own.standing, Standing::Stopped { .. }) {
             own.standing = Standing::ABSENT;
         }
+        self.source_mut(&Source::new(node, Source::SPOOL)).denial = None;
         Ok(sources)
     }
 

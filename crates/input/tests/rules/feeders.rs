@@ -95,6 +95,9 @@ fn a_box_that_was_stopped_is_awaited_again_once_it_has_answered() {
         deny(&mut state, OTHER, 100);
         apply(&mut state, [receipt(nth(100), &[]), roll_call(&[OTHER], &[])]);
         assert_eq!((lacks_in(&state, 99), lacks_in(&state, 100)), (vec![], vec![OTHER]));
+        // Nor is that time a pause of the collector that it comes back with.
+        apply(&mut state, [open(1, &["north"], true)]);
+        assert!(lacks_in(&state, 100).contains(&OTHER));
     }
 }
 

@@ -46,6 +46,10 @@ enum Fact {
     Collects(Source),
     /// When it was stopped, whether the table had a spool or a receipt.
     WasWatched(Source, bool),
+    /// And whether only its silence spoke for it.
+    WasOnlyPresumed(Source, bool),
+    /// It was, and has since denied a folder.
+    HadNothing(Source),
     /// To an earlier table of this name.
     HasPushed(Source),
     /// The named source.

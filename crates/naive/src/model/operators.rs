@@ -186,6 +186,10 @@ impl Model {
         let was_watched = self.expects_receipts();
         for source in self.owing(whom) {
             self.say(Fact::WasWatched(source, was_watched));
+            self.say(Fact::WasOnlyPresumed(
+                source,
+                self.standing(source) == Standing::Presumed && !self.is_paused(source),
+            ));
             let is_undecided = self.standing(source) == Standing::Undecided;
             self.say(Fact::Stands(source, if is_undecided { Standing::Archive } else { Standing::Stopped }));
         }

@@ -72,11 +72,15 @@ impl Model {
         }
     }
 
+    pub(super) fn is_paused(&self, source: Source) -> bool {
+        let ends_it = |it| it == Fact::Stands(source, Standing::Feeding) || it == Fact::HadNothing(source);
+        self.when(Fact::Stands(source, Standing::Stopped)) > self.when_any(ends_it)
+    }
+
     fn feed(&mut self, source: Source) {
-        let last_word =
-            last!(self, Fact::Stands(it, now @ (Standing::Feeding | Standing::Stopped)) if it == source => now);
+        let is_paused = self.is_paused(source);
         let closed = self.facts().filter_map(|it| match it.1 {
-            Fact::Receipt(by, window) if by != source && last_word == Some(Standing::Stopped) => Some(window),
+            Fact::Receipt(by, window) if by != source && is_paused => Some(window),
             _ => None,
         });
         let own = WINDOWS.rev().find(|&it| self.has(Fact::Receipt(source, it)));
@@ -160,8 +164,15 @@ impl Model {
     }
 
     pub(super) fn answer_the_roll(&mut self, node: BoxId, asked_at: Time) {
+        let own = Source::Spool(node);
+        if self.standing(own) == Standing::Stopped
+            && last!(self, Fact::WasOnlyPresumed(it, was) if it == own => was) == Some(true)
+        {
+            self.say(Fact::HadNothing(own));
+            self.say(Fact::Stands(own, Standing::Absent));
+        }
         self.deny(node);
-        if matches!(self.standing(Source::Spool(node)), Standing::Absent | Standing::Stopped) {
+        if matches!(self.standing(own), Standing::Absent | Standing::Stopped) {
             self.say(Fact::Denied(node, self.denied_at(node).max(Some(asked_at))));
             self.say(Fact::LeftAlone(node, false));
         }
