@@ -59,6 +59,12 @@ impl Job {
         Listing::content(self.listings().iter()) != Listing::content(now.iter())
     }
 
+    /// Its report names the file as sound, and it has come into doubt since.
+    fn misnames_its_skipped_file(&self, model: &Model) -> bool {
+        let Read::Rows { skipped: Some(then), .. } = &self.read else { return false };
+        model.live().any(|it| (it.from, it.window) == (then.from, then.window) && it.suspected_at != then.suspected_at)
+    }
+
     fn precedes_a_short_refill(&self, model: &Model) -> bool {
         self.windows().into_iter().any(|it| model.was_refilled_short_since(it, self.pinned_at))
     }
@@ -74,7 +80,10 @@ impl Job {
     pub fn may_hold_any_withdrawn_file(&self, model: &Model) -> bool {
         match &self.read {
             Read::Rows { .. } => {
-                self.was_restored && self.windows().iter().any(|&it| model.was_thinned_since(it, self.pinned_at))
+                let has_lost_rows = |&it: &Window| {
+                    model.was_thinned_since(it, self.pinned_at) || model.was_read_otherwise_since(it, self.pinned_at)
+                };
+                self.was_restored && self.windows().iter().any(has_lost_rows)
             }
             Read::Results(results) => results.iter().any(|it| it.may_hold_any_withdrawn_file(model)),
         }
@@ -164,7 +173,11 @@ impl Jobs {
                 let now = Vec::from_iter(job.holdings(model).into_iter().filter(|it| it.rows > 0));
                 !now.is_empty() && job.differs_from(&now)
             }
-            Read::Rows { .. } => job.differs_from(&job.holdings(model)) || job.precedes_a_short_refill(model),
+            Read::Rows { .. } => {
+                job.differs_from(&job.holdings(model))
+                    || job.precedes_a_short_refill(model)
+                    || job.misnames_its_skipped_file(model)
+            }
         }
     }
 

@@ -78,7 +78,9 @@ impl Model {
         let (file, whole_into) = (self.identify(source, bytes), delivery.whole_into(traits));
         for windows in delivery.entries(traits) {
             let has_part = |&it: &Window| whole_into.map_or(bytes.rows_read(it, traits) > 0, |window| window == it);
-            let has_shrunk = |it| self.when(Fact::Thinned(it)).max(self.when(Fact::Emptied(it))) > Some(seen);
+            let has_shrunk = |it| {
+                [Fact::Thinned(it), Fact::WroteOff(it), Fact::Emptied(it)].iter().any(|&it| self.when(it) > Some(seen))
+            };
             let is_stale = self.defined_at() > seen || windows.clone().filter(has_part).any(has_shrunk);
             let is_name_taken = self.live().any(|it| {
                 let is_alike = !it.is_by_time && Some(it.window) == whole_into && it.name == delivery.name();

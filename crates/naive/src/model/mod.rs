@@ -133,6 +133,10 @@ enum Fact {
         was_whole: bool,
     },
     Thinned(Window),
+    /// Unlike a withdrawal, this says nothing against the rows.
+    WroteOff(Window),
+    /// The end of a recovery.
+    HandedIn,
     /// After an expiry, of which it still knew all rows.
     ThinnedWhole(Window),
     Lost(Window),

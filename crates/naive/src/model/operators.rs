@@ -8,6 +8,7 @@ use crate::step::*;
 impl Model {
     pub(super) fn withdraw(&mut self, whom: Whom, window: Window, target: Target) {
         let mut found = self.answering_to(target, window);
+        self.is_left_open |= matches!(whom, Whom::Box(_)) && found.iter().any(|it| self.has_no_known_box(it.0));
         found.retain(|&(file, _)| self.is_of(whom, file));
         // A name that is asked for again must not take the file that has come in the first one's place.
         if let Ok(file) = found.iter().map(|it| it.0).all_equal_value()
@@ -44,6 +45,14 @@ impl Model {
         }
         found.extend(self.shown(window).filter(|&file| has_name(file)).map(|file| (file, !self.is_withdrawn(file))));
         found
+    }
+
+    /// Boxes hand in what they heard of the named source in any order, so a recovery may give it any of them.
+    fn has_no_known_box(&self, file: File) -> bool {
+        let last_heard = self.when_any(|it| matches!(it, Fact::Through(_)));
+        file.0 == Source::Named
+            && !self.listings.iter().any(|it| it.file == file)
+            && (self.when(Fact::Recovered)..self.when(Fact::HandedIn)).contains(&last_heard)
     }
 
     /// A box stands also for the files of the named source that came through it.
@@ -204,7 +213,7 @@ impl Model {
             |it: &Listing| it.window == window && segment_of(it.via) == segment && it.rows > 0 && it.from <= seen;
         for file in Vec::from_iter(self.live().filter(|it| is_lost(it)).map(|it| it.file)) {
             self.say(Fact::StruckOff(file, window));
-            self.say(Fact::Thinned(window));
+            self.say(Fact::WroteOff(window));
         }
         self.end(End::WrittenOff, is_lost);
     }

@@ -12,7 +12,7 @@ impl Model {
         let alterations = of_this_table.filter(|it| matches!(it.1, Fact::Defined(_)));
         self.facts.extend(alterations.filter(|_| self.table.is_some()));
         // With no trace of a table, nobody is counted on.
-        if shows_a_table || self.facts.iter().any(|it| it.1 != Fact::Recovered) {
+        if shows_a_table || self.facts.iter().any(|it| !matches!(it.1, Fact::Recovered | Fact::HandedIn)) {
             self.call_the_roll();
         }
         self.say(Fact::Recovered);
@@ -28,6 +28,7 @@ impl Model {
                 _ => {}
             }
         }
+        self.say(Fact::HandedIn);
         for listing in lost.listings.iter().chain(&lost.given_up) {
             let was_taken_out = facts.iter().any(|&it| matches!(it, Fact::TakenOut(file, ..) if file == listing.file));
             let is_withdrawn = listing.is_withdrawn && was_taken_out;
@@ -72,6 +73,10 @@ impl Model {
     pub fn was_thinned_since(&self, window: Window, since: Time) -> bool {
         self.facts.iter().any(|&(at, fact)| at > since && fact == Fact::Thinned(window))
             || self.thinned_in_lost_histories.iter().any(|&(began_at, it)| began_at > since && it == window)
+    }
+
+    pub fn was_read_otherwise_since(&self, window: Window, since: Time) -> bool {
+        self.all_listings().any(|it| it.window == window && matches!(it.end, Some((at, End::Withdrawn)) if at > since))
     }
 
     pub fn was_withdrawn(&self, listing: &Listing) -> bool {
