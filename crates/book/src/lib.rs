@@ -13,6 +13,7 @@
 //! | `jobs`, `batches`, `queries`, `schedules`, `backdating`, `intake`, `lost_changes`, `lost_input`, `unconfirmed`, `recovery`, `restoring`, `state` | The commands |
 //! | `transplant` | Fits a backup's state to a new grid |
 
+mod alert;
 mod applier;
 mod awaited_results;
 mod backdating;
@@ -59,6 +60,7 @@ mod volumes;
 mod with_files;
 mod yardsticks;
 
+pub use alert::{Alert, RECEIVERS, WARNINGS};
 pub use applier::Applier;
 pub use backdating::{Backdating, EarlierResults, WindowRun};
 pub use backfills::BackfillPlan;

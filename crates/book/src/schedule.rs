@@ -41,6 +41,8 @@ pub struct Schedule {
     /// How long after a window's close its outputs are kept. `None` is for ever.
     #[n(9)]
     pub keep_s: Option<u64>,
+    #[n(10)]
+    pub alert: Option<crate::Alert>,
 }
 
 /// The columns of a schedule's output by which results are compared, to judge what one lacks.

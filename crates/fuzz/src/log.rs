@@ -137,6 +137,7 @@ fn stories() -> [Vec<Command>; 2] {
         coverage: None,
         deadline_ms: None,
         keep_s: None,
+        alert: None,
     };
     let commit = |job, object| {
         let output = Output { parts: vec![OutputPart { object, bytes: 1 }] };

@@ -64,6 +64,8 @@ pub enum Rule {
     ZonesOfResults,
     /// Definitions may have the options that these rules bring.
     ThirdTableOptions,
+    /// A schedule can be an alert, and the log keeps its warnings and their receivers.
+    Warnings,
 }
 
 impl Rule {
@@ -73,7 +75,9 @@ impl Rule {
             KnownResends | WholeWithdrawals | LoadSpans | OwedReceipts | StreamFronts | SetAsideCounts
             | KeptCautions | RestoreDoubts | JudgedResults | StatedRanges => Rules::V2,
             LoadDebts | StatedReach | Conflicts | SkippedRows | KnownShares | ConfirmedTables | DeclaredSources
-            | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions => Rules::V3,
+            | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions | Warnings => {
+                Rules::V3
+            }
         }
     }
 }

@@ -36,7 +36,7 @@ impl Live {
         let (mut written, mut confirmed_at) = (None::<Briefing>, Instant::now());
         loop {
             sleep(LOOK_INTERVAL).await;
-            if self.briefing().schedules.is_empty() && lead.state(|state| state.schedules().is_empty()) {
+            if self.briefing().all_schedules().is_empty() && lead.state(|state| state.schedules().is_empty()) {
                 continue;
             }
             let (heard_unix_ms, usual) = ((self.unix_ms)(), usuals.lock().clone());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use xorcast_catalog::{File, Position, RankedSchedule, Table, WithFiles, Withdrawals};
+use xorcast_catalog::{File, Position, RECEIVERS, RankedSchedule, Setting, Table, WARNINGS, WithFiles, Withdrawals};
 use xorcast_log::record::{self, Content};
 use xorcast_model::{Object, Window, cbor};
 use xorcast_store::Disk;
@@ -29,6 +29,12 @@ pub struct Briefing {
     /// By schedule.
     #[cbor(n(4), with = "cbor::shared")]
     pub usual: BTreeMap<String, Arc<Usual>>,
+    /// Those that read results or several windows.
+    #[cbor(n(5), default)]
+    pub wide_schedules: Vec<RankedSchedule>,
+    /// Those of warnings.
+    #[cbor(n(6), default)]
+    pub settings: BTreeMap<String, Setting>,
 }
 
 /// A later one is better.
@@ -65,9 +71,15 @@ impl Briefing {
         ranked.range(ranked.schedule.from).is_none()
     }
 
+    /// Those that read one window of readings come first.
+    pub fn all_schedules(&self) -> Vec<RankedSchedule> {
+        [&self.schedules[..], &self.wide_schedules].concat()
+    }
+
     pub(crate) fn of(state: &WithFiles<'_>, now_unix_s: i64, usual: &BTreeMap<String, Arc<Usual>>) -> Self {
-        let mut briefing = Self { schedules: state.ranked_schedules(), ..Self::default() };
-        briefing.schedules.retain(Self::covers);
+        let (schedules, wide_schedules) = state.ranked_schedules().into_iter().partition(Self::covers);
+        let settings = [WARNINGS, RECEIVERS].into_iter().filter_map(|it| Some((it.to_owned(), state.setting(it)?)));
+        let mut briefing = Self { schedules, wide_schedules, settings: settings.collect(), ..Self::default() };
         for RankedSchedule { name, schedule, .. } in &briefing.schedules {
             let version = |table: &String| Some(state.input().lookup_version(table, None)?.0);
             let lookups = Vec::from_iter(schedule.tables.iter().filter_map(version));

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use minicbor::{Decode, Encode};
 use tokio::time::{sleep, timeout};
+use xorcast_catalog::RECEIVERS;
 use xorcast_model::{Digest, NodeId, cbor};
 use xorcast_net::{Class, Service};
 
@@ -86,8 +87,11 @@ impl Live {
     pub async fn until_all_are_briefed(&self) {
         let wait = async {
             let mut schedules = self.catalog.ranked_schedules(self.catalog.deadline()).await.ok()?;
-            schedules.retain(Briefing::covers);
-            while self.briefing().schedules != schedules {
+            schedules.sort_by_key(|it| !Briefing::covers(it));
+            let receivers = self.catalog.setting(RECEIVERS.into(), self.catalog.deadline()).await.ok()?;
+            let is_behind =
+                |it: &Briefing| it.all_schedules() != schedules || it.settings.get(RECEIVERS) != receivers.as_ref();
+            while !schedules.is_empty() && is_behind(&self.briefing()) {
                 sleep(LOOK_INTERVAL / 20).await;
             }
             let (edition, mut boxes) = (self.stamp().edition, Vec::from_iter(self.link.grid().nodes()));

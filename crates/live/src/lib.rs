@@ -253,7 +253,7 @@ impl Live {
     }
 
     /// The box that makes live results for this one.
-    fn coordinator(&self) -> NodeId {
+    pub fn coordinator(&self) -> NodeId {
         let leader = *self.catalog.leader().borrow();
         leader.filter(|_| !self.is_apart() && !*self.is_stranded.borrow()).unwrap_or_else(|| self.first_box())
     }

@@ -254,6 +254,7 @@ impl Sender<'_> {
             coverage,
             deadline_ms,
             keep_s: None,
+            alert: None,
         };
         ScheduleChange::Set { name: of.name().into(), schedule, priority: None, reach, columns, by: self.by.clone() }
     }

@@ -49,6 +49,7 @@ pub mod trial;
 mod unknown_ids;
 mod upgrade;
 mod upkeep;
+mod warnings;
 mod window_lengths;
 mod write_off;
 

@@ -176,6 +176,7 @@ pub fn setting(name: &str, tables: &[&str], from: i64, window_s: u32, lookback_s
         coverage: None,
         deadline_ms: None,
         keep_s: None,
+        alert: None,
     };
     let name = name.into();
     Command::Schedules(ScheduleChange::Set { name, schedule, priority: None, reach, columns, by })

@@ -74,6 +74,9 @@ enum Command {
     /// Run a query after every window, and fetch its newest result
     #[command(subcommand)]
     Schedule(schedule::Command),
+    /// Show what is firing, and say where warnings are sent
+    #[command(subcommand)]
+    Warning(commands::warning::Command),
     /// Show who did what, and reproduce a job from its pinned input
     #[command(subcommand)]
     Audit(audit::Command),
@@ -135,6 +138,7 @@ fn execute(command: Command) -> Result<()> {
             Command::Explain(args) => job::explain(args).await,
             Command::Job(command) => exit::interruptible(job::execute(command)).await,
             Command::Schedule(command) => exit::interruptible(schedule::execute(command)).await,
+            Command::Warning(command) => commands::warning::execute(command).await,
             Command::Audit(command) => exit::interruptible(audit::execute(command)).await,
             Command::Backup(args) => exit::interruptible(backup::backup(args)).await,
             Command::Confirm(args) => exit::interruptible(backup::confirm(args)).await,

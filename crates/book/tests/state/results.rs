@@ -45,6 +45,7 @@ fn schedule() -> Schedule {
         coverage: None,
         deadline_ms: None,
         keep_s: None,
+        alert: None,
     }
 }
 

@@ -25,6 +25,7 @@ pub fn set(name: &str, tables: &[&str], from: Window, window_s: u32, lookback_s:
         coverage: None,
         deadline_ms: None,
         keep_s: None,
+        alert: None,
     };
     Command::Schedules(ScheduleChange::Set {
         name: name.into(),

@@ -76,6 +76,7 @@ impl Voter {
             coverage: None,
             deadline_ms: None,
             keep_s: None,
+            alert: None,
         };
         let (name, reach, columns) = ("load".into(), Reach::default(), vec!["n".into()]);
         voter.apply(Command::Schedules(ScheduleChange::Set {

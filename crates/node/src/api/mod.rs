@@ -5,6 +5,7 @@ mod feeds;
 mod live;
 mod schedules;
 mod upgrade;
+mod warnings;
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,7 @@ pub use self::feeds::*;
 pub use self::live::*;
 pub use self::schedules::*;
 pub use self::upgrade::*;
+pub use self::warnings::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

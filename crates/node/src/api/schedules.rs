@@ -53,6 +53,8 @@ pub struct SetSchedule {
     pub lookahead_s: Option<u32>,
     /// How long after its window's close a result is kept. 0 is for ever, as by default.
     pub keep_s: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub alert: Option<super::AlertOptions>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -195,6 +197,8 @@ pub struct Schedule {
     /// Null if its results are kept for ever.
     #[serde(default)]
     pub keep_s: Option<u64>,
+    /// Null unless it is an alert.
+    pub alert: Option<super::AlertOptions>,
     /// In a listing, the first window whose input has changed, and which only a backfill can run again.
     pub stuck_window: Option<String>,
 }

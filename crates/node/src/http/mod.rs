@@ -17,6 +17,7 @@ mod schedules;
 mod socket;
 mod trust;
 mod upgrade;
+mod warnings;
 mod writes;
 
 use std::io;
@@ -84,6 +85,7 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
         schedules::add_to,
         loads::add_to,
         upgrade::add_to,
+        warnings::add_to,
         writes::add_to,
     ] {
         add_to(&mut routes);

@@ -6,7 +6,7 @@ use xorcast_catalog::{JobFilter, Role, State, Table};
 use xorcast_net::Class;
 
 use super::{Slot, SlotState, slots};
-use crate::{Node, Result};
+use crate::{Node, Result, api};
 
 #[derive(Default)]
 struct Page(String);
@@ -20,11 +20,19 @@ impl Page {
         label: &str,
         samples: impl IntoIterator<Item = (L, f64)>,
     ) {
+        let labelled = |(value, number): (L, f64)| {
+            (Vec::from_iter((!label.is_empty()).then(|| (label, value.to_string()))), number)
+        };
+        self.labelled(name, help, samples.into_iter().map(labelled));
+    }
+
+    fn labelled<'a>(&mut self, name: &str, help: &str, samples: impl Iterator<Item = (Vec<(&'a str, String)>, f64)>) {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         self.0 += &format!("# HELP xorcast_{name} {help}\n# TYPE xorcast_{name} {kind}\n");
-        for (value, number) in samples {
-            let value = value.to_string().replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
-            let labels = if label.is_empty() { String::new() } else { format!("{{{label}=\"{value}\"}}") };
+        for (labels, number) in samples {
+            let escaped = |value: &str| value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+            let labels = Vec::from_iter(labels.iter().map(|(label, value)| format!("{label}=\"{}\"", escaped(value))));
+            let labels = if labels.is_empty() { String::new() } else { format!("{{{}}}", labels.join(",")) };
             self.0 += &format!("xorcast_{name}{labels} {number}\n");
         }
     }
@@ -38,6 +46,7 @@ impl Node {
     pub async fn metrics(&self) -> Result<String> {
         let mut page = Page::default();
         self.write_own(&mut page)?;
+        self.own_warnings().await.inspect(|it| write_warnings(&mut page, it));
         let (Some(lead), now_unix_ms) = (self.leadership(), (self.clock)()) else { return Ok(page.0) };
         self.write_grid(&mut page);
         self.write_copies(&mut page);
@@ -134,6 +143,18 @@ fn heap_bytes() -> Option<u32> {
     }
     #[cfg(not(target_env = "gnu"))]
     None
+}
+
+fn write_warnings(page: &mut Page, api::Warnings { firing, alerts, receivers, .. }: &api::Warnings) {
+    let firing =
+        firing.iter().filter_map(|it| Some((vec![("schedule", it.schedule.clone()), ("key", it.key.clone()?)], 1.0)));
+    page.labelled("warning", "One for each key that is firing.", firing);
+    let stale = alerts.iter().map(|it| (&it.schedule, it.stale.into()));
+    page.family("alert_stale", "Whether the alert's newest result is too old to rely on.", "schedule", stale);
+    let unknown = alerts.iter().map(|it| (&it.schedule, it.unknown_count as f64));
+    page.family("alert_unknown_keys", "Keys that neither fire nor are known to be clear.", "schedule", unknown);
+    let failing = receivers.iter().map(|it| (&it.name, it.error.is_some().into()));
+    page.family("receiver_failing", "Whether warnings cannot be sent there.", "receiver", failing);
 }
 
 fn write_gaps(page: &mut Page, state: &State, now_unix_ms: i64) {

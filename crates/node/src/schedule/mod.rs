@@ -30,7 +30,7 @@ pub(crate) use self::missing::Tallies;
 pub(crate) use self::result_columns::KnownColumns;
 pub(crate) use self::result_tables::StoredResults;
 use crate::jobs::DEFAULT_DEADLINE;
-use crate::{Error, ErrorKind, Node, Result, api};
+use crate::{Error, ErrorKind, Node, Result, api, warnings};
 
 const NAME_BYTES_MAX: usize = 100;
 /// Late rows revise the newest two.
@@ -63,6 +63,7 @@ impl Node {
             lookback_s,
             lookahead_s,
             keep_s,
+            alert,
         } = request;
         let is_plain = |c: char| c.is_alphanumeric() || "-_".contains(c);
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
@@ -126,8 +127,10 @@ impl Node {
             deadline_ms: DEFAULT_DEADLINE.as_millis() as u64,
             ..JobOptions::default()
         };
-        let schedule =
-            Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms, keep_s };
+        let (asked, alert) = (alert, kept.and_then(|it| it.alert.clone()));
+        let mut schedule =
+            Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms, keep_s, alert };
+        schedule.alert = warnings::alert_of(self, asked, &schedule, &header, &plan.result_columns)?;
         let rank =
             Rank { priority: priority.or(earlier.as_ref().map(|it| it.rank.priority)).unwrap_or(0), ..Rank::default() };
         let set = RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() };
@@ -139,6 +142,7 @@ impl Node {
         };
         let (columns, by) = (result_notes::forms_for_readers(&plan.result_columns, &before), self.stamp(who));
         let change = ScheduleChange::Set { name, schedule, priority, reach, columns, by };
+        warnings::check_chains(&set, &all)?;
         self.propose(Command::Schedules(change).as_of(seen)).await?;
         Ok(view(set, None))
     }
@@ -248,6 +252,7 @@ fn no_schedule(name: &str) -> Error {
 }
 
 fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule, stuck: Option<&Window>) -> api::Schedule {
+    let alert = warnings::options_of(&schedule);
     let expected_column = schedule.coverage.as_ref().and_then(|it| it.expected.clone());
     let (key_column, count_column) = schedule.coverage.map(|it| (it.key, it.count)).unzip();
     api::Schedule {
@@ -266,6 +271,7 @@ fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule, stuck: O
         lookback_s: reach.lookback_s,
         lookahead_s: reach.ahead_s(),
         keep_s: schedule.keep_s,
+        alert,
         stuck_window: stuck.map(Window::to_string),
     }
 }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use reqwest::Method;
 use reqwest::header::HeaderMap;
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use xorcast_node::api::{LiveQuery, Status};
 use xorcast_node::{Error, ErrorKind};
@@ -41,6 +42,18 @@ impl Client {
                 outcome => return Ok(outcome?),
             }
         }
+    }
+
+    /// For a request that needs no leader: through that box, or else as above.
+    pub async fn get_in_reach<T: DeserializeOwned>(&self, path: &str, node: Option<&str>) -> Result<T> {
+        let nodes = self.nodes.lock().clone();
+        let node = match node {
+            Some(name) => nodes[NodeState::position(&nodes, name)?].clone(),
+            None => self.box_in_best_reach().await?,
+        };
+        Ok(json(self.request(&node, Method::GET, path).timeout(PATIENCE))
+            .await
+            .map_err(|miss| miss.into_error(&node))?)
     }
 
     async fn box_in_best_reach(&self) -> Result<NodeState, Error> {

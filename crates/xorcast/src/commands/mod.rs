@@ -16,6 +16,7 @@ pub mod serve;
 pub mod sql;
 pub mod submit;
 pub mod table;
+pub mod warning;
 
 use std::path::{Path, PathBuf};
 

@@ -60,6 +60,8 @@ pub enum Command {
         /// Delete each result this long after its window's close, for good. 0 keeps them for ever [default: 0]
         #[arg(long, value_name = "SECONDS")]
         keep: Option<u64>,
+        #[command(flatten)]
+        alert: Box<super::warning::AlertArgs>,
     },
     /// Run past windows again, with the present SQL and lookup tables
     Backfill {
@@ -156,6 +158,7 @@ pub async fn execute(command: Command) -> Result<()> {
             lookback,
             lookahead,
             keep,
+            alert,
         } => {
             let request = SetSchedule {
                 name,
@@ -172,6 +175,7 @@ pub async fn execute(command: Command) -> Result<()> {
                 lookback_s: lookback,
                 lookahead_s: lookahead,
                 keep_s: keep,
+                alert: alert.options(),
             };
             let client = cluster.client()?;
             let earlier: Vec<Schedule> = client.get("/v1/schedules", &()).await?;
@@ -184,7 +188,7 @@ pub async fn execute(command: Command) -> Result<()> {
                     "It no longer gives missing shares by key: that needs output with the --key and --count columns",
                 )?;
             }
-            Ok(())
+            super::warning::announce(&client, &set).await
         }
         Command::Backfill { schedule: ScheduleArg { cluster, name }, from, to, accept_fewer_rows } => {
             let request =

@@ -84,6 +84,7 @@ async fn the_description_matches_the_router_and_its_answers() {
         "from" if ["/backfill", "/vouch", "/accept-counts"].iter().any(|it| path.ends_with(it)) => json!(WINDOW),
         "to" if path.ends_with("/vouch") => json!("2027-01-05T10:30Z"),
         "name" => json!("other"),
+        "url" => json!("http://127.0.0.1:9"),
         "node" => json!("n001"),
         "segment" => json!(0),
         "part" => json!("0"),

@@ -38,7 +38,19 @@ alike! {
 impl From<Schedule> for book::Schedule {
     fn from(Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage }: Schedule) -> Self {
         let (options, coverage) = (options.into(), coverage.map(Into::into));
-        Self { sql, tables, format, options, from, window_s, grace_ms, coverage, deadline_ms: None, keep_s: None }
+        Self {
+            sql,
+            tables,
+            format,
+            options,
+            from,
+            window_s,
+            grace_ms,
+            coverage,
+            deadline_ms: None,
+            keep_s: None,
+            alert: None,
+        }
     }
 }
 

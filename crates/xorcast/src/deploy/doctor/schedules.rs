@@ -38,6 +38,7 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
         listed => listed?,
     };
     findings.extend(unproved.into_iter().map(|it| format!("{}: {}", it.schedule, it.reason)));
+    findings.extend(crate::commands::warning::findings(client).await?);
     Ok(findings)
 }
 

@@ -1,0 +1,43 @@
+//! Warnings on this box. The `warn` crate decides.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `options` | What `schedule set` takes for an alert |
+//! | `watch` | The loop of the leader, or of an island's first box |
+//! | `committed`, `live` | Where each of the two gets its findings |
+//! | `changes`, `report` | The API |
+
+mod changes;
+mod committed;
+mod live;
+mod options;
+mod report;
+mod watch;
+
+use xorcast_catalog::{RankedSchedule, Schedule, schedule_behind};
+
+pub(crate) use self::options::{alert_of, check_chains, options_of};
+pub(crate) use self::watch::Watches;
+use crate::Node;
+
+pub(crate) fn start(node: &Node) {
+    report::serve(node);
+    node.spawn(watch::run(node.clone()));
+}
+
+/// A schedule, and all whose results reach it. Each comes once.
+fn chain<'a>(of: &'a RankedSchedule, all: &'a [RankedSchedule]) -> Vec<&'a RankedSchedule> {
+    let (mut chain, mut next) = (vec![of], 0);
+    while let Some(reader) = chain.get(next) {
+        for source in reader.schedule.tables.iter().filter_map(|it| schedule_behind(it)) {
+            let is_new = chain.iter().all(|it| it.name != source);
+            chain.extend(all.iter().find(|it| is_new && it.name == source));
+        }
+        next += 1;
+    }
+    chain
+}
+
+fn counts_by(schedule: &Schedule, key: &str) -> bool {
+    schedule.coverage.as_ref().is_some_and(|it| it.key == key)
+}

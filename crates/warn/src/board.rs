@@ -1,0 +1,171 @@
+//! What is firing, and what has lately been cleared. A stored format.
+
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+use xorcast_model::{SegmentId, Window, cbor};
+
+use crate::sentry::Verdict;
+use crate::{Figures, Sentry, Version};
+
+/// It is one entry of the log, which takes 256 KiB.
+const SEALED_BYTES_MAX: usize = 224 << 10;
+/// Of all firing keys, each with [`LEVEL_BYTES`]. So many fit once all else is shed.
+const KEYS_BYTES_MAX: usize = 192 << 10;
+const LEVEL_BYTES: usize = 8;
+/// A receiver that was away for longer is told that a key is clear only once a result shows it again.
+const CLEARED_LAST_S: i64 = 7 * 86_400;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Topic {
+    #[n(0)]
+    pub alert: String,
+    #[n(1)]
+    pub subject: Subject,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(flat)]
+pub enum Subject {
+    /// The alert itself cannot be relied on: for the grid, or for the island whose first box is on this segment.
+    #[n(0)]
+    Stale(#[n(0)] Option<SegmentId>),
+    #[n(1)]
+    Key(#[n(0)] String),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Level {
+    #[n(0)]
+    pub warning: Option<Warning>,
+    /// All that was raised before this has ended.
+    #[n(1)]
+    pub cleared: Option<Version>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Warning {
+    #[n(0)]
+    pub since: Version,
+    /// The last result that had it.
+    #[n(1)]
+    pub version: Version,
+    #[n(2)]
+    pub figures: Figures,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Board {
+    #[n(0)]
+    pub levels: BTreeMap<Topic, Level>,
+}
+
+impl Level {
+    fn version(&self) -> Option<Version> {
+        self.warning.as_ref().map(|it| it.version).max(self.cleared)
+    }
+
+    fn raise(&mut self, version: Version, figures: &Figures) {
+        if Some(version) > self.version() {
+            let since = self.warning.as_ref().map_or(version, |it| it.since);
+            self.warning = Some(Warning { since, version, figures: figures.clone() });
+        }
+    }
+
+    fn clear(&mut self, version: Version) {
+        if Some(version) > self.version() {
+            *self = Self { warning: None, cleared: Some(version) };
+        }
+    }
+}
+
+impl Board {
+    pub fn warnings(&self) -> impl Iterator<Item = (&Topic, &Warning)> {
+        self.levels.iter().filter_map(|(topic, level)| Some((topic, level.warning.as_ref()?)))
+    }
+
+    /// Takes in what these, which are all the alerts that there are, have found. To do so again changes nothing.
+    pub fn follow(&mut self, sentries: &BTreeMap<String, Sentry>, island: Option<SegmentId>, now_unix_ms: i64) {
+        let mut bytes = 0;
+        for (Topic { alert, subject }, level) in &mut self.levels {
+            let Some(Warning { version, .. }) = level.warning else { continue };
+            let sentry = sentries.get(alert).filter(|it| it.terms.defined_unix_ms == version.defined_unix_ms);
+            match (sentry, subject) {
+                // An operator has removed the alert, or given it another key.
+                (None, _) => {
+                    level.clear(Version::after(version.defined_unix_ms, Window::containing(now_unix_ms / 1000, 1)))
+                }
+                (Some(sentry), Subject::Key(key)) => match sentry.verdict(key, now_unix_ms) {
+                    Verdict::Clear(version) => level.clear(version),
+                    _ => bytes += key.len() + LEVEL_BYTES,
+                },
+                (Some(_), Subject::Stale(_)) => {}
+            }
+        }
+        for (alert, sentry) in sentries {
+            let topic = |subject| Topic { alert: alert.clone(), subject };
+            let mut is_full = false;
+            for key in sentry.candidates() {
+                let Verdict::Firing(version, figures) = sentry.verdict(key, now_unix_ms) else { continue };
+                let topic = topic(Subject::Key(key.clone()));
+                if self.levels.get(&topic).is_none_or(|it| it.warning.is_none()) {
+                    bytes += key.len() + LEVEL_BYTES;
+                    is_full |= bytes > KEYS_BYTES_MAX;
+                    if is_full {
+                        continue;
+                    }
+                }
+                self.levels.entry(topic).or_default().raise(version, figures);
+            }
+            let stale = topic(Subject::Stale(island));
+            let says = |reason: String| Figures::from([("reason".into(), reason)]);
+            match (sentry.overdue(now_unix_ms), sentry.version().filter(|_| is_full)) {
+                (Some(window), _) => {
+                    let reason = sentry.trouble().cloned().unwrap_or(format!("window {window} has no result"));
+                    let version = Version::before(sentry.terms.defined_unix_ms, window);
+                    self.levels.entry(stale).or_default().raise(version, &says(reason));
+                }
+                (None, Some(version)) => {
+                    let reason = "too many keys are firing, so some have no warning".into();
+                    self.levels.entry(stale).or_default().raise(version, &says(reason));
+                }
+                (None, None) => {
+                    let level = self.levels.get_mut(&stale).filter(|it| it.warning.is_some());
+                    level.zip(sentry.fresh(now_unix_ms)).into_iter().for_each(|(level, fresh)| level.clear(fresh));
+                }
+            }
+        }
+        let is_recent = |it: Version| it.window.start_unix_s > now_unix_ms / 1000 - CLEARED_LAST_S;
+        self.levels.retain(|_, level| level.warning.is_some() || level.cleared.is_some_and(is_recent));
+    }
+
+    /// By an operator's word. Only a result that is newer than `version` raises it again.
+    pub fn dismiss(&mut self, topic: Topic, version: Version) {
+        let level = self.levels.entry(topic).or_default();
+        let own = level.version().map(|it| Version::after(it.defined_unix_ms, it.window));
+        *level = Level { warning: None, cleared: own.max(Some(version)) };
+    }
+
+    /// For the log. If it is too long it sheds the figures, and then what has been cleared.
+    pub fn seal(&mut self) -> Vec<u8> {
+        let sheddings: [fn(&mut Self); 2] = [
+            |board| {
+                let keys = board.levels.iter_mut().filter(|it| matches!(it.0.subject, Subject::Key(_)));
+                keys.flat_map(|it| &mut it.1.warning).for_each(|it| it.figures.clear());
+            },
+            |board| board.levels.retain(|_, level| level.warning.is_some()),
+        ];
+        let mut sealed = cbor::encode_compressed(self);
+        for shed in sheddings {
+            if sealed.len() > SEALED_BYTES_MAX {
+                shed(self);
+                sealed = cbor::encode_compressed(self);
+            }
+        }
+        sealed.into()
+    }
+
+    pub fn open(sealed: Option<&[u8]>) -> Self {
+        sealed.and_then(|it| cbor::decode_compressed(it).ok()).unwrap_or_default()
+    }
+}

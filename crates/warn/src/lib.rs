@@ -1,0 +1,30 @@
+//! Warnings. One is a level and not an event: each key of an alert is firing or clear, as of some result.
+//!
+//! ```text
+//! result --> Finding --> Sentry --> Board --> View --(what a receiver holds)--> Notices
+//! ```
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `version` | Which of two results is the newer |
+//! | `finding` | Which keys one result raises, and of which others it proves that they are clear |
+//! | `sentry` | An alert's newest finding, and whether that is stale |
+//! | `board` | What is firing. The log keeps it, so that a warning outlasts results that know nothing of its key |
+//! | `view` | What a receiver must be told, given what it holds |
+//! | `receiver`, `send` | Alertmanager and MQTT. Nothing else here has a socket or a clock |
+
+mod board;
+mod finding;
+mod receiver;
+mod send;
+mod sentry;
+mod version;
+mod view;
+
+pub use board::{Board, Level, Subject, Topic, Warning};
+pub use finding::{Figures, Finding, Sight, Witness, cells_of};
+pub use receiver::{Receiver, Receivers};
+pub use send::Sender;
+pub use sentry::{Sentry, Terms};
+pub use version::Version;
+pub use view::{Notice, Place, Recollection, View};

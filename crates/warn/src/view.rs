@@ -1,0 +1,146 @@
+//! What a receiver must be told. A sender first reads what the receiver holds, and overrules only what is older. So senders
+//! need not know of each other: a new leader repeats nothing, and the grid undoes nothing that an island has said.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use xorcast_model::SegmentId;
+
+use crate::sentry::Verdict;
+use crate::{Board, Figures, Sentry, Subject, Topic, Version, Warning};
+
+/// All that one box knows of warnings.
+#[derive(Clone, Debug, PartialEq)]
+pub struct View {
+    pub board: Board,
+    pub sentries: BTreeMap<String, Sentry>,
+    pub place: Place,
+    pub unix_ms: i64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Place {
+    /// The box leads, and gets no readings from these segments.
+    Leader(BTreeSet<SegmentId>),
+    /// It is the first of an island, and on this segment.
+    Island(SegmentId),
+}
+
+/// A word to a receiver, or one that it holds.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Notice {
+    pub topic: Topic,
+    pub is_firing: bool,
+    /// Names the result that raised it. A word that comes late therefore cannot end the key's next warning.
+    pub since: String,
+    pub version: Version,
+    pub figures: Figures,
+    /// Why newer results neither confirm nor clear it.
+    pub unknown: Option<String>,
+}
+
+impl Notice {
+    fn ended(&self, version: Version) -> Self {
+        Self { is_firing: false, version, unknown: None, ..self.clone() }
+    }
+}
+
+impl View {
+    /// Why the newest result neither confirms nor clears this warning.
+    pub fn doubt(&self, Topic { alert, subject }: &Topic) -> Option<String> {
+        let (Subject::Key(key), Some(sentry)) = (subject, self.sentries.get(alert)) else { return None };
+        if let Verdict::Unknown(reason) = sentry.verdict(key, self.unix_ms) { Some(reason) } else { None }
+    }
+
+    /// For a receiver that holds these. In this order.
+    pub fn notices(&self, held: &[Notice]) -> Vec<Notice> {
+        let mut by_topic = BTreeMap::<_, Vec<_>>::from_iter(self.board.warnings().map(|it| (it.0, Vec::new())));
+        held.iter().for_each(|it| by_topic.entry(&it.topic).or_default().push(it));
+        let mut notices = Vec::new();
+        for (topic, held) in by_topic {
+            let (cleared, warning) = (self.cleared(topic), self.own_warning(topic));
+            let (ended, firing): (Vec<&Notice>, Vec<_>) =
+                held.iter().filter(|it| it.is_firing).partition(|it| Some(it.version) < cleared);
+            notices.extend(ended.iter().filter_map(|it| Some(it.ended(cleared?))));
+            let Some(Warning { since, version, figures }) = warning else { continue };
+            let is_pending = self.sentries.get(&topic.alert).is_none_or(Sentry::is_pending);
+            let notice = |since, unknown| Notice {
+                topic: topic.clone(),
+                is_firing: true,
+                since,
+                version: *version,
+                figures: figures.clone(),
+                unknown,
+            };
+            let unknown = self.doubt(topic).filter(|_| !is_pending);
+            let is_news = |it: &&&Notice| {
+                it.version < *version || (it.version == *version && !is_pending && it.unknown != unknown)
+            };
+            notices.extend(firing.iter().filter(is_news).map(|it| notice(it.since.clone(), unknown.clone())));
+            let last_end = held.iter().filter(|it| !it.is_firing).map(|it| it.version).max();
+            if firing.is_empty() && Some(*version) > last_end {
+                notices.push(notice(if Some(*since) > last_end { since } else { version }.name(), unknown));
+            }
+        }
+        notices
+    }
+
+    /// What an island has from the log may have been cleared since, so it speaks only of what it finds itself.
+    fn own_warning(&self, topic: &Topic) -> Option<&Warning> {
+        let is_own = match (&self.place, &topic.subject) {
+            (Place::Leader(_), _) => true,
+            (Place::Island(segment), Subject::Stale(island)) => *island == Some(*segment),
+            (Place::Island(_), Subject::Key(key)) => {
+                matches!(self.sentries.get(&topic.alert)?.verdict(key, self.unix_ms), Verdict::Firing(..))
+                    || self.board.levels.get(topic)?.warning.as_ref()?.version.is_live()
+            }
+        };
+        self.board.levels.get(topic)?.warning.as_ref().filter(|_| is_own)
+    }
+
+    /// The newest result that shows it to be clear. Another box may have raised it, so the board need not have it.
+    fn cleared(&self, topic: &Topic) -> Option<Version> {
+        let level = self.board.levels.get(topic);
+        let sentry = self.sentries.get(&topic.alert).filter(|_| level.is_none_or(|it| it.warning.is_none()));
+        let found = sentry.and_then(|sentry| match (&topic.subject, &self.place) {
+            (Subject::Key(key), _) => {
+                if let Verdict::Clear(version) = sentry.verdict(key, self.unix_ms) {
+                    Some(version)
+                } else {
+                    None
+                }
+            }
+            (Subject::Stale(Some(island)), Place::Leader(away)) if away.contains(island) => None,
+            (Subject::Stale(island), Place::Island(own)) if *island != Some(*own) => None,
+            (Subject::Stale(_), _) => sentry.fresh(self.unix_ms),
+        });
+        found.max(level.and_then(|it| it.cleared))
+    }
+}
+
+/// For a receiver that forgets what has ended. A warning that has gone from it was cleared by a box that knew better.
+#[derive(Default)]
+pub struct Recollection {
+    /// When the receiver started. It forgets everything then.
+    life: String,
+    last: BTreeMap<Topic, Notice>,
+}
+
+impl Recollection {
+    /// Adds the warnings that have ended to those that are `firing`.
+    pub fn complete(&mut self, life: &str, mut firing: Vec<Notice>, view: &View) -> Vec<Notice> {
+        if self.life != life {
+            *self = Self { life: life.to_owned(), last: BTreeMap::new() };
+        }
+        let present = BTreeSet::from_iter(firing.iter().map(|it| it.topic.clone()));
+        self.last.retain(|topic, _| !present.contains(topic) && view.own_warning(topic).is_some());
+        let gone = Vec::from_iter(self.last.values().map(|it| it.ended(it.version)));
+        self.note(&firing);
+        firing.extend(gone);
+        firing
+    }
+
+    /// The receiver has taken these.
+    pub fn note(&mut self, notices: &[Notice]) {
+        self.last.extend(notices.iter().map(|it| (it.topic.clone(), it.clone())));
+    }
+}

@@ -1,0 +1,47 @@
+# Warnings are levels, and a sender reads before it writes
+
+## The problem
+
+An independent tester (a model) set the grid up as a utility's forecaster would. The only way out for a warning was `schedule follow --webhook`, which copies results.
+96 late rows gave 20 posts of old warnings, out of order. Nothing said that a warning had ended, a feeder without readings looked healthy, and the follower was one more process that could die.
+
+## What was chosen
+
+Each key of an alert is firing or clear *as of a version*: the window and revision of a result. Everywhere, only a greater version overrules a word.
+
+1. A result's rows raise warnings at once. The results that it pinned are read afterwards, and only they can clear one.
+2. The leader writes each change of the firing set to the log, and only then sends it. It is one setting, so the log has no new rule.
+3. A sender reads what the receiver holds, and writes what is newer. It keeps no queue.
+
+## Options that were set aside
+
+These were weighed on paper, or against the model in `crates/warn/tests/levels.rs`. None was measured on a grid.
+
+| Option | Why not |
+|---|---|
+| Send events, from a cursor in the log | An island has no cursor, and a receiver that was down gets a history where it needs the present |
+| No memory at all: what fires is a function of the newest result | A key that is unknown must keep its warning. A new leader would have to read back to the last result that knew it, which may be weeks |
+| Send blindly, again and again, as Prometheus does | It was the first plan. The grid holds a warning for a feeder that an island has cleared, so the two would take turns for ever. And a leader cannot clear what an island raised, short of sending an all-clear for each of 12,000 feeders |
+| A short `endsAt` | An outage of the grid would then clear every warning |
+| Spread the firing set by gossip, in place of the log | It is a second way to reach every box, and fences no deposed leader |
+| Judge the open window's live figures too | A sum over half a window reads low, and a ratio may read high. Warnings would come and go as it fills |
+| Clear by the result's overall missing share, if no schedule counts by key | One feeder's new meters would hide another's silence. `schedule set` asks for the count instead |
+| Check every result in a forecast's lookback | One short window would hold a feeder's warning for a week |
+
+## Neither receiver has compare-and-set
+
+A leader may be paused between its read and its write.
+
+- **Alertmanager** takes the last word for a set of labels. So the result that raised a warning is a label, and a late all-clear can end only the warning that the log has already ended.
+  It also forgets what has ended. A sender therefore remembers what it saw there, and takes a warning that has gone for one that a better-informed box has cleared, unless Alertmanager has restarted.
+- **A broker** ends a connection when another comes with its client ID. All boxes use one ID and connect anew for each visit, which makes a visit atomic for nothing.
+
+## Wrong guesses
+
+- The first plan ended a warning with the box's own time as `endsAt`. As far as we know Alertmanager's merge, an end that lies in its future loses to the distant one. The sender takes the time from Alertmanager's `Date` header.
+- A key's missing share seemed enough. But with a lookup table that is joined by time, a feeder whose count falls has no share. That is just what follows when an operator switches load off an overloaded feeder,
+  and its warning would have stayed. No key can lack more than all keys lack together, so that bound stands in. It is wrong if new meters arrive in the very window in which as many fall silent. `--expected` tells the two apart.
+
+## What is left
+
+If the leader changes while an island has cleared a key that the grid still holds, Alertmanager gets that warning once more, and the island clears it again.

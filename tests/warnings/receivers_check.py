@@ -1,0 +1,443 @@
+"""Has a local cluster warn the real Alertmanager and Mosquitto, under faults. Usage: receivers_check.py PATH_TO_XORCAST"""
+
+import datetime as dt
+import getpass
+import hashlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+import requests
+
+# The ports below are then free, and nothing leaves this machine.
+if not os.environ.get("HAS_OWN_NETWORK"):
+    SCRIPT = 'ip link set lo up && HAS_OWN_NETWORK=1 exec "$@"'
+    os.execvp(
+        "unshare",
+        ["unshare", "--net", "sh", "-c", SCRIPT, "-", sys.executable, *sys.argv],
+    )
+
+PROGRAM = str(Path(sys.argv.pop(1)).resolve())
+FOLDER = tempfile.TemporaryDirectory()
+ROOT = Path(FOLDER.name)
+WINDOW_S = 5
+ALERTMANAGER, WEBHOOK_PORT, BROKER_PORT = "http://127.0.0.1:9093", 9094, 1883
+PASSWORD = "p@ss/w%rd"
+# Each has two meters, which report to the last box of a segment.
+FEEDERS = {"north": 2, "süd/1+#": 5, "west": 8}
+NORTH, SOUTH, WEST = FEEDERS
+FINE, OVER, SHORT = [1, 1], [9, 9], [1]
+SQL = {
+    "readings": "CREATE TABLE readings (feeder VARCHAR, meter INTEGER, ts TIMESTAMP, kw INTEGER)"
+    f" WITH (window_seconds = {WINDOW_S})",
+    "load": "SELECT feeder, sum(kw) AS kw, count(kw) AS n FROM readings GROUP BY 1",
+    "forecast": "SELECT feeder, kw + 1 AS kw FROM results.load",
+    "overload": "SELECT feeder, kw AS peak_kw FROM results.forecast WHERE kw > 10",
+    "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
+}
+ALERTS = ["overload", "direct"]
+HTTP = requests.Session()
+HTTP.trust_env = False
+
+# What each feeder's meters read now. Without any, its collector is down.
+loads = {feeder: FINE for feeder in FEEDERS}
+# By window and feeder, the lines of its receipt.
+receipts: dict[tuple[int, str], list[str]] = {}
+# What Alertmanager has told its webhook.
+notices: list[Any] = []
+servers: dict[str, subprocess.Popen[bytes]] = {}
+spools: dict[str, Path] = {}
+has_ended = threading.Event()
+
+
+def run(words: str, *more: str) -> subprocess.CompletedProcess[str]:
+    command = [PROGRAM, *words.split(), *more, "--cluster", "c"]
+    environment = os.environ | (
+        {"XORCAST_RECEIVER_PASSWORD": PASSWORD} if "grid@" in words else {}
+    )
+    return subprocess.run(
+        command, cwd=ROOT, capture_output=True, text=True, check=False, env=environment
+    )
+
+
+def xorcast(words: str, *more: str) -> str:
+    done = run(words, *more)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def eventually(holds: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 90
+    while not holds():
+        assert time.monotonic() < deadline, run("warning list").stdout
+        time.sleep(0.2)
+
+
+def node(index: int) -> Any:
+    return json.loads((ROOT / "c/cluster.json").read_text())["nodes"][index]
+
+
+def leader() -> int:
+    eventually(lambda: json.loads(xorcast("status --json"))["leader"])
+    return int(json.loads(xorcast("status --json"))["leader"][1:])
+
+
+def iso(unix_s: int) -> str:
+    return dt.datetime.fromtimestamp(unix_s, dt.UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+def deliver(start: int, feeder: str, kws: list[int]) -> None:
+    lines = receipts.setdefault((start, feeder), [])
+    name, rows = (
+        f"{start}-{len(lines)}.csv",
+        (f"{feeder},{at},{iso(start)},{kw}\n" for at, kw in enumerate(kws)),
+    )
+    text = "feeder,meter,ts,kw\n" + "".join(rows)
+    lines.append(f"{hashlib.sha256(text.encode()).hexdigest()}  {name}\n")
+    for file, content in [(name, text), (f"{iso(start)}.receipt", "".join(lines))]:
+        draft = spools[feeder] / f".{file}"
+        draft.write_text(content)
+        draft.rename(draft.with_name(file))
+
+
+def collect() -> None:
+    while not has_ended.wait(WINDOW_S - time.time() % WINDOW_S + 0.05):
+        start = int(time.time()) // WINDOW_S * WINDOW_S - WINDOW_S
+        for feeder, kws in loads.copy().items():
+            if kws:
+                deliver(start, feeder, kws)
+
+
+class Webhook(BaseHTTPRequestHandler):
+    def do_POST(self) -> None:
+        notices.extend(
+            json.loads(self.rfile.read(int(self.headers["Content-Length"])))["alerts"]
+        )
+        self.send_response(200)
+        self.end_headers()
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+def start(name: str, *command: str) -> None:
+    with (ROOT / f"{name}.log").open("ab") as log:
+        servers[name] = subprocess.Popen(
+            command, cwd=ROOT, stdout=log, stderr=log, start_new_session=True
+        )
+
+
+def stop(*names: str) -> None:
+    for name in names or list(servers):
+        servers[name].kill()
+        servers.pop(name).wait()
+
+
+def start_receivers() -> None:
+    flags = f"--config.file=am.yml --storage.path=am --cluster.listen-address= --web.listen-address={ALERTMANAGER[7:]}"
+    start("alertmanager", "prometheus-alertmanager", *flags.split())
+    start(
+        "broker",
+        shutil.which("mosquitto") or "/usr/sbin/mosquitto",
+        "-c",
+        "broker.conf",
+    )
+
+
+def subscribe(*flags: str) -> list[str]:
+    return [
+        "mosquitto_sub",
+        "-h",
+        "127.0.0.1",
+        "-u",
+        "grid",
+        "-P",
+        PASSWORD,
+        "-t",
+        "site/1/+/#",
+        *flags,
+    ]
+
+
+def setUpModule() -> None:
+    unittest.addModuleCleanup(stop)
+    hook = {
+        "name": "hook",
+        "webhook_configs": [{"url": f"http://127.0.0.1:{WEBHOOK_PORT}"}],
+    }
+    route = {
+        "receiver": "hook",
+        "group_by": ["..."],
+        "group_wait": "0s",
+        "group_interval": "1s",
+    }
+    (ROOT / "am.yml").write_text(json.dumps({"route": route, "receivers": [hook]}))
+    (ROOT / "broker.conf").write_text(
+        f"listener {BROKER_PORT} 127.0.0.1\npassword_file passwords\nuser {getpass.getuser()}\n"
+    )
+    subprocess.run(
+        ["mosquitto_passwd", "-b", "-c", ROOT / "passwords", "grid", PASSWORD],
+        check=True,
+    )
+    threading.Thread(
+        target=ThreadingHTTPServer(("127.0.0.1", WEBHOOK_PORT), Webhook).serve_forever,
+        daemon=True,
+    ).start()
+    start_receivers()
+    unittest.addModuleCleanup(xorcast, "cluster down")
+    xorcast("cluster up --segments 3 --nodes-per-segment 3 -s 1")
+    start("messages", *subscribe())
+    for name, sql in SQL.items():
+        (ROOT / f"{name}.sql").write_text(sql)
+    xorcast("table create --schema readings.sql")
+    for feeder, box in FEEDERS.items():
+        xorcast(f"table start-feeding --table readings --node {node(box)['name']}")
+        spools[feeder] = ROOT / "c" / node(box)["spool_dir"] / "readings"
+        spools[feeder].mkdir(exist_ok=True)
+    threading.Thread(target=collect, daemon=True).start()
+    unittest.addModuleCleanup(has_ended.set)
+    xorcast("schedule set --name load --sql load.sql --key feeder --count n --grace 1")
+    xorcast("schedule set --name forecast --sql forecast.sql --grace 1")
+    options = "--alert feeder --grace 1 --stale-after 40"
+    xorcast(f"schedule set --name overload --sql overload.sql {options}")
+    xorcast(
+        f"schedule set --name direct --sql direct.sql {options} --when is_over --key feeder --count n"
+    )
+    xorcast(f"warning set-receiver --name room --url {ALERTMANAGER} --label site=1")
+    xorcast("warning set-receiver --name scada --url mqtt://grid@127.0.0.1/site/1")
+    let_windows_pass(2)
+
+
+def listed(flags: str = "") -> Any:
+    return json.loads(xorcast(f"warning list --json {flags}"))
+
+
+def let_windows_pass(count: int) -> None:
+    """Until every alert has judged so many windows that close from now on."""
+    last = (int(time.time()) // WINDOW_S + count - 1) * WINDOW_S
+
+    def has_judged(alert: Any) -> bool:
+        return dt.datetime.fromisoformat(alert["window"] or iso(0)).timestamp() >= last
+
+    eventually(lambda: sum(map(has_judged, listed()["alerts"])) == len(ALERTS))
+
+
+Topic = tuple[str, str | None]
+
+
+def at_alertmanager() -> list[Topic]:
+    try:
+        alerts = HTTP.get(f"{ALERTMANAGER}/api/v2/alerts", timeout=10).json()
+    except requests.ConnectionError:
+        return []
+    return sorted(
+        ((it["labels"]["schedule"], it["labels"].get("key")) for it in alerts), key=str
+    )
+
+
+def at_broker() -> list[Topic]:
+    lines = subprocess.run(
+        subscribe("--retained-only", "-W", "1"), capture_output=True, check=False
+    ).stdout
+    messages = [json.loads(it) for it in lines.splitlines()]
+    return sorted(
+        ((it["schedule"], it["key"]) for it in messages if it["firing"]), key=str
+    )
+
+
+def until_firing(*keys: str | None, alerts: list[str] = ALERTS) -> None:
+    """None stands for the warning that an alert is stale."""
+    wanted = sorted(((alert, key) for alert in alerts for key in keys), key=str)
+    eventually(
+        lambda: all(
+            [it for it in at() if it[0] in alerts] == wanted
+            for at in (at_alertmanager, at_broker)
+        )
+    )
+
+
+class Warnings(unittest.TestCase):
+    def setUp(self) -> None:
+        loads.update({feeder: FINE for feeder in FEEDERS})
+        until_firing()
+        time.sleep(2)
+        notices.clear()
+        self.earlier_messages = len((ROOT / "messages.log").read_text().splitlines())
+
+    def assert_changes(
+        self, key: str, *levels: bool, alerts: list[str] = ALERTS
+    ) -> None:
+        """Alertmanager has told of just these, and the key's topic has changed just so."""
+        time.sleep(3)
+        lines = (
+            (ROOT / "messages.log").read_text().splitlines()[self.earlier_messages :]
+        )
+        messages = [json.loads(it) for it in lines]
+        for alert in alerts:
+            own = [
+                it
+                for it in notices
+                if (it["labels"]["alertname"], it["labels"].get("key")) == (alert, key)
+            ]
+            self.assertEqual(tuple(it["status"] == "firing" for it in own), levels, own)
+            words = [
+                (it["firing"], it["since"])
+                for it in messages
+                if (it["schedule"], it["key"]) == (alert, key)
+            ]
+            changes = [
+                it[0] for at, it in enumerate(words) if at == 0 or it != words[at - 1]
+            ]
+            self.assertEqual(tuple(changes), levels, words)
+
+    def test_a_warning_is_raised_once_and_cleared_once_whoever_leads(self) -> None:
+        loads[SOUTH] = OVER
+        until_firing(SOUTH)
+        firing = next(it for it in listed()["firing"] if it["schedule"] == "overload")
+        self.assertEqual((firing["key"], firing["figures"]), (SOUTH, {"peak_kw": "19"}))
+        token = {
+            "Authorization": f"Bearer {(ROOT / 'c/read.token').read_text().strip()}"
+        }
+        page = HTTP.get(
+            node(leader())["api"] + "/metrics", headers=token, timeout=30
+        ).text
+        self.assertIn(f'xorcast_warning{{schedule="overload",key="{SOUTH}"}} 1\n', page)
+
+        # Only what the log has kept can hold it up from here on.
+        loads[SOUTH] = SHORT
+        let_windows_pass(2)
+        killed = node(leader())["name"]
+        xorcast(f"cluster fault kill {killed}")
+        let_windows_pass(2)
+        xorcast(f"cluster fault restart {killed}")
+        eventually(
+            lambda: all(
+                "lacks 50.00%" in (it["unknown"] or "") for it in listed()["firing"]
+            )
+        )
+        self.assertEqual([it["key"] for it in listed()["firing"]], [SOUTH] * 2)
+
+        paused = node(leader())["name"]
+        xorcast(f"cluster fault pause {paused}")
+        loads[SOUTH] = FINE
+        let_windows_pass(2)
+        xorcast(f"cluster fault resume {paused}")
+        until_firing()
+        let_windows_pass(2)
+        self.assert_changes(SOUTH, True, False)
+        self.assertEqual(notices[0]["labels"]["site"], "1")
+
+    def test_late_rows_of_an_old_window_raise_nothing(self) -> None:
+        let_windows_pass(3)
+        old = max(start for start, _ in receipts.copy()) - 2 * WINDOW_S
+        deliver(old, NORTH, [50])
+        fetch = f"schedule result --name overload --provisional --output old.csv --window {iso(old)}"
+        eventually(
+            lambda: (
+                run(fetch).returncode == 0 and NORTH in (ROOT / "old.csv").read_text()
+            )
+        )
+        # That window had one reading more than any other.
+        for name in ["load", "direct"]:
+            xorcast(
+                f"schedule accept-counts --name {name} --from {iso(old + WINDOW_S)}"
+            )
+        let_windows_pass(1)
+        self.assert_changes(NORTH)
+
+    def test_silence_clears_nothing_and_raises_a_warning_of_its_own(self) -> None:
+        loads[NORTH] = OVER
+        until_firing(NORTH)
+        loads.update({feeder: [] for feeder in FEEDERS})
+        until_firing(NORTH, None)
+        self.assertIn("the alert is stale", run("doctor").stdout)
+        loads.update({SOUTH: FINE, WEST: FINE})
+        until_firing(NORTH)
+        for alert in ALERTS:
+            xorcast(f"warning dismiss --name {alert} --key {NORTH}")
+        until_firing()
+        self.assert_changes(NORTH, True, False)
+
+    def test_receivers_that_hang_delay_nothing_and_learn_all_after_a_restart(
+        self,
+    ) -> None:
+        loads[NORTH] = OVER
+        until_firing(NORTH)
+        servers["alertmanager"].send_signal(signal.SIGSTOP)
+        loads.update({NORTH: SHORT, WEST: OVER})
+        eventually(lambda: {key for _, key in at_broker()} == {NORTH, WEST})
+        servers["broker"].send_signal(signal.SIGSTOP)
+        let_windows_pass(2)
+        eventually(lambda: xorcast("warning list").count("CANNOT BE REACHED") == 2)
+        stop("alertmanager", "broker")
+        start_receivers()
+        until_firing(NORTH, WEST)
+
+    def test_an_island_raises_and_clears_its_own_keys_and_no_others(self) -> None:
+        alerts = ["direct"]
+        own, other = (WEST, NORTH) if leader() < 6 else (NORTH, WEST)
+        box = node(FEEDERS[own])["name"]
+        loads[other] = OVER
+        until_firing(other)
+        xorcast(f"cluster fault isolate {FEEDERS[own] // 3}")
+        self.addCleanup(xorcast, f"cluster fault rejoin {FEEDERS[own] // 3}")
+        for kws, firing in [
+            (OVER, [own, other]),
+            (FINE, [other]),
+            (OVER, [own, other]),
+        ]:
+            loads[own] = kws
+            until_firing(*firing, alerts=alerts)
+            let_windows_pass(1)
+        self.assertTrue(listed(f"--node {box}")["island"])
+        xorcast(f"cluster fault rejoin {FEEDERS[own] // 3}")
+        eventually(lambda: len(listed()["firing"]) == 4)
+        loads[own] = FINE
+        until_firing(other)
+        self.assert_changes(own, True, False, True, False, alerts=alerts)
+        self.assert_changes(other, True)
+
+    def test_bad_options_are_refused(self) -> None:
+        new, receiver = (
+            "schedule set --name new --sql",
+            "warning set-receiver --name new --url",
+        )
+        for words, error in [
+            (f"{new} overload.sql --alert fedder", 'no column "fedder"'),
+            (f"{new} overload.sql --alert peak_kw", "--key peak_kw --count"),
+            (f"{new} overload.sql --alert feeder --format parquet", "CSV"),
+            (f"{new} overload.sql --alert feeder --max-missing 5", "is a share"),
+            (f"{new} overload.sql --alert feeder --stale-after 5", "must be above"),
+            (f"{new} overload.sql --alert feeder --when peak_kw", "BOOLEAN"),
+            (f"{new} overload.sql --max-missing 0.1", "give --alert"),
+            (f"{new} load.sql --alert feeder --key feeder --count n", "--when COLUMN"),
+            (
+                "schedule set --name load --sql load.sql --key kw --count n",
+                'alert "overload"',
+            ),
+            (f"{receiver} ftp://127.0.0.1", "a receiver is"),
+            (f"{receiver} mqtts://127.0.0.1", "needs --ca"),
+            (f"{receiver} mqtt://127.0.0.1/a/+", "no topic"),
+            (f"{receiver} mqtt://127.0.0.1/site/1", "has that address"),
+            (f"{receiver} {ALERTMANAGER} --label key=1", "none of"),
+            ("warning remove-receiver --name new", "no receiver"),
+        ]:
+            done = run(words)
+            self.assertEqual(done.returncode, 2, (words, done))
+            self.assertIn(error, done.stderr)
+        self.assertNotIn("grid", json.dumps(listed()["receivers"]))
+
+
+if __name__ == "__main__":
+    unittest.main()
