@@ -20,7 +20,7 @@ const SLICE_BYTES_MIN: u64 = 2 << 20;
 pub struct CellOutline {
     pub cell: Cell,
     pub dealing: Dealing,
-    /// The distinct sets of members that kept the cell's objects or, if they are overheard, the set of each object.
+    /// The distinct sets of members that kept the cell's objects.
     pub kept: Vec<Mask>,
     pub input_bytes: u64,
     /// See [`crate::JobSpec::shunned`].
@@ -34,8 +34,6 @@ pub enum Dealing {
     Sliced,
     /// By the design alone, so that a chunk stays in its batch as the input grows.
     Whole,
-    /// Each object is a batch, which all its keepers have heard and mapped. This is r at its highest: nothing is left to shuffle.
-    Overheard,
 }
 
 impl CellOutline {
@@ -112,16 +110,6 @@ pub struct Batches {
 
 impl Batches {
     pub fn of(outline: &CellOutline) -> Self {
-        if outline.dealing == Dealing::Overheard {
-            let members = outline.cell.members.len();
-            let layout = Layout::new(Design::Subsets { r: members as u8 }, members).expect("one batch fits any cell");
-            return Self {
-                layout,
-                list: outline.kept.iter().map(|&kept| (0, kept)).collect(),
-                starts: Vec::new(),
-                slices: 1,
-            };
-        }
         let layout = Layout::of(&outline.cell).expect("objects are placed only in cells that their design fits");
         let wanted =
             (BATCHES_PER_MEMBER_WANTED * outline.cell.members.len() as u64).min(outline.input_bytes / SLICE_BYTES_MIN);

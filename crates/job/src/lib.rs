@@ -24,6 +24,7 @@
 mod attempts;
 mod batches;
 mod census;
+mod contents;
 mod coordinator;
 mod output;
 mod passing;
@@ -79,8 +80,8 @@ pub struct JobSpec {
     pub shunned: BTreeSet<SegmentId>,
 }
 
-/// Rounds and jobs of one query over an input that grows. Each does only what the input has gained since the last.
-#[derive(Clone, Debug)]
+/// Rounds and jobs of one query over an input that changes. Each does only what has changed since the last.
+#[derive(Clone, Debug, Default)]
 pub struct Series {
     pub name: Digest,
     /// By table, the topic that its new files are broadcast under. Boxes overhear only these.
@@ -89,6 +90,8 @@ pub struct Series {
     pub origins: usize,
     /// Rounds too take their own cell's rows from what boxes have overheard, and not from a coded wave.
     pub always_overhears: bool,
-    /// A round has no time to shuffle a lost owner's rows again. A neighbour stands in for good, as it does in a job.
+    /// There is no time left to shuffle the rows again by another key.
     pub is_hurried: bool,
+    /// The boxes keep its work at least so long, unless they are told to forget it.
+    pub lasts: Duration,
 }

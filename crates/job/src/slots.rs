@@ -31,15 +31,15 @@ pub fn write_piece(
     Ok(())
 }
 
-/// Appends each piece to the ordinary stream of its slot.
-pub fn split(mut stream: &[u8], by_slot: &mut [Vec<u8>; SLOTS]) -> Outcome<()> {
+/// Gives each piece's slot and its ordinary stream.
+pub fn visit(mut stream: &[u8], mut visit: impl FnMut(usize, &[u8])) -> Outcome<()> {
     while !stream.is_empty() {
         let piece = stream.split_first_chunk().and_then(|(&header, rest)| {
             let header = u32::from_le_bytes(header) as usize;
             Some((header % SLOTS, rest.split_at_checked(header / SLOTS)?))
         });
         let (slot, (piece, rest)) = piece.ok_or_else(|| Failure::of_box("a split stream is cut short"))?;
-        by_slot[slot].extend_from_slice(piece);
+        visit(slot, piece);
         stream = rest;
     }
     Ok(())
@@ -55,8 +55,8 @@ mod tests {
         for (slot, piece) in [(31, "ab"), (4, ""), (0, "c"), (31, "d")] {
             write_piece(slot, &mut stream, |out| Ok(std::io::Write::write_all(out, piece.as_bytes())?)).unwrap();
         }
-        split(&stream, &mut by_slot).unwrap();
+        visit(&stream, |slot, piece| by_slot[slot].extend(piece)).unwrap();
         assert_eq!((stream.len(), &by_slot[0][..], &by_slot[31][..]), (16, &b"c"[..], &b"abd"[..]));
-        assert!(split(&stream[..15], &mut by_slot).is_err());
+        assert!(visit(&stream[..15], |_, _| {}).is_err());
     }
 }

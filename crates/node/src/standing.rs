@@ -29,7 +29,7 @@ impl Node {
                 .collect(),
             origins: BTreeSet::from_iter(input.files.values().flatten().map(|file| file.node)).len(),
             always_overhears: self.policy.always_overhears,
-            is_hurried: false,
+            ..Default::default()
         });
         for table in &mut input.query.tables {
             let rows = input.files.get(&table.name).into_iter().flatten().map(|file| file.rows).sum();

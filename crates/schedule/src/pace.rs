@@ -44,7 +44,6 @@ pub(crate) struct Outlook {
     pub changed_at: Position,
     pub bytes: u64,
     pub boxes: u64,
-    pub has_lost_owner: bool,
     /// `None` unless it borrows another schedule's rows.
     pub lender_generation: Option<u32>,
     pub is_watched: bool,
@@ -69,9 +68,8 @@ impl Pace {
         let is_awaited = outlook.is_watched
             && now_unix_ms >= self.next_watched_unix_ms + if is_quiet { 0 } else { WATCHED_INTERVAL_MS };
         let has_much = outlook.bytes.saturating_sub(self.covered.1) >= ROUND_BYTES_PER_BOX * outlook.boxes;
-        let must_deal = outlook.has_lost_owner && !self.is_hurried(outlook, now_unix_ms);
-        let is_urgent = self.failures == 0 && ((has_much && is_quiet) || must_deal);
-        let has_work = outlook.bytes > 0 && (outlook.changed_at != self.covered.0 || must_deal);
+        let is_urgent = self.failures == 0 && has_much && is_quiet;
+        let has_work = outlook.bytes > 0 && outlook.changed_at != self.covered.0;
         let is_wanted = match outlook.lender_generation.map(|it| self.followed != Some(it)) {
             Some(is_behind) => (is_behind && (self.failures == 0 || has_waited)) || (has_work && is_awaited),
             None => has_work && (has_waited || is_urgent || is_awaited),
@@ -84,7 +82,7 @@ impl Pace {
         (self.failures == 0).then_some(self.covered.0)
     }
 
-    /// Whether the close could cut short a round that deals a lost owner's keys anew.
+    /// Whether the close could cut short a round that shuffles all rows again.
     pub fn is_hurried(&self, outlook: &Outlook, now_unix_ms: i64) -> bool {
         outlook.close_unix_ms - now_unix_ms < 2 * self.total_ms
     }
@@ -111,22 +109,21 @@ impl Pace {
         (outlook.window_ms / ROUNDS_PER_WINDOW).min((outlook.close_unix_ms - now_unix_ms) / 2)
     }
 
-    /// `has_more` is `None` if the round failed.
-    pub fn note(&mut self, outlook: &Outlook, began_unix_ms: i64, took: Duration, has_more: Option<bool>) {
-        self.failures = if has_more.is_some() { 0 } else { self.failures + 1 };
+    pub fn note(&mut self, outlook: &Outlook, began_unix_ms: i64, took: Duration, is_done: bool) {
+        self.failures = if is_done { 0 } else { self.failures + 1 };
         // A first round also deals the tokens, and says little of the next.
         self.last_ms = took.as_millis() as i64 / if self.covered.1 == 0 { 2 } else { 1 };
         self.total_ms += took.as_millis() as i64;
         self.last_bytes = outlook.bytes.saturating_sub(self.covered.1);
-        if has_more.is_some() && self.largest.is_none_or(|(_, bytes)| bytes <= self.last_bytes) {
+        if is_done && self.largest.is_none_or(|(_, bytes)| bytes <= self.last_bytes) {
             self.largest = Some((self.last_ms, self.last_bytes));
         }
-        if has_more == Some(false) {
+        if is_done {
             (self.covered, self.followed) = ((outlook.changed_at, outlook.bytes), outlook.lender_generation);
         }
         // Rounds leave half the time to other work, but a slow one must not cost the window its last.
         let rest_ms = (2 * self.last_ms).min((outlook.close_unix_ms - began_unix_ms) / 2);
-        let pause_ms = if has_more == Some(true) { 0 } else { self.interval_ms(outlook, began_unix_ms).max(rest_ms) };
+        let pause_ms = self.interval_ms(outlook, began_unix_ms).max(rest_ms);
         self.next_unix_ms = began_unix_ms + pause_ms;
         self.next_watched_unix_ms = began_unix_ms + pause_ms.min(WATCHED_INTERVAL_MS.max(2 * self.last_ms));
     }
@@ -142,7 +139,6 @@ mod tests {
             changed_at: files,
             bytes: files << 20,
             boxes: 4,
-            has_lost_owner: false,
             lender_generation: None,
             is_watched: false,
             close_unix_ms,
@@ -154,7 +150,7 @@ mod tests {
     fn a_slow_round_over_a_few_files_does_not_cost_the_rest_theirs() {
         let mut pace = Pace::default();
         for (files, began_unix_ms, took_s) in [(100, 780_000, 16), (200, 810_000, 8), (210, 850_000, 11)] {
-            pace.note(&outlook(files), began_unix_ms, Duration::from_secs(took_s), Some(false));
+            pace.note(&outlook(files), began_unix_ms, Duration::from_secs(took_s), true);
         }
         assert_eq!([862_000, 875_000, 895_000].map(|now| pace.is_due(&outlook(300), now)), [false, true, false]);
     }
@@ -162,15 +158,15 @@ mod tests {
     #[test]
     fn a_slow_round_near_the_close_leaves_time_for_another_that_fits() {
         let mut pace = Pace::default();
-        pace.note(&outlook(10), 800_000, Duration::from_secs(4), Some(false));
-        pace.note(&outlook(12), 886_000, Duration::from_secs(6), Some(false));
+        pace.note(&outlook(10), 800_000, Duration::from_secs(4), true);
+        pace.note(&outlook(12), 886_000, Duration::from_secs(6), true);
         assert_eq!([892_000, 893_000, 899_600].map(|now| pace.is_due(&outlook(13), now)), [false, true, false]);
     }
 
     #[test]
     fn a_borrowers_rounds_follow_the_lenders_and_not_the_files() {
         let (mut pace, after) = (Pace::default(), |round| Outlook { lender_generation: Some(round), ..outlook(20) });
-        pace.note(&Outlook { changed_at: 10, ..after(1) }, 100_000, Duration::from_secs(1), Some(false));
+        pace.note(&Outlook { changed_at: 10, ..after(1) }, 100_000, Duration::from_secs(1), true);
         assert_eq!([1, 2].map(|round| pace.is_due(&after(round), 500_000)), [false, true]);
     }
 
@@ -179,12 +175,5 @@ mod tests {
         let (mut pace, rounds) = (Pace::default(), [(10, 9), (70, 18), (130, 60), (190, 69), (191, 70)]);
         let verdicts = rounds.map(|(at_s, air_s)| pace.is_air_short(Duration::from_secs(air_s), at_s * 1000));
         assert_eq!(verdicts, [false, false, true, false, false]);
-    }
-
-    #[test]
-    fn a_lost_owners_keys_are_dealt_anew_only_while_there_is_time() {
-        let (mut pace, bereft) = (Pace::default(), Outlook { has_lost_owner: true, ..outlook(10) });
-        pace.note(&outlook(10), 800_000, Duration::from_secs(4), Some(false));
-        assert_eq!([805_000, 893_000].map(|now| pace.is_due(&bereft, now)), [true, false]);
     }
 }

@@ -27,7 +27,7 @@ struct StepDown<'a>(&'a Worker, Basis<'a>);
 impl Drop for StepDown<'_> {
     fn drop(&mut self) {
         if let Basis::Island(_) = self.1 {
-            self.0.retain_series(|_| false);
+            self.0.retain_series(&BTreeSet::new());
         }
         self.0.step_down();
     }
@@ -38,13 +38,7 @@ pub(crate) async fn run(scheduler: &Scheduler, basis: Basis<'_>) {
     let _alone = scheduler.coordinating.lock().await;
     let (_step_down, background) = (StepDown(&scheduler.worker, basis), scheduler.worker.in_background());
     let shift = Shift::begin(&scheduler.live, basis.schedules(scheduler));
-    let take_over = async {
-        if let Basis::Log(_) = basis {
-            scheduler.worker.take_over().await;
-        }
-    };
     tokio::join!(
-        take_over,
         run_in_turn(scheduler, basis, &shift, &scheduler.worker, 0..1),
         run_in_turn(scheduler, basis, &shift, &background, 1..usize::MAX)
     );
@@ -102,12 +96,12 @@ async fn tend_open_windows(&Lane { scheduler, basis, shift, worker, ref places, 
             .lock()
             .retain(|name, _| schedules.iter().skip(places.start).take(places.len()).any(|it| it.name == *name));
         if schedules.is_empty() {
-            worker.retain_series(|_| false);
+            worker.retain_series(&BTreeSet::new());
         }
         for place in places.start..places.end.min(schedules.len()) {
             let Some(now_unix_ms) = basis.unix_ms(scheduler).await else { break };
             let kept = recent_series(basis, &schedules, now_unix_ms);
-            worker.retain_series(|series| kept.contains(series));
+            worker.retain_series(&kept);
             paces.retain(|series, _| kept.contains(series));
             let turn = Turn {
                 scheduler,
@@ -163,7 +157,6 @@ async fn round_if_due(
         changed_at,
         bytes,
         boxes: scheduler.link.grid().members.len() as u64,
-        has_lost_owner: worker.has_lost_owner(series),
         lender_generation: worker.lender_generation(series),
         is_watched,
         close_unix_ms: window.close_unix_ms(schedule.window_s),
@@ -180,6 +173,9 @@ async fn round_if_due(
     let round = |mut spec: JobSpec| {
         if let Some(series) = &mut spec.series {
             (series.is_hurried, series.always_overhears) = (is_hurried, series.always_overhears || is_air_short);
+            series.lasts = Duration::from_millis(
+                (outlook.close_unix_ms - now_unix_ms + RECENT_WINDOWS as i64 * outlook.window_ms).unsigned_abs(),
+            );
         }
         worker.round(spec)
     };
@@ -187,10 +183,11 @@ async fn round_if_due(
     if outcome.is_none() && must_make_way() {
         return None;
     }
-    let has_more = outcome.and_then(|it| it.inspect_err(|error| tracing::warn!(name, %error, "a round failed")).ok());
-    tracing::info!(schedule = name, %window, bytes, took = ?began.elapsed(), ?has_more, is_air_short, "round");
-    pace.note(&outlook, now_unix_ms, began.elapsed(), has_more);
-    has_more.filter(|it| !it)?;
+    let is_done =
+        outcome.is_some_and(|it| it.inspect_err(|error| tracing::warn!(name, %error, "a round failed")).is_ok());
+    tracing::info!(schedule = name, %window, bytes, took = ?began.elapsed(), is_done, is_air_short, "round");
+    pace.note(&outlook, now_unix_ms, began.elapsed(), is_done);
+    is_done.then_some(())?;
     *unpublished = (!is_watched).then(|| input.taken(changed_at, now_unix_ms));
     is_watched.then_some(input)
 }
@@ -207,10 +204,11 @@ fn airtimes(link: &Link, input: &PinnedInput) -> BTreeMap<Option<SegmentId>, Dur
 /// Of the open windows, and of those in which late rows should cost only what they change.
 fn recent_series(basis: Basis<'_>, schedules: &[RankedSchedule], now_unix_ms: i64) -> BTreeSet<Digest> {
     let mut recent = BTreeSet::new();
-    for RankedSchedule { name, schedule, .. } in schedules {
+    for ranked @ RankedSchedule { name, schedule, .. } in schedules {
         let window =
             |back| Window::containing(now_unix_ms / 1000 - back * i64::from(schedule.window_s), schedule.window_s);
-        recent.extend((0..=RECENT_WINDOWS as i64).map(|back| basis.series(name, window(back))));
+        let windows = (0..=RECENT_WINDOWS as i64).map(window).filter(|&it| ranked.range(it).is_none());
+        recent.extend(windows.map(|it| basis.series(name, it)));
     }
     recent
 }

@@ -95,7 +95,7 @@ impl Boxes {
             topics: [("t".to_owned(), Digest::of(b"topic"))].into(),
             origins: self.hosts.len(),
             always_overhears: false,
-            is_hurried: false,
+            ..Default::default()
         };
         JobSpec {
             key: Digest::of(&self.random.random::<[u8; 8]>()),

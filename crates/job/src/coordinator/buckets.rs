@@ -186,7 +186,7 @@ fn assign(cells: &[CellCensus], stretches: &[Stretch]) -> Vec<u16> {
     homes.into_iter().map(|home| home.expect("every stretch has a cell by now") as u16).collect()
 }
 
-fn subtract(range: TokenRange, holes: &[TokenRange]) -> Vec<TokenRange> {
+pub fn subtract(range: TokenRange, holes: &[TokenRange]) -> Vec<TokenRange> {
     let (mut pieces, mut first) = (Vec::new(), Some(range.first));
     let overlapping = holes[holes.partition_point(|hole| hole.last < range.first)..].iter();
     for hole in overlapping.take_while(|hole| hole.first <= range.last) {

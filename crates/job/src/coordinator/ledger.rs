@@ -11,7 +11,7 @@ use xorcast_model::{Blob, NodeId};
 
 use super::buckets::{Bucket, is_exact_cover};
 use super::deal::Waiting;
-use crate::protocol::{Founded, Held, StoredParts};
+use crate::protocol::{Held, StoredParts};
 
 /// A task's output, as the coordinator keeps it.
 pub enum Kept {
@@ -22,7 +22,6 @@ pub enum Kept {
     },
     Stored(StoredParts),
     Held(Held),
-    Founded(Founded),
     /// The job's whole output, which has been written from the stage's results.
     Output(StoredParts),
     /// The stage was not asked for these tokens.

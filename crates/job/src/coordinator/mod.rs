@@ -27,10 +27,11 @@ use xorcast_model::{Blob, JobError, JobStats, NodeId, Object, Output, OutputPart
 use xorcast_vault::Purpose;
 
 pub use self::milestones::Milestones;
-use self::outline::{Outlined, Work};
+use self::outline::Outlined;
+pub(crate) use self::outline::{Work, as_held, outline};
 pub use self::preview::{Previewed, preview};
 pub use self::registry::{Phase, Registry};
-pub use self::standing::Standings;
+pub use self::standing::Led;
 use self::suspension::{Headway, Setbacks, Yielding};
 use self::timeline::Timeline;
 use crate::batches::Dealing;
@@ -40,8 +41,8 @@ use crate::worker::Shared;
 use crate::{Env, JobSpec, output};
 
 const FETCHES_AT_ONCE: usize = 8;
-/// An increment begins anew after each, so then it stays on.
-const INCREMENT_SUSPENSIONS_MAX: u32 = 3;
+/// Each loses the reduces that are under way, so then the job stays on.
+const REUSE_SUSPENSIONS_MAX: u32 = 3;
 /// Side inputs other than lookup tables travel to every box in one message.
 const SIDE_BYTES_MAX: usize = xorcast_net::MESSAGE_BYTES_MAX * 3 / 4;
 
@@ -75,8 +76,8 @@ struct Run<'a> {
     starts_small: bool,
     /// It only brings its series' shares up to date, and has no output.
     is_round: bool,
-    /// The round could not take all of its input at once.
-    has_more: bool,
+    /// It has dealt the tokens of a standing stage.
+    has_founded: bool,
     ended: DropGuard,
     /// The plan starts from its map.
     lender: Option<Lender>,
@@ -96,11 +97,9 @@ pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec, heirs: Vec<NodeI
     Ok((Output { parts }, run.timeline.end()))
 }
 
-/// Runs the stages that can stand, from the first on. Says whether some of the input is left for another round.
-pub async fn round(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<bool> {
-    let mut run = Run::new(worker, env, job, true);
-    run.all_steps().await?;
-    Ok(run.has_more)
+/// Runs the stages that can stand, from the first on.
+pub async fn round(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<()> {
+    Run::new(worker, env, job, true).all_steps().await.map(drop)
 }
 
 impl<'a> Run<'a> {
@@ -121,7 +120,7 @@ impl<'a> Run<'a> {
             timeline,
             is_round,
             starts_small: false,
-            has_more: false,
+            has_founded: false,
             ended: CancellationToken::new().drop_guard(),
             lender: None,
             preview: None,
@@ -209,7 +208,7 @@ impl<'a> Run<'a> {
         info: &StageInfo,
         loan: Option<standing::Loan>,
     ) -> Outcome<Tried> {
-        if info.bets.small_results != 0 && !self.has_rounds(info).await {
+        if info.bets.small_results != 0 && !self.has_rounds(info) {
             return Ok(Tried::Lost(info.bets.small_results));
         }
         match self.run_stage(plan, info, loan).await {
@@ -240,12 +239,7 @@ impl<'a> Run<'a> {
         }
         let mut inputs = Manifest::new();
         for (input, source) in (0..).zip(&info.inputs) {
-            inputs.extend(self.stored(source).await?.into_iter().map(|object| Entry {
-                input,
-                layer: 0,
-                object,
-                lacking: 0,
-            }));
+            inputs.extend(self.stored(source).await?.into_iter().map(|object| Entry { input, object, lacking: 0 }));
         }
         let origins = self.job.series.as_ref().filter(|_| self.is_round).map(|series| series.origins);
         self.room.growth = origins.map_or(1, |origins| bets::growth_of_round(inputs.len(), origins));
@@ -255,23 +249,13 @@ impl<'a> Run<'a> {
         let may_reuse =
             !inputs.iter().any(|it| outline::is_on(&self.env.link, &it.object.placement.cell, &self.job.shunned));
         if let Some(loan) = loan.filter(|_| may_reuse) {
-            reused = self.borrow(loan, plan, info, &sides).await?;
+            reused = self.borrow(loan, plan, info, &sides, &inputs).await?;
         }
         if self.is_round && self.lender.is_some() {
             return Ok(None);
         }
         if let Some((series, reuse)) = reuse.filter(|_| may_reuse) {
-            let zone_rules = self.env.engine.zone_rules();
-            let stage = standing::Candidate {
-                series,
-                reuse,
-                plan: Some(plan),
-                borrower: None,
-                info,
-                sides: &sides,
-                inputs: &inputs,
-                zone_rules,
-            };
+            let stage = standing::Candidate { series, reuse, plan, info, sides: &sides, inputs: &inputs };
             if self.is_round {
                 return self.round(&stage).await;
             }
@@ -280,14 +264,25 @@ impl<'a> Run<'a> {
         let covered: Vec<_> = reused.iter().flat_map(|(ranges, _)| ranges).copied().collect();
         let mut outputs: Vec<_> = reused.into_iter().map(|(_, kept)| kept).collect();
         if !buckets::is_exact_cover(covered.clone()) {
-            let inputs = outline::as_held(self.env, &inputs).await;
-            let outlined = outline::outline(self.env, self.work_on(info, &sides), &inputs, None, Dealing::Sliced);
-            outputs.extend(self.run_outlined(info, outlined, &covered).await?);
+            outputs.extend(self.run_rest(info, &sides, &inputs, &covered).await?);
         }
         Ok(Some(outputs))
     }
 
-    /// An increment may bring the shares a whole segment's backlog, so it must make way for a close as any stage does.
+    /// The ordinary stage, for all tokens that are not `covered`.
+    async fn run_rest(
+        &mut self,
+        info: &StageInfo,
+        sides: &[Side],
+        inputs: &Manifest,
+        covered: &[TokenRange],
+    ) -> Outcome<Vec<ledger::Kept>> {
+        let inputs = as_held(self.env, inputs).await;
+        let outlined = outline(self.env, self.work_on(info, sides), &inputs, None, Dealing::Sliced);
+        self.run_outlined(info, outlined, covered).await
+    }
+
+    /// A job may bring the shares a whole segment's backlog, so it must make way for a close as any stage does.
     async fn reuse_in_turns(
         &mut self,
         stage: &standing::Candidate<'_>,
@@ -296,7 +291,7 @@ impl<'a> Run<'a> {
         loop {
             self.until_resumed().await;
             tokio::select! { biased;
-                () = yielding.until_due(), if suspensions < INCREMENT_SUSPENSIONS_MAX => suspensions += 1,
+                () = yielding.until_due(), if suspensions < REUSE_SUSPENSIONS_MAX => suspensions += 1,
                 results = self.reuse(stage) => return results,
             }
             self.timeline.enter(Phase::Suspended);

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use xorcast_coding::CELL_MEMBERS_MAX;
 use xorcast_model::engine::{Lender, Query, STAGE_SEMANTICS, StageInfo};
 use xorcast_model::{Cell, Design, Digest, SegmentId, wire};
@@ -13,14 +12,12 @@ use crate::Env;
 use crate::batches::{CellOutline, Dealing};
 use crate::protocol::{Entry, Manifest, Side, StageSpec, StandingSpec, manifest_label};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Outlined {
     key: Digest,
     pub job: Digest,
-    pub standing: Option<StandingSpec>,
     /// A compressed [`StageSpec`].
     pub spec: Bytes,
-    #[serde(with = "crate::batches::in_columns")]
     pub cells: Vec<CellOutline>,
     /// Compressed, one for each cell.
     pub manifests: Vec<Bytes>,
@@ -83,43 +80,27 @@ pub fn outline(
     let labelled = |(cell, manifest)| Bytes::from([manifest_label(input, cell), manifest].concat());
     let manifests = (0..).zip(manifests).map(labelled).collect();
     let outline = |(cell, entries): (Cell, Vec<&Entry>)| {
-        let mut kept: Vec<_> = entries.iter().map(|entry| entry.held_mask()).collect();
-        if dealing != Dealing::Overheard {
-            kept = BTreeSet::from_iter(kept).into_iter().collect();
-        }
+        let kept = BTreeSet::from_iter(entries.iter().map(|entry| entry.held_mask())).into_iter().collect();
         let input_bytes = entries.iter().map(|entry| entry.object.bytes).sum();
         CellOutline { is_shunned: is_on(link, &cell, work.shunned), cell, dealing, kept, input_bytes }
     };
     let cells = by_cell.into_iter().map(outline).collect();
-    // The stage of the history has these, and this spec goes to every box at the close.
-    let has_history = standing.as_ref().is_some_and(|it| it.history.is_some()) && work.lender.is_none();
     let spec = StageSpec {
         semantics: STAGE_SEMANTICS,
         zone_rules: env.engine.zone_rules().map(str::to_owned),
         job: work.job,
         shunned: work.shunned.clone(),
         is_background: env.cpu.is_background(),
-        query: if has_history { Query::default() } else { work.query.clone() },
+        query: work.query.clone(),
         lender: work.lender.cloned(),
         info: work.info.clone(),
-        sides: if has_history {
-            work.sides.iter().map(|_| Side::Chunks(Vec::new())).collect()
-        } else {
-            work.sides.to_vec()
-        },
+        sides: work.sides.to_vec(),
         cells,
         input,
         standing,
     };
     let encoded = wire::encode_compressed(&spec);
-    Outlined {
-        key: Digest::of(&encoded),
-        job: work.job,
-        spec: encoded,
-        cells: spec.cells,
-        manifests,
-        standing: spec.standing,
-    }
+    Outlined { key: Digest::of(&encoded), job: work.job, spec: encoded, cells: spec.cells, manifests }
 }
 
 /// Boxes that hold nothing but can reduce, for when there is no input or all of its cells are down.

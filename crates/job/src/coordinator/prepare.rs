@@ -133,7 +133,6 @@ pub fn keep(output: TaskOutput, scratch: &Scratch) -> Outcome<Kept> {
         }
         TaskOutput::Stored(parts) => Kept::Stored(parts),
         TaskOutput::Held(held) => Kept::Held(held),
-        TaskOutput::Founded(founded) => Kept::Founded(founded),
     })
 }
 
@@ -148,8 +147,6 @@ pub enum Shape {
     Tokens,
     /// A task writes one range of the output.
     OneForEachTask,
-    /// The counts are by blocks of all slots, most of whose rows have yet to come.
-    Blocks,
 }
 
 /// The ledger, and how many results of earlier attempts it starts with: `results`, and those that the boxes hand in.
@@ -183,9 +180,6 @@ pub fn open_ledger(
     let covered: Vec<_> = covered.into_iter().map(|(first, last)| TokenRange { first, last }).collect();
     let adopted = results.len();
     results.extend((!elsewhere.is_empty()).then(|| (elsewhere.to_vec(), Kept::Elsewhere)));
-    let mut buckets = buckets::cut(&cells, &covered, whole_task_bytes);
-    if shape == Shape::Blocks {
-        buckets = buckets::stripe(buckets, &cells);
-    }
+    let buckets = buckets::cut(&cells, &covered, whole_task_bytes);
     Ok((Ledger::new(cells.len(), buckets, results), adopted))
 }

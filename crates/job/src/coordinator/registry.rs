@@ -52,18 +52,18 @@ pub struct Registry {
 impl Registry {
     /// Boxes may ask about the stage until the last clone is dropped.
     pub(super) fn publish(&self, outlined: Arc<Outlined>) -> Arc<Outlined> {
-        self.touch(outlined.job, &outlined);
+        self.touch(outlined.job, outlined.cells.iter().flat_map(|it| it.cell.members.first()).copied());
         let mut stages = self.stages.lock();
         stages.retain(|_, stage| stage.strong_count() > 0);
         let known = stages.entry(outlined.key()).or_insert_with(|| Arc::downgrade(&outlined));
         known.upgrade().unwrap_or(outlined)
     }
 
-    pub(super) fn touch(&self, job: Digest, Outlined { cells, .. }: &Outlined) {
+    pub(super) fn touch(&self, job: Digest, boxes: impl Iterator<Item = NodeId>) {
         let mut touched = self.touched.lock();
         let known = touched.iter().position(|it| it.0 == job).and_then(|place| touched.remove(place));
         let (_, mut nodes) = known.unwrap_or_default();
-        nodes.extend(cells.iter().flat_map(|it| it.cell.members.first()));
+        nodes.extend(boxes);
         touched.push_back((job, nodes));
         if touched.len() > UNRELEASED_JOBS_MAX {
             touched.pop_front();
@@ -87,7 +87,7 @@ impl Registry {
     }
 
     /// Differs from that of any other attempt at any stage, from any box.
-    pub(super) fn next_attempt(&self, link: &Link, stage: Digest) -> u32 {
+    pub fn next_attempt(&self, link: &Link, stage: Digest) -> u32 {
         let attempt = (stage, link.id(), link.incarnation(link.id()), self.attempts.fetch_add(1, Ordering::Relaxed));
         xxh3_64(&wire::encode(&attempt)) as u32
     }

@@ -61,7 +61,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// Of its own waves so far. Repairs count as sent, since a plain shuffle would not have needed them.
-    pub fn load(&self) -> Load {
+    fn load(&self) -> Load {
         Load {
             sent_bytes: self.bytes("shuffle_sent") + self.bytes("repaired"),
             delivered_bytes: self.bytes("shuffle_delivered"),
@@ -79,8 +79,8 @@ impl<'a> Timeline<'a> {
         self.stats.bytes.get(name).copied().unwrap_or(0)
     }
 
-    pub fn add_task(&mut self, traffic: &TaskTraffic) {
-        self.count("tasks", 1);
+    pub fn add_tasks(&mut self, tasks: u64, traffic: &TaskTraffic) {
+        self.count("tasks", tasks);
         self.count("streams_rejected", traffic.streams_rejected);
         self.add_bytes("held", traffic.held);
         self.add_bytes("decoded", traffic.decoded);

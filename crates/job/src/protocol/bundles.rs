@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xorcast_model::engine::{Token, TokenRange};
+use xorcast_model::engine::{Slots, Token, TokenRange};
 use xorcast_model::{Digest, NodeId};
 
-use super::{Introduce, StageRef, WeighedChunk};
+use super::{CharterId, Input, StageRef, WeighedChunk};
 
 /// The chunks of each slot that has any.
 pub type SlotResults = BTreeMap<u8, Vec<WeighedChunk>>;
@@ -24,27 +24,11 @@ pub fn replace_slots(results: &mut SlotResults, new: Vec<(u8, Vec<WeighedChunk>)
     reduced as u8
 }
 
-/// The results of a cell's shares after one increment, each under its share's first token.
+/// The results of a crew's shares, each under its share's first token.
 pub type Bundle = BTreeMap<Token, SlotResults>;
 
 /// The digest of the compressed bundle.
 pub type BundleId = Digest;
-
-/// One share's place in a bundle.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Bundled {
-    pub bundle: BundleId,
-    pub token: Token,
-    pub slots: u8,
-    pub bytes: u32,
-}
-
-/// All of a share's results: those that its cell has, and those that only the coordinator has.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ShareResults {
-    pub bundled: Vec<Bundled>,
-    pub loose: SlotResults,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BundleSummary {
@@ -58,16 +42,34 @@ pub struct BundleSummary {
 /// Asks a member to keep a compressed [`Bundle`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepBundle {
-    /// These two are as in [`super::StandingSpec`].
-    pub key: Digest,
-    pub generation: u32,
-    /// No order will name one that is older.
-    pub oldest_generation: u32,
+    pub charter: CharterId,
+    /// As in [`super::Task`].
+    pub plan: Digest,
+    pub crew: u16,
+    /// What the results are of.
+    pub input: Input,
+    pub shares: Vec<ShareLabel>,
     pub content: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShareLabel {
+    /// It had the rows.
+    pub owner: NodeId,
+    pub bytes: u64,
+    /// The bundle lacks the results of these.
+    pub stale: Slots,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FetchBundle(pub BundleId);
+
+/// Spares a box asking the coordinator for a stage's spec.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Introduce {
+    pub coordinator: NodeId,
+    pub spec: Bytes,
+}
 
 /// Asks a box to write and store the part of the output that these tokens make.
 #[derive(Debug, Serialize, Deserialize)]

@@ -19,10 +19,6 @@ pub struct Import {
     /// An estimate of what all the tasks take from all other cells.
     pub foreign_bytes: u64,
     pub maps_once: bool,
-    /// One member of each cell is likely to have mapped all of its files.
-    pub was_overheard: bool,
-    /// A result waits for it.
-    pub is_urgent: bool,
 }
 
 /// Every row that these cells have for these tasks. A length of 0 says that a cell has none.

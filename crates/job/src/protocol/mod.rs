@@ -23,6 +23,7 @@ pub use self::milestones::*;
 pub use self::standing::*;
 use crate::batches::{CellOutline, Servers};
 use crate::census::Census;
+use crate::contents::Contents;
 
 pub const PACKETS: Service = Service(63);
 /// A larger task has no partners for XOR, and is pulled in short pages, a few at a time.
@@ -43,15 +44,17 @@ macro_rules! requests {
 }
 
 requests! {
-    26: UpdateCell => CellUpdated;
-    27: Introduce => ();
-    28: Checkpoint => ();
-    29: TakeOver => Vec<CheckpointLabel>;
-    30: FetchCheckpoint => Bytes;
-    31: PullOverheard => OverheardRows;
+    26: Order => Answer;
+    27: Announce => ();
+    28: Recall => Recalled;
+    29: WhichCharters => Vec<CharterId>;
+    30: Ask => Option<Delivery>;
+    31: PullLayers => Vec<Portion>;
+    42: Bring => Brought;
     43: Relay => ();
     44: Relayed => ();
     45: Update => Updated;
+    46: Deliveries => ();
     47: AllLengths => Vec<u32>;
     48: PrepareCell => Prepared;
     49: Prepare => Prepared;
@@ -90,7 +93,7 @@ pub struct StageSpec {
     /// It must not hold up another job that starts while it runs.
     pub is_background: bool,
     pub query: Query,
-    /// The query is planned from this one's map. If the stage is a standing one, its key and history are the lender's.
+    /// The query is planned from this one's map.
     pub lender: Option<Lender>,
     pub info: StageInfo,
     pub sides: Vec<Side>,
@@ -142,14 +145,16 @@ pub fn manifest_label(input: Digest, cell: u16) -> Bytes {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub input: u16,
-    /// The round in which it came. No call of the map spans two, so each round's map output stays of use.
-    pub layer: u32,
     pub object: Object,
     /// Members that no longer have their copies. They count as if they had been away when the object was placed.
     pub lacking: Mask,
 }
 
 impl Entry {
+    pub fn contents(&self) -> Contents {
+        Contents::of(self.input, self.object.digest)
+    }
+
     /// The members that hold their part of the object.
     pub fn held_mask(&self) -> Mask {
         self.object.placement.kept_mask() & !self.lacking
@@ -161,13 +166,11 @@ pub struct StageRef {
     pub key: Digest,
     /// Whom to ask about a stage that this box does not know.
     pub coordinator: NodeId,
-    /// The box's delegate is about to introduce the stage, so it should wait for that before it asks.
-    pub is_announced: bool,
 }
 
 impl StageRef {
     pub fn new(key: Digest, coordinator: NodeId) -> Self {
-        Self { key, coordinator, is_announced: false }
+        Self { key, coordinator }
     }
 }
 
@@ -189,7 +192,7 @@ pub struct Prepare {
     /// A compressed [`Manifest`], behind its label.
     pub manifest: Bytes,
     pub usable: Mask,
-    /// Otherwise the member only learns of the stage, and maps what it has never mapped.
+    /// Otherwise the member only learns of the stage.
     pub counts: bool,
     /// The first token of each result that the coordinator has kept from before a suspension, in order.
     pub known_results: Vec<Token>,
@@ -306,6 +309,17 @@ pub struct Load {
     pub delivered_bytes: u64,
 }
 
+impl std::ops::Add for Load {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            sent_bytes: self.sent_bytes + other.sent_bytes,
+            delivered_bytes: self.delivered_bytes + other.delivered_bytes,
+        }
+    }
+}
+
 /// Starts the transmissions. Answered once the member has worked out the schedule.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Go {
@@ -350,10 +364,6 @@ pub struct Pull {
     pub ranges: Vec<TokenRange>,
     /// For several tasks at once: how many of the ranges each has. A page then has a list of their streams.
     pub parts: Vec<u32>,
-    /// Only a standing stage heeds this.
-    pub slots: Slots,
-    /// Of a history, only these are wanted.
-    pub layers: Option<Vec<u32>>,
     /// The answer may be large, so it comes in short pages.
     pub is_large: bool,
     /// Others have refused, so answer even if that means fetching much.
@@ -367,6 +377,8 @@ pub struct Pull {
 pub struct Page {
     /// Sealed, under the number of its first unit.
     pub stream: Bytes,
+    /// Its units have no rows in the others, of any token.
+    pub slots: Slots,
     pub next_unit: Option<u32>,
     /// The stream is too long for one reply, and the rest must be asked for.
     pub is_partial: bool,
@@ -412,7 +424,6 @@ pub enum TaskOutput {
     Inline(Vec<WeighedChunk>),
     Stored(StoredParts),
     Held(Held),
-    Founded(Founded),
 }
 
 /// A chunk of a stage's result, with its [`weight`](xorcast_model::engine::weight).

@@ -1,30 +1,26 @@
 //! The messages of rounds, and of jobs that build on them.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, StageId, TokenRange};
-use xorcast_model::{Digest, NodeId, Shuffle};
+use xorcast_model::{Digest, NodeId, SegmentId, Shuffle};
+use xorcast_net::Class;
 
-use super::{BundleSummary, Bundled, Load, ShareResults, StageRef, TaskOutput, TaskTraffic, WaveId, WeighedChunk};
+use super::{BundleSummary, Load, TaskOutput, TaskTraffic, WeighedChunk};
+use crate::contents::Contents;
 
 /// Makes a stage part of a standing one. Its streams are then split by slot, and its map output is cached.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct StandingSpec {
-    /// The same for all its rounds and jobs.
+    /// Of the series, the plan and the side inputs.
     pub key: Digest,
-    pub generation: u32,
     /// Otherwise all tokens count as slot 0.
     pub has_slots: bool,
-    pub is_round: bool,
-    /// In a stage of new files only: the stage of all that came before. Unless that is a lender's, only it
-    /// has the query and the side inputs.
-    pub history: Option<Digest>,
-    /// The same for all stages of a schedule that borrows, while its plan and side inputs stay the same.
-    pub borrower: Option<Digest>,
-    /// In the stage of a history: the inputs whose further files are to be mapped as they are overheard.
-    pub topics: Vec<(u16, Digest)>,
-    /// Also there: for each layer, the slots outside which it has no rows.
-    pub layer_slots: Vec<Slots>,
+    /// In the stage of a layer, which has no query and no side inputs of its own.
+    pub charter: Option<CharterId>,
 }
 
 impl StandingSpec {
@@ -33,225 +29,365 @@ impl StandingSpec {
     }
 }
 
-/// Asks a box to keep what the coordinator knows of a standing stage, in case it is lost.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub label: CheckpointLabel,
-    pub content: Bytes,
-}
+/// The digest of the compressed charter.
+pub type CharterId = Digest;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckpointLabel {
-    pub bytes: u64,
-    /// The series and the stage.
-    pub id: (Digest, StageId),
-    /// As in its [`StandingSpec`].
-    pub key: Digest,
+/// All that is fixed about a standing stage. Every box has it, so any of them can lead.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Charter {
+    pub series: Digest,
+    pub stage: StageId,
+    pub standing: StandingSpec,
+    /// How many charters the stage has had before, and how many of those were of no use.
     pub generation: u32,
-    /// Of the content.
-    pub digest: Digest,
-}
-
-/// This box now coordinates all standing stages, and asks which checkpoints another has.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct TakeOver(pub NodeId);
-
-/// By the key of its standing stage.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct FetchCheckpoint(pub Digest);
-
-/// Asks a member for its whole cell's rows, as far as it has kept what it overheard.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct PullOverheard {
-    pub stage: StageRef,
-    pub cell: u16,
-    pub ranges: Vec<TokenRange>,
-    /// These two are as in [`super::Pull`].
-    pub parts: Vec<u32>,
-    pub layers: Option<Vec<u32>>,
-    pub slots: Slots,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct OverheardRows {
-    /// Sealed.
-    pub stream: Bytes,
-    /// It has no row of these, and every row of the others.
-    pub lacking_layers: Vec<u32>,
-}
-
-/// A task of a round whose box has kept its rows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Founded {
-    pub owner: NodeId,
-    pub id: WaveId,
-    pub ranges: Vec<TokenRange>,
-    pub bytes: u64,
-    /// It has no rows in the others.
-    pub touched: Slots,
-    pub output: ShareOutput,
-}
-
-/// Spares a member asking the coordinator for a stage's spec, and for its own cell's manifest.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Introduce {
-    pub coordinator: NodeId,
+    pub fresh_starts: u32,
+    /// A compressed [`super::StageSpec`] without input.
     pub spec: Bytes,
-    /// Unless the stage has no input in the member's cell.
-    pub manifest: Option<(u16, Bytes)>,
+    /// The inputs whose files are mapped as they are overheard.
+    pub topics: Vec<(u16, Digest)>,
+    /// How many boxes had delivered when the tokens were dealt, and how much.
+    pub origins: usize,
+    pub input_bytes: u64,
+    /// See [`super::WaveOrder::maps_once`].
+    pub maps_once: bool,
+    /// Their shares have every token exactly once.
+    pub crews: Vec<Crew>,
 }
 
-/// Asks a delegate to have each of its cell's shares brought up to date. Several may be asked, and share the work.
+/// The shares that are at home on one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UpdateCell {
-    pub introduction: Introduce,
-    pub members: Vec<NodeId>,
-    /// Of this delegate's own wave.
-    pub id: WaveId,
-    pub shares: Vec<ShareOrder>,
-    pub terms: Terms,
+pub struct Crew {
+    pub segment: SegmentId,
+    pub shares: Vec<Share>,
+    /// When the tokens were dealt: the segment's own input, and the rows that other segments had for these shares.
+    pub input_bytes: u64,
+    pub foreign_bytes: u64,
 }
 
+/// Some tokens, whose rows one box keeps.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ShareOrder {
-    /// With the attempt, it names the task.
-    pub number: u32,
+pub struct Share {
+    /// Unless it is away.
     pub owner: NodeId,
     pub ranges: Vec<TokenRange>,
-    pub follows: Vec<WaveId>,
-    /// Of its rows so far.
+    /// When the tokens were dealt.
     pub bytes: u64,
-    pub reduce: Reduce,
-    /// If they are known, and the cell [bundles](Terms::bundles) them.
-    pub results: Option<ShareResults>,
 }
 
-/// The same for all cells of an increment.
+/// What each segment that has any input has.
+pub type Input = BTreeMap<SegmentId, Contents>;
+
+/// What the rounds so far have shown. It decides only how long things take.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Notes {
+    /// With those under earlier charters.
+    pub rounds: u32,
+    pub load: Load,
+    pub result_bytes: Option<u64>,
+    /// Rounds then only shuffle, and the job reduces everything.
+    pub are_results_large: bool,
+}
+
+/// Asks a segment's delegate for its part of a round or a job. Any box may ask, any number of times.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub task: Task,
+    pub input: Input,
+    /// Whose shares to reduce.
+    pub crew: Option<u16>,
+    /// The segment's own input, unless another order has it.
+    pub listing: Option<Listing>,
+    pub terms: Terms,
+    pub briefing: Briefing,
+}
+
+impl Order {
+    /// Long listings must not go ahead of another job's commit.
+    pub fn class(&self) -> Class {
+        let spec_bytes = self.briefing.borrower.as_ref().map_or(0, |it| it.spec.len());
+        if self.listing.as_ref().map_or(0, |it| it.added.len()) + spec_bytes > 8 << 10 {
+            Class::Plain
+        } else {
+            Class::Control
+        }
+    }
+}
+
+/// What is to be made of the rows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Task {
+    pub charter: CharterId,
+    /// That of the charter's [`StandingSpec`], or of a [`Borrower`].
+    pub plan: Digest,
+    pub job: Digest,
+    pub reduce: Reduce,
+    pub is_round: bool,
+    pub is_background: bool,
+    /// A result waits, and a stand-in costs little. So slow answers to pings are reason enough to ask another box.
+    pub is_urgent: bool,
+}
+
+impl Task {
+    /// Tasks that agree in this give the same answer for the same rows. Whole results are stored under their job.
+    pub fn question(&self) -> impl Serialize {
+        (self.plan, self.reduce, self.is_round, (self.reduce == Reduce::Whole).then_some(self.job))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reduce {
+    /// Each slot whose rows have changed.
+    Changed,
+    /// Of those, the ones that the next files will probably leave alone.
+    Settled,
+    /// All slots at once, as an ordinary task does.
+    Whole,
+    /// The owners only take the rows in.
+    Nothing,
+}
+
+/// A segment's input is an earlier one and these further objects.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Listing {
+    pub base: Contents,
+    /// A compressed [`super::Manifest`].
+    pub added: Bytes,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Terms {
-    /// A wave in each cell brings the owners their own cell's rows. Without one, they have overheard them or pull them.
-    pub shuffle: Option<Shuffle>,
-    /// The new input, as a share of the history.
-    pub growth: f64,
-    /// Of the last increment's rows, those that came from other cells.
-    pub foreign_share: Option<f64>,
-    /// These three are as in [`Update`].
-    pub oldest_generation: u32,
-    pub early_slots: Slots,
-    pub maps_once: bool,
-    /// The results stay in the cell.
-    pub bundles: bool,
-    /// The boxes map each file as they hear it.
-    pub is_overhearing: bool,
-    /// Otherwise a share that its owner cannot do is given up.
-    pub has_stand_ins: bool,
-    /// A stand-in would have all of a share's rows to gather.
-    pub is_patient: bool,
-    /// A stand-in, or an owner that has no part in the wave, would cost seconds of air.
-    pub is_large: bool,
+    /// Of the waves that bring the owners their own segment's rows.
+    pub shuffle: Shuffle,
+    /// There is no wave for a layer that the boxes have overheard.
+    pub may_overhear: bool,
+    /// Results of more bytes stay in their cell.
+    pub returned_bytes_max: u64,
 }
 
-impl Terms {
-    /// Whether slow answers to pings are reason enough to ask another box. That has no part in a wave, and would pull all its rows.
-    pub fn pings(&self) -> bool {
-        !self.is_patient && !self.is_large && self.shuffle.is_none()
-    }
+/// What each order tells all boxes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Briefing {
+    pub notes: Option<Notes>,
+    /// They keep the standing stage at least so long.
+    pub lasts: Duration,
+    /// No box can have the charter yet.
+    pub is_first: bool,
+    pub borrower: Option<Borrower>,
+}
 
-    pub fn new_bytes(&self, share: &ShareOrder) -> u64 {
-        (share.bytes as f64 * self.growth) as u64
-    }
+/// Another query's plan for the same rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Borrower {
+    /// Of the plan and its side inputs.
+    pub key: Digest,
+    /// As in [`Charter`].
+    pub spec: Bytes,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct CellUpdated {
-    /// For each share, the box that has done it, unless none could.
-    pub shares: Vec<Option<(NodeId, Updated)>>,
-    pub bundle: Option<BundleSummary>,
+pub enum Answer {
+    /// The segment does not know the listing's base.
+    ListAll,
+    Done(Box<Done>),
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Done {
+    /// Of the segment's own input, what was in layers already.
+    pub reused_bytes: u64,
     pub load: Load,
+    pub crew: Reduced,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reduced {
+    /// For each share.
+    pub fates: Vec<Fate>,
+    /// Of the rows of each share.
+    pub bytes: Vec<u64>,
+    pub bundle: Option<BundleSummary>,
+    /// If it is small.
+    pub content: Option<Bytes>,
+    pub traffic: TaskTraffic,
+    /// These count slots.
+    pub results_reused: u64,
+    pub results_reduced: u64,
     pub mishaps: Vec<Mishap>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Fate {
+    /// The bundle has all its results for the order's input.
+    Bundled,
+    Whole(Box<TaskOutput>),
+    /// Too large to keep.
+    TooLarge,
+    /// Some slots are not reduced, as was ordered or since the query fails on the input so far.
+    Unfinished,
+    /// No box could take its rows in.
+    Failed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Mishap {
     StandIn { owner: NodeId, node: NodeId },
     Failed { node: NodeId, reason: String },
 }
 
-/// Asks a box to bring a share of the tokens up to date with a stage of new files.
+/// Some objects of one cell. It never changes, and its name is the sum of theirs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Layer {
+    /// Of the stage that maps it: a compressed [`super::StageSpec`], and each cell's labelled [`super::Manifest`].
+    pub spec: Bytes,
+    pub manifests: Vec<Bytes>,
+}
+
+/// A delegate tells its segment of an order, and of the layers that the segment's input is cut into.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Update {
-    pub stage: StageRef,
-    /// What the box keeps afterwards goes by this.
-    pub id: WaveId,
-    /// The wave that has brought it its own cell's rows. It is over.
-    pub wave: Option<WaveId>,
-    pub ranges: Vec<TokenRange>,
-    /// Its earlier tasks, which together have exactly these tokens' history.
-    pub follows: Vec<WaveId>,
-    /// No task will follow one that is older.
-    pub oldest_generation: u32,
-    pub reduce: Reduce,
-    /// These have few new rows and much to reduce, so that is done while the rows of the others travel.
-    pub early_slots: Slots,
-    /// Estimates.
-    pub new_bytes: u64,
-    pub past_bytes: u64,
-    /// What all tasks of its cell take from other cells.
-    pub foreign_bytes: u64,
-    pub maps_once: bool,
-    pub stragglers: Vec<NodeId>,
+pub struct Announce {
+    pub id: CharterId,
+    pub charter: Option<Bytes>,
+    pub briefing: Briefing,
+    pub new_layers: Vec<Layer>,
+    pub layering: Option<Vec<(Contents, Slots)>>,
+}
+
+/// Asks a box for what it knows of a standing stage.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Recall {
+    pub id: CharterId,
+    pub wants_charter: bool,
+    /// Only a neighbour has any of use.
+    pub wants_layers: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Recalled {
+    pub charter: Option<Bytes>,
+    pub notes: Notes,
+    pub layers: Vec<Layer>,
+    pub layerings: Vec<(SegmentId, Vec<(Contents, Slots)>)>,
+    pub bundles: Vec<super::KeepBundle>,
+}
+
+/// Asks for the newest charter of each stage of this series.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WhichCharters(pub Digest);
+
+/// Asks any box of a segment which layers make up some of its input. The reply is `None` if it does not know yet.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    pub charter: CharterId,
+    pub wanted: Contents,
+    /// An input of that segment whose layers the asker has.
+    pub known: Contents,
+    /// With the new layers' rows for this crew, if they are few.
+    pub crew: Option<u16>,
+}
+
+/// The layers of `base` and these make up `whole`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    pub segment: SegmentId,
+    pub whole: Contents,
+    pub base: Contents,
+    pub layers: Vec<Delivered>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivered {
+    pub name: Contents,
+    /// It has no rows in the others.
+    pub slots: Slots,
+    /// One stream for each share of the crew. An empty one says that there are no rows.
+    pub rows: Option<Vec<Bytes>>,
+}
+
+/// Asks a member to [`Ask`] these segments, and to multicast the answers as [`Deliveries`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bring {
+    pub asks: Vec<(SegmentId, Ask)>,
+    /// What the answers of all segments should take.
+    pub airtime: Duration,
+    pub is_urgent: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Brought {
+    pub input: Input,
+    /// Of rows.
+    pub bytes: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Deliveries {
+    pub charter: CharterId,
+    pub crew: Option<u16>,
+    pub deliveries: Vec<Delivery>,
+}
+
+/// Asks any box of a segment for one share's rows in some of its layers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PullLayers {
+    pub charter: CharterId,
+    pub share: ShareId,
+    pub layers: Vec<Contents>,
+    /// A layer that has no row in these is not wanted.
+    pub slots: Slots,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Portion {
+    Rows(Bytes),
+    /// The layer has rows only in these slots.
+    Elsewhere(Slots),
+    /// Its holders must be asked. This is its stage's spec.
+    Held(Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Reduce {
-    /// Each slot that has new rows, and these.
-    Touched {
-        and: Slots,
-    },
-    /// All slots at once, as an ordinary task does.
-    Whole,
-    Nothing,
+pub struct ShareId {
+    pub crew: u16,
+    pub number: u16,
+}
+
+/// Asks a box to bring a share's results up to date.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Update {
+    pub task: Task,
+    pub share: ShareId,
+    pub input: Input,
+    /// The input that the delegate has results for, where it differs.
+    pub before: Input,
+    /// Those that it has none for.
+    pub stale: Slots,
+    pub put_off: Slots,
+    pub stragglers: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Updated {
-    /// The new files have no rows of its tokens in the others.
-    pub touched: Slots,
     pub output: ShareOutput,
+    /// Of its rows, as far as the box knows.
+    pub bytes: u64,
     pub traffic: TaskTraffic,
-}
-
-impl Updated {
-    /// With that of other slots of the same share.
-    pub fn and(self, other: Self) -> Self {
-        let output = match (self.output, other.output) {
-            (ShareOutput::BySlot(ours), ShareOutput::BySlot(theirs)) => ShareOutput::BySlot([ours, theirs].concat()),
-            (ShareOutput::TooLarge, _) | (_, ShareOutput::TooLarge) => ShareOutput::TooLarge,
-            _ => ShareOutput::Unknown,
-        };
-        Self { touched: self.touched | other.touched, output, traffic: self.traffic + other.traffic }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShareOutput {
-    /// The chunks of each slot that was reduced. The other slots have no new rows.
-    BySlot(Vec<(u8, Vec<WeighedChunk>)>),
-    /// All its slots, of which so many were reduced.
-    Bundled {
-        place: Bundled,
-        reduced: u8,
+    /// The chunks of each slot that was reduced. The results of the others stand, unless they are `stale`.
+    BySlot {
+        reduced: Vec<(u8, Vec<WeighedChunk>)>,
+        stale: Slots,
     },
     Whole(Box<TaskOutput>),
-    /// Too large for the coordinator to keep.
     TooLarge,
-    /// The reduce failed on the input so far.
     Unknown,
 }
 
 impl ShareOutput {
     pub fn bytes(&self) -> usize {
-        let Self::BySlot(slots) = self else { return 0 };
-        slots.iter().flat_map(|(_, chunks)| chunks).map(|chunk| chunk.content.len()).sum()
+        let Self::BySlot { reduced, .. } = self else { return 0 };
+        reduced.iter().flat_map(|(_, chunks)| chunks).map(|chunk| chunk.content.len()).sum()
     }
 }

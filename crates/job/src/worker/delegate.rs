@@ -108,11 +108,9 @@ async fn import_for(stage: &StageState, order: WaveOrder, ready: Mask) {
         id: order.id,
         cells: (0..stage.spec.cells.len() as u16).filter(|&cell| cell != order.cell).collect(),
         receivers: tasks.clone().map(|task| outline.node(task.member)).collect(),
-        foreign_bytes: imports::foreign_bytes(tasks.clone().map(|task| task.bytes), None),
+        foreign_bytes: imports::foreign_bytes(&order.tasks),
         tasks: tasks.map(|task| task.ranges.clone()).collect(),
         maps_once: order.maps_once,
-        was_overheard: false,
-        is_urgent: false,
     };
     if !request.tasks.is_empty() {
         imports::arrange(stage, &outline.nodes(ready), request).await;

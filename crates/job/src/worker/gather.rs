@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{BoxFuture, Either, OptionFuture, pending, select, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -23,7 +23,7 @@ use super::seal::Seal;
 use super::stage::StageState;
 use super::suspects::Suspects;
 use super::window::{PULLS_MAX, PULLS_MIN};
-use crate::batches::{Dealing, Servers, rendezvous};
+use crate::batches::{Servers, rendezvous};
 use crate::protocol::*;
 
 /// When none of a task's pulls has moved for this long, another holder is asked too. It doubles with each one asked.
@@ -49,8 +49,6 @@ const AIRTIME_PER_PULLED_BYTE: f64 = 2.5;
 /// For a late server in a cell that has too many. One that is down fails by itself.
 const SLOW_CELL_PATIENCE: Duration = Duration::from_secs(8);
 const SERVERS_TRIED_MAX: usize = 40;
-/// If so many have not overheard a file, it is quicker to shuffle it.
-const OVERHEARERS_TRIED_MAX: usize = 6;
 const SERVERS_TRIED_BEFORE_INSISTING: usize = 3;
 
 /// What a task wants of every batch, and whom to ask.
@@ -64,9 +62,6 @@ pub struct Wanted {
     pub ranges: Vec<TokenRange>,
     /// As in [`Pull`].
     pub parts: Vec<u32>,
-    pub slots: Slots,
-    /// Of a history: for each cell, the only layers that are wanted.
-    pub layers: Option<Vec<Vec<u32>>>,
     /// An estimate.
     pub bytes: u64,
     /// Its pulls are small and a result waits for them, so another box is asked as soon as one straggles.
@@ -86,8 +81,6 @@ impl Wanted {
             maps_once,
             ranges,
             parts: Vec::new(),
-            slots: Slots::MAX,
-            layers: None,
             bytes: task.bytes,
             is_urgent: false,
             cell_bytes: 0,
@@ -108,6 +101,7 @@ pub struct Gatherer<'a> {
     permits_max: usize,
     began: Instant,
     suspects: Mutex<Suspects>,
+    slots_seen: AtomicU32,
 }
 
 impl<'a> Gatherer<'a> {
@@ -126,6 +120,7 @@ impl<'a> Gatherer<'a> {
             progress: Mutex::new((Instant::now(), 0)),
             permits_max,
             began: Instant::now(),
+            slots_seen: AtomicU32::new(0),
             suspects: Mutex::new(Suspects::among(stage.spec.cells.len())),
         }
     }
@@ -143,46 +138,9 @@ impl<'a> Gatherer<'a> {
         self.pull(self.stage.env.link.id(), cell, Selection::List(batches), true).await
     }
 
-    /// The cell's rows of those wanted layers that one member has kept as it overheard them, and the other layers. One
-    /// pull does what would take a pull from most members, and in this box's own cell it takes no air.
-    pub async fn overheard(&self, cell: u16) -> Option<(Blob, Vec<u32>)> {
-        let (link, outline) = (&self.stage.env.link, self.stage.outline(cell));
-        let Wanted { stage, ref ranges, slots, own_cell, .. } = *self.wanted;
-        let (layers, parts) = (self.layers(cell).cloned(), self.wanted.parts.clone());
-        let mut servers = outline.nodes(self.wanted.usable[usize::from(cell)]);
-        let turn = usize::from(link.id().0) % servers.len().max(1);
-        servers.rotate_left(turn);
-        if own_cell == Some(cell) {
-            servers = vec![link.id()];
-        } else if self.wanted.is_large() {
-            servers.clear();
-        }
-        let request = PullOverheard { stage, cell, ranges: ranges.clone(), parts, slots, layers };
-        let ask = async |server| {
-            let rows = call(link, server, Class::Plain, &request).await?;
-            self.note_page();
-            Outcome::Ok((self.keep(cell, 0, rows.stream).await?, rows.lacking_layers))
-        };
-        let mut asked = FuturesUnordered::new();
-        for (tried, server) in servers.into_iter().enumerate().take(OVERHEARERS_TRIED_MAX) {
-            asked.push(ask(server));
-            let late = async {
-                tokio::select! { biased;
-                    () = link.straggles(server), if self.wanted.is_urgent => {}
-                    () = self.stall(Instant::now(), PATIENCE * (1 << tried)) => {}
-                }
-                self.until_suspect(cell, server).await;
-            };
-            tokio::select! { biased;
-                Some(answer) = asked.next() => if let Ok(rows) = answer { return Some(rows) },
-                () = late, if server != link.id() => {}
-            }
-        }
-        None
-    }
-
-    fn layers(&self, cell: u16) -> Option<&Vec<u32>> {
-        self.wanted.layers.as_ref().map(|layers| &layers[usize::from(cell)])
+    /// What has been pulled has no rows in the others, of any token.
+    pub fn slots_seen(&self) -> Slots {
+        self.slots_seen.load(Relaxed)
     }
 
     async fn keep(&self, cell: u16, number: u32, sealed: Bytes) -> Outcome<Blob> {
@@ -197,9 +155,6 @@ impl<'a> Gatherer<'a> {
 
     fn gather(&self, cell: u16, batches: Vec<u32>, tried: Vec<NodeId>) -> BoxFuture<'_, Outcome<Vec<Blob>>> {
         async move {
-            if self.layers(cell).is_some_and(Vec::is_empty) {
-                return Ok(Vec::new());
-            }
             let parts = self.split(cell, batches, &tried)?;
             if parts.iter().any(|(&server, (part, _))| self.is_unforeseen_rebuild(cell, server, part)) {
                 // A box that is cut off, or wakes after the job, finds every holder gone. It must not rebuild them all.
@@ -236,12 +191,11 @@ impl<'a> Gatherer<'a> {
 
         let servers = Servers { usable, avoided: if usable == 0 { 0 } else { candidates & !usable }, turn };
         let is_share = wanted.len() == batches.len() && usable != 0;
-        let tries_max = if outline.dealing == Dealing::Overheard { OVERHEARERS_TRIED_MAX } else { SERVERS_TRIED_MAX };
         let mut parts = BTreeMap::<_, Vec<_>>::new();
         for batch in wanted {
             let member = batches.server(batch, servers).map(|member| outline.node(member));
             let server = member.or_else(|| rendezvous(batch, outsiders.iter().copied(), |node| node.0.into()));
-            let server = server.filter(|_| tried.len() < tries_max).ok_or_else(|| {
+            let server = server.filter(|_| tried.len() < SERVERS_TRIED_MAX).ok_or_else(|| {
                 let reason = "no box could give some of the input".to_owned();
                 Failure::Job(JobError::Unavailable { reason, nodes: outline.nodes(batches.holders(batch)) })
             })?;
@@ -375,8 +329,6 @@ impl<'a> Gatherer<'a> {
             selection,
             ranges,
             parts: self.wanted.parts.clone(),
-            slots: self.wanted.slots,
-            layers: self.layers(cell).cloned(),
             is_large,
             insists,
             first_unit: 0,
@@ -387,6 +339,7 @@ impl<'a> Gatherer<'a> {
             let asked_at = Instant::now();
             let mut page = call(&self.stage.env.link, server, Class::Plain, &request).await?;
             self.note_page();
+            self.slots_seen.fetch_or(page.slots, Relaxed);
             if matches!(request.selection, Selection::Share(_)) {
                 self.stage.pulls.note(page.stream.len(), asked_at.elapsed());
             }

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::join_all;
+use futures::{Stream, StreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use xorcast_coding::Layout;
-use xorcast_model::engine::{Slots, TokenRange};
+use xorcast_model::engine::TokenRange;
 use xorcast_model::{Blob, Digest, NodeId, wire};
 use xorcast_net::Class;
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,12 +22,11 @@ use super::Shared;
 use super::gather::{Gatherer, Wanted};
 use super::stage::StageState;
 use crate::attempts::{Assignment, Attempt, Race, Tolerance, delegation};
-use crate::batches::{CellOutline, Dealing};
+use crate::batches::CellOutline;
 use crate::protocol::*;
 
 /// Imported rows take their new segment's air twice. That pays where a task's own pulls would bring less than this each.
 const BYTES_PER_PULL_MAX: u64 = 1 << 10;
-/// Until an increment has shown it.
 const FOREIGN_SHARE_GUESSED: f64 = 0.25;
 /// A segment has a cell for each design that its input was placed with, so cells say little about a grid's width.
 const SEGMENTS_MIN: usize = 3;
@@ -76,16 +75,15 @@ fn name_of(stage: Digest, ranges: &[TokenRange]) -> [u8; 8] {
 }
 
 /// What tasks of these sizes take from other cells.
-pub fn foreign_bytes(sizes: impl Iterator<Item = u64>, foreign_share: Option<f64>) -> u64 {
-    (sizes.fold(0, u64::saturating_add) as f64 * foreign_share.unwrap_or(FOREIGN_SHARE_GUESSED)) as u64
+pub fn foreign_bytes(tasks: &[TaskOrder]) -> u64 {
+    (tasks.iter().map(|task| task.bytes).fold(0, u64::saturating_add) as f64 * FOREIGN_SHARE_GUESSED) as u64
 }
 
 /// Whether so many tasks of one cell do better with imports than with pulls of their own.
-pub fn pay(stage: &StageState, tasks: usize, foreign_bytes: u64, maps_once: bool) -> bool {
-    let servers = |outline: &CellOutline| match outline.dealing {
-        Dealing::Overheard => 1,
-        _ if maps_once => outline.cell.members.len(),
-        _ => outline.cell.members.len().div_ceil(Layout::of(&outline.cell).map_or(1, |it| it.r().into())),
+fn pay(stage: &StageState, tasks: usize, foreign_bytes: u64, maps_once: bool) -> bool {
+    let servers = |outline: &CellOutline| match maps_once {
+        true => outline.cell.members.len(),
+        false => outline.cell.members.len().div_ceil(Layout::of(&outline.cell).map_or(1, |it| it.r().into())),
     };
     let pulls = (tasks * stage.spec.cells.iter().map(servers).sum::<usize>()) as u64;
     let segments = stage.spec.cells.iter().map(|outline| stage.env.link.grid().segment_of(outline.node(0)));
@@ -95,9 +93,7 @@ pub fn pay(stage: &StageState, tasks: usize, foreign_bytes: u64, maps_once: bool
 }
 
 pub fn pay_for_wave(stage: &StageState, order: &WaveOrder) -> bool {
-    let bytes = foreign_bytes(order.tasks.iter().map(|task| task.bytes), None);
-    let is_increment = stage.spec.standing.as_ref().is_some_and(|it| it.history.is_some());
-    !is_increment && pay(stage, order.tasks.len(), bytes, order.maps_once)
+    pay(stage, order.tasks.len(), foreign_bytes(&order.tasks), order.maps_once)
 }
 
 /// The delegate's part. It deals the request's cells among some members, and returns when they are through.
@@ -112,7 +108,7 @@ pub async fn arrange(stage: &StageState, members: &[NodeId], request: Import) {
         assignments: neighbours[..importers].iter().map(assignment).collect(),
         has_stand_ins: true,
         tolerance: TOLERANCE,
-        pings: request.is_urgent,
+        pings: false,
         is_input_alike: true,
     };
     let ask = |Attempt { work, node }, _: &_| {
@@ -132,19 +128,13 @@ pub async fn import(worker: Arc<Shared>, request: Import) -> Outcome<()> {
         maps_once: request.maps_once,
         ranges: request.tasks.concat(),
         parts: request.tasks.iter().map(|ranges| ranges.len() as u32).collect(),
-        slots: Slots::MAX,
-        layers: None,
         bytes: request.foreign_bytes / stage.spec.cells.len() as u64,
-        is_urgent: request.is_urgent,
+        is_urgent: false,
         cell_bytes: request.foreign_bytes,
     };
     let gatherer = Gatherer::new(&stage, &wanted);
     let pull = async |&cell: &u16| {
-        let tries_one = request.was_overheard && stage.outline(cell).dealing != Dealing::Overheard;
-        let pages = match if tries_one { gatherer.overheard(cell).await } else { None } {
-            Some((page, lacking_layers)) if lacking_layers.is_empty() => vec![page],
-            _ => gatherer.whole_cell(cell).await.ok()?,
-        };
+        let pages = gatherer.whole_cell(cell).await.ok()?;
         (pages.iter().map(Blob::len).sum::<usize>() <= MESSAGE_BYTES_MAX).then_some((cell, pages))
     };
     let mut pulled = Vec::from_iter(join_all(request.cells.iter().map(pull)).await.into_iter().flatten());
@@ -157,26 +147,37 @@ pub async fn import(worker: Arc<Shared>, request: Import) -> Outcome<()> {
         let (some, request) = (Vec::from_iter(pulled.drain(..pulled.iter().take_while(fits).count())), request.clone());
         let receivers = Vec::from_iter(request.receivers.iter().copied().filter(|&node| link.is_up(node)));
         let message = stage.env.cpu.brief(move || bundle(&request, some)).await?;
-        let mut replies = multicall(link, &receivers, Class::Plain, &message);
-        replies.by_ref().take(receivers.len() / 2 + 1).count().await;
-        drop(timeout(REPAIR_WAIT_MAX, replies.by_ref().count()).await);
-        stage.spawn(replies.count());
+        stage
+            .spawn(until_most_have(multicall(link, &receivers, Class::Plain, &message), receivers.len()).await.count());
     }
     Ok(())
+}
+
+/// Gives the replies that are still to come.
+pub async fn until_most_have<S: Stream + Unpin>(mut replies: S, receivers: usize) -> S {
+    replies.by_ref().take(receivers / 2 + 1).count().await;
+    drop(timeout(REPAIR_WAIT_MAX, replies.by_ref().count()).await);
+    replies
+}
+
+/// Joins pages that were pulled for several tasks at once. It may block.
+pub fn by_task(pages: &[Blob], tasks: usize) -> Outcome<Vec<Vec<u8>>> {
+    let mut by_task = vec![Vec::new(); tasks];
+    for page in pages.iter().filter(|page| !page.is_empty()) {
+        let parts: Vec<Bytes> = wire::decode(&page.read_all()?)?;
+        if parts.len() != tasks {
+            return Err(Failure::of_box("a page is for other tasks"));
+        }
+        by_task.iter_mut().zip(parts).for_each(|(stream, part)| stream.extend_from_slice(&part));
+    }
+    Ok(by_task)
 }
 
 /// It may block.
 fn bundle(request: &Import, pulled: Vec<(u16, Vec<Blob>)>) -> Outcome<Imported> {
     let (mut cells, mut lengths, mut streams) = (Vec::new(), Vec::new(), Vec::new());
     for (cell, pages) in pulled {
-        let mut by_task = vec![Vec::new(); request.tasks.len()];
-        for page in pages.iter().filter(|page| !page.is_empty()) {
-            let parts: Vec<Bytes> = wire::decode(&page.read_all()?)?;
-            if parts.len() != by_task.len() {
-                return Err(Failure::of_box("a page is for other tasks"));
-            }
-            by_task.iter_mut().zip(parts).for_each(|(stream, part)| stream.extend_from_slice(&part));
-        }
+        let by_task = by_task(&pages, request.tasks.len())?;
         cells.push(cell);
         lengths.extend(by_task.iter().map(|stream| stream.len() as u32));
         by_task.into_iter().for_each(|stream| streams.extend(stream));

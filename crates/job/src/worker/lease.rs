@@ -68,6 +68,14 @@ impl Shared {
         }
     }
 
+    /// A layer's stage has no coordinator, and begins again whenever it is needed.
+    pub(super) async fn drop_when_idle(self: Arc<Self>, key: Digest) {
+        loop {
+            sleep(LEASE_RENEWAL).await;
+            self.drop_stages(|it| it.key == key && it.is_idle_for(LEASE_RENEWAL));
+        }
+    }
+
     pub(super) async fn hold_lease(self: Arc<Self>, stage: Arc<StageState>) {
         let named = || StageRef::new(stage.key, stage.lease().0);
         // What woke a suspended stage may have been sent before its suspension.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -16,7 +15,8 @@ use xorcast_model::{Digest, Object, wire};
 
 use super::stage::StageState;
 use super::standing::{Mapping, UnitKey};
-use crate::batches::{Batches, Dealing};
+use crate::batches::Batches;
+use crate::contents::Contents;
 use crate::protocol::*;
 use crate::{Env, slots};
 
@@ -34,16 +34,14 @@ const FAILURE_SHARING_TIME: Duration = Duration::from_millis(200);
 pub struct CellInput {
     objects: Arc<Manifest>,
     by_batch: Vec<Vec<Unit>>,
-    is_overheard: bool,
     /// This box has lost so much of what it kept that fetching it again would hold up the job.
     has_lost_too_much: bool,
 }
 
-/// What one call of the map takes: some chunks of one batch, one input and one layer. All boxes cut a batch alike.
+/// What one call of the map takes: some chunks of one batch and one input. All boxes cut a batch alike.
 #[derive(Default)]
 pub struct Unit {
     input: u16,
-    pub layer: u32,
     /// Each chunk's object in the manifest, and its number there.
     chunks: Vec<(u32, u32)>,
     pub bytes: u64,
@@ -64,11 +62,20 @@ pub struct MapOutput {
 }
 
 impl MapOutput {
+    pub fn of_standing(stage: Arc<dyn Stage>, has_slots: bool, units: Vec<Mapping>) -> Self {
+        Self { stage, has_slots: Some(has_slots), units }
+    }
+
+    /// It has no rows in the others.
+    pub fn slots(&self) -> Slots {
+        self.units.iter().fold(0, |slots, unit| slots | unit.slots)
+    }
+
     /// One stream or, with `parts`, a list of them. See [`Pull`].
-    pub fn page(&self, mut ranges: &[TokenRange], parts: &[u32], wanted: Slots) -> Outcome<Vec<u8>> {
+    pub fn page(&self, mut ranges: &[TokenRange], parts: &[u32]) -> Outcome<Vec<u8>> {
         let stream = |ranges| {
             let mut out = Vec::new();
-            self.stream(ranges, wanted, &mut out).map(|()| out)
+            self.stream(ranges, &mut out).map(|()| out)
         };
         if parts.is_empty() {
             return Ok(stream(ranges)?);
@@ -80,8 +87,8 @@ impl MapOutput {
         Ok(wire::encode(&parts.iter().map(&mut part).collect::<Outcome<Vec<_>>>()?).into())
     }
 
-    /// Only a standing stage's streams are split, and leave slots out.
-    pub fn stream(&self, ranges: &[TokenRange], wanted: Slots, out: &mut Vec<u8>) -> Result<(), EngineError> {
+    /// Only a standing stage's streams are split.
+    pub fn stream(&self, ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<(), EngineError> {
         let units_with =
             |slots: Slots| Vec::from_iter(self.units.iter().filter(|it| it.slots & slots != 0).map(|it| &*it.output));
         let Some(has_slots) = self.has_slots else {
@@ -91,7 +98,7 @@ impl MapOutput {
                 self.stage.stream(&units_with(Slots::MAX), ranges, out)
             };
         };
-        slots::each(self.units.iter().fold(0, |slots, unit| slots | unit.slots) & wanted).try_for_each(|slot| {
+        slots::each(self.slots()).try_for_each(|slot| {
             let (units, slots) = (units_with(1 << slot), if has_slots { 1 << slot } else { Slots::MAX });
             slots::write_piece(slot, out, |out| self.stage.stream_slots(&units, ranges, slots, out))
         })
@@ -129,31 +136,6 @@ impl StageState {
         Ok(batches.iter().map(|&batch| (batch, output_of(batch))).collect())
     }
 
-    /// The map output of those of these layers of which this box still has every object as it overheard it, and the other layers.
-    pub async fn overheard_layers(&self, cell: u16, layers: Option<Vec<u32>>) -> Outcome<(MapOutput, Vec<u32>)> {
-        let (standing, input, stage) = (self.standing()?, self.input(cell, None).await?, self.engine().await?);
-        let (mut units, mut lacking) = (Vec::new(), Vec::new());
-        for layer in layers.unwrap_or_else(|| input.entries().iter().map(|it| it.layer).unique().collect()) {
-            let mapped = |it: &Entry| self.caches.overheard.get((standing.key, it.input, it.object.digest))?.mapped();
-            match input.entries().iter().filter(|it| it.layer == layer).map(mapped).collect::<Option<Vec<_>>>() {
-                Some(mappings) => units.extend(mappings),
-                None => lacking.push(layer),
-            }
-        }
-        Ok((MapOutput { stage: stage.clone(), has_slots: Some(standing.has_slots), units }, lacking))
-    }
-
-    /// Whether this box can map the batch without asking another for its chunks.
-    pub fn holds(&self, cell: u16, input: &CellInput, batch: u32, member: u8) -> bool {
-        match self.spec.standing.as_ref().filter(|_| input.is_overheard) {
-            Some(standing) => {
-                let Entry { input, object, .. } = &input.objects[batch as usize];
-                self.caches.overheard.get((standing.key, *input, object.digest)).is_some()
-            }
-            None => self.batches(cell).is_held_by(batch, member),
-        }
-    }
-
     async fn mapping_of(&self, stage: &Arc<dyn Stage>, input: &CellInput, unit: &Unit) -> Outcome<Mapping> {
         let Some(standing) = &self.spec.standing else {
             return unit
@@ -162,17 +144,11 @@ impl StageState {
                 .await
                 .cloned();
         };
-        if input.is_overheard {
-            let key = (standing.key, unit.input, input.objects[unit.chunks[0].0 as usize].object.digest);
-            let heard =
-                self.caches.overheard.get(key).ok_or_else(|| Failure::of_box("the box has not overheard a file"))?;
-            return Ok(heard.map(&self.env.cpu, stage.clone(), unit.input, standing.has_slots).await?);
-        }
         let cached = || {
             self.caches.maps.get_or_map(input.key_of(standing, unit), self.map_unit(stage, input, unit, Arc::default()))
         };
-        // A round's waves all need the same output, but a history must leave the cache free to evict it.
-        if self.is_history() { cached().await } else { unit.mapped.get_or_try_init(cached).await.cloned() }
+        // A wave needs all its output at once, but a count of the whole input must leave the cache free to evict it.
+        if standing.charter.is_none() { cached().await } else { unit.mapped.get_or_try_init(cached).await.cloned() }
     }
 
     async fn map_unit(
@@ -239,30 +215,16 @@ impl StageState {
 }
 
 impl CellInput {
-    pub fn new(env: &Env, batches: &Batches, dealing: Dealing, objects: Manifest) -> Self {
-        let (mut by_batch, is_overheard) =
-            (Vec::from_iter(batches.all().map(|_| Vec::<Unit>::new())), dealing == Dealing::Overheard);
-        for (number, entry @ &Entry { input, layer, ref object, .. }) in (0..).zip(&objects) {
-            if is_overheard {
-                let chunks = vec![(number, 0)];
-                by_batch[number as usize].push(Unit {
-                    input,
-                    layer,
-                    chunks,
-                    bytes: object.bytes,
-                    ..Default::default()
-                });
-                continue;
-            }
+    pub fn new(env: &Env, batches: &Batches, objects: Manifest) -> Self {
+        let mut by_batch = Vec::from_iter(batches.all().map(|_| Vec::<Unit>::new()));
+        for (number, entry @ &Entry { input, ref object, .. }) in (0..).zip(&objects) {
             let chunk_bytes = object.bytes.div_ceil(object.chunks.max(1).into());
             for (chunk, batch) in (0..).zip(batches.of_chunks(object, entry.held_mask())) {
                 let units = &mut by_batch[batch as usize];
                 if units.last().is_none_or(|it| {
-                    (it.input, it.layer) != (input, layer)
-                        || it.bytes + chunk_bytes > UNIT_BYTES_MAX
-                        || it.chunks.len() >= UNIT_CHUNKS_MAX
+                    it.input != input || it.bytes + chunk_bytes > UNIT_BYTES_MAX || it.chunks.len() >= UNIT_CHUNKS_MAX
                 }) {
-                    units.push(Unit { input, layer, ..Default::default() });
+                    units.push(Unit { input, ..Default::default() });
                 }
                 let unit = units.last_mut().expect("just made sure");
                 unit.chunks.push((number, chunk));
@@ -274,15 +236,15 @@ impl CellInput {
         let kept_bytes: u64 = kept.clone().map(|object| object.bytes).sum();
         let lost_bytes: u64 = kept.filter(|object| !env.vault.has(object.id)).map(|object| object.bytes).sum();
         let has_lost_too_much = lost_bytes > LOST_BYTES_MAX && lost_bytes * 100 > kept_bytes * LOST_PERCENT_MAX;
-        Self { objects: Arc::new(objects), by_batch, is_overheard, has_lost_too_much }
+        Self { objects: Arc::new(objects), by_batch, has_lost_too_much }
     }
 
     pub fn units(&self, batches: &[u32]) -> Vec<&Unit> {
         batches.iter().flat_map(|&batch| &self.by_batch[batch as usize]).collect()
     }
 
-    pub fn entries(&self) -> &[Entry] {
-        &self.objects
+    pub fn contents(&self) -> Contents {
+        self.objects.iter().map(Entry::contents).sum()
     }
 
     pub fn check_fit(&self) -> Outcome<()> {

@@ -21,33 +21,28 @@ mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use xorcast_model::{Cpu, Digest, JobError, JobStats, NodeId, Output, wire};
 use xorcast_net::Class;
-use xorcast_vault::Broadcast;
 
 use self::lease::{LEASE, Verdicts};
 use self::stage::{Progress, StageState};
-use self::standing::Caches;
 pub(crate) use self::standing::bundles::fetch as fetch_bundle;
-pub use self::standing::{CHECKPOINT_BYTES_MAX, OVERHEARD_OBJECTS_MAX, overheard_bytes_max};
+use self::standing::{Caches, overheard_bytes_max};
+pub(crate) use self::standing::{Standing, kept_bytes_max};
 use self::suspension::Suspensions;
 pub(crate) use self::task::CancelOnDrop;
 use self::wave::Waves;
-use crate::coordinator::{self, Milestones, Phase, Registry, Standings};
+use crate::coordinator::{self, Led, Milestones, Phase, Registry};
 use crate::protocol::*;
 use crate::{Env, JobSpec};
 
-/// Beyond the airtime of all cells' orders, which have up to so many bytes for each box.
-const INTRODUCTION_WAIT_MAX: Duration = Duration::from_millis(400);
-const ORDER_BYTES_PER_BOX: u64 = 400;
 const REDUCES_AT_ONCE_MAX: usize = 4;
 
 #[derive(Clone)]
@@ -57,13 +52,13 @@ pub(crate) struct Shared {
     pub env: Env,
     pub registry: Registry,
     pub milestones: Milestones,
-    pub standings: Standings,
+    pub led: Led,
+    pub standings: standing::Standings,
     caches: Arc<Caches>,
     stages: Mutex<BTreeMap<Digest, Arc<StageState>>>,
     suspensions: Suspensions,
     /// Many requests may find a stage unknown at once. One asks for it.
     describing: tokio::sync::Mutex<()>,
-    has_new_stage: Notify,
     verdicts: Verdicts,
     outbox: reports::Outbox,
     waves: Waves,
@@ -83,13 +78,13 @@ impl Worker {
         let shared = Arc::new(Shared {
             suspensions: Suspensions::new(&env.resources.scratch, reduces_at_once, stop.clone()),
             caches: Caches::new(&env.resources.scratch),
-            standings: Standings::default(),
+            led: Led::default(),
+            standings: Default::default(),
             env,
             registry: Registry::default(),
             milestones: Milestones::default(),
             stages: Mutex::default(),
             describing: Default::default(),
-            has_new_stage: Notify::new(),
             verdicts: Verdicts::default(),
             outbox: Default::default(),
             waves: Waves::default(),
@@ -102,24 +97,12 @@ impl Worker {
         shared.serve(|worker, _, request| delegate::end_wave(worker, request));
         shared.serve(|worker, _, request| serve::prepare(worker, request));
         shared.serve(|worker, _, request| serve::pull(worker, request));
-        shared.serve(|worker, _, request| serve::pull_overheard(worker, request));
         shared.serve(|worker, _, request| serve::repair(worker, request));
         shared.serve(|worker, _, request| task::store(worker, request));
-        shared.serve(|worker, _, request| standing::update::serve(worker, request));
-        shared.serve(async |worker: Arc<Shared>, _, checkpoint| worker.keep_checkpoint(checkpoint));
-        shared.serve(async |worker: Arc<Shared>, _, TakeOver(coordinator)| Ok(worker.follow(coordinator)));
-        shared.serve(async |worker: Arc<Shared>, _, FetchCheckpoint(key)| {
-            worker.caches.checkpoints.content(key).ok_or_else(|| Failure::of_box("the box has no checkpoint"))
-        });
-        shared.serve(|worker, _, request| standing::cell::serve(worker, request));
+        standing::serve(&shared);
         shared.serve(async |worker: Arc<Shared>, _, Vouch(stage)| Ok(worker.vouch(stage).await));
-        shared.serve(async |worker: Arc<Shared>, _, request| worker.meet(&request).await.map(drop));
         shared.serve(|worker, _, request| imports::import(worker, request));
         shared.serve(|worker, _, request| imports::receive(worker, request));
-        shared.serve(|worker, _, request| standing::bundles::receive(worker, request));
-        shared.serve(async |worker: Arc<Shared>, _, FetchBundle(id)| worker.caches.bundles.content(id));
-        shared.serve(|worker, _, request| standing::writing::write_part(worker, request));
-        shared.serve(|worker, _, request| standing::writing::pull(worker, request));
         shared.serve(async |worker: Arc<Shared>, _, place| {
             worker.milestones.note(place);
             Ok(())
@@ -138,7 +121,9 @@ impl Worker {
         });
         shared.serve(async |worker: Arc<Shared>, _, ended| worker.registry.report(ended).await);
         shared.serve(reports::pass_on);
-        shared.serve(async |worker: Arc<Shared>, _, request: Describe| worker.registry.describe(&request));
+        shared.serve(async |worker: Arc<Shared>, _, request: Describe| {
+            worker.registry.describe(&request).or_else(|failure| worker.describe_layer(&request).ok_or(failure))
+        });
         shared.serve(async |worker: Arc<Shared>, _, release| {
             match release {
                 Release::Ended(job) => worker.forget(job).await,
@@ -148,11 +133,6 @@ impl Worker {
         });
         let worker = shared.clone();
         shared.env.link.on_spray(PACKETS, move |from, packet| worker.waves.deliver(from, &packet));
-        let (worker, runtime) = (Arc::downgrade(&shared), tokio::runtime::Handle::current());
-        shared.env.vault.overhear(move |broadcast| {
-            let _runtime = runtime.enter();
-            worker.upgrade().inspect(|worker| worker.overhear(&broadcast));
-        });
         let cpu = shared.env.cpu.clone();
         Self(shared, cpu)
     }
@@ -182,9 +162,8 @@ impl Worker {
         self.0.ask_for_milestone(job, heirs).await;
     }
 
-    /// Does now what the input so far allows, so that the next job of the series has less to do. It may be dropped at any
-    /// time. Says whether it has left some of that input for another round.
-    pub async fn round(&self, job: JobSpec) -> Result<bool, JobError> {
+    /// Does now what the input so far allows, so that the next job of the series has less to do. It may be dropped at any time.
+    pub async fn round(&self, job: JobSpec) -> Result<(), JobError> {
         let env = Env { cpu: self.1.clone(), ..self.0.env.clone() };
         coordinator::round(&self.0, &env, job).await.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
     }
@@ -201,28 +180,19 @@ impl Worker {
         bytes <= overheard_bytes_max(self.0.env.resources.scratch.budget().limit_bytes()) as u64
     }
 
-    pub fn has_lost_owner(&self, series: Digest) -> bool {
-        self.0.standings.has_lost_owner(series, |node| self.0.env.link.is_up(node))
-    }
-
     /// `None` unless the series borrows. It then has a round's work whenever this changes.
     pub fn lender_generation(&self, series: Digest) -> Option<u32> {
-        self.0.standings.lender_generation(series)
-    }
-
-    /// Adopts the series of this box's predecessors as coordinator. A job or round that comes first does so for its own.
-    pub async fn take_over(&self) {
-        self.0.take_over().await;
+        self.0.led.lender_generation(series)
     }
 
     /// Forgets every series, and leaves what the boxes keep to the next coordinator.
     pub fn step_down(&self) {
-        self.0.standings.clear();
+        self.0.led.clear();
     }
 
-    /// Frees what the other series keep, on every box.
-    pub fn retain_series(&self, is_wanted: impl Fn(&Digest) -> bool) {
-        self.0.standings.retain(is_wanted).into_iter().for_each(|key| self.release(key));
+    /// Frees what the other series keep, on every box. Their jobs then leave nothing behind.
+    pub fn retain_series(&self, wanted: &BTreeSet<Digest>) {
+        self.0.led.retain(wanted).into_iter().for_each(|key| self.release(key));
     }
 
     /// How far a job that this box coordinates has come.
@@ -248,11 +218,12 @@ impl Worker {
 
     /// Those whose map output and results this box still has.
     pub fn stages_kept(&self) -> usize {
-        self.0.stages.lock().len()
+        self.0.stages.lock().values().filter(|it| it.charter().is_none()).count() + self.0.standings.all().len()
     }
 
     pub fn shut_down(&self) {
         self.0.stop.cancel();
+        self.0.drop_standings(|_| true);
         self.0.drop_stages(|_| true);
     }
 }
@@ -283,34 +254,6 @@ impl Shared {
         timeout(LEASE, multicall_by_segment(link, &nodes, Class::Control, &release).count()).map(drop)
     }
 
-    /// Only for as long as this box has the stage, or nothing would free it.
-    fn keep_checkpoint(&self, checkpoint: Checkpoint) -> Outcome<()> {
-        let stages = self.stages.lock();
-        let has_stage = stages.values().any(|stage| stage.spec.job == checkpoint.label.key);
-        has_stage
-            .then(|| self.caches.checkpoints.keep(checkpoint))
-            .ok_or_else(|| Failure::of_box("the stage is unknown"))
-    }
-
-    fn follow(&self, coordinator: NodeId) -> Vec<CheckpointLabel> {
-        self.stages.lock().values().filter(|it| it.is_history()).for_each(|it| it.follow(coordinator));
-        self.caches.checkpoints.labels()
-    }
-
-    fn overhear(&self, broadcast: &Broadcast<'_>) {
-        for stage in self.stages.lock().values() {
-            let Some(standing) = &stage.spec.standing else { continue };
-            for &(input, _) in standing.topics.iter().filter(|(_, topic)| *topic == broadcast.topic) {
-                let heard =
-                    self.caches.overheard.add((standing.key, input, broadcast.digest), broadcast.chunks.to_vec());
-                let (mapper, has_slots) = (stage.clone(), standing.has_slots);
-                stage.spawn(async move {
-                    Outcome::Ok(heard.map(&mapper.env.cpu, mapper.engine().await?.clone(), input, has_slots).await?)
-                });
-            }
-        }
-    }
-
     fn suspend(&self, is_meant: impl Fn(&StageState) -> bool) {
         self.drop_stages(|stage| is_meant(stage) && stage.spec.standing.is_none())
             .into_iter()
@@ -318,6 +261,8 @@ impl Shared {
     }
 
     async fn forget(&self, job: Digest) {
+        self.drop_standings(|standing| standing.id == job);
+        self.standings.all().iter().for_each(|standing| standing.forget_job(job));
         self.drop_stages(|stage| stage.spec.job == job);
         self.suspensions.forget(job);
         self.milestones.take(job);
@@ -328,17 +273,8 @@ impl Shared {
         if let Some(stage) = self.known_stage(named) {
             return Ok(stage);
         }
-        if named.is_announced {
-            let link = &self.env.link;
-            let orders = link.airtime(
-                link.grid().segment_of(named.coordinator),
-                link.grid().members.len() as u64 * ORDER_BYTES_PER_BOX,
-            );
-            if let Ok(stage) =
-                timeout(INTRODUCTION_WAIT_MAX.mul_f64(link.slowness()) + orders, self.until_known(named)).await
-            {
-                return Ok(stage);
-            }
+        if let Some(stage) = self.standings.all().iter().find_map(|standing| standing.layer_by_stage(named.key)) {
+            return self.layer_stage(&stage).await;
         }
         let _turn = self.describing.lock().await;
         if let Some(stage) = self.known_stage(named) {
@@ -346,24 +282,6 @@ impl Shared {
         }
         let request = Describe { stage: named.key, part: StagePart::Spec };
         self.adopt_stage(named.coordinator, &call(&self.env.link, named.coordinator, Class::Plain, &request).await?)
-    }
-
-    async fn until_known(&self, named: StageRef) -> Arc<StageState> {
-        loop {
-            let change = self.has_new_stage.notified();
-            match self.known_stage(named) {
-                Some(stage) => return stage,
-                None => change.await,
-            }
-        }
-    }
-
-    async fn meet(self: &Arc<Self>, request: &Introduce) -> Outcome<Arc<StageState>> {
-        let stage = self.adopt_stage(request.coordinator, &request.spec)?;
-        if let Some((cell, manifest)) = &request.manifest {
-            stage.input(*cell, Some(manifest.clone())).await?;
-        }
-        Ok(stage)
     }
 
     fn known_stage(&self, named: StageRef) -> Option<Arc<StageState>> {
@@ -390,36 +308,43 @@ impl Shared {
 
     fn begin_stage(self: &Arc<Self>, named: StageRef, spec: StageSpec) -> Outcome<Arc<StageState>> {
         let progress = match &spec.standing {
-            Some(standing) if spec.lender.is_some() && standing.borrower.is_none() => {
-                Progress::new(&spec, &self.env.resources.scratch, Vec::new())
-            }
-            Some(standing) => Progress::new(&spec, &self.env.resources.scratch, Vec::new())
-                .with_engine(self.caches.engine(standing.key, standing.borrower)),
+            Some(_) => Progress::new(&spec, &self.env.resources.scratch, Vec::new()),
             None => self.suspensions.resume(&spec, named.key),
         };
-        let stage =
-            Arc::new(StageState::new(&self.env, named, spec, progress, self.caches.clone(), self.stop.child_token())?);
+        let stage = StageState::new(&self.env, named, spec, progress, self.caches.clone(), self.stop.child_token())?;
+        if let Some(charter) = stage.charter() {
+            let stage = Arc::new(stage.planned_by(self.standings.get(charter)?.planner.clone()));
+            self.stages.lock().insert(named.key, stage.clone());
+            stage.spawn(self.clone().drop_when_idle(named.key));
+            return Ok(stage);
+        }
+        let stage = Arc::new(stage);
         // The others are asked about only if they may be a job's leftovers.
         let others: Vec<_> =
             self.stages.lock().values().filter(|it| it.spec.standing.is_none()).map(|it| it.key).collect();
         self.stages.lock().insert(named.key, stage.clone());
-        self.has_new_stage.notify_waiters();
         self.drop_stages(|earlier| stage.supersedes(earlier));
         stage.spawn(self.clone().hold_lease(stage.clone()));
         stage.spawn(self.clone().drop_finished(others, named.coordinator));
         Ok(stage)
     }
 
-    fn drop_stages(&self, is_over: impl Fn(&StageState) -> bool) -> Vec<(Arc<StageState>, Progress)> {
+    fn drop_stages(&self, is_over: impl Fn(&Arc<StageState>) -> bool) -> Vec<(Arc<StageState>, Progress)> {
         let mut stages = self.stages.lock();
         let over = stages.extract_if(.., |_, stage| is_over(stage));
         let dropped: Vec<_> = over.filter_map(|(_, stage)| stage.stop().map(|progress| (stage, progress))).collect();
         if dropped.iter().any(|(stage, _)| stage.spec.standing.is_some()) {
-            let live: BTreeSet<_> =
-                stages.values().filter_map(|stage| Some(stage.spec.standing.as_ref()?.key)).collect();
-            self.caches.retain(|key| live.contains(key));
+            self.tidy_caches(&stages);
         }
         dropped
+    }
+
+    fn tidy_caches(&self, stages: &BTreeMap<Digest, Arc<StageState>>) {
+        let of_stages = stages.values().filter_map(|stage| Some(stage.spec.standing?.key));
+        let standings = self.standings.all();
+        let live =
+            BTreeSet::from_iter(standings.iter().flat_map(|it| [it.id, it.charter.standing.key]).chain(of_stages));
+        self.caches.retain(|key| live.contains(key));
     }
 }
 

@@ -1,16 +1,14 @@
 //! A box as a source of map output. These answers depend on no wave, so any box can give them at any time.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
-use xorcast_model::engine::{EngineError, SLOTS, Slots, Token};
+use xorcast_model::engine::{EngineError, SLOTS, Token};
 
 use super::Shared;
-use super::map::{CellInput, Unit};
 use super::seal::Seal;
 use super::stage::StageState;
 use crate::batches::Servers;
@@ -35,7 +33,7 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     input.check_fit()?;
     let (member, batches) = (stage.own_member(cell)?, stage.batches(cell));
     if !request.counts {
-        return learn_history(&stage, input, member);
+        return Ok(Prepared { ready: 1 << member, ..Default::default() });
     }
     let share = batches.share(member, Servers { usable, avoided: 0, turn: None });
     let (counted, mut rest): (Vec<_>, Vec<_>) = share.into_iter().partition(|&batch| batches.is_held_by(batch, member));
@@ -46,7 +44,8 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     let (ahead, (tell, told)) = (stage.clone(), oneshot::channel());
     stage.spawn(async move {
         let census = count(&ahead, cell, &counted).await;
-        if !ahead.spec.info.combines && census.as_ref().is_ok_and(|it| !is_sparse(it.bytes(), input_bytes)) {
+        let has_waves = !ahead.spec.info.combines && ahead.spec.standing.is_none();
+        if has_waves && census.as_ref().is_ok_and(|it| !is_sparse(it.bytes(), input_bytes)) {
             rest.extend(held);
         }
         drop(tell.send(census));
@@ -65,15 +64,6 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     Ok(Prepared { ready: 1 << member, census, counted_bytes: input_bytes, finished, excuse: None })
 }
 
-/// Plans the stage now, so that files can be mapped as they are overheard.
-fn learn_history(stage: &Arc<StageState>, input: &CellInput, member: u8) -> Outcome<Prepared> {
-    let (key, planner) = (stage.standing()?.key, stage.clone());
-    let covered: BTreeSet<_> = input.entries().iter().map(|entry| (key, entry.input, entry.object.digest)).collect();
-    stage.caches.overheard.cover(|object| covered.contains(object));
-    stage.spawn(async move { planner.engine().await.map(drop) });
-    Ok(Prepared { ready: 1 << member, ..Default::default() })
-}
-
 async fn count(stage: &StageState, cell: u16, batches: &[u32]) -> Outcome<Census> {
     let mapped = stage.map_batches(cell, batches).await?;
     // A standing stage deals whole blocks, since the later minutes of a key will be where its first was.
@@ -90,7 +80,7 @@ async fn count(stage: &StageState, cell: u16, batches: &[u32]) -> Outcome<Census
 }
 
 pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
-    let Pull { cell, ranges, parts, slots, first_unit, first_byte, .. } = request;
+    let Pull { cell, ranges, parts, first_unit, first_byte, .. } = request;
     let stage = worker.stage(request.stage).await?;
     let input = stage.input(cell, None).await?;
     if !request.insists {
@@ -100,8 +90,7 @@ pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
         Selection::List(batches) => batches,
         Selection::Share(servers) => stage.batches(cell).share(stage.own_member(cell)?, servers),
     };
-    let is_wanted = |unit: &&Unit| request.layers.as_ref().is_none_or(|layers| layers.contains(&unit.layer));
-    let mut units = Vec::from_iter(input.units(&batches).into_iter().filter(is_wanted).skip(first_unit as usize));
+    let mut units = Vec::from_iter(input.units(&batches).into_iter().skip(first_unit as usize));
     let mut room = if request.is_large { LARGE_PAGE_INPUT_BYTES_MAX } else { PAGE_INPUT_BYTES_MAX };
     let fitting = units.iter().take_while(|unit| room.checked_sub(unit.bytes).inspect(|&left| room = left).is_some());
     let on_page = fitting.count().max(1);
@@ -110,7 +99,7 @@ pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
 
     let (output, seal) = (stage.map(input, units).await?, Seal::new(stage.key, cell, &ranges));
     let cut = move || {
-        let mut stream = output.page(&ranges, &parts, slots)?;
+        let mut stream = output.page(&ranges, &parts)?;
         seal.close(first_unit, &mut stream, 0);
         stream.drain(..stream.len().min(first_byte as usize));
         let is_partial = stream.len() > REPLY_BYTES_MAX;
@@ -118,20 +107,7 @@ pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
             stream.truncate(REPLY_BYTES_MAX);
             stream.shrink_to_fit();
         }
-        Ok(Page { stream: stream.into(), next_unit, is_partial })
-    };
-    stage.env.cpu.brief(cut).await
-}
-
-pub async fn pull_overheard(worker: Arc<Shared>, request: PullOverheard) -> Outcome<OverheardRows> {
-    let PullOverheard { cell, ranges, parts, slots, .. } = request;
-    let stage = worker.stage(request.stage).await?;
-    let (output, lacking_layers) = stage.overheard_layers(cell, request.layers).await?;
-    let seal = Seal::new(stage.key, cell, &ranges);
-    let cut = move || {
-        let mut stream = output.page(&ranges, &parts, slots)?;
-        seal.close(0, &mut stream, 0);
-        Ok(OverheardRows { stream: stream.into(), lacking_layers })
+        Ok(Page { stream: stream.into(), slots: output.slots(), next_unit, is_partial })
     };
     stage.env.cpu.brief(cut).await
 }
@@ -147,7 +123,7 @@ pub async fn repair(worker: Arc<Shared>, request: Repair) -> Outcome<Bytes> {
         for of_one_batch in pieces.chunk_by(|a, b| a.0 == b.0) {
             let batch = of_one_batch[0].0;
             sealed.clear();
-            outputs[&batch].stream(&ranges, Slots::MAX, &mut sealed)?;
+            outputs[&batch].stream(&ranges, &mut sealed)?;
             seal.close(batch, &mut sealed, 0);
             for &(_, offset, bytes) in of_one_batch {
                 let piece = sealed.get(offset as usize..offset as usize + bytes as usize);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,7 +18,6 @@ use super::imports::Imports;
 use super::map::{CellInput, UNITS_MAPPED_AT_ONCE};
 use super::standing::Caches;
 use super::task::CancelOnDrop;
-use super::wave::Received;
 use super::window::PullWindow;
 use crate::Env;
 use crate::batches::{Batches, CellOutline};
@@ -43,18 +43,14 @@ pub struct StageState {
     pub pulls: PullWindow,
     /// The waves that this box began as their delegate, until the coordinator asks how they ended.
     pub endings: Mutex<BTreeMap<WaveId, oneshot::Receiver<Outcome<Drained>>>>,
-    /// What waves have brought for the updates that follow them.
-    pub deferred: Mutex<BTreeMap<WaveId, (WaveOrder, oneshot::Receiver<Received>)>>,
-    /// So that a second delegate gets the first one's answer.
-    pub updates: Mutex<BTreeMap<(WaveId, Reduce), Answer>>,
     pub imports: Imports,
     /// In a stage that writes the output from them.
     pub mapped_bundles: Mutex<BTreeMap<BundleId, MappedBundle>>,
     pub caches: Arc<Caches>,
     sides: Sides,
     lease: Mutex<(NodeId, Instant)>,
-    /// The coordinator from which another has taken over. Its delegates may still be at work.
-    deposed: Mutex<Option<NodeId>>,
+    /// The stage whose plan it uses, if it has no query of its own.
+    planner: Option<Arc<Self>>,
     engine: Arc<OnceCell<Arc<dyn Stage>>>,
     cells: Arc<[CellState]>,
     pub mapping: Semaphore,
@@ -63,7 +59,6 @@ pub struct StageState {
     wanted: Mutex<Option<Arc<CancelOnDrop>>>,
 }
 
-type Answer = Arc<OnceCell<Updated>>;
 type MappedBundle = Arc<OnceCell<Vec<Arc<dyn Mapped>>>>;
 type Sides = Arc<OnceLock<Vec<Side<Blob>>>>;
 type CellState = (OnceLock<Batches>, OnceCell<CellInput>);
@@ -95,10 +90,6 @@ impl Progress {
             cells,
             wanted,
         }
-    }
-
-    pub fn with_engine(self, engine: Arc<OnceCell<Arc<dyn Stage>>>) -> Self {
-        Self { engine, ..self }
     }
 
     pub fn has_sides(&self) -> bool {
@@ -156,13 +147,11 @@ impl StageState {
             working: RwLock::default(),
             pulls: PullWindow::new(),
             endings: Mutex::default(),
-            deferred: Mutex::default(),
-            updates: Mutex::default(),
             imports: Imports::default(),
             mapped_bundles: Mutex::default(),
             caches,
             lease: Mutex::new((named.coordinator, Instant::now())),
-            deposed: Mutex::default(),
+            planner: None,
             engine,
             cells,
             mapping: Semaphore::new(UNITS_MAPPED_AT_ONCE),
@@ -170,6 +159,10 @@ impl StageState {
             wanted: Mutex::new(Some(wanted)),
             spec,
         })
+    }
+
+    pub fn planned_by(self, planner: Arc<Self>) -> Self {
+        Self { planner: Some(planner), ..self }
     }
 
     /// `None` if it has been stopped before.
@@ -185,38 +178,27 @@ impl StageState {
         super::spawn_until(self.stop.clone(), work);
     }
 
-    pub fn standing(&self) -> Outcome<&StandingSpec> {
-        self.spec.standing.as_ref().ok_or_else(|| Failure::of_box("the stage is not a standing one"))
+    /// The standing stage that it is a layer of.
+    pub fn charter(&self) -> Option<CharterId> {
+        self.spec.standing?.charter
     }
 
-    /// A history lasts from round to round, and goes by its standing key in place of a job's.
-    pub fn is_history(&self) -> bool {
-        self.spec.standing.as_ref().is_some_and(|standing| standing.key == self.spec.job)
-    }
-
-    /// A job's stage takes the place of its earlier stages, and a history that of older ones.
+    /// A job's stage takes the place of its earlier stages.
     pub fn supersedes(&self, other: &Self) -> bool {
-        let age = |stage: &Self| {
-            (stage.spec.info.id, stage.spec.standing.as_ref().filter(|_| stage.is_history()).map(|it| it.generation))
-        };
-        self.spec.job == other.spec.job && age(other) < age(self)
+        self.spec.job == other.spec.job && other.spec.info.id < self.spec.info.id
     }
 
     pub fn lease(&self) -> (NodeId, Instant) {
         *self.lease.lock()
     }
 
-    pub fn renew_lease(&self, coordinator: NodeId) {
-        if *self.deposed.lock() != Some(coordinator) {
-            *self.lease.lock() = (coordinator, Instant::now());
-        }
+    /// Nothing has asked for it, and only the box's list of stages holds it.
+    pub fn is_idle_for(self: &Arc<Self>, time: Duration) -> bool {
+        Arc::strong_count(self) == 1 && self.lease().1.elapsed() >= time
     }
 
-    pub fn follow(&self, successor: NodeId) {
-        let (before, _) = std::mem::replace(&mut *self.lease.lock(), (successor, Instant::now()));
-        if before != successor {
-            *self.deposed.lock() = Some(before);
-        }
+    pub fn renew_lease(&self, coordinator: NodeId) {
+        *self.lease.lock() = (coordinator, Instant::now());
     }
 
     pub fn outline(&self, cell: u16) -> &CellOutline {
@@ -232,19 +214,13 @@ impl StageState {
     }
 
     pub async fn engine(&self) -> Outcome<&Arc<dyn Stage>> {
+        self.planner.as_deref().unwrap_or(self).own_engine().await
+    }
+
+    async fn own_engine(&self) -> Outcome<&Arc<dyn Stage>> {
         let plan = async || {
             let (env, info, lender) = (self.env.clone(), self.spec.info.clone(), self.spec.lender.clone());
-            let history = self.spec.standing.as_ref().and_then(|standing| standing.history);
-            let (query, sides) = match history.filter(|_| lender.is_none()) {
-                None => (self.spec.query.clone(), self.sides.get().expect("set at the start").clone()),
-                Some(stage) => {
-                    let spec =
-                        call(&env.link, self.lease().0, Class::Plain, &Describe { stage, part: StagePart::Spec })
-                            .await?;
-                    let StageSpec { query, sides, .. } = wire::decode_compressed(&spec)?;
-                    (query, keep_sides(sides, &env.resources.scratch)?)
-                }
-            };
+            let (query, sides) = (self.spec.query.clone(), self.sides.get().expect("set at the start").clone());
             let mut chunks = Vec::new();
             for side in sides {
                 chunks.push(match side {
@@ -277,12 +253,7 @@ impl StageState {
             };
             let manifest = manifest.strip_prefix(&*manifest_label(self.spec.input, cell));
             let manifest = manifest.expect("the manifest is this stage's and this cell's");
-            Ok(CellInput::new(
-                &self.env,
-                self.batches(cell),
-                self.outline(cell).dealing,
-                wire::decode_compressed(manifest)?,
-            ))
+            Ok(CellInput::new(&self.env, self.batches(cell), wire::decode_compressed(manifest)?))
         };
         self.cells[usize::from(cell)].1.get_or_try_init(load).await
     }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xorcast_coding::SideInformation;
-use xorcast_model::engine::Slots;
 
 use super::map::MapOutput;
 use super::seal::Seal;
@@ -76,7 +75,7 @@ impl Cutter {
         let (mut bytes, mut spans) = (Vec::with_capacity(expected_bytes + expected_bytes / 8), Vec::new());
         for &(task, batch) in streams {
             let start = bytes.len();
-            outputs[&batch].stream(&self.tasks[task].ranges, Slots::MAX, &mut bytes)?;
+            outputs[&batch].stream(&self.tasks[task].ranges, &mut bytes)?;
             self.seals[task].close(batch, &mut bytes, start);
             let end = u32::try_from(bytes.len()).map_err(|_| Failure::of_box("the wave is too large"))?;
             spans.push((batches.stream_number(task, batch), start as u32..end));

@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use xorcast_coding::Gap;
-use xorcast_model::engine::{Slots, TokenRange};
+use xorcast_model::engine::TokenRange;
 use xorcast_model::{Blob, NodeId};
 use xorcast_net::Class;
 use xorcast_vault::Purpose;
@@ -19,7 +19,6 @@ use xorcast_vault::Purpose;
 use super::gather::{Gatherer, Wanted};
 use super::seal::Seal;
 use super::stage::StageState;
-use super::standing::update;
 use super::wave::Received;
 use super::{Shared, reports};
 use crate::printing::print_if_large;
@@ -60,10 +59,6 @@ pub async fn run(
         let streams = collect(stage, &Gatherer::new(stage, &wanted), Some(order.cell), decode, &mut traffic).await;
         stage.imports.forget(order.id);
         let streams = streams?;
-        if stage.spec.standing.is_some() {
-            let founded = update::found(worker, stage, order.id, task, streams).await?;
-            return Ok(TaskResult { ranges: task.ranges.clone(), output: TaskOutput::Founded(founded), traffic });
-        }
         let finishing = finish(worker.clone(), stage.clone(), task.clone(), streams, traffic);
         worker.suspensions.see_through(stage, began, finishing).await
     };
@@ -98,8 +93,8 @@ pub async fn collect(
         if gatherer.wanted.maps_once {
             return gatherer.whole_cell(cell).await.inspect(|pulled| traffic.pulled_in_cell = bytes_of(pulled));
         }
-        let (input, member) = (stage.input(cell, None).await?, stage.own_member(cell)?);
-        let (held, lacking) = stage.batches(cell).all().partition(|&batch| stage.holds(cell, input, batch, member));
+        let (batches, member) = (stage.batches(cell), stage.own_member(cell)?);
+        let (held, lacking) = batches.all().partition(|&batch| batches.is_held_by(batch, member));
         let getting = async {
             let (decoded, lacking) = decode(lacking, traffic).await?;
             Ok((decoded, gatherer.batches(cell, lacking).await?))
@@ -120,7 +115,7 @@ async fn take_imported(
     wanted: &Wanted,
     mut cells: Vec<u16>,
 ) -> Outcome<(Option<Blob>, Vec<u16>)> {
-    if stage.imports.is_empty() || wanted.slots != Slots::MAX || wanted.layers.is_some() {
+    if stage.imports.is_empty() {
         return Ok((None, cells));
     }
     let (shared, ranges) = (stage.clone(), wanted.ranges.clone());

@@ -22,7 +22,6 @@ struct Open {
     verb: &'static str,
     rng: StdRng,
     always_overhears: bool,
-    is_hurried: bool,
     rows_per_file: usize,
 }
 
@@ -33,7 +32,6 @@ impl Open {
             verb,
             rng: StdRng::seed_from_u64(2),
             always_overhears: false,
-            is_hurried: false,
             rows_per_file: ROWS_PER_FILE,
         }
     }
@@ -60,7 +58,8 @@ impl Open {
             topics: [("t".to_owned(), Digest::of(b"topic"))].into(),
             origins: self.cluster.boxes.len(),
             always_overhears: self.always_overhears,
-            is_hurried: self.is_hurried,
+            lasts: Duration::from_secs(900),
+            ..Default::default()
         };
         let key = Digest::of(&self.rng.random::<[u8; 8]>());
         JobSpec { key, series: Some(series), ..self.cluster.job(self.verb, Shuffle::Coded) }
@@ -84,7 +83,7 @@ impl Open {
         self.cluster.check(0, verb, spec).await
     }
 
-    async fn try_round(&mut self) -> Result<bool, JobError> {
+    async fn try_round(&mut self) -> Result<(), JobError> {
         let (spec, worker) = (self.spec(), &self.cluster.boxes[0].worker);
         let key = spec.key;
         let outcome = timeout(Duration::from_secs(120), worker.round(spec)).await.expect("the round hangs");
@@ -93,7 +92,7 @@ impl Open {
     }
 
     async fn round(&mut self) {
-        while self.try_round().await.unwrap() {}
+        self.try_round().await.unwrap();
     }
 
     /// Three rounds, and then one more file from each box.
@@ -167,14 +166,76 @@ async fn every_kind_of_stage_is_right_after_rounds_even_with_no_memory_to_keep_r
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_job_that_lacks_a_file_of_the_rounds_uses_none_of_their_work() {
+async fn a_withdrawn_file_costs_only_its_layer() {
     let mut open = Open::start(SETUP, "group").await;
     open.fill().await;
+    open.job().await;
     open.cluster.objects.remove(0);
     open.cluster.rows.drain(..ROWS_PER_FILE);
+    assert_eq!(counted(&open.job().await, "reused"), 7 * 8 * ROWS_PER_FILE as u64 * 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_without_rounds_leaves_shares_for_its_revision() {
+    let mut open = Open::start(SETUP, "group").await;
     assert_eq!(counted(&open.job().await, "reused"), 0);
+    open.deliver([5], 2).await;
+    let stats = open.job().await;
+    assert!(
+        counted(&stats, "reused") == 16 * ROWS_PER_FILE as u64 * 12 && counted(&stats, "results_reduced") <= 2,
+        "{stats:#?}"
+    );
+}
+
+/// Of rows, on all segments.
+fn shuffled_bytes(cluster: &Cluster) -> u64 {
+    let by_class = cluster.network.grid().segments().into_iter().map(|it| cluster.network.traffic(it).by_class);
+    by_class.map(|it| it.coded + it.plain).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn to_leave_out_a_sixth_of_the_input_and_to_take_it_back_moves_few_rows_again() {
+    for is_dark in [false, true] {
+        let mut open = Open::start(Setup { segments: 6, keys_per_segment: 400, ..WIDE }, "group").await;
+        let before = shuffled_bytes(&open.cluster);
+        open.job().await;
+        let (first, all) = (shuffled_bytes(&open.cluster), (open.cluster.objects.clone(), open.cluster.rows.clone()));
+        open.cluster.objects.truncate(30);
+        open.cluster.rows.truncate(30 * WIDE.rows_per_box);
+        (30..36).filter(|_| is_dark).for_each(|node| open.cluster.network.pause(NodeId(node)));
+        open.job().await;
+        let second = shuffled_bytes(&open.cluster);
+        (30..36).filter(|_| is_dark).for_each(|node| open.cluster.network.resume(NodeId(node)));
+        sleep(Duration::from_secs(3)).await;
+        (open.cluster.objects, open.cluster.rows) = all;
+        assert_eq!(counted(&open.job().await, "results_reduced"), 0);
+        let again = [second - first, shuffled_bytes(&open.cluster) - second];
+        assert!(again.iter().all(|bytes| bytes * 4 < first - before), "{again:?} of {}", first - before);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_that_is_lost_with_its_whole_segment_costs_no_round() {
+    let mut open = Open::wide().await;
     open.round().await;
-    assert!(counted(&open.job().await, "reused") > 0);
+    sleep(Duration::from_secs(1)).await;
+    (0..6).for_each(|node| open.cluster.kill(node));
+    let files = std::mem::take(&mut open.cluster.objects).into_iter().enumerate();
+    let mut rows = std::mem::take(&mut open.cluster.rows).into_iter();
+    for (place, object) in files {
+        let rows = Vec::from_iter(rows.by_ref().take(if place < 30 { WIDE.rows_per_box } else { open.rows_per_file }));
+        if place % 30 >= 6 {
+            open.cluster.objects.push(object);
+            open.cluster.rows.extend(rows);
+        }
+    }
+    let spec = open.spec();
+    let stats = open.cluster.check(20, "group", spec).await;
+    assert_eq!(
+        ["reused", "shuffle_sent"].map(|name| counted(&stats, name)),
+        [open.cluster.rows.len() as u64 * 12, 0],
+        "{stats:#?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -247,7 +308,7 @@ async fn rounds_that_are_cut_short_or_lose_boxes_and_packets_leave_the_answer_ri
             ..Default::default()
         });
         for step in 0..6 {
-            open.is_hurried = rng.random_bool(0.5);
+            open.always_overhears = rng.random_bool(0.5);
             let cut_at = Instant::now() + Duration::from_millis(rng.random_range(0..400));
             _ = tokio::time::timeout_at(cut_at, open.try_round()).await;
             if step % 2 == 0 {
@@ -270,10 +331,9 @@ async fn a_new_coordinator_builds_on_the_rounds_of_one_that_is_lost() {
         let (spec, cluster) = (open.spec(), &open.cluster);
         _ = timeout(Duration::from_millis(5), cluster.boxes[0].worker.coordinate(spec.clone())).await;
         cluster.kill(0);
-        cluster.boxes[successor].worker.take_over().await;
         sleep(Duration::from_secs(pause_s)).await;
         let (stats, round_bytes) = (cluster.check(successor, "group", spec).await, 16 * ROWS_PER_FILE as u64 * 12);
-        assert_eq!(counted(&stats, "reused"), 3 * round_bytes, "{stats:#?}");
+        assert!(counted(&stats, "reused") >= 3 * round_bytes, "{stats:#?}");
         assert!(
             counted(&stats, "rebuilt") < round_bytes / 2,
             "only the lost box's rows, for {successor} after {pause_s} s: {stats:#?}"
@@ -302,13 +362,12 @@ async fn a_stand_in_finds_every_earlier_row_of_the_minutes_that_are_touched() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_hurried_round_leaves_the_job_nothing_to_rebuild() {
+async fn a_round_that_loses_owners_leaves_the_job_nothing_to_rebuild() {
     let mut open = Open::start(SETUP, "group").await;
     open.fill().await;
     // In every slot of every share.
     open.deliver(0..16, 50_000).await;
     [3, 12].into_iter().for_each(|node| open.cluster.kill(node));
-    open.is_hurried = true;
     open.round().await;
     open.deliver([5], 800).await;
     let stats = open.job().await;
@@ -336,13 +395,13 @@ async fn other_queries_reduce_the_kept_rows_and_leave_them_as_they_were() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rows_that_a_job_has_not_pinned_are_not_borrowed() {
+async fn a_borrower_leaves_out_the_rows_that_it_has_not_pinned() {
     let mut open = Open::start(SETUP, "group").await;
     open.fill().await;
     open.job().await;
     open.cluster.objects.pop();
     open.cluster.rows.truncate(open.cluster.rows.len() - ROWS_PER_FILE);
-    assert_eq!(counted(&open.cluster.run("combine").await, "reused"), 0);
+    assert_eq!(counted(&open.cluster.run("combine").await, "reused"), 7 * 8 * ROWS_PER_FILE as u64 * 12);
 }
 
 #[tokio::test(start_paused = true)]
@@ -399,7 +458,7 @@ async fn a_later_schedule_reduces_settled_minutes_in_rounds_and_misses_no_change
         }
         let stats = open.later_job(if event == "other query" { "rekey" } else { "combine" }).await;
         let [reused, reduced] = ["results_reused", "results_reduced"].map(|name| counted(&stats, name));
-        let is_afresh = ["withdrawal", "other query"].contains(&event);
+        let is_afresh = event == "other query";
         assert!(if is_afresh { reused == 0 } else { reused > reduced }, "{event}: {stats:#?}");
     }
 }
@@ -439,7 +498,7 @@ async fn a_round_and_a_job_call_each_cell_once_and_cells_call_each_other_once() 
     open.deliver(0..30, 300).await;
     open.job().await;
     let count = |services: &[u8]| calls.lock().iter().filter(|it| services.contains(it)).count();
-    let (cell_updates, share_updates, pulls) = (count(&[26]), count(&[45]), count(&[31, 54]));
+    let (cell_updates, share_updates, pulls) = (count(&[26]), count(&[45]), count(&[30, 31, 54]));
     assert_eq!((cell_updates, share_updates, pulls), (2 * 4, 0, 2 * 5 * 4));
 }
 

@@ -20,7 +20,7 @@ use xorcast_model::{JobError, NodeId, Scratch};
 use xorcast_net::{Class, Incarnation, Lateness, Link, Watches};
 
 use self::machine::{Action, Event, Finished, Machine, Peers, Settings};
-use self::waves::reducers;
+pub(super) use self::waves::reducers;
 use super::bets::Room;
 use super::ledger::{Kept, TaskId};
 use super::outline::Outlined;
@@ -94,11 +94,7 @@ pub async fn run(
     }
     let output_bytes = prepared.iter().map(|cell| cell.census.bytes()).sum();
     let maps_once = info.combines || is_sparse(output_bytes, outlined.input_bytes());
-    let shape = match &outlined.standing {
-        _ if info.writes_output => Shape::OneForEachTask,
-        Some(standing) if standing.has_slots => Shape::Blocks,
-        _ => Shape::Tokens,
-    };
+    let shape = if info.writes_output { Shape::OneForEachTask } else { Shape::Tokens };
     let settled = slot.take().map(|it| it.ledger.into_settled()).unwrap_or_default();
     let (ledger, adopted) = open_ledger(settled, prepared, &reducers, &batches, shape, covered, scratch)?;
     timeline.count("tasks_adopted", adopted as u64);
@@ -199,7 +195,7 @@ impl Driver<'_, '_> {
             Action::Enter(phase) => self.timeline.enter(phase),
             Action::Note { kind, nodes, detail } => self.timeline.note(kind, nodes, detail),
             Action::Count(name, count) => self.timeline.count(name, count),
-            Action::CountTask(traffic) => self.timeline.add_task(&traffic),
+            Action::CountTask(traffic) => self.timeline.add_tasks(1, &traffic),
             Action::CountWave(Load { sent_bytes, delivered_bytes }) => {
                 self.timeline.add_bytes("shuffle_sent", sent_bytes);
                 self.timeline.add_bytes("shuffle_delivered", delivered_bytes);

@@ -1,73 +1,38 @@
 //! Lets a job reduce the rows that another series keeps, so that queries with one key share one shuffle.
 //!
-//! A borrower changes nothing of the lender's. It works on a copy of the shares, and the owners reduce their rows with its plan.
-//! A schedule keeps those results. Its rounds follow the lender's, and reduce each slot once its rows have stopped coming.
+//! A borrower gives the lender's order with its own plan. The cells keep a schedule's results as they do the lender's. Its rounds
+//! follow the lender's, and reduce each slot once its rows have stopped coming.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use xorcast_model::engine::{Lender, Plan, Reuse, Slots, Source, StageInfo, Step, TokenRange};
+use xorcast_model::engine::{Lender, Plan, Source, StageInfo, Step, TokenRange};
 use xorcast_model::{Digest, wire};
 
-use super::judging::sizes_of;
-use super::shares::{Share, Shares};
-use super::{Candidate, Standing, StandingId, Standings, bytes_of, is_worth_adding};
+use super::led::{Led, LedStage, StandingId};
+use super::orders::Call;
 use crate::Series;
-use crate::coordinator::Run;
+use crate::batches::Dealing;
 use crate::coordinator::ledger::Kept;
+use crate::coordinator::{Run, Work, bets, outline};
 use crate::protocol::*;
 
-/// A guess at how late rows come. A wrong one costs only time.
-const UNSETTLED_MINUTES: u32 = 3;
-
-/// Another series' stage, whose history is all part of this job's input.
-pub(in crate::coordinator) struct Loan {
-    lender: StandingId,
-    standing: Standing,
-    spec: StandingSpec,
-    history_bytes: u64,
-    new: Manifest,
-}
+/// Another series' stage, whose input is mostly this job's.
+pub(in crate::coordinator) struct Loan(Arc<LedStage>);
 
 /// What a series has made of its lender's rows.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub(super) struct Borrowed {
     lender: StandingId,
-    /// Of the lender's key, and the borrower's plan and side inputs.
-    fingerprint: Digest,
-    /// The results reflect so many layers of the lender's history, which have this digest.
-    layers: (usize, Digest),
-    /// But not in these slots.
-    put_off: Slots,
+    /// As in [`Borrower`].
+    key: Digest,
     /// `None` if they are too large to keep.
-    results: Option<BTreeMap<Vec<TokenRange>, SlotResults>>,
+    result_bytes: Option<u64>,
 }
 
-impl Borrowed {
-    fn of(lender: StandingId, fingerprint: Digest, shares: &Shares, put_off: Slots) -> Self {
-        let (count, is_small) = (shares.layer_slots.len(), !sizes_of(shares).have_large_results(1));
-        let results = |share: &Share| Some((share.ranges.clone(), share.results.clone()?.loose));
-        let results = is_small.then(|| shares.all().iter().filter_map(results).collect());
-        Self { lender, fingerprint, layers: (count, shares.digest_of_layers(count)), put_off, results }
-    }
-
-    /// `None` if the lender's history does not begin with what the results reflect.
-    fn stale_slots(&self, shares: &Shares) -> Option<Slots> {
-        let (count, digest) = self.layers;
-        let later = shares.layer_slots.get(count..).filter(|_| shares.digest_of_layers(count) == digest)?;
-        Some(later.iter().fold(self.put_off, |all, slots| all | slots))
-    }
-}
-
-/// The slots that the next files will probably touch again: the newest minutes of the last ones.
-fn unsettled_slots(shares: &Shares) -> Slots {
-    shares.layer_slots.last().map_or(0, |slots| slots & !(slots >> UNSETTLED_MINUTES))
-}
-
-impl Standings {
+impl Led {
     pub fn lender_generation(&self, series: Digest) -> Option<u32> {
-        let lender = self.borrowed.lock().get(&series).filter(|it| it.results.is_some())?.lender;
-        Some(self.known.lock().get(&lender)?.generation)
+        let lender = self.borrowed.lock().get(&series).filter(|it| it.result_bytes.is_some())?.lender;
+        Some(self.all().get(&lender)?.standing.notes.lock().rounds)
     }
 }
 
@@ -82,7 +47,10 @@ impl Run<'_> {
         // Rounds make for a sooner result, so the first schedule never gives them up.
         let prefers_own = match own {
             Some(_) if self.is_round => !self.env.cpu.is_background(),
-            Some(series) => !self.worker.standing_stages(series).await.is_empty(),
+            Some(series) => {
+                self.inherit(series).await;
+                !self.worker.led.stages_of(series).is_empty()
+            }
             None => false,
         };
         if prefers_own {
@@ -90,11 +58,11 @@ impl Run<'_> {
         }
         // The job that goes first may be the lender's, which adds the last files.
         self.until_resumed().await;
-        let others = self.worker.standings.known.lock().clone().into_iter();
-        for (id, standing) in others.filter(|((series, _), _)| Some(*series) != own) {
-            let Some(history) = &standing.history else { continue };
-            let StageSpec { query, info, sides, standing: spec, .. } = wire::decode_compressed(&history.spec)?;
-            let Some(loan) = spec.and_then(|spec| self.loan(id, standing, spec, &info)) else { continue };
+        for (_, led) in self.worker.led.all().into_iter().filter(|((series, _), _)| Some(*series) != own) {
+            if !self.is_near(&led) {
+                continue;
+            }
+            let StageSpec { query, info, sides, .. } = wire::decode_compressed(&led.standing.charter.spec)?;
             let (planner, lender) = (plan.clone(), Lender { query, info });
             let replan = move || {
                 let plan = planner.borrowing(&lender)?;
@@ -107,85 +75,72 @@ impl Run<'_> {
                 shared.map(|(it, side)| (it.clone(), side.digest())).unzip();
             if self.sides(&sources).await?.iter().map(Side::digest).eq(digests) {
                 self.lender = Some(lender);
-                if let Some(own) = own.filter(|_| self.is_round) {
-                    for key in self.worker.standings.give_up(|series| *series != own) {
-                        self.worker.spawn(self.worker.tell_all(Release::Ended(key)));
-                    }
-                }
-                return Ok(Some((plan, loan)));
+                self.give_up(|(series, _)| self.is_round && Some(*series) == own);
+                return Ok(Some((plan, Loan(led))));
             }
         }
         Ok(None)
     }
 
-    fn loan(&self, lender: StandingId, standing: Standing, spec: StandingSpec, info: &StageInfo) -> Option<Loan> {
-        let [source @ Source::Table(_)] = &info.inputs[..] else { return None };
-        let entry = |object| Entry { input: 0, layer: 0, object, lacking: 0 };
-        let input = self.datasets.get(source)?.objects.iter().cloned().map(entry).collect();
-        let (history, new) = standing.shares.split(&input)?;
+    /// Whether the job's input and the lender's have most in common.
+    fn is_near(&self, led: &LedStage) -> bool {
+        let [source @ Source::Table(_)] = &led.standing.planner.spec.info.inputs[..] else { return false };
+        let objects = self.datasets.get(source).into_iter().flat_map(|it| it.objects.iter().cloned());
+        let Some(all) = self.sources(&objects.map(|object| Entry { input: 0, object, lacking: 0 }).collect()) else {
+            return false;
+        };
+        let ((new, gone), told) = (all.beyond(led), led.told.lock().values().map(Vec::len).sum::<usize>());
         // The lender's own rounds will catch up. But a job would shuffle what is new whole, where it might have combined it.
-        let is_near = bytes_of(&new) <= bytes_of(&history) && is_worth_adding(&history, &new);
-        let loan = Loan { lender, standing, spec, history_bytes: bytes_of(&history), new };
-        (!history.is_empty() && (is_near || self.is_round)).then_some(loan)
+        gone * 2 < told && (self.is_round || new.bytes() * 2 <= all.bytes())
     }
 
     /// The results for the lender's shares. The ordinary stage must do any that are lost. A round takes in no new files.
     pub(in crate::coordinator) async fn borrow(
         &mut self,
-        Loan { lender, mut standing, spec, history_bytes, new }: Loan,
+        Loan(led): Loan,
         plan: &Arc<dyn Plan>,
         info: &StageInfo,
         sides: &[Side],
+        inputs: &Manifest,
     ) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
-        let new = if self.is_round { Manifest::new() } else { new };
+        let Some(sources) = self.sources(inputs) else { return Ok(Vec::new()) };
         let (planner, asked, own) = (plan.clone(), info.clone(), self.job.series.as_ref().map(|series| series.name));
-        let reuse = self.env.cpu.brief(move || own.and_then(|_| planner.reuse(&asked))).await;
-        let mut stage = Candidate {
-            series: Series {
-                name: lender.0,
-                topics: Default::default(),
-                origins: standing.origins,
-                always_overhears: false,
-                is_hurried: false,
-            },
-            reuse: Reuse {
-                fingerprint: reuse.as_ref().map_or(standing.fingerprint, |it| it.fingerprint),
-                has_slots: spec.has_slots,
-                is_map_light: true,
-            },
-            plan: None,
-            borrower: None,
-            info,
-            sides,
-            inputs: &new,
-            zone_rules: self.env.engine.zone_rules(),
-        };
-        let fingerprint = Digest::of(&wire::encode(&(standing.key, stage.fingerprint())));
-        stage.borrower = reuse.is_some().then_some(fingerprint);
+        let reuse = own.zip(self.env.cpu.brief(move || own.and_then(|_| planner.reuse(&asked))).await);
+        let Charter { series, stage, standing, .. } = led.standing.charter;
+        let lasting = reuse.map(|(own, reuse)| {
+            self.key_of(own, Digest::of(&wire::encode(&(led.standing.id, reuse.fingerprint))), info, sides)
+        });
+        let work = Work { job: lasting.unwrap_or(self.job.key), ..self.work_on(info, sides) };
+        let spec = outline(self.env, work, &Manifest::new(), Some(standing), Dealing::Whole).spec;
+        let key = lasting.unwrap_or_else(|| Digest::of(&spec));
 
-        let keeper = own.filter(|_| spec.has_slots && reuse.is_some_and(|it| it.has_slots));
-        let known = keeper.and_then(|own| self.worker.standings.borrowed.lock().get(&own).cloned());
-        let known = known.filter(|it| it.fingerprint == fingerprint);
-        let put_off = if self.is_round { unsettled_slots(&standing.shares) } else { 0 };
-        match known.and_then(|it| Some((it.stale_slots(&standing.shares)?, it.results))) {
-            // Until there are some results, nothing says that they are small.
-            Some((stale, Some(results))) if self.is_round || results.values().any(|it| !it.is_empty()) => {
-                standing.shares.replace_results(results, stale, put_off);
-            }
-            None if self.is_round && keeper.is_some() => standing.shares.replace_results(BTreeMap::new(), 0, put_off),
+        let keeper = reuse.filter(|it| standing.has_slots && it.1.has_slots).map(|it| it.0);
+        let known =
+            keeper.and_then(|own| self.worker.led.borrowed.lock().get(&own).copied()).filter(|it| it.key == key);
+        let reduce = match known.map(|it| it.result_bytes) {
+            Some(Some(_)) | None if self.is_round && keeper.is_some() => Reduce::Settled,
             _ if self.is_round => return Ok(Vec::new()),
-            _ => standing.shares.forget_results(),
+            // Until there are some results, nothing says that they are small.
+            Some(Some(1..)) => Reduce::Changed,
+            _ => Reduce::Whole,
+        };
+        let call = Call {
+            reduce,
+            returned_bytes_max: if self.is_round { 0 } else { u64::MAX },
+            borrower: Some(Borrower { key, spec }),
+            is_as_told: self.is_round,
+            ..Call::of(&Series::default())
+        };
+        let mut reaped = self.order(&led, &sources, call).await?;
+        if let Some(own) = keeper.filter(|_| reduce != Reduce::Whole) {
+            let result_bytes = (!reaped.are_too_large).then_some(reaped.result_bytes);
+            let sizes = bets::Shares { bytes: std::mem::take(&mut reaped.share_bytes), result_bytes };
+            let result_bytes = result_bytes.filter(|_| !sizes.have_large_results(1));
+            self.worker.led.borrowed.lock().insert(own, Borrowed { lender: (series, stage), key, result_bytes });
         }
-        let is_by_slot = !standing.shares.are_results_large;
-        self.timeline.add_bytes("reused", history_bytes);
-        let outputs = self.update(&stage, &mut standing, &new).await?.outputs;
-        if let Some(own) = keeper.filter(|_| is_by_slot && new.is_empty()) {
-            self.worker
-                .standings
-                .borrowed
-                .lock()
-                .insert(own, Borrowed::of(lender, fingerprint, &standing.shares, put_off));
+        if !self.is_round {
+            reaped.outputs.extend(self.fetch_bundles(&reaped.bundles).await?);
         }
-        self.keep_outputs(&standing.shares, outputs)
+        Ok(reaped.outputs)
     }
 }

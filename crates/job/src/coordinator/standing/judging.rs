@@ -4,29 +4,21 @@ use std::sync::Arc;
 
 use xorcast_model::engine::{Plan, StageId, StageInfo};
 
-use super::StandingId;
-use super::shares::Shares;
 use crate::coordinator::ledger::Kept;
-use crate::coordinator::{Run, Tried, bets};
-use crate::protocol::Release;
+use crate::coordinator::{Run, Tried};
 
 impl Run<'_> {
-    fn standing_id(&self, info: &StageInfo) -> Option<StandingId> {
-        Some((self.job.series.as_ref()?.name, info.id))
-    }
-
     /// The plan without the bets that the series' standing stages do without.
     pub(in crate::coordinator) async fn as_rounds_left_it(&self, plan: Arc<dyn Plan>) -> Arc<dyn Plan> {
         let Some(series) = &self.job.series else { return plan };
-        self.worker.standing_stages(series.name).await.into_iter().fold(plan, |plan, id| plan.losing(id))
+        self.inherit(series.name).await;
+        self.worker.led.stages_of(series.name).into_iter().fold(plan, |plan, id| plan.losing(id))
     }
 
     /// Whether rounds run the stage, or have.
-    pub(in crate::coordinator) async fn has_rounds(&self, info: &StageInfo) -> bool {
-        let Some(id) = self.standing_id(info).filter(|_| info.may_stand() && self.lender.is_none()) else {
-            return false;
-        };
-        self.is_round || self.worker.standing(id).await.is_some()
+    pub(in crate::coordinator) fn has_rounds(&self, info: &StageInfo) -> bool {
+        let may_stand = self.job.series.is_some() && info.may_stand() && self.lender.is_none();
+        may_stand && (self.is_round || self.led_stage(info).is_some())
     }
 
     /// The plan to go on with. A round also frees what the boxes keep of the stage.
@@ -36,11 +28,9 @@ impl Run<'_> {
         info: &StageInfo,
         bet: StageId,
     ) -> Arc<dyn Plan> {
-        if let Some(id) = self.standing_id(info).filter(|_| self.is_round) {
+        if let Some(series) = self.job.series.as_ref().filter(|_| self.is_round || self.has_founded) {
             tracing::info!(?info.bets, bet, "the rounds start again with another key");
-            if let Some(standing) = self.worker.standings.known.lock().remove(&id) {
-                self.worker.spawn(self.worker.tell_all(Release::Ended(standing.key)));
-            }
+            self.give_up(|id| *id == (series.name, info.id));
         }
         self.steps.lost_bets.push(bet);
         plan.losing(bet)
@@ -48,10 +38,8 @@ impl Run<'_> {
 
     /// A job only passes its outputs on.
     pub(in crate::coordinator) fn judge_round(&self, info: &StageInfo, outputs: Option<Vec<Kept>>) -> Tried {
-        let mut known = self.worker.standings.known.lock();
-        let standing = self.standing_id(info).filter(|_| self.is_round).and_then(|id| known.get_mut(&id));
-        let Some(standing) = standing else { return Tried::Ran(outputs) };
-        let (sizes, boxes) = (sizes_of(&standing.shares), self.env.link.grid().members.len() as u64);
+        let Some(led) = self.led_stage(info).filter(|_| self.is_round) else { return Tried::Ran(outputs) };
+        let (sizes, boxes) = (led.sizes(), self.env.link.grid().members.len() as u64);
         // Another key means shuffling all rows so far again.
         let has_time = self.job.series.as_ref().is_some_and(|series| !series.is_hurried);
         if info.bets.small_results != 0 && sizes.have_large_results(self.room.growth) && has_time {
@@ -62,14 +50,9 @@ impl Run<'_> {
         }
         // Those that the tasks can print need never come here.
         if info.bets.prints != 0 && sizes.have_large_results(1) {
-            standing.shares.forget_results();
+            led.standing.notes.lock().are_results_large = true;
             return Tried::Ran(None);
         }
         Tried::Ran(outputs)
     }
-}
-
-pub(super) fn sizes_of(shares: &Shares) -> bets::Shares {
-    let result_bytes = (!shares.are_results_large).then(|| shares.result_bytes());
-    bets::Shares { bytes: shares.all().iter().map(|share| share.bytes).collect(), result_bytes }
 }

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -11,11 +12,8 @@ use xorcast_model::engine::{Plan, StageInfo, Token, TokenRange};
 use xorcast_model::{JobError, NodeId, wire};
 use xorcast_net::Class;
 
-use super::Candidate;
-use super::shares::Shares;
 use crate::attempts::{Attempt, Finish, Race, delegation};
 use crate::batches::Dealing;
-use crate::coordinator::buckets::is_exact_cover;
 use crate::coordinator::ledger::Kept;
 use crate::coordinator::outline::outline;
 use crate::coordinator::{FETCHES_AT_ONCE, Phase, Run, prepare};
@@ -34,48 +32,41 @@ const PART_BYTES_MIN: u64 = 64 << 10;
 const WRITERS_MAX: usize = 32;
 const HOLDERS_NAMED: usize = 3;
 
-/// A cell's results after an increment.
+/// A crew's results.
 pub struct Located {
     pub summary: BundleSummary,
     /// It has them for sure, and the other members soon will.
     pub delegate: NodeId,
     pub members: Vec<NodeId>,
+    /// If the delegate has sent them along.
+    pub content: Option<Bytes>,
     /// Of the shares whose results they are.
     pub ranges: Vec<TokenRange>,
 }
 
 impl Run<'_> {
-    /// Only a round moves them there.
-    pub(super) async fn keeps_results_in_cells(&self, stage: &Candidate<'_>, shares: &Shares, cells: usize) -> bool {
-        if shares.are_results_large || shares.are_bundled() {
-            return !shares.are_results_large;
-        }
-        let (link, bytes) = (&self.env.link, shares.result_bytes());
+    /// The stage that writes the output from where the results are, if they are too much for the coordinator's segment.
+    pub(super) async fn writer_for(
+        &self,
+        plan: &Arc<dyn Plan>,
+        info: &StageInfo,
+        bytes: u64,
+        cells: usize,
+    ) -> Option<StageInfo> {
+        let (link, plan, info) = (&self.env.link, plan.clone(), info.clone());
         let is_much =
             bytes > CENTRAL_BYTES_MAX || link.airtime(link.grid().segment_of(link.id()), bytes) > CENTRAL_AIRTIME_MAX;
-        self.is_round && is_much && cells >= CELLS_MIN && self.writer_after(stage).await.is_some()
+        (is_much && cells >= CELLS_MIN).then_some(())?;
+        self.env.cpu.planning(move || plan.writer_after(&info)).await
     }
 
-    async fn writer_after(&self, stage: &Candidate<'_>) -> Option<(Arc<dyn Plan>, StageInfo)> {
-        let (plan, info) = (stage.plan?.clone(), stage.info.clone());
-        self.env.cpu.planning(move || plan.writer_after(&info).map(|writer| (plan, writer))).await
-    }
-
-    /// The whole output if these are all the results, and nothing fails. Otherwise the results themselves.
-    pub(super) async fn use_bundles(
-        &mut self,
-        stage: &Candidate<'_>,
-        bundles: Vec<Located>,
-    ) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
-        if is_exact_cover(bundles.iter().flat_map(|it| &it.ranges).copied().collect())
-            && let Some((plan, writer)) = self.writer_after(stage).await
-            && let Some(written) = self.write(plan, writer, &bundles).await?
-        {
-            return Ok(vec![(vec![TokenRange::ALL], Kept::Output(written))]);
-        }
+    pub(super) async fn fetch_bundles(&self, bundles: &[Located]) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
         let fetch = async |located: &Located| {
             let lost = || JobError::Unavailable { reason: "a cell's results are lost".to_owned(), nodes: Vec::new() };
-            let content = fetch_bundle(&self.env.link, located.summary.id, self.holders(located)).await;
+            let content = match located.content.clone() {
+                None => fetch_bundle(&self.env.link, located.summary.id, self.holders(located)).await,
+                content => content,
+            };
             let (content, scratch) = (content.ok_or_else(|| Failure::Job(lost()))?, self.scratch.clone());
             let keep = move || {
                 let slots =
@@ -91,7 +82,8 @@ impl Run<'_> {
         [located.delegate].into_iter().chain(delegation(&self.env.link, &located.members).neighbours).unique().collect()
     }
 
-    async fn write(
+    /// The whole output, unless something fails. The bundles must have all results.
+    pub(super) async fn write(
         &mut self,
         plan: Arc<dyn Plan>,
         info: StageInfo,
@@ -121,7 +113,7 @@ impl Run<'_> {
         let first_token = |part: usize| ((part as u64) << Token::BITS) / parts as u64;
         let ask = |Attempt { work, node }, _: &_| {
             let request = WritePart {
-                introduction: Introduce { coordinator: link.id(), spec: outlined.spec.clone(), manifest: None },
+                introduction: Introduce { coordinator: link.id(), spec: outlined.spec.clone() },
                 range: TokenRange { first: first_token(work) as Token, last: (first_token(work + 1) - 1) as Token },
                 bundles: sources.clone(),
             };

@@ -1,43 +1,92 @@
-//! Results that would be too much for the coordinator's segment stay in their cells. After each increment the delegate bundles
-//! them, and every member keeps a copy. A bundle is named by its content, and a lost one is reduced again.
+//! Results stay in their cells. After each order the delegate bundles them, and every member keeps a copy, with the input that
+//! they are of. So an old bundle is as right as a new one, and only leaves more to do. A lost one is reduced again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use futures::StreamExt;
+use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::time::timeout;
 use xorcast_model::engine::Slots;
-use xorcast_model::{Digest, NodeId, wire};
+use xorcast_model::{Digest, NodeId, SegmentId, wire};
 use xorcast_net::{Class, Link};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::attempts::{Attempt, Race, delegation};
+use super::state::Standing;
+use crate::attempts::{Attempt, Race};
+use crate::contents::Contents;
 use crate::protocol::*;
 use crate::worker::Shared;
-use crate::worker::stage::StageState;
 
 /// Of one that a round makes, before compression. Each round multicasts it whole.
 const ROUND_BUNDLE_BYTES_MAX: usize = 4 << 20;
 /// Of all that a box keeps, apart from the newest.
 const KEPT_BYTES_MAX: usize = 12 << 20;
 const SAMPLE_BYTES_WANTED: usize = 600;
-const DELIVERY_TIME_MAX: Duration = Duration::from_secs(20);
+/// For each plan and crew. A job that takes a segment back in finds its results in an older one.
+const VERSIONS_MAX: usize = 3;
 
-/// Oldest first.
+/// Newest first.
 #[derive(Default)]
 pub struct Bundles(Mutex<VecDeque<(BundleId, KeepBundle)>>);
 
 impl Bundles {
     pub fn keep(&self, new: KeepBundle) {
-        let (id, mut kept) = (BundleId::of(&new.content), self.0.lock());
-        kept.retain(|(known, it)| it.key != new.key || *known != id && it.generation >= new.oldest_generation);
-        while kept.iter().map(|(_, it)| it.content.len()).sum::<usize>() > KEPT_BYTES_MAX {
-            kept.pop_front();
-        }
-        kept.push_back((id, new));
+        let (id, mut kept, mut versions, mut bytes) = (BundleId::of(&new.content), self.0.lock(), 1, 0);
+        kept.retain(|(known, it)| {
+            let is_rival = (it.charter, it.plan, it.crew) == (new.charter, new.plan, new.crew);
+            if is_rival && (versions == VERSIONS_MAX || (*known, &it.input) == (id, &new.input)) {
+                return false;
+            }
+            (versions, bytes) = (versions + usize::from(is_rival), bytes + it.content.len());
+            bytes <= KEPT_BYTES_MAX
+        });
+        kept.push_front((id, new));
+    }
+
+    fn of_crew<T>(&self, charter: CharterId, crew: u16, pick: impl FnMut(&KeepBundle) -> Option<T>) -> Vec<T> {
+        self.0
+            .lock()
+            .iter()
+            .map(|it| &it.1)
+            .filter(|it| (it.charter, it.crew) == (charter, crew))
+            .filter_map(pick)
+            .collect()
+    }
+
+    /// The one whose input differs from this in the fewest segments. A whole reduce uses no results, so any plan's will do.
+    pub fn nearest(&self, task: &Task, crew: u16, input: &Input) -> Option<KeepBundle> {
+        let differences = |it: &KeepBundle| {
+            it.input.keys().merge(input.keys()).dedup().filter(|&s| it.input.get(s) != input.get(s)).count()
+        };
+        self.of_crew(task.charter, crew, |it| {
+            (it.plan == task.plan || task.reduce == Reduce::Whole).then(|| it.clone())
+        })
+        .into_iter()
+        .min_by_key(differences)
+    }
+
+    /// The boxes that had the crew's rows last.
+    pub fn owners(&self, charter: CharterId, crew: u16) -> Vec<NodeId> {
+        self.of_crew(charter, crew, |it| Some(it.shares.iter().map(|it| it.owner).collect()))
+            .into_iter()
+            .next()
+            .unwrap_or_default()
+    }
+
+    /// Those of this segment that the crew has taken in.
+    pub fn inputs(&self, charter: CharterId, crew: u16, segment: SegmentId) -> Vec<Contents> {
+        self.of_crew(charter, crew, |it| it.input.get(&segment).copied())
+    }
+
+    /// For each plan and crew.
+    pub fn newest(&self, charter: CharterId) -> Vec<KeepBundle> {
+        let kept = self.0.lock();
+        kept.iter()
+            .map(|it| &it.1)
+            .filter(|it| it.charter == charter)
+            .unique_by(|it| (it.plan, it.crew))
+            .cloned()
+            .collect()
     }
 
     pub fn content(&self, id: BundleId) -> Outcome<Bytes> {
@@ -46,7 +95,7 @@ impl Bundles {
     }
 
     pub fn retain(&self, is_live: impl Fn(&Digest) -> bool) {
-        self.0.lock().retain(|(_, it)| is_live(&it.key));
+        self.0.lock().retain(|(_, it)| is_live(&it.charter));
     }
 }
 
@@ -60,77 +109,87 @@ pub async fn fetch(link: &Link, id: BundleId, holders: Vec<NodeId>) -> Option<By
     Some(finish.ok()?.done.pop()??.1)
 }
 
-/// What each share's results were before the increment. A share whose results cannot be had is told to reduce all its slots.
-pub async fn recall(stage: &StageState, order: &mut UpdateCell) -> Vec<SlotResults> {
-    let (link, mut opened) = (&stage.env.link, BTreeMap::new());
-    let named = order.shares.iter().flat_map(|share| &share.results).flat_map(|it| &it.bundled);
-    for id in BTreeSet::from_iter(named.map(|it| it.bundle)) {
-        let content = match stage.caches.bundles.content(id) {
-            Ok(content) => Some(content),
-            Err(_) => fetch(link, id, delegation(link, &order.members).neighbours).await,
-        };
-        let open = move || wire::decode_compressed::<Bundle>(&content?).ok();
-        opened.extend(stage.env.cpu.brief(open).await.map(|bundle| (id, bundle)));
-    }
-    let mut recall = |ShareResults { bundled, mut loose }| {
-        for Bundled { bundle, token, .. } in bundled {
-            for (slot, chunks) in opened.get_mut(&bundle)?.remove(&token)? {
-                loose.entry(slot).or_default().extend(chunks);
-            }
-        }
-        Some(loose)
-    };
-    let recall = |share: &mut ShareOrder| {
-        share.results.take().and_then(&mut recall).unwrap_or_else(|| {
-            share.reduce = Reduce::Touched { and: Slots::MAX };
-            SlotResults::new()
-        })
-    };
-    order.shares.iter_mut().map(recall).collect()
+/// Whether this box has all the results that the task asks for.
+pub fn are_current(worker: &Shared, task: &Task, crew: u16, input: &Input) -> bool {
+    let is_current = |it: KeepBundle| it.input == *input && it.shares.iter().all(|share| share.stale == 0);
+    task.reduce != Reduce::Whole && worker.caches.bundles.nearest(task, crew, input).is_some_and(is_current)
 }
 
-/// Puts the new results in the place of the old, and leaves in the answer only where they are.
+/// Puts the owners' results in the place of those in `base`. Without any, `base` is current.
 pub async fn bundle(
     worker: &Shared,
-    stage: &StageState,
-    order: &UpdateCell,
-    before: Vec<SlotResults>,
-    answer: &mut CellUpdated,
-) -> Outcome<()> {
-    let (standing, link) = (stage.standing()?, &worker.env.link);
-    let (mut bundle, mut places) = (Bundle::new(), Vec::new());
-    for ((share, mut results), done) in order.shares.iter().zip(before).zip(&mut answer.shares) {
-        let Some((_, Updated { output, .. })) = done else { continue };
-        let ShareOutput::BySlot(slots) = output else { continue };
-        let (token, reduced) = (share.ranges[0].first, replace_slots(&mut results, std::mem::take(slots)));
-        places.push((output, token, results.len() as u8, bytes_of_slots(&results), reduced));
-        bundle.insert(token, results);
-    }
-    let bytes: usize = places.iter().map(|place| place.3).sum();
-    if standing.is_round && bytes > ROUND_BUNDLE_BYTES_MAX {
-        places.into_iter().for_each(|(output, ..)| *output = ShareOutput::TooLarge);
-        return Ok(());
-    }
-    let is_sampled = !standing.is_round;
-    let seal = move || {
-        let (content, chunks) =
-            (wire::encode_compressed(&bundle), bundle.values().flat_map(BTreeMap::values).flatten());
-        let conflicting_rows = chunks.clone().map(|chunk| chunk.conflicting_rows).sum();
-        let sample = sample(chunks.filter(|_| is_sampled).map(|chunk| chunk.content.clone()).collect());
-        (BundleSummary { id: BundleId::of(&content), bytes: bytes as u64, conflicting_rows, sample }, content)
+    standing: &Standing,
+    task: &Task,
+    (crew, input): (u16, &Input),
+    base: Option<KeepBundle>,
+    updates: Option<Vec<Option<(NodeId, Updated)>>>,
+) -> Outcome<Reduced> {
+    let (shares, is_round, is_new) = (standing.crew(crew)?.shares.clone(), task.is_round, updates.is_some());
+    let join = move || {
+        let mut before: Bundle =
+            base.as_ref().map(|it| wire::decode_compressed(&it.content)).transpose()?.unwrap_or_default();
+        let unchanged = |it: &ShareLabel| {
+            let output = ShareOutput::BySlot { reduced: Vec::new(), stale: 0 };
+            Some((it.owner, Updated { output, bytes: it.bytes, traffic: TaskTraffic::default() }))
+        };
+        let updates = updates.unwrap_or_else(|| base.iter().flat_map(|it| &it.shares).map(unchanged).collect());
+        let (mut answer, mut bundle, mut labels) = (Reduced::default(), Bundle::new(), Vec::new());
+        for (share, update) in shares.iter().zip(updates) {
+            let mut label = ShareLabel { owner: share.owner, bytes: 0, stale: Slots::MAX };
+            let output = update.map(|(owner, Updated { output, bytes, traffic })| {
+                (label.owner, label.bytes, answer.traffic) = (owner, bytes, answer.traffic + traffic);
+                output
+            });
+            answer.fates.push(match output {
+                Some(ShareOutput::BySlot { reduced, stale }) => {
+                    let mut results = before.remove(&share.ranges[0].first).unwrap_or_default();
+                    let reduced = u64::from(replace_slots(&mut results, reduced));
+                    answer.results_reduced += reduced;
+                    answer.results_reused += results.len() as u64 - reduced;
+                    bundle.insert(share.ranges[0].first, results);
+                    label.stale = stale;
+                    if stale == 0 { Fate::Bundled } else { Fate::Unfinished }
+                }
+                Some(ShareOutput::Whole(output)) => {
+                    answer.results_reduced += 1;
+                    Fate::Whole(output)
+                }
+                Some(ShareOutput::TooLarge) => Fate::TooLarge,
+                Some(ShareOutput::Unknown) => Fate::Unfinished,
+                None => Fate::Failed,
+            });
+            answer.bytes.push(label.bytes);
+            labels.push(label);
+        }
+        if is_round && bundle.values().map(bytes_of_slots).sum::<usize>() > ROUND_BUNDLE_BYTES_MAX {
+            bundle.clear();
+            answer.fates.fill(Fate::TooLarge);
+            labels.iter_mut().for_each(|label| label.stale = Slots::MAX);
+        }
+        let content = base.filter(|_| !is_new).map_or_else(|| wire::encode_compressed(&bundle), |it| it.content);
+        answer.bundle = Some(summarize(&bundle, &content, !is_round));
+        answer.content = Some(content);
+        Outcome::Ok((answer, labels))
     };
-    let (summary, content) = stage.env.cpu.brief(seal).await;
-    for (output, token, slots, bytes, reduced) in places {
-        let place = Bundled { bundle: summary.id, token, slots, bytes: bytes as u32 };
-        *output = ShareOutput::Bundled { place, reduced };
+    let (answer, shares) = standing.planner.env.cpu.brief(join).await?;
+    if let Some(content) = answer.content.clone().filter(|_| is_new && task.reduce != Reduce::Whole) {
+        let request = KeepBundle { charter: standing.id, plan: task.plan, crew, input: input.clone(), shares, content };
+        let (link, mut others) = (&worker.env.link, worker.neighbours()?);
+        others.retain(|&it| it != link.id());
+        worker.see_out(multicall(link, &others, Class::Output, &request));
+        worker.caches.bundles.keep(request);
     }
-    let (key, generation, oldest_generation) = (standing.key, standing.generation, order.terms.oldest_generation);
-    let request = KeepBundle { key, generation, oldest_generation, content };
-    let others = Vec::from_iter(order.members.iter().copied().filter(|&it| it != link.id() && link.is_up(it)));
-    worker.spawn(timeout(DELIVERY_TIME_MAX, multicall(link, &others, Class::Output, &request).count()));
-    worker.caches.bundles.keep(request);
-    answer.bundle = Some(summary);
-    Ok(())
+    Ok(answer)
+}
+
+pub fn summarize(bundle: &Bundle, content: &Bytes, is_sampled: bool) -> BundleSummary {
+    let chunks = bundle.values().flat_map(BTreeMap::values).flatten();
+    BundleSummary {
+        id: BundleId::of(content),
+        bytes: bundle.values().map(bytes_of_slots).sum::<usize>() as u64,
+        conflicting_rows: chunks.clone().map(|chunk| chunk.conflicting_rows).sum(),
+        sample: sample(chunks.filter(|_| is_sampled).map(|chunk| chunk.content.clone()).collect()),
+    }
 }
 
 fn sample(mut chunks: Vec<Bytes>) -> Vec<Bytes> {
@@ -144,9 +203,17 @@ fn sample(mut chunks: Vec<Bytes>) -> Vec<Bytes> {
     chunks.into_iter().take_while(is_wanted).collect()
 }
 
-/// Only for as long as this box has the stage, or nothing would free it.
-pub async fn receive(worker: Arc<Shared>, request: KeepBundle) -> Outcome<()> {
-    let stages = worker.stages.lock();
-    let has_stage = stages.values().flat_map(|stage| &stage.spec.standing).any(|it| it.key == request.key);
-    has_stage.then(|| worker.caches.bundles.keep(request)).ok_or_else(|| Failure::of_box("the stage is unknown"))
+/// Only for as long as this box has the standing stage, or nothing would free it.
+pub fn receive(worker: &Shared, request: KeepBundle) -> Outcome<()> {
+    worker.standings.get(request.charter).map(|_| worker.caches.bundles.keep(request))
+}
+
+impl Shared {
+    /// Keeps results that no crew has made, so that writers can pull them.
+    pub fn keep_results(&self, charter: CharterId, job: Digest, bundle: &Bundle) -> BundleSummary {
+        let (content, (input, shares)) = (wire::encode_compressed(bundle), Default::default());
+        let summary = summarize(bundle, &content, true);
+        self.caches.bundles.keep(KeepBundle { charter, plan: job, crew: u16::MAX, input, shares, content });
+        summary
+    }
 }

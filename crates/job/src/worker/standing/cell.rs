@@ -1,79 +1,259 @@
-//! A delegate has its cell's shares take in some new files, and answers for all of them at once.
+//! A delegate carries out an order for its segment. It keeps nothing that another member lacks, so any member can take over.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join};
-use futures::{FutureExt, StreamExt};
+use futures::future::try_join;
+use xorcast_model::engine::Slots;
+use xorcast_model::{Digest, NodeId, Shuffle, wire};
 use xorcast_net::Class;
 
-use super::bundles;
-use crate::attempts::{Assignment, Attempt, Finish, Race, Tolerance};
-use crate::batches::Dealing;
+use super::layers::{OwnLayer, cut};
+use super::state::Standing;
+use super::{bundles, exchange, rows};
+use crate::attempts::{Assignment, Attempt, Finish, Race, Tolerance, delegation};
+use crate::contents::Contents;
+use crate::coordinator::as_held;
 use crate::protocol::*;
-use crate::worker::stage::StageState;
-use crate::worker::{Shared, delegate, imports};
+use crate::worker::imports::until_most_have;
+use crate::worker::{Shared, delegate};
 
-/// A job's stand-in costs a little air that is idle by then. A round has time, and moving a share for good costs all its rows.
-/// So does a stand-in that must reduce a share whole.
+/// A job's stand-in costs a little air that is idle by then. A round has time, and a stand-in that must reduce a share whole
+/// needs all its rows.
 const JOB_TOLERANCE: Tolerance = Tolerance { factor: 1.5, grace: Duration::from_millis(100) };
 const ROUND_TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs(1) };
-/// Of all the cell's shares together.
+/// Of all the crew's shares together.
 const RESULT_BYTES_MAX: usize = 24 << 20;
+/// A guess at how late rows come. A wrong one costs only time.
+const UNSETTLED_MINUTES: u32 = 3;
+/// A few files from each box are too new to have lost their copies, and to ask takes a call to every member.
+const FRESH_OBJECTS_PER_MEMBER: usize = 2;
+/// With more for each member, one that is left out of a wave would cost seconds of air.
+const SMALL_WAVE_BYTES_MAX: u64 = 3 << 20;
 
-pub async fn serve(worker: Arc<Shared>, mut order: UpdateCell) -> Outcome<CellUpdated> {
-    let (stage, link) = (worker.meet(&order.introduction).await?, &worker.env.link);
-    if is_too_costly_to_overhear(&stage, &order).await? {
-        let shares = vec![None; order.shares.len()];
-        return Ok(CellUpdated { shares, bundle: None, load: Load::default(), mishaps: Vec::new() });
+pub async fn serve(worker: Arc<Shared>, coordinator: NodeId, order: Order) -> Outcome<Answer> {
+    let Order { task, input, crew, listing, terms, briefing } = &order;
+    let (link, own, neighbours) = (&worker.env.link, worker.segment()?, worker.neighbours()?);
+    let informants = delegation(link, &neighbours).neighbours;
+    let standing =
+        match worker.standing_from(task.charter, if briefing.is_first { Vec::new() } else { informants.clone() }).await
+        {
+            Ok(standing) => standing,
+            Err(_) => worker.standing(task.charter, coordinator).await?,
+        };
+    worker.heed(&standing, briefing)?;
+    let (mut announce, mut done, mut unshuffled) = (Announce::of(&standing, briefing), Done::default(), Vec::new());
+    if let Some((listing, &whole)) = listing.as_ref().zip(input.get(&own)) {
+        let knows = |whole| standing.layerings.borrow().own_layering(own, whole).is_some();
+        if !knows(whole) && !knows(listing.base) {
+            worker.recall_from(standing.id, informants).await?;
+        }
+        let Some(layers) = layers_of(&worker, &standing, listing, whole, &mut announce, &mut done).await? else {
+            return Ok(Answer::ListAll);
+        };
+        if let Some(crew) = crew.filter(|&crew| standing.crew(crew).is_ok_and(|it| it.segment == own)) {
+            unshuffled = need_waves(&worker, &standing, crew, layers, terms).await;
+        }
     }
-    let others = Vec::from_iter(order.members.iter().copied().filter(|&it| it != link.id() && link.is_up(it)));
-    stage.spawn(multicall(link, &others, Class::Control, &order.introduction).count());
-    let before = if order.terms.bundles { Some(bundles::recall(&stage, &mut order).await) } else { None };
+    let others = Vec::from_iter(neighbours.into_iter().filter(|&it| it != link.id()));
+    let class = if announce.charter.is_some() { Class::Plain } else { Class::Control };
+    let mut replies = multicall(link, &others, class, &announce);
+    if briefing.is_first || briefing.borrower.is_some() || !unshuffled.is_empty() {
+        replies = until_most_have(replies, others.len()).await;
+    }
+    worker.see_out(replies);
 
-    let UpdateCell { shares, terms, .. } = &order;
-    let named = StageRef { key: stage.key, coordinator: order.introduction.coordinator, is_announced: true };
-    let wave_order = wave_order(&stage, named, &order);
-    let in_wave = wave_order.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
-    let wave = OptionFuture::from(wave_order.map(|it| exchange(worker.clone(), it))).shared();
-    let foreign_bytes = imports::foreign_bytes(shares.iter().map(|share| terms.new_bytes(share)), terms.foreign_share);
-    let import = import_order(&stage, named, &order, foreign_bytes);
-    // Imports come for all slots at once.
-    let early_slots = if import.is_some() { 0 } else { terms.early_slots };
-    let importing = OptionFuture::from(import.map(|it| imports::arrange(&stage, &order.members, it))).shared();
+    let Some(crew) = *crew else { return Ok(Answer::Done(Box::new(done))) };
+    // A box that has no part in a wave would pull all its rows.
+    let task = &Task { is_urgent: task.is_urgent && unshuffled.is_empty(), ..*task };
+    let (question, mut brought) = (question(task, crew, input), Brought::default());
+    if !bundles::are_current(&worker, task, crew, input) {
+        let shuffling = shuffle(&worker, &standing, task, crew, unshuffled, terms.shuffle);
+        (done.load, brought) =
+            try_join(shuffling, exchange::import(&worker, &standing, crew, input, task.is_urgent)).await?;
+    }
+    done.crew =
+        standing.reduces.to(question).get_or_try_init(|| reduce(&worker, &standing, task, crew, input)).await?.clone();
+    standing.reduces.forget(question);
+    done.crew.traffic.pulled_across += brought.bytes;
+    done.crew.content.take_if(|content| content.len() as u64 > terms.returned_bytes_max);
+    Ok(Answer::Done(Box::new(done)))
+}
+
+fn question(task: &Task, crew: u16, input: &Input) -> Digest {
+    Digest::of(&wire::encode(&(task.question(), crew, input)))
+}
+
+/// The layers of the segment's input, unless the listing's base is unknown. It cuts new ones from objects that are in none.
+async fn layers_of(
+    worker: &Arc<Shared>,
+    standing: &Standing,
+    listing: &Listing,
+    whole: Contents,
+    announce: &mut Announce,
+    done: &mut Done,
+) -> Outcome<Option<Vec<Arc<OwnLayer>>>> {
+    let (_turn, own) = (standing.cutting.lock().await, worker.segment()?);
+    let mut entries: Manifest = wire::decode_compressed(&listing.added)?;
+    let is_listed_whole = listing.base == Contents::default() && !entries.is_empty();
+    let known = standing.layerings.borrow().own_layering(own, whole).filter(|_| !is_listed_whole);
+    known.iter().for_each(|_| entries.clear());
+    let Some(mut layers) = known.or_else(|| standing.layerings.borrow().own_layering(own, listing.base)) else {
+        return Ok(None);
+    };
+    let (mut new, found) = (Vec::new(), standing.layerings.borrow().take_known(own, &mut entries));
+    for (layer, moved) in found {
+        new.extend(moved.as_ref().map(|entries| worker.make_layer(standing, entries)).transpose()?);
+        layers.push(layer);
+    }
+    done.reused_bytes = layers.iter().map(|it| it.bytes).sum();
+    if entries.len() > FRESH_OBJECTS_PER_MEMBER * worker.neighbours()?.len() {
+        entries = as_held(&worker.env, &entries).await;
+    }
+    for entries in cut(entries) {
+        let layer = worker.make_layer(standing, &entries)?;
+        if let Some(output) = worker.overheard(standing, &layer).await {
+            standing.learn(|known| known.narrow(layer.name, output.slots()));
+        }
+        new.push(layer.clone());
+        layers.push(layer);
+    }
+    let names = Vec::from_iter(layers.iter().map(|it| it.name));
+    if names.iter().copied().sum::<Contents>() != whole {
+        return Ok(None);
+    }
+    let layering = standing.layerings.borrow().with_slots(&names);
+    (announce.new_layers, announce.layering) = (new.iter().map(|it| it.sent.clone()).collect(), Some(layering.clone()));
+    new.extend(layers.into_iter().filter(|it| standing.layerings.borrow().own(it.name).is_none()));
+    worker.adopt_layering(standing, new, layering)?;
+    Ok(standing.layerings.borrow().own_layering(own, whole))
+}
+
+/// Those that the owners have neither taken in nor overheard.
+async fn need_waves(
+    worker: &Shared,
+    standing: &Standing,
+    crew: u16,
+    layers: Vec<Arc<OwnLayer>>,
+    terms: &Terms,
+) -> Vec<Arc<OwnLayer>> {
+    let Ok(own) = worker.segment() else { return Vec::new() };
+    let inputs = worker.caches.bundles.inputs(standing.id, crew, own);
+    let taken = BTreeSet::from_iter(
+        inputs.into_iter().filter_map(|it| standing.layerings.borrow().get(own, it)).flat_map(|it| it.to_vec()),
+    );
+    let mut needing = Vec::new();
+    for layer in layers.into_iter().filter(|it| !taken.contains(&it.name) && !standing.charter.maps_once) {
+        let is_overheard = terms.may_overhear && worker.overheard(standing, &layer).await.is_some();
+        needing.extend((!is_overheard && !standing.layerings.borrow().has_had_wave(layer.name)).then_some(layer));
+    }
+    needing
+}
+
+/// A round goes back to a share's own box, which has time to catch up. A job asks the box that had the rows last.
+fn owners(worker: &Shared, standing: &Standing, task: &Task, crew: u16) -> Outcome<Vec<NodeId>> {
+    let (link, own, Crew { segment, shares, .. }) = (&worker.env.link, worker.segment()?, standing.crew(crew)?);
+    let (hosts, last) = (Vec::from_iter(link.grid().nodes_on(own)), worker.caches.bundles.owners(standing.id, crew));
+    let owner = |(number, share): (usize, &Share)| {
+        let usual = if *segment == own { share.owner } else { hosts[(number + usize::from(crew)) % hosts.len()] };
+        let goes_back = task.is_round && link.is_up(usual) && !link.is_avoided(usual);
+        last.get(number)
+            .copied()
+            .filter(|last| !goes_back && hosts.contains(last) && link.is_up(*last))
+            .unwrap_or(usual)
+    };
+    Ok(shares.iter().enumerate().map(owner).collect())
+}
+
+/// Brings the owners their own segment's rows, with one wave for each layer. If that fails, they pull them.
+async fn shuffle(
+    worker: &Arc<Shared>,
+    standing: &Arc<Standing>,
+    task: &Task,
+    crew: u16,
+    layers: Vec<Arc<OwnLayer>>,
+    shuffle: Shuffle,
+) -> Outcome<Load> {
+    let (link, owners, mut load) = (&worker.env.link, owners(worker, standing, task, crew)?, Load::default());
+    for layer in layers {
+        let stage = worker.layer_stage(&layer).await?;
+        let Some((cell, outline)) = (0..).zip(&stage.spec.cells).find(|it| it.1.input_bytes > 0) else { continue };
+        let is_large = layer.bytes > SMALL_WAVE_BYTES_MAX * outline.cell.members.len() as u64;
+        let invited = outline.members_where(|node| if is_large { link.is_up(node) } else { link.keeps_pace(node) });
+        let (shares, mut tasks) = (standing.crew(crew)?, BTreeMap::new());
+        for (number, (share, &owner)) in (0..).zip(shares.shares.iter().zip(&owners)) {
+            let (bytes, member) = (rows::bytes_for_share(shares, number, layer.bytes), outline.member(owner));
+            if let Some(member) = member.filter(|&it| invited >> it & 1 == 1 && bytes <= SCHEDULED_TASK_BYTES_MAX) {
+                tasks.entry(member).or_insert(TaskOrder {
+                    member,
+                    ranges: share.ranges.clone(),
+                    bytes,
+                    is_scheduled: true,
+                });
+            }
+        }
+        let usable = (0..stage.spec.cells.len() as u16).map(|it| if it == cell { invited } else { 0 }).collect();
+        let (named, tasks) = (StageRef::new(stage.key, link.id()), tasks.into_values().collect());
+        let id = WaveId { attempt: worker.registry.next_attempt(link, stage.key), number: 0 };
+        let order = WaveOrder { stage: named, id, cell, shuffle, usable, maps_once: false, is_first: true, tasks };
+        let summary = delegate::begin_wave(worker.clone(), BeginWave(order)).await;
+        drop(
+            delegate::end_wave(worker.clone(), EndWave { stage: named, wave: id, cell, invited, senders: invited })
+                .await,
+        );
+        load = load + summary.map(|summary| summary.load).unwrap_or_default();
+        if standing.charter.standing.has_slots && standing.layerings.borrow().slots(layer.name) == Slots::MAX {
+            // To pull no rows shows which slots it has, and a stand-in can then do without it.
+            let (asker, asked, no_share) =
+                (worker.clone(), standing.clone(), Share { owner: link.id(), ranges: Vec::new(), bytes: 0 });
+            standing.planner.spawn(async move { rows::for_crew(&asker, &asked, &layer, &[no_share]).await });
+        }
+    }
+    Ok(load)
+}
+
+/// The slots that the next files will probably touch again: the newest minutes of the last ones.
+fn unsettled_slots(worker: &Shared, standing: &Standing) -> Outcome<Slots> {
+    let known = standing.layerings.borrow();
+    let slots = known.latest(worker.segment()?).1.last().map_or(0, |&layer| known.slots(layer));
+    Ok(if slots == Slots::MAX { slots } else { slots & !(slots >> UNSETTLED_MINUTES) })
+}
+
+async fn reduce(worker: &Arc<Shared>, standing: &Standing, task: &Task, crew: u16, input: &Input) -> Outcome<Reduced> {
+    let (link, shares, neighbours) = (&worker.env.link, &standing.crew(crew)?.shares, worker.neighbours()?);
+    let base = worker.caches.bundles.nearest(task, crew, input);
+    if bundles::are_current(worker, task, crew, input) {
+        return bundles::bundle(worker, standing, task, (crew, input), base, None).await;
+    }
+    let had = base.as_ref().map(|it| it.input.clone()).unwrap_or_default();
+    let had_of = |segment| had.get(segment).copied().unwrap_or_default();
+    let changed = had.keys().chain(input.keys()).filter(|&it| had.get(it) != input.get(it));
+    let before = Input::from_iter(changed.map(|segment| (*segment, had_of(segment))));
+    let put_off = if task.reduce == Reduce::Settled { unsettled_slots(worker, standing)? } else { 0 };
+
     let assignment =
-        |share: &ShareOrder| Assignment { owner: share.owner, neighbours: order.members.clone(), bytes: share.bytes };
+        |(owner, share): (_, &Share)| Assignment { owner, neighbours: neighbours.clone(), bytes: share.bytes };
     let race = Race {
         link,
-        assignments: shares.iter().map(assignment).collect(),
-        has_stand_ins: terms.has_stand_ins,
-        tolerance: if terms.is_patient { ROUND_TOLERANCE } else { JOB_TOLERANCE },
-        pings: terms.pings(),
-        is_input_alike: stage.outline(0).dealing == Dealing::Overheard,
+        assignments: owners(worker, standing, task, crew)?.into_iter().zip(shares).map(assignment).collect(),
+        has_stand_ins: true,
+        tolerance: if task.is_urgent { JOB_TOLERANCE } else { ROUND_TOLERANCE },
+        pings: task.is_urgent,
+        is_input_alike: true,
     };
     let room = &parking_lot::Mutex::new(RESULT_BYTES_MAX);
     let update = |Attempt { work, node }, stragglers: &BTreeSet<_>| {
-        let share = &shares[work];
-        let is_in_wave = node == share.owner && in_wave.iter().any(|task| task.ranges == share.ranges);
         let request = Update {
-            stage: named,
-            id: WaveId { number: share.number, ..order.id },
-            wave: is_in_wave.then_some(order.id),
-            ranges: share.ranges.clone(),
-            follows: if node == share.owner { share.follows.clone() } else { Vec::new() },
-            oldest_generation: terms.oldest_generation,
-            reduce: share.reduce,
-            early_slots,
-            new_bytes: terms.new_bytes(share),
-            past_bytes: share.bytes,
-            foreign_bytes,
-            maps_once: terms.maps_once,
+            task: *task,
+            share: ShareId { crew, number: work as u16 },
+            input: input.clone(),
+            before: before.clone(),
+            stale: base.as_ref().and_then(|it| it.shares.get(work)).map_or(Slots::MAX, |it| it.stale),
+            put_off,
             stragglers: stragglers.iter().copied().collect(),
         };
-        let coming = join(OptionFuture::from(is_in_wave.then(|| wave.clone())), importing.clone());
         async move {
-            coming.await;
             let (mut updated, mut room) = (call(link, node, Class::Control, &request).await?, room.lock());
             match room.checked_sub(updated.output.bytes()) {
                 Some(left) => *room = left,
@@ -83,66 +263,5 @@ pub async fn serve(worker: Arc<Shared>, mut order: UpdateCell) -> Outcome<CellUp
         }
     };
     let Finish { done, mishaps } = race.run(update).await?;
-    let load = wave.peek().copied().flatten().unwrap_or_default();
-    let mut answer = CellUpdated { shares: done, bundle: None, load, mishaps };
-    if let Some(before) = before.filter(|it| !it.is_empty()) {
-        bundles::bundle(&worker, &stage, &order, before, &mut answer).await?;
-    }
-    Ok(answer)
-}
-
-/// All members judge a file much alike, so the owners would ask each other for it in vain.
-async fn is_too_costly_to_overhear(stage: &StageState, order: &UpdateCell) -> Outcome<bool> {
-    let Some((cell, _)) = order.introduction.manifest else { return Ok(false) };
-    let (key, input) = (stage.standing()?.key, stage.input(cell, None).await?);
-    let is_costly = |it: &Entry| stage.caches.overheard.is_too_costly((key, it.input, it.object.digest));
-    Ok(stage.outline(cell).dealing == Dealing::Overheard && input.entries().iter().any(is_costly))
-}
-
-fn import_order(stage: &StageState, named: StageRef, order: &UpdateCell, foreign_bytes: u64) -> Option<Import> {
-    let UpdateCell { shares, terms, introduction, .. } = order;
-    let own_cell = introduction.manifest.as_ref().map(|&(cell, _)| cell);
-    imports::pay(stage, shares.len(), foreign_bytes, terms.maps_once).then(|| Import {
-        stage: named,
-        id: order.id,
-        cells: (0..stage.spec.cells.len() as u16).filter(|&cell| Some(cell) != own_cell).collect(),
-        tasks: shares.iter().map(|share| share.ranges.clone()).collect(),
-        receivers: order.members.clone(),
-        foreign_bytes,
-        maps_once: terms.maps_once,
-        was_overheard: terms.is_overhearing,
-        is_urgent: terms.pings(),
-    })
-}
-
-/// The wave that brings the owners their own cell's rows.
-fn wave_order(stage: &StageState, named: StageRef, order: &UpdateCell) -> Option<WaveOrder> {
-    let (link, terms) = (&stage.env.link, order.terms);
-    let (shuffle, &(cell, _)) = terms.shuffle.zip(order.introduction.manifest.as_ref())?;
-    let outline = Some(stage.outline(cell)).filter(|outline| outline.input_bytes > 0)?;
-    let invited = outline.members_where(|node| if terms.is_large { link.is_up(node) } else { link.keeps_pace(node) });
-    let mut tasks = BTreeMap::new();
-    for share in &order.shares {
-        let (bytes, member) = (terms.new_bytes(share), outline.member(share.owner));
-        if let Some(member) = member.filter(|&it| invited >> it & 1 == 1 && bytes <= SCHEDULED_TASK_BYTES_MAX) {
-            tasks.entry(member).or_insert(TaskOrder {
-                member,
-                ranges: share.ranges.clone(),
-                bytes,
-                is_scheduled: true,
-            });
-        }
-    }
-    let usable = (0..stage.spec.cells.len() as u16).map(|it| if it == cell { invited } else { 0 }).collect();
-    let tasks = tasks.into_values().collect();
-    Some(WaveOrder { stage: named, id: order.id, cell, shuffle, usable, maps_once: false, is_first: true, tasks })
-}
-
-/// If it fails, the owners pull their rows.
-async fn exchange(worker: Arc<Shared>, order: WaveOrder) -> Load {
-    let invited = order.usable[usize::from(order.cell)];
-    let end = EndWave { stage: order.stage, wave: order.id, cell: order.cell, invited, senders: invited };
-    let summary = delegate::begin_wave(worker.clone(), BeginWave(order)).await;
-    drop(delegate::end_wave(worker, end).await);
-    summary.map(|summary| summary.load).unwrap_or_default()
+    Ok(Reduced { mishaps, ..bundles::bundle(worker, standing, task, (crew, input), base, Some(done)).await? })
 }

@@ -10,7 +10,7 @@ use tokio::sync::OnceCell;
 use xorcast_model::engine::{EngineError, Mapped, SLOTS, Slots, Stage};
 use xorcast_model::{Cpu, Digest};
 
-pub const OVERHEARD_OBJECTS_MAX: usize = 512;
+const OVERHEARD_OBJECTS_MAX: usize = 512;
 /// Between two rounds. Every box of a cell would decode the same rows, and beyond this a coded wave is quicker.
 const DECODED_BYTES_MAX: usize = 1 << 20;
 
@@ -158,10 +158,6 @@ impl Overheard {
         heard.filter(|heard| heard.mapping.get().is_none_or(Option::is_some))
     }
 
-    pub fn is_too_costly(&self, key: ObjectKey) -> bool {
-        self.objects.lock().iter().any(|(known, heard)| *known == key && matches!(heard.mapping.get(), Some(None)))
-    }
-
     pub fn cover(&self, is_covered: impl Fn(&ObjectKey) -> bool) {
         self.decoded_bytes.store(0, Relaxed);
         let objects = self.objects.lock();
@@ -184,10 +180,6 @@ impl Overheard {
 }
 
 impl Heard {
-    pub fn mapped(&self) -> Option<Mapping> {
-        self.mapping.get().cloned()?
-    }
-
     pub async fn map(
         &self,
         cpu: &Cpu,

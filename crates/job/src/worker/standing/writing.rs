@@ -16,7 +16,7 @@ const MAPPED_BYTES_MAX: usize = 4 << 20;
 /// Each bundle's rows come from one box, whole.
 pub async fn write_part(worker: Arc<Shared>, request: WritePart) -> Outcome<StoredParts> {
     let WritePart { introduction, range, bundles } = request;
-    let (stage, link) = (worker.meet(&introduction).await?, &worker.env.link);
+    let (stage, link) = (worker.adopt_stage(introduction.coordinator, &introduction.spec)?, &worker.env.link);
     let pull = |Attempt { work, node }, _: &_| {
         let request =
             PullBundle { stage: StageRef::new(stage.key, introduction.coordinator), bundle: bundles[work].0, range };

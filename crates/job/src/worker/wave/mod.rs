@@ -21,7 +21,7 @@ use self::state::{Input, State, Step};
 use super::lengths::offer;
 use super::stage::StageState;
 use super::streams::Streams;
-use super::{Shared, imports, spawn_until, task};
+use super::{Shared, imports, spawn_until, standing, task};
 use crate::protocol::*;
 
 /// A packet is its wave's tag, its number in the sender's transmission, and the XOR.
@@ -213,9 +213,9 @@ pub async fn open(worker: Arc<Shared>, delegate: NodeId, order: WaveOrder) -> Ou
             Ok(())
         };
         let task = async {
-            if stage.spec.standing.as_ref().is_some_and(|standing| standing.history.is_some()) {
-                // The coordinator sends the task when the wave is over.
-                return drop(stage.deferred.lock().insert(wave.order.id, (wave.order.clone(), received)));
+            if stage.spec.standing.is_some() {
+                standing::rows::take_from_wave(&worker, &stage, &wave.order, member, received).await;
+                return;
             }
             let is_wide = imports::pay_for_wave(&stage, &wave.order);
             if is_wide {

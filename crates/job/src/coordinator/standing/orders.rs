@@ -1,0 +1,303 @@
+//! Gives each segment its order. The coordinator talks to one delegate on each, which sees to the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use xorcast_model::engine::TokenRange;
+use xorcast_model::{NodeId, SegmentId, wire};
+use xorcast_net::Link;
+
+use super::led::LedStage;
+use super::spreading::Located;
+use crate::Series;
+use crate::attempts::{Attempt, Finish, Race, delegation};
+use crate::batches::rendezvous;
+use crate::contents::{Contents, difference, take_all};
+use crate::coordinator::ledger::Kept;
+use crate::coordinator::{Phase, Run, prepare};
+use crate::protocol::*;
+
+/// With more new input for each box, slow pings alone decide nothing.
+const PINGED_BYTES_MAX: u64 = 3 << 20;
+/// All other segments wait for a segment's layers, so the orders are called off once so many of its boxes have failed.
+const DELEGATES_FAILED_MAX: usize = 3;
+
+/// A stage's input, by the segment that holds it.
+pub struct Sources(BTreeMap<SegmentId, Manifest>);
+
+impl Sources {
+    /// `None` if there is none, or some is on a segment that has no box to ask.
+    pub fn of(link: &Link, inputs: &Manifest, shunned: &BTreeSet<SegmentId>) -> Option<Self> {
+        let (grid, mut sources) = (link.grid(), BTreeMap::<_, Manifest>::new());
+        for entry in inputs {
+            let segment = entry.object.placement.cell.members.iter().find_map(|&node| grid.segment_of(node))?;
+            sources.entry(segment).or_default().push(entry.clone());
+        }
+        let is_fit =
+            |segment: &SegmentId| !shunned.contains(segment) && grid.nodes_on(*segment).any(|it| link.is_up(it));
+        (!sources.is_empty() && sources.keys().all(is_fit)).then_some(Self(sources))
+    }
+
+    pub fn bytes_per_box_max(&self, link: &Link) -> u64 {
+        let per_box = |(&segment, entries)| bytes_of(entries) / link.grid().nodes_on(segment).count().max(1) as u64;
+        self.0.iter().map(per_box).max().unwrap_or(0)
+    }
+
+    /// Of each segment, the objects that it has not been told of, and how many it has been told of that are not here.
+    pub fn beyond(&self, led: &LedStage) -> (Self, usize) {
+        let (told, mut gone) = (led.told.lock(), 0);
+        gone += told.iter().filter(|it| !self.0.contains_key(it.0)).map(|it| it.1.len()).sum::<usize>();
+        let beyond = |(segment, entries): (&SegmentId, &Manifest)| {
+            let (lost, new) = difference(told.get(segment).map_or(&[], |it| it), &names_of(entries));
+            gone += lost.len();
+            (*segment, take_all(&mut entries.clone(), &new, Entry::contents).unwrap_or_default())
+        };
+        (Self(self.0.iter().map(beyond).collect()), gone)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.values().map(bytes_of).sum()
+    }
+}
+
+fn bytes_of(manifest: &Manifest) -> u64 {
+    manifest.iter().map(|entry| entry.object.bytes).sum()
+}
+
+fn names_of(manifest: &Manifest) -> Vec<Contents> {
+    manifest.iter().map(Entry::contents).collect()
+}
+
+/// What the segments are to do with the input.
+pub struct Call {
+    pub reduce: Reduce,
+    pub returned_bytes_max: u64,
+    pub always_overhears: bool,
+    pub lasts: Duration,
+    pub borrower: Option<Borrower>,
+    /// The input is the one that the segments were last told of, whatever has come since.
+    pub is_as_told: bool,
+}
+
+impl Call {
+    pub fn of(series: &Series) -> Self {
+        let Series { always_overhears, lasts, .. } = *series;
+        Self {
+            reduce: Reduce::Changed,
+            returned_bytes_max: 0,
+            always_overhears,
+            lasts,
+            borrower: None,
+            is_as_told: false,
+        }
+    }
+}
+
+/// Each token is in at most one bundle or output.
+#[derive(Default)]
+pub struct Reaped {
+    pub bundles: Vec<Located>,
+    pub outputs: Vec<(Vec<TokenRange>, Kept)>,
+    pub load: Load,
+    pub result_bytes: u64,
+    pub share_bytes: Vec<u64>,
+    pub are_too_large: bool,
+    pub has_failed: bool,
+}
+
+/// One order.
+#[derive(Clone, Copy)]
+struct Work {
+    segment: SegmentId,
+    crew: Option<u16>,
+    has_listing: bool,
+}
+
+/// By crew.
+type Answers = BTreeMap<u16, (NodeId, Reduced)>;
+
+fn is_finished(reduced: &Reduced, is_round: bool) -> bool {
+    let is_finished = |fate: &Fate| match fate {
+        Fate::Bundled | Fate::Whole(_) => true,
+        Fate::TooLarge | Fate::Unfinished => is_round,
+        Fate::Failed => false,
+    };
+    reduced.fates.iter().all(is_finished)
+}
+
+/// A crew works at home if it is among the `hosts`. Otherwise one of those fosters it, and the same one each time if it can.
+fn allot(crews: impl Iterator<Item = (u16, SegmentId)>, sources: &Input, hosts: &BTreeSet<SegmentId>) -> Vec<Work> {
+    let mut works = Vec::from_iter(sources.keys().map(|&segment| Work { segment, crew: None, has_listing: true }));
+    let mut guests = BTreeMap::from_iter(hosts.iter().map(|&host| (host, 0)));
+    for (crew, home) in crews {
+        if let Some(work) = works.iter_mut().find(|it| it.segment == home && it.has_listing && hosts.contains(&home)) {
+            work.crew = Some(crew);
+            continue;
+        }
+        let fewest = guests.values().copied().min();
+        let idlest = guests.iter().filter(|it| Some(*it.1) == fewest).map(|it| *it.0);
+        if let Some(segment) = rendezvous(crew.into(), idlest, |it| it.0.into()) {
+            guests.entry(segment).and_modify(|it| *it += 1);
+            works.push(Work { segment, crew: Some(crew), has_listing: false });
+        }
+    }
+    works
+}
+
+impl Run<'_> {
+    pub(super) async fn order(&mut self, led: &LedStage, sources: &Sources, mut call: Call) -> Outcome<Reaped> {
+        self.timeline.enter(Phase::Shuffle);
+        let (crews, mut answers, mut reaped) = (&led.standing.charter.crews, Answers::new(), Reaped::default());
+        let input = match call.is_as_told {
+            true => Input::from_iter(led.told.lock().iter().map(|(&segment, it)| (segment, it.iter().copied().sum()))),
+            false => sources.0.iter().map(|(&segment, it)| (segment, it.iter().map(Entry::contents).sum())).collect(),
+        };
+        let mut hosts = BTreeSet::from_iter(input.keys().copied());
+        for is_repeat in [false, true] {
+            let is_open = |crew: &u16| answers.get(crew).is_none_or(|it| !is_finished(&it.1, self.is_round));
+            let open =
+                Vec::from_iter((0..).zip(crews).filter(|it| is_open(&it.0)).map(|(crew, it)| (crew, it.segment)));
+            if open.is_empty() || is_repeat && self.sources(&sources.0.values().flatten().cloned().collect()).is_none()
+            {
+                break;
+            }
+            let works = allot(open.into_iter(), &input, &hosts);
+            let Some(done) = self.pass(led, (sources, &input), &call, &works, is_repeat).await? else { break };
+            for (work, (delegate, done)) in works.iter().zip(done).filter_map(|(work, done)| Some((work, done?))) {
+                let Done { reused_bytes, load, mut crew } = *done;
+                reaped.load = reaped.load + load + Load { sent_bytes: crew.traffic.repaired, delivered_bytes: 0 };
+                self.timeline.add_bytes("reused", if is_repeat { 0 } else { reused_bytes });
+                self.note_work(load, &mut crew);
+                if let Some(entries) = sources.0.get(&work.segment).filter(|_| work.has_listing && !call.is_as_told) {
+                    led.told.lock().insert(work.segment, names_of(entries));
+                }
+                answers.extend(work.crew.map(|number| (number, (delegate, crew))));
+            }
+            if !call.is_as_told && call.borrower.is_none() {
+                led.told.lock().retain(|segment, _| input.contains_key(segment));
+            }
+            led.is_new.store(false, Relaxed);
+            let fates = || answers.values().flat_map(|it| &it.1.fates);
+            if fates().any(|fate| matches!(fate, Fate::TooLarge)) {
+                reaped.are_too_large = true;
+                call.reduce = if self.is_round { call.reduce } else { Reduce::Whole };
+            }
+            // Another segment may have the route that this one lacks.
+            let is_able = |crew: u16| {
+                answers.get(&crew).is_some_and(|it| !it.1.fates.iter().all(|it| matches!(it, Fate::Failed)))
+            };
+            let able = BTreeSet::from_iter(works.iter().filter(|it| it.crew.is_some_and(is_able)).map(|it| it.segment));
+            hosts = if able.is_empty() { hosts } else { able };
+        }
+        reaped.has_failed =
+            answers.len() < crews.len() || answers.values().any(|it| !is_finished(&it.1, self.is_round));
+        for (crew, (delegate, Reduced { fates, bytes, bundle, content, .. })) in answers {
+            let mut ranges = Vec::new();
+            for (share, fate) in crews[usize::from(crew)].shares.iter().zip(fates) {
+                match fate {
+                    Fate::Bundled => ranges.extend(&share.ranges),
+                    Fate::Whole(output) => {
+                        reaped.outputs.push((share.ranges.clone(), prepare::keep(*output, &self.scratch)?))
+                    }
+                    Fate::TooLarge | Fate::Unfinished | Fate::Failed => {}
+                }
+            }
+            reaped.share_bytes.extend(bytes);
+            reaped.result_bytes += bundle.as_ref().map_or(0, |it| it.bytes);
+            let grid = self.env.link.grid();
+            let members = grid.segment_of(delegate).into_iter().flat_map(|it| grid.nodes_on(it)).collect();
+            let located = |summary| Located { summary, delegate, members, content, ranges: ranges.clone() };
+            reaped.bundles.extend(bundle.filter(|_| !ranges.is_empty()).map(located));
+        }
+        Ok(reaped)
+    }
+
+    fn note_work(&mut self, load: Load, crew: &mut Reduced) {
+        self.timeline.note_mishaps(&self.env.link.grid(), std::mem::take(&mut crew.mishaps), "tasks_moved");
+        self.timeline.add_bytes("shuffle_sent", load.sent_bytes);
+        self.timeline.add_bytes("shuffle_delivered", load.delivered_bytes);
+        self.timeline.add_tasks(crew.fates.len() as u64, &crew.traffic);
+        self.timeline.count("results_reduced", crew.results_reduced);
+        self.timeline.count("results_reused", crew.results_reused);
+    }
+
+    /// `None` if it was called off. A repeat lists all objects, since repair may have moved some.
+    async fn pass(
+        &mut self,
+        led: &LedStage,
+        (sources, input): (&Sources, &Input),
+        call: &Call,
+        works: &[Work],
+        is_repeat: bool,
+    ) -> Outcome<Option<Vec<Option<(NodeId, Box<Done>)>>>> {
+        let (link, grid, standing) = (&self.env.link, self.env.link.grid(), &led.standing);
+        let firsts = || works.iter().filter_map(|it| grid.nodes_on(it.segment).next());
+        [self.job.key, standing.id].into_iter().for_each(|key| self.worker.registry.touch(key, firsts()));
+        let (new, is_new) = (sources.beyond(led).0, led.is_new.load(Relaxed));
+        let is_small = led.told.lock().is_empty() && !is_new || new.bytes_per_box_max(link) <= PINGED_BYTES_MAX;
+        let task = Task {
+            charter: standing.id,
+            plan: call.borrower.as_ref().map_or(standing.charter.standing.key, |it| it.key),
+            job: self.job.key,
+            reduce: call.reduce,
+            is_round: self.is_round,
+            is_background: self.env.cpu.is_background(),
+            is_urgent: !self.is_round && call.reduce == Reduce::Changed && is_small && !is_new,
+        };
+        let may_overhear = !self.is_round || call.always_overhears;
+        let terms = Terms { shuffle: self.job.shuffle, may_overhear, returned_bytes_max: call.returned_bytes_max };
+        let notes = call.borrower.is_none().then(|| *standing.notes.lock());
+        let briefing = Briefing { notes, lasts: call.lasts, is_first: is_new, borrower: call.borrower.clone() };
+        standing.keep_for(call.lasts);
+
+        let listing = |segment: SegmentId, is_whole: bool| {
+            let told = led.told.lock().get(&segment).map(|it| it.iter().copied().sum::<Contents>());
+            let (all, new) = (sources.0.get(&segment).filter(|_| !call.is_as_told), new.0.get(&segment));
+            let (base, added) = match (told, all.zip(new)) {
+                (_, None) => (input[&segment], &Manifest::new()),
+                (_, Some((all, _))) if is_whole || is_new => (Contents::default(), all),
+                (Some(told), Some((_, new))) if told + new.iter().map(Entry::contents).sum() == input[&segment] => {
+                    (told, new)
+                }
+                (Some(_), Some((all, _))) => (Contents::default(), all),
+                // The segment may well know this input from an earlier coordinator.
+                (None, _) => (input[&segment], &Manifest::new()),
+            };
+            Listing { base, added: wire::encode_compressed(added) }
+        };
+        let (failures, called_off) = (Vec::from_iter(works.iter().map(|_| AtomicUsize::new(0))), Notify::new());
+        let ask = async |Attempt { work, node }| {
+            let Work { segment, crew, has_listing } = works[work];
+            for is_whole in [is_repeat, true] {
+                let (listing, input, briefing) =
+                    (has_listing.then(|| listing(segment, is_whole)), input.clone(), briefing.clone());
+                let order = Order { task, input, crew, listing, terms, briefing };
+                match super::call(link, node, order.class(), &order).await {
+                    Ok(Answer::Done(done)) => return Ok(done),
+                    Ok(Answer::ListAll) => {}
+                    Err(failure @ (Failure::Job(_) | Failure::Memory(_))) => return Err(failure),
+                    Err(failure) if link.is_up(node) => {
+                        let up = grid.nodes_on(segment).filter(|&it| link.is_up(it)).count();
+                        if has_listing && failures[work].fetch_add(1, Relaxed) + 1 >= DELEGATES_FAILED_MAX.min(up) {
+                            called_off.notify_one();
+                        }
+                        return Err(failure);
+                    }
+                    Err(failure) => return Err(failure),
+                }
+            }
+            called_off.notify_one();
+            Err(Failure::of_box("the segment does not know its input"))
+        };
+        let delegates = works.iter().map(|it| delegation(link, &Vec::from_iter(grid.nodes_on(it.segment)))).collect();
+        let finish = tokio::select! { biased;
+            finish = Race::in_turn(link, delegates, task.is_urgent).run(|attempt, _| ask(attempt)) => finish?,
+            () = called_off.notified() => return Ok(None),
+        };
+        let Finish { done, mishaps } = finish;
+        self.timeline.note_mishaps(&grid, mishaps, "delegates_moved");
+        Ok(Some(done))
+    }
+}

@@ -1,0 +1,270 @@
+//! How a segment learns which layers the others have. A few members ask for all, and multicast the answers. Where the rows
+//! are few they come along, so they cross once for each pair of segments, and any member can stand in for any owner.
+//!
+//! An owner that lacks anything asks for it itself. So nothing here has to succeed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use itertools::Itertools;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use xorcast_model::{JobError, NodeId, SegmentId};
+use xorcast_net::{Class, Link};
+
+use super::layers::Layering;
+use super::parcels::Parcel;
+use super::rows;
+use super::state::Standing;
+use crate::attempts::{Assignment, Attempt, Race, Tolerance, delegation};
+use crate::contents::{Contents, difference};
+use crate::protocol::*;
+use crate::worker::Shared;
+use crate::worker::imports::until_most_have;
+
+/// Rows that come along take their new segment's air twice. That pays where an owner's own pull would bring less than this.
+const BYTES_PER_SHARE_MAX: u64 = 2 << 10;
+/// Whatever was expected. It is also the limit where each owner would have to ask every box.
+const DELIVERY_BYTES_MAX: u64 = 512 << 10;
+const SEGMENTS_PER_IMPORTER: usize = 8;
+/// Each multicast is answered by every member, so an answer waits this long for others to go with it.
+const BATCH_TIME_MAX: Duration = Duration::from_millis(150);
+const TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs(1) };
+/// A box that has yet to hear of an input holds the question so long. Then another is asked.
+const HOLD: Duration = Duration::from_millis(400);
+const CHARTER_WAIT: Duration = Duration::from_millis(50);
+/// Whoever gave the order gives up sooner if that segment has failed. So this only ends work that nobody waits for.
+const UNKNOWN_TIME_MAX: Duration = Duration::from_secs(120);
+const ASKED_AT_ONCE_MAX: usize = 3;
+const FAILURES_MAX: usize = 8;
+/// Before a box is pinged, unless a result waits.
+pub const PATIENCE: Duration = Duration::from_secs(1);
+/// As much goes out as comes in, and what comes in is multicast.
+const AIRTIME_PER_BYTE: u32 = 3;
+
+/// Asks one box of the segment, and another if that fails, has no answer yet, or straggles once `is_due` has resolved.
+pub async fn ask_segment<R: Request, T, F: Future>(
+    link: &Link,
+    segment: SegmentId,
+    request: &R,
+    is_due: impl Fn() -> F,
+    accept: impl Fn(R::Reply) -> Option<T>,
+) -> Outcome<(NodeId, T)> {
+    let mut boxes = Vec::from_iter(link.grid().nodes_on(segment));
+    let turn = (usize::from(link.id().0) + usize::from(link.id().0) / boxes.len().max(1)) % boxes.len().max(1);
+    boxes.rotate_left(turn);
+    boxes.sort_by_cached_key(|&node| !link.keeps_pace(node) || link.is_avoided(node));
+    let (mut asked, mut awaited, mut failed, began) = (FuturesUnordered::new(), Vec::new(), Vec::new(), Instant::now());
+    while failed.len() < FAILURES_MAX && began.elapsed() < UNKNOWN_TIME_MAX {
+        let is_free = |node: &NodeId| link.is_up(*node) && !awaited.contains(node) && !failed.contains(node);
+        let next =
+            boxes.iter().position(is_free).filter(|_| awaited.len() < ASKED_AT_ONCE_MAX).map(|it| boxes.remove(it));
+        if let Some(node) = next {
+            boxes.push(node);
+            awaited.push(node);
+            asked.push(call(link, node, Class::Plain, request).map(move |reply| (node, reply)));
+        }
+        let straggles = async {
+            is_due().await;
+            link.straggles(next.expect("it is checked")).await;
+        };
+        let (node, reply) = tokio::select! { biased;
+            Some(answer) = asked.next() => answer,
+            () = straggles, if next.is_some() => continue,
+            else => break,
+        };
+        awaited.retain(|&it| it != node);
+        match reply.map(&accept) {
+            Ok(Some(answer)) => return Ok((node, answer)),
+            Ok(None) => {}
+            Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
+            Err(_) => failed.push(node),
+        }
+    }
+    Err(Failure::Job(JobError::Unavailable { reason: "no box could give some of the input".into(), nodes: failed }))
+}
+
+/// The layers of this segment's input, if they are announced soon.
+async fn announced(standing: &Standing, segment: SegmentId, whole: Contents) -> Option<Layering> {
+    let mut known = standing.layerings.subscribe();
+    timeout(HOLD, known.wait_for(|it| it.own_layering(segment, whole).is_some())).await.ok()?.ok()?.get(segment, whole)
+}
+
+pub async fn answer(worker: Arc<Shared>, Ask { charter, wanted, known, crew }: Ask) -> Outcome<Option<Delivery>> {
+    let Ok(standing) = worker.standings.get(charter) else { return sleep(CHARTER_WAIT).map(|()| Ok(None)).await };
+    let segment = worker.segment()?;
+    let Some(layering) = announced(&standing, segment, wanted).await else { return Ok(None) };
+    let before = standing.layerings.borrow().get(segment, known);
+    let (removed, added) = difference(before.as_deref().unwrap_or_default(), &layering);
+    let (base, names) = match before.is_some() && removed.is_empty() {
+        true => (known, added.clone()),
+        false => (Contents::default(), layering.to_vec()),
+    };
+    let added = Vec::from_iter(added.into_iter().dedup().filter_map(|name| standing.layerings.borrow().own(name)));
+    let bytes: u64 = added.iter().map(|layer| layer.bytes).sum();
+    let crew = crew.map(|crew| standing.crew(crew)).transpose()?.filter(|crew| rows_come_along(&standing, crew, bytes));
+    let cut =
+        crew.iter().flat_map(|crew| added.iter().map(|layer| rows::for_crew(&worker, &standing, layer, &crew.shares)));
+    let mut rows = try_join_all(Vec::from_iter(cut)).await?;
+    if rows.iter().flatten().map(Bytes::len).sum::<usize>() as u64 > DELIVERY_BYTES_MAX {
+        rows.clear();
+    }
+    let delivered = |name| {
+        let rows = added.iter().position(|it| it.name == name).and_then(|it| rows.get(it).cloned());
+        Delivered { name, slots: standing.layerings.borrow().slots(name), rows }
+    };
+    Ok(Some(Delivery { segment, whole: wanted, base, layers: names.into_iter().map(delivered).collect() }))
+}
+
+/// Of so much of another segment's input, about this much is for the crew.
+fn expected_bytes(standing: &Standing, crew: &Crew, input_bytes: u64) -> u64 {
+    let others = standing.charter.input_bytes.saturating_sub(crew.input_bytes).max(1);
+    (input_bytes as f64 * crew.foreign_bytes as f64 / others as f64) as u64
+}
+
+fn rows_come_along(standing: &Standing, crew: &Crew, input_bytes: u64) -> bool {
+    let worth_it = BYTES_PER_SHARE_MAX * crew.shares.len() as u64;
+    expected_bytes(standing, crew, input_bytes)
+        <= if standing.charter.maps_once { DELIVERY_BYTES_MAX } else { worth_it }
+}
+
+/// The layers of a segment's input. If this box has missed them, it asks.
+pub async fn layering(worker: &Shared, standing: &Standing, segment: SegmentId, wanted: Contents) -> Outcome<Layering> {
+    let known = || standing.layerings.borrow().get(segment, wanted);
+    if let Some(layering) = known() {
+        return Ok(layering);
+    }
+    if segment == worker.segment()?
+        && let Some(layering) = announced(standing, segment, wanted).await
+    {
+        return Ok(layering);
+    }
+    let ask = Ask { charter: standing.id, wanted, known: Contents::default(), crew: None };
+    let (_, delivery) = ask_segment(&worker.env.link, segment, &ask, || sleep(HOLD), |it| it).await?;
+    keep(worker, standing, None, vec![delivery]).await?;
+    known().ok_or_else(|| Failure::of_box("a segment's layers do not add up to its input"))
+}
+
+/// The delegate's part. It deals these segments among some members, and gives what they have brought.
+pub async fn import(
+    worker: &Shared,
+    standing: &Standing,
+    crew: u16,
+    wanted: &Input,
+    is_urgent: bool,
+) -> Outcome<Brought> {
+    let (link, own, mut asks) = (&worker.env.link, worker.segment()?, Vec::new());
+    let last_layer = {
+        let layerings = standing.layerings.borrow();
+        for (&segment, &wanted) in wanted.iter().filter(|it| *it.0 != own) {
+            let known = layerings.delivered.get(&(crew, segment)).copied().unwrap_or_default();
+            asks.extend(
+                (known != wanted).then_some((segment, Ask { charter: standing.id, wanted, known, crew: Some(crew) })),
+            );
+        }
+        layerings.latest(own).1.last().and_then(|&name| layerings.own(name)).map_or(0, |it| it.bytes)
+    };
+    let (shares, own_bytes) = (standing.crew(crew)?, last_layer);
+    let bytes = expected_bytes(standing, shares, own_bytes * asks.len() as u64);
+    let airtime = link.airtime(Some(own), if rows_come_along(standing, shares, own_bytes) { bytes } else { 0 });
+    let Assignment { neighbours, .. } = delegation(link, &worker.neighbours()?);
+    let importers = asks.len().div_ceil(SEGMENTS_PER_IMPORTER).min(neighbours.len());
+    let assignment = |&owner: &NodeId| Assignment { owner, neighbours: neighbours.clone(), bytes: 0 };
+    let assignments = neighbours[..importers].iter().map(assignment).collect();
+    let race =
+        Race { link, assignments, has_stand_ins: true, tolerance: TOLERANCE, pings: is_urgent, is_input_alike: true };
+    let ask = |Attempt { work, node }, _: &_| {
+        let asks = asks.iter().copied().skip(work).step_by(importers).collect();
+        let request = Bring { asks, airtime: airtime * AIRTIME_PER_BYTE, is_urgent };
+        async move { call(link, node, Class::Control, &request).await }
+    };
+    let all = Vec::from_iter(race.run(ask).await?.done.into_iter().flatten().map(|(_, brought)| brought));
+    Ok(Brought { bytes: all.iter().map(|it| it.bytes).sum(), input: all.into_iter().flat_map(|it| it.input).collect() })
+}
+
+pub async fn bring(
+    worker: Arc<Shared>,
+    delegate: NodeId,
+    Bring { asks, airtime, is_urgent }: Bring,
+) -> Outcome<Brought> {
+    let Some(&(_, Ask { charter, crew, .. })) = asks.first() else { return Ok(Brought::default()) };
+    let (standing, link) = (worker.standing(charter, delegate).await?, &worker.env.link);
+    let (left, began) = (watch::Sender::new(asks.len()), Instant::now());
+    // Pings would delay the rows until their senders seemed late. So those get their time first.
+    let is_due = || async {
+        let mut left = left.subscribe();
+        let few_are_left = left.wait_for(|&left| is_urgent && left * 2 <= asks.len()).map(drop);
+        drop(
+            timeout(
+                (airtime + if is_urgent { Duration::ZERO } else { PATIENCE }).saturating_sub(began.elapsed()),
+                few_are_left,
+            )
+            .await,
+        );
+    };
+    let fetch = async |&(segment, ask): &(SegmentId, Ask)| {
+        let turn = standing.asking.take((crew, segment)).await;
+        let last = crew.and_then(|crew| standing.layerings.borrow().delivered.get(&(crew, segment)).copied());
+        let answer = match last == Some(ask.wanted) {
+            true => Ok(None),
+            false => ask_segment(link, segment, &ask, is_due, |it| it).await.map(|it| Some(it.1)),
+        };
+        left.send_modify(|left| *left -= 1);
+        (turn, segment, ask.wanted, answer)
+    };
+    let (mut fetches, mut brought) = (FuturesUnordered::from_iter(asks.iter().map(fetch)), Brought::default());
+    while let Some(first) = fetches.next().await {
+        let mut batch = vec![first];
+        batch.extend(fetches.by_ref().take_until(sleep(BATCH_TIME_MAX)).collect::<Vec<_>>().await);
+        let (mut turns, mut deliveries) = (Vec::new(), Vec::new());
+        for (turn, segment, wanted, answer) in batch {
+            turns.push(turn);
+            match answer {
+                Ok(delivery) => {
+                    brought.input.insert(segment, delivery.as_ref().map_or(wanted, |it| it.whole));
+                    let rows = delivery.iter().flat_map(|it| &it.layers).flat_map(|it| it.rows.iter().flatten());
+                    brought.bytes += rows.map(|it| it.len() as u64).sum::<u64>();
+                    deliveries.extend(delivery);
+                }
+                Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
+                Err(_) => {}
+            }
+        }
+        if !deliveries.is_empty() {
+            let receivers = worker.neighbours()?;
+            let replies = multicall(link, &receivers, Class::Plain, &Deliveries { charter, crew, deliveries });
+            worker.see_out(until_most_have(replies, receivers.len()).await);
+        }
+    }
+    Ok(brought)
+}
+
+pub async fn receive(worker: Arc<Shared>, importer: NodeId, message: Deliveries) -> Outcome<()> {
+    let standing = worker.standing(message.charter, importer).await?;
+    keep(&worker, &standing, message.crew, message.deliveries).await
+}
+
+async fn keep(worker: &Shared, standing: &Standing, crew: Option<u16>, deliveries: Vec<Delivery>) -> Outcome<()> {
+    let (caches, scratch, charter) = (worker.caches.clone(), worker.env.resources.scratch.for_job(), standing.id);
+    let shelve = move || {
+        for Delivered { name, rows, .. } in deliveries.iter().flat_map(|it| &it.layers) {
+            if let Some((crew, rows)) = crew.zip(rows.as_ref()) {
+                caches.parcels.put((charter, crew, *name, None), Parcel::new(rows, &scratch)?);
+            }
+        }
+        Outcome::Ok(deliveries)
+    };
+    let deliveries = worker.env.cpu.brief(shelve).await?;
+    standing.learn(|known| {
+        for Delivery { segment, whole, base, layers } in deliveries {
+            known.delivered.extend(crew.map(|crew| ((crew, segment), whole)));
+            let Some(base) = known.get(segment, base).map(|base| known.with_slots(&base)) else { continue };
+            known.add(segment, base.into_iter().chain(layers.iter().map(|it| (it.name, it.slots))));
+        }
+    });
+    Ok(())
+}
