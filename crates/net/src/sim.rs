@@ -98,8 +98,11 @@ fn happens(random: &mut SmallRng, share: f64) -> bool {
     share > 0.0 && random.random_bool(share)
 }
 
-/// A frame that its sender's segment carries.
+/// A frame that a segment carries.
 pub struct Tapped<'a> {
+    pub segment: SegmentId,
+    /// It comes from another segment, which has carried it too.
+    pub is_far: bool,
     pub from: NodeId,
     /// `None` for multicast.
     pub to: Option<NodeId>,
@@ -107,6 +110,15 @@ pub struct Tapped<'a> {
     /// With its framing.
     pub bytes: u64,
     pub subject: Subject<'a>,
+}
+
+/// A frame on its way to a segment that another [`Network`] simulates.
+#[derive(Clone)]
+pub struct Crossing {
+    pub to_segment: SegmentId,
+    to: NodeId,
+    at: Time,
+    datagram: Bytes,
 }
 
 type Listener = Box<dyn FnMut(Tapped<'_>) + Send>;
@@ -155,8 +167,9 @@ struct State {
     boots: u64,
     recording: Option<Vec<(NodeId, Bytes)>>,
     digest: u64,
-    wiretap: Wiretap,
-    listener: Option<Listener>,
+    tap: Option<(Wiretap, Listener)>,
+    elsewhere: BTreeSet<SegmentId>,
+    departures: Vec<Crossing>,
 }
 
 #[derive(Clone)]
@@ -201,8 +214,9 @@ impl Network {
             boots: 1 << 30,
             recording: None,
             digest: 0,
-            wiretap: Wiretap::default(),
-            listener: None,
+            tap: None,
+            elsewhere: BTreeSet::new(),
+            departures: Vec::new(),
         }));
         tokio::spawn(carry(Arc::downgrade(&state), wake));
         Self(state)
@@ -227,7 +241,6 @@ impl Network {
         state.boots += 1;
         let incarnation = Incarnation::new(state.boots, state.random.random());
         let identity = Identity { node, incarnation, first_counter: state.random.random::<u64>() >> 1 };
-        state.wiretap.meet(identity, &Self::keys().keys[0]);
         let shared = Shared::new(identity, state.topology.clone(), &Self::keys()).expect("the box is in the grid");
         let (link, wake) = (Arc::downgrade(&shared), Arc::new(Notify::new()));
         state.ports.insert(node, Port { incarnation, link, inbox: Vec::new(), paused: false, wake: wake.clone() });
@@ -354,9 +367,23 @@ impl Network {
         self.0.lock().digest
     }
 
-    /// Shows it every frame from now on. It must not use the network.
+    /// Shows it every frame. Call it before any box is attached. It must not use the network.
     pub fn tap(&self, listener: impl FnMut(Tapped<'_>) + Send + 'static) {
-        self.0.lock().listener = Some(Box::new(listener));
+        self.0.lock().tap = Some((Wiretap::new(&Self::keys().keys[0]), Box::new(listener)));
+    }
+
+    /// Other networks of the same grid and age simulate these. Frames for them become departures.
+    pub fn set_segments_elsewhere(&self, segments: BTreeSet<SegmentId>) {
+        self.0.lock().elsewhere = segments;
+    }
+
+    pub fn take_departures(&self) -> Vec<Crossing> {
+        std::mem::take(&mut self.0.lock().departures)
+    }
+
+    pub fn admit(&self, arrivals: Vec<Crossing>) {
+        let mut state = self.0.lock();
+        arrivals.into_iter().for_each(|it| state.schedule(it.at, Hop::Enter(it.to, it.datagram)));
     }
 
     /// Returns the datagrams that have arrived anywhere since the last such call, and goes on recording.
@@ -402,7 +429,8 @@ impl State {
                 match hop {
                     Hop::Arrive(node, datagram) => self.arrive(node, datagram),
                     Hop::Enter(node, datagram) => {
-                        self.cross_segment_of(node, &datagram).inspect(|&at| self.approach(at, node, &datagram));
+                        self.cross_segment_of(node, Some(node), &datagram)
+                            .inspect(|&at| self.approach(at, node, &datagram));
                     }
                 }
             }
@@ -418,8 +446,17 @@ impl State {
         self.hops.entry(due).or_default().push(hop);
     }
 
-    fn cross_segment_of(&mut self, node: NodeId, datagram: &[u8]) -> Option<Time> {
-        self.channels.get_mut(&self.topology.grid.segment_of(node)?)?.admit(self.started.elapsed(), datagram)
+    fn cross_segment_of(&mut self, node: NodeId, to: Option<NodeId>, datagram: &[u8]) -> Option<Time> {
+        let segment = self.topology.grid.segment_of(node)?;
+        let at = self.channels.get_mut(&segment)?.admit(self.started.elapsed(), datagram)?;
+        if let Some((wiretap, listener)) = &mut self.tap
+            && let Some((Header { sender: from, class, .. }, _)) = Header::read(datagram)
+        {
+            let subject = wiretap.read(to, datagram).unwrap_or(Subject::Link("other"));
+            let bytes = (datagram.len() + FRAMING_BYTES) as u64;
+            listener(Tapped { segment, is_far: from != node, from, to, class, bytes, subject });
+        }
+        Some(at)
     }
 
     /// When a frame that leaves its segment at `at` has passed both uplinks, if it does.
@@ -445,20 +482,15 @@ impl State {
         sent.1 > limit.frames
     }
 
-    fn send(&mut self, from: NodeId, datagram: Datagram) {
-        let (to, bytes) = (datagram.to, &datagram.bytes);
+    fn send(&mut self, from: NodeId, Datagram { to, bytes, .. }: Datagram) {
         // A frame ends with its tag, which depends on all of it.
         let tag = bytes.last_chunk().copied().map_or(0, u64::from_le_bytes);
         self.digest = FxBuildHasher.hash_one((self.digest, tag, self.started.elapsed()));
-        if self.muted.contains(&from) || self.cable_drops(from, bytes) {
+        if self.muted.contains(&from) || self.cable_drops(from, &bytes) {
             return;
         }
-        let Some(at) = self.cross_segment_of(from, bytes) else { return };
-        if let Some(listener) = &mut self.listener {
-            let subject = self.wiretap.read(&datagram).unwrap_or(Subject::Link("other"));
-            listener(Tapped { from, to, class: datagram.class, bytes: (bytes.len() + FRAMING_BYTES) as u64, subject });
-        }
-        let (topology, datagram) = (self.topology.clone(), Bytes::from(datagram.bytes));
+        let Some(at) = self.cross_segment_of(from, to, &bytes) else { return };
+        let (topology, datagram) = (self.topology.clone(), Bytes::from(bytes));
         let segment = topology.grid.members[&from].segment;
         let joined = |state: &Self, node| {
             let is_from_side = state.side.contains(&from);
@@ -468,9 +500,15 @@ impl State {
             Some(node) if !joined(self, node) => {}
             Some(node) if topology.grid.segment_of(node) == Some(segment) => self.approach(at, node, &datagram),
             Some(_) if self.far_cable.drops(&datagram, &mut self.random) => {}
-            Some(node) => {
-                let passed = topology.grid.segment_of(node).and_then(|to| self.pass_route(at, segment, to, &datagram));
-                passed.inspect(|&at| self.schedule(at + self.far_delay, Hop::Enter(node, datagram)));
+            Some(to) => {
+                let Some(to_segment) = topology.grid.segment_of(to) else { return };
+                let Some(at) = self.pass_route(at, segment, to_segment, &datagram).map(|at| at + self.far_delay) else {
+                    return;
+                };
+                match self.elsewhere.contains(&to_segment) {
+                    true => self.departures.push(Crossing { to_segment, to, at, datagram }),
+                    false => self.schedule(at, Hop::Enter(to, datagram)),
+                }
             }
             None if self.multicast_blocked.contains(&segment) || self.exceeds_multicast_limit(from, at) => {}
             None => {

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 pub use crate::storm::backlog::scenario as backlog_scenario;
 pub use history::{Promise, Violation};
-pub use main_job::{Figures, MainJob};
+pub use main_job::{Figures, MainJob, run_main_job};
 pub use scenario::{Regime, Scenario};
 pub use storm::islands::scenario as island_scenario;
 pub use storm::overload::scenario as overload_scenario;
@@ -138,13 +138,6 @@ pub fn run_with_short_terms(seed: u64, term: Duration, is_lossy: bool) -> Outcom
     let story = async |world: &World<'_>| heavy_loss::strike_each_leader(world, term, is_lossy).await;
     let (outcome, panic) = simulate(&heavy_loss::scenario(seed), story);
     Outcome { violation: panic.or(outcome.violation), ..outcome }
-}
-
-/// One window of the main job. The figures are those so far, if a promise is broken.
-pub fn run_main_job(job: &MainJob, seed: u64) -> (Outcome, Figures) {
-    let figures = RefCell::default();
-    let (outcome, panic) = simulate(&job.scenario(seed), async |world| main_job::run(world, job, &figures).await);
-    (Outcome { violation: panic.or(outcome.violation), ..outcome }, figures.take())
 }
 
 /// Starts the scenario's cluster, and plays `story` on it. Also gives the first panic.

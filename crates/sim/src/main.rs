@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
@@ -12,6 +11,10 @@ use xorcast_sim::{
     MainJob, Outcome, Scenario, island_scenario, run, run_in_storm, run_on_islands, run_streams, storm_scenario,
     streams_scenario,
 };
+
+/// A large grid runs a fifth faster with it.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Simulates clusters under faults, and checks every promise. RAYON_NUM_THREADS limits the cores.
 #[derive(Parser)]
@@ -97,8 +100,8 @@ fn main() -> ExitCode {
 }
 
 fn simulated_time(line: &mut Writer) -> std::fmt::Result {
-    static FIRST_LINE_AT: OnceLock<tokio::time::Instant> = OnceLock::new();
-    write!(line, "{:9.3}", FIRST_LINE_AT.get_or_init(tokio::time::Instant::now).elapsed().as_secs_f64())
+    thread_local!(static FIRST_LINE_AT: tokio::time::Instant = tokio::time::Instant::now());
+    write!(line, "{:9.3}", FIRST_LINE_AT.with(|it| it.elapsed()).as_secs_f64())
 }
 
 fn print_events() {

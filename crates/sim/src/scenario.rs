@@ -11,7 +11,7 @@ use xorcast_model::{Grid, Member, NodeId, SegmentId};
 use xorcast_net::sim::Conditions;
 use xorcast_node::{DesignKind, Policy};
 
-use crate::MainJob;
+use crate::main_job::Part;
 
 /// One seed in this many has the full grid.
 const FULL_GRID_EVERY: u64 = 250;
@@ -54,7 +54,7 @@ pub struct Scenario {
     /// Collectors and a schedule take the place of clients that ingest and submit.
     pub is_service: bool,
     /// With it, processor time is charged, and files have their real sizes.
-    pub main_job: Option<MainJob>,
+    pub main_job: Option<Part>,
 }
 
 impl Scenario {

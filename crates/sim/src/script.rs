@@ -23,13 +23,20 @@ pub async fn play(scenario: &Scenario, story: impl AsyncFnOnce(&World<'_>)) -> O
     let world = World::new(scenario);
     let history = &world.history;
     history.note(scenario);
+    let keep_step = async {
+        match &scenario.main_job {
+            Some(part) => part.whole.lockstep.keep_step(part.index, &world.network).await,
+            None => std::future::pending().await,
+        }
+    };
     tokio::select! { biased;
+        () = keep_step => {}
         () = history.broken.cancelled() => {}
         () = acts(&world, story) => {}
     }
     let airtime: Vec<_> = scenario.grid.segments().into_iter().map(|it| world.network.traffic(it).bytes).collect();
     history.note(format_args!("airtime {airtime:?}, digest of all frames {:016x}", world.network.digest()));
-    scenario.grid.nodes().for_each(|node| world.crash(node));
+    world.disks.keys().for_each(|&node| world.crash(node));
     let mut outcome = history.outcome();
     drop(world);
     sleep(Duration::from_secs(30)).await;
@@ -42,7 +49,10 @@ pub async fn play(scenario: &Scenario, story: impl AsyncFnOnce(&World<'_>)) -> O
 }
 
 async fn acts(world: &World<'_>, story: impl AsyncFnOnce(&World<'_>)) {
-    join_all(world.scenario.grid.nodes().map(|node| world.start(node))).await;
+    join_all(world.disks.keys().map(|&node| world.start(node))).await;
+    if world.scenario.main_job.as_ref().is_some_and(|part| part.index > 0) {
+        return story(world).await;
+    }
     let create = async |node: &xorcast_node::Node| {
         node.found(None).await?;
         node.create_table("simulator", TABLE.into()).await

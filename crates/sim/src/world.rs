@@ -39,6 +39,7 @@ pub const CLOCK_ERROR_MS_MAX: i64 = 2_000;
 pub struct World<'a> {
     pub scenario: &'a Scenario,
     pub network: Network,
+    /// Of the boxes that this thread simulates. Only the main job has several threads.
     pub disks: BTreeMap<NodeId, MemoryDisk>,
     /// Only in service.
     pub premises: BTreeMap<NodeId, Premises>,
@@ -85,23 +86,27 @@ pub struct Process {
 
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario) -> Self {
-        let mut rng = SmallRng::seed_from_u64(!scenario.seed);
+        let part = scenario.main_job.as_ref();
+        let mut rng = SmallRng::seed_from_u64(!scenario.seed ^ part.map_or(0, |it| (it.index as u64) << 48));
         let network = Network::with_rate(scenario.grid.clone(), rng.random(), scenario.bits_per_second);
         network.set_conditions(scenario.conditions);
         network.set_round_trip_between_segments(scenario.round_trip_between_segments);
-        let disks: BTreeMap<_, _> = scenario.grid.nodes().map(|node| (node, MemoryDisk::new(rng.random()))).collect();
+        let is_here = |segment| part.is_none_or(|it| it.has(segment));
+        network.set_segments_elsewhere(scenario.grid.segments().into_iter().filter(|&it| !is_here(it)).collect());
+        let nodes = scenario.grid.members.iter().filter(|(_, it)| is_here(it.segment));
+        let disks: BTreeMap<_, _> = nodes.map(|(&node, _)| (node, MemoryDisk::new(rng.random()))).collect();
         disks.values().for_each(|disk| disk.set_sync_latencies(scenario.sync_latency.clone()));
         let in_service = disks.keys().filter(|_| scenario.is_service);
         let premises = in_service.map(|&node| (node, Premises::new(rng.random()))).collect();
-        let charged = scenario.grid.nodes().filter(|_| scenario.main_job.is_some());
+        let charged = disks.keys().copied().filter(|_| part.is_some());
         let processors = charged.map(|node| (node, Processor::new(CORES_AT_START))).collect();
         let (faults, job_calls, running, catalogs) = Default::default();
         Self {
             scenario,
+            readings: part.map(|part| Readings::new(part, &network)),
             network,
             disks,
             premises,
-            readings: scenario.main_job.as_ref().map(|job| Readings::new(job, scenario.seed)),
             processors,
             history: History::new(),
             faults,
@@ -111,6 +116,10 @@ impl<'a> World<'a> {
             rng: rng.into(),
             began: Instant::now(),
         }
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.began.elapsed()
     }
 
     /// The true time.

@@ -1,11 +1,11 @@
 //! Opens the frames of a simulated network, to say what each is about.
 
+use ring::hkdf::Prk;
 use rustc_hash::FxHashMap;
 use xorcast_model::NodeId;
 
-use super::courier::{Datagram, Identity};
 use super::frame::{CallId, Frame, MessageId, RequestHead};
-use super::header::Header;
+use super::header::{Header, Introduction};
 use super::session::{Binding, Session, extract};
 use crate::{ClusterKey, Incarnation, Service};
 
@@ -23,37 +23,52 @@ pub enum Subject<'a> {
     },
 }
 
-#[derive(Default)]
+/// It must see each box introduce itself.
 pub struct Wiretap {
-    boxes: FxHashMap<NodeId, (Incarnation, Session)>,
+    key: [Prk; 1],
+    senders: FxHashMap<NodeId, (Incarnation, Session)>,
+    /// What the last box to name each receiver believed of its incarnation.
+    tags: FxHashMap<NodeId, u32>,
     plain: Vec<u8>,
 }
 
 impl Wiretap {
-    pub fn meet(&mut self, Identity { node, incarnation, first_counter }: Identity, key: &ClusterKey) {
-        self.boxes.insert(node, (incarnation, Session::new(&[extract(key)], node, incarnation, first_counter)));
+    pub fn new(key: &ClusterKey) -> Self {
+        Self { key: [extract(key)], senders: FxHashMap::default(), tags: FxHashMap::default(), plain: Vec::new() }
     }
 
-    /// `None` for a piece of a frame, and for one that its receiver cannot open either.
-    pub fn read(&mut self, Datagram { to, bytes, .. }: &Datagram) -> Option<Subject<'_>> {
+    /// `None` for a piece of a frame, and for one that cannot be opened.
+    pub fn read(&mut self, to: Option<NodeId>, bytes: &[u8]) -> Option<Subject<'_>> {
         let (header, header_len) = Header::read(bytes)?;
-        let tag_of = |to| header.introduction.map(|it| it.receiver_tag).or_else(|| Some(self.boxes.get(&to)?.0.tag()));
-        let binding = to.map_or(Some(Binding::default()), |to| Some(Binding { receiver: to, tag: tag_of(to)? }))?;
-        let (_, session) = self.boxes.get_mut(&header.sender)?;
+        let from = header.sender;
+        if let Some(Introduction { incarnation, receiver_tag, .. }) = header.introduction {
+            if self.senders.get(&from).is_none_or(|it| it.0 != incarnation) {
+                self.senders.insert(from, (incarnation, Session::new(&self.key, from, incarnation, header.counter)));
+            }
+            self.tags.extend(to.filter(|_| receiver_tag != 0).map(|to| (to, receiver_tag)));
+        }
+        let binding = match to {
+            Some(receiver) => {
+                let tag = header.introduction.map(|it| it.receiver_tag).or(self.tags.get(&receiver).copied())?;
+                Binding { receiver, tag }
+            }
+            None => Binding::default(),
+        };
+        let (_, session) = self.senders.get_mut(&from)?;
         let counter = if header.introduction.is_some() { header.counter } else { session.window.widen(header.counter) };
         session.open(counter, binding, bytes.split_at(header_len), &mut self.plain).then_some(())?;
         session.window.record(counter);
 
         let (frame, payload) = postcard::take_from_bytes(&self.plain).ok()?;
         let call = |id, is_from_caller: bool| {
-            Some(Subject::Call { caller: if is_from_caller { header.sender } else { (*to)? }, id, opening: None })
+            Some(Subject::Call { caller: if is_from_caller { from } else { to? }, id, opening: None })
         };
         let part_of = |message: MessageId| call(message.call(), !message.is_reply());
         match frame {
             Frame::Data(it) if it.index == 0 && !it.message.is_reply() => {
                 let (head, request) = postcard::take_from_bytes::<RequestHead>(payload).ok()?;
                 let opening = Some((Service(head.service), request));
-                Some(Subject::Call { caller: header.sender, id: it.message.call(), opening })
+                Some(Subject::Call { caller: from, id: it.message.call(), opening })
             }
             Frame::Data(it) | Frame::Resent(it) | Frame::Parity(it) => part_of(it.message),
             Frame::Poll { message, .. } => part_of(message),

@@ -2,21 +2,23 @@
 
 use std::any::Any;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 
 use bytes::{Buf, BufMut, Bytes};
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use xorcast_model::engine::*;
 use xorcast_model::processor::spend;
 use xorcast_model::{Blob, Digest};
+use xorcast_net::Class;
+use xorcast_net::sim::Network;
 use xorcast_toy::Toy;
 
-use super::MainJob;
-use super::meters::Meters;
+use super::part::{Part, Whole};
 use super::runs::{Form, HEADER, Run};
 use super::timeline::{Step as Phase, Timeline};
+use super::traffic::Traffic;
 
 // For each row. journal/charging-for-processors.md says where these come from.
 const PARSE_NS: u64 = 1_000;
@@ -30,18 +32,20 @@ const PLAN_NS: u64 = 5_000_000;
 const CHUNK_BYTES: usize = 32 << 10;
 const WRITER: StageId = 2;
 
-/// All boxes share one.
+/// All boxes of a part share one.
 #[derive(Clone)]
 pub struct Readings {
-    pub meters: Arc<Meters>,
+    whole: Arc<Whole>,
     pub tally: Arc<Mutex<Tally>>,
+    /// By the digest of their chunks. Every box of a segment maps the same files, and sharing them saves the simulator's memory.
+    mapped: Arc<Mutex<FxHashMap<u64, Weak<MappedRuns>>>>,
 }
 
 #[derive(Default)]
 pub struct Tally {
     pub bytes: Worked,
     pub timeline: Timeline,
-    results: FxHashSet<Run>,
+    pub traffic: Traffic,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -52,8 +56,22 @@ pub struct Worked {
 }
 
 impl Readings {
-    pub fn new(job: &MainJob, seed: u64) -> Self {
-        Self { meters: Arc::new(Meters::new(job, seed)), tally: Arc::default() }
+    /// It also counts the network's frames.
+    pub fn new(part: &Part, network: &Network) -> Self {
+        let readings = Self { whole: part.whole.clone(), tally: Arc::default(), mapped: Arc::default() };
+        let tally = readings.tally.clone();
+        network.tap(move |frame| {
+            let Tally { timeline, traffic, .. } = &mut *tally.lock();
+            traffic.note(&frame, timeline.since_close());
+            match frame.class {
+                _ if frame.is_far => {}
+                Class::Coded => timeline.note(Phase::Coded, frame.bytes),
+                Class::Plain => timeline.note(Phase::Plain, frame.bytes),
+                Class::Output => timeline.note(Phase::Written, frame.bytes),
+                _ => {}
+            }
+        });
+        readings
     }
 }
 
@@ -84,7 +102,7 @@ impl Engine for Readings {
     }
 
     fn read_file(&self, _: &str, _: &Path, name: &str, sink: Sink<'_>) -> Result<u64> {
-        let mut runs = self.meters.runs_of(name);
+        let mut runs = self.whole.meters.runs_of(name);
         runs.sort_by_key(|it| it.token());
         let bytes: usize = runs.iter().map(|it| Form::Stored.bytes(it.rows)).sum();
         self.tally.lock().bytes.parsed += bytes as u64;
@@ -170,7 +188,7 @@ impl Plan for Readings {
 
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, _: &Resources) -> Result<Arc<dyn Stage>> {
         let splitters = (info.id == WRITER).then(|| read_all(Form::Result, &sides[0])).transpose()?;
-        Ok(Arc::new(Load { splitters, tally: self.tally.clone() }))
+        Ok(Arc::new(Load { splitters, readings: self.clone() }))
     }
 
     fn finish(
@@ -198,7 +216,7 @@ impl Plan for Readings {
 struct Load {
     /// Only the stage that writes the output has them.
     splitters: Option<Vec<Run>>,
-    tally: Arc<Mutex<Tally>>,
+    readings: Readings,
 }
 
 /// In token order.
@@ -228,12 +246,25 @@ impl Stage for Load {
             None => run.token(),
             Some(all) => (((all.partition_point(|it| *it <= run) as u64) << Token::BITS) / (all.len() as u64 + 1)) as _,
         };
-        let mut runs = Vec::from_iter(chunks.iter().flat_map(|it| self.form().read(it)).map(|run| (token(run), run)));
-        runs.sort_by_key(|it| it.0);
-        runs.shrink_to_fit();
-        let rows = self.spend(MAP_NS, runs.iter().map(|it| it.1));
-        self.tally.lock().timeline.note(Phase::Mapped, if self.splitters.is_some() { 0 } else { rows });
-        Ok(Arc::new(MappedRuns(self.form(), runs)))
+        let sorted = || {
+            let runs = chunks.iter().flat_map(|it| self.form().read(it));
+            let mut runs = Vec::from_iter(runs.map(|run| (token(run), run)));
+            runs.sort_by_key(|it| it.0);
+            runs.shrink_to_fit();
+            Arc::new(MappedRuns(self.form(), runs))
+        };
+        if self.splitters.is_some() {
+            let mapped = sorted();
+            self.spend(MAP_NS, mapped.1.iter().map(|it| it.1));
+            return Ok(mapped);
+        }
+        let digest = chunks.iter().fold(0, |digest, chunk| xxhash_rust::xxh3::xxh3_64_with_seed(chunk, digest));
+        let known = self.readings.mapped.lock().get(&digest).and_then(Weak::upgrade);
+        let mapped = known.unwrap_or_else(sorted);
+        self.readings.mapped.lock().insert(digest, Arc::downgrade(&mapped));
+        let rows = self.spend(MAP_NS, mapped.1.iter().map(|it| it.1));
+        self.readings.tally.lock().timeline.note(Phase::Mapped, rows);
+        Ok(mapped)
     }
 
     fn stream_slots(
@@ -260,14 +291,14 @@ impl Stage for Load {
     fn reduce(&self, _: &[TokenRange], streams: Vec<Blob>, _: &AtomicBool, sink: Sink<'_>) -> Result<u64> {
         let runs = read_all(self.form(), &streams)?;
         if self.splitters.is_some() {
-            return sink(print(runs, &self.tally)).map(|()| 0);
+            return sink(print(runs, &self.readings.tally)).map(|()| 0);
         }
         let rows = self.spend(REDUCE_NS, runs.iter().copied());
-        let (mut results, mut tally) = (Vec::new(), self.tally.lock());
+        let (mut results, mut tally) = (Vec::new(), self.readings.tally.lock());
         tally.timeline.note(Phase::Reduced, rows);
         for group in runs.chunk_by(|a, b| a.key == b.key) {
             let result = group.iter().copied().fold(Run::default(), Run::plus);
-            if !tally.results.insert(result) {
+            if !self.readings.whole.results.lock().insert(result) {
                 tally.bytes.reduced_again += group.iter().map(|it| Form::Stored.bytes(it.rows) as u64).sum::<u64>();
             }
             results.push(result);

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use rand::Rng;
+use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 use xorcast_model::NodeId;
 
@@ -26,9 +27,14 @@ pub enum Harm {
 }
 
 impl Trial<'_> {
-    /// Soon after its last acknowledgement.
-    pub async fn harm(&self, node: NodeId) {
-        let Some(harm) = self.harms.borrow().get(&node).copied() else { return };
+    /// It is known at the close.
+    pub async fn harm_for(&self, node: NodeId) -> Option<Harm> {
+        until(self.world, self.close_unix_ms).await;
+        let is_meant = self.job.strike_leader && !self.job.has_storm() && self.leader() == Some(node);
+        if is_meant { Some(Harm::Kill) } else { self.plan.harms.get(&node).copied() }
+    }
+
+    pub async fn harm(&self, node: NodeId, harm: Harm) {
         let world = self.world;
         sleep(FAULT_SPAN.mul_f64(world.random(|rng| rng.random()))).await;
         self.note_struck(node);
@@ -45,27 +51,26 @@ impl Trial<'_> {
             self.note("the leader is struck");
             self.step(Step::Struck);
         }
-        self.struck.borrow_mut().insert(node);
+        self.board().struck_at.entry(node).or_insert(self.world.elapsed());
     }
 
     pub async fn stall_leader(&self, before_close_s: u32) {
         until(self.world, self.close_unix_ms - i64::from(before_close_s) * 1000).await;
-        let Some(leader) = self.leader() else { return };
+        let Some(leader) = self.leader().filter(|it| self.world.processors.contains_key(it)) else { return };
         self.note(format_args!("{leader} stalls"));
         self.world.processors[&leader].set_cores(self.job.cores * STALLED_SHARE);
         sleep(STALL_TIME).await;
         self.world.processors[&leader].set_cores(self.job.cores);
     }
 
-    /// It spares the client, and most voters.
+    /// It spares the client, and most voters. Every part comes to the same choice.
     pub async fn storm(&self) {
         let (world, job, grid) = (self.world, self.job, &self.world.scenario.grid);
         let lost = job.leave_out.of(job.segments.into());
         until(world, self.close_unix_ms - i64::from(job.storm_before) * 1000).await;
-        let (leader, mut segments) = (self.leader().unwrap_or_default(), grid.segments());
-        let voters = world.process(leader).map(|it| it.node.catalog.status().voters).unwrap_or_default();
-        segments.retain(|&it| Some(it) != grid.segment_of(self.client));
-        world.random(|rng| segments.shuffle(rng));
+        let ((leader, voters), mut segments) = (self.leader_and_voters().unwrap_or_default(), grid.segments());
+        segments.retain(|&it| Some(it) != grid.segment_of(self.plan.client));
+        segments.shuffle(&mut SmallRng::seed_from_u64(world.scenario.seed));
         segments.sort_by_key(|&it| (Some(it) == grid.segment_of(leader)) != job.strike_leader);
         let mut voters_struck = 0;
         segments.retain(|&segment| {
@@ -73,20 +78,16 @@ impl Trial<'_> {
             (2 * with_it < voters.len()).then(|| voters_struck = with_it).is_some()
         });
         for (index, segment) in segments.into_iter().take(lost + usize::from(job.lossy_uplink)).enumerate() {
-            grid.nodes_on(segment).for_each(|node| self.note_struck(node));
             self.stormbound.borrow_mut().extend(grid.nodes_on(segment));
-            let (is_lossy, is_dark) = (index == lost, index % 2 == 1);
-            let damage = if is_lossy {
-                "loses frames"
-            } else if is_dark {
-                "goes dark"
-            } else {
-                "is cut off"
-            };
-            self.note(format_args!("segment {} {damage}", segment.0));
-            match is_dark && !is_lossy {
-                true => grid.nodes_on(segment).for_each(|node| world.crash(node)),
-                false => world.network.set_uplink_loss(segment, if is_lossy { LOSSY_UPLINK_LOSS } else { 1.0 }),
+            let (is_lossy, is_dark) = (index == lost, index < lost && index % 2 == 1);
+            if !is_dark {
+                world.network.set_uplink_loss(segment, if is_lossy { LOSSY_UPLINK_LOSS } else { 1.0 });
+            }
+            if self.part.has(segment) {
+                let uplink = if is_lossy { "loses frames" } else { "is cut off" };
+                self.note(format_args!("segment {} {}", segment.0, if is_dark { "goes dark" } else { uplink }));
+                grid.nodes_on(segment).for_each(|node| self.note_struck(node));
+                grid.nodes_on(segment).filter(|_| is_dark).for_each(|node| world.crash(node));
             }
         }
     }

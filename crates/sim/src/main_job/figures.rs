@@ -1,10 +1,15 @@
 //! What a window cost.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
+use xorcast_model::SegmentId;
+use xorcast_net::Airtime;
+
+use super::MainJob;
 use super::timeline::Timeline;
-use super::traffic::Account;
+use super::traffic::{Account, Traffic};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Figures {
@@ -33,6 +38,30 @@ pub struct Figures {
     pub busiest_cpu: Duration,
     pub timeline: Timeline,
     pub traffic: Account,
+}
+
+/// What the parts have counted.
+#[derive(Default)]
+pub struct Counts {
+    /// Those that simply add up.
+    pub figures: Figures,
+    pub job_ids: BTreeSet<String>,
+    /// After the close.
+    pub air: BTreeMap<SegmentId, Airtime>,
+    pub traffic: Traffic,
+}
+
+impl Counts {
+    pub fn figures(&self, job: &MainJob) -> Figures {
+        let busiest = |bytes_of: fn(&Airtime) -> u64| {
+            let (bytes, segment) =
+                self.air.iter().map(|(&at, air)| (bytes_of(air), at)).max().unwrap_or((0, SegmentId(0)));
+            (Duration::from_micros(bytes * 8 / job.mbit), segment)
+        };
+        let ((control_air, segment), (rows_air, _)) = (busiest(|it| it.control), busiest(|it| it.total() - it.control));
+        let (jobs, traffic) = (self.job_ids.len(), self.traffic.account(segment));
+        Figures { jobs, control_air, rows_air, traffic, ..self.figures.clone() }
+    }
 }
 
 impl fmt::Display for Figures {

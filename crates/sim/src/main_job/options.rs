@@ -63,6 +63,9 @@ pub struct MainJob {
     /// Seconds after the close to wait for the final result
     #[arg(long, default_value_t = 120)]
     pub patience: u32,
+    /// Each simulates some segments. A seed replays with the same number [default: one for 10 segments, and 8 at most]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    pub threads: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -99,6 +102,10 @@ impl MainJob {
         Self::try_parse_from(["main-job"].into_iter().chain(options.split_whitespace())).expect("they are valid")
     }
 
+    pub(super) fn threads(&self) -> usize {
+        self.threads.unwrap_or(self.segments.div_ceil(10).min(8)).min(self.segments).into()
+    }
+
     pub(super) fn has_storm(&self) -> bool {
         self.lossy_uplink || self.leave_out.of(self.segments.into()) > 0
     }
@@ -124,7 +131,6 @@ impl MainJob {
             other_release_share: 0.0,
             compaction_entries: xorcast_catalog::Config::new(0, 0).compaction_entries,
             replace_voters_after: xorcast_catalog::Config::new(0, 0).replace_after,
-            main_job: Some(self.clone()),
             ..Scenario::from_seed(seed)
         }
     }

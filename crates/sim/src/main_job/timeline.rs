@@ -59,6 +59,14 @@ impl Timeline {
         self.close.map(|it| it.elapsed())
     }
 
+    pub fn add(&mut self, other: &Self) {
+        for (&step, amounts) in &other.steps {
+            amounts
+                .iter()
+                .for_each(|(&at, amount)| *self.steps.entry(step).or_default().entry(at).or_default() += amount);
+        }
+    }
+
     pub fn note(&mut self, step: Step, amount: u64) {
         if let Some(at) = self.since_close().filter(|_| amount > 0) {
             *self.steps.entry(step).or_default().entry(at).or_default() += amount;

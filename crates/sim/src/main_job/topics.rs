@@ -11,28 +11,34 @@ const RELAY: u8 = 9;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Topic {
     Link(&'static str),
-    /// The log and the catalog have many kinds of request.
-    Service {
-        number: u8,
-        kind: Option<u8>,
-    },
+    Request(Request),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Request {
+    service: u8,
+    /// The log and the catalog have many.
+    kind: Option<u8>,
+}
+
+impl Request {
+    pub fn of(Service(service): Service, request: &[u8]) -> Self {
+        match service {
+            LOG | CATALOG => Self { service, kind: kind_of(request) },
+            // The boxes, the service and the class come first.
+            RELAY => match xorcast_model::wire::decode_front::<(Vec<u16>, u8, u8)>(request) {
+                Ok(((_, relayed, _), rest)) => Self::of(Service(relayed), rest),
+                Err(_) => Self { service, kind: None },
+            },
+            _ => Self { service, kind: None },
+        }
+    }
 }
 
 impl Topic {
-    pub fn of(Service(number): Service, request: &[u8]) -> Self {
-        match number {
-            LOG | CATALOG => Self::Service { number, kind: kind_of(request) },
-            RELAY => xorcast_model::wire::decode_front::<(Vec<u16>, u8)>(request)
-                .map_or(Self::Service { number, kind: None }, |((_, service), rest)| {
-                    Self::of(Service(service), &rest[1..])
-                }),
-            _ => Self::Service { number, kind: None },
-        }
-    }
-
     /// It takes files and receipts into the log, or the log's entries to the voters.
     pub fn is_listing(self) -> bool {
-        matches!(self, Self::Service { number: LOG, kind: Some(0 | 3 | 9 | 15 | 30 | 31 | 33 | 34) })
+        matches!(self, Self::Request(Request { service: LOG, kind: Some(0 | 3 | 9 | 15 | 30 | 31 | 33 | 34) }))
     }
 }
 
@@ -49,8 +55,8 @@ impl fmt::Display for Topic {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(&match *self {
             Self::Link(what) => format!("link: {what}"),
-            Self::Service { number, kind: None } => format!("{number} {}", name(number, 0)),
-            Self::Service { number, kind: Some(kind) } => format!("{number}.{kind} {}", name(number, kind)),
+            Self::Request(Request { service, kind: None }) => format!("{service} {}", name(service, 0)),
+            Self::Request(Request { service, kind: Some(kind) }) => format!("{service}.{kind} {}", name(service, kind)),
         })
     }
 }

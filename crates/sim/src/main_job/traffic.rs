@@ -5,11 +5,11 @@ use std::fmt;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use xorcast_model::{Grid, NodeId, SegmentId};
+use xorcast_model::{NodeId, SegmentId};
 use xorcast_net::Class;
 use xorcast_net::sim::{Subject, Tapped};
 
-use super::topics::Topic;
+use super::topics::{Request, Topic};
 
 /// A box that may be down is polled before it is sent the request.
 const UNOPENED: Topic = Topic::Link("probes");
@@ -19,11 +19,11 @@ const SHOWN_SHARE: f64 = 0.01;
 /// With whether it is control.
 type Line = (Topic, bool);
 
+#[derive(Default)]
 pub struct Traffic {
-    pub leader: Option<NodeId>,
-    segments: FxHashMap<NodeId, SegmentId>,
+    pub leader: Option<(NodeId, SegmentId)>,
     /// By caller, and then by the number of the call.
-    calls: FxHashMap<NodeId, Vec<Topic>>,
+    calls: FxHashMap<NodeId, Vec<Option<Request>>>,
     lines: FxHashMap<Line, Count>,
     after_close: FxHashMap<(SegmentId, Line), u64>,
 }
@@ -42,12 +42,6 @@ struct Count {
 }
 
 impl Traffic {
-    pub fn new(grid: &Grid) -> Self {
-        let segments = grid.members.iter().map(|(&node, it)| (node, it.segment)).collect();
-        let (leader, calls, lines, after_close) = Default::default();
-        Self { leader, segments, calls, lines, after_close }
-    }
-
     /// Only the last window counts.
     pub fn begin_window(&mut self) {
         self.lines.clear();
@@ -55,30 +49,43 @@ impl Traffic {
 
     pub fn note(&mut self, frame: &Tapped<'_>, since_close: Option<Duration>) {
         let line = (self.topic_of(frame.subject), matches!(frame.class, Class::Control | Class::Consensus));
-        let (count, ends) = (self.lines.entry(line).or_default(), [Some(frame.from), frame.to]);
-        let leaders_bytes = if self.leader.is_some() && ends.contains(&self.leader) { frame.bytes } else { 0 };
+        let count = self.lines.entry(line).or_default();
+        let is_leaders = |(node, segment)| segment == frame.segment && (frame.from == node || frame.to == Some(node));
+        let leaders_bytes = if self.leader.is_some_and(is_leaders) { frame.bytes } else { 0 };
         count.leader += leaders_bytes;
         let Some(at) = since_close else { return };
         count.leader_after_close += leaders_bytes;
-        count.calls_after_close += u64::from(matches!(frame.subject, Subject::Call { opening: Some(_), .. }));
+        count.calls_after_close +=
+            u64::from(!frame.is_far && matches!(frame.subject, Subject::Call { opening: Some(_), .. }));
         count.first_and_last.get_or_insert([at; 2])[1] = at;
-        let [near, far] = ends.map(|node| self.segments.get(&node?).copied());
-        for segment in near.into_iter().chain(far.filter(|_| far != near)) {
-            count.everywhere += frame.bytes;
-            *self.after_close.entry((segment, line)).or_default() += frame.bytes;
-        }
+        count.everywhere += frame.bytes;
+        *self.after_close.entry((frame.segment, line)).or_default() += frame.bytes;
     }
 
     fn topic_of(&mut self, subject: Subject<'_>) -> Topic {
         match subject {
             Subject::Link(what) => Topic::Link(what),
-            Subject::Spray(service) => Topic::of(service, &[]),
+            Subject::Spray(service) => Topic::Request(Request::of(service, &[])),
             Subject::Call { caller, id, opening } => {
                 let (calls, id) = (self.calls.entry(caller).or_default(), id as usize);
-                calls.resize(calls.len().max(id + 1), UNOPENED);
-                opening.inspect(|&(service, request)| calls[id] = Topic::of(service, request));
-                calls[id]
+                calls.resize(calls.len().max(id + 1), None);
+                opening.inspect(|&(service, request)| calls[id] = Some(Request::of(service, request)));
+                calls[id].map_or(UNOPENED, Topic::Request)
             }
+        }
+    }
+
+    /// That of other segments.
+    pub fn add(&mut self, other: &Self) {
+        self.after_close.extend(&other.after_close);
+        for (&line, more) in &other.lines {
+            let count = self.lines.entry(line).or_default();
+            count.everywhere += more.everywhere;
+            count.calls_after_close += more.calls_after_close;
+            count.leader_after_close += more.leader_after_close;
+            count.leader += more.leader;
+            let spans = count.first_and_last.into_iter().chain(more.first_and_last);
+            count.first_and_last = spans.reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])]);
         }
     }
 

@@ -1,0 +1,86 @@
+//! Waits for the last window's results, and checks each.
+
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tokio::time::{Instant, sleep, timeout};
+use xorcast_model::NodeId;
+use xorcast_node::{Node, api};
+
+use super::timeline::Step;
+use super::{REQUEST_WAIT, SCHEDULE, Trial, news};
+use crate::Promise;
+use crate::storm::until;
+
+impl Trial<'_> {
+    pub async fn judge(&self) {
+        until(self.world, self.close_unix_ms).await;
+        let mut results = Vec::new();
+        _ = timeout(Duration::from_secs(self.job.patience.into()), self.hear_results(&mut results)).await;
+        self.board().end = Some(news(self.world, ()));
+        if results.last().is_some_and(|it| self.is_last(it)) {
+            self.check_all(results.pop()).await;
+            self.board().counts.figures.last_byte = Some(self.since_close());
+        }
+        self.check_all(results).await;
+        // The other parts count once they hear of the end.
+        sleep(Duration::from_millis(50)).await;
+    }
+
+    /// It is final, or says that it lacks only what the storm has struck.
+    fn is_last(&self, job: &api::Job) -> bool {
+        let excused = BTreeSet::from_iter(self.stormbound.borrow().iter().map(NodeId::to_string));
+        !job.provisional || !excused.is_empty() && job.missing_boxes.iter().all(|it| excused.contains(it))
+    }
+
+    async fn hear_results(&self, results: &mut Vec<api::Job>) {
+        while results.last().is_none_or(|it| !self.is_last(it)) {
+            let (schedule, window) = (SCHEDULE.into(), Some(self.plan.window.to_string()));
+            let (after, shares) = (results.last().map(|it| it.job_id.clone()), Some(false));
+            let query = api::ResultQuery { schedule, window, provisional: true, after, wait_ms: 4_000, shares };
+            let job = self.insist(self.plan.client, async |node| node.await_result(&query).await).await.job;
+            let (id, left_out) = (&job.job_id, &job.left_out_segments);
+            self.note(format_args!("{id} is heard of: provisional {}, without {left_out:?}", job.provisional));
+            self.note(format_args!("{:.2?} {:?} {:?}", job.seconds, job.counts, job.bytes));
+            self.step(Step::Heard);
+            let counts = &mut self.board().counts;
+            counts.figures.first_result.get_or_insert(self.since_close());
+            counts.figures.final_result = self.is_last(&job).then(|| self.since_close());
+            counts.job_ids.insert(id.clone());
+            results.push(job);
+        }
+    }
+
+    async fn check_all(&self, results: impl IntoIterator<Item = api::Job>) {
+        for job in results {
+            if timeout(REQUEST_WAIT, self.check(&job)).await.is_err() {
+                self.world.history.broke(Promise::Durable, format!("{} cannot be read", job.job_id));
+                return pending().await;
+            }
+        }
+    }
+
+    /// A final result must have every file, whatever the grid says that it has read.
+    async fn check(&self, job: &api::Job) {
+        let (id, grid, history) = (&job.job_id, &self.world.scenario.grid, &self.world.history);
+        let output = async |node: &Node| Ok(node.output(id, 0).await?.pieces.try_collect::<Vec<_>>().await?.concat());
+        let output = self.insist(self.plan.client, output).await;
+        let names_of = |node| self.names(node, self.job.windows - 1);
+        let mut read = BTreeSet::from_iter(grid.nodes().flat_map(names_of));
+        if job.provisional {
+            let pinned =
+                async |node: &Node| Ok(node.catalog.pinned_input(id.clone(), Instant::now() + REQUEST_WAIT).await??);
+            let pinned = self.insist(self.plan.client, pinned).await;
+            read = pinned.files.into_values().flatten().map(|it| it.name).collect();
+        }
+        let is_named = |node: &NodeId| job.provisional && job.missing_boxes.contains(&node.to_string());
+        if let Some(name) = grid.nodes().filter(|it| !is_named(it)).flat_map(names_of).find(|it| !read.contains(it)) {
+            history.broke(Promise::Final, format!("{id} lacks {name}, and does not say so"));
+        }
+        if output != self.part.whole.meters.reference(read.iter().map(String::as_str)) {
+            history.broke(Promise::RightBytes, format!("{id} differs from the reference run"));
+        }
+    }
+}
