@@ -29,6 +29,7 @@ pub use crate::storm::backlog::scenario as backlog_scenario;
 pub use history::{Promise, Violation};
 pub use main_job::{Figures, MainJob, run_main_job};
 pub use scenario::{Regime, Scenario};
+pub use service::Emphasis;
 pub use storm::islands::scenario as island_scenario;
 pub use storm::overload::scenario as overload_scenario;
 pub use storm::scenario as storm_scenario;
@@ -53,13 +54,26 @@ thread_local! {
 }
 
 pub fn run(scenario: &Scenario) -> Outcome {
+    // Not drawn, so that the other seeds keep their runs.
+    let emphasis = if scenario.seed % 16 == 9 { Emphasis::LongCalm } else { Emphasis::None };
     let (mut outcome, panic) = match scenario.regime {
-        _ if scenario.is_service => simulate(scenario, service::run),
+        _ if scenario.is_service => return run_in_service(scenario, emphasis),
         Regime::Amnesia => simulate(scenario, amnesia::forget_and_recover),
         _ => simulate(scenario, script::windows_and_aftermath),
     };
     outcome.violation = panic.or(outcome.violation);
     outcome
+}
+
+pub fn run_in_service(scenario: &Scenario, emphasis: Emphasis) -> Outcome {
+    let (outcome, panic) = simulate(scenario, async |world| service::run(world, emphasis).await);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
+/// Some voters restart, and others die as soon as they may.
+pub fn lose_voters_after_a_restart(scenario: &Scenario) -> Outcome {
+    let (outcome, panic) = simulate(scenario, script::lose_voters_after_a_restart);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 
 /// All the spools of a scenario in service begin to feed a table at once.

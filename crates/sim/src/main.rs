@@ -8,8 +8,8 @@ use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 use tracing_subscriber::fmt::format::Writer;
 use xorcast_sim::{
-    MainJob, Outcome, Scenario, island_scenario, run, run_in_storm, run_on_islands, run_streams, storm_scenario,
-    streams_scenario,
+    Emphasis, MainJob, Outcome, Scenario, island_scenario, run, run_in_storm, run_on_islands, run_streams,
+    storm_scenario, streams_scenario,
 };
 
 /// A large grid runs a fifth faster with it.
@@ -31,22 +31,25 @@ struct Arguments {
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
     /// Run clusters in service, with collectors, receipts, a schedule and retention
-    #[arg(long)]
+    #[arg(long, group = "kind")]
     service: bool,
+    /// The same on wider grids, where each window's rounds meet withdrawals, late rows, failovers and faults
+    #[arg(long, group = "kind")]
+    rounds: bool,
     /// Run a schedule through storms that strike whole segments, and check its deadline
-    #[arg(long, conflicts_with = "service")]
+    #[arg(long, group = "kind")]
     storms: bool,
     /// Part a grid into islands or cut its power, and check live results
-    #[arg(long, conflicts_with_all = ["service", "storms"])]
+    #[arg(long, group = "kind")]
     islands: bool,
     /// Write streams to boxes that are struck, and check every final result
-    #[arg(long, conflicts_with_all = ["service", "storms", "islands"])]
+    #[arg(long, group = "kind")]
     streams: bool,
     /// Run a schedule while every box is slow, and queries flood in
-    #[arg(long, conflicts_with_all = ["service", "storms", "islands", "streams"])]
+    #[arg(long, group = "kind")]
     overload: bool,
     /// Let three segments return from a storm with a backlog, and check the window that is open then
-    #[arg(long, conflicts_with_all = ["service", "storms", "islands", "streams", "overload"])]
+    #[arg(long, group = "kind")]
     backlog: bool,
     /// The time that each fsync takes, or a range to draw it from [default: by the seed]
     #[arg(long, value_name = "MIN[-MAX]", value_delimiter = '-')]
@@ -80,6 +83,9 @@ fn main() -> ExitCode {
         Arguments { streams: true, .. } => (streams_scenario, run_streams),
         Arguments { overload: true, .. } => (xorcast_sim::overload_scenario, xorcast_sim::run_overloaded),
         Arguments { backlog: true, .. } => (xorcast_sim::backlog_scenario, xorcast_sim::run_with_backlog),
+        Arguments { rounds: true, .. } => {
+            (Scenario::for_rounds, |it| xorcast_sim::run_in_service(it, Emphasis::Rounds))
+        }
         Arguments { service: true, .. } => (Scenario::in_service, run),
         _ => (Scenario::from_seed, run),
     };

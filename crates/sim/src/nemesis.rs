@@ -89,7 +89,7 @@ pub async fn strike(world: &World<'_>, images: &Images) {
         Regime::Beyond | Regime::Amnesia => 0.8,
     });
     let victims = choose_victims(world, fault, stays);
-    if victims.is_empty() || fault == Partition && world.faults.borrow().has_partition {
+    if victims.is_empty() || fault == Partition && world.faults.borrow().partition().is_some() {
         return;
     }
     inflict(world, fault, &victims, stays, images);
@@ -101,7 +101,10 @@ pub async fn strike(world: &World<'_>, images: &Images) {
 
 /// A short blow to one box, if the regime allows any.
 pub async fn jab(world: &World<'_>) -> bool {
-    let fault = world.pick(&[Fault::Crash, Fault::Pause, Fault::Cut, Fault::Deaf, Fault::Mute, Fault::Slow]);
+    jab_with(world, world.pick(&[Fault::Crash, Fault::Pause, Fault::Cut, Fault::Deaf, Fault::Mute, Fault::Slow])).await
+}
+
+pub async fn jab_with(world: &World<'_>, fault: Fault) -> bool {
     let Some(&victim) = choose_victims(world, fault, false).first() else { return false };
     inflict(world, fault, &[victim], false, &Images::new());
     sleep(Duration::from_secs(1).mul_f64(world.random(|rng| rng.random()))).await;
@@ -200,7 +203,7 @@ pub fn inflict(world: &World<'_>, fault: Fault, victims: &[NodeId], stays: bool,
     faults.disk_lost.extend(victims.iter().filter(|_| fault.loses_disk()));
     faults.disk_last_lost.extend(victims.iter().filter(|_| fault.loses_disk()).map(|&node| (node, Instant::now())));
     if fault == Fault::Partition {
-        faults.has_partition = true;
+        faults.partitions.push((victims.iter().copied().collect(), None));
         world.network.partition(victims);
     }
     for &node in victims {
@@ -231,7 +234,7 @@ pub async fn relieve(world: &World<'_>, fault: Fault, victims: &[NodeId]) {
     let names: Vec<_> = victims.iter().map(NodeId::to_string).collect();
     world.history.note(format_args!("back from {fault:?}: {}", names.join(" ")));
     if fault == Fault::Partition {
-        world.faults.borrow_mut().has_partition = false;
+        world.faults.borrow_mut().partitions.iter_mut().for_each(|(_, ended)| _ = ended.get_or_insert(Instant::now()));
         world.network.partition(&[]);
     }
     let relieve = async |node| {
@@ -248,7 +251,7 @@ pub async fn relieve(world: &World<'_>, fault: Fault, victims: &[NodeId]) {
         }
         let faults = &mut *world.faults.borrow_mut();
         faults.now.remove(&node);
-        faults.last_relieved.insert(node, Instant::now());
+        faults.last_relieved.extend((fault != Fault::Partition).then(|| (node, Instant::now())));
     };
     join_all(victims.iter().copied().map(relieve)).await;
 }

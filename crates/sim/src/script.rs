@@ -22,7 +22,11 @@ pub const VERBS: [&str; 6] = ["group", "group", "rekey", "rekey", "sort", "combi
 pub async fn play(scenario: &Scenario, story: impl AsyncFnOnce(&World<'_>)) -> Outcome {
     let world = World::new(scenario);
     let history = &world.history;
-    history.note(scenario);
+    if scenario.main_job.as_ref().is_none_or(|part| part.index == 0) {
+        history.note(scenario);
+    } else {
+        history.note("another thread begins");
+    }
     let keep_step = async {
         match &scenario.main_job {
             Some(part) => part.whole.lockstep.keep_step(part.index, &world.network).await,
@@ -101,6 +105,19 @@ pub async fn windows_and_aftermath(world: &World<'_>) {
     if world.chance(0.1) {
         check_that_memory_is_freed(world).await;
     }
+}
+
+/// s voters restart. The moment that they count as recovered, s others die.
+pub async fn lose_voters_after_a_restart(world: &World<'_>) {
+    let (window, images, s) = (Window { start_unix_s: 0 }, Images::new(), world.scenario.s());
+    deliver(world, window, "file".into()).await;
+    let voters = [world.with_role(Role::Leader), world.with_role(Role::Follower)].concat();
+    nemesis::inflict(world, Fault::Crash, &voters[s + 1..], false, &images);
+    sleep(Duration::from_secs(2)).await;
+    nemesis::relieve(world, Fault::Crash, &voters[s + 1..]).await;
+    await_recovery(world).await;
+    nemesis::inflict(world, Fault::Crash, &voters[..s], true, &images);
+    must_end_well(world, &Request { id: "job".into(), sql: format!("group {TABLE}"), window }).await;
 }
 
 /// Files arrive, then jobs race each other and late files. Faults strike during both.
@@ -207,12 +224,19 @@ pub async fn log_answers(world: &World<'_>) -> bool {
     world.ask(world.box_for_attempt(2), Duration::from_secs(2), tables).await == Some(true)
 }
 
-/// A voter that has not caught up still counts as a fault.
+/// A voter that has not caught up still counts as a fault. One that has yet to load its log calls itself a client.
 async fn await_recovery(world: &World<'_>) {
-    if !until(PROGRESS_LIMIT, async || healthy_with_role(world, Role::Recovering).is_none()).await {
-        world
-            .history
-            .broke(Promise::Progress, format!("voters never caught up: {:?}", world.with_role(Role::Recovering)));
+    let behind = || {
+        let status = |node| world.process(node).map(|it| it.node.catalog.status());
+        let voters = healthy_with_role(world, Role::Leader).and_then(status).map(|it| it.voters).unwrap_or_default();
+        let is_behind = |&node: &NodeId| match status(node).map(|it| it.role) {
+            Some(Role::Client) => voters.contains(&node),
+            role => role == Some(Role::Recovering),
+        };
+        Vec::from_iter(world.healthy().into_iter().filter(is_behind))
+    };
+    if !until(PROGRESS_LIMIT, async || behind().is_empty()).await {
+        world.history.broke(Promise::Progress, format!("voters never caught up: {:?}", behind()));
     }
 }
 

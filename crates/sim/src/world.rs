@@ -66,11 +66,18 @@ pub struct Faults {
     /// Wiped, rolled back or damaged.
     pub disk_lost: BTreeSet<NodeId>,
     pub disk_last_lost: BTreeMap<NodeId, Instant>,
+    /// From any fault but a partition.
     pub last_relieved: BTreeMap<NodeId, Instant>,
-    pub has_partition: bool,
+    /// The boxes that each set apart, and when it ended.
+    pub partitions: Vec<(BTreeSet<NodeId>, Option<Instant>)>,
 }
 
 impl Faults {
+    /// The boxes that are set apart now.
+    pub fn partition(&self) -> Option<&BTreeSet<NodeId>> {
+        self.partitions.last().filter(|(_, ended)| ended.is_none()).map(|(side, _)| side)
+    }
+
     pub fn lost(&self) -> BTreeSet<NodeId> {
         &self.for_good | &self.disk_lost
     }

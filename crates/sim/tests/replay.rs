@@ -51,3 +51,9 @@ fn main_job() {
     let job = MainJob::from_options("--segments 2 --boxes 8 --files 4 --faults 2 --strike-leader --field-links");
     check(0..2, |seed| run_main_job(&job, seed).0);
 }
+
+#[test]
+fn main_job_on_several_threads() {
+    let job = MainJob::from_options("--segments 5 --boxes 4 --files 3 --faults 1 --strike-leader --threads 3");
+    check(0..2, |seed| run_main_job(&job, seed).0);
+}

@@ -10,7 +10,7 @@ use xorcast_model::NodeId;
 use xorcast_node::{Node, api};
 
 use super::timeline::Step;
-use super::{REQUEST_WAIT, SCHEDULE, Trial, news};
+use super::{NEWS_INTERVAL, REQUEST_WAIT, SCHEDULE, Trial, news};
 use crate::Promise;
 use crate::storm::until;
 
@@ -26,7 +26,7 @@ impl Trial<'_> {
         }
         self.check_all(results).await;
         // The other parts count once they hear of the end.
-        sleep(Duration::from_millis(50)).await;
+        sleep(self.part.whole.lockstep.news_delay() + 2 * NEWS_INTERVAL).await;
     }
 
     /// It is final, or says that it lacks only what the storm has struck.
@@ -67,7 +67,8 @@ impl Trial<'_> {
         let (id, grid, history) = (&job.job_id, &self.world.scenario.grid, &self.world.history);
         let output = async |node: &Node| Ok(node.output(id, 0).await?.pieces.try_collect::<Vec<_>>().await?.concat());
         let output = self.insist(self.plan.client, output).await;
-        let names_of = |node| self.names(node, self.job.windows - 1);
+        let withdrawn = self.withdrawn_name();
+        let names_of = |node| self.names(node, self.job.windows - 1).filter(|it| Some(it) != withdrawn.as_ref());
         let mut read = BTreeSet::from_iter(grid.nodes().flat_map(names_of));
         if job.provisional {
             let pinned =
@@ -78,6 +79,9 @@ impl Trial<'_> {
         let is_named = |node: &NodeId| job.provisional && job.missing_boxes.contains(&node.to_string());
         if let Some(name) = grid.nodes().filter(|it| !is_named(it)).flat_map(names_of).find(|it| !read.contains(it)) {
             history.broke(Promise::Final, format!("{id} lacks {name}, and does not say so"));
+        }
+        if withdrawn.as_ref().is_some_and(|it| read.contains(it)) {
+            history.broke(Promise::Final, format!("{id} reads a file that was withdrawn"));
         }
         if output != self.part.whole.meters.reference(read.iter().map(String::as_str)) {
             history.broke(Promise::RightBytes, format!("{id} differs from the reference run"));

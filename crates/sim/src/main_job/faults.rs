@@ -7,9 +7,10 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 use xorcast_model::NodeId;
+use xorcast_node::api;
 
-use super::Trial;
 use super::timeline::Step;
+use super::{TABLE, Trial, WHO};
 use crate::storm::until;
 
 const FAULT_SPAN: Duration = Duration::from_millis(500);
@@ -61,6 +62,19 @@ impl Trial<'_> {
         self.world.processors[&leader].set_cores(self.job.cores * STALLED_SHARE);
         sleep(STALL_TIME).await;
         self.world.processors[&leader].set_cores(self.job.cores);
+    }
+
+    pub fn withdrawn_name(&self) -> Option<String> {
+        self.names(self.plan.client, self.job.windows - 1).next().filter(|_| self.job.withdraw)
+    }
+
+    pub async fn withdraw(&self) {
+        let Some(file) = self.withdrawn_name().filter(|_| self.part.index == 0) else { return };
+        until(self.world, self.close_unix_ms - 1_000).await;
+        let (table, node, window) = (TABLE.into(), Some(self.plan.client.to_string()), self.plan.window.to_string());
+        let request = api::Withdraw { table, node, source: None, window, file, last_copy: true };
+        self.insist(self.plan.client, async |node| node.withdraw(WHO, request.clone()).await).await;
+        self.note("a file is withdrawn");
     }
 
     /// It spares the client, and most voters. Every part comes to the same choice.

@@ -35,8 +35,7 @@ pub struct News<T> {
 
 impl Lockstep {
     pub fn new(parts: usize, least_delay_between_segments: Duration) -> Self {
-        // News takes two steps, so they stay short.
-        let step = least_delay_between_segments.clamp(Duration::from_millis(1), Duration::from_millis(5));
+        let step = least_delay_between_segments.max(Duration::from_millis(1));
         let gate = Gate { posted: vec![Vec::new(); parts], sorted: vec![Vec::new(); parts], ..Gate::default() };
         Self { parts, step, gate: gate.into(), opened: Condvar::new() }
     }

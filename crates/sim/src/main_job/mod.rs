@@ -51,6 +51,7 @@ const TRUE_WINDOW_S: u32 = 900;
 const TRUE_FILE_GAP_S: u32 = 60;
 /// Long enough that a client's retries add no load, as a spool's do not.
 const REQUEST_WAIT: Duration = Duration::from_secs(120);
+const NEWS_INTERVAL: Duration = Duration::from_millis(5);
 const STACK_BYTES: usize = 64 << 20;
 
 struct Trial<'a> {
@@ -109,7 +110,7 @@ async fn run(world: &World<'_>, part: &Part) {
     let beside = async {
         let collectors = FuturesUnordered::from_iter(world.disks.keys().map(|&node| trial.collect(node))).count();
         let stalls = join_all(job.stall_leader.iter().map(|&before_s| trial.stall_leader(before_s)));
-        tokio::join!(biased; trial.count(), collectors, stalls, trial.storm(), trial.watch_leaders());
+        tokio::join!(biased; trial.count(), collectors, stalls, trial.storm(), trial.withdraw(), trial.watch_leaders());
     };
     let client = async { if part.index == 0 { trial.judge().await } else { pending().await } };
     tokio::select! { biased; () = beside => {}, () = client => {} }
@@ -141,8 +142,15 @@ async fn set_up(world: &World<'_>, job: &MainJob) -> Plan {
         api::SetSchedule { name, sql, from, lookback_s: Some(0), deadline_s: job.deadline, ..Default::default() };
     insist_for(world, client, REQUEST_WAIT, async |node| node.create_table(WHO, format!("{TABLE} {window_s}")).await)
         .await;
-    insist_for(world, client, REQUEST_WAIT, async |node| node.set_schedule(WHO, schedule.clone()).await).await;
+    if !job.no_schedule {
+        insist_for(world, client, REQUEST_WAIT, async |node| node.set_schedule(WHO, schedule.clone()).await).await;
+    }
     Plan { window_s, window, client, harms }
+}
+
+/// A file's bytes are its name.
+fn sha256(name: &str) -> ring::digest::Digest {
+    digest(&SHA256, name.as_bytes())
 }
 
 fn news<T>(world: &World<'_>, what: T) -> News<T> {
@@ -158,7 +166,7 @@ async fn await_news<T>(world: &World<'_>, part: &Part, look: impl Fn(&Board) -> 
         if let Some(news) = look(&part.whole.board.lock()).filter(|it| has_come(world, part, it)) {
             return news.what;
         }
-        sleep(Duration::from_millis(5)).await;
+        sleep(NEWS_INTERVAL).await;
     }
 }
 
@@ -212,10 +220,12 @@ impl Trial<'_> {
     /// One box's files, and with the last its receipt.
     async fn collect_window(&self, node: NodeId, window: Window, names: Vec<String>) {
         let (world, job, close_unix_ms) = (self.world, self.job, window.close_unix_ms(self.plan.window_s));
-        let sha256 = |name: &str| digest(&SHA256, name.as_bytes());
+        let is_late = (node, window) == (self.plan.client, self.plan.window);
+        let last_unix_ms = close_unix_ms + if is_late { i64::from(job.late_by) * 1000 } else { 0 };
         let files = async {
             for (files_after, name) in (0..job.files).rev().zip(&names) {
-                until(world, close_unix_ms - i64::from(files_after * job.file_gap) * 1000).await;
+                let due_unix_ms = close_unix_ms - i64::from(files_after * job.file_gap) * 1000;
+                until(world, if files_after == 0 { last_unix_ms } else { due_unix_ms }).await;
                 let content = sha256(name).as_ref().first_chunk().copied().map(Digest);
                 let delivery = Delivery { name: name.clone(), path: name.into(), content };
                 self.insist(node, async |it| it.ingest(WHO, TABLE, Some(window), vec![delivery.clone()]).await).await;
@@ -223,8 +233,9 @@ impl Trial<'_> {
             }
         };
         let receipt = async {
-            until(world, close_unix_ms).await;
-            let text = names.iter().map(|name| format!("{}  {name}\n", hex::encode(sha256(name)))).collect();
+            until(world, last_unix_ms).await;
+            let named = names.iter().filter(|&it| Some(it) != self.withdrawn_name().as_ref());
+            let text = named.map(|name| format!("{}  {name}\n", hex::encode(sha256(name)))).collect();
             let (table, window, now) = (TABLE.into(), window.to_string(), Some(world.unix_ms()));
             let receipt =
                 api::SendReceipt { table, source: None, window, text, written_unix_ms: now, sent_unix_ms: now };

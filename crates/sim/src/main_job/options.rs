@@ -57,6 +57,15 @@ pub struct MainJob {
     /// So many seconds before the close, the leader has a twentieth of its share for 2 s. That counts as no fault
     #[arg(long, value_name = "SECONDS", value_delimiter = ',')]
     pub stall_leader: Vec<u32>,
+    /// Just before the last files, an operator withdraws one box's first
+    #[arg(long)]
+    pub withdraw: bool,
+    /// One box's last file and receipt come so late
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    pub late_by: u32,
+    /// Only take the files in, to show what they cost by themselves
+    #[arg(long)]
+    pub no_schedule: bool,
     /// The schedule's [default: its own]
     #[arg(long, value_name = "SECONDS")]
     pub deadline: Option<f64>,

@@ -59,6 +59,10 @@ impl Timeline {
         self.close.map(|it| it.elapsed())
     }
 
+    pub fn last_listing(&self) -> Option<Duration> {
+        self.steps.get(&Step::Listed)?.keys().next_back().copied()
+    }
+
     pub fn add(&mut self, other: &Self) {
         for (&step, amounts) in &other.steps {
             amounts

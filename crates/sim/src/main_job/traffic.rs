@@ -36,6 +36,8 @@ struct Count {
     /// After the close, and a frame between two segments counts for both.
     everywhere: u64,
     calls_after_close: u64,
+    /// Those of them that go to another segment.
+    far_calls: u64,
     leader_after_close: u64,
     leader: u64,
     first_and_last: Option<[Duration; 2]>,
@@ -55,8 +57,9 @@ impl Traffic {
         count.leader += leaders_bytes;
         let Some(at) = since_close else { return };
         count.leader_after_close += leaders_bytes;
-        count.calls_after_close +=
-            u64::from(!frame.is_far && matches!(frame.subject, Subject::Call { opening: Some(_), .. }));
+        if let Subject::Call { opening: Some(_), .. } = frame.subject {
+            *if frame.is_far { &mut count.far_calls } else { &mut count.calls_after_close } += 1;
+        }
         count.first_and_last.get_or_insert([at; 2])[1] = at;
         count.everywhere += frame.bytes;
         *self.after_close.entry((frame.segment, line)).or_default() += frame.bytes;
@@ -82,6 +85,7 @@ impl Traffic {
             let count = self.lines.entry(line).or_default();
             count.everywhere += more.everywhere;
             count.calls_after_close += more.calls_after_close;
+            count.far_calls += more.far_calls;
             count.leader_after_close += more.leader_after_close;
             count.leader += more.leader;
             let spans = count.first_and_last.into_iter().chain(more.first_and_last);
@@ -106,6 +110,11 @@ pub struct Account {
 }
 
 impl Account {
+    /// After the close, for rows or results.
+    pub fn bulk_calls_between_segments(&self) -> u64 {
+        self.lines.iter().filter(|((_, is_control), _)| !is_control).map(|it| it.1.far_calls).sum()
+    }
+
     /// From and to whichever box led, in the whole window.
     pub fn leader_bytes(&self, with_listings: bool) -> u64 {
         self.lines.iter().filter(|((topic, _), _)| with_listings || !topic.is_listing()).map(|it| it.1.leader).sum()

@@ -11,6 +11,7 @@ use xorcast_catalog::Role;
 use xorcast_model::{NodeId, Window};
 
 use super::Service;
+use super::emphasis::Upset;
 use super::plot::{SCHEDULE, TABLE};
 use crate::clients::pack_name;
 use crate::nemesis::{self, Fault, Images};
@@ -108,6 +109,8 @@ impl Service<'_> {
         nemesis::inflict(world, Fault::Wipe, &wiped, false, images);
         nemesis::inflict(world, Fault::RollBack, &old, false, images);
         self.forget();
+        let open = self.plot.windows.iter().find(|&&it| self.plot.close(it) > Instant::now());
+        open.inspect(|&&window| self.note_upset(window, Upset::ForcedRecovery));
         nemesis::relieve(world, Fault::Crash, &all).await;
         self.revive_the_log().await;
         self.set_up().await;

@@ -4,6 +4,7 @@
 //! were told. The `oracle` holds the cluster against that.
 
 mod collector;
+mod emphasis;
 mod faults;
 mod first_start;
 mod forecaster;
@@ -28,6 +29,7 @@ use xorcast_catalog::{JobState, Source};
 use xorcast_model::{Grid, NodeId, Window};
 use xorcast_node::{Delivery, ErrorKind, Node, Policy};
 
+pub use self::emphasis::Emphasis;
 pub use self::first_start::{first_start, make_table_after};
 use self::oracle::{Check, Input, Oracle, Pinned};
 use self::plot::{Collector, Plot};
@@ -69,10 +71,10 @@ struct Service<'a> {
     uploads: TempDir,
 }
 
-pub async fn run(world: &World<'_>) {
+pub async fn run(world: &World<'_>, emphasis: Emphasis) {
     let (record, oracle) = Default::default();
     let uploads = TempDir::new().expect("there is room for a few small files");
-    let service = Service { world, plot: Plot::draw(world), record, oracle, uploads };
+    let service = Service { world, plot: Plot::draw(world, emphasis), record, oracle, uploads };
     let story = async {
         service.under_fire().await;
         service.aftermath().await;
@@ -111,11 +113,16 @@ impl Service<'_> {
         };
         let the_rest = async {
             self.set_up().await;
-            let blows = if world.scenario.regime == Regime::Amnesia { 1 } else { world.pick(&[0, 1, 2, 3, 5]) };
+            let blows = match world.scenario.regime {
+                Regime::Amnesia => 1,
+                _ if plot.emphasis == Emphasis::VotersApart => 0,
+                _ => world.pick(&[0, 1, 2, 3, 5]),
+            };
             let times = |most: f64| 0..world.random(|rng| rng.random_range(0..=(most * plot.mischief) as u32));
             tokio::join!(biased;
                 join_all((0..blows).map(|_| self.strike())),
                 self.strike_every_round(),
+                self.dwell(),
                 join_all(times(1.0).map(lose_a_spool)),
                 join_all(times(8.0).map(meddle)),
                 join_all((0..world.pick(&[0, 1, 1, 3])).map(fail_over)),
@@ -152,6 +159,7 @@ impl Service<'_> {
         let (world, windows) = (self.world, &self.plot.windows);
         self.note("calm");
         let dead = self.end_the_faults().await;
+        self.let_faults_pass().await;
         self.must("keep input for longer", async || self.set_retention(operator::LONG_RETENTION_S).await).await;
         // Before any file is sent again, which would mend its copies.
         if world.scenario.regime != Regime::Amnesia {

@@ -66,22 +66,24 @@ impl Service<'_> {
             5 => self.mend(window, &[]).await,
             6 => self.backfill(window).await,
             7 => self.stop_feeding(&self.plot.collectors[collector].source).await,
-            _ => {
-                let files = self.files_of(window, |_, _| true);
-                if !files.is_empty() {
-                    let file = self.world.pick(&files);
-                    self.withdraw(file, window).await;
-                    // Its collector does not know, and may send it again.
-                    let author = self.record.borrow().files[&file].author;
-                    if let Some(author) = author.filter(|_| self.world.chance(0.5)) {
-                        self.send(author, file).await;
-                    }
-                }
+            _ => self.withdraw_any(window).await,
+        }
+    }
+
+    pub(super) async fn withdraw_any(&self, window: Window) {
+        let files = self.files_of(window, |_, _| true);
+        if !files.is_empty() {
+            let file = self.world.pick(&files);
+            self.withdraw(file, window).await;
+            // Its collector does not know, and may send it again.
+            let author = self.record.borrow().files[&file].author;
+            if let Some(author) = author.filter(|_| self.world.chance(0.5)) {
+                self.send(author, file).await;
             }
         }
     }
 
-    async fn load_lookup(&self) -> bool {
+    pub(super) async fn load_lookup(&self) -> bool {
         let rows = vec![(0, self.world.random(|rng| rng.random()))];
         let text = xorcast_toy::file(&rows);
         self.record.borrow_mut().lookups.insert(Digest::of(text.as_bytes()), rows);

@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 use std::time::Duration;
 
@@ -25,6 +25,8 @@ use crate::{Promise, Regime};
 const AUDIT_INTERVAL: Duration = Duration::from_millis(400);
 /// Two sane clocks differ by this much at most, and one may date a file that the other expires.
 const CLOCK_SPREAD: Duration = Duration::from_secs(4);
+/// The scheduler judges a state, and its job is pinned in a later one.
+const PIN_TIME_MAX: Duration = Duration::from_secs(1);
 const FOR_EVER: Duration = Duration::from_secs(86_400);
 
 pub type Check<T = ()> = Result<T, (Promise, String)>;
@@ -35,6 +37,8 @@ pub type Input = BTreeMap<FileId, Vec<Row>>;
 pub struct Oracle {
     /// The furthest that any leader has come.
     pub state: State,
+    /// Those before it, with when each was replaced.
+    pub recent_states: VecDeque<(Instant, State)>,
     /// Whether the table had a source in the state before. Several entries may lie between the two.
     had_source: bool,
     pub jobs: BTreeMap<String, Pinned>,
@@ -125,6 +129,8 @@ impl Service<'_> {
         let earlier = std::mem::replace(&mut self.oracle.borrow_mut().state, state.clone());
         self.oracle.borrow_mut().had_source = has_source(&earlier);
         let now = (earlier.position() > 0).then(Instant::now);
+        self.oracle.borrow_mut().recent_states.retain(|(at, _)| at.elapsed() <= PIN_TIME_MAX);
+        self.oracle.borrow_mut().recent_states.push_back((Instant::now(), earlier));
         self.note_removals()?;
         self.plot.windows.iter().try_for_each(|&window| self.check_expiry(state, window, now))?;
         let jobs = state.jobs(&JobFilter::default(), None, PAGE_ITEMS_MAX);
@@ -159,6 +165,9 @@ impl Service<'_> {
                 if has(&committed.stats.bytes, "reused") {
                     let whose = if job.schedule.is_some() { "" } else { ", by hand" };
                     self.world.history.count(format!("results: built on rounds{whose}"));
+                    for (_, upset) in self.record.borrow().upsets.iter().filter(|it| job.windows.contains(&it.0)) {
+                        self.world.history.count(format!("results: built on rounds, in a window with {upset:?}"));
+                    }
                     let signs = ["results_reused", "tasks_moved", "rebuilt"].into_iter();
                     for sign in
                         signs.filter(|sign| has(&committed.stats.counts, sign) || has(&committed.stats.bytes, sign))

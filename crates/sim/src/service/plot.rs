@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use xorcast_catalog::Source;
 use xorcast_model::{NodeId, Window};
 
+use super::Emphasis;
 use super::spool::ROOT;
 use crate::Regime;
 use crate::world::World;
@@ -24,6 +25,7 @@ pub const NAMED: &str = "@x";
 const COLLECTORS_MAX: usize = 10;
 
 pub struct Plot {
+    pub emphasis: Emphasis,
     pub window_s: u32,
     pub windows: Vec<Window>,
     pub collectors: Vec<Collector>,
@@ -67,8 +69,10 @@ impl Collector {
 }
 
 impl Plot {
-    pub fn draw(world: &World<'_>) -> Self {
-        let (window_s, mischief) = (world.pick(&[3, 4, 6, 10]), world.pick(&[0.0, 0.3, 1.0, 1.0, 2.0]));
+    pub fn draw(world: &World<'_>, emphasis: Emphasis) -> Self {
+        let is_for_rounds = emphasis == Emphasis::Rounds;
+        let (window_s, mischief) =
+            (world.pick(if is_for_rounds { &[6, 10] } else { &[3, 4, 6, 10] }), world.pick(&[0.0, 0.3, 1.0, 1.0, 2.0]));
         let first_unix_s = Window::containing(world.unix_ms() / 1000, window_s).start_unix_s + i64::from(window_s);
         let starts = (0..if window_s == 10 { 2 } else { world.pick(&[2, 3, 4]) })
             .map(|index| first_unix_s + index * i64::from(window_s));
@@ -81,7 +85,7 @@ impl Plot {
         let mixed: &[&[&str]] = &[&[own], &[own], &[own], &[], &[push], &[own, push], &["a", "b"], &[own, "a"]];
         let kinds = [mixed, mixed, mixed, &[&[own]], &[&[push], &[push], &[]]];
         let layouts = world.pick(&kinds);
-        let mut sources = Vec::from_iter(world.chance(0.3).then(|| (world.pick(&boxes), NAMED)));
+        let mut sources = Vec::from_iter((world.chance(0.3) || is_for_rounds).then(|| (world.pick(&boxes), NAMED)));
         for &node in &boxes {
             sources.extend(world.pick(layouts).iter().map(|&name| (node, name)));
         }
@@ -103,7 +107,18 @@ impl Plot {
         let (keys, origin) = (world.pick(&[3, 100, 5_000]), (Instant::now(), world.unix_ms()));
         // Not drawn, so that the other seeds keep their runs.
         let removes_schedule = world.scenario.seed % 4 == 3 && world.scenario.regime == Regime::Within;
-        Self { window_s, windows, collectors, retention_s, mischief, keys, removes_schedule, wild_clocks, origin }
+        Self {
+            emphasis,
+            window_s,
+            windows,
+            collectors,
+            retention_s,
+            mischief,
+            keys,
+            removes_schedule,
+            wild_clocks,
+            origin,
+        }
     }
 
     pub fn window_length(&self) -> Duration {

@@ -128,6 +128,7 @@ impl Backfill {
 
 #[derive(Default)]
 pub struct Record {
+    pub upsets: BTreeSet<(Window, super::emphasis::Upset)>,
     pub files: BTreeMap<FileId, File>,
     pub receipts: Vec<Receipt>,
     /// From when the log must know of each collector.
