@@ -32,13 +32,13 @@ pub async fn run(parts: &Parts) -> ! {
     loop {
         let would_win = timeout(context.pace.stretch(LOOK_EVERY), context.clearance_wanted.notified()).await.is_ok();
         let voter = parts.log.voter().filter(|voter| voter.log.last().is_some());
-        let voters = voter.as_ref().map_or_else(|| context.founders(), |voter| voter.raft.voter_ids().collect());
         let is_settled = context.leader.borrow().is_some();
         // Boxes that have heard of no leader ask a voter why, or else the first box that is up.
         let is_asked = || voter.is_some() || context.founders().contains(&me) || context.first_box_up() == Some(me);
         if !would_win && (is_settled || !is_asked()) {
             continue;
         }
+        let voters = voter.as_ref().map_or_else(|| context.founders(), |voter| voter.raft.voter_ids().collect());
         let vote = voter.as_ref().and_then(|voter| voter.log.vote());
         let reports = survey_all(context).await;
         let contains = |entry| voter.as_ref().is_some_and(|voter| voter.contains(entry));

@@ -25,7 +25,8 @@ pub fn choose(grid: &Grid, s: u16, current: &BTreeSet<NodeId>, is_fit: impl Fn(N
     let (seats, segments) = (count(grid, s), grid.segments());
     let (mut on_segment, mut in_band) = (BTreeMap::new(), BTreeMap::new());
     let rank = |(is_unfit, is_new, node)| {
-        let place = segments.partition_point(|&segment| Some(segment) < grid.segment_of(node));
+        let own = grid.segment_of(node);
+        let place = segments.partition_point(|&segment| Some(segment) < own);
         let round = take_number(&mut on_segment, place);
         let bands = seats.saturating_sub(round * segments.len()).clamp(1, segments.len());
         (is_unfit, round, take_number(&mut in_band, (round, place * bands / segments.len())), is_new, node)
