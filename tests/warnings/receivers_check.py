@@ -44,6 +44,10 @@ SQL = {
     "load": "SELECT feeder, sum(kw) AS kw, count(kw) AS n FROM readings GROUP BY 1",
     "forecast": "SELECT feeder, kw + 1 AS kw FROM results.load",
     "overload": "SELECT feeder, kw AS peak_kw FROM results.forecast WHERE kw > 10",
+    "weather": f"CREATE TABLE weather (ts TIMESTAMP, temp INTEGER) WITH (window_seconds = {WINDOW_S})",
+    "ratings": "CREATE TABLE ratings (feeder VARCHAR, kw INTEGER) WITH (lookup = true)",
+    "outlook": "SELECT feeder, max(l.kw) AS peak, min(l.kw) AS least, max(r.kw) AS rating, max(temp) AS temp"
+    " FROM results.load l JOIN ratings r USING (feeder), weather WHERE ts = window_end() GROUP BY 1",
     "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
 }
 ALERTS = ["overload", "direct"]
@@ -95,6 +99,10 @@ def leader() -> int:
 
 def iso(unix_s: int) -> str:
     return dt.datetime.fromtimestamp(unix_s, dt.UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+def last_closed() -> int:
+    return int(time.time() - 1) // WINDOW_S * WINDOW_S - WINDOW_S
 
 
 def deliver(start: int, feeder: str, kws: list[int]) -> None:
@@ -200,7 +208,8 @@ def setUpModule() -> None:
     start("messages", *subscribe())
     for name, sql in SQL.items():
         (ROOT / f"{name}.sql").write_text(sql)
-    xorcast("table create --schema readings.sql")
+    for table in ["readings", "weather", "ratings"]:
+        xorcast(f"table create --schema {table}.sql")
     for feeder, box in FEEDERS.items():
         xorcast(f"table start-feeding --table readings --node {node(box)['name']}")
         spools[feeder] = ROOT / "c" / node(box)["spool_dir"] / "readings"
@@ -256,15 +265,10 @@ def at_broker() -> list[Topic]:
     )
 
 
-def until_firing(*keys: str | None, alerts: list[str] = ALERTS) -> None:
+def until_firing(*keys: str | None) -> None:
     """None stands for the warning that an alert is stale."""
-    wanted = sorted(((alert, key) for alert in alerts for key in keys), key=str)
-    eventually(
-        lambda: all(
-            [it for it in at() if it[0] in alerts] == wanted
-            for at in (at_alertmanager, at_broker)
-        )
-    )
+    wanted = sorted(((alert, key) for alert in ALERTS for key in keys), key=str)
+    eventually(lambda: all(at() == wanted for at in (at_alertmanager, at_broker)))
 
 
 class Warnings(unittest.TestCase):
@@ -275,16 +279,14 @@ class Warnings(unittest.TestCase):
         notices.clear()
         self.earlier_messages = len((ROOT / "messages.log").read_text().splitlines())
 
-    def assert_changes(
-        self, key: str, *levels: bool, alerts: list[str] = ALERTS
-    ) -> None:
+    def assert_changes(self, key: str, *levels: bool) -> None:
         """Alertmanager has told of just these, and the key's topic has changed just so."""
         time.sleep(3)
         lines = (
             (ROOT / "messages.log").read_text().splitlines()[self.earlier_messages :]
         )
         messages = [json.loads(it) for it in lines]
-        for alert in alerts:
+        for alert in ALERTS:
             own = [
                 it
                 for it in notices
@@ -385,7 +387,6 @@ class Warnings(unittest.TestCase):
         until_firing(NORTH, WEST)
 
     def test_an_island_raises_and_clears_its_own_keys_and_no_others(self) -> None:
-        alerts = ["direct"]
         own, other = (WEST, NORTH) if leader() < 6 else (NORTH, WEST)
         box = node(FEEDERS[own])["name"]
         loads[other] = OVER
@@ -398,15 +399,77 @@ class Warnings(unittest.TestCase):
             (OVER, [own, other]),
         ]:
             loads[own] = kws
-            until_firing(*firing, alerts=alerts)
+            until_firing(*firing)
             let_windows_pass(1)
         self.assertTrue(listed(f"--node {box}")["island"])
         xorcast(f"cluster fault rejoin {FEEDERS[own] // 3}")
         eventually(lambda: len(listed()["firing"]) == 4)
         loads[own] = FINE
         until_firing(other)
-        self.assert_changes(own, True, False, True, False, alerts=alerts)
+        self.assert_changes(own, True, False, True, False)
         self.assert_changes(other, True)
+
+    def test_an_island_forecasts_from_its_history_also_after_a_restart(self) -> None:
+        now = int(time.time()) // WINDOW_S * WINDOW_S
+        old, ahead = now - 1500, range(now - 20, now + 600, WINDOW_S)
+        for table, lines in [
+            ("weather", ["ts,temp", *(f"{iso(it)},21" for it in ahead)]),
+            ("ratings", ["feeder,kw", *(f"{it},400" for it in FEEDERS)]),
+            (
+                "readings",
+                ["feeder,meter,ts,kw", *(f"{it},0,{iso(old)},777" for it in FEEDERS)],
+            ),
+        ]:
+            (ROOT / f"{table}.csv").write_text("\n".join([*lines, ""]))
+            xorcast(
+                f"{'ingest --node n000' if table == 'ratings' else 'load'} --table {table} {table}.csv"
+            )
+        xorcast(
+            f"schedule backfill --name load --from {iso(old)} --to {iso(old + WINDOW_S)}"
+        )
+        self.assertIn(
+            "stops on an island",
+            xorcast("schedule set --name wide --sql load.sql --lookback 10"),
+        )
+        said = xorcast(
+            f"schedule set --name outlook --sql outlook.sql --lookback 1800 --lookahead {WINDOW_S}"
+        )
+        self.assertNotIn("stops on an island", said)
+        for name in ["wide", "outlook"]:
+            self.addCleanup(xorcast, f"schedule remove --name {name}")
+        own = WEST if leader() < 6 else NORTH
+        boxes = [node(FEEDERS[own] - it)["name"] for it in range(3)]
+
+        def has_rows(box: str, *rows: str) -> bool:
+            done = run(
+                f"schedule live --name outlook --output live.csv --node {box} --window {iso(last_closed())}"
+            )
+            found = (
+                (ROOT / "live.csv").read_text().splitlines()[1:]
+                if done.returncode == 0
+                else []
+            )
+            return (
+                sorted(found) == sorted(rows)
+                and "windows of its history" in done.stdout
+            )
+
+        eventually(
+            lambda: all(
+                has_rows(it, *(f"{key},777,2,400,21" for key in FEEDERS))
+                for it in boxes
+            )
+        )
+        xorcast(f"cluster fault isolate {FEEDERS[own] // 3}")
+        self.addCleanup(xorcast, f"cluster fault rejoin {FEEDERS[own] // 3}")
+        loads[own] = [0, 1]
+        eventually(lambda: has_rows(boxes[0], f"{own},777,1,400,21"))
+        loads[own] = OVER
+        for fault in ["kill", "restart"]:
+            for box in boxes:
+                xorcast(f"cluster fault {fault} {box}")
+        eventually(lambda: has_rows(boxes[1], f"{own},777,1,400,21"))
+        until_firing(own)
 
     def test_bad_options_are_refused(self) -> None:
         new, receiver = (

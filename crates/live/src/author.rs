@@ -11,10 +11,12 @@ use xorcast_model::cbor;
 
 use crate::briefing::{Sealed, Stamp};
 use crate::shares::{Counted, query_of};
-use crate::{Briefing, Live, Tally, Usual};
+use crate::{Briefing, Live, Tally, Usual, history};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(10);
+/// The history has thousands of windows, and its newest have live results too.
+const LISTING_INTERVAL: Duration = Duration::from_secs(5);
 /// A new result's readers get the air first.
 const TALLY_INTERVAL: Duration = Duration::from_secs(2);
 const TALLY_RETRY_DELAY: Duration = Duration::from_secs(60);
@@ -34,14 +36,22 @@ impl Live {
     async fn write(&self, lead: &Leadership, usuals: &Usuals) {
         // An earlier leader may have given out editions that this box never got, so each term begins with a new one.
         let (mut written, mut confirmed_at) = (None::<Briefing>, Instant::now());
+        let mut listed_at = None::<Instant>;
         loop {
             sleep(LOOK_INTERVAL).await;
             if self.briefing().all_schedules().is_empty() && lead.state(|state| state.schedules().is_empty()) {
                 continue;
             }
             let (heard_unix_ms, usual) = ((self.unix_ms)(), usuals.lock().clone());
-            let studied =
-                lead.study_files(move |state| (state.position(), Briefing::of(state, heard_unix_ms / 1000, &usual)));
+            let known = written.as_ref().filter(|_| listed_at.is_some_and(|it| it.elapsed() < LISTING_INTERVAL));
+            let known = known.map(|it| (it.wide_schedules.clone(), it.history.clone()));
+            listed_at = listed_at.filter(|_| known.is_some()).or(Some(Instant::now()));
+            let studied = lead.study_files(move |state| {
+                let wide = Vec::from_iter(state.ranked_schedules().into_iter().filter(|it| !Briefing::covers(it)));
+                let known = known.clone().filter(|it| it.0 == wide).map(|it| it.1);
+                let history = known.unwrap_or_else(|| history::list(state, heard_unix_ms / 1000));
+                (state.position(), Briefing::of(state, heard_unix_ms / 1000, &usual, history))
+            });
             let Ok((position, briefing)) = studied.await else { continue };
             let is_new = written.as_ref() != Some(&briefing);
             if !(is_new || confirmed_at.elapsed() >= CONFIRMATION_INTERVAL) || lead.confirm().await.is_err() {

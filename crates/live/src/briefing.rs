@@ -10,7 +10,7 @@ use xorcast_log::record::{self, Content};
 use xorcast_model::{Object, Window, cbor};
 use xorcast_store::Disk;
 
-use crate::{Live, Usual, first_recent};
+use crate::{History, Live, Usual, first_recent, obstacle};
 
 const FILE: &str = "live/briefing";
 
@@ -35,6 +35,8 @@ pub struct Briefing {
     /// Those of warnings.
     #[cbor(n(6), default)]
     pub settings: BTreeMap<String, Setting>,
+    #[cbor(n(7), default)]
+    pub history: History,
 }
 
 /// A later one is better.
@@ -76,10 +78,15 @@ impl Briefing {
         [&self.schedules[..], &self.wide_schedules].concat()
     }
 
-    pub(crate) fn of(state: &WithFiles<'_>, now_unix_s: i64, usual: &BTreeMap<String, Arc<Usual>>) -> Self {
+    pub(crate) fn of(
+        state: &WithFiles<'_>,
+        now_unix_s: i64,
+        usual: &BTreeMap<String, Arc<Usual>>,
+        history: History,
+    ) -> Self {
         let (schedules, wide_schedules) = state.ranked_schedules().into_iter().partition(Self::covers);
         let settings = [WARNINGS, RECEIVERS].into_iter().filter_map(|it| Some((it.to_owned(), state.setting(it)?)));
-        let mut briefing = Self { schedules, wide_schedules, settings: settings.collect(), ..Self::default() };
+        let mut briefing = Self { schedules, wide_schedules, settings: settings.collect(), history, ..Self::default() };
         for RankedSchedule { name, schedule, .. } in &briefing.schedules {
             let version = |table: &String| Some(state.input().lookup_version(table, None)?.0);
             let lookups = Vec::from_iter(schedule.tables.iter().filter_map(version));
@@ -88,6 +95,11 @@ impl Briefing {
             let tables = schedule.tables.iter().filter_map(|name| state.input().table(name));
             briefing.tables.extend(tables.map(|table| (table.name.clone(), table)));
         }
+        let all = briefing.all_schedules();
+        let chained = briefing.wide_schedules.iter().filter(|it| obstacle(it, &all, &briefing.history).is_none());
+        let lookups = chained.flat_map(|it| &it.schedule.tables).filter_map(|name| state.input().table(name));
+        let lookups = Vec::from_iter(lookups.filter(|it| it.is_lookup).map(|table| (table.name.clone(), table)));
+        briefing.tables.extend(lookups);
         for (name, Table { is_lookup, window_s, .. }) in &briefing.tables {
             if *is_lookup {
                 let version = state.input().lookup_version(name, None);

@@ -216,20 +216,29 @@ fn check(
     now_unix_s: i64,
 ) -> Result<(), NoFigures> {
     let ranked = schedules.iter().find(|it| it.name == *name).ok_or_else(|| NoFigures::NoSchedule(name.clone()))?;
-    let window_s = ranked.schedule.window_s;
-    let next = window_after(Window::containing(now_unix_s, window_s), window_s.into());
-    Err(match *window {
-        _ if ranked.range(next).is_some() => {
-            NoFigures::Invalid(format!("schedule {name:?} reads results or several windows, so it has no live results"))
-        }
-        Some(window) if window != Window::containing(window.start_unix_s, window_s) => {
-            NoFigures::Invalid(format!("no window of schedule {name:?} starts at {window}"))
-        }
-        Some(window) if window < first_recent(now_unix_s, window_s) => {
-            NoFigures::NotNow(format!("window {window} is too old for a live result: ask for its committed one"))
-        }
-        Some(window) if window > next => NoFigures::NotNow(format!("window {window} has not begun")),
-        _ => return Ok(()),
+    if !ranked.reach.is_one_window() {
+        return Err(NoFigures::Invalid(format!(
+            "schedule {name:?} reads results or several windows, so it has no live results"
+        )));
+    }
+    window.map_or(Ok(()), |window| check_window(ranked, window, now_unix_s))
+}
+
+/// Whether the schedule may have a live result for it now.
+pub fn check_window(
+    RankedSchedule { name, schedule, .. }: &RankedSchedule,
+    window: Window,
+    now_unix_s: i64,
+) -> Result<(), NoFigures> {
+    let window_s = schedule.window_s;
+    Err(if window != Window::containing(window.start_unix_s, window_s) {
+        NoFigures::Invalid(format!("no window of schedule {name:?} starts at {window}"))
+    } else if window < first_recent(now_unix_s, window_s) {
+        NoFigures::NotNow(format!("window {window} is too old for a live result: ask for its committed one"))
+    } else if window > window_after(Window::containing(now_unix_s, window_s), window_s.into()) {
+        NoFigures::NotNow(format!("window {window} has not begun"))
+    } else {
+        return Ok(());
     })
 }
 

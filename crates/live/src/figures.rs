@@ -32,6 +32,40 @@ pub struct Label {
     pub bytes: u64,
     #[cbor(n(7), default)]
     pub conflicting_rows: u64,
+    /// If it reads results of other windows, or is made from one that does.
+    #[n(8)]
+    pub recall: Option<Recall>,
+}
+
+/// How complete and how old the history behind a live result is.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Recall {
+    /// Those of other schedules' results that it should have read, beside its own time.
+    #[n(0)]
+    pub windows: u32,
+    #[n(1)]
+    pub missing: u32,
+    /// Those that were provisional, or only live.
+    #[n(2)]
+    pub provisional: u32,
+    /// The newest that was final.
+    #[n(3)]
+    pub last_final: Option<Window>,
+}
+
+impl Recall {
+    /// `None` is a window without a result.
+    pub fn note(&mut self, window: Window, is_final: Option<bool>) {
+        let (missing, provisional) = (is_final.is_none().into(), (is_final == Some(false)).into());
+        self.add(&Self { windows: 1, missing, provisional, last_final: (is_final == Some(true)).then_some(window) });
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.windows += other.windows;
+        self.missing += other.missing;
+        self.provisional += other.provisional;
+        self.last_final = self.last_final.max(other.last_final);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

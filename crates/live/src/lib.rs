@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `briefing`, `author`, `courier`, `lookups` | What the log says of tables and schedules, and how it gets onto every box's disk |
+//! | `history`, `pages` | What chains of schedules look back on, and how that gets there too |
 //! | `notes`, `journal` | The files that a segment has listed, and those that wait for the log |
 //! | `island`, `selection` | How an island finds its files, and counts each once |
 //! | `apart` | How a segment with a poor uplink becomes an island |
@@ -20,11 +21,13 @@ mod calls;
 mod courier;
 mod desk;
 mod figures;
+mod history;
 mod island;
 mod journal;
 mod keyed;
 mod lookups;
 mod notes;
+mod pages;
 mod restored;
 mod selection;
 mod shares;
@@ -42,10 +45,12 @@ use xorcast_store::Disk;
 use xorcast_vault::Vault;
 
 pub use crate::briefing::Briefing;
-pub use crate::desk::{NoFigures, Question, Shift};
-pub use crate::figures::{FIGURES_BYTES_MAX, Figures, Label};
+pub use crate::desk::{NoFigures, Question, Shift, check_window};
+pub use crate::figures::{FIGURES_BYTES_MAX, Figures, Label, Recall};
+pub use crate::history::{History, Listed, Shelf, obstacle};
 pub use crate::island::{Gathered, Island};
 pub use crate::notes::{Note, Offer};
+pub use crate::pages::{Page, PageId};
 pub use crate::shares::{Due, FirstLook, Tally, Usual, count_in, progress, tally};
 
 /// Closed windows that have live results, unless they are shorter than [`RECENT_S_MIN`] together.
@@ -124,6 +129,7 @@ impl Live {
         courier::serve(&live);
         lookups::serve(&live);
         notes::serve(&live);
+        pages::serve(&live);
         restored::serve(&live);
         island::serve(&live);
         desk::serve(&live);

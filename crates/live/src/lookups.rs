@@ -71,7 +71,7 @@ impl Live {
         self.disk.read(&name_of(digest)).await.ok()
     }
 
-    pub(crate) async fn lookup_chunks(&self, digest: Digest) -> Option<Vec<Bytes>> {
+    pub async fn lookup_chunks(&self, digest: Digest) -> Option<Vec<Bytes>> {
         read_chunks(&*self.disk, &self.cpu, digest).await
     }
 }

@@ -71,6 +71,9 @@
  */
 /** @typedef {{key: string, missing_share: number | null}} KeyShare */
 /** @typedef {{missing_share: number | null, key_column: string | null, keys: KeyShare[]}} Missing */
+/** @typedef {{schedule: string, key: string | null, since: string, figures: Record<string, string>, unknown: string | null}} Warning */
+/** @typedef {{schedule: string, window: string | null, stale: boolean, unknown_count: number, unknown_keys: Record<string, string>}} Alert */
+/** @typedef {{firing: Warning[], alerts: Alert[], receivers: {name: string, error: string | null}[], island: boolean}} Warnings */
 
 const TOKEN_KEY = "xorcast-token";
 const SILENCE_MS_MAX = 20_000;
@@ -169,6 +172,8 @@ export const output = ({ job_id }) => request("/v1/job/output", { id: job_id, pr
 export const history = async (query) => (await request("/v1/result/history", query)).text();
 /** @type {(schedule: string, cursor: string) => Promise<{changes: {kind: string, window: string}[], cursor: string}>} */
 export const changes = (schedule, cursor) => json("/v1/changes", { schedule, ...(cursor && { cursor }) });
+/** @type {() => Promise<Warnings>} */
+export const warnings = () => json("/v1/warnings");
 /** @type {() => Promise<LiveSchedule[]>} As this box last heard of them. */
 export const liveSchedules = () => json("/v1/live/schedules");
 

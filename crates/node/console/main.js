@@ -12,6 +12,7 @@ import { forgetResult, showLive, showResult } from "./result.js";
 import { stateOf } from "./state.js";
 import { subjectOf } from "./subject.js";
 import { verdict } from "./verdict.js";
+import { forgetWarnings, showWarnings } from "./warnings.js";
 
 /** Every refresh asks the leader, over the shared segments. */
 const REFRESH_MS = 3000;
@@ -33,6 +34,7 @@ async function update(isCurrent) {
   const status = await api.status();
   if (!isCurrent()) return;
   showSignIn(false);
+  void showWarnings();
   isolation = overview.isolation(status);
   draw(find("#grid"), overview.grid(status));
   island = adrift(status) && `${adrift(status)} ${isolation}`;
@@ -119,6 +121,7 @@ function signOut(reason) {
   forgetResult();
   forgetLive();
   forgetFindings();
+  forgetWarnings();
   showTrouble(reason);
   void refresh();
 }

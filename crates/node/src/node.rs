@@ -63,6 +63,7 @@ pub struct Node {
     pub(crate) lookout: Arc<xorcast_schedule::Lookout>,
     pub(crate) spool_status: Arc<xorcast_spool::Status>,
     pub(crate) stage: Arc<crate::load::Stage>,
+    pub(crate) chains: Arc<crate::live::Chains>,
     pub(crate) watches: Arc<crate::warnings::Watches>,
     /// `None` only in the copy that the streams themselves have.
     streams: Option<Streams>,
@@ -151,6 +152,7 @@ impl Node {
             tallies,
             spool_status,
             stage: Arc::default(),
+            chains: Arc::default(),
             watches: Arc::default(),
             streams: None,
             stop,
@@ -169,6 +171,7 @@ impl Node {
         crate::live::unconfirmed::serve(&node, disk.clone());
         crate::archive::start(&node);
         crate::backfill::start(&node);
+        node.spawn(crate::live::keep_history(node.clone()));
         crate::warnings::start(&node);
         crate::retention::serve(&node, disk.clone());
         node.spawn(hosting::run_schedules(node.clone()));

@@ -43,7 +43,7 @@ impl Room {
     }
 }
 
-struct CancelOnDrop(Arc<AtomicBool>);
+pub(crate) struct CancelOnDrop(pub Arc<AtomicBool>);
 
 impl Drop for CancelOnDrop {
     fn drop(&mut self) {
@@ -153,7 +153,7 @@ impl Node {
     }
 }
 
-fn keeper<'a>(
+pub(crate) fn keeper<'a>(
     kept: &'a mut Vec<Blob>,
     resources: &'a Resources,
 ) -> impl FnMut(Bytes) -> engine::Result<()> + Send + 'a {
@@ -169,7 +169,7 @@ fn keeper<'a>(
 }
 
 /// A job's stages, each as one task. It gives up once its resources are abandoned, and gives the conflicting rows.
-fn run_alone(
+pub(crate) fn run_alone(
     plan: &dyn Plan,
     mut sources: BTreeMap<Source, Vec<Blob>>,
     resources: &Resources,

@@ -171,6 +171,7 @@ impl Published {
             is_of_island,
             bytes: 0,
             conflicting_rows: 0,
+            recall: None,
         };
         if let Some(Ok(figures)) = &mut self.answer
             && figures.label.id.starts_with(&label.id)

@@ -32,7 +32,7 @@ pub enum Sight {
     Pending,
     /// They say nothing of its window, for this reason. Such a finding does not keep its alert from going stale.
     Blind(String),
-    /// All must vouch for a key, and one of them by its readings.
+    /// All must vouch for a key, and one of them by its readings. Those nearest to the readings come last.
     Through(Vec<Witness>),
 }
 
@@ -57,26 +57,19 @@ impl Witness {
                 None => Some(format!("{result} has no row for it")),
             },
             Self::Names(result, keys) => (!keys.contains(key)).then(|| format!("{result} has no row for it")),
-            Self::Lacks(result) => Some(format!("{result} lacks input, and does not count it by this key")),
+            Self::Lacks(result) => Some(format!("{result} may lack input, and cannot tell of which keys")),
         }
     }
 }
 
 impl Finding {
-    /// From an alert's output. A live one has a last column of shares, and a row without a `count` for each key that it lacks.
-    pub fn read(
-        version: Version,
-        is_revision: bool,
-        csv: &[u8],
-        terms: &Terms,
-        live_count: Option<&str>,
-    ) -> Result<Self, String> {
+    /// From an alert's output.
+    pub fn read(version: Version, is_revision: bool, csv: &[u8], terms: &Terms) -> Result<Self, String> {
         let mut reader = csv::Reader::from_reader(csv);
         let header = reader.headers().map_err(|error| error.to_string())?.clone();
         let place = |name: &str| place_of(&header, name);
         let (key, when) = (place(&terms.key)?, terms.when.as_deref().map(place).transpose()?);
-        let count = live_count.map(place).transpose()?;
-        let shown = |at: &usize| *at != key && Some(*at) != when && (count.is_none() || at + 1 < header.len());
+        let shown = |at: &usize| *at != key && Some(*at) != when;
         let (mut firing, mut undecided, mut bytes) = (BTreeMap::new(), BTreeSet::new(), 0);
         for row in reader.records() {
             let row = row.map_err(|error| error.to_string())?;
@@ -84,7 +77,6 @@ impl Finding {
                 return Err(format!("an alert may have {KEYS_MAX} keys, each of {KEY_BYTES_MAX} bytes at most"));
             }
             match when.map(|at| &row[at]) {
-                _ if count.is_some_and(|at| row[at].is_empty()) => {}
                 Some(cell) if cell.eq_ignore_ascii_case("false") || cell == "0" => {}
                 Some("") => _ = undecided.insert(row[key].to_owned()),
                 _ if firing.contains_key(&row[key]) => {}
@@ -111,7 +103,16 @@ impl Finding {
             Sight::Through(_) if self.counts().next().is_none() => {
                 Some("no schedule behind the alert counts readings by its key".into())
             }
-            Sight::Through(witnesses) => witnesses.iter().find_map(|it| it.doubt(key, missing_max)),
+            Sight::Through(witnesses) => witnesses.iter().rev().find_map(|it| it.doubt(key, missing_max)),
+        }
+    }
+
+    /// A forecast without its weather has no rows, and would raise nothing for as long as that lasts.
+    pub(crate) fn note_empty_witness(&mut self) {
+        let Sight::Through(witnesses) = &self.sight else { return };
+        let is_empty = |it: &&Witness| matches!(it, Witness::Names(_, keys) if keys.is_empty());
+        if let Some(Witness::Names(result, _)) = witnesses.iter().find(is_empty) {
+            self.sight = Sight::Blind(format!("{result} has no rows"));
         }
     }
 
@@ -136,17 +137,14 @@ fn place_of(header: &csv::StringRecord, name: &str) -> Result<usize, String> {
     place.ok_or_else(|| format!("the query has no column {name:?}: it has {:?}", Vec::from_iter(header)))
 }
 
-/// Each value of a column with the last cell of its row, or `None` if there is no such column.
-pub fn cells_of(csv: &[u8], column: &str) -> Result<Option<BTreeMap<String, String>>, String> {
-    let (mut reader, mut row, mut cells) = (csv::Reader::from_reader(csv), csv::StringRecord::new(), BTreeMap::new());
+/// The values of a column, or `None` if there is no such column.
+pub fn keys_in(csv: &[u8], column: &str) -> Result<Option<BTreeSet<String>>, String> {
+    let (mut reader, mut row, mut keys) = (csv::Reader::from_reader(csv), csv::StringRecord::new(), BTreeSet::new());
     let Ok(place) = place_of(reader.headers().map_err(|error| error.to_string())?, column) else { return Ok(None) };
     while reader.read_record(&mut row).map_err(|error| error.to_string())? {
-        if !cells.contains_key(&row[place]) {
-            cells.insert(row[place].to_owned(), row[row.len() - 1].to_owned());
-        }
-        if cells.len() > KEYS_MAX {
+        if !keys.contains(&row[place]) && keys.insert(row[place].to_owned()) && keys.len() > KEYS_MAX {
             return Err(format!("{column:?} has over {KEYS_MAX} values"));
         }
     }
-    Ok(Some(cells))
+    Ok(Some(keys))
 }

@@ -22,7 +22,7 @@ mod version;
 mod view;
 
 pub use board::{Board, Level, Subject, Topic, Warning};
-pub use finding::{Figures, Finding, Sight, Witness, cells_of};
+pub use finding::{Figures, Finding, Sight, Witness, keys_in};
 pub use receiver::{Receiver, Receivers};
 pub use send::Sender;
 pub use sentry::{Sentry, Terms};

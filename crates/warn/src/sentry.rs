@@ -30,7 +30,7 @@ pub struct Sentry {
     sighted: Option<Version>,
     /// Stands for that one's window until there is one.
     presumed: Window,
-    /// Why the newest result has given no finding.
+    /// Why the last result gave no finding, or a blind one.
     failure: Option<String>,
 }
 
@@ -48,10 +48,16 @@ impl Sentry {
     }
 
     /// One that is older than the last changes nothing.
-    pub fn see(&mut self, finding: Finding) {
+    pub fn see(&mut self, mut finding: Finding) {
+        finding.note_empty_witness();
         if Some(finding.version) >= self.version() {
             self.sighted = self.sighted.max(matches!(finding.sight, Sight::Through(_)).then_some(finding.version));
-            (self.newest, self.failure) = (Some(Arc::new(finding)), None);
+            match &finding.sight {
+                Sight::Pending => {}
+                Sight::Blind(reason) => self.failure = Some(reason.clone()),
+                Sight::Through(_) => self.failure = None,
+            }
+            self.newest = Some(Arc::new(finding));
         }
     }
 
@@ -65,9 +71,7 @@ impl Sentry {
 
     /// What keeps it from judging.
     pub fn trouble(&self) -> Option<&String> {
-        let blindness =
-            self.newest.as_ref().and_then(|it| if let Sight::Blind(why) = &it.sight { Some(why) } else { None });
-        self.failure.as_ref().or(blindness)
+        self.failure.as_ref()
     }
 
     /// Whether the newest finding has yet to say of any key that it is clear.

@@ -89,10 +89,11 @@ fn finding(index: i64, revision: u32, loads: Loads) -> Finding {
             Load::Absent => None,
         });
     }
-    let names = KEYS.into_iter().zip(loads).filter(|it| it.1 != Load::Dropped).map(|it| it.0.into()).collect();
+    let names = KEYS.into_iter().zip(loads).filter(|it| it.1 != Load::Dropped).map(|it| it.0.into());
+    let names = names.chain(["another".into()]).collect();
     let version = Version { revision, gathered_unix_ms: (revision == 0).into(), ..Version::before(1, window(index)) };
     let sight = Sight::Through(vec![Witness::Names("forecast".into(), names), Witness::Counts("load".into(), shares)]);
-    Finding { sight, ..Finding::read(version, revision > 1, &csv.into_inner().unwrap(), &terms(), None).unwrap() }
+    Finding { sight, ..Finding::read(version, revision > 1, &csv.into_inner().unwrap(), &terms()).unwrap() }
 }
 
 /// The leader, or an island's first box.
@@ -323,10 +324,21 @@ fn a_dismissed_warning_waits_for_a_later_window_and_a_removed_alert_ends_all() {
 }
 
 #[test]
+fn an_alert_behind_an_empty_forecast_goes_stale() {
+    let mut judge = Judge::new(&Board::default(), 0, Place::Leader([].into()));
+    for index in 1..=2 {
+        let sight = Sight::Through(vec![Witness::Names("forecast".into(), [].into())]);
+        judge.look(index, Some(Finding { sight, ..finding(index, 1, [Load::Fine; 3]) }));
+    }
+    let firing = Vec::from_iter(judge.0.board.warnings().map(|it| (it.0, &it.1.figures["reason"][..])));
+    assert_eq!(firing, [(&stale(None), "forecast has no rows")]);
+}
+
+#[test]
 fn a_condition_that_is_null_clears_nothing() {
     let (terms, version) = (Terms { when: Some("over".into()), ..terms() }, Version::before(1, window(1)));
-    let live = b"k,over,n,missing_share\na,True,5,0\nb,False,5,0\nc,,5,0\nd,,,1\n";
-    let finding = Finding::read(version, false, live, &terms, Some("n")).unwrap();
+    let csv = b"k,over,n\na,True,5\nb,False,5\nc,,5\n";
+    let finding = Finding::read(version, false, csv, &terms).unwrap();
     assert_eq!(finding.firing, [("a".into(), [("n".into(), "5".into())].into())].into());
     let shares = ["a", "b", "c"].map(|key| (key.into(), Some(0.0))).into();
     let mut sentry = Sentry::new(terms, window(0));
@@ -343,10 +355,7 @@ fn a_board_always_fits_the_log_and_says_so_if_warnings_do_not() {
         let (csv, version) =
             ("k,kw\n".to_owned() + &String::from_iter(rows), finding(index, 1, [Load::Fine; 3]).version);
         let sight = Sight::Through(Vec::new());
-        judge.look(
-            index,
-            Some(Finding { sight, ..Finding::read(version, false, csv.as_bytes(), &terms(), None).unwrap() }),
-        );
+        judge.look(index, Some(Finding { sight, ..Finding::read(version, false, csv.as_bytes(), &terms()).unwrap() }));
         let sealed = judge.0.board.seal();
         let board = Board::open(Some(&sealed));
         assert!(sealed.len() < 250 << 10 && board.warnings().count() >= 12_000);

@@ -197,6 +197,8 @@ pub struct Schedule {
     /// Null if its results are kept for ever.
     #[serde(default)]
     pub keep_s: Option<u64>,
+    /// Why it has no live results, if it has none.
+    pub not_live: Option<String>,
     /// Null unless it is an alert.
     pub alert: Option<super::AlertOptions>,
     /// In a listing, the first window whose input has changed, and which only a backfill can run again.

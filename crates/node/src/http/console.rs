@@ -9,7 +9,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 21] = [
+const FILES: [(&str, &str, &str); 22] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
     ("/console/advice.js", SCRIPT, include_str!("../../console/advice.js")),
@@ -31,6 +31,7 @@ const FILES: [(&str, &str, &str); 21] = [
     ("/console/state.js", SCRIPT, include_str!("../../console/state.js")),
     ("/console/subject.js", SCRIPT, include_str!("../../console/subject.js")),
     ("/console/verdict.js", SCRIPT, include_str!("../../console/verdict.js")),
+    ("/console/warnings.js", SCRIPT, include_str!("../../console/warnings.js")),
 ];
 
 pub(super) fn router() -> Router {

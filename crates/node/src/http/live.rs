@@ -34,10 +34,18 @@ async fn live(State(api): State<Api>, asked: HeaderMap, Params(mut query): Param
         ("xorcast-conflicting-rows", label.conflicting_rows.to_string()),
         ("cache-control", "no-store".to_owned()),
     ];
+    let history = label.recall.map(|it| {
+        [
+            ("xorcast-history-windows", it.windows.to_string()),
+            ("xorcast-history-missing", it.missing.to_string()),
+            ("xorcast-history-provisional", it.provisional.to_string()),
+            ("xorcast-history-last-final", it.last_final.map(|it| it.to_string()).unwrap_or_default()),
+        ]
+    });
     if is_known {
-        return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
+        return Ok((StatusCode::NOT_MODIFIED, headers, history, ()).into_response());
     }
-    Ok((headers, super::send_file(file).await?).into_response())
+    Ok((headers, history, super::send_file(file).await?).into_response())
 }
 
 async fn input(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Json<api::LiveInput>> {

@@ -99,8 +99,10 @@ async fn set_schedule(
     Extension(caller): Extension<Caller>,
     Payload(request): Payload<api::SetSchedule>,
 ) -> Result<Json<api::Schedule>> {
-    let schedule = api.node.set_schedule(&caller.0, request).await?;
+    let mut schedule = api.node.set_schedule(&caller.0, request).await?;
     api.node.live.until_all_are_briefed().await;
+    let all = api.node.live.briefing().all_schedules();
+    schedule.not_live = all.iter().find(|it| it.name == schedule.name).and_then(|it| api.node.live_obstacle(it, &all));
     Ok(Json(schedule))
 }
 

@@ -1,5 +1,8 @@
 //! The API's side of live results. The `live` crate keeps what they need, and `schedule` makes them.
 
+mod chain;
+mod chain_run;
+mod sheet;
 pub(crate) mod unconfirmed;
 
 use std::io::Read;
@@ -7,13 +10,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Label, NamedFile, RankedSchedule, Source};
-use xorcast_live::{NoFigures, Question};
+use xorcast_live::{Figures, NoFigures, Question};
 use xorcast_model::engine::OutputFormat;
 
+pub(crate) use self::chain::{Chains, Made};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
 const PIECE_BYTES: u64 = 64 << 10;
+const CHAIN_LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl From<NoFigures> for Error {
     fn from(error: NoFigures) -> Self {
@@ -32,7 +38,11 @@ impl Node {
     pub async fn live_result(&self, query: &api::LiveQuery) -> Result<(xorcast_live::Label, OutputFile)> {
         let window = query.window.as_ref().map(|window| window.parse()).transpose().map_err(Error::invalid)?;
         let question = Question { schedule: query.schedule.clone(), window };
-        let figures = self.live.figures(question, query.after.clone(), Duration::from_millis(query.wait_ms)).await?;
+        let (after, wait) = (query.after.clone(), Duration::from_millis(query.wait_ms));
+        let figures = match self.live.briefing().wide_schedules.iter().any(|it| it.name == query.schedule) {
+            true => self.chained_figures(question, after, wait).await?,
+            false => self.live.figures(question, after, wait).await?,
+        };
         let mut reader = figures.reader()?;
         let next_piece = move || {
             let mut piece = Vec::new();
@@ -42,6 +52,27 @@ impl Node {
         let pieces = stream::iter(std::iter::from_fn(next_piece)).boxed();
         let (format, bytes, since_pin) = (OutputFormat::Csv, figures.label.bytes, Default::default());
         Ok((figures.label, OutputFile { format, is_provisional: true, since_pin, bytes, pieces }))
+    }
+
+    async fn chained_figures(&self, question: Question, after: Option<String>, wait: Duration) -> Result<Figures> {
+        let (deadline, name) = (Instant::now() + wait, &question.schedule);
+        loop {
+            let reason = match self.made_live(name, question.window).await {
+                Ok(made) if Some(&made.figures.label.id) != after.as_ref() => return Ok(made.figures.clone()),
+                Ok(_) => format!("schedule {name:?} has no newer live result yet"),
+                Err(NoFigures::NotNow(reason)) => reason,
+                Err(error) => return Err(error.into()),
+            };
+            if Instant::now() >= deadline {
+                return Err(NoFigures::NotNow(reason).into());
+            }
+            sleep(CHAIN_LOOK_INTERVAL).await;
+        }
+    }
+
+    /// As far as this box has been briefed.
+    pub(crate) fn live_obstacle(&self, of: &RankedSchedule, all: &[RankedSchedule]) -> Option<String> {
+        xorcast_live::obstacle(of, all, &self.live.briefing().history)
     }
 
     pub async fn live_input(&self, id: String) -> Result<api::LiveInput> {
@@ -69,6 +100,16 @@ impl Node {
             key_column: schedule.coverage.as_ref().map(|it| it.key.clone()),
             count_column: schedule.coverage.as_ref().map(|it| it.count.clone()),
         };
-        self.live.briefing().schedules.iter().map(view).collect()
+        let all = self.live.briefing().all_schedules();
+        all.iter().filter(|it| self.live_obstacle(it, &all).is_none()).map(view).collect()
     }
+}
+
+pub(crate) async fn keep_history(node: Node) {
+    let node = &node.in_background();
+    let fetch = async |table, id| {
+        let page = node.fetch_page(table, id).await;
+        page.inspect_err(|error| tracing::debug!(?id, %error, "cannot fetch a page of the history")).ok()
+    };
+    node.live.keep_history(fetch).await;
 }

@@ -158,7 +158,11 @@ impl Node {
     pub async fn schedules(&self) -> Result<Vec<api::Schedule>> {
         let schedules = self.catalog.ranked_schedules(self.deadline()).await?;
         let stuck = self.catalog.stuck_windows(self.deadline()).await?;
-        Ok(schedules.into_iter().map(|it| (stuck.get(&it.name), it)).map(|(stuck, it)| view(it, stuck)).collect())
+        let view = |it: &RankedSchedule| api::Schedule {
+            not_live: self.live_obstacle(it, &schedules),
+            ..view(it.clone(), stuck.get(&it.name))
+        };
+        Ok(schedules.iter().map(view).collect())
     }
 
     /// Returns once the log has the request. Whichever box leads then runs the windows.
@@ -271,6 +275,7 @@ fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule, stuck: O
         lookback_s: reach.lookback_s,
         lookahead_s: reach.ahead_s(),
         keep_s: schedule.keep_s,
+        not_live: None,
         alert,
         stuck_window: stuck.map(Window::to_string),
     }

@@ -257,7 +257,7 @@ impl Reading {
         })
     }
 
-    pub(super) fn file(&self, result: &Bundled, pieces: Vec<Blob>, format: OutputFormat) -> ResultFile {
+    pub fn file(&self, result: &Bundled, pieces: Vec<Blob>, format: OutputFormat) -> ResultFile {
         ResultFile {
             pieces,
             format,

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use xorcast_catalog::{COUNTED_BYTES_MAX, Job, Leadership, RankedSchedule, State, schedule_behind, window_after};
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
-use xorcast_warn::{Finding, Sight, Terms, Version, Witness, cells_of};
+use xorcast_warn::{Finding, Sight, Terms, Version, Witness, keys_in};
 
 use super::counts_by;
 use super::options::terms_of;
@@ -66,7 +66,7 @@ async fn judge(node: &Node, lead: &Leadership, post: &Post<'_>, terms: &Terms, w
     }
     let version = Version { revision: job.revision, ..Version::before(terms.defined_unix_ms, window) };
     let (csv, own) = (node.text_of(&job, &terms.key).await?, terms.clone());
-    let read = node.cpu.brief(move || Finding::read(version, is_revision, &csv, &own, None));
+    let read = node.cpu.brief(move || Finding::read(version, is_revision, &csv, &own));
     let finding = read.await.map_err(Error::invalid)?;
     post.tell(|it| it.see(finding.clone()));
     let sight = match behind {
@@ -149,8 +149,8 @@ impl Node {
             witnesses.push(Witness::Counts(id, BTreeMap::from_iter(shares.map(|(share, key)| (key, share)))));
         } else if has_rows {
             let (csv, key) = (self.text_of(job, key).await?, key.to_owned());
-            let cells = self.cpu.brief(move || cells_of(&csv, &key)).await.map_err(Error::invalid)?;
-            witnesses.extend(cells.map(|it| Witness::Names(id, it.into_keys().collect())));
+            let keys = self.cpu.brief(move || keys_in(&csv, &key)).await.map_err(Error::invalid)?;
+            witnesses.extend(keys.map(|keys| Witness::Names(id, keys)));
         }
         Ok(witnesses)
     }

@@ -188,6 +188,7 @@ pub async fn execute(command: Command) -> Result<()> {
                     "It no longer gives missing shares by key: that needs output with the --key and --count columns",
                 )?;
             }
+            set.not_live.iter().try_for_each(|reason| print(format_args!("It stops on an island: {reason}")))?;
             super::warning::announce(&client, &set).await
         }
         Command::Backfill { schedule: ScheduleArg { cluster, name }, from, to, accept_fewer_rows } => {
@@ -264,6 +265,14 @@ fn announce_live(headers: &HeaderMap) -> Result<()> {
     if let Ok(rows @ 1_u64..) = said("conflicting-rows").parse() {
         print(format_args!(
             "It met {rows} conflicting rows, which have the key and version of another, and other values"
+        ))?;
+    }
+    let history = ["history-windows", "history-missing", "history-provisional", "history-last-final"];
+    let [windows, missing, provisional, last_final] = history.map(said);
+    if !windows.is_empty() {
+        let last = if last_final.is_empty() { String::new() } else { format!(". The last final one is {last_final}") };
+        print(format_args!(
+            "Of the {windows} windows of its history, {missing} are missing and {provisional} are not final{last}"
         ))?;
     }
     if said("island") == "true" {

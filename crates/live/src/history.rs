@@ -1,0 +1,173 @@
+//! What chains of schedules read beside live results: the earlier results that they look back on, and tables of forecasts.
+//! The briefing lists it, and `pages` gets it onto every box's disk.
+
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+use xorcast_catalog::{RankedSchedule, Rule, State, Table, schedule_behind, window_after};
+use xorcast_model::Window;
+
+use crate::life_s;
+
+/// Each goes to every segment. A row for each of 25,000 feeders fits.
+pub(crate) const PAGE_BYTES_MAX: u64 = 1 << 20;
+/// Of all pages, before they are compressed to about a quarter.
+const BYTES_MAX: u64 = 512 << 20;
+/// So long a cut can go by the forecasts from before it.
+const AHEAD_S: i64 = 7 * 86_400;
+const AHEAD_WINDOWS_MAX: i64 = 1_000;
+
+/// By table. A stored format.
+pub type History = BTreeMap<String, Shelf>;
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Shelf {
+    /// How far back from now its readers may need it.
+    #[n(0)]
+    pub span_s: i64,
+    /// Unless it is a table of results.
+    #[n(1)]
+    pub table: Option<Table>,
+    #[n(2)]
+    pub listed: BTreeMap<Window, Listed>,
+    /// Why it is not kept.
+    #[n(3)]
+    pub obstacle: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+pub struct Listed {
+    /// A result's revision, or when a table's window last changed. It only rises, and is never 0.
+    #[n(0)]
+    pub edition: u64,
+    #[n(1)]
+    pub is_provisional: bool,
+}
+
+/// Why a schedule has no live results, if it has none.
+pub fn obstacle(of: &RankedSchedule, all: &[RankedSchedule], history: &History) -> Option<String> {
+    if of.reach.is_one_window() {
+        return None;
+    } else if of.reach.results.is_empty() {
+        return Some(format!(
+            "schedule {:?} reads several windows of readings, so it has no live results. One that reads another schedule's results has",
+            of.name
+        ));
+    }
+    of.schedule.tables.iter().find_map(|table| {
+        let is_kept = needs_shelf(of, table, all);
+        let own = history.get(table).filter(|_| is_kept).and_then(|it| it.obstacle.as_ref());
+        let own = own.map(|reason| format!("schedule {:?} has no live results, since {reason}", of.name));
+        match schedule_behind(table).and_then(|name| all.iter().find(|it| it.name == name)) {
+            Some(source) => own.or_else(|| obstacle(source, all, history)),
+            None => own,
+        }
+    })
+}
+
+/// Results of its own window alone are there as live ones.
+fn needs_shelf(reader: &RankedSchedule, table: &str, all: &[RankedSchedule]) -> bool {
+    let source = schedule_behind(table).and_then(|name| all.iter().find(|it| it.name == name));
+    source.is_none_or(|it| reader.reach.lookback_s > 0 || it.schedule.window_s != reader.schedule.window_s)
+}
+
+/// For the chains that can run, the first schedule's first.
+pub(crate) fn list(state: &State, now_unix_s: i64) -> History {
+    let (all, mut history) = (state.ranked_schedules(), History::new());
+    // Boxes of an earlier release would keep none of it.
+    if !state.rules().has(Rule::Warnings) {
+        return history;
+    }
+    let tables_of = |reader: &'_ RankedSchedule| {
+        let is_lookup = |name: &str| state.input().table(name).is_some_and(|it| it.is_lookup);
+        Vec::from_iter(
+            reader.schedule.tables.iter().filter(|it| needs_shelf(reader, it, &all) && !is_lookup(it)).cloned(),
+        )
+    };
+    let chains =
+        Vec::from_iter(all.iter().filter(|it| obstacle(it, &all, &history).is_none() && !it.reach.is_one_window()));
+    for reader in &chains {
+        // A live result may be asked for a few windows back.
+        let span_s = i64::from(reader.reach.lookback_s) + life_s(reader.schedule.window_s);
+        for table in tables_of(reader) {
+            let shelf = history.entry(table).or_default();
+            shelf.span_s = shelf.span_s.max(span_s);
+        }
+    }
+    let mut bytes_left = BYTES_MAX;
+    for (name, shelf) in &mut history {
+        let source = schedule_behind(name).and_then(|name| all.iter().find(|it| it.name == name));
+        shelf.table = state.input().table(name);
+        let pages = match (source, &shelf.table) {
+            (Some(source), _) => Ok(results(state, source, now_unix_s - shelf.span_s, now_unix_s)),
+            (None, Some(table)) => forecasts(state, table, now_unix_s - shelf.span_s, now_unix_s),
+            (None, None) => Err(format!("table {name:?} is gone")),
+        };
+        let pages = pages.and_then(|pages| match pages.iter().map(|it| it.2).sum::<u64>() {
+            _ if pages.last().is_some_and(|it| it.2 > PAGE_BYTES_MAX) => Err(format!(
+                "{name} has over {} MiB in a window, which is too much for every box to keep",
+                PAGE_BYTES_MAX >> 20
+            )),
+            bytes if bytes > bytes_left => {
+                Err(format!("with {name}, every box would keep over {} MiB of history", BYTES_MAX >> 20))
+            }
+            bytes => Ok((bytes_left -= bytes, pages).1),
+        });
+        match pages {
+            Ok(pages) => {
+                shelf.listed = pages.into_iter().filter(|it| it.2 <= PAGE_BYTES_MAX).map(|it| (it.0, it.1)).collect()
+            }
+            Err(reason) => shelf.obstacle = Some(reason),
+        }
+    }
+    let running = chains.into_iter().filter(|it| obstacle(it, &all, &history).is_none());
+    let needed = Vec::from_iter(running.flat_map(tables_of));
+    history.retain(|name, shelf| needed.contains(name) || shelf.obstacle.is_some());
+    history
+}
+
+/// In order, each with its bytes.
+type Pages = Vec<(Window, Listed, u64)>;
+
+fn steps(from_unix_s: i64, to_unix_s: i64, window_s: u32) -> impl Iterator<Item = Window> {
+    let starts = (Window::containing(from_unix_s, window_s).start_unix_s..=to_unix_s).step_by(window_s as usize);
+    starts.map(|start_unix_s| Window { start_unix_s })
+}
+
+fn results(state: &State, of: &RankedSchedule, from_unix_s: i64, now_unix_s: i64) -> Pages {
+    let page = |window| {
+        let job = state.result(&of.name, window)?;
+        Some((
+            window,
+            Listed { edition: job.revision.into(), is_provisional: job.is_provisional() },
+            job.output_bytes()?,
+        ))
+    };
+    steps(from_unix_s, now_unix_s, of.schedule.window_s).filter_map(page).collect()
+}
+
+/// Readings that are still to come cannot be kept ahead of a cut.
+fn forecasts(
+    state: &State,
+    Table { name, window_s, .. }: &Table,
+    from_unix_s: i64,
+    now_unix_s: i64,
+) -> Result<Pages, String> {
+    let page = |window| {
+        let own = state.input().window(name, window);
+        (own.stored.rows > 0).then_some((
+            window,
+            Listed { edition: own.changed_at, is_provisional: false },
+            own.stored.bytes,
+        ))
+    };
+    let ahead_s = AHEAD_S.min(AHEAD_WINDOWS_MAX * i64::from(*window_s));
+    let pages = Pages::from_iter(steps(from_unix_s, now_unix_s + ahead_s, *window_s).filter_map(page));
+    let next = window_after(Window::containing(now_unix_s, *window_s), (*window_s).into());
+    match pages.last() {
+        Some(last) if last.0 > next => Ok(pages),
+        _ => Err(format!(
+            "table {name:?} has no rows ahead of the clock. Beside results, a live one reads only lookup tables and forecasts"
+        )),
+    }
+}

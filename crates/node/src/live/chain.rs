@@ -1,0 +1,295 @@
+//! The live result of a schedule that reads results. The box that is asked works it out alone, from the live results
+//! below it and from its own copy of the history, so it needs neither the log nor a job.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::Read;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use tokio::time::Instant;
+use xorcast_catalog::{RankedSchedule, schedule_behind, window_after};
+use xorcast_live::{Briefing, Figures, Label, NoFigures, PageId, Question, Recall, first_recent};
+use xorcast_model::{Digest, Window, cbor};
+
+use super::sheet::Sheet;
+use crate::Node;
+
+/// So many closed windows are taken as they are now, and not from the history.
+const FRESH_WINDOWS: i64 = 2;
+const KEPT_BYTES_MAX: usize = 16 << 20;
+const KEPT_FOR: Duration = Duration::from_secs(100);
+
+/// A live result, with what it was made from.
+pub(crate) struct Made {
+    pub schedule: String,
+    pub figures: Figures,
+    pub sheet: Sheet,
+    /// The live results of its own time that it read.
+    pub behind: Vec<Arc<Made>>,
+    /// Some of its own time had none.
+    pub lacks_results: bool,
+}
+
+/// One chain runs at a time, so that many readers of a box cost the work of one.
+#[derive(Default)]
+pub(crate) struct Chains {
+    turn: tokio::sync::Mutex<()>,
+    /// By the digest of all that each depends on.
+    made: parking_lot::Mutex<VecDeque<(Digest, Instant, Arc<Made>)>>,
+}
+
+/// Where a window's rows come from.
+#[derive(Clone)]
+pub(super) enum Rows {
+    Live(Arc<Made>),
+    Kept { id: PageId, is_provisional: bool },
+}
+
+/// By table and window.
+pub(super) type Inputs = BTreeMap<String, BTreeMap<Window, Rows>>;
+
+/// What one request goes by.
+pub(super) struct Setting {
+    pub briefing: Arc<Briefing>,
+    pub all: Vec<RankedSchedule>,
+    pub now_unix_ms: i64,
+    pages: BTreeSet<PageId>,
+}
+
+impl Chains {
+    fn find(&self, digest: Digest) -> Option<Arc<Made>> {
+        let made = &mut *self.made.lock();
+        made.retain(|it| it.1.elapsed() < KEPT_FOR);
+        made.iter().find(|it| it.0 == digest).map(|it| it.2.clone())
+    }
+
+    fn keep(&self, digest: Digest, new: Made) -> Arc<Made> {
+        let (made, new, mut bytes) = (&mut *self.made.lock(), Arc::new(new), 0);
+        made.retain(|it| (&it.2.schedule, it.2.figures.label.window) != (&new.schedule, new.figures.label.window));
+        made.push_front((digest, Instant::now(), new.clone()));
+        made.truncate(
+            made.iter().take_while(|it| (bytes += it.2.sheet.csv.len(), bytes).1 <= KEPT_BYTES_MAX).count().max(1),
+        );
+        new
+    }
+}
+
+impl Made {
+    /// Itself, and all that is behind it.
+    pub fn chain(&self) -> Vec<&Self> {
+        [self].into_iter().chain(self.behind.iter().flat_map(|it| it.chain())).collect()
+    }
+}
+
+impl Setting {
+    fn schedule(&self, name: &str) -> Result<&RankedSchedule, NoFigures> {
+        self.all.iter().find(|it| it.name == name).ok_or_else(|| NoFigures::NoSchedule(name.to_owned()))
+    }
+
+    /// An island trusts its own live result more than a provisional one, which may have left its segment out.
+    fn kept(&self, table: &str, window: Window, is_on_island: bool) -> Option<Rows> {
+        let listed = self.briefing.history.get(table)?.listed.get(&window);
+        let editions = self.pages.range(PageId::new(table, window, 0)..=PageId::new(table, window, u64::MAX));
+        let (first, last) = (*editions.clone().next()?, *editions.last()?);
+        let is_provisional = listed.is_none_or(|it| it.is_provisional || it.edition != last.edition);
+        let id = if first.edition == 0 && is_provisional && is_on_island { first } else { last };
+        Some(Rows::Kept { id, is_provisional })
+    }
+}
+
+impl Node {
+    /// Of any schedule that has live results. Without a window, it is that of the newest rows in reach.
+    pub(crate) async fn made_live(&self, name: &str, window: Option<Window>) -> Result<Arc<Made>, NoFigures> {
+        let (briefing, now_unix_ms) = (self.live.briefing(), self.best_unix_ms());
+        let pages = if briefing.history.is_empty() { [].into() } else { self.live.pages_kept(&briefing.history).await };
+        let setting = Setting { all: briefing.all_schedules(), briefing, now_unix_ms, pages };
+        let of = setting.schedule(name)?;
+        if let Some(reason) = xorcast_live::obstacle(of, &setting.all, &setting.briefing.history) {
+            return Err(NoFigures::Invalid(reason));
+        }
+        let window = match window {
+            Some(window) => window,
+            None => Window::containing(self.newest_below(&setting, of).await?.start_unix_s, of.schedule.window_s),
+        };
+        xorcast_live::check_window(of, window, now_unix_ms / 1000)?;
+        self.make(&setting, of, window).await
+    }
+
+    async fn newest_below<'a>(&self, setting: &'a Setting, mut of: &'a RankedSchedule) -> Result<Window, NoFigures> {
+        while let Some(source) = of.reach.results.keys().find_map(|it| schedule_behind(it)) {
+            of = setting.schedule(source)?;
+        }
+        let question = Question { schedule: of.name.clone(), window: None };
+        Ok(self.live.figures(question, None, Duration::ZERO).await?.label.window)
+    }
+
+    fn make<'a>(
+        &'a self,
+        setting: &'a Setting,
+        of: &'a RankedSchedule,
+        window: Window,
+    ) -> BoxFuture<'a, Result<Arc<Made>, NoFigures>> {
+        async move {
+            match of.reach.is_one_window() {
+                true => self.make_plain(setting, of, window).await,
+                false => self.make_chained(setting, of, window).await,
+            }
+        }
+        .boxed()
+    }
+
+    async fn make_plain(&self, setting: &Setting, of: &RankedSchedule, window: Window) -> Result<Arc<Made>, NoFigures> {
+        let question = Question { schedule: of.name.clone(), window: Some(window) };
+        let figures = self.live.figures(question, None, Duration::ZERO).await?;
+        let digest = Digest::of(figures.label.id.as_bytes());
+        match self.chains.find(digest) {
+            Some(made) => Ok(made),
+            None => self.finish(setting, of, digest, figures, Vec::new(), false).await,
+        }
+    }
+
+    async fn make_chained(
+        &self,
+        setting: &Setting,
+        of: &RankedSchedule,
+        window: Window,
+    ) -> Result<Arc<Made>, NoFigures> {
+        let own_time = window..window_after(window, of.schedule.window_s.into());
+        let (mut inputs, mut recall, mut behind, mut lacks_results) =
+            (Inputs::new(), Recall::default(), Vec::new(), false);
+        for table in of.schedule.tables.iter().filter(|&it| !setting.briefing.lookups.contains_key(it)) {
+            let all = self.rows_of(setting, of, window, table).await?;
+            let (own, is_results) =
+                (Vec::from_iter(all.range(own_time.clone()).map(|it| it.1)), schedule_behind(table).is_some());
+            if is_results && own.iter().all(|it| it.is_none()) {
+                return Err(NoFigures::NotNow(format!("{table} has no rows in reach for window {window}")));
+            } else if !is_results
+                && all.range(own_time.end..).next().is_some()
+                && all.range(own_time.end..).all(|it| it.1.is_none())
+            {
+                return Err(NoFigures::NotNow(format!(
+                    "this box has no rows of table {table:?} after window {window}"
+                )));
+            }
+            for rows in own {
+                match rows {
+                    Some(Rows::Live(made)) => behind.push(made.clone()),
+                    Some(Rows::Kept { .. }) if !is_results => {}
+                    _ => lacks_results = true,
+                }
+            }
+            for (window, rows) in all.iter().filter(|it| is_results && *it.0 < window) {
+                recall.note(*window, rows.as_ref().map(|it| matches!(it, Rows::Kept { is_provisional: false, .. })));
+            }
+            inputs.insert(table.clone(), all.into_iter().filter_map(|(window, rows)| Some((window, rows?))).collect());
+        }
+        let named = inputs.values().flatten().map(|(_, rows)| match rows {
+            Rows::Live(made) => made.figures.label.id.clone(),
+            Rows::Kept { id, is_provisional } => format!("{id:?}{is_provisional}"),
+        });
+        let lookups =
+            of.schedule.tables.iter().map(|it| (setting.briefing.lookups.get(it), setting.briefing.tables.get(it)));
+        let digest = Digest::of(&cbor::encode(&(of, window, Vec::from_iter(named), Vec::from_iter(lookups), &recall)));
+        let label = self.label(window, &behind, digest, recall);
+        let _turn = self.chains.turn.lock().await;
+        if let Some(made) = self.chains.find(digest) {
+            return Ok(made);
+        }
+        let failed = |error| NoFigures::NotNow(format!("schedule {:?} has no live result: {error}", of.name));
+        let figures = self.run_chained(setting, of, label, inputs, &behind).await.map_err(failed)?;
+        self.finish(setting, of, digest, figures, behind, lacks_results).await
+    }
+
+    /// Each window of a table that this window's job would read, unless it has not begun or is owed no result.
+    async fn rows_of(
+        &self,
+        setting: &Setting,
+        of: &RankedSchedule,
+        own: Window,
+        table: &str,
+    ) -> Result<BTreeMap<Window, Option<Rows>>, NoFigures> {
+        let source = schedule_behind(table).map(|name| setting.schedule(name)).transpose()?;
+        let of_table = || Some(setting.briefing.history.get(table)?.table.as_ref()?.window_s);
+        let window_s = source.map(|it| it.schedule.window_s).or_else(of_table);
+        let window_s =
+            window_s.ok_or_else(|| NoFigures::NotNow(format!("table {table:?} is not loaded, or not kept yet")))?;
+        let (range, now_unix_s) = (of.range(own).unwrap_or(own..own), setting.now_unix_ms / 1000);
+        let (open, is_on_island) = (Window::containing(now_unix_s, window_s), self.live.is_on_island());
+        let rows = async |window: Window| {
+            let kept = setting.kept(table, window, is_on_island);
+            let Some(source) = source else { return Ok(Some((window, kept))) };
+            // As for a job, a later window counts only once it has closed.
+            if window >= open.max(window_after(own, of.schedule.window_s.into())) {
+                return Ok(None);
+            }
+            let is_fresh = window >= window_after(open, -FRESH_WINDOWS * i64::from(window_s));
+            let is_wanted_live = match kept {
+                None => {
+                    window >= first_recent(now_unix_s, window_s) && (window >= own || window >= source.schedule.from)
+                }
+                Some(Rows::Kept { is_provisional, .. }) => {
+                    is_fresh && (window >= own || (is_provisional && is_on_island))
+                }
+                Some(Rows::Live(_)) => false,
+            };
+            let rows = match is_wanted_live && window <= open {
+                false => kept,
+                true => match self.make(setting, source, window).await {
+                    Ok(made) => Some(Rows::Live(made)),
+                    Err(NoFigures::NotNow(_)) if source.schedule.window_s != of.schedule.window_s || window != own => {
+                        kept
+                    }
+                    Err(error) => Some(kept.ok_or(error)?),
+                },
+            };
+            Ok((rows.is_some() || (source.schedule.from..=open).contains(&window)).then_some((window, rows)))
+        };
+        let starts = (range.start.start_unix_s..range.end.start_unix_s).step_by(window_s as usize);
+        let all = try_join_all(Vec::from_iter(starts.map(|start_unix_s| rows(Window { start_unix_s })))).await?;
+        Ok(all.into_iter().flatten().collect())
+    }
+
+    /// Its ID begins as that of the first result behind it does, so that it finds that one's files.
+    fn label(&self, window: Window, behind: &[Arc<Made>], digest: Digest, mut recall: Recall) -> Label {
+        let labels = || behind.iter().map(|it| &it.figures.label);
+        labels().flat_map(|it| &it.recall).for_each(|it| recall.add(it));
+        let (now_unix_ms, is_of_island) = (self.best_unix_ms(), self.live.is_on_island());
+        Label {
+            id: format!("{}-{}", labels().next_back().map_or("live", |it| &it.id), &digest.to_string()[..8]),
+            window,
+            as_of_unix_ms: labels().map(|it| it.as_of_unix_ms).max().unwrap_or(now_unix_ms),
+            segments: labels().flat_map(|it| it.segments.clone()).collect(),
+            log_heard_unix_ms: self.live.log_heard_unix_ms().unwrap_or(now_unix_ms),
+            is_of_island,
+            bytes: 0,
+            conflicting_rows: labels().map(|it| it.conflicting_rows).sum(),
+            recall: Some(recall).filter(|it| it.windows > 0),
+        }
+    }
+
+    async fn finish(
+        &self,
+        setting: &Setting,
+        of: &RankedSchedule,
+        digest: Digest,
+        figures: Figures,
+        behind: Vec<Arc<Made>>,
+        lacks_results: bool,
+    ) -> Result<Arc<Made>, NoFigures> {
+        let (own, coverage) = (figures.clone(), of.schedule.coverage.clone());
+        let read = move || {
+            let mut csv = Vec::new();
+            own.reader()?.read_to_end(&mut csv).map(|_| Sheet::new(Bytes::from(csv), coverage.as_ref()))
+        };
+        let sheet = self.cpu.brief(read).await.map_err(|error| NoFigures::NotNow(error.to_string()))?;
+        let (table, window) = (format!("results.{}", of.name), figures.label.window);
+        let is_closed = window.close_unix_ms(of.schedule.window_s) <= setting.now_unix_ms;
+        if figures.label.is_of_island && is_closed && setting.briefing.history.contains_key(&table) {
+            self.live.keep_live_page(PageId::new(&table, window, 0), sheet.csv.clone()).await;
+        }
+        Ok(self.chains.keep(digest, Made { schedule: of.name.clone(), figures, sheet, behind, lacks_results }))
+    }
+}

@@ -1,0 +1,180 @@
+//! Runs a chained schedule's query on this box, over the rows that `chain` has found. And fetches the pages of the history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tokio::time::timeout;
+use xorcast_archive::{keep_rows, place_of};
+use xorcast_catalog::{
+    Bundled, PAGE_ITEMS_MAX, RankedSchedule, results_definition, schedule_behind, scheduled_id, window_after,
+};
+use xorcast_live::{Due, Figures, Label, Page, PageId, progress};
+use xorcast_model::engine::{OutputFormat, Plan, Query, QueryTable, Resources, ResultFile, RowNote, Source};
+use xorcast_model::{Blob, OwnWindow, Window};
+use xorcast_net::Class;
+
+use super::chain::{Inputs, Made, Rows, Setting};
+use crate::schedule::result_rows::{Fetched, Reading};
+use crate::small_queries::{CancelOnDrop, keeper, run_alone};
+use crate::{Error, Node, Result};
+
+const RUN_TIME_MAX: Duration = Duration::from_secs(30);
+/// Of all the results that it reads, as text. A week of 2,000 feeders' quarter hours fits.
+const TEXT_BYTES_MAX: usize = 64 << 20;
+
+/// By column, the values of which an island has readings.
+type Keys = BTreeMap<String, BTreeSet<String>>;
+
+impl Node {
+    pub(super) async fn run_chained(
+        &self,
+        setting: &Setting,
+        of: &RankedSchedule,
+        mut label: Label,
+        inputs: Inputs,
+        behind: &[Arc<Made>],
+    ) -> Result<Figures> {
+        let (Setting { briefing, now_unix_ms, .. }, schedule, window) = (setting, &of.schedule, label.window);
+        let table = |name: &String| {
+            let stored = briefing.tables.get(name).or_else(|| briefing.history.get(name)?.table.as_ref());
+            let of_results = of.reach.results.get(name).map(|columns| results_definition(name, columns));
+            let definition = of_results.or(stored.map(|it| it.definition.clone()))?;
+            Some(QueryTable { name: name.clone(), definition, bytes: 0 })
+        };
+        let tables = Vec::from_iter(schedule.tables.iter().filter_map(table));
+        let own = Some(OwnWindow::Between(window..window_after(window, schedule.window_s.into())));
+        let query = Query {
+            sql: schedule.sql.clone(),
+            tables: tables.clone(),
+            now_unix_ms: *now_unix_ms,
+            window: own,
+            format: OutputFormat::Csv,
+        };
+        let (plan, cancel, resources) =
+            (self.plan(query).await?, CancelOnDrop(Arc::default()), &self.query_room.resources);
+        let resources =
+            Resources { scratch: resources.scratch.for_job(), abandoned: cancel.0.clone(), ..resources.clone() };
+
+        let keys = Arc::new(if label.is_of_island { keys_in_reach(setting, behind) } else { Keys::new() });
+        let (mut chunks, mut results, mut text_bytes) = (BTreeMap::<Source, Vec<Blob>>::new(), Vec::new(), 0);
+        for table in tables {
+            let own = chunks.entry(Source::Table(table.name.clone())).or_default();
+            for object in briefing.lookups.get(&table.name).into_iter().flatten().flat_map(|it| &it.objects) {
+                let stored = match self.live.lookup_chunks(object.digest).await {
+                    Some(stored) => stored,
+                    None => self.vault.fetch_all(Class::Output, object).await?,
+                };
+                own.extend(
+                    stored.into_iter().map(|it| resources.scratch.keep(it)).collect::<std::io::Result<Vec<_>>>()?,
+                );
+            }
+            let (reading, mut files) = (Reading::new(table.clone(), Some(plan.clone())), Vec::new());
+            for (window, rows) in self.not_ruled_out(&plan, &table, inputs.get(&table.name)).await? {
+                let (page, is_provisional, shares) = match rows {
+                    Rows::Live(made) => {
+                        (Page::Output(OutputFormat::Csv, made.sheet.csv.clone()), true, made.sheet.row_shares.clone())
+                    }
+                    Rows::Kept { id, is_provisional } => {
+                        (self.page_of_keys(id, &keys).await?, is_provisional, Vec::new())
+                    }
+                };
+                match page {
+                    Page::Chunks(stored) => stored.into_iter().try_for_each(keeper(own, &resources))?,
+                    Page::Output(_, text) if (text_bytes += text.len(), text_bytes).1 > TEXT_BYTES_MAX => {
+                        return Err(Error::invalid(format!(
+                            "it would read over {} MiB of results on one box",
+                            TEXT_BYTES_MAX >> 20
+                        )));
+                    }
+                    Page::Output(format, text) => {
+                        let result =
+                            Bundled { window, revision: 0, member: 0, is_provisional, dropped_columns: Vec::new() };
+                        let row_notes =
+                            shares.into_iter().map(|missing_share| RowNote { window, is_provisional, missing_share });
+                        let file = reading.file(&result, vec![resources.scratch.keep(text)?], format);
+                        files.push((ResultFile { row_notes: row_notes.collect(), ..file }, result));
+                    }
+                }
+            }
+            results.push((reading, files));
+        }
+
+        let elapsed_ms = now_unix_ms - window.start_unix_s * 1000;
+        let (coverage, mut due) = (schedule.coverage.clone(), Due::default());
+        due.progress = progress(elapsed_ms, schedule.window_s, &[].into(), &[].into());
+        let run = self.cpu.heavy(move || {
+            for (reading, files) in results {
+                let mut keep = keeper(chunks.entry(Source::Table(reading.table.name.clone())).or_default(), &resources);
+                let (noted, plain): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| !it.0.row_notes.is_empty());
+                noted.iter().try_for_each(|it| plan.read_result(&reading.table, &it.0, &mut keep))?;
+                let plain = plain.into_iter().map(|(file, result)| Fetched::File(file, result));
+                reading.read(plain.collect(), &*plan, &resources.abandoned, &mut keep)?;
+            }
+            let mut answer = Vec::new();
+            label.conflicting_rows += run_alone(&*plan, chunks, &resources, &mut keeper(&mut answer, &resources))?;
+            let frame = |piece: &Blob| Ok(zstd::bulk::compress(&piece.read_all()?, 1)?.into());
+            let frames = answer.iter().map(frame).collect::<Result<Vec<_>>>()?;
+            Ok(Figures::new(label, &frames, coverage.as_ref(), None, &mut due)?)
+        });
+        timeout(RUN_TIME_MAX, run).await.map_err(|_| Error::invalid("it takes too long for one box"))?
+    }
+
+    /// Leaves out the results that the query rules out by their windows.
+    async fn not_ruled_out(
+        &self,
+        plan: &Arc<dyn Plan>,
+        table: &QueryTable,
+        all: Option<&BTreeMap<Window, Rows>>,
+    ) -> Result<BTreeMap<Window, Rows>> {
+        let (plan, table, mut all) = (plan.clone(), table.clone(), all.cloned().unwrap_or_default());
+        if schedule_behind(&table.name).is_some() {
+            let windows = Vec::from_iter(all.keys().copied());
+            let mut verdicts = self.cpu.planning(move || plan.results_read(&table, &windows)).await?.into_iter();
+            all.retain(|_, _| verdicts.next() != Some(false));
+        }
+        Ok(all)
+    }
+
+    async fn page_of_keys(&self, id: PageId, keys: &Arc<Keys>) -> Result<Page> {
+        let page = self.live.read_page(id).await.ok_or_else(|| Error::unavailable("its history has just changed"))?;
+        let (Page::Output(OutputFormat::Csv, text), keys) = (page.clone(), keys.clone()) else { return Ok(page) };
+        let narrow = |text: bytes::Bytes, (column, values): (&String, &BTreeSet<String>)| match place_of(&text, column)
+        {
+            Some(place) => keep_rows(&text, place, values).into(),
+            None => text,
+        };
+        Ok(Page::Output(OutputFormat::Csv, self.cpu.brief(move || keys.iter().fold(text, narrow)).await))
+    }
+
+    /// For this box's segment to keep.
+    pub(crate) async fn fetch_page(&self, table: String, PageId { window, edition, .. }: PageId) -> Result<Page> {
+        if let Some(name) = schedule_behind(&table) {
+            let file = self.output_of(&self.find_job(&scheduled_id(name, window, edition as u32)).await?, 0)?;
+            return Ok(Page::Output(file.format, file.pieces.try_collect::<Vec<_>>().await?.concat().into()));
+        }
+        let (mut chunks, mut after) = (Vec::new(), None);
+        loop {
+            let files = self.catalog.files(table.clone(), window, after, PAGE_ITEMS_MAX, self.deadline()).await?;
+            for object in files.iter().flat_map(|it| &it.objects) {
+                chunks.extend(self.vault.fetch_all(Class::Repair, object).await?);
+            }
+            after = files.last().map(|it| (it.node, it.name.clone()));
+            if files.len() < PAGE_ITEMS_MAX {
+                return Ok(Page::Chunks(chunks));
+            }
+        }
+    }
+}
+
+/// The history of other keys would give figures for feeders of which the island knows nothing.
+fn keys_in_reach(setting: &Setting, behind: &[Arc<Made>]) -> Keys {
+    let mut keys = Keys::new();
+    for made in behind.iter().flat_map(|it| it.chain()).filter(|it| it.behind.is_empty()) {
+        let coverage =
+            setting.all.iter().find(|it| it.name == made.schedule).and_then(|it| it.schedule.coverage.as_ref());
+        coverage.inspect(|it| keys.entry(it.key.clone()).or_default().extend(made.sheet.keys_in_reach()));
+    }
+    keys
+}

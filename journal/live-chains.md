@@ -1,0 +1,27 @@
+# A chain's live result is made on one box, from history that every box keeps
+
+## The problem
+
+A segment that was cut off kept its live loads, and lost its forecast and its warning. Those read other schedules' results: last week's, which lie on other segments, and the newest, which only the log could name.
+
+## What was chosen
+
+The briefing lists each result that a chain looks back on, and each window of a table of forecasts. A segment's scribe fetches each once, and multicasts it to its neighbours, which keep one file for each.
+The box that is asked takes the live results of its own time, adds that history, and runs the job's own plan as it runs a small query. An island keeps its own closed windows as history too.
+
+## Options that were set aside
+
+These were weighed on paper, and not built.
+
+| Option | Why not |
+|---|---|
+| A cell keeps only its own keys, as first planned | Nothing says which keys a segment has, short of running the query on each segment's files. Keys also move, and an island may be several segments. All keys of 12,000 feeders are about 0.5 MB a window before compression, so every box keeps all, and an island reads only its own |
+| Run it as a job on the island, like other live results | Its input is 100,000 rows. To store that as objects and shuffle it would cost more than the query |
+| Make a copy of each output part of its placement | Old outputs move into volumes, which repair would then have to keep on every segment |
+| Put the history in the briefing | That goes whole to every box with each change |
+| Keep any table that a chain reads | A table of readings changes with each file, and lacks just the rows that an island needs. So a table must have rows ahead of the clock |
+
+## What it costs
+
+Each result that is looked back on crosses every uplink once, in the class of repair, and is one small file on each box. Results of over 1 MiB are not kept, so a roll-up of the main job costs nothing, and has no live result.
+A chain without a lookback keeps nothing.
