@@ -386,6 +386,9 @@ class Encryption(unittest.TestCase):
         objects("closed")[0].write_bytes(objects("closed")[1].read_bytes())
         restore = "restore --from closed --key-file"
         self.assertIn("damaged", new.ends(2, f"{restore} right"))
+        (ROOT / "closed/latest").write_bytes(b"damaged")
+        self.assertIn("--point", new.ends(2, f"{restore} right"))
+        old.ends(2, f"{backup} wrong")
         self.assertIn("of which 1 are new", old.ok(f"{backup} right"))
         self.assertIn("another key", new.ends(2, f"{restore} wrong"))
         new.ok(f"{restore} right")

@@ -11,6 +11,8 @@ use crate::format::{LATEST, is_object_file, object_file};
 use crate::{Error, Result, Store};
 
 const MAGIC: &[u8] = b"xorcast encrypted 1\n";
+/// An empty file, by which to tell a damaged `latest` from a wrong key.
+const KEY_CHECK: &str = "key-check";
 const SALT_BYTES: usize = 32;
 const SECRET_BYTES_MIN: usize = 32;
 
@@ -71,6 +73,13 @@ impl<S> Encrypting<S> {
     }
 }
 
+impl<S: Store> Encrypting<S> {
+    async fn has_right_key(&self) -> Result<bool> {
+        let Some(key) = &self.key else { return Ok(false) };
+        Ok(self.store.get(KEY_CHECK).await?.is_some_and(|file| key.decrypt(KEY_CHECK, &file).is_some()))
+    }
+}
+
 impl<S: Store> Store for Encrypting<S> {
     async fn get(&self, name: &str) -> Result<Option<Bytes>> {
         let Some(file) = self.store.get(&self.stored_name(name)).await? else { return Ok(None) };
@@ -83,8 +92,8 @@ impl<S: Store> Store for Encrypting<S> {
                 None => "has another key, or is damaged",
             },
         };
-        match is_object_file(name) {
-            // It then fails its digest, and the next backup copies it again.
+        match is_object_file(name) || (name == LATEST && self.has_right_key().await?) {
+            // It then fails its check, and the next backup writes it again.
             true => Ok(Some(Bytes::new())),
             false if name == LATEST && self.key.is_some() => Err(Error::Invalid(format!(
                 "the backup's file {name:?} {fault}. If you are sure of the key, remove that file, or restore a --point"
@@ -98,9 +107,14 @@ impl<S: Store> Store for Encrypting<S> {
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let file = self.key.as_ref().map_or(Some(bytes.clone()), |key| key.encrypt(name, &bytes));
-        let file = file.ok_or_else(|| Error::Failed("this machine has no source of random numbers".into()))?;
-        self.store.put(&self.stored_name(name), file).await
+        let Some(key) = &self.key else { return self.store.put(name, bytes).await };
+        let check = (name == LATEST).then_some((KEY_CHECK, Bytes::new()));
+        for (name, bytes) in check.into_iter().chain([(name, bytes)]) {
+            let file = key.encrypt(name, &bytes);
+            let file = file.ok_or_else(|| Error::Failed("this machine has no source of random numbers".into()))?;
+            self.store.put(&self.stored_name(name), file).await?;
+        }
+        Ok(())
     }
 }
 

@@ -5,6 +5,7 @@
 //! | `objects/XX/DIGEST` | A [`Content`], just as a box sealed it |
 //! | `points/NAME` | A [`Point`]. It is written when all its objects are there |
 //! | `latest` | The name of the newest point. It is written last |
+//! | `key-check` | Nothing, encrypted. A plain place has none |
 
 use std::collections::BTreeSet;
 
@@ -152,7 +153,10 @@ impl Point {
             None => {
                 let none =
                     || Error::Invalid(format!("there is no finished backup here: the file {LATEST:?} is missing"));
-                String::from_utf8_lossy(&store.get(LATEST).await?.ok_or_else(none)?).trim().to_owned()
+                let name = String::from_utf8_lossy(&store.get(LATEST).await?.ok_or_else(none)?).trim().to_owned();
+                Some(name)
+                    .filter(|it| !it.is_empty())
+                    .ok_or_else(|| damaged(LATEST, "names no point: give a --point"))?
             }
         };
         let is_a_name = !name.is_empty() && name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-');

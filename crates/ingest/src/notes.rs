@@ -24,7 +24,8 @@ pub fn unread_columns_advice<'a>(columns: impl IntoIterator<Item = &'a String>) 
     let names = Vec::from_iter(columns.into_iter().map(|name| format!("{name:?}"))).join(", ");
     format!(
         "the table has no column {names}, so those values were not stored. To keep them, add the column with \
-         `xorcast table alter`, and send the same files again. In a table with a version_column, do so before you finalize an \
-         upgrade from 0.7.0: rows with such a name that also leave out a column are then refused, unless ignored_columns has it"
+         `xorcast table alter`, and send the same files again. To do without them, SET (ignored_columns = ...). In a table \
+         with a version_column, do either before you finalize an upgrade from 0.7.0: rows with such a name that also leave out \
+         a column are then refused"
     )
 }

@@ -208,6 +208,8 @@ pub struct TableInfo {
     pub name: String,
     /// The same text for any two statements that mean the same.
     pub definition: String,
+    /// The same in words that 0.7.0 can read, if those are others.
+    pub definition_for_0_7: Option<String>,
     /// Declared `WITH (lookup = true)`: loaded in versions, not in windows.
     pub is_lookup: bool,
     /// Windows start at multiples of this since 1970.

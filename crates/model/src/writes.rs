@@ -98,7 +98,7 @@ pub struct Write {
     pub plausible: RangeInclusive<Window>,
     /// Where a file may be made for a moment.
     pub folder: PathBuf,
-    /// No table can declare `ignored_columns` yet, so a row that would need it is taken.
+    /// The upgrade is not finalized, so a row that would need `ignored_columns` is taken.
     pub ignores_unknown_fields: bool,
     /// In a line up to this time, two backslashes in a tag are one, as they were for 0.6.0.
     pub old_backslashes_through_unix_ms: Option<i64>,

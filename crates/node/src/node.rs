@@ -177,7 +177,7 @@ impl Node {
         node.spawn(hosting::run_schedules(node.clone()));
         node.spawn(node.live.clone().run());
         node.spawn(placement::run(node.clone()));
-        node.spawn(crate::upgrade::follow_most_boxes(node.clone()));
+        crate::upgrade::start(&node);
         crate::upkeep::start(&node, disk);
         Ok(node)
     }

@@ -1,17 +1,12 @@
 //! Creating, altering, dropping and listing tables.
 
-use std::time::Duration;
-
 use futures::future::try_join_all;
-use tokio::time::{sleep, timeout};
 use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Rule, Table, Totals, Traits, input, schedule_behind};
 use xorcast_model::SpoolSources;
 use xorcast_model::engine::{Query, TableInfo};
 
 use crate::trial::TableStatement;
 use crate::{Error, ErrorKind, Node, Result, api};
-
-const NEWS_WAIT_MAX: Duration = Duration::from_secs(2);
 
 impl Node {
     /// The same definition again changes nothing.
@@ -46,7 +41,8 @@ impl Node {
         let table = self.table(&self.try_out(TableStatement::Alter(statement.clone())).await?).await?;
         let (engine, from, text) = (self.engine.clone(), table.definition.clone(), statement.clone());
         let to = self.cpu.brief(move || engine.alter_table(&from, &text)).await?;
-        let (traits, by) = (traits_of(&self.readable_by_all(to.clone()).await?), self.stamp(who));
+        let info = self.readable_by_all(to).await?;
+        let (traits, to, by) = (traits_of(&info), info.definition, self.stamp(who));
         self.check_schedules_under(&table.name, &to, traits.has_key && !table.has_key).await?;
         let (name, id, from) = (table.name.clone(), table.created_at, table.definition);
         self.change_table(table.name.clone(), input::Command::AlterTable { name, id, from, to, traits, statement, by })
@@ -57,19 +53,16 @@ impl Node {
     /// Until an upgrade is finalized, a box may go back to the release before.
     async fn readable_by_all(&self, definition: String) -> Result<TableInfo> {
         let info = self.table_info(definition).await?;
-        // A box hears of that with the leader's next pulse.
-        let finalized = async {
-            while !self.catalog.rules().has(Rule::ThirdTableOptions) {
-                sleep(NEWS_WAIT_MAX / 20).await;
-            }
-        };
-        if let Some(option) = info.intake.third_version_option
-            && timeout(NEWS_WAIT_MAX.mul_f64(self.link.slowness()), finalized).await.is_err()
-        {
+        if self.catalog.rules().has(Rule::ThirdTableOptions) {
+            Ok(info)
+        } else if let Some(option) = info.intake.third_version_option {
             let why = format!("0.7.0 cannot read option {option}: run `cluster upgrade --finalize` first");
-            return Err(Error::new(ErrorKind::NotNow, why));
+            Err(Error::new(ErrorKind::NotNow, why))
+        } else if let Some(definition) = info.definition_for_0_7 {
+            self.table_info(definition).await
+        } else {
+            Ok(info)
         }
-        Ok(info)
     }
 
     pub async fn drop_table(&self, who: &str, request: api::DropTable) -> Result<()> {

@@ -3,18 +3,37 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tokio::time::sleep;
-use xorcast_catalog::{Command, Leadership, Release, Wish};
+use futures::StreamExt;
+use tokio::time::{sleep, timeout};
+use xorcast_catalog::{Command, Leadership, Release, Rules, Wish};
+use xorcast_model::wire;
+use xorcast_net::Class;
 
+use crate::services::AWAIT_VERSION;
 use crate::{Error, ErrorKind, Node, Result, api};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A change of leader is over long before this, which is a quarter of a window at most.
 const CLOSE_DISTANCE_MS_MIN: i64 = 15_000;
 const NAMED_MAX: usize = 20;
+const NEWS_WAIT_MAX: Duration = Duration::from_secs(10);
+
+pub(crate) fn start(node: &Node) {
+    let catalog = node.catalog.clone();
+    node.link.serve(AWAIT_VERSION, move |_, request| {
+        let (catalog, rules) = (catalog.clone(), Rules::of(wire::decode(&request).unwrap_or_default()));
+        let heard = async move {
+            while catalog.rules() < rules {
+                sleep(LOOK_EVERY / 5).await;
+            }
+        };
+        async move { wire::encode(&timeout(NEWS_WAIT_MAX, heard).await.is_ok()) }
+    });
+    node.spawn(follow_most_boxes(node.clone()));
+}
 
 /// Keeps the lead, and so the jobs, with the engine that most boxes have.
-pub(crate) async fn follow_most_boxes(node: Node) {
+async fn follow_most_boxes(node: Node) {
     let duty = async |lead: Leadership| {
         loop {
             sleep(LOOK_EVERY).await;
@@ -72,6 +91,7 @@ impl Node {
         }
         let (version, s) = (newest.last_cluster_version, usize::from(self.policy.faults_max));
         if version <= found.cluster_version {
+            self.await_boxes_in_reach(version).await;
             return Ok(found);
         }
         if found.silent.len() > if request.leave_behind { s } else { 0 } {
@@ -85,7 +105,15 @@ impl Node {
             node.propose(Command::Note { what, by }).await
         })
         .await?;
+        self.await_boxes_in_reach(version).await;
         Ok(api::Upgrade { cluster_version: version, ..found })
+    }
+
+    /// Each hears of a version with the leader's next pulse, and refuses what it brings until then.
+    async fn await_boxes_in_reach(&self, version: u32) {
+        let boxes = Vec::from_iter(self.link.grid().nodes().filter(|&it| self.link.is_up(it)));
+        let answers = self.link.multicall_by_segment(&boxes, AWAIT_VERSION, Class::Control, wire::encode(&version));
+        _ = timeout(NEWS_WAIT_MAX, answers.count()).await;
     }
 }
 

@@ -8,13 +8,13 @@ use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use sqlparser::ast::{self, ColumnDef, ColumnOption, CreateTableOptions, ExactNumberInfo, Ident, Statement};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::tokenizer::{Token, Tokenizer, Whitespace};
 use xorcast_model::engine::{self, ColumnNote, EngineError, TableInfo};
 
 use crate::excerpt;
 use crate::key::{self, Key};
 use crate::limits::{CLAUSE_TOKENS_MAX, DEFINITION_BYTES_MAX, TABLE_COLUMNS_MAX};
-use crate::options::{DEFAULT_WINDOW_S, EqualFiles, Options};
+use crate::options::{DEFAULT_WINDOW_S, EqualFiles, HIDDEN, Options};
 
 /// In a field's metadata.
 const NOTE: &str = "note";
@@ -121,6 +121,13 @@ impl Table {
         TableInfo {
             name: self.name.clone(),
             definition: self.definition.clone(),
+            definition_for_0_7: (!self.options.ignored_columns.is_empty()).then(|| {
+                canonical(
+                    &self.name,
+                    self.schema.fields(),
+                    &Options { hides_ignored_columns: true, ..self.options.clone() },
+                )
+            }),
             is_lookup: self.is_lookup(),
             window_s: self.window_s(),
             has_key: self.key.is_some(),
@@ -158,6 +165,11 @@ fn parse(text: &str) -> Result<Table, String> {
         CreateTableOptions::With(list) => Options::parse(list)?,
         _ => return Err("options go in WITH (name = 'value', ...)".into()),
     };
+    if let Some(hidden) = hidden_options(text) {
+        let list = statement(&format!("CREATE TABLE t () WITH ({hidden})"))?.table_options;
+        let CreateTableOptions::With(list) = list else { return Err("its comment has no options".into()) };
+        options = Options { hides_ignored_columns: true, ..options.with(&list)? };
+    }
     options.key = key::declared(&create.columns, &create.constraints)?;
     let time_column = time_column(&schema, options.time_column.as_deref())?;
     if time_column.is_none() && (options.interval_end_s.is_some() || !options.timestamp_columns.is_empty()) {
@@ -180,6 +192,17 @@ fn parse(text: &str) -> Result<Table, String> {
         return Err(too_long());
     }
     Ok(Table { name, schema: Arc::new(schema), definition, time_column, key, options })
+}
+
+/// See [`Options::hides_ignored_columns`].
+fn hidden_options(text: &str) -> Option<String> {
+    let tokens = text.contains(HIDDEN).then(|| Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().ok())??;
+    tokens.iter().find_map(|token| match token {
+        Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) => {
+            comment.strip_prefix(HIDDEN).map(str::to_owned)
+        }
+        _ => None,
+    })
 }
 
 pub(crate) fn canonical(name: &str, fields: &[FieldRef], options: &Options) -> String {

@@ -18,6 +18,8 @@ const PPM_PER_PERCENT: f64 = 10_000.0;
 /// Longer than Telegraf's default interval.
 const DEFAULT_SILENCE_S_MIN: u32 = 15;
 /// The options that take several values.
+/// Begins the comment of [`Options::hides_ignored_columns`].
+pub const HIDDEN: &str = " From cluster version 3 on: ";
 const LISTS: [&str; 7] = ["null", "optional", "comment", "footer", "series", "timestamp_columns", "ignored_columns"];
 
 #[derive(Clone, Debug, Default)]
@@ -77,6 +79,8 @@ pub(crate) struct Options {
     pub conflicts: Option<Conflicts>,
     /// The match keys of fields that senders give, and that are no misspelt columns.
     pub ignored_columns: Vec<String>,
+    /// They were set before an upgrade from 0.7.0 was finalized, so they stand in a comment, which that release skips.
+    pub hides_ignored_columns: bool,
     pub equal_files: Option<EqualFiles>,
     pub sources: Option<SpoolSources>,
     pub lone_writes: Option<LoneWrites>,
@@ -293,7 +297,6 @@ impl Options {
     fn third_version_option(&self) -> Option<&'static str> {
         let options = [
             ("conflicts", self.conflicts.is_some()),
-            ("ignored_columns", !self.ignored_columns.is_empty()),
             ("sources", self.sources.is_some()),
             ("lone_writes", self.lone_writes.is_some()),
             ("short_rows", self.short_rows.is_some()),
@@ -432,15 +435,19 @@ impl Options {
             ("comment", &self.comments),
             ("footer", &self.footers),
             ("optional", &self.optional),
-            ("ignored_columns", &self.ignored_columns),
         ];
-        let lists = (lists.into_iter().filter(|(_, values)| !values.is_empty()))
-            .map(|(name, values)| format!("{name} = ({})", values.iter().map(|value| literal(value)).format(", ")));
+        let spell = |(name, values): (&str, &Vec<String>)| {
+            let list = values.iter().map(|value| literal(value)).format(", ");
+            (!values.is_empty()).then(|| format!("{name} = ({list})"))
+        };
+        let mut ignored = spell(("ignored_columns", &self.ignored_columns));
+        let comment = ignored.take_if(|_| self.hides_ignored_columns).map(|it| format!(" --{HIDDEN}{it}"));
+        let lists = lists.into_iter().filter_map(spell).chain(ignored);
         let list = (self.nulls.iter().map(|marker| ("null", Some(marker.clone()))).chain(singles))
             .filter_map(|(name, value)| Some(format!("{name} = {}", literal(&value?))))
             .chain(lists)
             .join(", ");
-        if list.is_empty() { list } else { format!(" WITH ({list})") }
+        (if list.is_empty() { list } else { format!(" WITH ({list})") }) + &comment.unwrap_or_default()
     }
 }
 

@@ -488,3 +488,13 @@ fn parquet_may_not_inflate_to_many_long_rows() {
     let outcome = written("(ts TIMESTAMP, note VARCHAR)", WriteFormat::File, parquet(columns));
     assert!(matches!(outcome, Err(EngineError::Memory(_))));
 }
+
+#[test]
+fn ignored_columns_have_a_spelling_that_the_release_before_skips() {
+    let plain = "CREATE TABLE t (ts TIMESTAMP, kw BIGINT) WITH (comment = ' -- From cluster version 3 on: x'";
+    let info = |text: &str| Table::parse(text).unwrap().info();
+    let hidden = info(&format!("{plain}, ignored_columns = ('it''s', 'b'))")).definition_for_0_7.unwrap();
+    let (read, comment) = hidden.rsplit_once(" --").unwrap();
+    assert_eq!((read, &info(&hidden).definition), (info(&format!("{plain})")).definition.as_str(), &hidden));
+    assert!(comment.ends_with("ignored_columns = ('it''s', 'b')"), "{comment}");
+}

@@ -147,6 +147,7 @@ impl Engine for Toy {
         Ok(TableInfo {
             name: name.to_owned(),
             definition: definition.to_owned(),
+            definition_for_0_7: None,
             is_lookup,
             window_s,
             has_key: false,

@@ -98,3 +98,21 @@ fn its_backup_is_restored_into_a_new_grid() {
     assert_jobs_are_as_stored(&site, &["output_copies"]);
     assert_windows_are_final(&site);
 }
+
+#[test]
+fn ignored_columns_can_be_set_beforehand_and_every_box_has_finalized_when_the_command_ends() {
+    let site = start_stored_cluster(STORED);
+    site.write(
+        "v.sql",
+        "CREATE TABLE v (ts TIMESTAMP, id BIGINT, rev BIGINT, kw BIGINT, kvar BIGINT, PRIMARY KEY (id, ts))
+         WITH (version_column = 'rev', optional = 'kvar', ignored_columns = 'signal')",
+    );
+    site.ok("table create --cluster c --schema v.sql");
+    finalize(&site);
+    let ingest = |node: &str, name: &str| {
+        site.write(&format!("{name}.csv"), &format!("ts,id,rev,kw,{name}\n2027-01-09T18:16:00Z,1,1,7,3\n"));
+        format!("ingest --cluster c --node {node} --table v --window 2027-01-09T18:15Z {name}.csv")
+    };
+    ["n002", "n001", "n000"].iter().for_each(|node| site.fails(&ingest(node, "kvra"), 2, "ignored_columns = 'kvra'"));
+    site.ok(&ingest("n000", "signal"));
+}
