@@ -15,6 +15,12 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_announced_sources_keep_every_promise() {
+    let seeds = (0..40).into_par_iter().map(|it| 1_000_000_000_000 + it);
+    seeds.for_each(|seed| assert_eq!(run(&Scenario::in_service(seed)).violation, None, "seed {seed}"));
+}
+
+#[test]
 fn seeds_that_once_waited_for_ever_keep_every_promise() {
     let seeds = [178, 273, 688, 751, 772, 779, 826, 851, 1_145, 1_330, 1_337, 1_492, 100_580, 105_214, 108_642];
     seeds.into_par_iter().for_each(|seed| assert_eq!(run(&Scenario::in_service(seed)).violation, None, "seed {seed}"));

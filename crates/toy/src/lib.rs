@@ -138,8 +138,9 @@ impl Engine for Toy {
     fn parse_table(&self, definition: &str) -> Result<TableInfo> {
         let invalid =
             |_| EngineError::Invalid("a table is a name, and `lookup`, `far` or a window's seconds".to_owned());
-        let (name, is_lookup, window_s) = match definition.split_once(' ') {
-            None => (definition, false, DEFAULT_WINDOW_S),
+        let announced = definition.strip_suffix(" announced");
+        let (name, is_lookup, window_s) = match announced.unwrap_or(definition).split_once(' ') {
+            None => (announced.unwrap_or(definition), false, DEFAULT_WINDOW_S),
             Some((name, "lookup")) => (name, true, DEFAULT_WINDOW_S),
             Some((name, "far")) => (name, false, DEFAULT_WINDOW_S),
             Some((name, seconds)) => (name, false, seconds.parse().map_err(invalid)?),
@@ -154,6 +155,7 @@ impl Engine for Toy {
             counts_equal_files: false,
             intake: xorcast_model::IntakeRules {
                 survives_segment: definition.ends_with(" far"),
+                sources: announced.map(|_| xorcast_model::SpoolSources::Announced),
                 // One row in a hundred may be a stray.
                 bad_rows_ppm: 10_000,
                 ..Default::default()

@@ -180,12 +180,19 @@ impl Service<'_> {
                 self.must("announce a folder that will get no receipt", async || self.announce(index).await).await;
             }
         }
+        let stopped = Vec::from_iter(living.iter().copied().filter(|it| self.record.borrow().stopped.contains(it)));
+        if self.plot.is_announced {
+            self.must("announce stopped sources again", async || {
+                self.announce_if_needed(stopped.iter().copied()).await
+            })
+            .await;
+        }
         self.settle(&living, &dead).await;
         if world.chance(0.3) && living.contains(&0) && self.lose_a_copy_of_a_result(windows[0]).await {
             self.correct(0, windows[0]).await;
             self.settle(&living, &dead).await;
         }
-        if world.chance(0.05) {
+        if world.chance(0.05) && !self.plot.is_announced {
             self.retire_all_sources().await;
             self.settle(&living, &dead).await;
         }

@@ -30,7 +30,9 @@ impl Service<'_> {
             self.request(None, "create table", create).await.is_some()
         };
         let is_set_up = async || {
-            create(format!("{TABLE} {}", self.plot.window_s)).await
+            create(format!("{TABLE} {}{}", self.plot.window_s, if self.plot.is_announced { " announced" } else { "" }))
+                .await
+                && self.announce_if_needed(0..self.plot.collectors.len()).await
                 && create(format!("{LOOKUP} lookup")).await
                 && self.load_lookup().await
                 && self.set_retention(self.plot.retention_s.unwrap_or(LONG_RETENTION_S)).await
@@ -188,6 +190,12 @@ impl Service<'_> {
         is_announced
     }
 
+    /// In a table that takes no other folder.
+    pub(super) async fn announce_if_needed(&self, collectors: impl Iterator<Item = CollectorIndex>) -> bool {
+        let spooling = collectors.filter(|&it| self.plot.is_announced && !self.plot.collectors[it].pushes());
+        !join_all(spooling.map(|index| self.announce(index))).await.contains(&false)
+    }
+
     /// With every source retired, nobody vouches for a window that runs again.
     pub(super) async fn retire_all_sources(&self) {
         self.world.history.count("operators: all sources retired");
@@ -332,7 +340,7 @@ impl Service<'_> {
             };
             let has_cause = source.name == Source::INGEST && self.record.borrow().files.iter().any(is_stray_push);
             // The table's folder around the named source is a source too, until an operator says otherwise.
-            let is_around_named = source.name == Source::SPOOL
+            let is_around_named = (source.name == Source::SPOOL && !self.plot.is_announced)
                 && source.node.is_some_and(|it| self.boxes_of_named_source().contains(&it));
             if (has_cause || is_around_named) && self.plot.collectors.iter().all(|it| it.source != *source) {
                 self.stop_feeding(source).await;

@@ -21,6 +21,8 @@ pub const SCHEDULE: &str = "load";
 pub const OTHER_SCHEDULE: &str = "other";
 /// Some runs have one source of this name, which fails over to other boxes.
 pub const NAMED: &str = "@x";
+/// From this seed on, the table has `sources = 'announced'`.
+const ANNOUNCED_FROM: u64 = 1_000_000_000_000;
 /// A run's cost grows with its files.
 const COLLECTORS_MAX: usize = 10;
 
@@ -36,6 +38,7 @@ pub struct Plot {
     pub keys: u32,
     /// An operator removes the schedule at some time, and sets it again.
     pub removes_schedule: bool,
+    pub is_announced: bool,
     /// Few enough to be outvoted.
     pub wild_clocks: Vec<NodeId>,
     origin: (Instant, i64),
@@ -107,6 +110,7 @@ impl Plot {
         let (keys, origin) = (world.pick(&[3, 100, 5_000]), (Instant::now(), world.unix_ms()));
         // Not drawn, so that the other seeds keep their runs.
         let removes_schedule = world.scenario.seed % 4 == 3 && world.scenario.regime == Regime::Within;
+        let is_announced = world.scenario.seed >= ANNOUNCED_FROM;
         Self {
             emphasis,
             window_s,
@@ -116,6 +120,7 @@ impl Plot {
             mischief,
             keys,
             removes_schedule,
+            is_announced,
             wild_clocks,
             origin,
         }
