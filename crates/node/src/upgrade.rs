@@ -7,11 +7,11 @@ use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 use xorcast_catalog::{Command, Leadership, Release, Rules, Wish};
 use xorcast_model::wire;
-use xorcast_net::Class;
+use xorcast_net::{Class, Service};
 
-use crate::services::AWAIT_VERSION;
 use crate::{Error, ErrorKind, Node, Result, api};
 
+const AWAIT_VERSION: Service = Service(77);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A change of leader is over long before this, which is a quarter of a window at most.
 const CLOSE_DISTANCE_MS_MIN: i64 = 15_000;
