@@ -49,8 +49,32 @@ The run with the fixes was stopped after 13 minutes, before any job. It still ha
 
 ## Speed
 
-The aim was a minute or two for a window of 80 x 25, and it is missed by far. On a machine with two or three tasks for each core, 3 x 8 takes 4 s, 4 x 25 with 6 files 25 s, and 80 x 25 about 16 s for each simulated second, in up to 40 GB.
-The profile is flat: no function has over 7%, and most is the link's own work for each frame, which 25 boxes hear. It would take a thread for each few segments.
+The aim was a minute or two for a window of 80 x 25. At first that took about 16 s for each simulated second, in up to 40 GB, and no run was finished.
+The profile is flat, and mostly misses of the cache: each frame wakes 24 boxes.
+
+All times below are from a machine with more tasks than cores, one run each.
+
+| Change | By itself |
+|---|---|
+| Huge pages in glibc | 8 x 25: 17 to 15 s |
+| mimalloc, and boxes share the rows that they all map | 20 x 25 with 3 files: 88 to 70 CPU-seconds. Not measured apart |
+| A thread for each few segments, which swap frames every millisecond | The same on four threads: 70 to 44 s. Each thread waited 4 s in 20 for a core, and the others waited for it |
+| Only a box that needs the founders ranks the grid. Every box did, every 2 s | About 8% of the profile of 80 x 25. It was the product's, and grew with the pairs of boxes |
+| Waking a box only every few frames | Not built: late claims would change how the air is shared |
+
+With the first three, 80 x 25 with 3 files, 60 faults and the leader struck took 288 s on five threads, 550 CPU-seconds and 17 GB. So the aim is still missed, and 15 files do not fit in 32 GB: each adds over 1 GB of packs and copies.
+
+What else grew faster than the boxes was the product's chatter. These are from the close to the result, before the rounds and the soundings were replaced:
+
+| | 20 x 25 | 80 x 25 |
+|---|---|---|
+| The result | 4.5 s | 9.1 s |
+| Control on the busiest segment | 0.9 s | 3.2 s |
+| Pings, on all segments | 2.7 MB | 54.6 MB |
+| Proposals on their way to the voters | 8.8 MB | 44.1 MB |
+| Soundings | None | 37.1 MB |
+
+To count by service, the simulated network opens each frame with the cluster's key. A tag on each datagram would have been a field that no real box needs.
 
 ## Replay
 

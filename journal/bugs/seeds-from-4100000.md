@@ -1,6 +1,6 @@
 # Seeds from 4,100,000 that fail
 
-**Found by** a sweep of d320ac45. **Open:** the plain and service seeds, whose causes were read from logs, and not proved by a fix.
+**Found by** a sweep of d320ac45. The plain and service seeds were faults of the simulator. With its fixes alone, all four pass on that commit.
 
 | Simulation | Seeds | Failed | How |
 |---|---|---|---|
@@ -13,6 +13,9 @@
 | Seed | Cause |
 |---|---|
 | 4101995 | The script's. It waits only for voters that say that they are recovering, and one that is still loading its log calls itself a client. So s more boxes died 0.1 s after two voters had restarted |
-| 4100181 | Probably the oracle's. The struck side of a partition kept the log, and the oracle took the boxes that its leader could not reach for sound |
-| 4100499, 4101731 | Not found. They no longer failed in that way once tables had to be confirmed after a recovery |
+| 4100181, 4101731 | The oracle's. The struck side of a partition kept the log, and the oracle took the boxes that its leader could not reach for sound. Now those that are parted from the leader count as struck, and those beside it do not |
+| 4100499 | The oracle's. A lost file was sent again, and got a new object just as a job without it was pinned. The oracle judged the new object. Now it also looks at the states of the second before |
 | The storms | A leader behind a lossy uplink resigned, and nobody led for 7 to 21 s. They are now in `crates/sim/tests/storms.rs` |
+
+A wrong guess for 4100499 was that the scheduler went on shunning a mended object. The mended one has another ID.
+Seeds shift with every change, so `crates/sim/tests/stories.rs` scripts the three causes.
