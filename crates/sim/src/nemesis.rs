@@ -30,6 +30,8 @@ pub enum Fault {
     /// It can receive, but not send.
     Mute,
     Partition,
+    /// Between the segments of its first and last victims, which still reach all others.
+    NoRoute,
     Slow,
     FullDisk,
     /// These three also crash the box.
@@ -205,6 +207,8 @@ pub fn inflict(world: &World<'_>, fault: Fault, victims: &[NodeId], stays: bool,
     if fault == Fault::Partition {
         faults.partitions.push((victims.iter().copied().collect(), None));
         world.network.partition(victims);
+    } else if fault == Fault::NoRoute {
+        set_route_loss(world, victims, 1.0);
     }
     for &node in victims {
         let disk = &world.disks[&node];
@@ -212,7 +216,7 @@ pub fn inflict(world: &World<'_>, fault: Fault, victims: &[NodeId], stays: bool,
             world.crash(node);
         }
         match fault {
-            Fault::Crash | Fault::Partition => {}
+            Fault::Crash | Fault::Partition | Fault::NoRoute => {}
             Fault::Pause => world.network.pause(node),
             Fault::Cut => world.network.cut(node),
             Fault::Deaf => world.network.deafen(node),
@@ -236,10 +240,12 @@ pub async fn relieve(world: &World<'_>, fault: Fault, victims: &[NodeId]) {
     if fault == Fault::Partition {
         world.faults.borrow_mut().partitions.iter_mut().for_each(|(_, ended)| _ = ended.get_or_insert(Instant::now()));
         world.network.partition(&[]);
+    } else if fault == Fault::NoRoute {
+        set_route_loss(world, victims, 0.0);
     }
     let relieve = async |node| {
         match fault {
-            Fault::Partition => {}
+            Fault::Partition | Fault::NoRoute => {}
             Fault::Pause => world.network.resume(node),
             Fault::Cut | Fault::Deaf | Fault::Mute => world.network.heal(node),
             Fault::Slow => set_speed(world, node, world.scenario.cpu_cost, world.scenario.sync_latency.clone()),
@@ -254,6 +260,13 @@ pub async fn relieve(world: &World<'_>, fault: Fault, victims: &[NodeId]) {
         faults.last_relieved.extend((fault != Fault::Partition).then(|| (node, Instant::now())));
     };
     join_all(victims.iter().copied().map(relieve)).await;
+}
+
+fn set_route_loss(world: &World<'_>, victims: &[NodeId], loss: f64) {
+    let ends = [victims.first(), victims.last()].map(|it| world.scenario.grid.segment_of(*it?));
+    let [Some(one), Some(other)] = ends else { return };
+    world.network.set_route_loss(one, other, loss);
+    world.network.set_route_loss(other, one, loss);
 }
 
 pub fn set_speed(world: &World<'_>, node: NodeId, cpu_cost: Duration, sync_latency: RangeInclusive<Duration>) {

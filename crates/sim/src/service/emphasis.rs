@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, sleep_until, timeout};
 use xorcast_catalog::Role;
-use xorcast_model::{Grid, Window};
+use xorcast_model::{Grid, NodeId, Window};
 use xorcast_node::Policy;
 
 use super::Service;
 use super::left_out::DISTRUST_MAX;
+use super::plot::SCHEDULE;
 use crate::nemesis::{self, Fault, Images};
 use crate::scenario::pick;
 use crate::{Regime, Scenario};
@@ -32,10 +34,13 @@ pub enum Upset {
     Withdrawal,
     LateRows,
     NewLookup,
+    NewSql,
     Failover,
     /// Briefly, so that another may have taken its place when it goes on.
     PausedBox,
     SegmentAway,
+    /// Both segments still answer the leader, so only the rows go missing.
+    NoRoute,
     ForcedRecovery,
 }
 
@@ -54,7 +59,7 @@ impl Service<'_> {
     pub(super) async fn dwell(&self) {
         match self.plot.emphasis {
             Emphasis::Rounds => {
-                let upsets = self.plot.windows.iter().flat_map(|&it| [it; 3]);
+                let upsets = self.plot.windows.iter().flat_map(|&it| [it; 4]);
                 join_all(upsets.map(|window| self.upset_rounds(window))).await;
             }
             Emphasis::VotersApart => self.set_voters_apart().await,
@@ -80,11 +85,22 @@ impl Service<'_> {
             }
         })
         .await;
-        let upset = world.pick(&[Withdrawal, Withdrawal, LateRows, NewLookup, Failover, PausedBox, SegmentAway]);
+        let upset = world.pick(&[
+            Withdrawal,
+            Withdrawal,
+            LateRows,
+            NewLookup,
+            NewSql,
+            Failover,
+            PausedBox,
+            SegmentAway,
+            NoRoute,
+            NoRoute,
+        ]);
         // After a lost history, a second blow could take the boxes that the operator's recovery needs.
         let is_allowed = match upset {
             PausedBox => world.scenario.regime != Regime::Amnesia,
-            SegmentAway => world.scenario.regime == Regime::Storm,
+            SegmentAway | NoRoute => world.scenario.regime == Regime::Storm,
             _ => true,
         };
         if !is_allowed {
@@ -98,6 +114,8 @@ impl Service<'_> {
                 self.correct(self.any_collector(), window).await;
             }
             NewLookup => _ = self.load_lookup().await,
+            NewSql => _ = self.set_schedule(SCHEDULE).await,
+            NoRoute => self.break_a_route().await,
             Failover => self.fail_over(world.any_box()).await,
             PausedBox => {
                 _ = timeout(plot.window_length(), world.job_calls.notified()).await;
@@ -119,9 +137,24 @@ impl Service<'_> {
         if boxes.is_empty() || fault == Fault::Partition && world.faults.borrow().partition().is_some() {
             return;
         }
-        nemesis::inflict(world, fault, &boxes, false, &Images::new());
-        sleep(self.plot.window_length().mul_f64(world.random(|rng| rng.random_range(0.2..1.5)))).await;
-        nemesis::relieve(world, fault, &boxes).await;
+        self.strike_for_a_while(fault, &boxes).await;
+    }
+
+    async fn break_a_route(&self) {
+        let (world, grid) = (self.world, &self.world.scenario.grid);
+        let (healthy, leaders, mut segments) = (world.healthy(), world.with_role(Role::Leader), grid.segments());
+        segments.retain(|&it| grid.nodes_on(it).all(|node| healthy.contains(&node) && !leaders.contains(&node)));
+        world.random(|rng| segments.shuffle(rng));
+        if let Some(ends) = segments.first_chunk::<2>() {
+            self.strike_for_a_while(Fault::NoRoute, &Vec::from_iter(ends.iter().flat_map(|&it| grid.nodes_on(it))))
+                .await;
+        }
+    }
+
+    async fn strike_for_a_while(&self, fault: Fault, boxes: &[NodeId]) {
+        nemesis::inflict(self.world, fault, boxes, false, &Images::new());
+        sleep(self.plot.window_length().mul_f64(self.world.random(|rng| rng.random_range(0.2..1.5)))).await;
+        nemesis::relieve(self.world, fault, boxes).await;
     }
 
     async fn set_voters_apart(&self) {

@@ -99,7 +99,7 @@ impl Service<'_> {
         if joins { format!("{verb} {TABLE} {LOOKUP}") } else { format!("{verb} {TABLE}") }
     }
 
-    async fn set_schedule(&self, name: &str) -> bool {
+    pub(super) async fn set_schedule(&self, name: &str) -> bool {
         let (from, grace_s) = (Some(self.plot.windows[0].to_string()), Some(self.world.pick(&[0.3, 1.0, 3.0])));
         let request = api::SetSchedule { name: name.into(), sql: self.query(), from, grace_s, ..Default::default() };
         let set = async |node: &Node| node.set_schedule(WHO, request.clone()).await;
