@@ -1,4 +1,4 @@
-//! The rounds do no work twice, and take no air from the files. Each test compares two runs, and every result is checked.
+//! The rounds do no work twice, and take no air from the files. Every result is checked.
 
 use xorcast_sim::{Figures, MainJob, run_main_job};
 
@@ -8,7 +8,7 @@ fn figures<const N: usize>(options: [&str; N]) -> [Figures; N] {
     let run = |options| {
         let (outcome, figures) = run_main_job(&MainJob::from_options(&format!("{GRID} {options}")), 0);
         assert_eq!(outcome.violation, None, "{options}");
-        assert!(figures.final_result.is_some() || options == INGEST || options == WIDE_INGEST, "{options}: {figures}");
+        assert!(figures.final_result.is_some() || options == INGEST, "{options}: {figures}");
         figures
     };
     std::thread::scope(|scope| options.map(|it| scope.spawn(move || run(it))).map(|it| it.join().unwrap()))
@@ -16,7 +16,6 @@ fn figures<const N: usize>(options: [&str; N]) -> [Figures; N] {
 
 const CALM: &str = "--boxes 8";
 const INGEST: &str = "--boxes 8 --no-schedule --patience 5";
-const WIDE_INGEST: &str = "--boxes 16 --no-schedule --patience 5";
 
 /// The shares of the input that are shuffled and reduced on top of what a calm window takes.
 fn done_again(grid: &str, trouble: &str) -> [f64; 2] {
@@ -65,9 +64,8 @@ fn work_ahead_of_the_pin_does_not_delay_the_last_files() {
     assert!(with_rounds < alone.mul_f64(1.15), "{with_rounds:?} against {alone:?}");
 }
 
-/// A call for each pair of boxes would take four times as many.
 #[test]
-fn twice_the_boxes_take_at_most_twice_the_calls_between_segments() {
-    let calls = figures([INGEST, CALM, WIDE_INGEST, "--boxes 16"]).map(|it| it.traffic.bulk_calls_between_segments());
-    assert!(calls[3].saturating_sub(calls[2]) <= 2 * (calls[1] - calls[0]), "{calls:?}");
+fn small_layers_take_a_few_calls_for_each_pair_of_segments() {
+    let [calls] = figures(["--boxes 16 --meters 1000"]).map(|it| it.traffic.calls_for_far_rows());
+    assert!(calls <= 4 * 6 * 5, "{calls} calls");
 }

@@ -77,7 +77,7 @@ impl fmt::Display for Figures {
         let [input, shuffled, again] = [self.input_bytes, self.shuffled_bytes, self.bytes_reduced_again].map(mb);
         writeln!(f, "input {input}, shuffled {shuffled}, reduced again {again}")?;
         writeln!(f, "busiest air after the close: control {}, rows {}", s(self.control_air), s(self.rows_air))?;
-        writeln!(f, "bulk calls between segments after the close {}", self.traffic.bulk_calls_between_segments())?;
+        writeln!(f, "calls for rows between segments after the close {}", self.traffic.calls_for_far_rows())?;
         let [all, rest] = [true, false].map(|with_listings| mb(self.traffic.leader_bytes(with_listings)));
         writeln!(f, "the leader's bytes for the window {all}, without the log's entries and proposals {rest}")?;
         let [before, after, busiest] = [self.cpu_before_close, self.cpu_after_close, self.busiest_cpu].map(s);

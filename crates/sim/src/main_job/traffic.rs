@@ -36,7 +36,7 @@ struct Count {
     /// After the close, and a frame between two segments counts for both.
     everywhere: u64,
     calls_after_close: u64,
-    /// Those of them that go to another segment.
+    /// Those of them that ask another segment for rows.
     far_calls: u64,
     leader_after_close: u64,
     leader: u64,
@@ -58,7 +58,8 @@ impl Traffic {
         let Some(at) = since_close else { return };
         count.leader_after_close += leaders_bytes;
         if let Subject::Call { opening: Some(_), .. } = frame.subject {
-            *if frame.is_far { &mut count.far_calls } else { &mut count.calls_after_close } += 1;
+            count.calls_after_close += u64::from(!frame.is_far);
+            count.far_calls += u64::from(frame.is_far && frame.class == Class::Plain);
         }
         count.first_and_last.get_or_insert([at; 2])[1] = at;
         count.everywhere += frame.bytes;
@@ -110,9 +111,9 @@ pub struct Account {
 }
 
 impl Account {
-    /// After the close, for rows or results.
-    pub fn bulk_calls_between_segments(&self) -> u64 {
-        self.lines.iter().filter(|((_, is_control), _)| !is_control).map(|it| it.1.far_calls).sum()
+    /// After the close.
+    pub fn calls_for_far_rows(&self) -> u64 {
+        self.lines.iter().map(|it| it.1.far_calls).sum()
     }
 
     /// From and to whichever box led, in the whole window.
