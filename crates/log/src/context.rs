@@ -102,7 +102,10 @@ impl Context {
     }
 
     pub(crate) fn raise_version(&self, to: ClusterVersion) {
-        self.version.send_if_modified(|version| std::mem::replace(version, to.max(*version)) < to);
+        let has_risen = self.version.send_if_modified(|version| std::mem::replace(version, to.max(*version)) < to);
+        if has_risen && crate::version::has_newer_links(to) {
+            self.link.note_peers_are_upgraded();
+        }
     }
 
     pub fn random(&self) -> u64 {

@@ -136,7 +136,11 @@ fn only_the_boxes_of_the_rarer_engine_are_listed_and_the_lead_moves_past_five_to
     assert_eq!(engines, Engines::all(8));
 }
 
-/// 0.7.0 drops the frames of [`Class::Consensus`].
+/// 0.7.0 drops the frames of [`Class::Consensus`], and its calls have no urgency.
+pub fn has_newer_links(version: ClusterVersion) -> bool {
+    version >= 3
+}
+
 pub fn class_of_consensus(version: ClusterVersion) -> Class {
-    if version >= 3 { Class::Consensus } else { Class::Control }
+    if has_newer_links(version) { Class::Consensus } else { Class::Control }
 }

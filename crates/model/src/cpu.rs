@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 
+use crate::precedence;
 use crate::processor::{Priority, Processor};
 
 /// Heavy work yields to the link and the log, or load would look like failure.
@@ -155,6 +156,7 @@ impl Cpu {
                 };
                 let (done, result) = oneshot::channel();
                 threads.spawn_fifo(move || {
+                    let _vigil = (kind != Work::Brief).then(precedence::Vigil::keep);
                     if !done.is_closed() {
                         drop(done.send(catch_unwind(AssertUnwindSafe(work))));
                     }
@@ -170,8 +172,7 @@ fn pool(name: &'static str, threads: usize, niceness: i32) -> rayon::ThreadPool 
         .num_threads(threads)
         .stack_size(STACK_BYTES)
         .thread_name(move |_| name.to_owned())
-        // On Linux niceness belongs to the thread. Failing to raise it costs only speed.
-        .start_handler(move |_| _ = rustix::process::nice(niceness))
+        .start_handler(move |_| precedence::enrol(niceness))
         .build()
         .expect("threads can be started")
 }

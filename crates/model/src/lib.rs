@@ -14,6 +14,7 @@ mod outcome;
 mod own_window;
 mod parts;
 pub mod postgres;
+pub mod precedence;
 pub mod processor;
 mod runs;
 mod scratch;

@@ -14,6 +14,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::AbortHandle;
+use xorcast_model::precedence::Precedence;
 use xorcast_model::{Grid, NodeId, SegmentId};
 
 use crate::driver::{self, Addresses};
@@ -23,7 +24,7 @@ use crate::pump::{Reply, Shared, ShutDownOnDrop};
 use crate::stragglers::{self, Paces};
 use crate::{
     CallError, Class, ConfigError, Counters, Health, Incarnation, KeyRing, MESSAGE_BYTES_MAX, NarrowPath,
-    NetworkConfig, SPRAY_BYTES_MAX, Service,
+    NetworkConfig, SPRAY_BYTES_MAX, Service, Urgency,
 };
 
 /// Added to the link's thread, where that is allowed, so that it keeps its slots and answers its roll call under load.
@@ -56,11 +57,17 @@ impl Link {
         let link = Self::new(shared.clone(), addresses.clone());
 
         let (config, (opened, outcome)) = (config.clone(), oneshot::channel());
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let precedence = Precedence::default();
+        let (resting, waking) = (precedence.clone(), precedence.clone());
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .on_thread_park(move || resting.set_resting(true))
+            .on_thread_unpark(move || waking.set_resting(false))
+            .build()?;
         _ = shared.own_runtime.set(runtime.handle().clone());
         let run = move || {
             let _vital = xorcast_model::vital::Guard;
-            _ = rustix::process::nice(NICENESS);
+            precedence.raise_this_thread(NICENESS);
             runtime.block_on(driver::run(shared, &config, addresses, opened));
         };
         std::thread::Builder::new().name("link".into()).spawn(run)?;
@@ -102,6 +109,11 @@ impl Link {
         // Those who watch the grid's health care about its members too.
         self.shared().health.send_modify(|_| {});
         Ok(())
+    }
+
+    /// No box runs 0.7.0 any more. Until then, all replies and handlers count as [`Urgency::Due`].
+    pub fn note_peers_are_upgraded(&self) {
+        self.shared().post(Endpoint::note_peers_are_upgraded);
     }
 
     /// Stops the link and its handlers, and drops those. Calls then fail with `Closed`.
@@ -159,6 +171,7 @@ impl Link {
 
     fn start_calls(&self, awaited: BTreeSet<NodeId>, service: Service, class: Class, request: Bytes) -> Replies {
         let (me, (sender, channel), request) = (self.id(), mpsc::unbounded_channel(), self.tagged(request));
+        let urgency = Urgency::current();
         let mut replies = Replies { link: self.clone(), ticket: None, channel, awaited, own_handler: None };
         if request.len() > MESSAGE_BYTES_MAX {
             replies.awaited.iter().for_each(|&peer| _ = sender.send((peer, Err(CallError::TooLarge))));
@@ -166,13 +179,13 @@ impl Link {
         }
         if replies.awaited.contains(&me) && !self.shared().stop.is_cancelled() {
             let mut own = OwnReply { link: self.clone(), sender: sender.clone(), reply: Err(CallError::NotServed) };
-            let task = self.shared().spawn_handler(me, service, request.clone(), move |reply| own.set(reply));
+            let task = self.shared().spawn_handler(me, service, urgency, request.clone(), move |reply| own.set(reply));
             replies.own_handler = Some(task);
         }
         let peers: Vec<_> = replies.awaited.iter().copied().filter(|&peer| peer != me).collect();
         if !peers.is_empty() {
-            let order = |ticket| Order { ticket, peers, service, class, request };
-            replies.ticket = self.issue_ticket(sender, |endpoint, ticket| endpoint.call(order(ticket)));
+            let order = move |ticket| Order { ticket, peers, service, class, urgency, request };
+            replies.ticket = self.issue_ticket(sender, move |endpoint, ticket| endpoint.call(order(ticket)));
         }
         replies
     }
@@ -180,7 +193,7 @@ impl Link {
     fn issue_ticket(
         &self,
         replies: mpsc::UnboundedSender<Reply>,
-        start: impl FnOnce(&mut Endpoint, Ticket),
+        start: impl FnOnce(&mut Endpoint, Ticket) + Send + 'static,
     ) -> Option<Ticket> {
         let mut tickets = self.shared().tickets.lock();
         if self.shared().stop.is_cancelled() {
@@ -190,7 +203,7 @@ impl Link {
         tickets.next += 1;
         tickets.open.insert(ticket, replies);
         drop(tickets);
-        self.shared().input(|endpoint| start(endpoint, ticket));
+        self.shared().post(move |endpoint| start(endpoint, ticket));
         Some(ticket)
     }
 
@@ -221,7 +234,8 @@ impl Link {
             return;
         }
         let (sender, channel) = mpsc::unbounded_channel();
-        let spray = Spray { service, class, sequence, boxes: boxes.to_vec(), frames: frames.into() };
+        let (urgency, boxes, frames) = (Urgency::current(), boxes.to_vec(), frames.into());
+        let spray = Spray { service, class, urgency, sequence, boxes, frames };
         let ticket = self.issue_ticket(sender, |endpoint, ticket| endpoint.spray(ticket, spray));
         let mut sending = Replies { link: self.clone(), ticket, channel, awaited: BTreeSet::new(), own_handler: None };
         sending.channel.recv().await;
@@ -334,7 +348,7 @@ impl Drop for Replies {
         self.own_handler.as_ref().inspect(|task| task.abort());
         let shared = self.link.shared();
         if let Some(ticket) = self.ticket.filter(|ticket| shared.tickets.lock().open.remove(ticket).is_some()) {
-            shared.input(|endpoint| endpoint.cancel(ticket));
+            shared.post(move |endpoint| endpoint.cancel(ticket));
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The task that joins the protocol to a driver, a clock and the handlers.
 
 use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, MutexGuard, OnceLock, PoisonError};
 
 use bytes::Bytes;
@@ -17,13 +18,14 @@ use crate::driver::Driver;
 use crate::inbox::{IDLE_ROOM_FRAMES, Inbox};
 use crate::own_stalls::OwnStalls;
 use crate::protocol::{Endpoint, Event, Header, Identity, RequestId, Ticket, Topology};
-use crate::{CallError, ConfigError, Health, KeyRing, MESSAGE_BYTES_MAX, Service};
+use crate::{CallError, ConfigError, Health, KeyRing, MESSAGE_BYTES_MAX, Service, Urgency};
 
 /// How many datagrams are opened before the driver is read again.
 const BATCH_FRAMES_MAX: usize = 256;
 
 pub type Reply = (NodeId, Result<Bytes, CallError>);
 pub type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+type Input = Box<dyn FnOnce(&mut Endpoint) + Send>;
 pub type SprayHandler = Arc<dyn Fn(NodeId, Bytes) + Send + Sync>;
 
 #[derive(Default)]
@@ -58,12 +60,16 @@ pub struct Shared {
     /// That of the link's thread. A simulated link has none.
     pub own_runtime: OnceLock<Handle>,
     started: Instant,
+    /// For the link's thread, from the others.
+    inputs: (Sender<Input>, Mutex<Receiver<Input>>),
     wake: Notify,
 }
 
 impl Shared {
     pub fn new(identity: Identity, topology: Arc<Topology>, keys: &KeyRing) -> Result<Arc<Self>, ConfigError> {
+        let (sender, receiver) = channel();
         Ok(Arc::new(Self {
+            inputs: (sender, Mutex::new(receiver)),
             id: identity.node,
             endpoint: Endpoint::new(identity, topology.clone(), keys)?.into(),
             topology: RwLock::new(topology),
@@ -97,6 +103,16 @@ impl Shared {
         drop(endpoint);
         self.wake.notify_one();
         result
+    }
+
+    /// The same without the lock, if the link has a thread. One that lost its core while it held that would silence the box.
+    pub fn post(&self, input: impl FnOnce(&mut Endpoint) + Send + 'static) {
+        if self.own_runtime.get().is_none() {
+            self.input(input);
+        } else if !self.stop.is_cancelled() {
+            _ = self.inputs.0.send(Box::new(input));
+            self.wake.notify_one();
+        }
     }
 
     pub fn shut_down(&self) {
@@ -134,6 +150,7 @@ impl Shared {
                 let output = {
                     let mut endpoint = self.endpoint();
                     endpoint.advance(now);
+                    self.inputs.1.lock().try_iter().for_each(|input| input(&mut endpoint));
                     if is_swamped {
                         endpoint.note_swamped();
                     }
@@ -159,10 +176,10 @@ impl Shared {
 
     fn dispatch(self: &Arc<Self>, event: Event) {
         match event {
-            Event::Request { id, service, request } => {
+            Event::Request { id, service, urgency, request } => {
                 tracing::trace!(service = service.0, from = id.from.0, bytes = request.len(), "request");
                 let responder = Responder { shared: self.clone(), id, reply: Err(CallError::NotServed) };
-                let task = self.spawn_handler(id.from, service, request, move |reply| {
+                let task = self.spawn_handler(id.from, service, urgency, request, move |reply| {
                     let bytes = reply.as_ref().map_or(0, Bytes::len);
                     tracing::trace!(service = service.0, to = id.from.0, bytes, "reply");
                     responder.finish(reply)
@@ -190,6 +207,7 @@ impl Shared {
         &self,
         from: NodeId,
         service: Service,
+        urgency: Urgency,
         request: Bytes,
         done: impl FnOnce(Result<Bytes, CallError>) + Send + 'static,
     ) -> AbortHandle {
@@ -208,7 +226,7 @@ impl Shared {
                 }
             }
         };
-        runtime.spawn(task).abort_handle()
+        runtime.spawn(urgency.scope(task)).abort_handle()
     }
 }
 
@@ -242,6 +260,7 @@ impl Responder {
 impl Drop for Responder {
     fn drop(&mut self) {
         let reply = std::mem::replace(&mut self.reply, Err(CallError::Closed));
-        self.shared.input(|endpoint| endpoint.reply(self.id, reply));
+        let id = self.id;
+        self.shared.post(move |endpoint| endpoint.reply(id, reply));
     }
 }

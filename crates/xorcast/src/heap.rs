@@ -77,6 +77,7 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
     }
     let statm = Statm(File::open("/proc/self/statm")?);
     let watch = move || {
+        xorcast_model::precedence::enrol(0);
         let resident = || statm.resident_bytes().unwrap_or(0);
         // The cheaper step comes first, and often makes room enough: a page of the heap that comes back must be cleared.
         let after_trim = || {

@@ -120,7 +120,8 @@ fn execute(command: Command) -> Result<()> {
     // One socket for each of a thousand boxes is more than the usual soft limit. If it cannot rise, small grids work.
     let files = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let enrol = || xorcast_model::precedence::enrol(0);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().on_thread_start(enrol).build()?;
     let outcome = runtime.block_on(async {
         match command {
             Command::Demo(args) => exit::interruptible(demo::demo(args)).await,

@@ -8,19 +8,26 @@
 //! Busy boxes get equal slots, unless some are spraying. Then those with the earliest sprays get slots in proportion to
 //! what they have left, so that they end together, and the rest get half of an equal one.
 //!
+//! A box *yields* while another has more urgent work than fits its slot: it claims so seldom that all which yield get a
+//! twelfth of the air.
+//!
 //! Control traffic that cannot go without a slot claims an `urgent` one, for which all other slots move back.
 //!
 //! Claims are entered at the time when they were made, not heard, so the copies agree even if a box reads them late.
 //! Silence never means that the segment is free: a box without news assumes that the others go on as they said, and
 //! after a while that all of them are sending.
 
+use std::cmp::Reverse;
+
 use rustc_hash::FxHashMap;
 use xorcast_model::NodeId;
 
+use super::bulk::YIELDING_ONE_IN;
 use super::clock::Time;
 use super::frame::{Claim, FULL_FRAME_BYTES, Spraying};
 use super::stretch::Stretch;
 use super::urgent::Urgent;
+use crate::Urgency;
 
 pub type Micros = i64;
 
@@ -77,6 +84,7 @@ struct Neighbour {
     /// The start and length of its latest slot. When that opens, it will claim again if it has more to send.
     slot: Option<(Micros, Micros)>,
     spraying: Option<Spraying>,
+    backlog: Option<Urgency>,
 }
 
 /// What a box would like to send.
@@ -85,9 +93,27 @@ pub struct Demand {
     pub bytes: usize,
     /// How much of it is control traffic, which may take longer slots.
     pub control_bytes: usize,
+    /// How much of it is at least so urgent.
+    pub bytes_by_urgency: [usize; Urgency::ALL.len()],
     /// The cost of one claim, which is high where multicast fails.
     pub claim_bytes: usize,
     pub spraying: Option<Spraying>,
+}
+
+impl Demand {
+    /// Of the most urgent work that is left after so many bytes.
+    fn urgency_after(&self, bytes: usize) -> Option<Urgency> {
+        Urgency::ALL.into_iter().find(|&urgency| self.bytes_by_urgency[urgency as usize] > bytes)
+    }
+}
+
+/// Other boxes have more urgent work than ours.
+#[derive(Clone, Copy)]
+struct Yielding {
+    /// If they say no more.
+    until: Micros,
+    /// Those that yield, with this one.
+    boxes: i64,
 }
 
 pub struct Calendar {
@@ -108,6 +134,10 @@ pub struct Calendar {
     total: u32,
     claimed_at: Micros,
     slot_opened_at: Micros,
+    /// When we claimed our latest slot, and its length.
+    last_slot: (Micros, Micros),
+    /// While we yield, when we next look whether we may claim.
+    claims_at: Option<Micros>,
     /// Since when we have always had more to send than our slot holds.
     backlog_since: Option<Micros>,
     busy_boxes: i64,
@@ -146,6 +176,8 @@ impl Calendar {
             total: 0,
             claimed_at: -IDLE,
             slot_opened_at: -IDLE,
+            last_slot: (-IDLE, 0),
+            claims_at: None,
             backlog_since: None,
             busy_boxes: 1,
             spare: (f64::MAX, 0),
@@ -211,6 +243,7 @@ impl Calendar {
             total: claim.total.wrapping_sub(claim.airtime),
             slot: None,
             spraying: None,
+            backlog: None,
         });
         let (elapsed, unheard) = (their_clock - neighbour.claimed_at, claim.total.wrapping_sub(neighbour.total));
         if elapsed < 0 || elapsed < long_ago && (unheard as i32) < 0 {
@@ -222,6 +255,7 @@ impl Calendar {
         self.news_at = self.news_at.max(at);
         if claim.is_for_slot {
             (neighbour.slot, neighbour.spraying) = (Some((at + ahead, airtime)), claim.spraying);
+            neighbour.backlog = claim.backlog;
         }
         // What we missed long ago has long been sent.
         let booked = if elapsed < long_ago { Micros::from(unheard).min(airtime + round) } else { airtime };
@@ -286,7 +320,8 @@ impl Calendar {
     }
 
     pub fn next_timer(&self) -> Option<Time> {
-        self.opens_at().into_iter().chain(self.urgent_opens_at()).min()
+        let claims_at = self.claims_at.map(|at| Time::from_micros(at as u64));
+        [self.opens_at(), self.urgent_opens_at(), claims_at].into_iter().flatten().min()
     }
 
     /// How many bytes our slots allow now, given all that we have cost so far.
@@ -344,14 +379,18 @@ impl Calendar {
         let (debt, owed) = self.debt(now, cost_bytes, demand);
         let urgent_bytes = self.urgent.slot.map_or(0, |slot| slot.bytes as usize).min(demand.control_bytes);
         (demand.bytes, demand.control_bytes) = (demand.bytes - urgent_bytes, demand.control_bytes - urgent_bytes);
-        if demand.bytes == 0 || self.has_slot() {
-            self.backlog_since = self.backlog_since.filter(|_| self.slot.is_some());
+        let urgency = demand.urgency_after(urgent_bytes).filter(|_| !self.has_slot());
+        let yielding = urgency.and_then(|urgency| self.yielding(now, urgency));
+        self.claims_at = yielding.map(|it| it.until.min(self.next_turn_among(it.boxes))).filter(|&at| now < at);
+        if demand.bytes == 0 || self.has_slot() || self.claims_at.is_some() {
+            self.backlog_since = self.backlog_since.filter(|_| self.has_slot() || self.claims_at.is_some());
             let is_overdue =
                 debt >= slack_bytes.max(10 * claim_bytes) + self.slot.as_ref().map_or(0, |slot| slot.bytes);
             self.paid_bytes += if is_overdue { debt } else { 0 };
             return is_overdue.then(|| self.book(now, owed));
         }
-        let slot = self.next_slot(now, demand);
+        let slot = self.next_slot(now, demand, urgency, yielding);
+        self.last_slot = (now, self.airtime_of(slot.bytes));
         let backlog_since = self.backlog_since.unwrap_or(now);
         self.backlog_since = (slot.bytes < demand.bytes as i64).then_some(backlog_since);
         let asked = match self.backlog_since {
@@ -360,19 +399,45 @@ impl Calendar {
             _ => 0,
         };
         self.paid_bytes += debt;
-        let claim = Claim { is_for_slot: true, asked, spraying: demand.spraying, ..self.book(now, owed + slot.bytes) };
+        let (spraying, backlog) = (demand.spraying, demand.urgency_after(urgent_bytes + slot.bytes as usize));
+        let claim = Claim { is_for_slot: true, asked, spraying, backlog, ..self.book(now, owed + slot.bytes) };
         self.slot = Some(slot);
         Some(claim)
     }
 
-    fn next_slot(&mut self, now: Micros, demand: Demand) -> Slot {
-        // A box is done, slow or dead only if claims from well after its slot have come through, and none of its own.
-        let slots = self.neighbours.values().filter_map(|neighbour| Some((neighbour.slot?, neighbour.spraying)));
+    /// Those with their latest slots. A box is done, slow or dead only if claims from well after its slot have come
+    /// through, and none of its own.
+    fn busy_neighbours(&self, now: Micros) -> impl Iterator<Item = (&Neighbour, (Micros, Micros))> + Clone {
         let (news_at, round, idle) = (self.news_at, self.paced(ROUND), self.paced(IDLE));
-        let busy = slots.filter(|&((at, _), _)| news_at < at + round / 2 && now < at + idle);
-        let others: Micros = busy.clone().map(|((_, airtime), _)| airtime).sum();
-        self.busy_boxes = 1 + busy.clone().count() as i64;
-        let turn = turn_length(demand.spraying, busy.filter_map(|(_, spraying)| spraying), self.busy_boxes);
+        let slots = self.neighbours.values().filter_map(|neighbour| Some((neighbour, neighbour.slot?)));
+        slots.filter(move |&(_, (at, _))| news_at < at + round / 2 && now < at + idle)
+    }
+
+    fn yielding(&self, now: Micros, own: Urgency) -> Option<Yielding> {
+        let backlogs =
+            self.busy_neighbours(now).filter_map(|(neighbour, (at, _))| Some((neighbour.backlog?, Reverse(at))));
+        let (first, Reverse(at)) = backlogs.min().filter(|&(first, _)| first < own)?;
+        let since = now - 2 * YIELDING_ONE_IN * self.paced(ROUND);
+        let yields = |it: &&Neighbour| it.backlog > Some(first) && it.slot.is_some_and(|(at, _)| at > since);
+        Some(Yielding {
+            until: at + self.paced(IDLE),
+            boxes: 1 + self.neighbours.values().filter(yields).count() as i64,
+        })
+    }
+
+    fn next_turn_among(&self, yielding_boxes: i64) -> Micros {
+        let (claimed_at, airtime) = self.last_slot;
+        claimed_at + YIELDING_ONE_IN * (airtime * yielding_boxes).min(self.paced(ROUND))
+    }
+
+    fn next_slot(&mut self, now: Micros, demand: Demand, urgency: Option<Urgency>, yielding: Option<Yielding>) -> Slot {
+        // Those that yield to us will not be back for a while.
+        let busy = self.busy_neighbours(now).filter(|(it, _)| it.backlog <= urgency);
+        let others: Micros = busy.clone().map(|(_, (_, airtime))| airtime).sum();
+        let busy_boxes = 1 + busy.clone().count() as i64;
+        let sprays = busy.filter_map(|(it, _)| it.spraying);
+        let turn = turn_length(demand.spraying, sprays, busy_boxes).min(ROUND / yielding.map_or(1, |it| it.boxes));
+        self.busy_boxes = busy_boxes;
         // Until we know who else has just begun to send, we assume that everyone has.
         let bytes_max = match self.backlog_since {
             Some(_) if self.has_news(now) => self.bytes_in(turn).max(demand.control_bytes),
@@ -403,6 +468,7 @@ impl Calendar {
             urgent: 0,
             asked: 0,
             spraying: None,
+            backlog: None,
         }
     }
 }

@@ -87,6 +87,7 @@ impl Callee {
         context.events.push(Event::Request {
             id: RequestId { from, call, serial },
             service,
+            urgency: context.courier.urgency_of_served(call),
             request: message.slice_ref(body),
         });
     }

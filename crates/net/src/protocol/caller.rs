@@ -9,11 +9,13 @@ use xorcast_model::{NodeId, wire};
 use super::clock::Time;
 use super::context::{Context, Event};
 use super::courier::{Arrival, Change};
-use super::frame::{CallId, FRAGMENT_BYTES, FULL_FRAME_BYTES, Fragment, Frame, MessageId, ReplyHead, RequestHead};
+use super::frame::{
+    CallId, FRAGMENT_BYTES, FULL_FRAME_BYTES, Fragment, Frame, MessageId, ReplyHead, RequestHead, call_id, urgency_of,
+};
 use super::header::Audience;
 use super::outgoing::Message;
 use super::sending::Manner;
-use crate::{CallError, Class, Service};
+use crate::{CallError, Class, Service, Urgency};
 
 /// The roster must fit the first fragment.
 const ROSTER_MAX: usize = 200;
@@ -32,6 +34,7 @@ pub struct Order {
     pub peers: Vec<NodeId>,
     pub service: Service,
     pub class: Class,
+    pub urgency: Urgency,
     pub request: Bytes,
 }
 
@@ -47,7 +50,7 @@ struct Call {
 pub struct Caller {
     calls: BTreeMap<CallId, Call>,
     by_ticket: BTreeSet<(Ticket, CallId)>,
-    next_call: CallId,
+    calls_made: u64,
     /// No request before this one will be sent again.
     floor: CallId,
     /// Orders that wait for greetings, each with the time when it stops waiting.
@@ -87,8 +90,8 @@ impl Caller {
         if !courier.is_member(callees[0]) {
             return events.push(Event::Reply { ticket, from: callees[0], reply: Err(CallError::Unreachable) });
         }
-        let id = self.next_call;
-        self.next_call += 1;
+        let id = call_id(self.calls_made, order.urgency);
+        self.calls_made += 1;
         let is_sending = |(_, call): &(_, &Call)| call.callees.values().any(|&delivered| !delivered);
         self.floor = self.calls.range(self.floor..).find(is_sending).map_or(id, |(&open, _)| open);
         let entry = |&node| Some((node, courier.incarnation_of(node)?.tag().to_be_bytes()));
@@ -201,7 +204,8 @@ impl Caller {
             match context.sending.unsent_before(MessageId::request(id), *node, *since) {
                 Some(Message { body: request, .. }) => {
                     self.retire(id, *node, context);
-                    self.start(&Order { ticket, peers: Vec::new(), service, class, request }, &[*node], context);
+                    let order = Order { ticket, peers: Vec::new(), service, class, urgency: urgency_of(id), request };
+                    self.start(&order, &[*node], context);
                 }
                 None => self.finish(id, *node, Err(CallError::Unreachable), context),
             }

@@ -10,13 +10,14 @@ use super::health::Watch;
 use super::receiving::Receiving;
 use super::schedule::Schedule;
 use super::sending::Sending;
-use crate::{CallError, Health, Service};
+use crate::{CallError, Health, Service, Urgency};
 
 pub enum Event {
     /// Run this handler, and give its result to `Endpoint::reply`.
     Request {
         id: RequestId,
         service: Service,
+        urgency: Urgency,
         request: Bytes,
     },
     /// No one waits for this handler any more.

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use xorcast_model::{NodeId, SegmentId};
 
 use super::clock::{Clock, Time};
-use super::frame::Frame;
+use super::frame::{CallId, Frame, urgency_of};
 use super::header::{Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header, Introduction, SHORT_COUNTER_BITS};
 use super::paths::Paths;
 use super::pieces::{self, PIECE_BYTES_MAX};
@@ -21,7 +21,7 @@ use super::ration::Ration;
 use super::replay::Novelty;
 use super::session::{Binding, FrameKey, Session, TAG_BYTES, extract};
 use super::topology::{Segment, Topology};
-use crate::{Class, ConfigError, Counters, Incarnation, KeyRing};
+use crate::{Class, ConfigError, Counters, Incarnation, KeyRing, Urgency};
 
 const HELLO_INTERVAL_MIN: Duration = Duration::from_millis(25);
 /// Every box hears a roll call or its answers more often than this, and no monitor reaches a verdict sooner.
@@ -111,6 +111,8 @@ pub struct Courier {
     pub written_off: BTreeSet<NodeId>,
     pub paths: Paths,
     pub segment_is_busy: bool,
+    /// The numbers of 0.7.0's calls say nothing of their urgency.
+    pub has_older_peers: bool,
     lost_at: Option<Time>,
     /// Their airtime is paid for. Each leaves at its time.
     far_copies: VecDeque<(Time, Datagram)>,
@@ -138,6 +140,7 @@ impl Courier {
             written_off: BTreeSet::new(),
             paths: Paths::default(),
             segment_is_busy: false,
+            has_older_peers: true,
             lost_at: None,
             far_copies: VecDeque::new(),
             probe_ration: Ration::default(),
@@ -184,6 +187,11 @@ impl Courier {
 
     pub fn is_local(&self, node: NodeId) -> bool {
         self.own_segment().members.binary_search(&node).is_ok()
+    }
+
+    /// Of a call that another box has made.
+    pub fn urgency_of_served(&self, call: CallId) -> Urgency {
+        if self.has_older_peers { Urgency::Due } else { urgency_of(call) }
     }
 
     pub fn incarnation_of(&self, node: NodeId) -> Option<Incarnation> {

@@ -24,11 +24,11 @@ use super::limit::Limit;
 use super::paths::Paths;
 use super::pieces::{PIECE_BYTES_MAX, Pieces};
 use super::reserve::Reserve;
-use super::schedule::{Lane, Work};
+use super::schedule::Work;
 use super::sprays::{Spray, Sprays};
 use super::topology::Topology;
 use super::trial::{Trial, Witness};
-use crate::{CallError, ConfigError, Counters, Incarnation, KeyRing, Service};
+use crate::{CallError, ConfigError, Counters, Incarnation, KeyRing, Service, Urgency};
 
 /// What one message may send before the next has its turn.
 const TURN_BYTES_MAX: i64 = 44 * FULL_FRAME_BYTES as i64;
@@ -86,6 +86,10 @@ impl Endpoint {
         let segment = self.context.courier.own_segment();
         let up = segment.members.iter().filter(|&&node| !self.context.health.is_down(node));
         self.calendar.configure(segment.share_bits_per_second, up.count());
+    }
+
+    pub fn note_peers_are_upgraded(&mut self) {
+        self.context.courier.has_older_peers = false;
     }
 
     pub fn counters(&self) -> Counters {
@@ -343,11 +347,16 @@ impl Endpoint {
         }
         let demand = self.demand(self.calendar.demand_bytes_max(), !self.calendar.has_slot());
         let demand = Demand { spraying: self.sprays.earliest(), ..demand };
-        let Context { courier, health, .. } = &mut self.context;
+        let Context { courier, health, sending, receiving, .. } = &mut self.context;
         let urgent = self.calendar.claim_urgently(now, courier.cost_bytes, demand);
         // Claims go ahead of the burst, which would delay them, and at worst leave no room for them in the queue.
         let burst = courier.outbox.len();
-        for claim in urgent.into_iter().chain(self.calendar.claim(now, courier.cost_bytes, demand)) {
+        for mut claim in urgent.into_iter().chain(self.calendar.claim(now, courier.cost_bytes, demand)) {
+            if claim.is_for_slot && claim.backlog != Some(Urgency::Due) {
+                // Or those that yield would fill the calendar between two grants.
+                let backlogs = [claim.backlog, sending.awaits_credit(), receiving.owes_credit()];
+                claim.backlog = backlogs.into_iter().flatten().min();
+            }
             health.broadcast(&Frame::Claim(claim), courier);
         }
         courier.outbox.rotate_left(burst);
@@ -374,7 +383,7 @@ impl Endpoint {
                 if let Some(trial) = &mut self.limit.trial {
                     trial.take_turn(cost_bytes_max, courier);
                     if trial.backlog_bytes() > 0 {
-                        schedule.push(Lane::Bulk, Work::Trial);
+                        schedule.push(Trial::LANE, Work::Trial);
                     }
                 }
             }
@@ -397,8 +406,8 @@ impl Endpoint {
         let Context { courier, health, sending, receiving, schedule, .. } = &self.context;
         let mut demand =
             Demand { claim_bytes: CLAIM_BYTES * (1 + health.unreached(courier).len()), ..Demand::default() };
-        for (is_control, work) in schedule.iter() {
-            if demand.bytes >= bytes_max || !is_control && !with_bulk {
+        for (urgency, work) in schedule.iter() {
+            if demand.bytes >= bytes_max || urgency.is_some() && !with_bulk {
                 break;
             }
             let bytes = match work {
@@ -409,9 +418,10 @@ impl Endpoint {
             };
             // Work that has been cancelled still needs a turn, to leave the schedule.
             demand.bytes = (demand.bytes + bytes.max(1)).min(bytes_max);
-            if is_control {
+            if urgency.is_none() {
                 demand.control_bytes = demand.bytes;
             }
+            demand.bytes_by_urgency[urgency.unwrap_or_default() as usize..].fill(demand.bytes);
         }
         demand
     }

@@ -5,7 +5,7 @@ use xorcast_model::NodeId;
 
 use super::header::{DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header};
 use super::session::TAG_BYTES;
-use crate::{CallError, Incarnation, MESSAGE_BYTES_MAX, SPRAY_BYTES_MAX};
+use crate::{CallError, Incarnation, MESSAGE_BYTES_MAX, SPRAY_BYTES_MAX, Urgency};
 
 /// The payload of every fragment but a message's last. Parity needs it to be even.
 pub const FRAGMENT_BYTES: usize = 1430;
@@ -18,8 +18,16 @@ pub const MESSAGE_LEN_MAX: usize = MESSAGE_BYTES_MAX + FRAGMENT_BYTES;
 const BODY_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - Header::len(true, false) - TAG_BYTES;
 const _: () = assert!(SPRAY_BYTES_MAX + 2 == BODY_BYTES_MAX && FRAGMENT_BYTES + 14 == BODY_BYTES_MAX);
 
-/// Counts the calls of one incarnation of a box.
+/// Rises with each call of one incarnation of a box. It tells the call's urgency, so that every frame does.
 pub type CallId = u64;
+
+pub fn call_id(serial: u64, urgency: Urgency) -> CallId {
+    serial * Urgency::ALL.len() as u64 + urgency as u64
+}
+
+pub fn urgency_of(call: CallId) -> Urgency {
+    Urgency::ALL[(call % Urgency::ALL.len() as u64) as usize]
+}
 
 /// The request or the reply of a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -144,6 +152,22 @@ pub struct Claim {
     /// How many of the first boxes of the segment are to answer with a claim, so that the sender has news.
     pub asked: u8,
     pub spraying: Option<Spraying>,
+    /// Of the most urgent work that the slot has no room for. 0.7.0 neither writes nor reads it.
+    #[serde(skip_serializing_if = "Option::is_none", with = "last_or_absent")]
+    pub backlog: Option<Urgency>,
+}
+
+/// For a frame's last field, which then takes one byte or none.
+mod last_or_absent {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<T: Serialize, S: Serializer>(field: &Option<T>, out: S) -> Result<S::Ok, S::Error> {
+        field.as_ref().expect("an absent one is skipped").serialize(out)
+    }
+
+    pub fn deserialize<'a, T: Deserialize<'a>, D: Deserializer<'a>>(rest: D) -> Result<Option<T>, D::Error> {
+        Ok(T::deserialize(rest).ok())
+    }
 }
 
 /// How far a box has come with its earliest spray.
@@ -256,6 +280,16 @@ mod tests {
             assert!(postcard::to_stdvec(&runs).unwrap().len() <= bytes_max);
             assert!(numbers.starts_with(&runs.iter().collect::<Vec<_>>()) && !runs.0.is_empty());
         }
+    }
+
+    #[test]
+    fn a_claim_of_0_7_0_is_read_and_has_no_backlog() {
+        let (old, new) = ([11, 1, 2, 3, 4, 1, 5, 6, 0], [11, 1, 2, 3, 4, 1, 5, 6, 0, 2]);
+        let backlogs = [&old[..], &new].map(|bytes| match postcard::from_bytes(bytes) {
+            Ok(Frame::Claim(claim)) => claim.backlog,
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(backlogs, [None, Some(Urgency::Background)]);
     }
 
     #[test]

@@ -11,6 +11,7 @@ use xorcast_model::{Grid, NodeId, wire};
 use super::courier::Courier;
 use super::frame::{FRAGMENT_BYTES, Fragment, Frame, MessageId};
 use super::{Audience, Endpoint, Event, Identity, Order, Spray, Ticket, Time, Topology};
+use crate::Urgency;
 use crate::sim::Network;
 use crate::{Class, Incarnation, SPRAY_BYTES_MAX, Service};
 
@@ -163,13 +164,26 @@ impl World {
                 let body = (0..len).map(|at| (u64::from(at) * (2 * ticket + 1) % 251) as u8);
                 let request: Bytes = ticket.to_le_bytes().into_iter().chain(body).collect();
                 self.requests.insert(ticket, request.clone());
-                self.boxes[honest(from)].0.call(Order { ticket, peers, service: Service(1), class, request });
+                self.boxes[honest(from)].0.call(Order {
+                    ticket,
+                    peers,
+                    service: Service(1),
+                    class,
+                    urgency: Urgency::ALL[ticket as usize % 3],
+                    request,
+                });
             }
             Step::Spray { from, len } => {
                 self.requests.insert(ticket, Bytes::new());
                 let frames = [(0b111, vec![7; usize::from(len) % (SPRAY_BYTES_MAX + 1)].into())].into();
-                let spray =
-                    Spray { service: Service(1), class: Class::Coded, sequence: 0, boxes: HONEST[..3].into(), frames };
+                let spray = Spray {
+                    service: Service(1),
+                    class: Class::Coded,
+                    urgency: Urgency::Due,
+                    sequence: 0,
+                    boxes: HONEST[..3].into(),
+                    frames,
+                };
                 self.boxes[honest(from)].0.spray(ticket, spray);
             }
             Step::Cancel { from, ticket } => self.boxes[honest(from)].0.cancel(ticket.into()),

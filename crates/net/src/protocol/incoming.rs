@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::clock::Time;
 use super::frame::{FRAGMENT_BYTES, MessageId, Runs, Status, fragments_in};
 use super::parity::{BLOCK_FRAGMENTS, Places, Solver, block_range};
-use crate::Class;
+use crate::{Class, Urgency};
 
 /// How far a sender may run ahead of our first gap: 120 ms at 200 Mbit/s, enough for a few rounds of repair.
 const WINDOW_FRAGMENTS: usize = 2048;
@@ -24,6 +24,7 @@ pub fn opening_limit(class: Class, remote: bool) -> usize {
 
 pub struct Incoming {
     pub class: Class,
+    pub urgency: Urgency,
     pub len: usize,
     pub heard_at: Time,
     /// It waits in the schedule for airtime to give as credit.
@@ -43,10 +44,11 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    pub fn new(class: Class, len: usize, remote: bool) -> Self {
+    pub fn new(class: Class, urgency: Urgency, len: usize, remote: bool) -> Self {
         let fragments = fragments_in(len);
         Self {
             class,
+            urgency,
             len,
             heard_at: Time::ZERO,
             scheduled: false,
@@ -147,6 +149,10 @@ impl Incoming {
     pub fn is_nearly_granted(&self, fragments_max: usize) -> bool {
         self.credit
             .is_some_and(|credit| credit > opening_limit(self.class, true) && credit + fragments_max >= self.have.len())
+    }
+
+    pub fn needs_credit_beyond(&self, window: usize) -> bool {
+        self.is_remote() && self.reach + window < self.have.len()
     }
 
     pub fn add_credit(&mut self, fragments: usize) {

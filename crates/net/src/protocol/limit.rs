@@ -14,7 +14,7 @@ use super::clock::Time;
 use super::courier::Courier;
 use super::frame::{FULL_FRAME_BYTES, Frame};
 use super::health::Watch;
-use super::schedule::{Lane, Schedule, Work};
+use super::schedule::{Schedule, Work};
 use super::trial::{SAMPLES, Trial, WITNESSES_MAX};
 
 /// While we avoid multicast, a trial must itself use up what the switch allows. Switches count over a second at most,
@@ -117,7 +117,7 @@ impl Limit {
         }
         let load = self.found_at.map_or(0.0, |_| LOAD_AIRTIME.div_duration_f64(frame_airtime(courier)));
         self.trial = Some(Trial::new(&witnesses, load as usize, courier));
-        schedule.push(Lane::Bulk, Work::Trial);
+        schedule.push(Trial::LANE, Work::Trial);
     }
 
     fn conclude(&mut self, shows_limit: Option<bool>, courier: &Courier) {

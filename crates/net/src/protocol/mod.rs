@@ -3,13 +3,14 @@
 //! - `header`, `session`, `courier`: sealed datagrams between incarnations of boxes
 //! - `paths`, `pieces`: paths that drop long datagrams
 //! - `frame`: what a datagram says
-//! - `calendar`, `urgent`, `reserve`, `stretch`, `schedule`: when this box may send, and what it sends first
+//! - `calendar`, `urgent`, `reserve`, `stretch`, `schedule`, `bulk`: when this box may send, and what it sends first
 //! - `outgoing`, `incoming`, `parity`, `stall`, `sending`, `receiving`: reliable messages to one box or many
 //! - `caller`, `callee`, `sprays`: calls and sprays
 //! - `health`, `monitor`, `summaries`, `findings`, `gossip`, `loss`: who is up, and who loses packets
 //! - `limit`, `trial`: switches that limit multicast
 //! - `endpoint`: all of it, for one box
 
+mod bulk;
 mod calendar;
 mod callee;
 mod caller;

@@ -121,6 +121,10 @@ impl Outgoing {
         !self.stamps.is_empty()
     }
 
+    pub fn awaits_credit(&self) -> bool {
+        self.has_started() && self.limit < fragments_in(self.len)
+    }
+
     pub fn is_all_sent(&self) -> bool {
         self.stamps.len() == fragments_in(self.len)
     }

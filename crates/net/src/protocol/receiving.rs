@@ -5,19 +5,22 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use xorcast_model::NodeId;
 
+use super::bulk::BulkLane;
 use super::clock::Time;
 use super::courier::{Arrival, Courier};
 use super::frame::{
     FRAGMENT_BYTES, FRAGMENT_OVERHEAD_BYTES, FULL_FRAME_BYTES, Fragment, Frame, MESSAGE_LEN_MAX, MessageId, Runs,
-    Status, fragments_in,
+    Status, fragments_in, urgency_of,
 };
 use super::incoming::Incoming;
 use super::parity::BLOCK_FRAGMENTS;
 use super::schedule::{Lane, Schedule, Work};
-use crate::Class;
+use crate::{Class, Urgency};
 
 /// Beyond this, senders of long messages are told to wait. Pages are touched only as fragments arrive.
 const REASSEMBLY_BYTES_MAX: usize = 96 << 20;
+/// Those that yield are slow to end, and must not keep out what they yield to.
+const DUE_REASSEMBLY_BYTES_MAX: usize = 104 << 20;
 /// Short messages may go on up to here, so that long ones cannot block them.
 const SHORT_REASSEMBLY_BYTES_MAX: usize = 112 << 20;
 pub const SHORT_MESSAGE_BYTES_MAX: usize = 64 << 10;
@@ -46,12 +49,16 @@ impl Receiving {
     fn admit(&mut self, id: MessageId, len: usize, arrival: &Arrival, courier: &Courier) -> Option<&mut Incoming> {
         let key = (arrival.from, id);
         if !self.messages.contains_key(&key) {
-            let bytes_max =
-                if len <= SHORT_MESSAGE_BYTES_MAX { SHORT_REASSEMBLY_BYTES_MAX } else { REASSEMBLY_BYTES_MAX };
+            let urgency = if id.is_reply() { urgency_of(id.call()) } else { courier.urgency_of_served(id.call()) };
+            let bytes_max = match urgency {
+                _ if len <= SHORT_MESSAGE_BYTES_MAX => SHORT_REASSEMBLY_BYTES_MAX,
+                Urgency::Due => DUE_REASSEMBLY_BYTES_MAX,
+                _ => REASSEMBLY_BYTES_MAX,
+            };
             if len == 0 || len > MESSAGE_LEN_MAX || self.bytes + len > bytes_max {
                 return None;
             }
-            let incoming = Incoming::new(arrival.class, len, !courier.is_local(arrival.from));
+            let incoming = Incoming::new(arrival.class, urgency, len, !courier.is_local(arrival.from));
             self.bytes += fragments_in(len) * FRAGMENT_BYTES;
             self.remote_messages += usize::from(incoming.is_remote());
             self.messages.insert(key, incoming);
@@ -151,15 +158,21 @@ impl Receiving {
         let Some(incoming) = self.messages.get_mut(&key) else { return };
         if !incoming.scheduled && (incoming.awaits_repair || incoming.credit_wanted(window) > 0) {
             incoming.scheduled = true;
+            let bulk = Lane::Bulk(BulkLane::Credit, incoming.urgency);
             match incoming.class {
                 Class::Consensus => schedule.push(Lane::Heartbeat, Work::Credit(key)),
                 Class::Control => schedule.push(Lane::Control, Work::Credit(key)),
-                _ if incoming.is_nearly_granted(REST_FRAGMENTS_MAX) => {
-                    schedule.push_first(Lane::Credit, Work::Credit(key))
-                }
-                _ => schedule.push(Lane::Credit, Work::Credit(key)),
+                _ if incoming.is_nearly_granted(REST_FRAGMENTS_MAX) => schedule.push_first(bulk, Work::Credit(key)),
+                _ => schedule.push(bulk, Work::Credit(key)),
             }
         }
+    }
+
+    /// The most urgent bulk that needs more credit than it is about to get.
+    pub fn owes_credit(&self) -> Option<Urgency> {
+        let window = self.credit_window();
+        let owed = self.messages.values().filter(|it| it.class.is_bulk() && it.needs_credit_beyond(window));
+        owed.map(|it| it.urgency).min()
     }
 
     pub fn backlog_bytes(&self, key: IncomingKey) -> usize {

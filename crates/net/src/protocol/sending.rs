@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use xorcast_model::NodeId;
 
+use super::bulk::BulkLane;
 use super::clock::{Clock, Time};
 use super::courier::Courier;
-use super::frame::{FRAGMENT_BYTES, FULL_FRAME_BYTES, Frame, MessageId, Status, fragments_in};
+use super::frame::{FRAGMENT_BYTES, FULL_FRAME_BYTES, Frame, MessageId, Status, fragments_in, urgency_of};
 use super::header::Audience;
 use super::health::Watch;
 use super::incoming::opening_limit;
@@ -19,7 +20,7 @@ use super::ration::Ration;
 use super::receiving::SHORT_MESSAGE_BYTES_MAX;
 use super::schedule::{Lane, Schedule, Work};
 use super::stall::{Losses, Stall};
-use crate::Class;
+use crate::{Class, Urgency};
 
 /// About a round trip on a busy segment. Between segments it is doubled.
 const POLL_AFTER: Duration = Duration::from_millis(25);
@@ -71,6 +72,7 @@ struct Transfer {
     outgoing: Outgoing,
     legs: BTreeMap<NodeId, Leg>,
     remote: bool,
+    urgency: Urgency,
     /// A short reply is not acknowledged. If it is lost, the caller's poll asks for it again.
     unacknowledged: bool,
     is_survey: bool,
@@ -78,6 +80,8 @@ struct Transfer {
     timer: Option<Time>,
     /// The real time of the first frame.
     started_at: Option<Time>,
+    /// When it last had a turn.
+    sent_at: Option<Time>,
 }
 
 impl Transfer {
@@ -109,8 +113,8 @@ impl Transfer {
         self.legs.iter().filter(|(_, leg)| !leg.delivered).map(|(&node, _)| node)
     }
 
-    /// It goes ahead of bulk.
-    fn is_urgent(&self) -> bool {
+    /// Of bulk.
+    fn goes_ahead(&self) -> bool {
         !self.outgoing.class.is_bulk() || self.outgoing.id.is_reply() && self.outgoing.len <= RECEIPT_BYTES_MAX
     }
 
@@ -197,11 +201,13 @@ impl Sending {
             outgoing,
             legs,
             remote,
+            urgency: if id.is_reply() { courier.urgency_of_served(id.call()) } else { urgency_of(id.call()) },
             unacknowledged,
             is_survey,
             scheduled: false,
             timer: None,
             started_at: None,
+            sent_at: None,
         };
         self.transfers.insert(key, transfer);
         self.settle(key);
@@ -232,14 +238,17 @@ impl Sending {
         } else if !transfer.scheduled && transfer.outgoing.backlog_bytes() > 0 {
             transfer.scheduled = true;
             let is_consensus = transfer.outgoing.class == Class::Consensus;
+            let bulk = |lane| Lane::Bulk(lane, transfer.urgency);
             let lane = match key.1 {
                 _ if is_consensus && transfer.outgoing.len <= FRAGMENT_BYTES => Lane::Heartbeat,
                 _ if is_consensus => Lane::Entries,
-                _ if transfer.is_urgent() && transfer.is_survey => Lane::Survey,
-                _ if transfer.is_urgent() => Lane::Control,
-                Some(_) if transfer.remote && (key.0.is_reply() || transfer.outgoing.has_started()) => Lane::Awaited,
-                None if transfer.outgoing.len > SHORT_MESSAGE_BYTES_MAX => Lane::Multicast,
-                _ => Lane::Bulk,
+                _ if transfer.goes_ahead() && transfer.is_survey => Lane::Survey,
+                _ if transfer.goes_ahead() => Lane::Control,
+                Some(_) if transfer.remote && (key.0.is_reply() || transfer.outgoing.has_started()) => {
+                    bulk(BulkLane::Awaited)
+                }
+                None if transfer.outgoing.len > SHORT_MESSAGE_BYTES_MAX => bulk(BulkLane::Multicast),
+                _ => bulk(BulkLane::Calls),
             };
             self.ready.push((lane, key));
         }
@@ -247,7 +256,8 @@ impl Sending {
 
     pub fn enter_ready(&mut self, schedule: &mut Schedule) {
         for (lane, key) in self.ready.drain(..) {
-            match lane == Lane::Multicast && self.transfers.get(&key).is_some_and(|it| it.started_at.is_some()) {
+            let is_multicast = matches!(lane, Lane::Bulk(BulkLane::Multicast, _));
+            match is_multicast && self.transfers.get(&key).is_some_and(|it| it.started_at.is_some()) {
                 true => schedule.push_first(lane, Work::Send(key)),
                 false => schedule.push(lane, Work::Send(key)),
             }
@@ -341,6 +351,12 @@ impl Sending {
         true
     }
 
+    /// The most urgent bulk that has begun, and has more to send than it has credit for.
+    pub fn awaits_credit(&self) -> Option<Urgency> {
+        let awaiting = self.transfers.values().filter(|it| it.is_far_bulk() && it.outgoing.awaits_credit());
+        awaiting.map(|it| it.urgency).min()
+    }
+
     pub fn backlog_bytes(&self, key: OutgoingKey) -> usize {
         self.transfers.get(&key).map_or(0, |transfer| transfer.outgoing.backlog_bytes() + reply_deposit(transfer))
     }
@@ -354,6 +370,7 @@ impl Sending {
         }
         courier.cost_bytes += reply_deposit(transfer) as i64;
         transfer.started_at.get_or_insert(courier.clock.real);
+        transfer.sent_at = Some(courier.now());
         let target = key.1.map_or_else(|| Target::Many(Audience::of(transfer.waiting())), Target::One);
         let repairs = transfer.outgoing.repairs_waiting();
         while transfer.outgoing.send_next(target, courier) && courier.cost_bytes < cost_bytes_max {}
@@ -363,7 +380,7 @@ impl Sending {
             if repairs > 2 || key.1.is_none() && fragments_in(transfer.outgoing.len) > 2 {
                 transfer.poll_quietly(key, courier);
             }
-            courier.copy_last(transfer.is_urgent());
+            courier.copy_last(transfer.goes_ahead());
             let poll_at = courier.now() + transfer.first_patience(self.far_bulk_wait, courier);
             for leg in transfer.legs.values_mut().filter(|leg| !leg.delivered && leg.unanswered.is_none()) {
                 (leg.poll_at, leg.polls) = (poll_at, 0);
@@ -406,6 +423,8 @@ impl Sending {
                 let down = health.is_down(node);
                 // All boxes polling all others would fill a thin link, and make them set memory aside too soon.
                 if key.1.is_none() && busy && !down && !leg.delivered && leg.unanswered.is_none() {
+                    // While it yields to others, its receivers must keep what they have.
+                    quiet |= transfer.sent_at.is_some_and(|at| now >= at + KEEPALIVE_INTERVAL);
                     leg.poll_at = now + KEEPALIVE_INTERVAL;
                     continue;
                 }

@@ -5,18 +5,20 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use xorcast_model::NodeId;
 
+use super::bulk::BulkLane;
 use super::caller::Ticket;
 use super::context::{Context, Event};
 use super::frame::{Frame, Spraying};
 use super::header::{Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES};
 use super::schedule::{Lane, Work};
-use crate::{Class, SPRAY_BYTES_MAX, Service};
+use crate::{Class, SPRAY_BYTES_MAX, Service, Urgency};
 
 const OVERHEAD_BYTES: usize = FRAMING_BYTES + DATAGRAM_BYTES_MAX - SPRAY_BYTES_MAX;
 
 pub struct Spray {
     pub service: Service,
     pub class: Class,
+    pub urgency: Urgency,
     pub sequence: u32,
     pub boxes: Vec<NodeId>,
     /// Each with a mask over `boxes`.
@@ -33,7 +35,7 @@ impl Sprays {
                 context.courier.introduce(node);
             }
         }
-        context.schedule.push(Lane::Spray, Work::Spray(ticket));
+        context.schedule.push(Lane::Bulk(BulkLane::Spray, spray.urgency), Work::Spray(ticket));
         self.0.insert(ticket, spray);
     }
 
@@ -41,9 +43,9 @@ impl Sprays {
         self.0.remove(&ticket);
     }
 
-    /// The spray with the lowest sequence number.
+    /// Of the most urgent sprays, the one with the lowest sequence number.
     pub fn earliest(&self) -> Option<Spraying> {
-        let spray = self.0.values().min_by_key(|spray| spray.sequence)?;
+        let spray = self.0.values().min_by_key(|spray| (spray.urgency, spray.sequence))?;
         Some(Spraying { sequence: spray.sequence, frames_left: spray.frames.len().try_into().unwrap_or(u16::MAX) })
     }
 
@@ -85,7 +87,7 @@ impl Sprays {
             self.0.remove(&ticket);
             events.push(Event::Sprayed(ticket));
         } else {
-            schedule.push(Lane::Spray, Work::Spray(ticket));
+            schedule.push(Lane::Bulk(BulkLane::Spray, spray.urgency), Work::Spray(ticket));
         }
     }
 }

@@ -14,6 +14,8 @@ const EXCESS_MAX: Micros = 40_000;
 const PROPORTIONAL_SPAN: f64 = 80_000.0;
 /// An error that lasts this long has as much effect again, for good.
 const INTEGRAL_TIME: f64 = 400_000.0;
+/// Beyond this the queue may be full, and so hide how far we are over. The lasting part then grows twice as fast.
+const LONG_DELAY: Micros = 35_000;
 /// A longer gap between measurements is idleness.
 const STEP_MAX: Micros = 50_000;
 const FACTOR_MAX: f64 = 10.0;
@@ -59,7 +61,8 @@ impl Stretch {
         self.delays[0] = delay;
         let step = (now - std::mem::replace(&mut self.observed_at, now)).clamp(0, STEP_MAX);
         let (lasted, integral_before) = self.excess.unwrap_or((0, self.integral));
-        self.integral = (self.integral + self.error() * step as f64 / INTEGRAL_TIME).clamp(0.0, FACTOR_MAX.ln());
+        let haste = if self.delay() > LONG_DELAY { 2.0 } else { 1.0 };
+        self.integral = (self.integral + haste * self.error() * step as f64 / INTEGRAL_TIME).clamp(0.0, FACTOR_MAX.ln());
         if lasted >= DRAIN_AFTER && self.error() <= 0.0 {
             self.drained_at = Some(now);
         }

@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use xorcast_model::NodeId;
 
+use super::bulk::BulkLane;
 use super::clock::Time;
 use super::courier::{Arrival, Courier};
 use super::frame::{FRAGMENT_BYTES, FULL_FRAME_BYTES, Frame, Tally};
 use super::header::Audience;
+use super::schedule::Lane;
 use crate::Class;
+use crate::Urgency;
 
 /// Of each kind.
 pub const SAMPLES: usize = 64;
@@ -33,6 +36,8 @@ pub struct Trial {
 }
 
 impl Trial {
+    pub const LANE: Lane = Lane::Bulk(BulkLane::Calls, Urgency::Due);
+
     pub fn new(witnesses: &[NodeId], load_frames: usize, courier: &mut Courier) -> Self {
         witnesses.iter().for_each(|&node| courier.introduce(node));
         Self {

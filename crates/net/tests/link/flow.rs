@@ -84,9 +84,9 @@ async fn the_boxes_keep_to_their_share_of_a_faster_wire() {
 
 #[tokio::test(start_paused = true)]
 async fn the_boxes_slow_down_for_a_wire_that_is_slower_than_their_share() {
-    for senders in [1, 25] {
+    for (senders, start) in [(1, 0)].into_iter().chain((0..12).map(|start| (25, start))) {
         let rig = Rig::on(Network::with_share(Grid::uniform(1, 25), 1, 100_000_000, 200_000_000));
-        sleep_ms(2000).await;
+        sleep_ms(2000 + 17 * start).await;
         spray_from(&rig.links[25 - senders..], 15_000_000).await;
         let before = drops(&rig);
         let (_, ms) = timed(spray_from(&rig.links[25 - senders..], 50_000_000)).await;

@@ -12,6 +12,7 @@ mod overload;
 mod relay;
 mod security;
 mod thin;
+mod urgency;
 
 use std::time::Duration;
 

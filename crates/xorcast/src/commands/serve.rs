@@ -129,6 +129,7 @@ async fn run_node(args: NodeArgs) -> Result<()> {
     let cores = host::cores();
     let threads = args.threads.map(usize::from).or(config.node.threads).unwrap_or(cores.min(DEFAULT_THREADS_MAX));
     heap::suit_to(threads);
+    xorcast_model::precedence::enrol(0);
     let resources = resources(config.node.memory_mib << 20, &data_dir)?;
     heap::keep_within(config.node.memory_mib << 20, resources.scratch.budget().clone())?;
     let clock_offset_ms = 1000 * i64::from(config.node.clock_offset_s.unwrap_or(0));
