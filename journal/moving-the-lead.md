@@ -68,7 +68,7 @@ On field links the worst were 7.4 s, and 3.1 s with no leader. Of storm seeds 41
 - **That the link's thread is never silent for 350 ms.** With 24 boxes on one core it is. Twelve runs of `.ci/overload` had 1 to 3 terms. I blamed `parking_lot`, which hands a lock to a starved thread, but nine of those runs had the standard lock, and were no better.
   Voters that added five times their own longest stall to their patience elected after 0.8 s in place of 0.4 to 0.6, but ten runs still had 2 or 3 terms, on a machine whose load was 130 to 500.
   It also failed a seed of `heavy_loss` with short terms and no loss, which was not traced. It was taken out.
-  **So this is not solved.** The next guess is a starved thread that loses its core while it holds the link's lock. Giving the link its inputs through a queue would test that.
+  The next guess was the link's own lock. [It was the allocator's](link-stalls.md).
 
 3 x 25 on three cores had one term in one run, where 0.7.0 had 6. In the simulator, `main-job --segments 6 --files 8 --file-gap 4 --cores 0.08` had four needless changes, and none in a run that had that extra patience.
 
@@ -86,16 +86,38 @@ An independent tester (a model) cut 25 boxes off from two segments of 4. Those h
 
 The price is on uneven grids: after a power cut, the log may wait for boxes of small segments.
 
-## The tail behind a failing uplink (open)
+## The tail behind a failing uplink
 
-`a_leader_behind_a_failing_uplink_...` demands one term, a successor within 6 s and under 2 s without a leader, in 18 cases. It failed once in the full checks, and then in 9 of 96 runs
-of the same program, since its seeds did not fix the runtime's own random choices. So about one case in 200 misses those limits, and the worst times above are too good.
+The test demands one term, a successor within 6 s and under 2 s without a leader. It failed in 9 of 96 runs of 18 cases, by up to 15.4 s, and 8.9 s without a leader. So the worst times above were too good.
+Seeding the runtime made it pass and mended nothing, which a second reader (a model) pointed out. Traces of single seeds showed six causes.
 
-| Uplink | Misses | Longest until a successor | Longest without a leader |
+| Cause | Cost | Now |
+|---|---|---|
+| A call's lost frame is sent again only after a poll and its answer have passed, which is one time in 25 at 80% loss | 2.4 s for each round of offers | The offer is sent anew with each heartbeat |
+| A voter that had witnessed a newer entry hid its log from a canvasser. So a successor with a short log did not know whom to pass the offer to | 3 s | It says how long its log is |
+| A heartbeat came between a voter's answer to the canvass and the vote, so it refused. The candidate's term deposed the leader all the same | 2.8 s | Its answer binds it for 0.8 s |
+| Repeats at even intervals followed the frame that closed the last one, and a full queue takes only the first of a burst | 3.5 s | The pauses are random |
+| A refused candidate went on waiting for voters behind the uplink, as their pings passed within a second | 1 to 1.8 s | It gives up on those that are far slower than most |
+| Only the first to grant could confirm, even if one of them lay behind the uplink | 0.9 s | Later grants can stand in |
+
+| Uplink | Before, 300 seeds: worst until a successor; without a leader | The first three, 400 seeds | All six, 1,000 seeds |
 |---|---|---|---|
-| Loses 65% | 1 | 4.2 s | 2.1 s |
-| Loses 80% | 7 | 15.4 s, in two terms | 8.9 s |
-| Carries 256 kbit/s | 1 | 6.4 s | none |
+| Loses 65% | | 2.8; 0.9 s | 2.8; 0.6 s |
+| Loses 80% | 7.8; 2.1 s | 2.5; 0.02 s | 2.5; 0.2 s |
+| Carries 256 kbit/s | 6.7; 2.4 s | 5.4; 1.8 s | 2.6; 0 s |
 
-The test now seeds the runtime, with its limits, workload and seeds as they were. That makes a run replay, and mends nothing: it samples the same 18 cases each time. A second reader (a model) found that less strict,
-so a `known_issue_` test replays the 4 of 900 seeded cases that miss the same limits. The test of strikes is seeded too. The cause was not traced.
+The test now runs 300 seeds of each. At 50% loss the leader still stays for up to 18 s (median 3.8): many of its timings pass, and it commits meanwhile.
+
+## What lay above the floor on field links
+
+| Step | Seen in traces | Now |
+|---|---|---|
+| Silence counted from the end of a voter's last sync | 10 to 100 ms | From the request's arrival, unless the sync took over a heartbeat |
+| The candidate synced its own vote before it asked | 10 to 100 ms | It asks meanwhile, and counts no vote and sends no entry until then |
+| One lost frame among 12 confirmations | 110 to 160 ms, in one election of eight | Each is asked twice |
+| A voter with a shorter log asked the leader about its commits | A round trip | Not if the leader has a later entry of the same term |
+| After busy spells, one lost pulse taught a patience of 0.5 to 0.9 s | up to 0.5 s | Pulses come at each heartbeat, and a silence under 280 ms that one ends teaches nothing |
+
+They were measured only together. Over 60 seeds before and 100 after, the median and the worst fell from 0.87 and 1.04 s to 0.73 and 0.83. After busy spells they fell from 1.0 and 1.37 to 0.73 and 0.80, and with 12 voters struck from 1.04 and 1.25 to 0.85 and 0.97.
+Learning from no short silence at all, and giving a leader that the link finds down the least patience, lost a leader that keeps stalling.
+Answering a vote before its sync and confirming after it would save another sync. It needs a change in openraft, and was not built.

@@ -25,8 +25,10 @@ In `net/tests/link/urgency.rs`, 25 boxes each keep eight multicalls of 200 kB go
 | The rest gets an eighth, on the box and on the segment | 3.3 | 3.2 | 4.1 | 10.2 |
 | An urgent box leaves no room for the turns of those that yield | 3.0 | 3.0 | 5.1 | 3.1 |
 | A message that waits for credit counts as more work, and the rest gets a twelfth | 2.7 | 2.7 | 2.7 | 2.9 |
+| Those that yield come back at random times | 2.7 | 2.7 | 2.7 | 2.8 |
 
-At 2 Mbit/s they take 3.0 to 3.5 s, for 53 to 220. With all 25 boxes urgent they take 2.3 to 2.5 s. The backlog keeps 7 to 10% of the air meanwhile.
+At 2 Mbit/s they take 2.8 to 3.9 s, for 53 to 220. With all 25 boxes urgent they take 2.3 to 2.5 s. The backlog keeps 7 or 8% of the air meanwhile.
+When all that yield came back together, a lone urgent box got 53 to 72% of the air, by chance. It now gets 81%.
 
 The wrong guess was that a claim need only tell what can be sent now. Between two grants of credit that is nothing, so the others filled the calendar, which delayed the next grant.
 

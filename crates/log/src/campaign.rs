@@ -8,6 +8,7 @@ use std::pin::pin;
 
 use futures::StreamExt;
 use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout_at};
 use xorcast_model::NodeId;
 
@@ -26,6 +27,7 @@ const YIELDED_HEARTBEATS: u32 = 10;
 const HELD_HEARTBEATS: u32 = 2;
 /// By then a canvasser has stood, and said so.
 const RIVAL_HEARTBEATS: u32 = 3;
+const PLEDGED_HEARTBEATS: u32 = 8;
 
 pub async fn run(context: &Context, voter: &Voter) -> ! {
     tokio::select! { biased;
@@ -104,11 +106,13 @@ async fn outwait_patience(context: &Context) {
     }
 }
 
-/// With the leader's blessing, the others need not have given up on it. The error names those whose logs are newer.
+/// With the leader's blessing, the others need not have given up on it. The error names those that would go first.
 pub async fn would_win_on_offer(context: &Context, voter: &Voter) -> Result<(), Vec<NodeId>> {
     let (own, mut newer) = ((voter.log.last(), context.link.id()), Vec::new());
     match canvass(context, voter, Some(&mut newer)).await {
-        Some(tally) if tally.is_granted() => (rival(context, voter) < Some(own)).then_some(()).ok_or_else(Vec::new),
+        Some(tally) if tally.is_granted() => {
+            rival(context, voter).filter(|&it| it > own).map_or(Ok(()), |it| Err(vec![it.1]))
+        }
         _ => Err(newer),
     }
 }
@@ -146,7 +150,8 @@ pub async fn answer_canvass(parts: &Parts, from: NodeId, last: Option<LogId>) ->
     context.note_canvass(from);
     // Nothing repairs a replaced voter's log, so in time a whole set of former voters could have old disks.
     if last < parts.witness.entry() {
-        return Ok(Leaning { is_leaderless: false, last: None, support: Support::Blank, excuses_silence: false });
+        let last = voter.filter(|it| !it.log.is_failing()).and_then(|it| it.log.last());
+        return Ok(Leaning { is_leaderless: false, last, support: Support::Blank, excuses_silence: false });
     }
     if parts.log.is_blank() {
         return Ok(Leaning { is_leaderless: true, last: None, support: Support::Blank, excuses_silence: false });
@@ -158,12 +163,20 @@ pub async fn answer_canvass(parts: &Parts, from: NodeId, last: Option<LogId>) ->
     outwait_patience(context).await;
     let support = context.standing.lock().support();
     let (is_leaderless, excuses_silence) = (is_leaderless(context, &voter), context.excuses_silence());
+    if is_leaderless {
+        *voter.pledged_at.lock() = Some(Instant::now());
+    }
     Ok(Leaning { is_leaderless, last: voter.log.last(), support, excuses_silence })
+}
+
+/// A canvasser stands on this box's word, and its term then ends the leader's. A late heartbeat must not undo that word.
+pub fn has_pledged(context: &Context, voter: &Voter) -> bool {
+    voter.pledged_at.lock().is_some_and(|at| at.elapsed() < context.pace.heartbeat * PLEDGED_HEARTBEATS)
 }
 
 /// From this box's vote for itself until its heartbeats are answered, or it has lost.
 async fn keep_voters_waiting(context: &Context, voter: &Voter) -> ! {
-    let mut latest = (None, Instant::now());
+    let (mut latest, mut changes) = ((None, Instant::now()), voter.raft.server_metrics());
     loop {
         let round = sleep(context.pace.heartbeat / 2);
         let vote = voter.log.vote().map(|vote| vote.leader_id);
@@ -171,9 +184,14 @@ async fn keep_voters_waiting(context: &Context, voter: &Voter) -> ! {
             latest = (vote, Instant::now());
         }
         let is_unheard = voter.metrics(|it| it.state == ServerState::Leader && it.last_quorum_acked.is_none());
-        if let Some(candidate) = vote.filter(|_| {
-            latest.1.elapsed() < context.pace.stretch(CAMPAIGN_MAX) && (is_unheard || voter.is_campaigning())
-        }) {
+        let is_recent = latest.1.elapsed() < context.pace.stretch(CAMPAIGN_MAX);
+        let Some(candidate) = vote.filter(|it| it.node_id == context.link.id() && is_recent) else {
+            if changes.changed().await.is_err() {
+                std::future::pending().await
+            }
+            continue;
+        };
+        if is_unheard || voter.is_campaigning() {
             let others = Vec::from_iter(voter.raft.voter_ids().filter(|&node| node != context.link.id()));
             context
                 .survey_within::<()>(context.pace.heartbeat, &others, &Request::Campaigning(candidate))

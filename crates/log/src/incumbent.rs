@@ -126,7 +126,13 @@ async fn offer(context: &Context, voter: &Voter, leader: Vote, fault: Fault, rou
         &Request::Offer { leader, to_beat },
         relief::time_allowed(context, to_beat) * 2 + context.pace.stretch(ANSWER_WAIT),
     );
-    let ask = async |&node: &NodeId| (node, context.call_within(wait, node, Class::Control, request).await);
+    let ask = async |&node: &NodeId| {
+        let answer = tokio::select! { biased;
+            answer = context.call_within(wait, node, Class::Control, request) => answer,
+            never = repeat(context, node, request) => never,
+        };
+        (node, answer)
+    };
     let turn = round as usize * VOTERS_ASKED;
     let asked = others.iter().cycle().skip(turn % others.len().max(1)).take(VOTERS_ASKED.min(others.len()));
     let (mut answers, mut was_answered) = (FuturesUnordered::from_iter(asked.map(ask)), false);
@@ -141,4 +147,15 @@ async fn offer(context: &Context, voter: &Voter, leader: Vote, fault: Fault, rou
     }
     tracing::debug!(round, "{fault}, but no voter has taken the lead");
     Outcome::Offered { was_answered }
+}
+
+/// A call's lost frame is sent again only after a poll and its answer have both passed, which a failing link seldom allows.
+/// The pauses are random, since a full queue takes only the first frame of each burst.
+async fn repeat(context: &Context, node: NodeId, request: &Request) -> ! {
+    let half = context.pace.heartbeat / 2;
+    sleep(half).await;
+    loop {
+        sleep(half.mul_f64(context.random_share())).await;
+        _ = tokio::join!(biased; context.call_within::<bool>(half, node, Class::Control, request), sleep(half));
+    }
 }

@@ -68,8 +68,11 @@ fn follows(context: &Context, voter: &Voter, leader: Vote) -> bool {
 
 /// It needs no more of the log than most voters have, as in any election. If it has less, it passes the offer on.
 async fn take_over(context: &Context, voter: &Voter, leader: Vote, to_beat: Option<Duration>) {
-    for _ in 0..CANVASSES_MAX {
-        sleep(context.pace.heartbeat * HAND_OVER_WAIT).await;
+    for round in 0..CANVASSES_MAX {
+        // Over a failing link the hand-over is not worth waiting for.
+        if round > 0 || to_beat.is_none() {
+            sleep(context.pace.heartbeat * HAND_OVER_WAIT).await;
+        }
         if !follows(context, voter, leader) {
             return;
         }

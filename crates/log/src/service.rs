@@ -159,7 +159,7 @@ async fn answer_gathered(parts: &Parts, questions: &[u8], haste: Haste) -> Answe
 
 /// Before this box takes anything from a leader, that leader must have all that the box knows to be committed, and must
 /// have admitted it if it has restarted.
-/// If the leader is known to have `shared`, it need not be asked about what comes before that in this box's own log.
+/// If the leader is known to have `shared`, it need not be asked about what comes before that, in its term or in this box's log.
 async fn follow(parts: &Parts, from: NodeId, leader: &Vote, shared: Option<LogId>) -> Answer<Arc<Voter>> {
     let context = &parts.context;
     if !context.standing.lock().may_follow(leader) {
@@ -172,8 +172,11 @@ async fn follow(parts: &Parts, from: NodeId, leader: &Vote, shared: Option<LogId
     }
     let voter = parts.log.join().await?;
     if context.standing.lock().checked_leader != Some(leader.leader_id) {
-        let shared = shared.filter(|&it| voter.contains(it));
-        let is_in_doubt = |entry: &LogId| !(shared.is_some_and(|it| entry.index <= it.index) && voter.contains(*entry));
+        let is_in_doubt = |entry: &LogId| {
+            let is_one_history =
+                |it: LogId| it.leader_id == entry.leader_id || voter.contains(it) && voter.contains(*entry);
+            !shared.is_some_and(|it| entry.index <= it.index && is_one_history(it))
+        };
         let ask =
             |entry: Option<_>| witness::ask_about(context, leader.leader_id, entry.filter(is_in_doubt), Way::Direct);
         match tokio::try_join!(biased; ask(voter.committed()), ask(parts.witness.entry()))? {
@@ -295,7 +298,9 @@ async fn vote(parts: &Parts, mut request: VoteRequest<Types>, wakes_blank: bool)
     }
     // Raft would stand by its last leader for a whole lease, unless that leader has handed over.
     let leader = voter.log.vote().filter(|vote| vote.committed && !voter.leads());
-    if leader.is_some_and(|leader| !parts.context.waits_for(leader.leader_id.node_id)) {
+    if leader.is_some_and(|leader| {
+        !parts.context.waits_for(leader.leader_id.node_id) || campaign::has_pledged(&parts.context, &voter)
+    }) {
         request.leadership_transfer_from = leader;
     }
     let response = voter.raft.vote(request).await.map_err(|_| NoAnswer::NotVoting)?;

@@ -35,6 +35,8 @@ pub struct Voter {
     pub arriving: Mutex<Arriving>,
     /// Of those that have lately canvassed this box, the one with the newest log and then the highest number.
     pub best_canvasser: Mutex<Option<(Canvasser, Instant)>>,
+    /// When it last told a canvasser that it has no leader.
+    pub pledged_at: Mutex<Option<Instant>>,
     /// The last entry that a leader has called committed.
     told_committed: Mutex<Option<LogId>>,
     /// The last box that came with an entry that this log lacks, and the leadership that it came to.
@@ -58,6 +60,7 @@ impl Voter {
             arriving,
             told_committed,
             best_canvasser,
+            pledged_at: Mutex::default(),
             dispute,
             wish,
             considering,

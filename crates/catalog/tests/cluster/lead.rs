@@ -44,36 +44,36 @@ async fn a_busy_leader_stays_and_a_stuck_one_goes() {
 
 #[test]
 fn a_strike_costs_one_quick_election_even_after_a_busy_time() {
-    for seed in 0..3 {
-        for (has_field_links, has_been_busy, limit_ms) in [(false, true, 600), (true, false, 1_050)] {
+    for seed in 0..12 {
+        for (has_field_links, has_been_busy, limit_ms) in [(false, true, 600), (true, false, 950), (true, true, 950)] {
             let found = replay(seed, strike(Site { has_field_links, ..WIDE }, 0, has_been_busy, seed));
             assert!(found.terms == 1 && found.took < Duration::from_millis(limit_ms), "seed {seed}: {found:?}");
         }
     }
 }
 
-#[test]
-fn a_leader_behind_a_failing_uplink_leads_until_a_sound_voter_takes_over() {
-    for uplink in [Uplink::Loses(0.65), Uplink::Loses(0.8), Uplink::Carries { bits_per_second: 256_000 }] {
-        for seed in 0..6 {
-            let found = replay(seed, spoil_uplink(SMALL, uplink, seed));
-            assert!(is_prompt(&found), "{uplink:?}, seed {seed}: {found:?}");
-        }
-    }
-}
-
-/// These are all that miss, of 300 seeds for each of those uplinks.
-#[test]
-fn known_issue_a_leader_behind_a_failing_uplink_is_sometimes_replaced_late() {
-    let (lossy, thin) = (Uplink::Loses(0.8), Uplink::Carries { bits_per_second: 256_000 });
-    for (uplink, seed) in [(lossy, 48), (lossy, 288), (thin, 89), (thin, 268)] {
+/// Its misses have been as rare as one in 200. `XORCAST_SEEDS=3000` runs more.
+fn a_sound_voter_takes_over_promptly(uplink: Uplink) {
+    for seed in 0..std::env::var("XORCAST_SEEDS").map_or(300, |count| count.parse().unwrap()) {
         let found = replay(seed, spoil_uplink(SMALL, uplink, seed));
-        assert!(!is_prompt(&found), "{uplink:?}, seed {seed}: {found:?}");
+        let is_prompt = found.leaderless < Duration::from_secs(2) && found.took < Duration::from_secs(6);
+        assert!(found.terms == 1 && is_prompt, "seed {seed}: {found:?}");
     }
 }
 
-fn is_prompt(found: &Succession) -> bool {
-    found.terms == 1 && found.leaderless < Duration::from_secs(2) && found.took < Duration::from_secs(6)
+#[test]
+fn a_leader_behind_a_lossy_uplink_leads_until_a_sound_voter_takes_over() {
+    a_sound_voter_takes_over_promptly(Uplink::Loses(0.65));
+}
+
+#[test]
+fn a_leader_behind_a_very_lossy_uplink_leads_until_a_sound_voter_takes_over() {
+    a_sound_voter_takes_over_promptly(Uplink::Loses(0.8));
+}
+
+#[test]
+fn a_leader_behind_a_thin_uplink_leads_until_a_sound_voter_takes_over() {
+    a_sound_voter_takes_over_promptly(Uplink::Carries { bits_per_second: 256_000 });
 }
 
 #[tokio::test(start_paused = true)]

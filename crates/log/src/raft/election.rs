@@ -59,6 +59,7 @@ pub fn three_quarters(count: usize) -> usize {
 
 /// One campaign, in two rounds. A voter may grant, forget it and help another leader, all while the candidate is
 /// still collecting. So once there are enough grants, those voters are asked whether they have restarted since.
+/// It is won by voters that all had granted before any of them was asked.
 #[derive(Clone, Debug)]
 pub struct Tally {
     /// Two while the voters are changing.
@@ -66,9 +67,17 @@ pub struct Tally {
     mandate: Option<Mandate>,
     has_waited: bool,
     has_seen_newer_log: bool,
-    pub was_refused: bool,
-    granted: Supporters,
-    confirmed: Supporters,
+    refusals: usize,
+    /// In the order in which they came. The first is the candidate's.
+    grants: Vec<Grant>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Grant {
+    voter: NodeId,
+    support: Support,
+    /// How many there were when the voter was asked to confirm it, if it has.
+    confirmed_after: usize,
 }
 
 impl Tally {
@@ -78,22 +87,40 @@ impl Tally {
         candidate: NodeId,
         own: Support,
     ) -> Self {
-        let own = Supporters::from([(candidate, own)]);
         Self {
             configurations,
             mandate,
             has_waited: false,
             has_seen_newer_log: false,
-            was_refused: false,
-            granted: own.clone(),
-            confirmed: own,
+            refusals: 0,
+            grants: vec![Grant { voter: candidate, support: own, confirmed_after: usize::MAX }],
         }
     }
 
     pub fn grant(&mut self, voter: NodeId, support: Support) {
-        if !self.is_granted() {
-            self.granted.insert(voter, support);
+        if self.grants.iter().all(|it| it.voter != voter) {
+            self.grants.push(Grant { voter, support, confirmed_after: 0 });
         }
+    }
+
+    pub fn grants(&self) -> usize {
+        self.grants.len()
+    }
+
+    pub fn refuse(&mut self) {
+        self.refusals += 1;
+    }
+
+    pub fn was_refused(&self) -> bool {
+        self.refusals > 0
+    }
+
+    pub fn have_most_answered(&self) -> bool {
+        self.configurations.iter().all(|voters| 2 * (self.grants.len() + self.refusals) > voters.len())
+    }
+
+    fn granted(&self) -> Supporters {
+        self.grants.iter().map(|it| (it.voter, it.support)).collect()
     }
 
     /// The voters that are in reach have had time to answer.
@@ -105,20 +132,29 @@ impl Tally {
         self.has_seen_newer_log |= !self.is_granted();
     }
 
-    pub fn confirm(&mut self, voter: NodeId) {
-        self.confirmed.extend(self.granted.get(&voter).map(|&support| (voter, support)));
+    /// The voter was asked when there were so many `grants`.
+    pub fn confirm(&mut self, voter: NodeId, grants: usize) {
+        self.grants.iter_mut().filter(|it| it.voter == voter).for_each(|it| it.confirmed_after = grants);
     }
 
     pub fn is_granted(&self) -> bool {
-        self.suffices(&self.granted, self.mandate)
+        self.suffices(&self.granted(), self.mandate)
     }
 
     pub fn is_won(&self) -> bool {
-        self.suffices(&self.confirmed, self.mandate)
+        self.winning_grants().is_some()
+    }
+
+    /// The most grants after which enough of them were confirmed.
+    fn winning_grants(&self) -> Option<&[Grant]> {
+        (1..=self.grants.len()).rev().map(|count| &self.grants[..count]).find(|grants| {
+            let confirmed = grants.iter().filter(|it| it.confirmed_after >= grants.len());
+            self.suffices(&confirmed.map(|it| (it.voter, it.support)).collect(), self.mandate)
+        })
     }
 
     pub fn lacks_only_a_mandate(&self) -> bool {
-        !self.is_granted() && self.suffices(&self.granted, Some(Mandate::Witnesses))
+        !self.is_granted() && self.suffices(&self.granted(), Some(Mandate::Witnesses))
     }
 
     /// Once it has waited.
@@ -128,7 +164,7 @@ impl Tally {
 
     /// Whether this very run of `voter` was among those that won the election.
     pub fn was_won_with(&self, voter: NodeId, run: u64) -> bool {
-        self.is_won() && self.granted.get(&voter).is_some_and(|support| support.run() == Some(run))
+        self.winning_grants().into_iter().flatten().any(|it| it.voter == voter && it.support.run() == Some(run))
     }
 
     fn suffices(&self, supporters: &Supporters, mandate: Option<Mandate>) -> bool {
@@ -151,4 +187,19 @@ impl Tally {
         };
         !self.configurations.is_empty() && self.configurations.iter().all(suffices)
     }
+}
+
+#[test]
+fn a_late_grant_stands_in_only_beside_confirmations_that_were_asked_for_after_it() {
+    let (proven, voters) = (|run| Support::Proven { run }, (0..5).map(NodeId).collect());
+    let mut tally = Tally::new(vec![voters], None, NodeId(0), proven(0));
+    (1..=3).for_each(|voter| tally.grant(NodeId(voter), proven(voter.into())));
+    tally.confirm(NodeId(1), 3);
+    tally.confirm(NodeId(3), 4);
+    assert!(tally.is_granted() && !tally.is_won());
+    let mut early = tally.clone();
+    early.confirm(NodeId(2), 3);
+    assert!(early.was_won_with(NodeId(2), 2) && !early.was_won_with(NodeId(3), 3));
+    tally.confirm(NodeId(1), 4);
+    assert!(tally.was_won_with(NodeId(3), 3) && !tally.was_won_with(NodeId(3), 9));
 }

@@ -17,7 +17,7 @@ use openraft::{EntryPayload, OptionalSend};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
-use xorcast_model::cbor;
+use xorcast_model::{NodeId, cbor};
 use xorcast_store::Disk;
 
 use super::record_file::RecordFile;
@@ -112,6 +112,8 @@ struct Inner {
     wants_rewrite: bool,
     callbacks: Vec<IOFlushed<Types>>,
     changes: u64,
+    /// The number of the change with this box's latest vote for itself.
+    candidacy: u64,
     /// When the write that is under way should have ended.
     write_due: Option<Instant>,
 }
@@ -156,6 +158,7 @@ pub struct Log {
     progress: watch::Sender<Progress>,
     /// Of one replication message.
     batch_bytes: Option<usize>,
+    owner: Option<NodeId>,
 }
 
 impl Log {
@@ -198,8 +201,8 @@ impl Log {
         Ok((log, file))
     }
 
-    pub fn with_batches_of(self, bytes: usize) -> Self {
-        Self { batch_bytes: Some(bytes), ..self }
+    pub fn owned_by(self, owner: NodeId, batch_bytes: usize) -> Self {
+        Self { owner: Some(owner), batch_bytes: Some(batch_bytes), ..self }
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -264,6 +267,16 @@ impl Log {
     /// Waits until every change so far is on the disk.
     pub async fn synced(&self) -> io::Result<()> {
         let changes = self.inner.lock().changes;
+        self.synced_through(changes).await
+    }
+
+    /// A candidate asks for votes while it syncs its own. It must wait for this before it counts one, or sends an entry.
+    pub async fn candidacy_synced(&self) -> io::Result<()> {
+        let changes = self.inner.lock().candidacy;
+        self.synced_through(changes).await
+    }
+
+    async fn synced_through(&self, changes: u64) -> io::Result<()> {
         _ = self.progress.subscribe().wait_for(|it| it.changes_synced >= changes || it.is_closed).await;
         if self.progress.borrow().is_closed { Err(io::Error::other("the log is closed")) } else { Ok(()) }
     }
@@ -376,6 +389,11 @@ impl RaftLogStorage<Types> for Log {
             return Ok(());
         }
         self.change([Change::Vote(*vote)], None);
+        if !vote.committed && Some(vote.leader_id.node_id) == self.owner {
+            let inner = &mut *self.inner.lock();
+            inner.candidacy = inner.changes;
+            return Ok(());
+        }
         self.synced().await
     }
 

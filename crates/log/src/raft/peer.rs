@@ -5,8 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
@@ -122,10 +123,6 @@ pub struct Peer {
 impl Peer {
     async fn call<T: Cbor>(&self, request: Request) -> Result<T, NoAnswer> {
         let context = &self.peers.context;
-        // Entries may be long on their way.
-        if matches!(&request, Request::Append(it) if it.entries.is_empty()) {
-            self.peers.pulse.note_call(self.node);
-        }
         context.call_within(context.pace.stretch(CALL_TIMEOUT), self.node, Class::Control, &request).await
     }
 
@@ -145,6 +142,7 @@ impl Peer {
     }
 
     async fn append(&self, mut request: AppendEntriesRequest<Types>) -> Result<Appended, NoAnswer> {
+        self.peers.log.candidacy_synced().await.map_err(|_| NoAnswer::Disk)?;
         let bytes_max = WHOLE_COMMAND_BATCHES_MAX * self.peers.context.pace.batch_bytes;
         // A batch ends at the entry that fills it, so only its last can be long.
         let Some(last) = request.entries.last_mut() else { return self.send_heartbeat(request).await };
@@ -182,6 +180,8 @@ impl Peer {
     }
 
     async fn send_heartbeat(&self, request: AppendEntriesRequest<Types>) -> Result<Appended, NoAnswer> {
+        // Entries may be long on their way, and a voter that needs a repeat may be too busy to read it.
+        self.peers.pulse.note_call(self.node, self.peers.context.pace.heartbeat);
         let mut sent = FuturesUnordered::new();
         for repeats in 1..=HEARTBEAT_REPEATS_MAX {
             sent.push(self.call(Request::Append(request.clone())));
@@ -201,18 +201,42 @@ impl Peer {
         tally: &watch::Sender<Tally>,
         call: &mut Option<Arc<()>>,
     ) -> T {
-        let context = &self.peers.context;
-        let ping = || context.call_within::<Support>(context.pace.survey, self.node, Class::Control, &Request::Support);
-        let give_up = async {
-            _ = tally.subscribe().wait_for(|it| it.was_refused).await.map(drop);
+        let (context, began) = (&self.peers.context, Instant::now());
+        let until = async |is_reached: fn(&Tally) -> bool| _ = tally.subscribe().wait_for(is_reached).await.map(drop);
+        let falls_silent = async |limit| {
+            let ping = || context.call_within::<Support>(limit, self.node, Class::Control, &Request::Support);
             // Where boxes stall, silence is no sign of a bad link.
             while !context.excusable_silence().is_zero() || ping().await.is_ok() {
                 sleep(context.pace.heartbeat).await;
             }
+        };
+        let is_far_slower_than_most = async {
+            until(Tally::have_most_answered).await;
+            falls_silent(context.pace.stretch(PATIENCE) + 2 * began.elapsed()).await
+        };
+        let give_up = async {
+            until(Tally::was_refused).await;
+            tokio::select! { biased; () = falls_silent(context.pace.survey) => {}, () = is_far_slower_than_most => {} }
             *call = None;
             std::future::pending().await
         };
         tokio::select! { biased; answer = answer => answer, never = give_up => never }
+    }
+
+    /// Again whenever others have granted since, as those can stand in for a voter whose confirmation is slow to come.
+    async fn keep_confirming(&self, vote: Vote, granted: Support, tally: &watch::Sender<Tally>) -> ! {
+        // There may be none, so one lost frame must not delay it, nor heavy loss end it.
+        let ask = || select_ok([(); 2].map(|()| self.call::<Support>(Request::Support).boxed())).map_ok(|it| it.0);
+        loop {
+            let (grants, mut call) = (tally.borrow().grants(), self.peers.join_campaign(vote).map(|(_, call)| call));
+            let now = self.counting_on(ask().or_else(|_| ask()).or_else(|_| ask()), tally, &mut call).await;
+            if now.is_ok_and(|now| now.run() == granted.run() || granted == Support::Blank) {
+                tally.send_modify(|tally| tally.confirm(self.node, grants));
+            }
+            drop(call);
+            sleep(self.peers.context.pace.stretch(PATIENCE)).await;
+            _ = tally.subscribe().wait_for(|it| it.grants() > grants).await.map(drop);
+        }
     }
 
     async fn ask_for_vote(&self, mut request: VoteRequest<Types>) -> Result<VoteResponse<Types>, NoAnswer> {
@@ -233,7 +257,7 @@ impl Peer {
         let (ballot, mut call) = (self.call(Request::Vote { request, wakes_blank }), Some(call));
         let Ballot { response, support } = self.counting_on(ballot, &tally, &mut call).await?;
         if let Some(refusal) = response.as_ref().filter(|response| !response.vote_granted) {
-            tally.send_modify(|tally| tally.was_refused = true);
+            tally.send_modify(Tally::refuse);
             if refusal.last_log_id > own_last {
                 tally.send_modify(Tally::saw_newer_log);
             }
@@ -246,15 +270,11 @@ impl Peer {
         }
         drop(call);
         wait_until(Tally::is_granted).await?;
-        let mut call = self.peers.join_campaign(vote).map(|(_, call)| call);
-        // No other voter can stand in for this one, so heavy loss must not end it at the first try.
-        let confirm = || self.call::<Support>(Request::Support);
-        let now = self.counting_on(confirm().or_else(|_| confirm()).or_else(|_| confirm()), &tally, &mut call).await?;
-        if now.run() == support.run() || support == Support::Blank {
-            tally.send_modify(|tally| tally.confirm(self.node));
+        tokio::select! { biased;
+            won = wait_until(Tally::is_won) => won?,
+            never = self.keep_confirming(vote, support, &tally) => never,
         }
-        drop(call);
-        wait_until(Tally::is_won).await?;
+        self.peers.log.candidacy_synced().await.map_err(|_| NoAnswer::Disk)?;
         response.ok_or(NoAnswer::NotVoting)
     }
 }

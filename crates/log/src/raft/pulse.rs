@@ -38,7 +38,8 @@ pub struct Pulse(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     voters: Vec<NodeId>,
-    called_at: BTreeMap<NodeId, Instant>,
+    /// Each one's next pulse.
+    due_at: BTreeMap<NodeId, Instant>,
     answered_at: BTreeMap<NodeId, Instant>,
     stalls_in_a_row: u32,
     handed_over_at: Option<Instant>,
@@ -49,8 +50,8 @@ impl Pulse {
         self.0.lock().voters = voters;
     }
 
-    pub fn note_call(&self, node: NodeId) {
-        self.0.lock().called_at.insert(node, Instant::now());
+    pub fn note_call(&self, node: NodeId, heartbeat: Duration) {
+        self.0.lock().due_at.insert(node, Instant::now() + heartbeat.mul_f64(OVERDUE_AFTER));
     }
 
     pub fn note_answer(&self, node: NodeId) {
@@ -86,6 +87,7 @@ impl Pulse {
         let (pulse, link, heartbeat) = (self.clone(), context.link.clone(), context.pace.heartbeat);
         let version = context.version.subscribe();
         let beat = async move {
+            let _vigil = xorcast_model::precedence::Vigil::keep();
             let mut calls = FuturesUnordered::new();
             loop {
                 let mut nap = std::pin::pin!(naps_on_time());
@@ -108,12 +110,12 @@ impl Pulse {
     }
 
     fn take_overdue(&self, is_on_time: bool, heartbeat: Duration) -> Vec<NodeId> {
-        let (State { voters, called_at, stalls_in_a_row, .. }, now) = (&mut *self.0.lock(), Instant::now());
+        let (State { voters, due_at, stalls_in_a_row, .. }, now) = (&mut *self.0.lock(), Instant::now());
         *stalls_in_a_row = if is_on_time { 0 } else { stalls_in_a_row.saturating_add(1) };
         let is_overdue = |node: &NodeId| {
-            let at = called_at.entry(*node).or_insert(now);
-            let is_overdue = now - *at > heartbeat.mul_f64(OVERDUE_AFTER);
-            *at = if is_overdue { now } else { *at };
+            let at = due_at.entry(*node).or_insert(now + heartbeat.mul_f64(OVERDUE_AFTER));
+            let is_overdue = now >= *at;
+            *at = if is_overdue { now + heartbeat - NAP / 2 } else { *at };
             is_overdue
         };
         voters.iter().copied().filter(is_overdue).collect()

@@ -16,6 +16,8 @@ const LINK_VERDICT: Duration = Duration::from_millis(600);
 const PATIENCE_IF_THIN: f64 = 20.0;
 /// A leader that needs more is behind a link that fails.
 const PATIENCE_MAX: f64 = 10.0;
+/// A shorter silence that a pulse ends is the mere wait for that.
+const WAIT_FOR_A_PULSE: f64 = 2.8;
 /// A silence is remembered for one or two of these.
 const MEMORY: Duration = Duration::from_secs(30);
 /// A leader that has sent nothing but pulses for so long is not busy, but stuck.
@@ -57,11 +59,11 @@ impl Silence {
 
     /// A request of a leader or candidate has come. `request_ended` must follow.
     pub fn request_began(&mut self, from: NodeId, now: Instant) {
-        self.learn(now);
+        self.learn(0.0, now);
         if self.last.replace(from) != Some(from) {
             self.longest = Default::default();
         }
-        (self.requests_open, self.is_released) = (self.requests_open + 1, false);
+        (self.requests_open, self.is_released, self.since) = (self.requests_open + 1, false, now);
     }
 
     /// Returns whether it is the box that this one waits for.
@@ -69,19 +71,20 @@ impl Silence {
         let busy_max = BUSY_MAX.max(self.heartbeat.mul_f64(PATIENCE_IF_THIN));
         let is_awaited = self.last == Some(from) && (self.requests_open > 0 || now - self.requested_at < busy_max);
         if is_awaited {
-            self.learn(now);
+            self.learn(WAIT_FOR_A_PULSE, now);
             self.since = now;
         }
         is_awaited
     }
 
-    /// A silence has ended.
-    fn learn(&mut self, now: Instant) {
+    /// A silence has ended. It counts from so many heartbeats on.
+    fn learn(&mut self, least: f64, now: Instant) {
         if now - self.period_began > MEMORY {
             (self.longest, self.period_began) = ([self.longest[1], Duration::ZERO], now);
         }
         // A longer one was an outage, and says nothing about the next heartbeat.
-        let ended = Some(self.length(now)).filter(|&it| it < self.heartbeat.mul_f64(PATIENCE_MAX));
+        let ended =
+            Some(self.length(now)).filter(|it| (least..PATIENCE_MAX).contains(&it.div_duration_f64(self.heartbeat)));
         self.longest[1] = self.longest[1].max(ended.unwrap_or_default());
     }
 
@@ -91,7 +94,9 @@ impl Silence {
     }
 
     pub fn request_ended(&mut self, now: Instant) {
-        (self.requests_open, self.since, self.requested_at) = (self.requests_open - 1, now, now);
+        // A sync that is shorter than a heartbeat has held up none.
+        self.since += (now - self.since).saturating_sub(self.heartbeat);
+        (self.requests_open, self.requested_at) = (self.requests_open - 1, now);
     }
 
     /// How much longer it waits, if nothing comes.

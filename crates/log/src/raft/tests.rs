@@ -190,8 +190,8 @@ fn an_election_is_won_only_by_voters_that_granted_and_then_confirmed() {
     tally.grant(NodeId(2), proven);
     assert!(!tally.is_granted(), "a change of voters needs both majorities");
     [3, 4].into_iter().for_each(|node| tally.grant(NodeId(node), proven));
-    [2, 4].into_iter().for_each(|node| tally.confirm(NodeId(node)));
+    [(2, 3), (4, 4)].into_iter().for_each(|(node, grants)| tally.confirm(NodeId(node), grants));
     assert!(tally.is_granted() && !tally.is_won(), "n004 granted too late to stand in for n003");
-    tally.confirm(NodeId(3));
+    tally.confirm(NodeId(3), 3);
     assert!(tally.was_won_with(NodeId(3), 1) && !tally.was_won_with(NodeId(3), 2));
 }

@@ -18,8 +18,9 @@
 //! after a while that all of them are sending.
 
 use std::cmp::Reverse;
+use std::hash::BuildHasher;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use xorcast_model::NodeId;
 
 use super::bulk::YIELDING_ONE_IN;
@@ -414,20 +415,22 @@ impl Calendar {
     }
 
     fn yielding(&self, now: Micros, own: Urgency) -> Option<Yielding> {
-        let backlogs =
-            self.busy_neighbours(now).filter_map(|(neighbour, (at, _))| Some((neighbour.backlog?, Reverse(at))));
-        let (first, Reverse(at)) = backlogs.min().filter(|&(first, _)| first < own)?;
+        // A box that waits for credit or for credited frames says nothing meanwhile.
+        let until =
+            |it: &Neighbour| it.slot.map(|(at, airtime)| at + airtime + self.paced(ROUND)).filter(|&at| now < at);
+        let backlogs = self.neighbours.values().filter_map(|it| Some((it.backlog?, Reverse(until(it)?))));
+        let (first, Reverse(until)) = backlogs.min().filter(|&(first, _)| first < own)?;
         let since = now - 2 * YIELDING_ONE_IN * self.paced(ROUND);
         let yields = |it: &&Neighbour| it.backlog > Some(first) && it.slot.is_some_and(|(at, _)| at > since);
-        Some(Yielding {
-            until: at + self.paced(IDLE),
-            boxes: 1 + self.neighbours.values().filter(yields).count() as i64,
-        })
+        Some(Yielding { until, boxes: 1 + self.neighbours.values().filter(yields).count() as i64 })
     }
 
     fn next_turn_among(&self, yielding_boxes: i64) -> Micros {
         let (claimed_at, airtime) = self.last_slot;
-        claimed_at + YIELDING_ONE_IN * (airtime * yielding_boxes).min(self.paced(ROUND))
+        let period = YIELDING_ONE_IN * (airtime * yielding_boxes).min(self.paced(ROUND));
+        // They began to yield together. If they came back so, urgent work would wait for all their slots.
+        let chance = (FxBuildHasher.hash_one((self.me, claimed_at)) % 256) as i64;
+        claimed_at + period / 2 + period * chance / 256
     }
 
     fn next_slot(&mut self, now: Micros, demand: Demand, urgency: Option<Urgency>, yielding: Option<Yielding>) -> Slot {

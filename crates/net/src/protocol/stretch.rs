@@ -62,7 +62,8 @@ impl Stretch {
         let step = (now - std::mem::replace(&mut self.observed_at, now)).clamp(0, STEP_MAX);
         let (lasted, integral_before) = self.excess.unwrap_or((0, self.integral));
         let haste = if self.delay() > LONG_DELAY { 2.0 } else { 1.0 };
-        self.integral = (self.integral + haste * self.error() * step as f64 / INTEGRAL_TIME).clamp(0.0, FACTOR_MAX.ln());
+        self.integral =
+            (self.integral + haste * self.error() * step as f64 / INTEGRAL_TIME).clamp(0.0, FACTOR_MAX.ln());
         if lasted >= DRAIN_AFTER && self.error() <= 0.0 {
             self.drained_at = Some(now);
         }

@@ -45,8 +45,8 @@ fn send(rig: &Rig, index: u16, way: Way, bytes: usize) -> impl AsyncFn() + use<>
 /// Keeps eight multicalls going on each of these boxes.
 fn backlog(links: &[Link], urgency: Urgency, bytes: usize) -> (JoinSet<()>, Arc<AtomicUsize>) {
     let (mut tasks, done) = (JoinSet::new(), Arc::<AtomicUsize>::default());
-    for link in links.iter().flat_map(|link| [link; 8]).cloned() {
-        let done = done.clone();
+    for link in links.iter().flat_map(|link| [link; 8]) {
+        let (link, done) = (link.clone(), done.clone());
         tasks.spawn(urgency.scope(async move {
             loop {
                 link.multicall(&nodes(0..BOXES), OWN, Class::Repair, vec![0; bytes].into()).count().await;
@@ -71,7 +71,9 @@ async fn a_backlog_on_every_box_hardly_delays_what_is_due() {
             let (_, ms) = timed(join_all(sends.iter().map(|send| send()))).await;
             let case = format!("{bits_per_second} bit/s, {senders} x {way:?}: {ms} ms for {alone_ms}");
             println!("{case}");
-            slow.extend((5 * ms > 8 * alone_ms).then_some(case));
+            // A call and its reply each wait for the slots that are already booked.
+            let round_ms = 40.max(600_000_000 / u128::from(bits_per_second));
+            slow.extend((ms > alone_ms * 3 / 2 + 2 * round_ms).then_some(case));
         }
     }
     assert!(slow.is_empty(), "{slow:#?}");
