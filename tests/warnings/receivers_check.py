@@ -350,6 +350,9 @@ class Warnings(unittest.TestCase):
                 run(fetch).returncode == 0 and NORTH in (ROOT / "old.csv").read_text()
             )
         )
+        where = f"WHERE feeder = '{NORTH}' AND window_start = '{iso(old)}'"
+        both = f"SELECT f.kw, r.kw FROM first.load f JOIN results.load r USING (feeder, window_start) {where}"
+        self.assertEqual(xorcast("sql --provisional", both).split()[-1], "2,52")
         # That window had one reading more than any other.
         for name in ["load", "direct"]:
             xorcast(
@@ -432,7 +435,7 @@ class Warnings(unittest.TestCase):
             xorcast("schedule set --name wide --sql load.sql --lookback 10"),
         )
         said = xorcast(
-            f"schedule set --name outlook --sql outlook.sql --lookback 1800 --lookahead {WINDOW_S}"
+            f"schedule set --name outlook --sql outlook.sql --lookback 1800 --lookahead {WINDOW_S} --forecasts"
         )
         self.assertNotIn("stops on an island", said)
         for name in ["wide", "outlook"]:
@@ -460,6 +463,10 @@ class Warnings(unittest.TestCase):
                 for it in boxes
             )
         )
+        xorcast(
+            "schedule result --name outlook --output out.csv --provisional --wait 60"
+        )
+        self.assertIn(f"{own},777,2,400,21\n", (ROOT / "out.csv").read_text())
         xorcast(f"cluster fault isolate {FEEDERS[own] // 3}")
         self.addCleanup(xorcast, f"cluster fault rejoin {FEEDERS[own] // 3}")
         loads[own] = [0, 1]
@@ -489,6 +496,7 @@ class Warnings(unittest.TestCase):
                 "schedule set --name load --sql load.sql --key kw --count n",
                 'alert "overload"',
             ),
+            (f"{new} overload.sql --forecasts", "needs --lookahead"),
             (f"{receiver} ftp://127.0.0.1", "a receiver is"),
             (f"{receiver} mqtts://127.0.0.1", "needs --ca"),
             (f"{receiver} mqtt://127.0.0.1/a/+", "no topic"),

@@ -42,7 +42,7 @@ impl WithFiles<'_> {
     /// It refuses what `Submit` would. `None` if the input is too large for one box.
     pub fn glance(&self, submission: Submission) -> Result<Option<Glance>, Refusal> {
         let mut state = State { position: self.position + 1, ..self.state.clone() };
-        let in_full = submission.tables.iter().filter(|it| it.starts_with(xorcast_model::engine::RESULTS_PREFIX));
+        let in_full = submission.tables.iter().filter(|it| !it.starts_with(xorcast_model::engine::LATEST_PREFIX));
         for name in in_full.filter_map(|table| schedule_behind(table)) {
             state.series_mut(name).slots.unpack(submission.range.clone().unwrap_or(ALL_TIME.end..ALL_TIME.end));
         }

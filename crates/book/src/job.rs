@@ -238,6 +238,9 @@ pub struct Pin {
     /// One of several windows that it reads has expired, be it filled again. `set_aside_rows` is then not known.
     #[n(20)]
     pub once_expired: Option<Window>,
+    /// They count in `tables`, and not in `reads`.
+    #[n(24)]
+    pub forecasts: Option<Box<crate::Forecasts>>,
 }
 
 /// Outputs never change, so a job pins only which results it reads.

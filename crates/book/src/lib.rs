@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `job`, `gaps`, `schedule`, `command` | Values |
 //! | `packed`, `shelf`, `series`, `volumes`, `objects`, `requests` | Where jobs, each schedule's windows, outputs and revision numbers are kept |
-//! | `ranges`, `staleness`, `conflicts`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
+//! | `ranges`, `forecasts`, `staleness`, `conflicts`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
 //! | `results`, `baselines`, `shares`, `yardsticks`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
 //! | `changes` | Follows a change of input to the results that it reaches |
 //! | `jobs`, `batches`, `queries`, `schedules`, `backdating`, `intake`, `lost_changes`, `lost_input`, `unconfirmed`, `recovery`, `restoring`, `state` | The commands |
@@ -24,6 +24,7 @@ mod bundles;
 mod changes;
 mod command;
 mod conflicts;
+mod forecasts;
 mod former_tables;
 mod gaps;
 mod glance;
@@ -69,6 +70,7 @@ pub use batches::{Batch, Finished};
 pub use bundles::{Bundle, Bundled, Edition, Store};
 pub use changes::{Change, Changes, Cursor};
 pub use command::{Applied, Command, RecoveryChange, Refusal, ScheduleChange};
+pub use forecasts::Forecasts;
 pub use gaps::{GAP_WINDOWS_MAX, Gaps, ResultGaps, WindowShortfalls, describe_conflicts};
 pub use glance::Glance;
 pub use import::{Import, ImportedJob};

@@ -52,10 +52,8 @@ impl WithFiles<'_> {
             } else {
                 let reading = job.pin.reads.get(name)?;
                 let windows = self.windows_of(job, name);
-                files.insert(
-                    name.clone(),
-                    self.files.files_read(name, reading, &windows, job.pin.gaps.left_out_of(name))?,
-                );
+                let own = self.files.files_read(name, reading, &windows, job.pin.gaps.left_out_of(name))?;
+                files.insert(name.clone(), own.into_iter().chain(self.forecast_files(job, name)?).collect());
                 self.input.definition_at(name, reading.position)?.to_owned()
             };
             tables.push(QueryTable { name: name.clone(), definition, bytes: totals.bytes });
@@ -160,6 +158,7 @@ impl State {
                 (None, None) => return Err(Refusal::NoTable(name.clone())),
             }
         }
+        self.pin_forecasts(&mut pin, submission)?;
         let left_out =
             submission.set_aside_left_out.iter().flatten().filter(|_| self.rules().has(Rule::SetAsideCounts));
         for (table, counted) in left_out {

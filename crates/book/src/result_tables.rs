@@ -6,10 +6,11 @@ use std::ops::Range;
 use itertools::Either;
 use xorcast_input::{Rule, Totals};
 pub use xorcast_model::engine::schedule_behind;
-use xorcast_model::engine::{LATEST_PREFIX, RESULTS_PREFIX};
+use xorcast_model::engine::{FIRST_PREFIX, LATEST_PREFIX, RESULTS_PREFIX};
 use xorcast_model::{ObjectId, Window};
 
 use crate::ranges::{ALL_TIME, Asker, Extent, all_steps};
+use crate::results::replaces;
 use crate::series::{HeldSlot, Summary};
 use crate::staleness::Comparison;
 use crate::{
@@ -30,11 +31,13 @@ pub(crate) struct Given {
     pub slot: HeldSlot,
     pub is_settled: bool,
     pub has_expired: bool,
+    /// The one that is read in place of the window's last.
+    first: Option<Summary>,
 }
 
 impl Given {
     pub fn result(&self) -> &Summary {
-        self.slot.result.as_ref().expect("only windows with a result are given")
+        self.first.as_ref().or(self.slot.result.as_ref()).expect("only windows with a result are given")
     }
 }
 
@@ -65,14 +68,24 @@ impl State {
                     Either::Right(around.into_iter().filter_map(|window| Some((window, series.slots.get(&window)?))))
                 }
             };
-            slots.rev().filter(|(_, slot)| slot.result.is_some()).map(|(window, slot)| Given {
+            let is_first = table.starts_with(FIRST_PREFIX);
+            slots.rev().filter(|(_, slot)| slot.result.is_some()).map(move |(window, slot)| Given {
                 window,
+                first: is_first.then(|| self.first_result(&slot)).flatten(),
+                // Only its last result can have settled.
+                is_settled: series.settled.contains(window) && !(is_first && slot.jobs.len() > 1),
                 slot,
-                is_settled: series.settled.contains(window),
                 has_expired: series.has_expired(window),
             })
         });
         given.into_iter().flatten()
+    }
+
+    /// `None` if that is still the window's result.
+    fn first_result(&self, slot: &HeldSlot) -> Option<Summary> {
+        let earlier = slot.jobs.iter().take_while(|it| slot.result.as_ref().is_some_and(|last| it.0 < last.revision));
+        let was_result = |job: &Job| job.output().is_some() && replaces(job, None);
+        earlier.map(|it| self.jobs.at(it.1)).find(|job| was_result(job)).map(|job| Summary::of(&job))
     }
 
     /// Newest first. A query without a start asks for what is kept.
@@ -109,7 +122,8 @@ impl State {
                 };
                 // A roll-up is outdated with it, and runs again. Nothing would correct any other reader.
                 let must_be_current = self.rules().has(Rule::JudgedResults) && !matches!(asker, Asker::Schedule);
-                let is_behind = must_be_current && comparison.of(&job).is_outdated;
+                // What was issued is a record, which is wrong only if it is void.
+                let is_behind = must_be_current && !table.starts_with(FIRST_PREFIX) && comparison.of(&job).is_outdated;
                 lacking.provisional.extend((is_behind || !is_whole).then_some(window));
                 gaps.missing_boxes.extend(&job.pin.gaps.missing_boxes);
             }

@@ -97,7 +97,7 @@ impl State {
 
 /// A later job may have fewer rows because a file was withdrawn, but not because it could not read them. And a first
 /// answer from no rows would pass for the window's, and hide the last window that has a real one.
-fn replaces(job: &Job, earlier: Option<&Job>) -> bool {
+pub(crate) fn replaces(job: &Job, earlier: Option<&Job>) -> bool {
     let Some(earlier) = earlier else { return !job.is_provisional() || job.pin.window_rows() > 0 };
     let could_read_as_much = !job.pin.gaps.leaves_out_more_than(&earlier.pin.gaps) && job.pin.gaps.expired.is_empty();
     could_read_as_much || job.pin.window_rows() >= earlier.pin.window_rows()

@@ -101,6 +101,9 @@ pub struct Reach {
     /// How far beyond its window's close, if the operator said. From cluster version 3 on.
     #[n(4)]
     pub lookahead_s: Option<u32>,
+    /// `Some(true)` if what lies ahead are [forecasts](crate::Forecasts).
+    #[n(5)]
+    pub reads_forecasts: Option<bool>,
 }
 
 /// The seconds that the operator gave. Without any, an earlier release may have worked them out from the SQL.
@@ -112,13 +115,18 @@ impl Reach {
         self.beyond_s() == 0 && self.step_s.is_none() && self.results.is_empty()
     }
 
+    /// The time after the close that a final result has whole.
     pub fn ahead_s(&self) -> u32 {
-        self.lookahead_s.unwrap_or(0)
+        self.lookahead_s.filter(|_| self.reads_forecasts != Some(true)).unwrap_or(0)
+    }
+
+    pub fn forecast_s(&self) -> Option<u32> {
+        self.lookahead_s.filter(|_| self.reads_forecasts == Some(true))
     }
 
     /// All that a job reads beside its own window.
     pub fn beyond_s(&self) -> u32 {
-        self.lookback_s.saturating_add(self.ahead_s())
+        self.lookback_s.saturating_add(self.lookahead_s.unwrap_or(0))
     }
 }
 

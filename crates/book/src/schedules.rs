@@ -92,7 +92,7 @@ impl State {
         let series = self.series_mut(&set.name);
         series.window_s = set.schedule.window_s;
         series.lookback_s = series.lookback_s.max(set.reach.lookback_s);
-        series.note_lookahead(set.reach.ahead_s());
+        series.note_lookahead(set.reach.lookahead_s.unwrap_or(0));
         series.tables.extend(set.schedule.tables.iter().cloned());
         self.schedules.insert(set.name.clone(), set);
     }

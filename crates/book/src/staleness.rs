@@ -40,6 +40,7 @@ impl State {
             !self.input.since_pin(table, pinned, &windows, job.pin.gaps.left_out_of(table)).is_current
         };
         job.pin.reads.iter().any(has_other_files)
+            || self.holds_withdrawn_forecast(job)
             || !self.backdated_versions(job).is_empty()
             || job
                 .pin
@@ -175,7 +176,8 @@ impl<'a> Comparison<'a> {
             is_outdated: state.lacks_lost_input(job) || !state.backdated_versions(job).is_empty(),
             ..SincePin::default()
         });
-        since.add(SincePin { has_withdrawn_input: state.may_hold_withdrawn_input(job), ..SincePin::default() });
+        let has_withdrawn_input = state.may_hold_withdrawn_input(job) || state.holds_withdrawn_forecast(job);
+        since.add(SincePin { has_withdrawn_input, ..SincePin::default() });
         for (table, pinned) in &job.pin.reads {
             since.add(state.since_reading(job, table, pinned));
         }

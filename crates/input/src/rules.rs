@@ -66,6 +66,8 @@ pub enum Rule {
     ThirdTableOptions,
     /// A schedule can be an alert, and the log keeps its warnings and their receivers.
     Warnings,
+    /// A query can read each window's first result.
+    FirstResults,
 }
 
 impl Rule {
@@ -75,9 +77,8 @@ impl Rule {
             KnownResends | WholeWithdrawals | LoadSpans | OwedReceipts | StreamFronts | SetAsideCounts
             | KeptCautions | RestoreDoubts | JudgedResults | StatedRanges => Rules::V2,
             LoadDebts | StatedReach | Conflicts | SkippedRows | KnownShares | ConfirmedTables | DeclaredSources
-            | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions | Warnings => {
-                Rules::V3
-            }
+            | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions | Warnings
+            | FirstResults => Rules::V3,
         }
     }
 }

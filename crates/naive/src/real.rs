@@ -240,6 +240,7 @@ impl Sender<'_> {
             results: BTreeMap::from_iter(below.map(|table| (table, columns.clone()))),
             given_lookback: None,
             lookahead_s: None,
+            reads_forecasts: None,
         };
         let (sql, from, window_s) = (format!("query {}", self.nonce), window(0), of.length() as u32 * WINDOW_S);
         let (format, options, grace_ms, coverage, deadline_ms) = Default::default();

@@ -216,7 +216,7 @@ impl Outlook<'_> {
         let gaps = self.state.gaps_in(&query.tables, &windows, range, true);
         let reason = self.reason(closed, &query, &gaps).filter(|_| !input.is_empty() || gaps.is_empty())?;
         let (result, is_late) = (history.result(), self.is_late(closed.of, window));
-        let obstacles = self.obstacles(&query.tables, window, range);
+        let obstacles = self.obstacles(&query.tables, window, self.state.with_forecasts(name, window, range).as_ref());
         let skips_slow = reason != Reason::Behind && self.may_skip_slow(&obstacles, result, is_late);
         let left_out_from = if skips_slow { Access::Slow } else { Access::Unreadable };
         let leave_out = obstacles.gaps(left_out_from);
@@ -295,7 +295,8 @@ impl Outlook<'_> {
         }
         let pinned = &last.pin.gaps;
         let tables = query.tables.iter().filter(|_| is_partial(last));
-        let obstacles = self.obstacles(tables, closed.window, query.range.as_ref());
+        let range = self.state.with_forecasts(&closed.of.name, closed.window, query.range.as_ref());
+        let obstacles = self.obstacles(tables, closed.window, range.as_ref());
         let is_back = pinned.leaves_out_more_than(&obstacles.gaps(Access::Slow));
         let is_still_slow = obstacles.are_partly_among(pinned, Access::Slow);
         let is_final_now = gaps.is_empty() && !is_still_slow && !obstacles.are_partly_among(pinned, Access::Unreadable);

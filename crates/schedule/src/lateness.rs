@@ -214,7 +214,8 @@ impl Outlook<'_> {
 
     pub(crate) fn course(&self, of: &RankedSchedule, job: &Job) -> Course {
         let Some(&window) = job.windows.last() else { return Course::Clear };
-        let obstacles = self.obstacles(job.pin.tables.keys(), window, job.pin.range.as_ref());
+        let range = self.state.with_forecasts(&of.name, window, job.pin.range.as_ref());
+        let obstacles = self.obstacles(job.pin.tables.keys(), window, range.as_ref());
         if !obstacles.are_missing_from(job, Access::Unreadable) || self.state.has_written_off_input(job) {
             return Course::Stuck;
         } else if obstacles.are_missing_from(job, Access::Slow) {

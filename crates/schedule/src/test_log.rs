@@ -162,6 +162,7 @@ pub fn setting(name: &str, tables: &[&str], from: i64, window_s: u32, lookback_s
         results: results.collect(),
         given_lookback: None,
         lookahead_s: None,
+        reads_forecasts: None,
     };
     let (sql, (format, options, by)) = (tables.clone().collect(), Default::default());
     let (tables, from) = (tables.collect(), nth(from));

@@ -3,6 +3,7 @@
 mod changes;
 mod commands;
 mod edges_of_results;
+mod forecasts;
 mod jobs;
 mod lost_input;
 mod overtaken;

@@ -10,12 +10,14 @@ pub const RESULTS_PREFIX: &str = "results.";
 
 /// The same with only its newest result.
 pub const LATEST_PREFIX: &str = "latest.";
-/// The last column of both, unless the results have one of that name.
+/// The same with each window's first result.
+pub const FIRST_PREFIX: &str = "first.";
+/// The last column of each, unless the results have one of that name.
 pub const SHARE_COLUMN: &str = "missing_share";
 
 /// The schedule whose results this table has, if it is such a table.
 pub fn schedule_behind(table: &str) -> Option<&str> {
-    table.strip_prefix(RESULTS_PREFIX).or_else(|| table.strip_prefix(LATEST_PREFIX))
+    [RESULTS_PREFIX, LATEST_PREFIX, FIRST_PREFIX].into_iter().find_map(|prefix| table.strip_prefix(prefix))
 }
 
 /// The output of a schedule for one window.

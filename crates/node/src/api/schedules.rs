@@ -51,6 +51,9 @@ pub struct SetSchedule {
     pub lookback_s: Option<u32>,
     /// How far beyond its window's close each job reads. SQL that may meet later rows needs it, if only as 0.
     pub lookahead_s: Option<u32>,
+    /// What lies ahead are forecasts in its tables. They are read as they are, and later ones run no window again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forecasts: Option<bool>,
     /// How long after its window's close a result is kept. 0 is for ever, as by default.
     pub keep_s: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -194,6 +197,8 @@ pub struct Schedule {
     pub lookback_s: u32,
     #[serde(default)]
     pub lookahead_s: u32,
+    #[serde(default)]
+    pub forecasts: bool,
     /// Null if its results are kept for ever.
     #[serde(default)]
     pub keep_s: Option<u64>,

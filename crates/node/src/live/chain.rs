@@ -12,6 +12,7 @@ use futures::future::{BoxFuture, try_join_all};
 use tokio::time::Instant;
 use xorcast_catalog::{RankedSchedule, schedule_behind, window_after};
 use xorcast_live::{Briefing, Figures, Label, NoFigures, PageId, Question, Recall, first_recent};
+use xorcast_model::engine::RESULTS_PREFIX;
 use xorcast_model::{Digest, Window, cbor};
 
 use super::sheet::Sheet;
@@ -216,7 +217,8 @@ impl Node {
         let window_s = source.map(|it| it.schedule.window_s).or_else(of_table);
         let window_s =
             window_s.ok_or_else(|| NoFigures::NotNow(format!("table {table:?} is not loaded, or not kept yet")))?;
-        let (range, now_unix_s) = (of.range(own).unwrap_or(own..own), setting.now_unix_ms / 1000);
+        let (mut range, now_unix_s) = (of.range(own).unwrap_or(own..own), setting.now_unix_ms / 1000);
+        range.end = window_after(range.end, of.reach.forecast_s().filter(|_| source.is_none()).unwrap_or(0).into());
         let (open, is_on_island) = (Window::containing(now_unix_s, window_s), self.live.is_on_island());
         let rows = async |window: Window| {
             let kept = setting.kept(table, window, is_on_island);
@@ -285,7 +287,7 @@ impl Node {
             own.reader()?.read_to_end(&mut csv).map(|_| Sheet::new(Bytes::from(csv), coverage.as_ref()))
         };
         let sheet = self.cpu.brief(read).await.map_err(|error| NoFigures::NotNow(error.to_string()))?;
-        let (table, window) = (format!("results.{}", of.name), figures.label.window);
+        let (table, window) = (format!("{RESULTS_PREFIX}{}", of.name), figures.label.window);
         let is_closed = window.close_unix_ms(of.schedule.window_s) <= setting.now_unix_ms;
         if figures.label.is_of_island && is_closed && setting.briefing.history.contains_key(&table) {
             self.live.keep_live_page(PageId::new(&table, window, 0), sheet.csv.clone()).await;

@@ -12,7 +12,7 @@ use xorcast_catalog::{
     Bundle, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RankedSchedule, Refusal, Rule, Stamp, Submission,
 };
 use xorcast_model::engine::{
-    Column, LATEST_PREFIX, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX, STAGE_SEMANTICS,
+    Column, FIRST_PREFIX, LATEST_PREFIX, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX, STAGE_SEMANTICS,
 };
 use xorcast_model::{Digest, JobError, wire};
 use xorcast_schedule::ResultColumns;
@@ -24,7 +24,8 @@ use crate::trial::{Numbering, Outlining, Typing};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
 const WAIT_STEP: Duration = Duration::from_secs(30);
-const PREFIXES: [&str; 2] = [RESULTS_PREFIX, LATEST_PREFIX];
+/// Listings leave out the last, and boxes of an earlier release do not know it.
+const PREFIXES: [&str; 3] = [RESULTS_PREFIX, LATEST_PREFIX, FIRST_PREFIX];
 /// A box plans many small queries at once.
 const PLANNING_HERE_BYTES_MAX: usize = 4 << 20;
 const PINS_MAX: u32 = 16;
@@ -205,7 +206,8 @@ impl Node {
     ) -> Result<(Query, ResultColumns, Vec<RankedSchedule>)> {
         let (tables, schedules) = self.catalog.definitions(self.deadline()).await?;
         let mut query = self.query_over(tables, sql, format).await?;
-        let results = self.add_tables_of(&schedules, &PREFIXES, &mut query).await?;
+        let prefixes = &PREFIXES[..if self.catalog.rules().has(xorcast_catalog::Rule::FirstResults) { 3 } else { 2 }];
+        let results = self.add_tables_of(&schedules, prefixes, &mut query).await?;
         Ok((query, results, schedules))
     }
 
@@ -249,7 +251,8 @@ impl Node {
         let of_prefix = |prefix| schedules.iter().map(move |it| (format!("{prefix}{}", it.name), it.schedule.window_s));
         let result_tables = Vec::from_iter(PREFIXES.into_iter().flat_map(of_prefix));
         let stored = query.tables.iter().map(|it| &it.name).filter(|it| !results.contains_key(*it));
-        let all_tables = Vec::from_iter(stored.chain(result_tables.iter().map(|(name, _)| name)).cloned());
+        let listed = result_tables.iter().map(|(name, _)| name).filter(|it| !it.starts_with(FIRST_PREFIX));
+        let all_tables = Vec::from_iter(stored.chain(listed).cloned());
         let (tables, now_unix_ms) = (query.tables.clone(), query.now_unix_ms);
         // Its SQL chooses its windows, so it cannot ask for them.
         query.window = None;

@@ -62,6 +62,7 @@ impl Node {
             every_s,
             lookback_s,
             lookahead_s,
+            forecasts,
             keep_s,
             alert,
         } = request;
@@ -98,7 +99,9 @@ impl Node {
         let (window_s, _) =
             self.window_lengths(&tables, every_s, [lookback_s, lookahead_s].map(|it| it.unwrap_or(0))).await?;
         let reach = self.reach(&sql, window_s, asked, earlier.as_ref()).await?;
-        let (window_s, step_s) = self.window_lengths(&tables, every_s, [reach.lookback_s, reach.ahead_s()]).await?;
+        let reach = reach::with_forecasts(reach, forecasts, earlier.as_ref())?;
+        let beyond_s = [reach.lookback_s, reach.lookahead_s.unwrap_or(0)];
+        let (window_s, step_s) = self.window_lengths(&tables, every_s, beyond_s).await?;
         let results = result_notes::to_keep(results);
         let reach = Reach { step_s: Some(step_s).filter(|&it| it != window_s), results, ..reach };
         let header = match format {
@@ -273,7 +276,8 @@ fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule, stuck: O
         expected_column,
         priority: rank.priority,
         lookback_s: reach.lookback_s,
-        lookahead_s: reach.ahead_s(),
+        lookahead_s: reach.lookahead_s.unwrap_or(0),
+        forecasts: reach.forecast_s().is_some(),
         keep_s: schedule.keep_s,
         not_live: None,
         alert,

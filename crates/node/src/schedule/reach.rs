@@ -49,6 +49,16 @@ impl Stated {
     }
 }
 
+/// It is kept like any option, for as long as there is a lookahead.
+pub(super) fn with_forecasts(reach: Reach, asked: Option<bool>, earlier: Option<&RankedSchedule>) -> Result<Reach> {
+    let looks_ahead = reach.lookahead_s > Some(0);
+    if asked == Some(true) && !looks_ahead {
+        return Err(Error::invalid("--forecasts needs --lookahead SECONDS, which says how far they are read"));
+    }
+    let reads_forecasts = asked.or(earlier.and_then(|it| it.reach.reads_forecasts)).filter(|&it| it && looks_ahead);
+    Ok(Reach { reads_forecasts, ..reach })
+}
+
 impl Node {
     /// A schedule whose query stays as it is keeps its reach, whichever release worked that out.
     pub(super) async fn reach(
@@ -121,7 +131,7 @@ impl Node {
                 "it looks back {} s and ahead {} s, which is not proved to be enough. Run `xorcast schedule set --name {name}` \
                  again with its SQL. {advice}",
                 reach.lookback_s,
-                reach.ahead_s()
+                reach.lookahead_s.unwrap_or(0)
             );
             found.push(api::UnprovedSchedule { schedule: name, reason });
         }

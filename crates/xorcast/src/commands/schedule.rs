@@ -57,6 +57,9 @@ pub enum Command {
         /// Have each job read this far beyond its window's close. Its result is final once those windows are whole too
         #[arg(long, value_name = "SECONDS")]
         lookahead: Option<u32>,
+        /// What lies ahead are forecasts, such as the weather's. They are read as they are, and later ones run no window again
+        #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+        forecasts: Option<bool>,
         /// Delete each result this long after its window's close, for good. 0 keeps them for ever [default: 0]
         #[arg(long, value_name = "SECONDS")]
         keep: Option<u64>,
@@ -157,6 +160,7 @@ pub async fn execute(command: Command) -> Result<()> {
             every,
             lookback,
             lookahead,
+            forecasts,
             keep,
             alert,
         } => {
@@ -174,6 +178,7 @@ pub async fn execute(command: Command) -> Result<()> {
                 every_s: every,
                 lookback_s: lookback,
                 lookahead_s: lookahead,
+                forecasts,
                 keep_s: keep,
                 alert: alert.options(),
             };
@@ -246,7 +251,10 @@ pub async fn execute(command: Command) -> Result<()> {
     }
 }
 
-fn announce_ranges(Schedule { tables, lookback_s, lookahead_s, .. }: &Schedule, all: &[Table]) -> Result<()> {
+fn announce_ranges(
+    Schedule { tables, lookback_s, lookahead_s, forecasts, .. }: &Schedule,
+    all: &[Table],
+) -> Result<()> {
     let edge = |name: &str, sign: char, seconds: u32| match seconds {
         0 => format!("{name}()"),
         _ => format!("{name}() {sign} {seconds} s"),
@@ -254,6 +262,9 @@ fn announce_ranges(Schedule { tables, lookback_s, lookahead_s, .. }: &Schedule, 
     let (from, to) = (edge("window_start", '-', *lookback_s), edge("window_end", '+', *lookahead_s));
     tables.iter().try_for_each(|name| match all.iter().any(|it| it.name == *name && it.is_lookup) {
         true => print(format_args!("Each job reads all of {name}")),
+        false if *forecasts && all.iter().all(|it| it.name != *name) => {
+            print(format_args!("Each job reads {name} from {from} until window_end()"))
+        }
         false => print(format_args!("Each job reads {name} from {from} until {to}")),
     })
 }

@@ -1,0 +1,77 @@
+//! Schedules that read forecasts, and results as they were first issued.
+
+use xorcast_book::*;
+
+use crate::commands::*;
+use crate::roll_ups::{load, run, set, withdraw};
+
+fn looking_ahead(reads_forecasts: Option<bool>) -> Command {
+    let mut command = set("ahead", &[TABLE], nth(0), 900, 0);
+    if let Command::Schedules(ScheduleChange::Set { reach, .. }) = &mut command {
+        (reach.lookahead_s, reach.reads_forecasts) = (Some(1_800), reads_forecasts);
+    }
+    command
+}
+
+/// Window 0 is whole, and the next three have a file each that nobody has vouched for.
+fn with_forecasts(reads_forecasts: Option<bool>) -> State {
+    let ahead = (1..=3).map(|index| push(nth(index), file(0, 10 + index as u64)));
+    after(vouched(nth(0), 1).into_iter().chain(ahead).chain([looking_ahead(reads_forecasts)]))
+}
+
+#[test]
+fn forecasts_owe_nothing_and_later_ones_outdate_nothing() {
+    for (reads_forecasts, is_record) in [(None, false), (Some(true), true)] {
+        let mut state = with_forecasts(reads_forecasts);
+        let job = run(&mut state, "ahead", nth(0));
+        assert_eq!((job.is_provisional(), job.pin.tables[TABLE].files), (!is_record, 3));
+        apply(&mut state, [push(nth(1), file(0, 20))]);
+        assert_eq!(pinned(&state, &job.id, TABLE), [1, 11, 12]);
+        assert_eq!([state.since_pin(&job).is_outdated, state.has_other_input(&job)], [!is_record; 2]);
+    }
+}
+
+#[test]
+fn a_withdrawn_forecast_voids_what_was_made_from_it() {
+    let mut state = with_forecasts(Some(true));
+    let job = run(&mut state, "ahead", nth(0));
+    apply(&mut state, [withdraw(nth(3), 13)]);
+    assert_eq!(state.since_pin(&job), SincePin::default());
+    apply(&mut state, [withdraw(nth(2), 12)]);
+    assert!(state.since_pin(&job).is_void && state.has_other_input(&job));
+    let told = state.changes("ahead", Cursor::default(), 10).unwrap().unwrap().changes;
+    assert_eq!(told.last().unwrap().standing, Some(Standing::Void));
+    let again = run(&mut state, "ahead", nth(0));
+    assert_eq!(pinned(&state, &again.id, TABLE), [1, 11]);
+}
+
+#[test]
+fn a_window_keeps_its_forecasts_when_its_schedule_stops_reading_them() {
+    let mut state = with_forecasts(Some(true));
+    run(&mut state, "ahead", nth(0));
+    let range = crate::roll_ups::ranked(&state, "ahead").range(nth(0));
+    apply(&mut state, [set("ahead", &[TABLE], nth(0), 900, 0), push(nth(0), file(0, 2))]);
+    let (windows, schedule, sql) = ([nth(0)].into(), Some("ahead".into()), "q".into());
+    let again = Submission { windows, range, schedule, sql, provisional: true, ..submission("again") };
+    apply(&mut state, [Command::Submit(again)]);
+    assert_eq!(pinned(&state, "again", TABLE), [1, 2, 11, 12]);
+}
+
+#[test]
+fn first_results_are_read_as_they_were_issued_unless_they_are_void() {
+    let mut state = after([vouched(nth(0), 1), vouched(nth(1), 2)].concat().into_iter().chain([load(nth(0))]));
+    let first = [0, 1].map(|index| run(&mut state, "load", nth(index)).revision);
+    apply(&mut state, [push(nth(0), file(0, 3))]);
+    let second = run(&mut state, "load", nth(0)).revision;
+    let read = |state: &State, table: &str| {
+        let (tables, results) = ([table.into()].into(), [(table.into(), vec!["n".into()])].into());
+        let (windows, range, id) = ([].into(), Some(nth(0)..nth(2)), format!(".sql/{:032}", 0));
+        let query = Submission { windows, range, tables, results, provisional: true, ..submission(&id) };
+        let job = job(&mut state.clone(), Command::Submit(query));
+        (job.pin.results[table].read.clone(), job.is_provisional())
+    };
+    assert_eq!(read(&state, "results.load"), (vec![(nth(1), first[1]), (nth(0), second)], true));
+    assert_eq!(read(&state, "first.load"), (vec![(nth(1), first[1]), (nth(0), first[0])], false));
+    apply(&mut state, [withdraw(nth(0), 1)]);
+    assert!(read(&state, "first.load").1);
+}
