@@ -18,6 +18,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 
+import psycopg
 import requests
 
 # The ports below are then free, and nothing leaves this machine.
@@ -46,7 +47,7 @@ SQL = {
     "overload": "SELECT feeder, kw AS peak_kw FROM results.forecast WHERE kw > 10",
     "weather": f"CREATE TABLE weather (ts TIMESTAMP, temp INTEGER) WITH (window_seconds = {WINDOW_S})",
     "ratings": "CREATE TABLE ratings (feeder VARCHAR, kw INTEGER) WITH (lookup = true)",
-    "outlook": "SELECT feeder, max(l.kw) AS peak, min(l.kw) AS least, max(r.kw) AS rating, max(temp) AS temp"
+    "outlook": "SELECT feeder, max(l.kw) AS peak, max(CAST(l.kw = 3 AS INTEGER)) AS has_had_3, max(r.kw) AS rating, max(temp) AS temp"
     " FROM results.load l JOIN ratings r USING (feeder), weather WHERE ts = window_end() GROUP BY 1",
     "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
 }
@@ -459,23 +460,35 @@ class Warnings(unittest.TestCase):
 
         eventually(
             lambda: all(
-                has_rows(it, *(f"{key},777,2,400,21" for key in FEEDERS))
+                has_rows(it, *(f"{key},777,0,400,21" for key in FEEDERS))
                 for it in boxes
             )
+        )
+        self.assertEqual(
+            xorcast("sql", "SELECT max(peak) FROM live.outlook").split()[-1], "777"
         )
         xorcast(
             "schedule result --name outlook --output out.csv --provisional --wait 60"
         )
-        self.assertIn(f"{own},777,2,400,21\n", (ROOT / "out.csv").read_text())
+        self.assertIn(f"{own},777,0,400,21\n", (ROOT / "out.csv").read_text())
         xorcast(f"cluster fault isolate {FEEDERS[own] // 3}")
         self.addCleanup(xorcast, f"cluster fault rejoin {FEEDERS[own] // 3}")
-        loads[own] = [0, 1]
+        loads[own] = [1, 2]
         eventually(lambda: has_rows(boxes[0], f"{own},777,1,400,21"))
         loads[own] = OVER
         for fault in ["kill", "restart"]:
             for box in boxes:
                 xorcast(f"cluster fault {fault} {box}")
         eventually(lambda: has_rows(boxes[1], f"{own},777,1,400,21"))
+        host, port = node(FEEDERS[own])["postgres"].split(":")
+        token = (ROOT / "c/admin.token").read_text().strip()
+        with psycopg.connect(
+            host=host, port=port, user="anna", password=token, dbname="xorcast"
+        ) as connection:
+            query = "SELECT feeder, peak + kw, provisional FROM live.outlook JOIN ratings USING (feeder) WHERE kw > %s"
+            self.assertEqual(
+                connection.execute(query, [0]).fetchall(), [(own, 1177, True)]
+            )
         until_firing(own)
 
     def test_bad_options_are_refused(self) -> None:

@@ -12,12 +12,14 @@ pub const RESULTS_PREFIX: &str = "results.";
 pub const LATEST_PREFIX: &str = "latest.";
 /// The same with each window's first result.
 pub const FIRST_PREFIX: &str = "first.";
+/// The same with only its newest live result. The log never hears of it.
+pub const LIVE_PREFIX: &str = "live.";
 /// The last column of each, unless the results have one of that name.
 pub const SHARE_COLUMN: &str = "missing_share";
 
 /// The schedule whose results this table has, if it is such a table.
 pub fn schedule_behind(table: &str) -> Option<&str> {
-    [RESULTS_PREFIX, LATEST_PREFIX, FIRST_PREFIX].into_iter().find_map(|prefix| table.strip_prefix(prefix))
+    [RESULTS_PREFIX, LATEST_PREFIX, FIRST_PREFIX, LIVE_PREFIX].into_iter().find_map(|prefix| table.strip_prefix(prefix))
 }
 
 /// The output of a schedule for one window.

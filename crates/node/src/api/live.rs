@@ -3,6 +3,9 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+/// Refuses a query of `live.NAME` that cannot go to `/v1/sql` by itself.
+pub const NO_LIVE_JOB: &str = "a query of live results runs on one box: it cannot be large, a job, or REPEATABLE READ";
+
 /// Asks for a schedule's newest figures, which are not committed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -10,7 +10,7 @@ use xorcast_archive::{keep_rows, place_of};
 use xorcast_catalog::{
     Bundled, PAGE_ITEMS_MAX, RankedSchedule, results_definition, schedule_behind, scheduled_id, window_after,
 };
-use xorcast_live::{Due, Figures, Label, Page, PageId, progress};
+use xorcast_live::{Briefing, Due, Figures, Label, Page, PageId, progress};
 use xorcast_model::engine::{OutputFormat, Plan, Query, QueryTable, Resources, ResultFile, RowNote, Source};
 use xorcast_model::{Blob, OwnWindow, Window};
 use xorcast_net::Class;
@@ -25,7 +25,7 @@ const RUN_TIME_MAX: Duration = Duration::from_secs(30);
 const TEXT_BYTES_MAX: usize = 64 << 20;
 
 /// By column, the values of which an island has readings.
-type Keys = BTreeMap<String, BTreeSet<String>>;
+pub(super) type Keys = BTreeMap<String, BTreeSet<String>>;
 
 impl Node {
     pub(super) async fn run_chained(
@@ -47,17 +47,38 @@ impl Node {
         let own = Some(OwnWindow::Between(window..window_after(window, schedule.window_s.into())));
         let query = Query {
             sql: schedule.sql.clone(),
-            tables: tables.clone(),
+            tables,
             now_unix_ms: *now_unix_ms,
             window: own,
             format: OutputFormat::Csv,
         };
+        let keys = if label.is_of_island { keys_in_reach(setting, behind) } else { Keys::new() };
+        let (answer, conflicting_rows) = self.run_over(briefing, query, inputs, keys.into()).await?;
+        label.conflicting_rows += conflicting_rows;
+        let (coverage, mut due) = (schedule.coverage.clone(), Due::default());
+        due.progress = progress(now_unix_ms - window.start_unix_s * 1000, schedule.window_s, &[].into(), &[].into());
+        let compose = move || {
+            let frame = |piece: &Blob| Ok(zstd::bulk::compress(&piece.read_all()?, 1)?.into());
+            let frames = answer.iter().map(frame).collect::<Result<Vec<_>>>()?;
+            Ok(Figures::new(label, &frames, coverage.as_ref(), None, &mut due)?)
+        };
+        self.cpu.heavy(compose).await
+    }
+
+    /// Gives the output, and the conflicting rows. Of the history it reads only these `keys`.
+    pub(super) async fn run_over(
+        &self,
+        briefing: &Briefing,
+        query: Query,
+        inputs: Inputs,
+        keys: Arc<Keys>,
+    ) -> Result<(Vec<Blob>, u64)> {
+        let tables = query.tables.clone();
         let (plan, cancel, resources) =
             (self.plan(query).await?, CancelOnDrop(Arc::default()), &self.query_room.resources);
         let resources =
             Resources { scratch: resources.scratch.for_job(), abandoned: cancel.0.clone(), ..resources.clone() };
 
-        let keys = Arc::new(if label.is_of_island { keys_in_reach(setting, behind) } else { Keys::new() });
         let (mut chunks, mut results, mut text_bytes) = (BTreeMap::<Source, Vec<Blob>>::new(), Vec::new(), 0);
         for table in tables {
             let own = chunks.entry(Source::Table(table.name.clone())).or_default();
@@ -101,9 +122,6 @@ impl Node {
             results.push((reading, files));
         }
 
-        let elapsed_ms = now_unix_ms - window.start_unix_s * 1000;
-        let (coverage, mut due) = (schedule.coverage.clone(), Due::default());
-        due.progress = progress(elapsed_ms, schedule.window_s, &[].into(), &[].into());
         let run = self.cpu.heavy(move || {
             for (reading, files) in results {
                 let mut keep = keeper(chunks.entry(Source::Table(reading.table.name.clone())).or_default(), &resources);
@@ -113,10 +131,8 @@ impl Node {
                 reading.read(plain.collect(), &*plan, &resources.abandoned, &mut keep)?;
             }
             let mut answer = Vec::new();
-            label.conflicting_rows += run_alone(&*plan, chunks, &resources, &mut keeper(&mut answer, &resources))?;
-            let frame = |piece: &Blob| Ok(zstd::bulk::compress(&piece.read_all()?, 1)?.into());
-            let frames = answer.iter().map(frame).collect::<Result<Vec<_>>>()?;
-            Ok(Figures::new(label, &frames, coverage.as_ref(), None, &mut due)?)
+            let conflicting_rows = run_alone(&*plan, chunks, &resources, &mut keeper(&mut answer, &resources))?;
+            Ok((answer, conflicting_rows))
         });
         timeout(RUN_TIME_MAX, run).await.map_err(|_| Error::invalid("it takes too long for one box"))?
     }

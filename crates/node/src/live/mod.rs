@@ -3,6 +3,7 @@
 mod chain;
 mod chain_run;
 mod sheet;
+mod sql;
 pub(crate) mod unconfirmed;
 
 use std::io::Read;

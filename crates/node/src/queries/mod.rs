@@ -12,7 +12,8 @@ use xorcast_catalog::{
     Bundle, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RankedSchedule, Refusal, Rule, Stamp, Submission,
 };
 use xorcast_model::engine::{
-    Column, FIRST_PREFIX, LATEST_PREFIX, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX, STAGE_SEMANTICS,
+    Column, FIRST_PREFIX, LATEST_PREFIX, LIVE_PREFIX, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX,
+    STAGE_SEMANTICS,
 };
 use xorcast_model::{Digest, JobError, wire};
 use xorcast_schedule::ResultColumns;
@@ -77,6 +78,8 @@ struct Study {
     results: ResultColumns,
     /// By table of results.
     result_window_s: BTreeMap<String, u32>,
+    /// It reads live results.
+    is_live: bool,
 }
 
 impl Node {
@@ -94,6 +97,11 @@ impl Node {
     pub async fn answer(&self, who: &str, request: api::Sql) -> Result<Answer> {
         let study = self.study(&request.sql, request.format).await?;
         let (is_small, only_if_small) = (study.planning_bytes <= PLANNING_HERE_BYTES_MAX, request.only_if_small);
+        if study.is_live && is_small {
+            let Study { outline, tables, now_unix_ms, .. } = study;
+            let query = Query { tables, now_unix_ms, format: request.format, ..Query::default() };
+            return self.answer_live(&request, outline, query).await;
+        }
         let mut prepared = self.prepare(who, study, request, Following::Attached).await?;
         if is_small && let Some(answer) = self.answer_if_small(&mut prepared).await? {
             return Ok(answer);
@@ -204,6 +212,9 @@ impl Node {
         sql: &str,
         format: OutputFormat,
     ) -> Result<(Query, ResultColumns, Vec<RankedSchedule>)> {
+        if let Some((query, results)) = self.query_of_live(sql, format).await? {
+            return Ok((query, results, Vec::new()));
+        }
         let (tables, schedules) = self.catalog.definitions(self.deadline()).await?;
         let mut query = self.query_over(tables, sql, format).await?;
         let prefixes = &PREFIXES[..if self.catalog.rules().has(xorcast_catalog::Rule::FirstResults) { 3 } else { 2 }];
@@ -257,8 +268,10 @@ impl Node {
         // Its SQL chooses its windows, so it cannot ask for them.
         query.window = None;
         let (outline, planning_bytes) = self.try_out(Outlining { query, all_tables }).await?;
+        let is_live = results.keys().any(|it| it.starts_with(LIVE_PREFIX));
         results.retain(|table, _| outline.tables.contains(table));
         Ok(Study {
+            is_live,
             outline,
             planning_bytes,
             tables,
@@ -314,6 +327,9 @@ impl Node {
     }
 
     async fn prepare(&self, who: &str, study: Study, request: api::Sql, following: Following) -> Result<Prepared> {
+        if study.is_live {
+            return Err(Error::invalid(api::NO_LIVE_JOB));
+        }
         // The job's `now()` must be the one that chose its windows.
         let by = Stamp { who: who.to_owned(), unix_ms: study.now_unix_ms };
         let (s, deadline_ms) = (self.policy.faults_max.into(), DEFAULT_DEADLINE.as_millis() as u64);

@@ -98,7 +98,12 @@ impl Node {
         unless_invalid(self.columns_of_sql(of, all, &self.query("", of.schedule.format).await?).await)
     }
 
-    async fn columns_of_sql(&self, of: &RankedSchedule, all: &[RankedSchedule], tables: &Query) -> Result<Vec<String>> {
+    pub(crate) async fn columns_of_sql(
+        &self,
+        of: &RankedSchedule,
+        all: &[RankedSchedule],
+        tables: &Query,
+    ) -> Result<Vec<String>> {
         let mut results = of.reach.results.clone();
         for (table, kept) in &mut results {
             if let Some(below) = all.iter().find(|it| schedule_behind(table) == Some(&it.name)) {

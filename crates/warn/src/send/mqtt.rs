@@ -18,8 +18,8 @@ use crate::{Figures, Notice, Receiver, Subject, Topic, View};
 
 const NOT_IN_TOPICS: &AsciiSet = &CONTROLS.add(b'/').add(b'+').add(b'#').add(b'%');
 const PACKET_BYTES_MAX: usize = 4 << 20;
-/// Mosquitto takes twenty unanswered ones.
-const MESSAGES_AT_ONCE: usize = 20;
+/// As many as the library leaves unanswered.
+const MESSAGES_AT_ONCE: usize = 100;
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +40,8 @@ struct Message {
 pub(super) async fn visit(receiver: &Receiver, url: &Url, view: impl Future<Output = Result<View>>) -> Result<()> {
     let prefix = prefix(url);
     let (client, mut events) = AsyncClient::new(options(receiver, url, &prefix), MESSAGES_AT_ONCE);
+    events.network_options.set_tcp_nodelay(true);
+    while !matches!(next(&mut events).await?, Event::Incoming(Packet::ConnAck(_))) {}
     client.subscribe(format!("{prefix}/#"), QoS::AtMostOnce).await?;
     let (heartbeat, mut held, mut bytes) =
         (serde_json::to_vec(&serde_json::json!({"time": Utc::now()}))?, Vec::new(), 0);

@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures::FutureExt;
 use tokio::time::timeout;
 use xorcast_model::Window;
-use xorcast_node::api::{Sql, StartedQuery};
+use xorcast_node::api::{NO_LIVE_JOB, Sql, StartedQuery};
 use xorcast_node::{Error, ErrorKind, describe_conflicts};
 
 use super::ClusterArg;
@@ -60,6 +60,12 @@ pub async fn sql(args: Args) -> Result<()> {
             return tokio::task::spawn_blocking(move || show(&path)).await?;
         }
         has_ended = false;
+        if started.clone().await.is_err_and(|it| it.message.ends_with(NO_LIVE_JOB)) {
+            let answer = client.query(&request).await?;
+            answer.notices.iter().for_each(|notice| _ = writeln!(io::stderr(), "xorcast: {notice}"));
+            std::fs::write(&path, answer.file)?;
+            return tokio::task::spawn_blocking(move || show(&path)).await?;
+        }
         let StartedQuery { job, mut notices } = started.clone().await?;
         let job = client.wait(job).await?;
         has_ended = true;
