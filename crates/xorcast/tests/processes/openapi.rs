@@ -98,7 +98,7 @@ async fn the_description_matches_the_router_and_its_answers() {
         "windows" => json!([WINDOW]),
         "window" => json!(WINDOW),
         "files" => json!([]),
-        "file" => json!("a.csv"),
+        "file" if !path.ends_with("/declare-lost") => json!("a.csv"),
         "text" => json!("none"),
         _ => Value::Null,
     };
