@@ -56,6 +56,10 @@ pub trait SpoolDisk: Send + Sync {
     fn was_renamed_in(&self, path: &Path) -> bool;
     /// Resolves when something may have come into a listed folder since the call. It need not notice everything.
     fn arrival(&self) -> BoxFuture<'static, ()>;
+    /// Resolves once any name in a listed folder may have come or gone since the call: at once, if the system might not tell.
+    fn stir(&self) -> BoxFuture<'static, ()> {
+        Box::pin(std::future::ready(()))
+    }
     fn open(&self, path: &Path) -> io::Result<Box<dyn Read + Send>>;
     /// Makes the folder of `to` if need be. It is not synced.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
@@ -130,6 +134,10 @@ impl SpoolDisk for RealDisk {
 
     fn arrival(&self) -> BoxFuture<'static, ()> {
         self.renames.as_ref().map_or_else(|| Box::pin(std::future::pending()) as _, Renames::arrival)
+    }
+
+    fn stir(&self) -> BoxFuture<'static, ()> {
+        self.renames.as_ref().map_or_else(|| Box::pin(std::future::ready(())) as _, Renames::stir)
     }
 
     fn open(&self, path: &Path) -> io::Result<Box<dyn Read + Send>> {

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join};
+use futures::future::{BoxFuture, join, select};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Position, Refusal, Rule, input, was_recovered_between};
 use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::engine::TableInfo;
@@ -18,7 +18,7 @@ use xorcast_model::{Moment, Window};
 
 use crate::fast_clocks::{Dated, FastClocks};
 use crate::folder::{Entry, Folder};
-use crate::pace::{EAGER_POLL, IDLE_POLL, REST_PER_FILE, RETRY_DELAY_MIN, retry_delay};
+use crate::pace::{EAGER_POLL, IDLE_POLL, REST_PER_FILE, RETRY_DELAY_MIN, STILL_POLL, next_look, retry_delay};
 use crate::queue::{Kind, Queue};
 use crate::readiness::{Readiness, Verdict};
 use crate::sources::Sources;
@@ -121,16 +121,20 @@ impl Feed {
             if self.ingester.catalog.epoch() > self.epoch {
                 return Err(Error::unavailable(RECOVERED));
             }
-            let arrival = self.folder.disk.arrival();
+            let (arrival, stir) = (self.folder.disk.arrival(), self.folder.disk.stir());
+            let mut asked = self.status.asked.subscribe();
             if self.status.was_asked_about(&self.name) {
                 self.catch_up().await?;
                 self.sources.tell_again();
             }
             let (now_unix_ms, looked) = (self.ingester.host.grid_unix_ms().await?, self.look().await);
             let rest = sleep(REST_PER_FILE * looked.as_ref().map_or(0, |&files| files as u32));
+            let is_empty = looked.as_ref().is_ok_and(|&files| files == 0) && self.takes.is_empty();
             let error = looked.err().or_else(|| self.trouble());
             self.status.note(&self.name, error.as_ref());
-            let mut next_look = pin!(join(rest, timeout(self.poll_delay(now_unix_ms), arrival)));
+            let delays = self.poll_delays(now_unix_ms, is_empty && error.is_none() && self.sources.are_settled());
+            let stir = async { _ = select(stir, pin!(asked.changed())).await };
+            let mut next_look = pin!(join(rest, next_look(arrival, stir, delays)));
             loop {
                 self.start_takes(now_unix_ms / 1000);
                 tokio::select! { biased;
@@ -304,12 +308,13 @@ impl Feed {
         Ok(())
     }
 
-    fn poll_delay(&self, now_unix_ms: i64) -> Duration {
+    /// If anything has stirred, and if not.
+    fn poll_delays(&self, now_unix_ms: i64, is_still: bool) -> (Duration, Duration) {
         let window_s = self.table.window_s;
         let Moment { closed, until_close_ms, .. } = Moment::new(now_unix_ms, window_s);
-        if closed > self.last_receipt && closed.is_closing(now_unix_ms, window_s) {
-            return EAGER_POLL;
-        }
-        IDLE_POLL.min(Duration::from_millis(until_close_ms as u64))
+        let until_close = Duration::from_millis(until_close_ms as u64);
+        let is_eager = closed > self.last_receipt && closed.is_closing(now_unix_ms, window_s);
+        let poll = if is_eager { EAGER_POLL } else { IDLE_POLL.min(until_close) };
+        (poll, if is_still { STILL_POLL.min(until_close).max(poll) } else { poll })
     }
 }

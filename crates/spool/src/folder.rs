@@ -23,7 +23,7 @@ use xorcast_model::Blob;
 use crate::disk::{FileKind, FileStatus, SpoolDisk};
 use crate::take_receipt::is_receipt;
 
-const TAKING: &str = ".taking";
+pub(crate) const TAKING: &str = ".taking";
 const REFUSED: &str = "refused";
 const DRAFT_ENDINGS: [&str; 6] = [".tmp", ".part", ".partial", ".filepart", ".crdownload", "~"];
 /// The folders of one `mkdir -p` are made within this time.

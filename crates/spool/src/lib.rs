@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use xorcast_ingest::{Error, Ingester, unread_columns_advice};
 use xorcast_model::engine::FileNotes;
@@ -43,6 +43,7 @@ pub struct Status {
     errors: Mutex<BTreeMap<String, String>>,
     /// The leader has asked whether these exist, so their feeds must look their tables up and report again.
     asked_about: Mutex<BTreeSet<String>>,
+    asked: watch::Sender<()>,
     /// The columns of its files that their table does not have, since the box started or the table last changed.
     unread_columns: Mutex<BTreeMap<String, BTreeSet<String>>>,
     /// The warning of its last file with a title that may be a row, since the box started.
@@ -92,6 +93,11 @@ impl Status {
         }
     }
 
+    fn note_asked_about(&self, folders: &[String]) {
+        self.asked_about.lock().extend(folders.iter().cloned());
+        self.asked.send_replace(());
+    }
+
     fn was_asked_about(&self, folder: &str) -> bool {
         self.asked_about.lock().remove(folder)
     }
@@ -118,7 +124,7 @@ impl Spool {
     async fn watch(&self) {
         let mut feeds = BTreeMap::new();
         loop {
-            let arrival = self.disk.arrival();
+            let (arrival, stir) = (self.disk.arrival(), self.disk.stir());
             let names = self.table_folders().unwrap_or_default();
             feeds.retain(|name, task: &mut AbortOnDropHandle<()>| names.contains(name) && !task.is_finished());
             self.status.errors.lock().retain(|name, _| names.contains(name));
@@ -130,7 +136,7 @@ impl Spool {
                     AbortOnDropHandle::new(tokio::spawn(async { _ = feed.await }))
                 });
             }
-            _ = timeout(pace::IDLE_POLL, arrival).await;
+            pace::next_look(arrival, stir, (pace::IDLE_POLL, pace::STILL_POLL)).await;
         }
     }
 

@@ -40,7 +40,9 @@ pub(crate) async fn run(spool: Spool) {
             let has_folder = spool.table_folders().map_or(true, |names| {
                 // As in SQL, a table's name may be given in any letter case.
                 let own: Vec<_> = names.into_iter().filter(|it| *it == table || it.to_lowercase() == table).collect();
-                spool.status.asked_about.lock().extend(own.iter().filter(|_| service == HAS_FOLDER).cloned());
+                if service == HAS_FOLDER {
+                    spool.status.note_asked_about(&own);
+                }
                 !own.is_empty()
             });
             let catalog = spool.ingester.catalog.clone();

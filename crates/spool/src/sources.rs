@@ -45,6 +45,11 @@ impl Sources {
         self.told = None;
     }
 
+    /// Whether only a change in the folders can change which of them are sources.
+    pub fn are_settled(&self) -> bool {
+        self.told.as_ref().is_some_and(|it| it.announcement.is_none())
+    }
+
     /// The log has heard of every folder in the scan. `on_told` is called if it had to be told.
     pub async fn scan(&mut self, folder: &Folder, on_told: impl Fn()) -> Result<Scan> {
         loop {
