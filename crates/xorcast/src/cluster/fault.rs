@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use xorcast_net::EmulatorControl;
 
-use super::Cluster;
 use super::process::{Process, kill_all};
+use super::{Cluster, GridArgs};
 use crate::exit::bad_input;
 
 const REJOIN_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -102,6 +102,20 @@ impl Cluster {
                 })
             }
         }
+    }
+
+    /// Only the emulators remember these.
+    pub(super) async fn impair_segments(&self, grid: &GridArgs) -> Result<()> {
+        let control = EmulatorControl::new(&self.config.network);
+        for segment in self.state.emulators.iter().map(|it| it.segment) {
+            if grid.block_multicast {
+                control.set_multicast_blocked(segment, true).await?;
+            }
+            if let Some(ms) = grid.segment_delay_ms {
+                control.set_delay_ms(segment, ms).await?;
+            }
+        }
+        Ok(())
     }
 
     fn kill(&mut self, positions: &[usize]) -> Result<()> {

@@ -85,7 +85,7 @@ impl Cluster {
         }
         let mut cluster = Self { dir, config, state, lifetime, _lock };
         cluster.down()?;
-        match cluster.start(only_segments).await {
+        match cluster.start(grid, only_segments).await {
             Ok(()) => Ok(cluster),
             // The operator's remedy needs the boxes.
             Err(error) => match cluster.log_obstacle(|_| true).await {
@@ -132,7 +132,7 @@ impl Cluster {
         Ok(self.airtime().await?.into_iter().sum())
     }
 
-    async fn start(&mut self, only_segments: &[u16]) -> Result<()> {
+    async fn start(&mut self, grid: &GridArgs, only_segments: &[u16]) -> Result<()> {
         let is_here = |segment: SegmentId| only_segments.is_empty() || only_segments.contains(&segment.0);
         let earlier = std::mem::take(&mut self.state.nodes);
         for config in self.config.network.boxes.iter().filter(|config| is_here(config.segment)) {
@@ -150,6 +150,7 @@ impl Cluster {
             let process = Process::spawn(configure, &self.log_path(&emulator_name(segment)), self.lifetime)?;
             self.state.emulators.push(EmulatorState { segment, process });
         }
+        self.impair_segments(grid).await?;
         self.start_nodes(&(0..self.state.nodes.len()).collect::<Vec<_>>())?;
         tokio::select! {
             ready = self.wait_until_ready() => ready?,

@@ -41,6 +41,12 @@ pub struct GridArgs {
     /// The round trip between segments, up to 500 [default: 0]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=ROUND_TRIP_MS_MAX))]
     pub delay_ms: Option<u16>,
+    /// The time that a frame takes to cross its own segment, until the cluster stops [default: 0]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=ROUND_TRIP_MS_MAX / 2))]
+    pub segment_delay_ms: Option<u16>,
+    /// The segments carry no multicast, as on LTE, until the cluster stops
+    #[arg(long)]
+    pub block_multicast: bool,
     /// The time that each fsync takes, or a range to draw it from [default: the disk's own]
     #[arg(long, value_name = "MIN[-MAX]", value_parser = parse_fsync_ms)]
     pub fsync_ms: Option<(u16, u16)>,

@@ -109,6 +109,9 @@ pub async fn execute(command: Command) -> Result<()> {
 }
 
 fn init(InitArgs { cluster, hosts, inventory, grid }: InitArgs) -> Result<()> {
+    if grid.block_multicast || grid.segment_delay_ms.is_some() {
+        return Err(bad_input("give --block-multicast and --segment-delay-ms to `xorcast cluster up` or `bench`"));
+    }
     let (dir, _lock) = cluster::lock(&cluster.dir)?;
     if dir.join(CONFIG_FILE).exists() {
         return Err(bad_input(format!("{} already holds a cluster", dir.display())));
