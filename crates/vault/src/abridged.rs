@@ -4,6 +4,7 @@
 //! anything else, so nothing that is stored depends on it. One that is out of step is sent its pack, and the roster starts again.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,10 +12,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use xorcast_model::engine::{Engine, Roster};
 use xorcast_model::{NodeId, Object};
-use xorcast_net::Incarnation;
+use xorcast_net::{Incarnation, Urgency};
 
 use crate::Vault;
 use crate::put::Content;
@@ -23,6 +24,8 @@ use crate::put::Content;
 const AGE_MAX: Duration = Duration::from_secs(4 * 3600);
 /// Each receiver that may have missed a multicast may cost a pack of its own next time.
 const SILENT_SHARE_MAX: usize = 4;
+/// On a faster link, objects that went one after another would wait longer for disks than they save in air.
+const TURN_BITS_PER_SECOND_MAX: u64 = 50_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Step {
@@ -52,8 +55,10 @@ struct Own {
 #[derive(Default)]
 pub struct Rosters {
     engine: OnceLock<Arc<dyn Engine>>,
-    /// Locked while an abridged object is on its way, since receivers need them in order. Others then go whole.
+    /// Locked while an abridged object is on its way, since receivers need them in order.
     own: Arc<tokio::sync::Mutex<Option<Own>>>,
+    /// Cloned by each put without a deadline that has the lock, or waits for it.
+    backlog: Arc<()>,
     by_origin: Mutex<BTreeMap<NodeId, Kept>>,
 }
 
@@ -78,6 +83,7 @@ impl Rosters {
 pub struct Turn {
     place: OwnedMutexGuard<Option<Own>>,
     own: Own,
+    _backlog: Option<Arc<()>>,
     /// Until it is multicast.
     pub abridged: Option<Abridged>,
     pub is_anyone_out_of_step: bool,
@@ -98,10 +104,23 @@ impl Vault {
         _ = self.0.rosters.engine.set(engine);
     }
 
+    /// An object that overtook the last would go whole, so a backlog would feed itself. They share the air either way, so
+    /// waiting costs nothing, unless the last is stuck or yields to other traffic.
+    fn patience_for_turn(&self, content: &Content, is_backlog: bool) -> Duration {
+        let link = &self.0.link;
+        let share = link.grid().segment_of(link.id()).and_then(|it| link.share_bits_per_second(it));
+        let is_thin = share.is_some_and(|it| it <= TURN_BITS_PER_SECOND_MAX);
+        let may_wait = is_thin && (is_backlog || Arc::strong_count(&self.0.rosters.backlog) == 1);
+        let bytes = self.0.sending_bytes.load(Relaxed) + content.manifest.bytes();
+        if may_wait { self.queueing_time_max(bytes) } else { Duration::ZERO }
+    }
+
     /// For a multicast to those of `targets` that are near.
     pub(crate) async fn abridge(&self, content: &Arc<Content>, definition: String, targets: &[NodeId]) -> Option<Turn> {
         let (link, is_near) = (&self.0.link, self.is_near());
-        let mut place = self.0.rosters.own.clone().try_lock_owned().ok()?;
+        let backlog = (Urgency::current() == Urgency::Background).then(|| self.0.rosters.backlog.clone());
+        let patience = self.patience_for_turn(content, backlog.is_some());
+        let mut place = timeout(patience, self.0.rosters.own.clone().lock_owned()).await.ok()?;
         let receivers = targets.iter().filter(|&&node| node != link.id() && is_near(node));
         let receivers = BTreeMap::from_iter(receivers.map(|&node| (node, link.incarnation(node))));
         let is_known = |own: &Own| receivers.iter().all(|(node, run)| own.receivers.get(node) == Some(run));
@@ -120,6 +139,6 @@ impl Vault {
         };
         let abridged = Some(Abridged { from: own.kept.step, bytes });
         own.kept.step.objects += 1;
-        Some(Turn { place, own: Own { receivers, ..own }, abridged, is_anyone_out_of_step: false })
+        Some(Turn { place, own: Own { receivers, ..own }, _backlog: backlog, abridged, is_anyone_out_of_step: false })
     }
 }

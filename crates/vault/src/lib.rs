@@ -257,6 +257,13 @@ impl Vault {
         link.airtime(link.grid().segment_of(link.id()), bytes)
     }
 
+    /// Twice the time for a backlog of this box, if all boxes of its segment are as busy.
+    fn queueing_time_max(&self, bytes: u64) -> Duration {
+        let is_near = self.is_near();
+        let senders = self.0.link.grid().nodes().filter(|&node| is_near(node)).count();
+        self.airtime(bytes) * 2 * senders as u32
+    }
+
     fn unavailable(&self, what: String, boxes: impl IntoIterator<Item = (NodeId, keeper::Refusal)>) -> VaultError {
         let grid = self.0.link.grid();
         let boxes: Vec<_> = boxes.into_iter().sorted_by_key(|&(node, refusal)| (refusal, node)).dedup().collect();

@@ -234,11 +234,8 @@ impl<'a> Spread<'a> {
         (self.progressed - self.started).saturating_sub(self.first_answer_time).clamp(URGENT_GRACE_MIN, GRACE_MIN)
     }
 
-    /// Twice the time for this box's backlog, if all boxes of its segment are as busy.
     fn queueing_time_max(&self) -> Duration {
-        let is_near = self.vault.is_near();
-        let senders = self.vault.0.link.grid().nodes().filter(|&node| is_near(node)).count();
-        self.vault.airtime(self.backlog_bytes) * 2 * senders as u32
+        self.vault.queueing_time_max(self.backlog_bytes)
     }
 
     /// How long to wait for lagging boxes that no others can stand in for.

@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::future::join_all;
 use xorcast_model::engine::{Engine, EngineError, Plan, Query, Result, Roster, Sink, TableInfo};
-use xorcast_model::{Object, Window, wire};
-use xorcast_net::Class;
+use xorcast_model::{Grid, Object, Window, wire};
+use xorcast_net::sim::Network;
+use xorcast_net::{Class, Urgency};
 
 use crate::cluster::{Cluster, chunks, id, keepers, settle, times};
 
@@ -58,7 +59,11 @@ impl Roster for Rosters {
 }
 
 async fn start() -> (Cluster, Vec<Rosters>) {
-    let cluster = Cluster::start(1, BOXES as u16, 12, 5).await;
+    start_at(200_000_000).await
+}
+
+async fn start_at(bits_per_second: u64) -> (Cluster, Vec<Rosters>) {
+    let cluster = Cluster::on(Network::with_rate(Grid::uniform(1, BOXES as u16), 0, bits_per_second), 12, 5, 0).await;
     let engines = Vec::from_iter((0..BOXES).map(|_| Rosters::default()));
     cluster.vaults.iter().zip(&engines).for_each(|(vault, engine)| vault.abridge_with(Arc::new(engine.clone())));
     (cluster, engines)
@@ -126,4 +131,30 @@ async fn objects_that_overtake_each_other_survive_s_losses() {
     for (minute, object) in (0..).zip(&objects) {
         assert_eq!(cluster.read(BOXES - 1, object).await, file(minute));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_that_overlap_on_a_thin_link_all_leave_names_out() {
+    for (bits_per_second, urgency) in [(1_000_000, Urgency::Due), (20_000_000, Urgency::Background)] {
+        let (cluster, _) = start_at(bits_per_second).await;
+        put(&cluster, 0).await;
+        let before = cluster.airtime(0)[Class::Ingest];
+        let objects = urgency.scope(join_all((1..5).map(|minute| put(&cluster, minute)))).await;
+        let airtime = times(cluster.airtime(0)[Class::Ingest] - before, objects.iter().map(|it| it.bytes).sum());
+        assert!(airtime < 0.6, "{airtime} at {bits_per_second}");
+        for (minute, object) in (1..).zip(&objects) {
+            assert_eq!(cluster.read(BOXES - 1, object).await, file(minute));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_live_file_does_not_wait_for_a_backlog() {
+    let (cluster, _) = start_at(5_000_000).await;
+    let backlog = Urgency::Background.scope(join_all((0..8).map(|minute| put(&cluster, minute))));
+    let live = async {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        put(&cluster, 8).await
+    };
+    assert!(tokio::select! { _ = backlog => false, _ = live => true });
 }
