@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 
+use crate::pool::ThreadPool;
 use crate::precedence;
 use crate::processor::{Priority, Processor};
 
@@ -33,12 +34,12 @@ pub(crate) enum Lane {
 
 enum Kind {
     Threads {
-        brief: rayon::ThreadPool,
-        heavy: rayon::ThreadPool,
+        brief: ThreadPool,
+        heavy: ThreadPool,
         /// For the background, for intake and for decoding. Each is started when it is first used.
-        others: Box<[OnceLock<rayon::ThreadPool>; 3]>,
+        others: Box<[OnceLock<ThreadPool>; 3]>,
         /// Likewise. The second is for the background.
-        planning: Box<[OnceLock<rayon::ThreadPool>; 2]>,
+        planning: Box<[OnceLock<ThreadPool>; 2]>,
     },
     /// The costs are of brief work and of heavy.
     Simulated { threads: usize, costs_us: [AtomicU64; 2] },
@@ -100,7 +101,7 @@ impl Cpu {
 
     pub fn threads(&self) -> usize {
         match &*self.kind {
-            Kind::Threads { heavy, .. } => heavy.current_num_threads(),
+            Kind::Threads { heavy, .. } => heavy.threads,
             Kind::Simulated { threads, .. } => *threads,
         }
     }
@@ -155,7 +156,7 @@ impl Cpu {
                     (Work::Heavy, Lane::Background) => background.get_or_init(start("background", BACKGROUND_NICENESS)),
                 };
                 let (done, result) = oneshot::channel();
-                threads.spawn_fifo(move || {
+                threads.spawn(move || {
                     let _vigil = (kind != Work::Brief).then(precedence::Vigil::keep);
                     if !done.is_closed() {
                         drop(done.send(catch_unwind(AssertUnwindSafe(work))));
@@ -167,14 +168,8 @@ impl Cpu {
     }
 }
 
-fn pool(name: &'static str, threads: usize, niceness: i32) -> rayon::ThreadPool {
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(threads)
-        .stack_size(STACK_BYTES)
-        .thread_name(move |_| name.to_owned())
-        .start_handler(move |_| precedence::enrol(niceness))
-        .build()
-        .expect("threads can be started")
+fn pool(name: &'static str, threads: usize, niceness: i32) -> ThreadPool {
+    ThreadPool::start(name, threads, move || precedence::enrol(niceness))
 }
 
 #[cfg(test)]

@@ -13,6 +13,7 @@ mod object;
 mod outcome;
 mod own_window;
 mod parts;
+mod pool;
 pub mod postgres;
 pub mod precedence;
 pub mod processor;
