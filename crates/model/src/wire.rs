@@ -12,6 +12,8 @@ const INFLATED_BYTES_MAX: u64 = 256 << 20;
 /// A block of four bytes can stand for 128 KiB. A frame that states more is not given the memory.
 const RATIO_MAX: u64 = 1 << 15;
 const LEVEL: i32 = 1;
+/// A context grows with its largest input, to half a megabyte, and each thread would keep that.
+const KEPT_CONTEXT_INPUT_BYTES_MAX: usize = 8 << 10;
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed message: {0}")]
@@ -58,7 +60,12 @@ thread_local! {
 }
 
 pub(crate) fn compress(bytes: &[u8]) -> Bytes {
-    COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)).expect("compressing in memory cannot fail").into()
+    let compressed = match bytes.len() <= KEPT_CONTEXT_INPUT_BYTES_MAX {
+        true => COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)),
+        false => zstd::bulk::compress(bytes, LEVEL),
+    };
+    // It has room for the whole input, which whoever keeps it would keep too.
+    compressed.expect("compressing in memory cannot fail").into_boxed_slice().into()
 }
 
 pub(crate) fn inflate(bytes: &[u8]) -> Result<Vec<u8>, Malformed> {
