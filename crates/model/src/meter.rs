@@ -2,14 +2,20 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread::{self, Thread};
+use std::time::Duration;
 
 /// Engines keep to their share only roughly, so a call is stopped at a multiple of it.
 const SHARES_ALLOWED: usize = 3;
 const ALLOWED_BYTES_MIN: usize = 48 << 20;
+/// A thread that has taken this much more ends a [`rest`]. It is a power of two.
+const STEP_BYTES: usize = 1 << 20;
 
 static IS_MEMORY_SHORT: AtomicBool = AtomicBool::new(false);
 static SPARE_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+static RESTER: OnceLock<Thread> = OnceLock::new();
 
 thread_local! {
     /// These may wrap.
@@ -51,10 +57,19 @@ unsafe impl GlobalAlloc for Metered {
 
 #[inline]
 fn note_taken(bytes: usize) {
-    TAKEN.set(TAKEN.get().wrapping_add(bytes));
+    let before = TAKEN.replace(TAKEN.get().wrapping_add(bytes));
+    if before ^ TAKEN.get() >= STEP_BYTES {
+        RESTER.get().inspect(|it| it.unpark());
+    }
     if held_bytes().wrapping_sub(PEAK.get()).cast_signed() > 0 {
         PEAK.set(held_bytes());
     }
+}
+
+/// Sleeps until some thread has allocated about a megabyte since the last rest, or for `longest`. Only one thread may use it.
+pub fn rest(longest: Duration) {
+    RESTER.get_or_init(thread::current);
+    thread::park_timeout(longest);
 }
 
 /// Also for bytes that a budget has taken over.

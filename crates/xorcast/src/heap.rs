@@ -1,6 +1,7 @@
 //! Keeps a box's resident memory within its limit, whatever has taken it. glibc's allocator would otherwise hold on to all
 //! that it has ever had, and caches would not know of the memory that buffers, parsers and reduces use.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -23,10 +24,16 @@ const WATCHED_PERCENT: usize = 74;
 const CALM_INTERVALS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
 const GROWTH_BYTES_PER_S_MAX: f64 = 1.5e9;
 const TIGHT_INTERVAL: Duration = Duration::from_millis(10);
+/// After this long without growth it sleeps until something is allocated, but for no more than the second.
+const STILL_TIME: Duration = Duration::from_millis(250);
+const REST_MAX: Duration = Duration::from_secs(2);
 /// Plans take this much between two looks, whatever the limit. A small one keeps it free of the program's pages.
 const BURST_BYTES: usize = 48 << 20;
 const SMALL_LIMIT_BYTES: usize = 256 << 20;
+/// What every second of its work needs, and so comes back at once.
 const BUSY_PROGRAM_BYTES: usize = 16 << 20;
+/// To unmap fewer is not worth a walk over all the stripes.
+const UNMAPPED_BYTES_MIN: usize = 2 << 20;
 /// A process may have 65,530 mappings.
 const STRIPES_MAX: usize = 16_384;
 
@@ -78,18 +85,26 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
     let statm = Statm(File::open("/proc/self/statm")?);
     let watch = move || {
         xorcast_model::precedence::enrol(0);
-        let resident = || statm.resident_bytes().unwrap_or(0);
+        let resident = || statm.read().unwrap_or_default();
+        // Libraries, and other files.
+        let after_unmapping = Cell::new(0);
+        let unmap = || {
+            unmap_program();
+            after_unmapping.set(resident().mapped_bytes);
+        };
         // The cheaper step comes first, and often makes room enough: a page of the heap that comes back must be cleared.
         let after_trim = || {
-            unmap_program();
-            if resident() > low {
+            if resident().mapped_bytes >= after_unmapping.get() + UNMAPPED_BYTES_MIN {
+                unmap();
+            }
+            if resident().bytes > low {
                 trim();
             }
-            resident()
+            resident().bytes
         };
-        let (mut least, mut after_unmapping, mut relieved_at) = (0, 0, Instant::now());
+        let (mut least, mut relieved_at, mut last) = (0, Instant::now(), (0, Instant::now()));
         loop {
-            let found = resident();
+            let found = resident().bytes;
             least = least.min(found);
             meter::set_spare_bytes(high.saturating_sub(found.saturating_sub(budget.used_bytes())));
             if found >= high.max(least + growth) || (budget.is_full() && relieved_at.elapsed() > FULL_INTERVAL) {
@@ -101,11 +116,19 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
                 let mib = [found, trimmed, reclaimed, least, budget.used_bytes()].map(|bytes| bytes >> 20);
                 tracing::info!(?mib, took = ?began.elapsed(), "memory is short: found, trimmed, reclaimed, left, reserved");
             }
-            after_unmapping = after_unmapping.min(found);
-            if found >= roomy.max(after_unmapping + growth) {
-                unmap_program();
-                // What every second of its work needs comes back at once.
-                after_unmapping = found.min(resident() + BUSY_PROGRAM_BYTES);
+            let now = resident();
+            after_unmapping.update(|it| it.min(now.mapped_bytes));
+            if now.bytes >= roomy && now.mapped_bytes >= after_unmapping.get() + BUSY_PROGRAM_BYTES {
+                unmap();
+            }
+            last = (found, if found > last.0 || budget.is_full() { Instant::now() } else { last.1 });
+            if last.1.elapsed() >= STILL_TIME {
+                let began = Instant::now();
+                meter::rest(REST_MAX);
+                if began.elapsed() < REST_MAX {
+                    last.1 = Instant::now();
+                }
+                continue;
             }
             let time_to =
                 |mark: usize| Duration::from_secs_f64(mark.saturating_sub(found) as f64 / GROWTH_BYTES_PER_S_MAX);
@@ -120,12 +143,20 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
 /// Kept open, since it is read a hundred times a second.
 struct Statm(File);
 
+#[derive(Default)]
+struct Resident {
+    bytes: usize,
+    /// Those of them that are pages of files, above all the program's.
+    mapped_bytes: usize,
+}
+
 impl Statm {
-    fn resident_bytes(&self) -> Option<usize> {
+    fn read(&self) -> Option<Resident> {
         let mut line = [0; 128];
         let length = self.0.read_at(&mut line, 0).ok()?;
-        let pages: usize = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
-        Some(pages * page_bytes())
+        let mut pages = str::from_utf8(&line[..length]).ok()?.split(' ').skip(1).map(str::parse::<usize>);
+        let mut next = || Some(pages.next()?.ok()? * page_bytes());
+        Some(Resident { bytes: next()?, mapped_bytes: next()? })
     }
 }
 
