@@ -285,6 +285,12 @@ impl Link {
         self.shared().endpoint().multicast_is_failing()
     }
 
+    /// How many of these boxes of our segment get such a copy.
+    pub fn missed_by_multicast(&self, nodes: impl IntoIterator<Item = NodeId>) -> usize {
+        let (nodes, endpoint) = (Vec::from_iter(nodes), self.shared().endpoint());
+        nodes.into_iter().filter(|&node| endpoint.multicast_misses(node)).count()
+    }
+
     /// A switch of our segment lets only a little multicast through, so all its boxes send unicast.
     pub fn multicast_is_limited(&self) -> bool {
         self.shared().endpoint().multicast_is_limited()

@@ -189,7 +189,13 @@ impl Calendar {
     pub fn configure(&mut self, share_bits_per_second: u64, boxes_up: usize) {
         self.bytes_per_micro = share_bits_per_second as f64 * SHARE_USED / 8e6;
         self.boxes = boxes_up as i64;
-        let least_round = (boxes_up.min(BUSY_BOXES_MAX) * SLOT_BYTES_MIN) as f64 / self.bytes_per_micro;
+        self.suit_pace(0);
+    }
+
+    /// Without multicast a claim is dear, so slots are long. Boxes that expected short ones would keep asking for news.
+    fn suit_pace(&mut self, claim_bytes: usize) {
+        let slot_bytes = SLOT_BYTES_MIN.max(10 * claim_bytes);
+        let least_round = ((self.boxes as usize).min(BUSY_BOXES_MAX) * slot_bytes) as f64 / self.bytes_per_micro;
         self.pace = (least_round / ROUND as f64).max(1.0);
     }
 
@@ -375,6 +381,7 @@ impl Calendar {
     /// Books a slot for `demand`, and any airtime that we have used without one.
     pub fn claim(&mut self, now: Time, cost_bytes: i64, mut demand: Demand) -> Option<Claim> {
         let (now, claim_bytes) = (micros(now), demand.claim_bytes as i64);
+        self.suit_pace(demand.claim_bytes);
         let slack_bytes = SLACK_BYTES.min(self.bytes_in(SLOT_MAX) as i64);
         self.paid_bytes = self.paid_bytes.min(cost_bytes + slack_bytes);
         let (debt, owed) = self.debt(now, cost_bytes, demand);

@@ -104,6 +104,10 @@ impl Endpoint {
         !self.context.health.deaf().is_empty() || self.multicast_is_limited()
     }
 
+    pub fn multicast_misses(&self, node: NodeId) -> bool {
+        self.context.health.needs_unicast(node)
+    }
+
     pub fn multicast_is_limited(&self) -> bool {
         self.context.health.is_limited
     }
