@@ -107,9 +107,7 @@ impl Vault {
     /// An object that overtook the last would go whole, so a backlog would feed itself. They share the air either way, so
     /// waiting costs nothing, unless the last is stuck or yields to other traffic.
     fn patience_for_turn(&self, content: &Content, is_backlog: bool) -> Duration {
-        let link = &self.0.link;
-        let share = link.grid().segment_of(link.id()).and_then(|it| link.share_bits_per_second(it));
-        let is_thin = share.is_some_and(|it| it <= TURN_BITS_PER_SECOND_MAX);
+        let is_thin = self.has_share_under(TURN_BITS_PER_SECOND_MAX);
         let may_wait = is_thin && (is_backlog || Arc::strong_count(&self.0.rosters.backlog) == 1);
         let bytes = self.0.sending_bytes.load(Relaxed) + content.manifest.bytes();
         if may_wait { self.queueing_time_max(bytes) } else { Duration::ZERO }
@@ -118,6 +116,10 @@ impl Vault {
     /// For a multicast to those of `targets` that are near.
     pub(crate) async fn abridge(&self, content: &Arc<Content>, definition: String, targets: &[NodeId]) -> Option<Turn> {
         let (link, is_near) = (&self.0.link, self.is_near());
+        // Most would be sent their packs.
+        if self.lacks_multicast(targets) {
+            return None;
+        }
         let backlog = (Urgency::current() == Urgency::Background).then(|| self.0.rosters.backlog.clone());
         let patience = self.patience_for_turn(content, backlog.is_some());
         let mut place = timeout(patience, self.0.rosters.own.clone().lock_owned()).await.ok()?;

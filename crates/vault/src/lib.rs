@@ -18,6 +18,7 @@ mod holds;
 mod keeper;
 mod lean;
 mod listener;
+mod medium;
 mod outputs;
 mod pack;
 mod plan;

@@ -157,7 +157,7 @@ impl Vault {
         };
         let me = self.0.link.id();
         let segment = self.0.link.grid().segment_of(me).filter(|_| protection == Protection::Shards);
-        let cell = segment.and_then(|segment| self.cell(segment, purpose, design));
+        let cell = segment.and_then(|segment| self.cell(segment, purpose, design)).map(|it| self.suited(it));
         let slot = async {
             match cell {
                 Some(cell) => (self.first_slot(&cell, purpose, count as u32).await, cell),

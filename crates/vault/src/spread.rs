@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use tokio::time::{Instant, timeout_at};
 use xorcast_model::{Keeper, NodeId, Object, wire};
-use xorcast_net::{Airtime, Lateness};
+use xorcast_net::{Airtime, Class, Lateness};
 
 use crate::abridged::Turn;
 use crate::keeper::{Chunks, KeepChunks, Kept, Refusal, reply};
@@ -26,6 +26,8 @@ use crate::{KEEP_CHUNKS, KEEP_PACK, Protection, Vault, outputs, relay};
 const GRACE_MIN: Duration = Duration::from_millis(300);
 const URGENT_GRACE_MIN: Duration = Duration::from_millis(30);
 const GRACE_MAX: Duration = Duration::from_secs(1);
+/// On a thinner link, to ping the last members of each file takes longer than to wait for them.
+const HASTE_BITS_PER_SECOND_MIN: u64 = 5_000_000;
 /// Before other boxes are asked in the place of those that lag. It doubles with each of the first top-ups.
 const TOP_UP_WAIT_MIN: Duration = Duration::from_millis(400);
 /// Before the whole object is sent again with a lower `k`.
@@ -60,7 +62,10 @@ pub struct Spread<'a> {
     /// The receivers of the first request, or of its multicast if it has one, until one of them answers.
     unheard: Vec<NodeId>,
     /// Those that a relay asks for a task's output. All tasks store theirs at once, so it may queue long after the multicast.
-    queued_far: Vec<NodeId>,
+    /// Or those whose packs go one after another, for lack of multicast.
+    queued: Vec<NodeId>,
+    /// Only boxes that hear the object at once can be judged by how far they are behind the rest.
+    is_urgent: bool,
     top_ups: usize,
     /// The most that this box has had to send at once, since the attempt began.
     backlog_bytes: u64,
@@ -96,7 +101,9 @@ impl<'a> Spread<'a> {
             lagging,
             watches: BTreeMap::new(),
             unheard,
-            queued_far: Vec::new(),
+            queued: Vec::new(),
+            is_urgent: content.is_urgent
+                && !(content.class == Class::Ingest && vault.has_share_under(HASTE_BITS_PER_SECOND_MIN)),
             top_ups,
             backlog_bytes,
             first_answer_time,
@@ -158,13 +165,13 @@ impl<'a> Spread<'a> {
 
     async fn wait_for_members(&mut self) {
         let (link, members) = (&self.vault.0.link, self.object.placement.cell.members.clone());
-        let grace = match self.content.is_urgent {
+        let grace = match self.is_urgent {
             true => self.urgent_patience(),
             false => (self.started.elapsed() / 2).clamp(GRACE_MIN, GRACE_MAX),
         };
         let is_awaited = |node: NodeId| members.contains(&node) && !link.has_been_late(node, Lateness::Severe);
         // With s = 0 this box's own pack can make the object safe while its multicast still waits for airtime.
-        let patience = |spread: &Self| match (spread.is_queueing(), spread.content.is_urgent) {
+        let patience = |spread: &Self| match (spread.is_queueing(), spread.is_urgent) {
             (true, _) => spread.patience(grace),
             (false, true) => grace,
             (false, false) => grace.max(spread.disk_patience()),
@@ -176,10 +183,7 @@ impl<'a> Spread<'a> {
     }
 
     fn is_queueing(&self) -> bool {
-        self.unheard
-            .iter()
-            .chain(&self.queued_far)
-            .any(|node| self.pending.contains(node) && !self.lagging.contains(node))
+        self.unheard.iter().chain(&self.queued).any(|node| self.pending.contains(node) && !self.lagging.contains(node))
     }
 
     /// Beside other traffic, a file may queue for far longer than its size says. A top-up would only join that queue.
@@ -215,7 +219,7 @@ impl<'a> Spread<'a> {
     fn top_up_patience(&self) -> Duration {
         let late = self.pending.difference(&self.lagging).count();
         let is_general = late > self.object.placement.keepers.len().max(self.vault.0.config.s.into());
-        if self.content.is_urgent && !is_general && self.top_ups == 0 && !self.is_queueing() {
+        if self.is_urgent && !is_general && self.top_ups == 0 && !self.is_queueing() {
             return self.urgent_patience();
         }
         let least = match is_general {
@@ -262,7 +266,7 @@ impl<'a> Spread<'a> {
                 Vec::from_iter(self.pending.difference(&self.lagging).copied().filter(|&node| is_awaited(node)));
             // While most are awaited, they are all waiting for the same thing. And a busy box straggles now and then,
             // but to leave it out costs every job over this object some coding gain, which only haste is worth.
-            let are_few = self.content.is_urgent && awaited.len() < self.object.placement.keepers.len();
+            let are_few = self.is_urgent && awaited.len() < self.object.placement.keepers.len();
             let gone = Vec::from_iter(
                 awaited.iter().filter(|&&node| !if are_few { link.keeps_pace(node) } else { link.is_up(node) }),
             );
@@ -410,7 +414,11 @@ impl<'a> Spread<'a> {
         let is_near = self.vault.is_near();
         let (mut heard, mut direct): (Vec<_>, Vec<_>) =
             targets.iter().map(&mut assign).partition(|keeper| keeper.node != link.id() && is_near(keeper.node));
-        if !is_multicast_cheaper(&asked, &heard) {
+        let mut one_by_one = Vec::new();
+        if !self.vault.is_multicast_cheaper(&asked, &heard) {
+            if content.protection == Protection::Shards && self.vault.lacks_multicast(targets) {
+                one_by_one.extend(heard.iter().map(|it| it.node));
+            }
             direct.append(&mut heard);
         }
         let mut relayed = BTreeMap::<_, Vec<Keeper>>::new();
@@ -422,7 +430,9 @@ impl<'a> Spread<'a> {
             far.for_each(|&it| relayed.entry(link.grid().segment_of(it.node)).or_default().push(it));
             relayed.retain(|_, keepers| keepers.len() >= relay::BOXES_MIN);
             direct.retain(|it| !relayed.values().flatten().contains(it));
-            self.queued_far = relayed.values().flatten().filter(|_| !content.takes_turns).map(|it| it.node).collect();
+            self.queued = relayed.values().flatten().filter(|_| !content.takes_turns).map(|it| it.node).collect();
+            self.is_urgent &= one_by_one.is_empty();
+            self.queued.extend(one_by_one);
         }
         for keepers in relayed.into_values().chain([heard]) {
             asked.placement.keepers = keepers;
@@ -449,15 +459,4 @@ impl<'a> Spread<'a> {
         self.pending.extend(targets);
         self.progressed = Instant::now();
     }
-}
-
-/// Whether the keepers' packs add up to more than the object.
-fn is_multicast_cheaper(object: &Object, keepers: &[Keeper]) -> bool {
-    let holding = crate::plan::Holding::of(&object.placement);
-    let k = u64::from(object.placement.k);
-    let kths = |chunk| {
-        let is_whole = holding.whole_on(chunk);
-        keepers.iter().map(|keeper| if is_whole(keeper.node) { k } else { 1 }).sum::<u64>()
-    };
-    (0..object.chunks).map(kths).sum::<u64>() >= u64::from(object.chunks) * k
 }

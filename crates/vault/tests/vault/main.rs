@@ -6,6 +6,7 @@ mod cluster;
 mod confirm;
 mod fetch;
 mod lean;
+mod medium;
 mod outputs;
 mod put;
 mod survival;
