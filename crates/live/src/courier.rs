@@ -112,7 +112,7 @@ impl Live {
         let mut trusts_parent = true;
         loop {
             let Some(above) = self.box_above(trusts_parent) else {
-                sleep(LOOK_INTERVAL).await;
+                self.until(|| self.box_above(trusts_parent).is_some()).await;
                 continue;
             };
             let (before, mut leader) = (self.stamp(), self.catalog.leader());
@@ -157,6 +157,7 @@ impl Live {
     async fn spread(&self) {
         let (mut told, mut news) = (BTreeMap::new(), self.briefing.subscribe());
         loop {
+            self.until(|| self.is_scribe()).await;
             _ = timeout(LOOK_INTERVAL, news.changed()).await;
             let sealed = news.borrow_and_update().sealed.clone();
             if sealed.stamp == Stamp::default() || !self.is_scribe() {

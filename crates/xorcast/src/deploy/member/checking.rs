@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::{NodeId, cbor};
 use xorcast_net::{CallError, Class, Service};
@@ -33,12 +33,16 @@ pub(super) struct Absences {
     count: u64,
     /// So many of them were before its last comparison.
     made_up: u64,
+    counted: Arc<Notify>,
 }
 
 impl Absences {
     fn count(&mut self) -> u64 {
         let has_slept = std::mem::replace(&mut self.awake_at, Instant::now()).elapsed() > PAUSE_MAX;
-        self.count += u64::from(self.leader.borrow_and_update().has_changed() || has_slept);
+        if self.leader.borrow_and_update().has_changed() || has_slept {
+            self.count += 1;
+            self.counted.notify_one();
+        }
         self.count
     }
 }
@@ -51,8 +55,8 @@ pub(super) struct Checker {
 
 impl Checker {
     pub fn start(member: Arc<Member>, node: Node) -> Arc<Self> {
-        let absences =
-            Absences { leader: node.catalog.leader(), awake_at: Instant::now(), count: 1, made_up: 0 }.into();
+        let (leader, counted) = (node.catalog.leader(), Arc::default());
+        let absences = Absences { leader, awake_at: Instant::now(), count: 1, made_up: 0, counted }.into();
         let checker = Arc::new(Self { member, node, absences });
         let own = checker.clone();
         checker.node.link.serve(NEWER_ROSTER, move |_, request| own.clone().give(request));
@@ -77,14 +81,14 @@ impl Checker {
         let stay_awake = async {
             loop {
                 self.absences.lock().count();
-                sleep(TICK).await;
+                sleep(PAUSE_MAX / 5).await;
             }
         };
         tokio::select! { never = stay_awake => never, never = self.ask_leaders() => never, never = self.ask_neighbours() => never }
     }
 
     async fn ask_leaders(&self) -> ! {
-        let mut leaders = self.node.catalog.leader();
+        let (mut leaders, counted) = (self.node.catalog.leader(), self.absences.lock().counted.clone());
         loop {
             let (count, leader) = (self.absences.lock().count(), *leaders.borrow_and_update());
             let ask = async {
@@ -94,7 +98,7 @@ impl Checker {
                     self.absences.lock().made_up = count;
                     self.member.has_caught_up.store(true, Ordering::Relaxed);
                 }
-                sleep(TICK).await;
+                if self.trust() == Trust::Current { counted.notified().await } else { sleep(TICK).await }
             };
             tokio::select! { () = ask => {}, Ok(()) = leaders.changed() => {} }
         }
