@@ -89,6 +89,11 @@ impl MemoryBudget {
         self.shrink(bytes, |_| true)
     }
 
+    /// The same, of only the copies, whose loss costs no time.
+    pub fn reclaim_copies(&self, bytes: usize) -> usize {
+        self.shrink(bytes, |kind| kind <= Cache::Copies)
+    }
+
     fn shrink(&self, bytes: usize, is_asked: impl Fn(Cache) -> bool) -> usize {
         let caches = self.0.caches.read();
         let asked = caches.iter().filter(|(kind, _)| is_asked(*kind));

@@ -14,6 +14,9 @@ const HIGH_PERCENT: usize = 90;
 /// Caches then shrink until it is down to this. Pages that were given back must be cleared when they are used again, so a
 /// box that stopped just under the high mark would spend its time on that.
 const LOW_PERCENT: usize = 84;
+/// What work takes between two looks, and between two trims, does not shrink with the limit. So a small one is trimmed
+/// this far ahead, and keeps copies in memory only while twice as much is free.
+const HEADROOM_BYTES_MIN: usize = 24 << 20;
 /// A trim holds the allocator's lock, so a box that stays high waits until there may be this much to gain.
 const GROWTH_PERCENT: usize = 3;
 /// Or this long, because memory that has been freed since stays resident.
@@ -76,6 +79,8 @@ fn keep_free_blocks_up_to(bytes: libc::c_int) {
 pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<()> {
     let [high, low, growth, watched] =
         [HIGH_PERCENT, LOW_PERCENT, GROWTH_PERCENT, WATCHED_PERCENT].map(|percent| limit_bytes / 100 * percent);
+    let trims_at = high.min(limit_bytes.saturating_sub(HEADROOM_BYTES_MIN));
+    let has_room_for_copies = low.min(limit_bytes.saturating_sub(2 * HEADROOM_BYTES_MIN));
     let is_small = limit_bytes < SMALL_LIMIT_BYTES;
     let roomy = if is_small { limit_bytes.saturating_sub(BURST_BYTES) } else { usize::MAX };
     if is_small {
@@ -97,7 +102,7 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
             if resident().mapped_bytes >= after_unmapping.get() + UNMAPPED_BYTES_MIN {
                 unmap();
             }
-            if resident().bytes > low {
+            if resident().bytes > has_room_for_copies {
                 trim();
             }
             resident().bytes
@@ -107,9 +112,10 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
             let found = resident().bytes;
             least = least.min(found);
             meter::set_spare_bytes(high.saturating_sub(found.saturating_sub(budget.used_bytes())));
-            if found >= high.max(least + growth) || (budget.is_full() && relieved_at.elapsed() > FULL_INTERVAL) {
+            if found >= trims_at.max(least + growth) || (budget.is_full() && relieved_at.elapsed() > FULL_INTERVAL) {
                 let (began, trimmed) = (Instant::now(), after_trim());
-                let reclaimed = budget.reclaim(trimmed.saturating_sub(low));
+                let copies = budget.reclaim_copies(trimmed.saturating_sub(has_room_for_copies));
+                let reclaimed = copies + budget.reclaim(trimmed.saturating_sub(low + copies));
                 (least, relieved_at) = (if reclaimed > 0 { after_trim() } else { trimmed }, Instant::now());
                 budget.set_full(least >= high);
                 meter::set_memory_short(least >= high);
