@@ -82,3 +82,23 @@ about what the rows alone take now.
 |---|---|
 | Wake boxes less often during a broadcast | All 25 send at once, and each needs the others' claims within 3 ms |
 | Broadcast the last files one after another, so that work on them overlaps the air | We guessed that they all end together. They differ in size, and end over more than a second as it is |
+
+## At 1 Mbit/s
+
+One segment of 25 boxes with 430,000 meters, with files 30 s apart, had 49 files waiting at the close. An object that overlapped its box's last one went with all its names,
+so files took 340 s of air where 262 would do. Under 50 Mbit/s, objects now wait their turn with the roster. A live file never waits for a backlog, which yields to other traffic.
+In a test of four objects at once, the air fell from 0.94 times their size to under 0.6. That overloaded run was not repeated.
+
+Receivers could have put objects in order instead, and nobody would wait. But an older box would then be out of step, and cost a pack each time.
+
+| Simulated: each box stores a last file, 1.1 MB in all | Seconds | Keepers, of 625 | Verdict |
+|---|---|---|---|
+| As it was | 15.2 | 616 | |
+| Polls wait four times as long, and the grace five | 15.4 | 613 | Dropped |
+| **Under 5 Mbit/s, nobody pings the last members** | 14.1 | 625 | |
+
+At the true pace no files overlap, and two windows of 3 minutes took 33.2 and 33.4 s, against 36.6 and 33.6. The aim of 28 s was missed: files take 18.4 s of air after the close, and control 11.6.
+In the simulator half of that control is the leader's calls to its 24 voters.
+
+**Wrong guess: that the log's batches were too small.** With batches two to six times as far apart, the simulated window took 36 to 55 s against 30, and the log made more calls. Those files were pushed, which takes reads.
+Files from a spool take none, and were not tried so.
