@@ -67,3 +67,4 @@ a key hid the copies of a withdrawn file, and a recovery lost a key. The promise
 | The 16 `service-*` bugs that moved or are new | 11 were caught at once. These build, but were not caught in the 11 s at most that each had: `silent-box-not-counted`, `no-tombstone`, `push-stands-in`, `receipt-excused`, `history-cut-short` |
 | A planted bug that tied a named source to its box | Dropped. The simulator's collectors use the same function, so they no longer failed over |
 | 100,000 histories again, at 4d8c844 | 17415 and 61562 fail, and 178 end early. Both differ on whether a restored result is outdated, after a recovery that lost two `ALTER`s of a keyed table. Probably the recalled definition gets another number than it had. Not mended |
+| 100,000 histories with the rules of version 3, at 309325c2 | Six failed, none in the promise check, and all were the twin's. It took a write-off for a withdrawal (90457, 44745), and a new reading of a file for none (63621). It did not know that a job is outdated when the file that it left out comes into doubt (79799, 80105), or that a recovery may give a named source any of its boxes (96218). The last now ends early |
