@@ -25,3 +25,10 @@ These were weighed on paper, and not built.
 
 Each result that is looked back on crosses every uplink once, in the class of repair, and is one small file on each box. Results of over 1 MiB are not kept, so a roll-up of the main job costs nothing, and has no live result.
 A chain without a lookback keeps nothing.
+
+On 3 x 3 boxes of one busy machine, with 450 feeders and about 680 windows of history, each box kept 6.0 MB of disk in 1,488 files. An island's warning reached Alertmanager 3.9 and 4.0 s after the close in two runs, of which 3 s is the grace.
+
+## A wrong guess
+
+The copy of the weather seemed to be only for islands. But a file lies on one segment, so it was the rest of the grid that lost its forecast when that segment was cut off, and missed every warning.
+The leader now judges the live result too, whenever a job of the chain has left files out.

@@ -41,11 +41,14 @@ NORTH, SOUTH, WEST = FEEDERS
 FINE, OVER, SHORT = [1, 1], [9, 9], [1]
 SQL = {
     "readings": "CREATE TABLE readings (feeder VARCHAR, meter INTEGER, ts TIMESTAMP, kw INTEGER)"
-    f" WITH (window_seconds = {WINDOW_S})",
+    f" WITH (window_seconds = {WINDOW_S}, sources = 'announced')",
     "load": "SELECT feeder, sum(kw) AS kw, count(kw) AS n FROM readings GROUP BY 1",
     "forecast": "SELECT feeder, kw + 1 AS kw FROM results.load",
     "overload": "SELECT feeder, kw AS peak_kw FROM results.forecast WHERE kw > 10",
     "weather": f"CREATE TABLE weather (ts TIMESTAMP, temp INTEGER) WITH (window_seconds = {WINDOW_S})",
+    "wind": f"CREATE TABLE wind (ts TIMESTAMP, kw INTEGER) WITH (window_seconds = {WINDOW_S})",
+    "net": "SELECT feeder, l.kw - w.kw AS kw FROM results.load l, wind w WHERE ts = window_end()",
+    "net_overload": "SELECT feeder, kw FROM results.net WHERE kw > 10",
     "ratings": "CREATE TABLE ratings (feeder VARCHAR, kw INTEGER) WITH (lookup = true)",
     "outlook": "SELECT feeder, max(l.kw) AS peak, max(CAST(l.kw = 3 AS INTEGER)) AS has_had_3, max(r.kw) AS rating, max(temp) AS temp"
     " FROM results.load l JOIN ratings r USING (feeder), weather WHERE ts = window_end() GROUP BY 1",
@@ -209,7 +212,7 @@ def setUpModule() -> None:
     start("messages", *subscribe())
     for name, sql in SQL.items():
         (ROOT / f"{name}.sql").write_text(sql)
-    for table in ["readings", "weather", "ratings"]:
+    for table in ["readings", "weather", "wind", "ratings"]:
         xorcast(f"table create --schema {table}.sql")
     for feeder, box in FEEDERS.items():
         xorcast(f"table start-feeding --table readings --node {node(box)['name']}")
@@ -490,6 +493,35 @@ class Warnings(unittest.TestCase):
                 connection.execute(query, [0]).fetchall(), [(own, 1177, True)]
             )
         until_firing(own)
+
+    def test_a_segment_that_is_cut_off_takes_no_warning_away_with_its_weather(
+        self,
+    ) -> None:
+        now = int(time.time()) // WINDOW_S * WINDOW_S
+        rows = "".join(f"{iso(it)},1\n" for it in range(now, now + 600, WINDOW_S))
+        (ROOT / "wind.csv").write_text("ts,kw\n" + rows)
+        spools[NORTH].with_name("wind").mkdir()
+        (ROOT / "wind.csv").rename(spools[NORTH].with_name("wind") / "wind.csv")
+        eventually(lambda: iso(now + 590)[:16] in xorcast("table windows --table wind"))
+        xorcast(
+            f"schedule set --name net --sql net.sql --lookback 0 --lookahead {WINDOW_S} --forecasts --grace 1"
+        )
+        self.addCleanup(xorcast, "schedule remove --name net")
+        xorcast(
+            "schedule set --name net_overload --sql net_overload.sql --alert feeder --stale-after 600"
+        )
+        self.addCleanup(xorcast, "schedule remove --name net_overload")
+        for box in range(0, 9, 3):
+            xorcast(
+                f"schedule live --name net --output live.csv --node {node(box)['name']} --wait 60"
+            )
+        xorcast("cluster fault isolate 0")
+        self.addCleanup(xorcast, "cluster fault rejoin 0")
+        time.sleep(2 * WINDOW_S)
+        loads[SOUTH] = OVER
+        eventually(lambda: ("net_overload", SOUTH) in at_alertmanager())
+        loads[SOUTH] = FINE
+        eventually(lambda: at_alertmanager() == [])
 
     def test_bad_options_are_refused(self) -> None:
         new, receiver = (

@@ -107,6 +107,13 @@ impl Finding {
         }
     }
 
+    /// With the live result of its window, which could read what its own job had to leave out.
+    pub fn helped_by(mut self, mut live: Self) -> Self {
+        let raised = std::mem::take(&mut live.firing).into_iter().filter(|(key, _)| live.has_readings_of(key));
+        self.firing = raised.chain(self.firing).collect();
+        Self { undecided: live.undecided, sight: live.sight, ..self }
+    }
+
     /// A forecast without its weather has no rows, and would raise nothing for as long as that lasts.
     pub(crate) fn note_empty_witness(&mut self) {
         let Sight::Through(witnesses) = &self.sight else { return };

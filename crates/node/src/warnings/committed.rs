@@ -11,9 +11,9 @@ use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
 use xorcast_warn::{Finding, Sight, Terms, Version, Witness, keys_in};
 
-use super::counts_by;
 use super::options::terms_of;
 use super::watch::Post;
+use super::{counts_by, live};
 use crate::{Error, ErrorKind, Node, Result};
 
 /// The log changes with every file.
@@ -69,6 +69,16 @@ async fn judge(node: &Node, lead: &Leadership, post: &Post<'_>, terms: &Terms, w
     let read = node.cpu.brief(move || Finding::read(version, is_revision, &csv, &own));
     let finding = read.await.map_err(Error::invalid)?;
     post.tell(|it| it.see(finding.clone()));
+    // A file of weather lies on one segment, but every box has a copy for live results.
+    let lacks_table = |it: &Member| !it.job.pin.results.is_empty() && it.job.pin.gaps.leaves_out_files();
+    if behind.iter().flatten().any(lacks_table)
+        && let Ok(made) = node.made_live(&post.of.name, Some(window)).await
+    {
+        let (all, terms) = (post.all.to_vec(), terms.clone());
+        let live = node.cpu.brief(move || live::read(&made, &all, &terms)).await.map_err(Error::invalid)?;
+        post.tell(|it| it.see(finding.helped_by(live)));
+        return Ok(());
+    }
     let sight = match behind {
         Err(reason) => Sight::Blind(reason),
         Ok(behind) => {

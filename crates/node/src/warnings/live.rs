@@ -37,7 +37,7 @@ pub(super) async fn follow(node: &Node, post: Post<'_>) {
     }
 }
 
-fn read(own: &Made, all: &[RankedSchedule], terms: &Terms) -> Result<Finding, String> {
+pub(super) fn read(own: &Made, all: &[RankedSchedule], terms: &Terms) -> Result<Finding, String> {
     let (label, mut witnesses) = (&own.figures.label, Vec::new());
     for (place, made) in own.chain().into_iter().enumerate() {
         let Some(of) = all.iter().find(|it| it.name == made.schedule) else { return Err("a schedule has gone".into()) };
